@@ -79,7 +79,7 @@ impl Node {
     pub fn start_with(options: VoteLogOptions) -> (Node, ClientId) {
         let (vote_disk, replica_disk) = (MemFs::new(), MemFs::new());
         VoteLog::format(&vote_disk, options.clone()).unwrap();
-        let (votes, recovered) = VoteLog::open(&vote_disk, options, 1).unwrap();
+        let (votes, recovered) = VoteLog::open(&vote_disk, Default::default(), options, 1).unwrap();
         let host =
             Host::new(Context::new(ME, membership(), Settings::default(), 1), Some(recovered));
         let executor = executor(&replica_disk);

@@ -72,7 +72,8 @@ fn length_first(op: &gridlog_metadata::api::Op) -> Vec<u8> {
 }
 
 fn votes_of(node: &Node) -> Vec<Vote> {
-    let (mut log, _) = VoteLog::open(&node.vote_disk, node::small_segments(), 2).unwrap();
+    let (mut log, _) =
+        VoteLog::open(&node.vote_disk, Default::default(), node::small_segments(), 2).unwrap();
     match log.run([DiskJob::Load(Ticket(0), (1..1000).map(Slot).collect())]).unwrap().pop() {
         Some(DiskEvent::Loaded(_, votes)) => votes,
         other => panic!("no votes were loaded: {other:?}"),

@@ -34,7 +34,7 @@ use gridlog_cluster::Config;
 use gridlog_protocol::access::NO_VOLUMES;
 use gridlog_protocol::memory::Budget;
 use gridlog_protocol::{FormatId, Role, StateMachine};
-use gridlog_storage::{DataDir, Fs, Identity, VoteLog, VoteLogOptions};
+use gridlog_storage::{DataDir, Fs, Identity, VoteLog, VoteLogOptions, VoteLogOwner};
 
 pub use crate::error::NodeError;
 pub use crate::first_start::{Evidence, FirstStart, check_first_start};
@@ -114,7 +114,14 @@ pub fn format_with(
     }
     if is_acceptor {
         let id = FormatId(rand::random());
-        VoteLog::format_after(config.restored_at(), id, dir.fs(), VoteLogOptions::default())?;
+        let owner = VoteLogOwner { cluster: config.cluster, node: me };
+        VoteLog::format_after(
+            config.restored_at(),
+            id,
+            dir.fs(),
+            owner,
+            VoteLogOptions::default(),
+        )?;
     }
     dir.cache_membership(&first).map_err(NodeError::Cache)?;
     Ok(first_start)

@@ -12,7 +12,7 @@ use gridlog_protocol::{
     Context, LogId, MachineId, Member, Membership, NodeId, Role, Settings, StateMachine,
 };
 use gridlog_replica::{Host, ReadLimits, Setup, Threaded, Tuning};
-use gridlog_storage::{DataDir, Fs, VoteLog, VoteLogOptions, checkpoint};
+use gridlog_storage::{DataDir, Fs, VoteLogOwner, checkpoint};
 use gridlog_transport::handshake::Identity;
 use gridlog_transport::tls::{Holder, Kind, Tls, TlsFiles};
 use gridlog_transport::{Endpoint, Limits};
@@ -23,7 +23,7 @@ use crate::event_loop::{EventLoop, Phase};
 use crate::gauges::Gauges;
 use crate::inbox::{News, Post, inbox};
 use crate::share::Share;
-use crate::votes::VoteWriter;
+use crate::votes::{self, VoteWriter};
 use crate::{NodeError, Options, joining, monitor, planning};
 
 /// File descriptors that no connection may take. They are for the disk, HTTP and the status page.
@@ -61,7 +61,8 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     monitor::spawn(runtime, http, cluster, tls.clone(), post.clone())?;
 
     let (votes, recovered) = if member.roles.contains(&Role::Acceptor) {
-        let (log, recovered) = VoteLog::open(dir.fs(), VoteLogOptions::default(), rand::random())?;
+        let owner = VoteLogOwner { cluster: config.cluster, node: me };
+        let (log, recovered) = votes::open(dir.fs(), owner)?;
         check_same_log(recovered.log, &membership)?;
         (Some(VoteWriter::spawn(log, post.clone())?), Some(recovered))
     } else {

@@ -2,30 +2,51 @@
 
 use std::io;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use gridlog_protocol::disk::{DiskEvent, DiskJob};
-use gridlog_storage::{RealFs, VoteLog, VoteLogError};
+use gridlog_protocol::disk::{DiskEvent, DiskJob, Recovered};
+use gridlog_storage::{RealFs, VoteLog, VoteLogError, VoteLogOptions, VoteLogOwner};
 
 use crate::inbox::{News, Post};
 
 const TEND_PERIOD: Duration = Duration::from_millis(100);
+const ROOM_PERIOD: Duration = Duration::from_secs(1);
 
+/// Dropping it waits for the last write, so that none outlives the data folder's lock.
 pub struct VoteWriter {
     round: Vec<DiskJob>,
-    rounds: Sender<Vec<DiskJob>>,
+    rounds: Option<Sender<Vec<DiskJob>>>,
+    thread: Option<JoinHandle<()>>,
+}
+
+/// Opens the log. If its last records must be copied and the disk is full, this waits for room, as
+/// a running acceptor does.
+pub fn open(
+    data: &RealFs,
+    owner: VoteLogOwner,
+) -> Result<(VoteLog<RealFs>, Recovered), VoteLogError> {
+    loop {
+        match VoteLog::open(data, owner, VoteLogOptions::default(), rand::random()) {
+            Err(VoteLogError::NoRoom) => {
+                tracing::error!("the disk is full; this acceptor will start once it has some room");
+                thread::sleep(ROOM_PERIOD);
+            }
+            opened => return opened,
+        }
+    }
 }
 
 impl VoteWriter {
     pub fn spawn(log: VoteLog<RealFs>, post: Post) -> io::Result<VoteWriter> {
         let (rounds, queue) = mpsc::channel();
-        std::thread::Builder::new().name("votes".into()).spawn(move || {
+        let thread = thread::Builder::new().name("votes".into()).spawn(move || {
             // After a failed sync nobody knows what the disk holds, so there is no second try.
             if let Err(error) = write(log, &queue, &post) {
                 post.send(News::Failed(error.into()));
             }
         })?;
-        Ok(VoteWriter { round: Vec::new(), rounds })
+        Ok(VoteWriter { round: Vec::new(), rounds: Some(rounds), thread: Some(thread) })
     }
 
     pub fn push(&mut self, job: DiskJob) {
@@ -34,10 +55,17 @@ impl VoteWriter {
 
     /// Hands over a round's jobs together, so that the first does not get a sync to itself.
     pub fn flush(&mut self) {
-        if !self.round.is_empty() {
+        if let Some(rounds) = self.rounds.as_ref().filter(|_| !self.round.is_empty()) {
             // If the thread has gone, its reason is in the inbox.
-            _ = self.rounds.send(std::mem::take(&mut self.round));
+            _ = rounds.send(std::mem::take(&mut self.round));
         }
+    }
+}
+
+impl Drop for VoteWriter {
+    fn drop(&mut self) {
+        self.rounds = None;
+        _ = self.thread.take().map(JoinHandle::join);
     }
 }
 
@@ -59,7 +87,7 @@ fn write(
                 log.run(first.into_iter().chain(queue.try_iter().flatten()))?,
             ),
             Err(RecvTimeoutError::Timeout) => {}
-            Err(RecvTimeoutError::Disconnected) => return Ok(()),
+            Err(RecvTimeoutError::Disconnected) => return log.close(),
         }
         report(Instant::now(), log.tend()?);
     }

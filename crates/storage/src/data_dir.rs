@@ -11,7 +11,7 @@ use crate::fs::is_out_of_space;
 use crate::{Fs, RealFs};
 
 const IDENTITY_FILE: &str = "identity";
-const IDENTITY: Format = Format { kind: *b"identity", version: 2 };
+const IDENTITY: Format = Format { kind: *b"identity", version: 3 };
 const GENESIS_FILE: &str = "genesis";
 const GENESIS: Format = Format { kind: *b"genesis ", version: 1 };
 const MEMBERSHIP_FILE: &str = "membership";
@@ -69,7 +69,10 @@ pub enum Refusal {
          delete the folder and format it"
     )]
     AlreadyFormatted,
-    #[error("another release of gridlog wrote it: {0}")]
+    #[error(
+        "another release of gridlog wrote it: {0}. To change releases, back up the cluster with \
+         that release, and restore the backup with this one"
+    )]
     OtherRelease(BadFrame),
     #[error("its identity file is unreadable ({0}); with an empty folder the node will catch up")]
     BadIdentity(BadFrame),

@@ -10,8 +10,8 @@
 use std::io;
 
 use gridlog_protocol::codec;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 pub const HEADER_BYTES: usize = 16;
@@ -20,7 +20,7 @@ pub const PREAMBLE_BYTES: usize = HEADER_BYTES + 20;
 pub const MAX_PAYLOAD_BYTES: usize = 256 << 20;
 
 /// Tells one use of a file from another.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Salt(pub u64);
 
 /// What a file holds, and in which layout.

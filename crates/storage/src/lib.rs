@@ -11,4 +11,4 @@ mod votes;
 
 pub use data_dir::{DataDir, DataDirError, Identity};
 pub use fs::{File, Fs, MemFs, RealFs};
-pub use votes::{VoteLog, VoteLogError, VoteLogOptions};
+pub use votes::{VoteLog, VoteLogError, VoteLogOptions, VoteLogOwner};

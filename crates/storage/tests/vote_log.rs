@@ -7,13 +7,18 @@ use gridlog_protocol::disk_history::DiskHistory;
 use gridlog_protocol::wire::message::Progress;
 use gridlog_protocol::wire::value::{Batch, Body, Stamp, Value};
 use gridlog_protocol::wire::vote::Vote;
-use gridlog_protocol::{Ballot, FormatId, Grid, Membership, Placement, ShardId, Slot, Ticket};
+use gridlog_protocol::{
+    Ballot, ClusterId, FormatId, Grid, Membership, NodeId, Placement, ShardId, Slot, Ticket,
+};
 use gridlog_storage::frame::{Format, Salt};
-use gridlog_storage::{File, Fs, MemFs, RealFs, VoteLog, VoteLogError, VoteLogOptions};
+use gridlog_storage::{
+    File, Fs, MemFs, RealFs, VoteLog, VoteLogError, VoteLogOptions, VoteLogOwner,
+};
 use proptest::prelude::{any, proptest};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+const OWNER: VoteLogOwner = VoteLogOwner { cluster: ClusterId(0), node: NodeId(0) };
 const TINY: VoteLogOptions = VoteLogOptions {
     min_segment_bytes: 600,
     max_segment_bytes: 1500,
@@ -95,7 +100,7 @@ fn formatted() -> MemFs {
 }
 
 fn open<F: Fs>(fs: &F) -> (VoteLog<F>, Recovered) {
-    VoteLog::open(fs, TINY, rand::random()).unwrap()
+    VoteLog::open(fs, OWNER, TINY, rand::random()).unwrap()
 }
 
 fn write<F: Fs>(log: &mut VoteLog<F>, records: &[Record]) -> Vec<DiskEvent> {
@@ -140,7 +145,7 @@ fn segments(fs: &MemFs) -> Vec<String> {
 
 /// Runs until the disk fails, and says how many of the records were acknowledged.
 fn run_until_failure(fs: &MemFs, records: &[Record], seed: u64) -> usize {
-    let Ok((mut log, _)) = VoteLog::open(fs, TINY, seed) else { return 0 };
+    let Ok((mut log, _)) = VoteLog::open(fs, OWNER, TINY, seed) else { return 0 };
     let mut acknowledged = 0;
     for chunk in records.chunks(4) {
         let Ok(events) = log.run([DiskJob::Write(Ticket(1), chunk.to_vec())]) else { break };
@@ -248,7 +253,7 @@ fn a_damaged_seal_does_not_cost_the_write_after_it_even_if_that_one_loses_its_ow
         fs.damage(&name, offset).unwrap();
         assert!(synced(&write(&mut log, &[vote(2, 1, 40)])));
         fs.crash(&mut SmallRng::seed_from_u64(seed));
-        let Ok((_, found)) = VoteLog::open(&fs, TINY, 0) else { continue };
+        let Ok((_, found)) = VoteLog::open(&fs, OWNER, TINY, 0) else { continue };
         assert!(
             !found.whole || found.votes.len() == 2,
             "a vote vanished, after damage at {offset}"
@@ -306,7 +311,7 @@ fn a_log_from_another_release_is_refused() {
     let preamble = Format { kind: *b"votes   ", version: 99 }.preamble(Salt(0));
     fs.open(&segments(&fs)[0]).unwrap().write_at(0, &preamble).unwrap();
     let before = fs.snapshot();
-    assert!(matches!(VoteLog::open(&fs, TINY, 1), Err(VoteLogError::Unreadable(_))));
+    assert!(matches!(VoteLog::open(&fs, OWNER, TINY, 1), Err(VoteLogError::Unreadable { .. })));
     assert_eq!(fs.snapshot(), before);
 }
 

@@ -7,10 +7,11 @@ use gridlog_metadata::Namespace;
 use gridlog_protocol::disk::{DiskEvent, DiskJob, Recovered};
 use gridlog_protocol::{LogId, NodeId, ShardId, Slot, StateMachine};
 use gridlog_replica::{Event, Inline, Job, Setup};
-use gridlog_storage::{Fs, MemFs, VoteLog, VoteLogOptions};
+use gridlog_storage::{Fs, MemFs, VoteLog, VoteLogOptions, VoteLogOwner};
 use rand::Rng;
 
 use super::process::Exit;
+use crate::connections::CLUSTER;
 use crate::env::Env;
 use crate::machine::{self, Chain, Spy};
 use crate::settings::draw_tuning;
@@ -58,8 +59,8 @@ impl<S: StateMachine> AnyInline for Inline<S, MemFs> {
 }
 
 impl Votes {
-    pub fn open(fs: &MemFs, env: &mut Env) -> Result<(Votes, Recovered), Exit> {
-        let (log, recovered) = VoteLog::open(fs, VOTE_LOG, env.rng.random())?;
+    pub fn open(me: NodeId, fs: &MemFs, env: &mut Env) -> Result<(Votes, Recovered), Exit> {
+        let (log, recovered) = VoteLog::open(fs, owner(me), VOTE_LOG, env.rng.random())?;
         Ok((Votes { log, jobs: Vec::new() }, recovered))
     }
 
@@ -133,6 +134,10 @@ impl Executor {
         while env.rng.random_bool(0.7) && self.inline.checkpoint()? {}
         Ok(self.inline.save()?)
     }
+}
+
+pub fn owner(node: NodeId) -> VoteLogOwner {
+    VoteLogOwner { cluster: CLUSTER, node }
 }
 
 fn loaded_log(event: &Event) -> Option<LogId> {

@@ -13,7 +13,7 @@ use gridlog_protocol::{FormatId, Membership, NodeId, Note, Role, Slot, Time};
 use gridlog_storage::{MemFs, VoteLog};
 use rand::Rng;
 
-use self::disks::VOTE_LOG;
+use self::disks::{VOTE_LOG, owner};
 use self::process::{Exit, Process};
 use crate::agenda::{Event, Packet, RunNumber};
 use crate::env::{Env, PATIENCE};
@@ -67,7 +67,7 @@ impl Node {
     pub fn new(id: NodeId, configured: Arc<Membership>, env: &mut Env) -> Node {
         let fs = MemFs::new();
         if env.scenario.first.has_role(id, Role::Acceptor) {
-            format(&fs, FormatId::default(), env);
+            format(id, &fs, FormatId::default(), env);
         }
         let start = env.soon(PATIENCE * 2);
         env.agenda.add(start, Event::Start(id));
@@ -93,7 +93,7 @@ impl Node {
     /// Formats the empty disk of an acceptor that has run before, as an operator might by mistake.
     pub fn format_again(&mut self, env: &mut Env) {
         self.disk.fs.set_capacity(None);
-        format(&self.disk.fs, FormatId(env.rng.random()), env);
+        format(self.id, &self.disk.fs, FormatId(env.rng.random()), env);
         self.disk.is_old = true;
     }
 
@@ -108,7 +108,7 @@ impl Node {
 
     /// Formats the acceptor of a wiped disk for a new log, in which it owes nothing yet.
     pub fn format_for_new_log(&mut self, env: &mut Env) {
-        format(&self.disk.fs, FormatId(env.rng.random()), env);
+        format(self.id, &self.disk.fs, FormatId(env.rng.random()), env);
         self.disk.audit = AcceptorAudit::new(self.id);
     }
 
@@ -225,7 +225,7 @@ impl Node {
     }
 }
 
-fn format(fs: &MemFs, id: FormatId, env: &Env) {
-    VoteLog::format_after(env.scenario.restored_at, id, fs, VOTE_LOG)
+fn format(node: NodeId, fs: &MemFs, id: FormatId, env: &Env) {
+    VoteLog::format_after(env.scenario.restored_at, id, fs, owner(node), VOTE_LOG)
         .expect("an empty disk takes a format");
 }

@@ -82,7 +82,7 @@ impl Process {
         let member = &disk.membership.nodes[&me];
         let is_acceptor = member.roles.contains(&Role::Acceptor);
         let (votes, recovered) =
-            is_acceptor.then(|| Votes::open(&disk.fs, env)).transpose()?.unzip();
+            is_acceptor.then(|| Votes::open(me, &disk.fs, env)).transpose()?.unzip();
         if let Some(recovered) = &recovered {
             disk.audit.on_start(recovered, disk.is_harmed, disk.is_old, &mut env.oracle.log)?;
         }

@@ -10,7 +10,7 @@ use crate::Fs;
 use crate::frame::{BadFrame, Format};
 
 pub(super) const NAME: &str = "machine";
-const FORMAT: Format = Format { kind: *b"machine ", version: 1 };
+const FORMAT: Format = Format { kind: *b"machine ", version: 2 };
 
 /// Labels the checkpoint in `folder` as `machine`'s. If it is another machine's, this fails and
 /// changes nothing. A label that is damaged is written again.

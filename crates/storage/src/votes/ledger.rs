@@ -35,7 +35,6 @@ pub struct Ledger {
     pub summary: Summary,
     /// The last vote for each untrimmed slot.
     votes: BTreeMap<Slot, Place>,
-    untrimmed_bytes: u64,
 }
 
 impl Ledger {
@@ -70,8 +69,9 @@ impl Ledger {
         self.votes.get(&slot).copied()
     }
 
-    pub fn untrimmed_bytes(&self) -> u64 {
-        self.untrimmed_bytes
+    /// Where the vote for the lowest untrimmed slot lies.
+    pub fn first_place(&self) -> Option<Place> {
+        self.votes.values().next().copied()
     }
 
     fn promise(&mut self, ballot: Ballot) {
@@ -80,8 +80,7 @@ impl Ledger {
 
     fn vote(&mut self, slot: Slot, place: Place) {
         if slot > self.summary.progress.trimmed {
-            self.untrimmed_bytes += place.bytes;
-            self.untrimmed_bytes -= self.votes.insert(slot, place).map_or(0, |old| old.bytes);
+            self.votes.insert(slot, place);
         }
     }
 
@@ -90,7 +89,7 @@ impl Ledger {
         while let Some(vote) = self.votes.first_entry()
             && *vote.key() <= progress.trimmed
         {
-            self.untrimmed_bytes -= vote.remove().bytes;
+            vote.remove();
         }
     }
 }

@@ -1,21 +1,27 @@
 //! An acceptor's promises and votes, in a log of segments.
 //!
 //! ```text
-//! votes/segment-7   preamble, head, records, seal, records, seal, leftovers of an earlier use
+//! votes/segment-7   a head, two marks, and commits that each begin on a new page
 //!       segment-8   the newest takes the writes
 //!       newest-8    empty: it only shows that segment 8 should be there
 //!       spare-3     written beforehand or recycled, because a file that grows is slow to sync
 //! ```
 //!
-//! A *seal* follows each sync. A bad frame before a seal is damage, and one after the last seal is
-//! a write that was never acknowledged. A *head* sums up all that came before it and lists the
-//! older segments, so any of them can be dropped once trimmed, and none can go missing unseen.
+//! A *mark* says how far a segment has been synced, and lies apart from the commits that it speaks
+//! of. A bad frame before the mark is damage, and one beyond it is a write that was never
+//! acknowledged. Sound records beyond the mark may have been acknowledged, or may be only in the
+//! cache after a failed sync, so a start copies them to a new segment before it reports them.
+//!
+//! A *head* sums up all that came before it and lists the older segments, so any of them can be
+//! dropped once trimmed, and none can go missing unseen.
 
 mod ledger;
 mod recovery;
+mod scan;
 mod segment;
 mod spares;
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
@@ -26,8 +32,9 @@ use gridlog_protocol::{FormatId, Slot, Ticket};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use self::ledger::Ledger;
-use self::segment::{Head, Name, Segment};
+use self::ledger::{Ledger, Summary};
+pub use self::segment::VoteLogOwner;
+use self::segment::{Entry, Head, Name, Segment, frame_bytes};
 use self::spares::Spares;
 use crate::Fs;
 use crate::frame::{BadFrame, Salt};
@@ -65,8 +72,13 @@ pub enum VoteLogError {
     Io(#[from] io::Error),
     #[error("the vote for slot {0} is damaged on disk; restart the node, and it will catch up")]
     Damaged(Slot),
-    #[error("cannot read the vote log: {0}")]
-    Unreadable(BadFrame),
+    #[error("cannot read the vote log's file {FOLDER}/{name}: {cause}")]
+    Unreadable { name: String, cause: BadFrame },
+    #[error(
+        "the file {FOLDER}/{name} belongs to {found}, and this is {wanted}; put back this node's \
+         own `{FOLDER}` folder, or move this one aside, and the node will catch up"
+    )]
+    OtherOwner { name: String, found: VoteLogOwner, wanted: VoteLogOwner },
     #[error("there is already a vote log, and a node is formatted only once; just start the node")]
     AlreadyFormatted,
     #[error("the disk has no room for the vote log; free some space, then try again")]
@@ -75,12 +87,16 @@ pub enum VoteLogError {
 
 pub struct VoteLog<F: Fs> {
     fs: F,
+    owner: VoteLogOwner,
     options: VoteLogOptions,
     salts: SmallRng,
     ledger: Ledger,
     segments: BTreeMap<u64, Segment<F::File>>,
     /// The number of the last segment that was begun.
     newest: u64,
+    /// Segments that could not be read. They are kept until the log is whole, since the fault may
+    /// pass and they may hold the last copy of a vote.
+    unusable: Vec<String>,
     spares: Spares<F>,
     /// Empty between calls, unless the disk has no room at all.
     backlog: VecDeque<DiskJob>,
@@ -91,9 +107,10 @@ pub struct VoteLog<F: Fs> {
 }
 
 impl<F: Fs> VoteLog<F> {
-    /// As [`format_after`](Self::format_after), for a new log and with a fixed ID. For tests.
+    /// As [`format_after`](Self::format_after), for a new log with default IDs. For tests.
     pub fn format(data: &F, options: VoteLogOptions) -> Result<(), VoteLogError> {
-        VoteLog::format_after(Slot::default(), FormatId::default(), data, options)
+        let (slot, id, owner) = Default::default();
+        VoteLog::format_after(slot, id, data, owner, options)
     }
 
     /// Makes the log of an acceptor that has never voted, in its data folder. All up to `slot`
@@ -102,48 +119,56 @@ impl<F: Fs> VoteLog<F> {
         slot: Slot,
         id: FormatId,
         data: &F,
+        owner: VoteLogOwner,
         options: VoteLogOptions,
     ) -> Result<(), VoteLogError> {
         if !data.folder(FOLDER)?.list()?.is_empty() {
             return Err(VoteLogError::AlreadyFormatted);
         }
-        let (mut log, _) = VoteLog::open(data, options, 0)?;
+        let (mut log, _) = VoteLog::open(data, owner, options, id.0)?;
         let progress = Record::Progress(Progress { committed: slot, trimmed: slot });
         log.run([DiskJob::Write(Ticket::default(), vec![progress, Record::Formatted(id)])])?;
         if !log.backlog.is_empty() {
             return Err(VoteLogError::NoRoom);
         }
-        Ok(log.sync_seal()?)
+        log.close()
     }
 
     /// Reads the log in a data folder, or starts one that is not whole. Whatever it reports is
     /// durable. `seed` must be fresh for each start: the segments' salts come from it.
+    ///
+    /// After [`VoteLogError::NoRoom`] it may be tried again.
     pub fn open(
         data: &F,
+        owner: VoteLogOwner,
         options: VoteLogOptions,
         seed: u64,
     ) -> Result<(VoteLog<F>, Recovered), VoteLogError> {
         let fs = data.folder(FOLDER)?;
-        let found = recovery::recover(&fs)?;
+        let found = recovery::recover(&fs, owner)?;
         let mut log = VoteLog {
             spares: Spares::open(fs.clone(), options.reserve_bytes)?,
             fs,
+            owner,
             options,
             salts: SmallRng::seed_from_u64(seed),
             ledger: found.ledger,
             segments: found.segments,
             newest: found.newest,
+            unusable: found.unusable,
             backlog: VecDeque::new(),
             staged: None,
             written_since_tending: false,
             reported_full: false,
         };
+        let has_unproven = !found.unproven.is_empty();
+        // The new head sums up the other records.
+        let mut votes = found.unproven;
+        votes.retain(|record| matches!(record, Record::Vote(_)));
         if found.can_continue {
             log.mark_newest()?;
-        }
-        if found.can_continue || log.begin_segment(0)? {
-            // Either these were trimmed, or the new head says that the log is not whole.
-            found.unreadable.iter().try_for_each(|name| log.fs.remove(name))?;
+        } else if !log.begin_segment(&votes, 0)? && has_unproven {
+            return Err(VoteLogError::NoRoom);
         }
         log.spares.prepare(0)?;
         Ok((log, found.recovered))
@@ -181,14 +206,14 @@ impl<F: Fs> VoteLog<F> {
     }
 
     /// Does what no vote should wait for: recycles trimmed segments, prepares part of the next,
-    /// watches the free space, and makes the last seal durable once writes pause. Call it after
+    /// watches the free space, and makes the last mark durable once writes pause. Call it after
     /// passing on the events of each [`run`](Self::run), and some ten times a second when idle.
     pub fn tend(&mut self) -> Result<Vec<DiskEvent>, VoteLogError> {
         self.recycle()?;
         let mut events = self.run([])?;
         let is_idle = !std::mem::take(&mut self.written_since_tending);
         if is_idle {
-            self.sync_seal()?;
+            self.sync_mark()?;
         }
         self.spares.shed(is_idle)?;
         self.spares.prepare(self.next_segment_due_bytes())?;
@@ -197,6 +222,11 @@ impl<F: Fs> VoteLog<F> {
             events.push(DiskEvent::Full(self.reported_full));
         }
         Ok(events)
+    }
+
+    /// Makes the last mark durable, so that damage to the last commit cannot pass for a torn write.
+    pub fn close(mut self) -> Result<(), VoteLogError> {
+        Ok(self.sync_mark()?)
     }
 
     fn active(&mut self) -> Option<&mut Segment<F::File>> {
@@ -217,7 +247,7 @@ impl<F: Fs> VoteLog<F> {
                     }
                     taken += 1;
                 }
-                Err(needed_bytes) if self.begin_segment(needed_bytes)? => {}
+                Err(needed_bytes) if self.begin_segment(&[], needed_bytes)? => {}
                 Err(_) => break,
             }
         }
@@ -230,8 +260,8 @@ impl<F: Fs> VoteLog<F> {
         Ok(self.staged.take().map(DiskEvent::Synced))
     }
 
-    fn sync_seal(&mut self) -> io::Result<()> {
-        self.active().map_or(Ok(()), Segment::sync_seal)
+    fn sync_mark(&mut self) -> io::Result<()> {
+        self.active().map_or(Ok(()), Segment::sync_mark)
     }
 
     fn load(&self, slots: &[Slot]) -> Result<Vec<Vote>, VoteLogError> {
@@ -248,27 +278,33 @@ impl<F: Fs> VoteLog<F> {
         Ok(votes)
     }
 
-    /// Moves on to a segment with room for `needed_bytes`. False if the disk has none.
-    fn begin_segment(&mut self, needed_bytes: u64) -> io::Result<bool> {
+    /// Moves on to a segment that holds `votes`, and has room for `needed_bytes` more. False if
+    /// the disk has none.
+    fn begin_segment(&mut self, votes: &[Record], needed_bytes: u64) -> io::Result<bool> {
         self.active().map_or(Ok(()), Segment::commit)?;
         let mut head = Head {
+            owner: self.owner,
             number: self.newest + 1,
             size_bytes: u64::MAX,
             summary: self.ledger.summary.clone(),
             older: self.segments.values().map(|segment| segment.manifest).collect(),
         };
-        let least_bytes = head.overhead_bytes() + needed_bytes;
+        let bytes = votes.iter().map(|vote| frame_bytes(&Entry::Record(Cow::Borrowed(vote))));
+        let least_bytes =
+            head.least_segment_bytes(bytes.sum::<u64>() + needed_bytes, self.fs.page_bytes());
         let Some(spare) = self.spares.take(least_bytes, self.options.min_segment_bytes)? else {
             return Ok(false);
         };
         head.size_bytes = spare.size_bytes;
         // It is named only once its head is durable, so a segment without a head is damaged.
-        let segment = Segment::begin(spare.file, Salt(self.salts.random()), &head)?;
+        let (segment, places) =
+            Segment::begin(spare.file, Salt(self.salts.random()), &head, votes)?;
         self.fs.rename(&spare.name, &Name::Segment.numbered(head.number))?;
         self.fs.sync_dir()?;
         self.segments.values_mut().for_each(Segment::close);
         self.newest = head.number;
         self.segments.insert(head.number, segment);
+        votes.iter().zip(places).for_each(|(vote, place)| self.ledger.enter(vote, place));
         self.mark_newest()?;
         Ok(true)
     }
@@ -283,19 +319,36 @@ impl<F: Fs> VoteLog<F> {
         self.fs.sync_dir()
     }
 
+    /// Call it only when nothing is staged, so that what the ledger says is durable.
     fn recycle(&mut self) -> io::Result<()> {
-        let trimmed = self.ledger.summary.progress.trimmed;
-        let spent = self
-            .segments
-            .extract_if(..self.newest, |_, segment| segment.manifest.highest <= trimmed);
-        let spent: Vec<_> = spent.map(|(n, old)| (Name::Segment.numbered(n), old.file)).collect();
+        let Summary { whole, progress, .. } = self.ledger.summary;
+        let is_spent = |_: &u64, segment: &mut Segment<_>| {
+            segment.manifest.highest <= progress.trimmed && (whole || !segment.has_bad_page)
+        };
+        let mut spent = Vec::new();
+        for (number, segment) in self.segments.extract_if(..self.newest, is_spent) {
+            match segment.has_bad_page {
+                true => self.unusable.push(Name::Segment.numbered(number)),
+                false => spent.push((Name::Segment.numbered(number), segment.file)),
+            }
+        }
+        if whole {
+            self.unusable.drain(..).try_for_each(|name| self.fs.remove(&name))?;
+        }
         self.spares.recycle(spent)
+    }
+
+    /// How much of the log lies beyond its first untrimmed vote, padding included.
+    fn untrimmed_bytes(&self) -> u64 {
+        let Some(first) = self.ledger.first_place() else { return 0 };
+        let ends = self.segments.range(first.segment..).map(|(_, segment)| segment.manifest.end);
+        ends.sum::<u64>().saturating_sub(first.offset)
     }
 
     /// How much of the next segment should be ready by now: all of it when this one is half used.
     fn next_segment_due_bytes(&self) -> u64 {
         let VoteLogOptions { min_segment_bytes, max_segment_bytes, .. } = self.options;
-        let size = self.ledger.untrimmed_bytes().clamp(min_segment_bytes, max_segment_bytes);
+        let size = self.untrimmed_bytes().clamp(min_segment_bytes, max_segment_bytes);
         let used = self.segments.get(&self.newest).map_or(1.0, Segment::share_used);
         (size as f64 * (2.0 * used).min(1.0)) as u64
     }

@@ -1,4 +1,5 @@
-//! Reading the log back, and telling a torn tail from damage.
+//! Reading the log back, and telling a torn tail from damage. Nothing here writes to a segment,
+//! except to repeat a mark.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -9,8 +10,8 @@ use gridlog_protocol::wire::vote::VoteHeader;
 
 use super::VoteLogError;
 use super::ledger::{Ledger, Place, Summary};
-use super::segment::{Entry, FORMAT, Head, Manifest, Name, SEAL_BYTES, Segment, entry_at};
-use crate::frame::{BadFrame, PREAMBLE_BYTES, Salt};
+use super::scan::Opened;
+use super::segment::{MARKS, Manifest, Name, Segment, VoteLogOwner};
 use crate::{File, Fs};
 
 pub struct Found<F> {
@@ -18,17 +19,13 @@ pub struct Found<F> {
     pub ledger: Ledger,
     pub segments: BTreeMap<u64, Segment<F>>,
     pub newest: u64,
-    /// Nothing is damaged, and the newest segment is open for more records.
+    /// Nothing is damaged or torn, and the newest segment is open for more records.
     pub can_continue: bool,
-    /// Segments of which nothing can be read.
-    pub unreadable: Vec<String>,
-}
-
-/// Every frame of a segment that verifies.
-struct Scan {
-    salt: Salt,
-    file_bytes: u64,
-    entries: Vec<(Place, Entry<'static>)>,
+    /// Records that were read, but that no mark proves to be durable. A sync would not make them
+    /// so, if an earlier one has failed. `recovered` and `ledger` count them, but no segment does.
+    pub unproven: Vec<Record>,
+    /// The names of segments of which nothing is used.
+    pub unusable: Vec<String>,
 }
 
 /// The state of a recovery that has read some of the segments, oldest first.
@@ -36,127 +33,114 @@ struct Replay<F> {
     ledger: Ledger,
     votes: BTreeMap<Slot, VoteHeader>,
     segments: BTreeMap<u64, Segment<F>>,
+    unproven: Vec<Record>,
     /// What the newest head lists, if the segment that it heads is sound.
     expected: Option<Vec<Manifest>>,
+    /// The size and marks of the newest segment, if nothing lies beyond what they prove.
+    open_end: Option<(u64, [u64; MARKS as usize])>,
 }
 
-pub fn recover<F: Fs>(fs: &F) -> Result<Found<F::File>, VoteLogError> {
-    // A process that was killed leaves changes that can be read but are not yet durable.
-    fs.sync_dir()?;
+pub fn recover<F: Fs>(fs: &F, owner: VoteLogOwner) -> Result<Found<F::File>, VoteLogError> {
     let numbers = Name::Segment.numbers(fs)?;
     let newest = numbers.last().copied().max(Name::Newest.numbers(fs)?.pop()).unwrap_or(0);
+    let opened = open_segments(fs, &numbers, owner)?;
+    // A process that was killed leaves names that can be read but are not yet durable.
+    fs.sync_dir()?;
+    let last_head = opened.iter().rev().find_map(|segment| segment.head.clone());
     let mut replay = Replay::new();
-    let mut unreadable = Vec::new();
-    for number in numbers {
-        let name = Name::Segment.numbered(number);
-        let file = fs.open(&name)?;
-        match Scan::of(number, &file.read_all()?) {
-            Ok(scan) if number == newest => replay.newest_segment(number, file, scan)?,
-            Ok(scan) => replay.segment(number, file, &scan),
-            Err(bad @ BadFrame::UnknownVersion { .. }) => {
-                return Err(VoteLogError::Unreadable(bad));
+    for segment in opened {
+        match &last_head {
+            Some(head) if segment.number < head.number => {
+                let is_it = |it: &&Manifest| (it.number, it.salt) == (segment.number, segment.salt);
+                if let Some(listed) = head.older.iter().find(is_it) {
+                    replay.older_segment(segment, listed.end)?;
+                }
             }
-            Err(_) => unreadable.push(name),
+            _ if segment.number < newest => replay.older_segment(segment, u64::MAX)?,
+            _ => replay.newest_segment(segment)?,
         }
     }
-    Ok(replay.finish(newest, unreadable))
+    let unusable = numbers.into_iter().filter(|number| !replay.segments.contains_key(number));
+    let unusable = unusable.map(|number| Name::Segment.numbered(number)).collect();
+    Ok(replay.finish(newest, unusable)?)
 }
 
-impl Scan {
-    /// Lengths cannot be trusted after a bad frame, so from there every offset is tried.
-    fn of(segment: u64, file: &[u8]) -> Result<Scan, BadFrame> {
-        let (salt, _) = FORMAT.split(file)?;
-        let mut scan = Scan { salt, file_bytes: file.len() as u64, entries: Vec::new() };
-        let mut offset = PREAMBLE_BYTES as u64;
-        while offset < scan.file_bytes {
-            match entry_at(salt, offset, &file[offset as usize..]) {
-                Some((entry, bytes)) => {
-                    scan.mend_seal(offset);
-                    scan.entries.push((Place { segment, offset, bytes }, entry));
-                    offset += bytes;
-                }
-                None => offset += 1,
+/// Reads every head, so that a log which must be refused is left as it is.
+fn open_segments<F: Fs>(
+    fs: &F,
+    numbers: &[u64],
+    wanted: VoteLogOwner,
+) -> Result<Vec<Opened<F::File>>, VoteLogError> {
+    let mut opened = Vec::new();
+    for &number in numbers {
+        let name = Name::Segment.numbered(number);
+        let segment = Opened::read(number, fs.open(&name)?).map_err(|error| {
+            let unreadable = |cause| VoteLogError::Unreadable { name: name.clone(), cause };
+            error.downcast().map_or_else(VoteLogError::Io, unreadable)
+        })?;
+        match segment.as_ref().and_then(|segment| segment.head.as_ref()) {
+            Some(head) if head.owner != wanted => {
+                return Err(VoteLogError::OtherOwner { name, found: head.owner, wanted });
             }
-        }
-        Ok(scan)
-    }
-
-    /// Only a seal is so short. One that was lost or damaged must not hide the write after it,
-    /// which may have been synced, and which is proof that the seal was written.
-    fn mend_seal(&mut self, next: u64) {
-        if let Some(&(Place { segment, offset, bytes }, _)) = self.entries.last()
-            && offset + bytes + SEAL_BYTES == next
-        {
-            let gap = Place { segment, offset: offset + bytes, bytes: SEAL_BYTES };
-            self.entries.push((gap, Entry::Seal));
+            Some(head) if head.number != number => {}
+            _ => opened.extend(segment),
         }
     }
-
-    /// How many entries come before the first bad frame, and where they end.
-    fn unbroken(&self) -> (usize, u64) {
-        let mut end = PREAMBLE_BYTES as u64;
-        for (count, (place, _)) in self.entries.iter().enumerate() {
-            if place.offset != end {
-                return (count, end);
-            }
-            end += place.bytes;
-        }
-        (self.entries.len(), end)
-    }
-
-    /// The head, unless something that was synced is missing from this segment.
-    fn sound_head(&self, number: u64) -> Option<Head> {
-        let (unbroken, strays) = self.entries.split_at(self.unbroken().0);
-        let (_, Entry::Head(head)) = unbroken.first()? else { return None };
-        let sound = head.number == number
-            && head.size_bytes <= self.file_bytes
-            && !strays.iter().any(|(_, entry)| matches!(entry, Entry::Seal));
-        sound.then(|| head.clone().into_owned())
-    }
+    Ok(opened)
 }
 
 impl<F: File> Replay<F> {
     fn new() -> Replay<F> {
-        let (votes, segments) = Default::default();
-        Replay { ledger: Ledger::default(), votes, segments, expected: None }
+        let (ledger, votes, segments, unproven) = Default::default();
+        Replay { ledger, votes, segments, unproven, expected: None, open_end: None }
     }
 
-    fn segment(&mut self, number: u64, file: F, scan: &Scan) {
-        let mut manifest = Manifest { number, ..Manifest::default() };
-        for (place, entry) in &scan.entries {
-            match entry {
-                Entry::Head(head) => self.ledger.resume(&head.summary),
-                Entry::Record(record) => {
-                    manifest.include(record, place.offset);
-                    self.ledger.enter(record, *place);
-                    if let Record::Vote(vote) = &**record {
-                        self.votes.insert(vote.slot, vote.header());
-                    }
-                }
-                Entry::Seal => {}
+    fn older_segment(&mut self, opened: Opened<F>, end: u64) -> io::Result<()> {
+        let scan = opened.scan(end)?;
+        let end = if end == u64::MAX { scan.used_end } else { end };
+        self.segment(opened, end, scan.records, scan.has_bad_page);
+        Ok(())
+    }
+
+    /// Only the newest segment can have a torn tail, and only beyond what it proves to be synced.
+    fn newest_segment(&mut self, opened: Opened<F>) -> io::Result<()> {
+        let (mut scan, file_bytes) = (opened.scan(u64::MAX)?, opened.file.size()?);
+        if let Some(head) = &opened.head
+            && head.size_bytes <= file_bytes
+            && scan.synced_end <= scan.unbroken_end
+        {
+            scan.records.retain(|(place, _)| place.offset < scan.unbroken_end);
+            self.expected = Some(head.older.clone());
+            // Later commits could join up with whatever a tear has left.
+            let is_clean = scan.used_end <= scan.synced_end;
+            self.open_end = is_clean.then_some((head.size_bytes, scan.marks));
+        }
+        self.segment(opened, scan.synced_end, scan.records, scan.has_bad_page);
+        Ok(())
+    }
+
+    fn segment(
+        &mut self,
+        Opened { number, file, salt, head, .. }: Opened<F>,
+        end: u64,
+        records: Vec<(Place, Record)>,
+        has_bad_page: bool,
+    ) {
+        let mut segment = Segment::closed(file, Manifest { end, ..Manifest::empty(number, salt) });
+        segment.has_bad_page = has_bad_page;
+        head.iter().for_each(|head| self.ledger.resume(&head.summary));
+        for (place, record) in records {
+            self.ledger.enter(&record, place);
+            if let Record::Vote(vote) = &record {
+                self.votes.insert(vote.slot, vote.header());
+            }
+            if place.offset < end {
+                segment.manifest.include(&record, place.offset);
+            } else {
+                self.unproven.push(record);
             }
         }
-        self.segments.insert(number, Segment::closed(file, scan.salt, manifest));
-    }
-
-    /// Only the newest segment can have a torn tail.
-    fn newest_segment(&mut self, number: u64, file: F, mut scan: Scan) -> io::Result<()> {
-        let Some(head) = scan.sound_head(number) else {
-            file.sync()?;
-            self.segment(number, file, &scan);
-            return Ok(());
-        };
-        // Whole frames beyond the tear must go, or later writes could join up with them.
-        let (count, end) = scan.unbroken();
-        if let Some((last, _)) = scan.entries.drain(count..).next_back() {
-            file.write_at(end, &vec![0; (last.offset + last.bytes - end) as usize])?;
-        }
-        file.sync()?;
-        self.segment(number, file, &scan);
-        self.expected = Some(head.older);
-        let is_sealed = matches!(scan.entries.last(), Some((_, Entry::Seal)));
-        let segment = self.segments.get_mut(&number).expect("it was just read");
-        segment.reopen(end, head.size_bytes, is_sealed)
+        self.segments.insert(number, segment);
     }
 
     /// Whether everything that was ever synced, and is not trimmed, has been read.
@@ -168,21 +152,24 @@ impl<F: File> Replay<F> {
         self.expected.as_ref().is_some_and(|older| older.iter().all(is_there))
     }
 
-    fn finish(mut self, newest: u64, unreadable: Vec<String>) -> Found<F> {
-        let can_continue = self.is_intact();
-        if !can_continue && newest > 0 {
+    fn finish(mut self, newest: u64, unusable: Vec<String>) -> io::Result<Found<F>> {
+        if !self.is_intact() && newest > 0 {
             tracing::error!("the vote log is damaged; this acceptor will catch up before it votes");
             (self.ledger.summary.whole, self.ledger.summary.heir) = (false, None);
             self.ledger.summary.format = None;
             // A later `Whole` must follow a head that allows for the damage.
-            self.segments.values_mut().for_each(Segment::close);
+            self.open_end = None;
+        }
+        if let Some((size_bytes, marks)) = self.open_end {
+            self.segments.get_mut(&newest).expect("it was read").reopen(size_bytes, marks)?;
         }
         let Summary { whole, format, history, log, heir, promised, progress, membership } =
             self.ledger.summary.clone();
         let votes = self.votes.into_values().filter(|vote| vote.slot > progress.trimmed).collect();
         let recovered =
             Recovered { whole, format, history, log, heir, promised, progress, membership, votes };
-        let Replay { ledger, segments, .. } = self;
-        Found { recovered, ledger, segments, newest, can_continue, unreadable }
+        let Replay { ledger, segments, unproven, open_end, .. } = self;
+        let can_continue = open_end.is_some();
+        Ok(Found { recovered, ledger, segments, newest, can_continue, unproven, unusable })
     }
 }

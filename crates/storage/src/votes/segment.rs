@@ -1,20 +1,37 @@
 //! One file of the log. Its size never changes, so a sync has only data to write.
+//!
+//! ```text
+//! preamble, head | mark | mark | records, close | records, close | leftovers of an earlier use
+//! ```
+//!
+//! Each `|` is the start of a page. Apart from the marks, no page is written twice, since a power
+//! cut may ruin all of a page that is being written.
 
 use std::borrow::Cow;
-use std::io;
+use std::{fmt, io};
 
 use gridlog_protocol::disk::Record;
 use gridlog_protocol::wire::vote::Vote;
-use gridlog_protocol::{Slot, codec, log_format};
+use gridlog_protocol::{ClusterId, NodeId, Slot, codec};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::ledger::{Place, Summary};
 use crate::frame::{self, Format, HEADER_BYTES, PREAMBLE_BYTES, Salt};
+use crate::fs::read_around_errors;
 use crate::{File, Fs};
 
-pub const FORMAT: Format = Format { kind: *b"votes   ", version: log_format::VERSION };
-pub const SEAL_BYTES: u64 = HEADER_BYTES as u64 + 1;
+pub const FORMAT: Format = Format { kind: *b"votes   ", version: 3 };
+/// The most that the frame of an [`Entry::Close`] takes: a header, a tag and an offset.
+const CLOSE_BYTES: u64 = HEADER_BYTES as u64 + 1 + 10;
+pub const MARKS: u64 = 2;
+
+/// The acceptor whose votes a log holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoteLogOwner {
+    pub cluster: ClusterId,
+    pub node: NodeId,
+}
 
 /// The kinds of file in the log's folder.
 #[derive(Clone, Copy)]
@@ -24,17 +41,20 @@ pub enum Name {
     Spare,
 }
 
-/// The payload of a frame.
+/// The payload of a frame. After all but a record, the rest of the page is padding.
 #[derive(Serialize, Deserialize)]
 pub enum Entry<'a> {
     Head(Cow<'a, Head>),
     Record(Cow<'a, Record>),
-    /// Everything before this was synced before this was written.
-    Seal,
+    /// Ends a commit. All before this offset, where the commit began, had been synced by then.
+    Close(u64),
+    /// All before this offset has been synced.
+    Mark(u64),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Head {
+    pub owner: VoteLogOwner,
     pub number: u64,
     pub size_bytes: u64,
     pub summary: Summary,
@@ -42,9 +62,12 @@ pub struct Head {
 }
 
 /// What a segment should be found to hold.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     pub number: u64,
+    pub salt: Salt,
+    /// Where its last commit ends. Nothing beyond that counts.
+    pub end: u64,
     /// Of the offsets of its readable votes. Damage that has been made good is already left out,
     /// which is how it is told from new damage.
     pub fingerprint: u64,
@@ -53,13 +76,21 @@ pub struct Manifest {
 
 pub struct Segment<F> {
     pub file: F,
+    /// `staged` will go at its `end`.
     pub manifest: Manifest,
-    salt: Salt,
+    /// A page of it could not be read, so the file is not to be used again.
+    pub has_bad_page: bool,
     size_bytes: u64,
-    /// Where `staged` will go.
-    end: u64,
     staged: Vec<u8>,
-    seal_is_durable: bool,
+    /// The offset of the mark to overwrite next, and then that of the other.
+    marks: [u64; MARKS as usize],
+    mark_is_durable: bool,
+}
+
+impl fmt::Display for VoteLogOwner {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "node {} of cluster {}", self.node, self.cluster)
+    }
 }
 
 impl Name {
@@ -83,14 +114,19 @@ impl Name {
 }
 
 impl Head {
-    /// How much of a segment with this head is not available to a record.
-    pub fn overhead_bytes(&self) -> u64 {
-        let head = codec::encode(&Entry::Head(Cow::Borrowed(self)));
-        (PREAMBLE_BYTES + HEADER_BYTES + head.len()) as u64 + 2 * SEAL_BYTES
+    /// The size of the smallest segment with this head that has room for `record_bytes`.
+    pub fn least_segment_bytes(&self, record_bytes: u64, page_bytes: u64) -> u64 {
+        let head = PREAMBLE_BYTES as u64 + frame_bytes(&Entry::Head(Cow::Borrowed(self)));
+        let pages = |bytes: u64| bytes.div_ceil(page_bytes);
+        (pages(head) + MARKS + pages(record_bytes + CLOSE_BYTES)) * page_bytes
     }
 }
 
 impl Manifest {
+    pub fn empty(number: u64, salt: Salt) -> Manifest {
+        Manifest { number, salt, end: 0, fingerprint: 0, highest: Slot::default() }
+    }
+
     pub fn include(&mut self, record: &Record, offset: u64) {
         if let Record::Vote(vote) = record {
             self.fingerprint = self.fingerprint.wrapping_add(xxh3_64(&offset.to_le_bytes()));
@@ -100,30 +136,46 @@ impl Manifest {
 }
 
 impl<F: File> Segment<F> {
-    /// Turns a spare into a segment, durably. The new salt voids whatever it held.
-    pub fn begin(file: F, salt: Salt, head: &Head) -> io::Result<Segment<F>> {
-        let manifest = Manifest { number: head.number, ..Manifest::default() };
-        let mut segment = Segment::closed(file, salt, manifest);
+    /// Turns a spare into a segment that holds `records`, durably, and says where those lie. The
+    /// new salt voids whatever the spare held.
+    pub fn begin(
+        file: F,
+        salt: Salt,
+        head: &Head,
+        records: &[Record],
+    ) -> io::Result<(Segment<F>, Vec<Place>)> {
+        let mut segment = Segment::closed(file, Manifest::empty(head.number, salt));
         segment.size_bytes = head.size_bytes;
         segment.staged = FORMAT.preamble(salt);
-        segment.push(&Entry::Head(Cow::Borrowed(head)));
-        segment.commit()?;
-        Ok(segment)
+        segment.push_last(&Entry::Head(Cow::Borrowed(head)));
+        let (first_mark, page_bytes) = (segment.staged.len() as u64, segment.file.page_bytes());
+        segment.marks = [first_mark, first_mark + page_bytes];
+        segment.staged.resize((first_mark + MARKS * page_bytes) as usize, 0);
+        let stage = |record| segment.stage(record).expect("the spare was chosen to fit them");
+        let places: Vec<_> = records.iter().map(stage).collect();
+        if !places.is_empty() {
+            segment.push_last(&Entry::Close(0));
+        }
+        segment.write_staged()?;
+        // The marks may share this sync, since nobody reads a spare.
+        (0..MARKS).try_for_each(|_| segment.write_mark())?;
+        segment.sync_mark()?;
+        Ok((segment, places))
     }
 
     /// A segment that takes no more records.
-    pub fn closed(file: F, salt: Salt, manifest: Manifest) -> Segment<F> {
-        let staged = Vec::new();
-        Segment { file, manifest, salt, size_bytes: 0, end: 0, staged, seal_is_durable: true }
+    pub fn closed(file: F, manifest: Manifest) -> Segment<F> {
+        let (staged, marks) = Default::default();
+        let (has_bad_page, mark_is_durable) = (false, true);
+        Segment { file, manifest, has_bad_page, size_bytes: 0, staged, marks, mark_is_durable }
     }
 
-    /// Takes records again from `end`, before which everything is durable.
-    pub fn reopen(&mut self, end: u64, size_bytes: u64, is_sealed: bool) -> io::Result<()> {
-        (self.end, self.size_bytes) = (end, size_bytes);
-        if !is_sealed {
-            self.seal()?;
-        }
-        self.sync_seal()
+    /// Takes records again from its end, before which everything is durable. The mark that says so
+    /// may itself be only in the cache, so the older one, which is the first of `marks`, repeats it.
+    pub fn reopen(&mut self, size_bytes: u64, marks: [u64; MARKS as usize]) -> io::Result<()> {
+        (self.size_bytes, self.marks) = (size_bytes, marks);
+        self.write_mark()?;
+        self.sync_mark()
     }
 
     pub fn close(&mut self) {
@@ -133,26 +185,28 @@ impl<F: File> Segment<F> {
     /// Adds a record to the next commit, or says how many bytes it needs if they are not left.
     pub fn stage(&mut self, record: &Record) -> Result<Place, u64> {
         let place = self.push(&Entry::Record(Cow::Borrowed(record)));
-        if place.offset + place.bytes + SEAL_BYTES > self.size_bytes {
-            self.staged.truncate((place.offset - self.end) as usize);
+        let end = place.offset + place.bytes + CLOSE_BYTES;
+        if end.next_multiple_of(self.file.page_bytes()) > self.size_bytes {
+            self.staged.truncate((place.offset - self.manifest.end) as usize);
             return Err(place.bytes);
         }
         self.manifest.include(record, place.offset);
         Ok(place)
     }
 
-    /// Makes the staged records durable, and seals them. The seal rides on the next sync.
+    /// Makes the staged records durable, and marks them so. The mark rides on the next sync.
     pub fn commit(&mut self) -> io::Result<()> {
         if self.staged.is_empty() {
             return Ok(());
         }
-        self.write()?;
+        self.push_last(&Entry::Close(self.manifest.end));
+        self.write_staged()?;
         self.file.sync()?;
-        self.seal()
+        self.write_mark()
     }
 
-    pub fn sync_seal(&mut self) -> io::Result<()> {
-        if !std::mem::replace(&mut self.seal_is_durable, true) {
+    pub fn sync_mark(&mut self) -> io::Result<()> {
+        if !std::mem::replace(&mut self.mark_is_durable, true) {
             self.file.sync()?;
         }
         Ok(())
@@ -161,36 +215,54 @@ impl<F: File> Segment<F> {
     /// `None` if it has been damaged.
     pub fn load(&self, place: Place) -> io::Result<Option<Vote>> {
         let mut bytes = vec![0; place.bytes as usize];
-        self.file.read_at(place.offset, &mut bytes)?;
-        Ok(match entry_at(self.salt, place.offset, &bytes) {
+        read_around_errors(&self.file, place.offset, &mut bytes)?;
+        Ok(match entry_at(self.manifest.salt, place.offset, &bytes) {
             Some((Entry::Record(Cow::Owned(Record::Vote(vote))), _)) => Some(vote),
             _ => None,
         })
     }
 
     pub fn share_used(&self) -> f64 {
-        self.end as f64 / self.size_bytes.max(1) as f64
+        self.manifest.end as f64 / self.size_bytes.max(1) as f64
     }
 
-    fn seal(&mut self) -> io::Result<()> {
-        self.seal_is_durable = false;
-        self.push(&Entry::Seal);
-        self.write()
+    /// The marks take turns, so that a power cut which ruins this one leaves the one before.
+    fn write_mark(&mut self) -> io::Result<()> {
+        let (offset, page_bytes) = (self.marks[0], self.file.page_bytes() as usize);
+        let mut page = Vec::with_capacity(page_bytes);
+        let mark = Entry::Mark(self.manifest.end);
+        frame::append_value(self.manifest.salt.at(offset), &mut page, &mark);
+        page.resize(page_bytes, 0);
+        self.marks.reverse();
+        self.mark_is_durable = false;
+        self.file.write_at(offset, &page)
     }
 
     fn push(&mut self, entry: &Entry) -> Place {
         let start = self.staged.len();
-        let offset = self.end + start as u64;
-        frame::append_value(self.salt.at(offset), &mut self.staged, entry);
+        let offset = self.manifest.end + start as u64;
+        frame::append_value(self.manifest.salt.at(offset), &mut self.staged, entry);
         Place { segment: self.manifest.number, offset, bytes: (self.staged.len() - start) as u64 }
     }
 
-    fn write(&mut self) -> io::Result<()> {
-        self.file.write_at(self.end, &self.staged)?;
-        self.end += self.staged.len() as u64;
+    /// Pushes the last frame of a page. The padding is written too: the kernel would first read a
+    /// page that is written only in part, and the page may be unreadable.
+    fn push_last(&mut self, entry: &Entry) {
+        self.push(entry);
+        let padded_bytes = self.staged.len().next_multiple_of(self.file.page_bytes() as usize);
+        self.staged.resize(padded_bytes, 0);
+    }
+
+    fn write_staged(&mut self) -> io::Result<()> {
+        self.file.write_at(self.manifest.end, &self.staged)?;
+        self.manifest.end += self.staged.len() as u64;
         self.staged.clear();
         Ok(())
     }
+}
+
+pub fn frame_bytes(entry: &Entry) -> u64 {
+    (HEADER_BYTES + codec::encode(entry).len()) as u64
 }
 
 /// The entry that `bytes` start with, if they lay at `offset`, and the size of its frame.

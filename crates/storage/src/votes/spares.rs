@@ -159,8 +159,12 @@ impl<F: File> Spare<F> {
         if self.size_bytes >= size_bytes {
             return Ok(true);
         }
-        for offset in (self.size_bytes..size_bytes).step_by(ZEROS.len()) {
-            let zeros = &ZEROS[..STEP_BYTES.min(size_bytes - offset) as usize];
+        // Only whole pages are written, since a power cut may have left the last one unreadable.
+        let page_bytes = self.file.page_bytes();
+        let (start, end) =
+            (self.size_bytes / page_bytes * page_bytes, size_bytes.next_multiple_of(page_bytes));
+        for offset in (start..end).step_by(ZEROS.len()) {
+            let zeros = &ZEROS[..STEP_BYTES.min(end - offset) as usize];
             match self.file.write_at(offset, zeros) {
                 Err(error) if is_out_of_space(&error) => break,
                 outcome => outcome?,

@@ -1,0 +1,108 @@
+//! What can be read of one segment, and how much of that is known to have been synced.
+
+use std::io;
+
+use gridlog_protocol::codec;
+use gridlog_protocol::disk::Record;
+
+use super::ledger::Place;
+use super::segment::{Entry, FORMAT, Head, MARKS, entry_at};
+use crate::File;
+use crate::checkpoint::is_damage;
+use crate::frame::{self, HEADER_BYTES, PREAMBLE_BYTES, Salt};
+use crate::fs::{RetryingReader, read_around_errors};
+
+/// A segment whose preamble is sound.
+pub struct Opened<F> {
+    pub number: u64,
+    pub file: F,
+    pub salt: Salt,
+    /// `None` if it is damaged.
+    pub head: Option<Head>,
+    /// The start of the page after the head. Zero if the head is damaged.
+    first_mark: u64,
+}
+
+/// Every frame of a segment that verifies.
+#[derive(Default)]
+pub struct Scan {
+    pub records: Vec<(Place, Record)>,
+    /// All before this offset was synced, as a mark or a closing frame proves.
+    pub synced_end: u64,
+    /// From the first commit to this offset no frame is missing.
+    pub unbroken_end: u64,
+    /// Where the last frame or unreadable page ends.
+    pub used_end: u64,
+    /// The offsets of the marks, the older or invalid one first.
+    pub marks: [u64; MARKS as usize],
+    pub has_bad_page: bool,
+}
+
+impl<F: File> Opened<F> {
+    /// `None` if the preamble is damaged. One of another version is an error.
+    pub fn read(number: u64, file: F) -> io::Result<Option<Opened<F>>> {
+        let reader = &mut RetryingReader { file: &file, offset: 0 };
+        let Some(salt) = unless_damaged(FORMAT.read(reader))? else { return Ok(None) };
+        let mut payload = Vec::new();
+        let read = frame::read(salt.at(PREAMBLE_BYTES as u64), reader, &mut payload);
+        let entry = unless_damaged(read)?.and_then(|_| codec::decode(&payload).ok());
+        let head_end = (PREAMBLE_BYTES + HEADER_BYTES + payload.len()) as u64;
+        let (head, first_mark) = match entry {
+            Some(Entry::Head(head)) => {
+                (Some(head.into_owned()), head_end.next_multiple_of(file.page_bytes()))
+            }
+            _ => (None, 0),
+        };
+        Ok(Some(Opened { number, file, salt, head, first_mark }))
+    }
+
+    /// Reads up to `end`. Lengths cannot be trusted after a bad frame, so from there every offset
+    /// is tried. An unreadable page counts as a garbled one.
+    pub fn scan(&self, end: u64) -> io::Result<Scan> {
+        let mut bytes = vec![0; self.file.size()?.min(end) as usize];
+        let (_, bad_pages) = read_around_errors(&self.file, 0, &mut bytes)?;
+        let page_bytes = self.file.page_bytes();
+        let first_commit = self.first_mark + MARKS * page_bytes;
+        let mut scan = Scan {
+            synced_end: first_commit,
+            unbroken_end: first_commit,
+            used_end: bad_pages.last().map_or(0, |page| page.end),
+            marks: [self.first_mark, self.first_mark + page_bytes],
+            has_bad_page: !bad_pages.is_empty(),
+            records: Vec::new(),
+        };
+        let (mut offset, mut highest_mark) = (self.first_mark, 0);
+        while let Some(rest) = bytes.get(offset as usize..) {
+            let Some((entry, bytes)) = entry_at(self.salt, offset, rest) else {
+                offset += 1;
+                continue;
+            };
+            let mut next = (offset + bytes).next_multiple_of(page_bytes);
+            match entry {
+                Entry::Record(record) => {
+                    let place = Place { segment: self.number, offset, bytes };
+                    scan.records.push((place, record.into_owned()));
+                    next = offset + bytes;
+                }
+                Entry::Close(begun) => scan.synced_end = scan.synced_end.max(begun),
+                Entry::Mark(end) if end > highest_mark => {
+                    (highest_mark, scan.synced_end) = (end, scan.synced_end.max(end));
+                    scan.marks.sort_by_key(|&mark| mark == offset);
+                }
+                Entry::Mark(_) | Entry::Head(_) => {}
+            }
+            if offset == scan.unbroken_end {
+                scan.unbroken_end = next;
+            }
+            (offset, scan.used_end) = (next, scan.used_end.max(next));
+        }
+        Ok(scan)
+    }
+}
+
+fn unless_damaged<T>(read: io::Result<T>) -> io::Result<Option<T>> {
+    match read {
+        Err(error) if is_damage(&error) => Ok(None),
+        read => read.map(Some),
+    }
+}
