@@ -163,11 +163,21 @@ impl<F: File> Replay<F> {
         if let Some((size_bytes, marks)) = self.open_end {
             self.segments.get_mut(&newest).expect("it was read").reopen(size_bytes, marks)?;
         }
-        let Summary { whole, format, history, log, heir, promised, progress, membership } =
+        let Summary { whole, format, history, roster, log, heir, promised, progress, membership } =
             self.ledger.summary.clone();
         let votes = self.votes.into_values().filter(|vote| vote.slot > progress.trimmed).collect();
-        let recovered =
-            Recovered { whole, format, history, log, heir, promised, progress, membership, votes };
+        let recovered = Recovered {
+            whole,
+            format,
+            history,
+            roster,
+            log,
+            heir,
+            promised,
+            progress,
+            membership,
+            votes,
+        };
         let Replay { ledger, segments, unproven, open_end, .. } = self;
         let can_continue = open_end.is_some();
         Ok(Found { recovered, ledger, segments, newest, can_continue, unproven, unusable })
