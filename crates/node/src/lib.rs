@@ -139,7 +139,7 @@ fn check_and_remember_refusal(config: &Config, options: &Options) -> Result<Firs
 
 /// Whether some node has been formatted or started in this folder.
 pub fn is_claimed(data: &Path) -> bool {
-    DataDir::owner(data).is_some()
+    DataDir::is_claimed(data)
 }
 
 /// Runs a node until SIGTERM or SIGINT, or until it is removed from the cluster.

@@ -7,8 +7,8 @@ use gridlog_protocol::{ClusterId, GenesisHash, MachineId, MachineMismatch, Membe
 use serde::{Deserialize, Serialize};
 
 use crate::frame::{BadFrame, Format};
-use crate::fs::is_out_of_space;
-use crate::{Fs, RealFs};
+use crate::fs::{is_out_of_space, read_around_errors};
+use crate::{File, Fs, RealFs};
 
 const IDENTITY_FILE: &str = "identity";
 const IDENTITY: Format = Format { kind: *b"identity", version: 3 };
@@ -100,6 +100,12 @@ impl DataDir {
         DataDir::enter(path, identity, Ok(()))
     }
 
+    /// Whether some node has claimed this folder, even if its identity is damaged or is of another
+    /// release. Takes no lock and writes nothing.
+    pub fn is_claimed(path: &Path) -> bool {
+        path.join(IDENTITY_FILE).exists()
+    }
+
     /// Whose folder this is, if it has a readable identity. Takes no lock and writes nothing.
     pub fn owner(path: &Path) -> Option<Identity> {
         IDENTITY.decode(&fs::read(path.join(IDENTITY_FILE)).ok()?).ok()
@@ -114,7 +120,7 @@ impl DataDir {
     /// Call it before any vote or slot is stored. A record that is damaged is written again, and
     /// then only the peers' handshake guards this start.
     pub fn pin_genesis(&self, genesis: GenesisHash) -> Result<(), DataDirError> {
-        let pin = || match self.fs.read_file(GENESIS_FILE)?.map(|file| GENESIS.decode(&file)) {
+        let pin = || match self.read(GENESIS_FILE)?.map(|file| GENESIS.decode(&file)) {
             Some(Ok(pinned)) => (genesis == pinned).then_some(()).ok_or(Refusal::OtherGenesis),
             Some(Err(later @ BadFrame::UnknownVersion { .. })) => {
                 Err(io::Error::from(later).into())
@@ -128,7 +134,7 @@ impl DataDir {
 
     /// The last membership that was cached, unless it has been damaged: peers will tell it again.
     pub fn cached_membership(&self) -> io::Result<Option<Membership>> {
-        let Some(file) = self.fs.read_file(MEMBERSHIP_FILE)? else { return Ok(None) };
+        let Some(file) = self.read(MEMBERSHIP_FILE)? else { return Ok(None) };
         let warn = |error: &BadFrame| tracing::warn!(%error, "ignoring the cached membership");
         match MEMBERSHIP.decode(&file) {
             Err(later @ BadFrame::UnknownVersion { .. }) => Err(later.into()),
@@ -147,13 +153,24 @@ impl DataDir {
         }
     }
 
+    /// The whole of a small file, if it exists. A page that cannot be read counts as a garbled one.
+    fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        let file = match self.fs.open(name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            file => file?,
+        };
+        let mut bytes = vec![0; file.size()? as usize];
+        read_around_errors(&file, 0, &mut bytes)?;
+        Ok(Some(bytes))
+    }
+
     fn enter(
         path: &Path,
         identity: &Identity,
         if_claimed: Result<(), Refusal>,
     ) -> Result<DataDir, DataDirError> {
         let entered = DataDir::lock(path).and_then(|dir| {
-            match dir.fs.read_file(IDENTITY_FILE)? {
+            match dir.read(IDENTITY_FILE)? {
                 Some(file) => identity.expect(IDENTITY.decode(&file)?).and(if_claimed)?,
                 None => dir.claim(identity)?,
             }

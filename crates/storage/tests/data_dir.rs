@@ -4,6 +4,7 @@ use std::fs;
 
 use gridlog_protocol::{ClusterId, Grid, MachineId, Membership, Placement, ShardId};
 use gridlog_storage::data_dir::Refusal;
+use gridlog_storage::frame::Format;
 use gridlog_storage::{DataDir, Identity};
 
 fn identity(cluster: u64, node: &str) -> Identity {
@@ -39,6 +40,20 @@ fn a_folder_of_another_node_or_cluster_is_refused_and_left_alone() {
     let again = DataDir::format(path, &identity(1, "a")).unwrap_err();
     assert!(matches!(again.reason, Refusal::AlreadyFormatted));
     DataDir::open(path, &identity(1, "a")).unwrap();
+}
+
+#[test]
+fn a_folder_of_the_previous_release_is_refused_with_advice_and_left_alone() {
+    let (root, me) = (tempfile::tempdir().unwrap(), identity(1, "a"));
+    let old = Format { kind: *b"identity", version: 2 }.encode(&me);
+    fs::write(root.path().join("identity"), &old).unwrap();
+    for enter in [DataDir::open, DataDir::format] {
+        let said = enter(root.path(), &me).unwrap_err().to_string();
+        assert!(said.contains("back up the cluster with that release, and restore"), "{said}");
+    }
+    assert!(DataDir::is_claimed(root.path()));
+    assert_eq!(fs::read(root.path().join("identity")).unwrap(), old);
+    assert_eq!(fs::read_dir(root.path()).unwrap().count(), 1);
 }
 
 #[test]

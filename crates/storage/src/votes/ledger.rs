@@ -25,7 +25,7 @@ pub struct Summary {
 }
 
 /// Where a record's frame lies.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Place {
     pub segment: u64,
     pub offset: u64,

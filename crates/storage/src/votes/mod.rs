@@ -32,7 +32,7 @@ use gridlog_protocol::{FormatId, Slot, Ticket};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use self::ledger::{Ledger, Summary};
+use self::ledger::{Ledger, Place, Summary};
 pub use self::segment::VoteLogOwner;
 use self::segment::{Entry, Head, Name, Segment, frame_bytes};
 use self::spares::Spares;
@@ -163,8 +163,9 @@ impl<F: Fs> VoteLog<F> {
         };
         let has_unproven = !found.unproven.is_empty();
         // The new head sums up the other records.
-        let mut votes = found.unproven;
-        votes.retain(|record| matches!(record, Record::Vote(_)));
+        let is_live_vote = |(place, record): &(Place, Record)| matches!(record, Record::Vote(vote) if log.ledger.place_of(vote.slot) == Some(*place));
+        let votes: Vec<_> =
+            found.unproven.into_iter().filter(is_live_vote).map(|(_, vote)| vote).collect();
         if found.can_continue {
             log.mark_newest()?;
         } else if !log.begin_segment(&votes, 0)? && has_unproven {

@@ -11,7 +11,7 @@ use gridlog_protocol::wire::vote::VoteHeader;
 use super::VoteLogError;
 use super::ledger::{Ledger, Place, Summary};
 use super::scan::Opened;
-use super::segment::{MARKS, Manifest, Name, Segment, VoteLogOwner};
+use super::segment::{Manifest, Marks, Name, Segment, VoteLogOwner};
 use crate::{File, Fs};
 
 pub struct Found<F> {
@@ -23,7 +23,7 @@ pub struct Found<F> {
     pub can_continue: bool,
     /// Records that were read, but that no mark proves to be durable. A sync would not make them
     /// so, if an earlier one has failed. `recovered` and `ledger` count them, but no segment does.
-    pub unproven: Vec<Record>,
+    pub unproven: Vec<(Place, Record)>,
     /// The names of segments of which nothing is used.
     pub unusable: Vec<String>,
 }
@@ -33,11 +33,11 @@ struct Replay<F> {
     ledger: Ledger,
     votes: BTreeMap<Slot, VoteHeader>,
     segments: BTreeMap<u64, Segment<F>>,
-    unproven: Vec<Record>,
+    unproven: Vec<(Place, Record)>,
     /// What the newest head lists, if the segment that it heads is sound.
     expected: Option<Vec<Manifest>>,
     /// The size and marks of the newest segment, if nothing lies beyond what they prove.
-    open_end: Option<(u64, [u64; MARKS as usize])>,
+    open_end: Option<(u64, Marks)>,
 }
 
 pub fn recover<F: Fs>(fs: &F, owner: VoteLogOwner) -> Result<Found<F::File>, VoteLogError> {
@@ -53,10 +53,10 @@ pub fn recover<F: Fs>(fs: &F, owner: VoteLogOwner) -> Result<Found<F::File>, Vot
             Some(head) if segment.number < head.number => {
                 let is_it = |it: &&Manifest| (it.number, it.salt) == (segment.number, segment.salt);
                 if let Some(listed) = head.older.iter().find(is_it) {
-                    replay.older_segment(segment, listed.end)?;
+                    replay.older_segment(segment, Some(listed.end))?;
                 }
             }
-            _ if segment.number < newest => replay.older_segment(segment, u64::MAX)?,
+            _ if segment.number < newest => replay.older_segment(segment, None)?,
             _ => replay.newest_segment(segment)?,
         }
     }
@@ -95,9 +95,10 @@ impl<F: File> Replay<F> {
         Replay { ledger, votes, segments, unproven, expected: None, open_end: None }
     }
 
-    fn older_segment(&mut self, opened: Opened<F>, end: u64) -> io::Result<()> {
-        let scan = opened.scan(end)?;
-        let end = if end == u64::MAX { scan.used_end } else { end };
+    /// Its end is unknown if the heads of all later segments are damaged.
+    fn older_segment(&mut self, opened: Opened<F>, end: Option<u64>) -> io::Result<()> {
+        let scan = opened.scan(end.unwrap_or(u64::MAX))?;
+        let end = end.unwrap_or(scan.synced_end);
         self.segment(opened, end, scan.records, scan.has_bad_page);
         Ok(())
     }
@@ -107,13 +108,17 @@ impl<F: File> Replay<F> {
         let (mut scan, file_bytes) = (opened.scan(u64::MAX)?, opened.file.size()?);
         if let Some(head) = &opened.head
             && head.size_bytes <= file_bytes
+            // A power cut can ruin only the one that is being written.
+            && !scan.marks.is_empty()
             && scan.synced_end <= scan.unbroken_end
         {
             scan.records.retain(|(place, _)| place.offset < scan.unbroken_end);
             self.expected = Some(head.older.clone());
             // Later commits could join up with whatever a tear has left.
             let is_clean = scan.used_end <= scan.synced_end;
-            self.open_end = is_clean.then_some((head.size_bytes, scan.marks));
+            if let (true, &[(_, older), (_, newer)]) = (is_clean, &scan.marks[..]) {
+                self.open_end = Some((head.size_bytes, [newer, older]));
+            }
         }
         self.segment(opened, scan.synced_end, scan.records, scan.has_bad_page);
         Ok(())
@@ -137,7 +142,7 @@ impl<F: File> Replay<F> {
             if place.offset < end {
                 segment.manifest.include(&record, place.offset);
             } else {
-                self.unproven.push(record);
+                self.unproven.push((place, record));
             }
         }
         self.segments.insert(number, segment);

@@ -6,10 +6,10 @@ use gridlog_protocol::codec;
 use gridlog_protocol::disk::Record;
 
 use super::ledger::Place;
-use super::segment::{Entry, FORMAT, Head, MARKS, entry_at};
+use super::segment::{Entry, FORMAT, Head, PAGES_BEFORE_HEAD, entry_at};
 use crate::File;
 use crate::checkpoint::is_damage;
-use crate::frame::{self, HEADER_BYTES, PREAMBLE_BYTES, Salt};
+use crate::frame::{self, Salt};
 use crate::fs::{RetryingReader, read_around_errors};
 
 /// A segment whose preamble is sound.
@@ -19,8 +19,6 @@ pub struct Opened<F> {
     pub salt: Salt,
     /// `None` if it is damaged.
     pub head: Option<Head>,
-    /// The start of the page after the head. Zero if the head is damaged.
-    first_mark: u64,
 }
 
 /// Every frame of a segment that verifies.
@@ -29,12 +27,12 @@ pub struct Scan {
     pub records: Vec<(Place, Record)>,
     /// All before this offset was synced, as a mark or a closing frame proves.
     pub synced_end: u64,
-    /// From the first commit to this offset no frame is missing.
+    /// From the head to this offset no frame is missing.
     pub unbroken_end: u64,
     /// Where the last frame or unreadable page ends.
     pub used_end: u64,
-    /// The offsets of the marks, the older or invalid one first.
-    pub marks: [u64; MARKS as usize],
+    /// What each sound mark says, and where it lies. The older comes first.
+    pub marks: Vec<(u64, u64)>,
     pub has_bad_page: bool,
 }
 
@@ -44,16 +42,13 @@ impl<F: File> Opened<F> {
         let reader = &mut RetryingReader { file: &file, offset: 0 };
         let Some(salt) = unless_damaged(FORMAT.read(reader))? else { return Ok(None) };
         let mut payload = Vec::new();
-        let read = frame::read(salt.at(PREAMBLE_BYTES as u64), reader, &mut payload);
-        let entry = unless_damaged(read)?.and_then(|_| codec::decode(&payload).ok());
-        let head_end = (PREAMBLE_BYTES + HEADER_BYTES + payload.len()) as u64;
-        let (head, first_mark) = match entry {
-            Some(Entry::Head(head)) => {
-                (Some(head.into_owned()), head_end.next_multiple_of(file.page_bytes()))
-            }
-            _ => (None, 0),
+        reader.offset = PAGES_BEFORE_HEAD * file.page_bytes();
+        let read = frame::read(salt.at(reader.offset), reader, &mut payload);
+        let head = match unless_damaged(read)?.and_then(|_| codec::decode(&payload).ok()) {
+            Some(Entry::Head(head)) => Some(head.into_owned()),
+            _ => None,
         };
-        Ok(Some(Opened { number, file, salt, head, first_mark }))
+        Ok(Some(Opened { number, file, salt, head }))
     }
 
     /// Reads up to `end`. Lengths cannot be trusted after a bad frame, so from there every offset
@@ -62,16 +57,13 @@ impl<F: File> Opened<F> {
         let mut bytes = vec![0; self.file.size()?.min(end) as usize];
         let (_, bad_pages) = read_around_errors(&self.file, 0, &mut bytes)?;
         let page_bytes = self.file.page_bytes();
-        let first_commit = self.first_mark + MARKS * page_bytes;
         let mut scan = Scan {
-            synced_end: first_commit,
-            unbroken_end: first_commit,
+            unbroken_end: PAGES_BEFORE_HEAD * page_bytes,
             used_end: bad_pages.last().map_or(0, |page| page.end),
-            marks: [self.first_mark, self.first_mark + page_bytes],
             has_bad_page: !bad_pages.is_empty(),
-            records: Vec::new(),
+            ..Scan::default()
         };
-        let (mut offset, mut highest_mark) = (self.first_mark, 0);
+        let mut offset = page_bytes;
         while let Some(rest) = bytes.get(offset as usize..) {
             let Some((entry, bytes)) = entry_at(self.salt, offset, rest) else {
                 offset += 1;
@@ -85,17 +77,18 @@ impl<F: File> Opened<F> {
                     next = offset + bytes;
                 }
                 Entry::Close(begun) => scan.synced_end = scan.synced_end.max(begun),
-                Entry::Mark(end) if end > highest_mark => {
-                    (highest_mark, scan.synced_end) = (end, scan.synced_end.max(end));
-                    scan.marks.sort_by_key(|&mark| mark == offset);
+                Entry::Mark(end) => {
+                    scan.synced_end = scan.synced_end.max(end);
+                    scan.marks.push((end, offset));
                 }
-                Entry::Mark(_) | Entry::Head(_) => {}
+                Entry::Head(_) => {}
             }
             if offset == scan.unbroken_end {
                 scan.unbroken_end = next;
             }
             (offset, scan.used_end) = (next, scan.used_end.max(next));
         }
+        scan.marks.sort();
         Ok(scan)
     }
 }

@@ -1,11 +1,12 @@
 //! One file of the log. Its size never changes, so a sync has only data to write.
 //!
 //! ```text
-//! preamble, head | mark | mark | records, close | records, close | leftovers of an earlier use
+//! preamble | mark | mark | head | records, close | records, close | leftovers of an earlier use
 //! ```
 //!
 //! Each `|` is the start of a page. Apart from the marks, no page is written twice, since a power
-//! cut may ruin all of a page that is being written.
+//! cut may ruin all of a page that is being written. One stretch of damage cannot take both a
+//! mark and a commit without the head.
 
 use std::borrow::Cow;
 use std::{fmt, io};
@@ -17,14 +18,18 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::ledger::{Place, Summary};
-use crate::frame::{self, Format, HEADER_BYTES, PREAMBLE_BYTES, Salt};
+use crate::frame::{self, Format, HEADER_BYTES, Salt};
 use crate::fs::read_around_errors;
 use crate::{File, Fs};
 
 pub const FORMAT: Format = Format { kind: *b"votes   ", version: 3 };
 /// The most that the frame of an [`Entry::Close`] takes: a header, a tag and an offset.
 const CLOSE_BYTES: u64 = HEADER_BYTES as u64 + 1 + 10;
-pub const MARKS: u64 = 2;
+/// How many pages lie before the head: the preamble's, and the two marks'.
+pub const PAGES_BEFORE_HEAD: u64 = 3;
+
+/// The offset of the mark to write next, and that of the other, which is durable.
+pub type Marks = [u64; 2];
 
 /// The acceptor whose votes a log holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,9 +86,10 @@ pub struct Segment<F> {
     /// A page of it could not be read, so the file is not to be used again.
     pub has_bad_page: bool,
     size_bytes: u64,
+    /// Where it ended when this process began to add records.
+    start: u64,
     staged: Vec<u8>,
-    /// The offset of the mark to overwrite next, and then that of the other.
-    marks: [u64; MARKS as usize],
+    marks: Marks,
     mark_is_durable: bool,
 }
 
@@ -116,9 +122,9 @@ impl Name {
 impl Head {
     /// The size of the smallest segment with this head that has room for `record_bytes`.
     pub fn least_segment_bytes(&self, record_bytes: u64, page_bytes: u64) -> u64 {
-        let head = PREAMBLE_BYTES as u64 + frame_bytes(&Entry::Head(Cow::Borrowed(self)));
-        let pages = |bytes: u64| bytes.div_ceil(page_bytes);
-        (pages(head) + MARKS + pages(record_bytes + CLOSE_BYTES)) * page_bytes
+        let head_pages = frame_bytes(&Entry::Head(Cow::Borrowed(self))).div_ceil(page_bytes);
+        let commit_pages = (record_bytes + CLOSE_BYTES).div_ceil(page_bytes);
+        (PAGES_BEFORE_HEAD + head_pages + commit_pages) * page_bytes
     }
 }
 
@@ -145,35 +151,36 @@ impl<F: File> Segment<F> {
         records: &[Record],
     ) -> io::Result<(Segment<F>, Vec<Place>)> {
         let mut segment = Segment::closed(file, Manifest::empty(head.number, salt));
-        segment.size_bytes = head.size_bytes;
+        let page_bytes = segment.file.page_bytes();
+        (segment.size_bytes, segment.marks) = (head.size_bytes, [page_bytes, 2 * page_bytes]);
         segment.staged = FORMAT.preamble(salt);
+        segment.staged.resize((PAGES_BEFORE_HEAD * page_bytes) as usize, 0);
         segment.push_last(&Entry::Head(Cow::Borrowed(head)));
-        let (first_mark, page_bytes) = (segment.staged.len() as u64, segment.file.page_bytes());
-        segment.marks = [first_mark, first_mark + page_bytes];
-        segment.staged.resize((first_mark + MARKS * page_bytes) as usize, 0);
         let stage = |record| segment.stage(record).expect("the spare was chosen to fit them");
         let places: Vec<_> = records.iter().map(stage).collect();
         if !places.is_empty() {
             segment.push_last(&Entry::Close(0));
         }
         segment.write_staged()?;
+        segment.start = segment.manifest.end;
         // The marks may share this sync, since nobody reads a spare.
-        (0..MARKS).try_for_each(|_| segment.write_mark())?;
+        segment.write_mark()?;
+        segment.write_mark()?;
         segment.sync_mark()?;
         Ok((segment, places))
     }
 
     /// A segment that takes no more records.
     pub fn closed(file: F, manifest: Manifest) -> Segment<F> {
-        let (staged, marks) = Default::default();
+        let (size_bytes, start, staged, marks) = Default::default();
         let (has_bad_page, mark_is_durable) = (false, true);
-        Segment { file, manifest, has_bad_page, size_bytes: 0, staged, marks, mark_is_durable }
+        Segment { file, manifest, has_bad_page, size_bytes, start, staged, marks, mark_is_durable }
     }
 
     /// Takes records again from its end, before which everything is durable. The mark that says so
-    /// may itself be only in the cache, so the older one, which is the first of `marks`, repeats it.
-    pub fn reopen(&mut self, size_bytes: u64, marks: [u64; MARKS as usize]) -> io::Result<()> {
-        (self.size_bytes, self.marks) = (size_bytes, marks);
+    /// is the first of `marks`. It is written again, since a failed sync may have forgotten it.
+    pub fn reopen(&mut self, size_bytes: u64, marks: Marks) -> io::Result<()> {
+        (self.size_bytes, self.start, self.marks) = (size_bytes, self.manifest.end, marks);
         self.write_mark()?;
         self.sync_mark()
     }
@@ -222,8 +229,12 @@ impl<F: File> Segment<F> {
         })
     }
 
+    /// Of the room that it had for records.
     pub fn share_used(&self) -> f64 {
-        self.manifest.end as f64 / self.size_bytes.max(1) as f64
+        match self.size_bytes.saturating_sub(self.start) {
+            0 => 1.0,
+            room_bytes => (self.manifest.end - self.start) as f64 / room_bytes as f64,
+        }
     }
 
     /// The marks take turns, so that a power cut which ruins this one leaves the one before.

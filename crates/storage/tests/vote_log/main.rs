@@ -1,5 +1,7 @@
 //! The vote log against a plain model, on a disk that crashes, rots and fills.
 
+mod faults;
+
 use std::collections::BTreeMap;
 
 use gridlog_protocol::disk::{DiskEvent, DiskJob, LOAD_LIMIT_BYTES, Record, Recovered};
@@ -97,6 +99,7 @@ fn random_records(rng: &mut SmallRng, from: u64, count: u64) -> Vec<Record> {
 
 fn formatted() -> MemFs {
     let fs = MemFs::new();
+    fs.make_harsh(0);
     VoteLog::format(&fs, TINY).unwrap();
     fs
 }
@@ -244,7 +247,7 @@ fn damage_to_the_last_write_is_noticed_after_a_power_cut_once_the_log_has_been_i
 }
 
 #[test]
-fn a_damaged_seal_does_not_cost_the_write_after_it_even_if_that_one_loses_its_own() {
+fn earlier_damage_does_not_hide_a_later_write_even_if_that_one_loses_its_mark() {
     let before = formatted();
     write(&mut open(&before).0, &[vote(1, 1, 40)]);
     let name = segments(&before).pop().unwrap();
