@@ -56,6 +56,8 @@ pub fn recover<F: Fs>(fs: &F, owner: VoteLogOwner) -> Result<Found<F::File>, Vot
                     replay.older_segment(segment, Some(listed.end))?;
                 }
             }
+            // Nothing shows whose votes it holds.
+            _ if segment.head.is_none() => {}
             _ if segment.number < newest => replay.older_segment(segment, None)?,
             _ => replay.newest_segment(segment)?,
         }
