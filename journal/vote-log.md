@@ -34,6 +34,9 @@ cached) took 0.35 s.
 
 ## Torn or damaged
 
+The seals of this section have since given way to marks and padding. See
+[damaged-last-sector-passes-for-torn](bugs/damaged-last-sector-passes-for-torn.md).
+
 Unsynced writes may land in any order, so "a good record after a bad one" does not prove damage.
 Calling every bad frame damage is safe, but then a power cut under load would make every acceptor
 *lost* at once, and the cluster could not restart. Syncing a commit mark as well would double the

@@ -64,7 +64,8 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
         let owner = VoteLogOwner { cluster: config.cluster, node: me };
         let (log, recovered) = votes::open(dir.fs(), owner)?;
         check_same_log(recovered.log, &membership)?;
-        (Some(VoteWriter::spawn(log, post.clone())?), Some(recovered))
+        let post = post.clone();
+        (Some(VoteWriter::spawn(log, move |news| post.send(news))?), Some(recovered))
     } else {
         (None, None)
     };

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use gridlog_protocol::disk::{DiskEvent, DiskJob, Recovered};
 use gridlog_storage::{RealFs, VoteLog, VoteLogError, VoteLogOptions, VoteLogOwner};
 
-use crate::inbox::{News, Post};
+use crate::inbox::News;
 
 const TEND_PERIOD: Duration = Duration::from_millis(100);
 const ROOM_PERIOD: Duration = Duration::from_secs(1);
@@ -38,12 +38,15 @@ pub fn open(
 }
 
 impl VoteWriter {
-    pub fn spawn(log: VoteLog<RealFs>, post: Post) -> io::Result<VoteWriter> {
+    pub fn spawn(
+        log: VoteLog<RealFs>,
+        post: impl Fn(News) + Send + 'static,
+    ) -> io::Result<VoteWriter> {
         let (rounds, queue) = mpsc::channel();
         let thread = thread::Builder::new().name("votes".into()).spawn(move || {
             // After a failed sync nobody knows what the disk holds, so there is no second try.
             if let Err(error) = write(log, &queue, &post) {
-                post.send(News::Failed(error.into()));
+                post(News::Failed(error.into()));
             }
         })?;
         Ok(VoteWriter { round: Vec::new(), rounds: Some(rounds), thread: Some(thread) })
@@ -72,11 +75,11 @@ impl Drop for VoteWriter {
 fn write(
     mut log: VoteLog<RealFs>,
     queue: &Receiver<Vec<DiskJob>>,
-    post: &Post,
+    post: &impl Fn(News),
 ) -> Result<(), VoteLogError> {
     let report = |began: Instant, events: Vec<DiskEvent>| {
         if !events.is_empty() {
-            post.send(News::Disk(events, began.elapsed()));
+            post(News::Disk(events, began.elapsed()));
         }
     };
     loop {
@@ -90,5 +93,30 @@ fn write(
             Err(RecvTimeoutError::Disconnected) => return log.close(),
         }
         report(Instant::now(), log.tend()?);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlog_protocol::disk::Record;
+    use gridlog_protocol::{Ballot, Ticket};
+
+    use super::*;
+
+    #[test]
+    fn dropping_the_writer_waits_for_its_last_write() {
+        let root = tempfile::tempdir().unwrap();
+        let (data, owner) = (RealFs::new(root.path()).unwrap(), VoteLogOwner::default());
+        let (post, inbox) = mpsc::channel();
+        let mut writer =
+            VoteWriter::spawn(open(&data, owner).unwrap().0, move |news| _ = post.send(news))
+                .unwrap();
+        let ballot = Ballot { round: 7, ..Ballot::default() };
+        writer.push(DiskJob::Write(Ticket(1), vec![Record::Promise(ballot)]));
+        writer.flush();
+        drop(writer);
+        inbox.try_iter().for_each(drop);
+        assert!(matches!(inbox.try_recv(), Err(mpsc::TryRecvError::Disconnected)), "it runs on");
+        assert_eq!(open(&data, owner).unwrap().1.promised, ballot);
     }
 }
