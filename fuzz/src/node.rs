@@ -104,7 +104,7 @@ impl Node {
     fn start_in(first: Arc<Membership>, options: VoteLogOptions) -> (Node, ClientId) {
         let (vote_disk, replica_disk) = (MemFs::new(), MemFs::new());
         VoteLog::format(&vote_disk, options.clone()).unwrap();
-        let (votes, recovered) = VoteLog::open(&vote_disk, options, 1).unwrap();
+        let (votes, recovered) = VoteLog::open(&vote_disk, Default::default(), options, 1).unwrap();
         let host =
             Host::new(Context::new(ME, first.clone(), Settings::default(), 1), Some(recovered));
         let executor = executor_in(first, &replica_disk);

@@ -11,7 +11,7 @@ use crate::frame::{BadFrame, Format};
 use crate::fs::is_unreadable;
 
 pub(super) const NAME: &str = "machine";
-const FORMAT: Format = Format { kind: *b"machine ", version: 1 };
+const FORMAT: Format = Format { kind: *b"machine ", version: 2 };
 
 /// Labels the checkpoint in `folder` as `machine`'s. If it is another machine's, this fails and
 /// changes nothing. A label that is damaged or unreadable is written again.
