@@ -74,7 +74,7 @@ fn a_disk_is_good_again_without_a_restart_once_its_damage_has_been_found_and_rep
         while budget.replicas.contains_key(&damaged) {
             assert!(!world.env.is_calm(), "seed {seed}: the disk never counted as good again");
             world.run_until(world.env.now + STEP * 50).unwrap();
-            budget.review(&world.nodes[&damaged]);
+            budget.review(&world.nodes[&damaged], &world.env.oracle.log);
         }
         assert_eq!(world.nodes[&damaged].run, run);
         assert!(budget.allows_harm(peer, &world.env.oracle.log));
