@@ -128,6 +128,8 @@ impl EventLoop {
                 News::Replica(event) => self.edge.host.on_replica(event),
                 News::Observe(observer) => _ = observer.send(self.snapshot()),
                 News::Planned(status) => self.edge.host.cx.planner = status,
+                News::ShowMembership(asker) => _ = asker.send(self.edge.host.cx.membership.clone()),
+                News::MembershipFound(later) => self.edge.host.on_membership_found(later),
                 News::Stop if self.phase == Phase::Serving => {
                     tracing::info!("stopping: handing over work and sending clients elsewhere");
                     self.phase = Phase::Draining { until: now + DRAIN_LIMIT };

@@ -1,8 +1,10 @@
 //! How other threads reach the event loop.
 
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
+use gridlog_protocol::Membership;
 use gridlog_protocol::disk::DiskEvent;
 use gridlog_protocol::wire::planner::PlannerStatus;
 use gridlog_transport::Waker;
@@ -19,12 +21,15 @@ pub enum News {
     Observe(oneshot::Sender<Snapshot>),
     /// The planner's latest status, or `None` once it has stopped.
     Planned(Option<PlannerStatus>),
+    ShowMembership(oneshot::Sender<Arc<Membership>>),
+    /// A later membership than the node's, from one of its [seeds](crate::seeds).
+    MembershipFound(Arc<Membership>),
     Stop,
     Failed(NodeError),
 }
 
 /// Posting never blocks. The queue is bounded all the same: news answers the loop's own jobs, or
-/// one of a fixed number of HTTP connections, or comes from the planner a few times a second.
+/// one of a fixed number of HTTP connections, or comes from the planner or the seeds a few times a second.
 #[derive(Clone)]
 pub struct Post {
     sender: Sender<News>,

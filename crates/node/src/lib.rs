@@ -22,6 +22,7 @@ mod monitor;
 mod planning;
 mod recent;
 mod resident;
+mod seeds;
 mod share;
 mod snapshot;
 mod start;

@@ -24,7 +24,7 @@ use crate::gauges::Gauges;
 use crate::inbox::{News, Post, inbox};
 use crate::share::Share;
 use crate::votes::{self, VoteWriter};
-use crate::{NodeError, Options, joining, monitor, planning};
+use crate::{NodeError, Options, joining, monitor, planning, seeds};
 
 /// File descriptors that no connection may take. They are for the disk, HTTP and the status page.
 const FILES_RESERVED: u64 = 192;
@@ -48,13 +48,26 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
         checkpoint::claim_for(config.machine, &folder).map_err(NodeError::Replica)?;
     }
 
-    let mut endpoint = listen(config, options, me, &membership, tls.clone())?;
+    let cluster = Cluster::with_tls(config, tls.clone());
+    let (mut endpoint, membership) = match listen(config, options, me, &membership, tls.clone()) {
+        // A node that was moved while it was down cannot hear of that at its old address.
+        Err(error @ NodeError::Listen { .. }) if options.listen.is_none() => {
+            let asking = seeds::find_move(&cluster, &config.extra_seeds, me, &membership);
+            let moved = runtime.block_on(asking).ok_or(error)?;
+            dir.cache_membership(&moved).map_err(NodeError::Cache)?;
+            (listen(config, options, me, &moved, tls.clone())?, moved)
+        }
+        outcome => (outcome?, membership),
+    };
+    let member = &membership.nodes[&me];
     endpoint.set_membership(&membership);
     let http = options.http_listen.as_ref().unwrap_or(&member.http);
     let http = TcpListener::bind(http).map_err(cannot_listen(http))?;
     let (post, inbox) = inbox(endpoint.waker());
-    let cluster = Cluster::with_tls(config, tls.clone());
     cluster.directory().learn(membership.clone());
+    if !config.extra_seeds.is_empty() {
+        runtime.spawn(seeds::follow(cluster.clone(), config.extra_seeds.clone(), me, post.clone()));
+    }
     if let Some(planner) = options.planner.filter(|_| member.roles.contains(&Role::Leader)) {
         planning::spawn(planner, cluster.clone(), post.clone())?;
     }

@@ -4,6 +4,7 @@ mod gateway;
 mod lifecycle;
 mod monitoring;
 mod security;
+mod seeds;
 mod sidecars;
 mod site;
 mod tenants;

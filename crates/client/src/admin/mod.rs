@@ -107,6 +107,18 @@ async fn membership_at(cluster: &Cluster, address: &str) -> Result<(), Error> {
     Ok(())
 }
 
+/// The memberships of all the nodes that answer at these addresses. The directory learns none of them.
+pub async fn memberships_at(cluster: &Cluster, addresses: Vec<String>) -> Vec<Arc<Membership>> {
+    let answers = stream::iter(addresses).map(|address| async move {
+        match ask(cluster, &address, None, &Request::Membership { tag: Tag(0) }, PATIENCE).await {
+            Ok(Response::Membership { membership, .. }) => Some(membership),
+            _ => None,
+        }
+    });
+    let answers: Vec<_> = answers.buffer_unordered(SEEDS_AT_ONCE).collect().await;
+    answers.into_iter().flatten().collect()
+}
+
 /// One node's own membership, which may be of an earlier log than the one that others know.
 pub async fn node_membership(
     cluster: &Cluster,

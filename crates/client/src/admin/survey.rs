@@ -9,7 +9,7 @@ use gridlog_protocol::wire::status::{RevokedNames, Status};
 use gridlog_protocol::{Member, Membership, NodeId};
 use gridlog_transport::tls::Revoked;
 
-use super::{Error, membership, membership_at, node_status};
+use super::{Error, membership, membership_at, memberships_at, node_status};
 use crate::Cluster;
 
 /// Below the usual limit of 1,024 open files.
@@ -53,7 +53,17 @@ pub async fn status_in_turns(cluster: &Cluster, at_once: usize) -> Result<Survey
         // A failure here leaves the survey as the best that can be had.
         let servers = || survey.up().filter(|(_, member, _)| member.is_trusted());
         match servers().map(|(.., status)| status.epoch).max() {
-            Some(latest) if latest <= survey.membership.epoch => return Ok(survey),
+            Some(latest) if latest <= survey.membership.epoch && survey.leader().is_some() => {
+                return Ok(survey);
+            }
+            // The nodes that answer may have been left behind, and the cluster may serve without them.
+            Some(latest) if latest <= survey.membership.epoch => {
+                let is_member =
+                    |seed: &String| survey.nodes.values().any(|it| it.member.address == *seed);
+                let others = cluster.directory().seeds.iter().filter(|seed| !is_member(seed));
+                let found = memberships_at(cluster, others.cloned().collect()).await;
+                found.into_iter().for_each(|membership| cluster.directory().learn(membership));
+            }
             Some(latest) => {
                 let informed = servers().filter(|(.., status)| status.epoch == latest);
                 let addresses: Vec<_> = informed.map(|(_, member, _)| &member.address).collect();

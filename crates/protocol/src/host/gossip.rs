@@ -33,6 +33,7 @@ pub(super) struct Gossip {
     next_hello: Time,
     /// When a node that is not believed first showed a later epoch.
     first_unconfirmed: Option<Time>,
+    last_unconfirmed: Time,
 }
 
 enum Peer {
@@ -69,6 +70,7 @@ impl Gossip {
     /// It may also come from a stolen key, which must not keep that up for ever.
     pub fn on_unconfirmed_epoch(&mut self, epoch: Epoch, cx: &mut Context) {
         let since = *self.first_unconfirmed.get_or_insert(cx.now);
+        self.last_unconfirmed = cx.now;
         if cx.now.since(since) < UNCONFIRMED_EPOCH_TIME {
             cx.hear_of(epoch);
         }
@@ -77,6 +79,17 @@ impl Gossip {
             self.next_hello = soon;
             self.servers_skipped += 2;
         }
+    }
+
+    /// Tells an operator if such claims go on, although no server has confirmed them.
+    pub fn describe_unconfirmed(&self, cx: &Context) -> Option<String> {
+        let has_lasted =
+            self.last_unconfirmed.since(self.first_unconfirmed?) >= UNCONFIRMED_EPOCH_TIME;
+        (has_lasted && cx.now.since(self.last_unconfirmed) < UNCONFIRMED_EPOCH_TIME).then(|| {
+            "a node that is none of its servers shows a later membership. If they have all been \
+             replaced, put a present server in `seeds` and restart it; if not, a key may be stolen"
+                .into()
+        })
     }
 
     /// Takes note of a message that `peer` sent in `epoch`.

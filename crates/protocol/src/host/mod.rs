@@ -125,6 +125,15 @@ impl<R: ReplicaRole> Host<R> {
         }
     }
 
+    /// Takes a membership that the driver has found at a seed, as if a server had sent it.
+    pub fn on_membership_found(&mut self, membership: Arc<Membership>) {
+        let (log, epoch) = (membership.log, membership.epoch);
+        self.on_message(
+            self.cx.me,
+            Envelope { log, epoch, message: Message::Membership(membership) },
+        );
+    }
+
     /// As much of a message as its sender may say. The driver has asked [`Self::trust_in`], and so
     /// knows who the sender is if that is a member. Any node's key can claim an ID that is no member's.
     fn authorize_message(&mut self, from: NodeId, envelope: Envelope) -> Option<Envelope> {
@@ -315,6 +324,7 @@ impl<R: ReplicaRole> Host<R> {
         self.acceptor.iter().for_each(|acceptor| acceptor.status(&mut status, &self.cx));
         self.replica.iter().for_each(|replica| replica.role.status(&self.cx, &mut status));
         status.waiting.extend(self.describe_log());
+        status.waiting.extend(self.gossip.describe_unconfirmed(&self.cx));
         if status.is_cut_off {
             status.waiting.push("it cannot reach the rest of the cluster".into());
         }

@@ -183,3 +183,17 @@ fn a_node_that_an_unknown_one_tells_of_a_later_epoch_asks_every_server_that_it_k
         c.host("b1").cx.membership.epoch == Epoch(1)
     });
 }
+
+#[test]
+fn a_node_says_so_while_only_unknown_nodes_show_it_a_later_epoch() {
+    let mut c = Cluster::new(MAJORITY);
+    let says_so =
+        |c: &mut Cluster| c.host("b1").status().waiting.iter().any(|it| it.contains("seeds"));
+    for second in 0..8 {
+        send_from_next_epoch(&mut c, NodeId(999), "b1", false);
+        assert_eq!(says_so(&mut c), second >= 5, "after {second} s");
+        c.run_ms(1000);
+    }
+    c.run_ms(5000);
+    assert!(!says_so(&mut c));
+}
