@@ -64,6 +64,7 @@ pub struct Node {
     pub disk_stalled: bool,
     disk_jobs: VecDeque<DiskJob>,
     register: Register,
+    saves_at_once: bool,
 }
 
 /// Starting and stopping.
@@ -129,6 +130,11 @@ impl Cluster {
     /// From now on the replica restarts with all that it has applied, and must never give that up.
     pub fn keep_disk(&mut self, replica: &str) {
         self.node(replica).register.is_durable = true;
+    }
+
+    /// From now on the replica makes each slot durable as it applies it.
+    pub fn save_at_once(&mut self, replica: &str) {
+        self.node(replica).saves_at_once = true;
     }
 
     /// Makes all that the replica has applied durable, and returns how far that is.
@@ -220,6 +226,17 @@ impl Cluster {
         find(self).expect("just found")
     }
 
+    /// Delivers a message to a node that was paused just after it had read its clock at `paused_at`,
+    /// and that now finishes that round.
+    pub fn deliver_within_round(&mut self, sent: Sent, paused_at: Time) {
+        let (from, now) = (self.id(&sent.from), self.now);
+        let host = self.host(&sent.to);
+        host.cx.now = paused_at;
+        host.on_message(from, sent.envelope);
+        host.poll(|| now);
+        self.settle();
+    }
+
     /// Runs until the idle leader has ticked, so that the next slot is the script's to fill.
     pub fn after_tick(&mut self) {
         self.next("l > p Propose");
@@ -252,7 +269,7 @@ impl Cluster {
         while let Some(job) = node.disk_jobs.pop_front_if(|_| !node.disk_stalled) {
             host.on_disk(node.disk.run(job));
         }
-        let wake = host.poll();
+        let wake = host.poll(|| now);
         let effects = std::mem::take(&mut host.cx.effects);
         let busy = wake <= now || !effects.is_empty();
         effects.into_iter().for_each(|effect| self.carry_out(name, effect));
@@ -274,6 +291,9 @@ impl Cluster {
                 let (me, before) = (self.id(name), self.log(name).len());
                 if let Some(event) = self.node(name).register.run(job, me) {
                     self.host(name).on_replica(event);
+                }
+                if self.node(name).saves_at_once {
+                    self.checkpoint(name);
                 }
                 self.check_agreement(name, before);
             }
