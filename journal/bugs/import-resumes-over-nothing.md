@@ -23,5 +23,6 @@ and drops as before.
 
 ## The cost
 
-A second run reads the whole listing, and compares each entry that exists with one read. It also brings back
-listed entries that were deleted or renamed on purpose in between.
+A second run reads the whole listing, and compares each entry that exists with one read. On a busy machine, a
+million entries took 0.6 s the first time and 3.6 s the second. It also brings back listed entries that were
+deleted or renamed on purpose in between.

@@ -23,8 +23,9 @@ those that are not copied.
 
 ## The test
 
-`a_replica_that_is_loading_is_waited_for` and `a_replica_that_is_down_or_damaged_is_left_out_only_by_name` in
-`crates/cli/tests/data/salvage.rs`. The tests in `earlier_log.rs` that leave replicas down now name them.
+`a_replica_that_is_loading_is_waited_for`, `a_replica_that_is_down_or_damaged_is_left_out_only_by_name` and
+`a_replica_that_was_outvoted_is_left_out_only_by_name` in `crates/cli/tests/data/salvage.rs`. The tests in
+`earlier_log.rs` that leave replicas down now name them.
 
 ## The cost
 

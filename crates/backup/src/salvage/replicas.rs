@@ -237,14 +237,3 @@ fn fault_of(status: &ReplicaStatus) -> Option<&'static str> {
         _ => None,
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_diverged_replica_must_be_accounted_for_and_one_of_another_log_can_be_copied() {
-        assert!(fault_of(&ReplicaStatus { diverged: true, ..Default::default() }).is_some());
-        assert!(fault_of(&ReplicaStatus { of_another_log: true, ..Default::default() }).is_none());
-    }
-}

@@ -77,6 +77,16 @@ async fn a_replica_that_is_down_or_damaged_is_left_out_only_by_name() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_that_was_outvoted_is_left_out_only_by_name() {
+    let mut site = with_one_replica_behind().await;
+    let folder = site.nodes.data_dir(AHEAD).join("replica");
+    fs::rename(folder.join("sound"), folder.join("outvoted-1")).unwrap();
+    start_and_load(&mut site, &[AHEAD]).await;
+    site.refuses(BACKUP, &format!("{AHEAD} has diverged"));
+    site.run(&format!("{BACKUP} --without {AHEAD}"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_replica_with_an_empty_folder_does_not_stand_in_the_way() {
     let mut site = with_one_replica_behind().await;
     fs::remove_dir_all(site.nodes.data_dir(AHEAD)).unwrap();
