@@ -35,7 +35,14 @@ fn verdict_if_serving(replicas: [Option<&[(u64, u64)]>; 3], serving: bool) -> Ve
             },
         )
     });
-    Verdict::of(&Survey { nodes: nodes.collect(), membership: membership.into() }, Slot(20))
+    Verdict::of(
+        &Survey {
+            nodes: nodes.collect(),
+            membership: membership.into(),
+            revoked: Default::default(),
+        },
+        Slot(20),
+    )
 }
 
 #[test]

@@ -10,7 +10,7 @@ use gridlog_cluster::{Config, Layout};
 use gridlog_execution::GlobalState;
 use gridlog_protocol::{Generation, Position};
 use gridlog_storage::RealFs;
-use gridlog_storage::checkpoint::Files;
+use gridlog_storage::checkpoint::{Files, Owner};
 
 use crate::bucket::Bucket;
 use crate::site::{LONG, Site, small, succeed};
@@ -215,10 +215,12 @@ async fn a_restore_that_fails_uses_up_no_generation_even_if_nothing_may_be_delet
 fn skip_to(dir: &Path, position: Position) {
     let config = Config::load(dir.join("cluster.toml")).unwrap();
     for member in config.first.nodes.values().filter(|member| member.shard.is_some()) {
-        let files = Files::new(RealFs::new(dir.join(&member.name).join("replica")).unwrap());
-        let global: GlobalState = files.read_manifest(&files.scan().unwrap()).unwrap().unwrap();
-        let global = global.reborn(&config.first, config.restored_at(), position);
-        files.write_manifest(global.slot(), &global, &mut |_| Ok(())).unwrap();
+        let owner = Owner { cluster: config.cluster, shard: member.shard.unwrap() };
+        let files = Files::new(RealFs::new(dir.join(&member.name).join("replica")).unwrap(), owner);
+        let mut manifest =
+            files.read_manifest::<GlobalState>(&files.scan().unwrap()).unwrap().unwrap();
+        manifest.global = manifest.global.reborn(&config.first, config.restored_at(), position);
+        files.write_manifest(manifest, &mut |_| Ok(())).unwrap();
     }
 }
 

@@ -14,6 +14,7 @@ mod moves;
 mod refusals;
 mod routing;
 mod salvage;
+mod seeds;
 mod site;
 mod spread_feed;
 mod tenants;

@@ -63,12 +63,16 @@ struct Conn {
 
 pub struct World {
     pub session: Session,
+    /// The one that its nodes belong to.
+    pub cluster: ClusterId,
     pub membership: Arc<Membership>,
     pub health: BTreeMap<NodeId, Health>,
     pub redirect: Option<NodeId>,
     /// The fates of the next attempts, and of those after them.
     pub script: VecDeque<Fate>,
     pub otherwise: Fate,
+    /// Every attempt at this write is lost.
+    pub stuck: Option<(ClientId, Seq)>,
     /// How long a batcher takes to read each request from a connection.
     pub reading_us: u64,
     pub now_ms: u64,
@@ -119,11 +123,13 @@ impl World {
     ) -> World {
         World {
             session: Session::new(directory, options, seed),
+            cluster: CLUSTER,
             membership,
             health: BTreeMap::new(),
             redirect: None,
             script: VecDeque::new(),
             otherwise: Fate::Answered(1),
+            stuck: None,
             reading_us: 0,
             now_ms: 0,
             attempts: Vec::new(),
@@ -258,7 +264,7 @@ impl World {
             if is_new {
                 let machine = MachineId::constant("test", 1);
                 let identity =
-                    Identity { cluster: CLUSTER, machine, genesis: Default::default(), node };
+                    Identity { cluster: self.cluster, machine, genesis: Default::default(), node };
                 let greeting = Greeting::take(&mut bytes).unwrap().unwrap();
                 let mut reply = Vec::new();
                 Reply(greeting.check(identity).map(|()| identity)).append(&mut reply);
@@ -334,7 +340,9 @@ impl World {
             }
             Request::Write { tag, client, seq, floor, command, .. } => {
                 self.attempts.push(Attempt { at_ms, batcher, client, seq: seq.0, floor: floor.0 });
-                self.execute(link, tag, command);
+                if self.stuck != Some((client, seq)) {
+                    self.execute(link, tag, command);
+                }
             }
             Request::Admin { .. } | Request::ActFor { .. } => panic!("a session gives no orders"),
         }
