@@ -116,11 +116,16 @@ fn fill(from: &mut impl io::Read, length: usize, buffer: &mut Vec<u8>) -> io::Re
     io::Read::read_to_end(&mut io::Read::take(from, length as u64), buffer)
 }
 
+/// Whether these bytes could be a frame's header, with some salt.
+pub fn may_be_header(header: &[u8; HEADER_BYTES]) -> bool {
+    let length = u32::from_le_bytes([header[0], header[1], header[2], header[3]]);
+    header[4] & 1 == 1 && length as usize <= MAX_PAYLOAD_BYTES
+}
+
 fn payload_length(salt: Salt, header: &[u8; HEADER_BYTES]) -> Result<usize, BadFrame> {
     let encoded = [header[0], header[1], header[2], header[3]];
     let length = u32::from_le_bytes(encoded) as usize;
-    let plausible = header[4] & 1 == 1 && length <= MAX_PAYLOAD_BYTES;
-    let sound = plausible && header[4..8] == salt.length_check(encoded);
+    let sound = may_be_header(header) && header[4..8] == salt.length_check(encoded);
     sound.then_some(length).ok_or(BadFrame::Damaged)
 }
 

@@ -182,7 +182,7 @@ async fn ask(cluster: &Cluster, known: &Membership, node: NodeId, order: &Salvag
     let patience = if is_wanted { order.patience } else { Duration::ZERO };
     let (mut heard, mut has_told) = (Instant::now(), false);
     loop {
-        match report_of(cluster, known, node).await {
+        match report_of(cluster, known, node, order).await {
             Ok((_, true)) if is_wanted => {
                 if !std::mem::replace(&mut has_told, true) {
                     (order.on_loading)(name);
@@ -205,12 +205,13 @@ async fn report_of(
     cluster: &Cluster,
     known: &Membership,
     node: NodeId,
+    order: &Salvage<'_>,
 ) -> Result<(Report, bool), admin::Error> {
     let status = admin::node_status(cluster, known, node).await?.replica;
     let (status, shard) = status.zip(known.nodes[&node].shard).ok_or(admin::Error::Unexpected)?;
     let membership = Some(admin::node_membership(cluster, known, node).await?);
     let ReplicaStatus { on_disk, applied, is_loading, .. } = status;
-    let holding = match (fault_of(&status), status.log) {
+    let holding = match (fault_of(&status, order), status.log) {
         (Some(fault), _) => Holding::Unknown(fault.into()),
         (None, None) => Holding::Nothing,
         (None, Some(log)) => {
@@ -228,12 +229,15 @@ async fn report_of(
     Ok((Report { holding, membership }, is_loading))
 }
 
-fn fault_of(status: &ReplicaStatus) -> Option<&'static str> {
+fn fault_of(status: &ReplicaStatus, order: &Salvage<'_>) -> Option<&'static str> {
     match status {
         ReplicaStatus { is_loading: true, .. } => Some("is loading"),
         ReplicaStatus { is_damaged: true, .. } => Some("has a damaged checkpoint"),
         // The majority that outvoted it may be the ones that are wrong.
         ReplicaStatus { diverged: true, .. } => Some("has diverged from its peers"),
+        ReplicaStatus { is_cut_short: true, .. } if !order.may_drop_writes => Some(
+            "has a journal that is damaged before its end (--allow-dropped takes what is before that)",
+        ),
         _ => None,
     }
 }

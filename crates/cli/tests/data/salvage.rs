@@ -87,6 +87,42 @@ async fn a_replica_that_was_outvoted_is_left_out_only_by_name() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_journal_that_is_damaged_before_its_end_is_copied_only_by_consent() {
+    const PAGE_BYTES: usize = 4096;
+    // The header, the start of a save, and the middle of the largest save.
+    for place in ["header", "page", "bulk"] {
+        let mut site = Site::with_long_journals(&Layout { replicas: Some(1), ..sharded(1) }).await;
+        site.files.mkdir("/early").await.unwrap();
+        wait_until_saved(&site).await;
+        fill_bulk(&site.files).await;
+        wait_until_saved(&site).await;
+        site.files.mkdir("/late").await.unwrap();
+        wait_until_saved(&site).await;
+        site.nodes.kill_all();
+
+        let files = fs::read_dir(site.nodes.data_dir(BEHIND).join("replica")).unwrap();
+        let journal =
+            files.map(|it| it.unwrap().path()).max_by_key(|it| it.metadata().unwrap().len());
+        let journal = journal.unwrap();
+        let mut bytes = fs::read(&journal).unwrap();
+        let start = match place {
+            "header" => 0,
+            "page" => PAGE_BYTES,
+            _ => bytes.len() / 2,
+        };
+        bytes[start..start + PAGE_BYTES].iter_mut().for_each(|byte| *byte = !*byte);
+        fs::write(journal, bytes).unwrap();
+        start_and_load(&mut site, &[BEHIND]).await;
+        site.refuses(BACKUP, "damaged before its end");
+        if place == "bulk" {
+            site.run(&format!("{BACKUP} --allow-dropped"));
+            let new = Site::restored(site.command("restore --from saved"), "--plain").await;
+            new.files.stat("/early").await.unwrap();
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_replica_with_an_empty_folder_does_not_stand_in_the_way() {
     let mut site = with_one_replica_behind().await;
     fs::remove_dir_all(site.nodes.data_dir(AHEAD)).unwrap();

@@ -110,6 +110,8 @@ pub struct ReplicaStatus {
     pub is_loading: bool,
     /// Its disk could not be loaded, and may still hold slots that no other has.
     pub is_damaged: bool,
+    /// Its journal has slots after `applied`, which damage or a gap keeps it from replaying.
+    pub is_cut_short: bool,
     /// The highest slot that it knows to be chosen.
     pub known: Slot,
     pub applied: Slot,

@@ -107,6 +107,7 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
             log,
             is_partial_copy: slot == Slot::default() && self.logs.is_empty(),
             met_unreadable: journal.met_unreadable(),
+            is_cut_short: journal.was_cut_short(),
             whole_at,
             manifest_slot,
             pending_imports,

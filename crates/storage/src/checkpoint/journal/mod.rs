@@ -51,6 +51,7 @@ pub struct Journal<F: Fs> {
     /// manifest covers them.
     kept_after: Slot,
     met_unreadable: bool,
+    is_cut_short: bool,
     damage_count: u64,
 }
 
@@ -84,6 +85,12 @@ impl<F: Fs> Journal<F> {
     /// Whether a read gave `EIO` while the journal was opened. It may reach further another time.
     pub fn met_unreadable(&self) -> bool {
         self.met_unreadable
+    }
+
+    /// Whether the files showed, when the journal was opened, that it had gone on beyond the last slot
+    /// that could be replayed. Damage to the very last save looks like a torn tail, and does not show.
+    pub fn was_cut_short(&self) -> bool {
+        self.is_cut_short || self.met_unreadable
     }
 
     /// Whether a read has found damage in a segment that a restart would need.

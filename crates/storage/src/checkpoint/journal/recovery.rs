@@ -12,9 +12,9 @@ use gridlog_protocol::Slot;
 use gridlog_protocol::wire::value::Value;
 
 use super::Journal;
-use super::segment::{Name, Segment};
+use super::segment::{End, Header, Name, Segment};
 use crate::checkpoint::{Owner, is_damage, never_damage};
-use crate::fs::is_unreadable;
+use crate::fs::{RetryingReader, is_unreadable};
 use crate::{File, Fs};
 
 impl<F: Fs> Journal<F> {
@@ -45,6 +45,7 @@ impl<F: Fs> Journal<F> {
             recycles: false,
             kept_after: Slot::MAX,
             met_unreadable: false,
+            is_cut_short: false,
             damage_count: 0,
         };
         journal.recover(&names, replay).map_err(never_damage)?;
@@ -54,24 +55,48 @@ impl<F: Fs> Journal<F> {
     fn recover(&mut self, names: &[Name], mut replay: impl FnMut(Slot, Value)) -> io::Result<()> {
         let (covered, rest) = names.split_at(self.count_covered(names)?);
         let mut through = self.manifest_slot;
+        // The segments that no other goes on from, each with its end unless it has no header.
+        let mut last_read = Vec::new();
         for &name in rest {
+            let mut end = None;
             let each = |slot, value: &Value| {
                 if slot > through {
                     replay(slot, value.clone());
                 }
             };
-            let read = if name.first <= through.next() { self.read(name, each)? } else { None };
+            let read =
+                if name.first <= through.next() { self.read(name, each, &mut end)? } else { None };
             match read {
                 // Of two segments that end alike, the newer is the one that was proven durable.
                 Some((segment, last_save)) if segment.last >= through => {
+                    if segment.last > through {
+                        last_read.clear();
+                    }
                     (through, self.uncopied) = (segment.last, last_save);
                     self.push(segment);
                 }
                 _ => self.set_aside.push(name),
             }
+            last_read.push((name, end));
+        }
+        for (name, end) in last_read {
+            self.is_cut_short |= name.first > through.next() || self.hides_slots(name, end)?;
         }
         covered.iter().try_for_each(|name| self.fs.remove(&name.to_string()))?;
         self.finish_copy().map(drop)
+    }
+
+    /// Whether a segment that has been read as far as `end` shows signs of having gone further.
+    fn hides_slots(&self, name: Name, end: Option<End>) -> io::Result<bool> {
+        let file = &self.fs.open(&name.to_string())?;
+        match end {
+            Some(end) => end.has_later_save(file),
+            // A new file may be empty, and a reused one may still have its old header.
+            None => {
+                Ok(file.size()? > 0
+                    && Header::read(&mut RetryingReader { file, offset: 0 }).is_err())
+            }
+        }
     }
 
     /// How many of the segments are known to hold no slot after the manifest's, from the header of
@@ -95,6 +120,7 @@ impl<F: Fs> Journal<F> {
         &mut self,
         name: Name,
         mut each: impl FnMut(Slot, &Value),
+        end: &mut Option<End>,
     ) -> io::Result<Option<(Segment, Vec<(Slot, Value)>)>> {
         let file = self.fs.open(&name.to_string())?;
         let opened = Segment::open(&file, self.owner, name);
@@ -109,6 +135,7 @@ impl<F: Fs> Journal<F> {
             each(slot, &value);
             save.push((slot, value));
         }
+        *end = Some(records.end());
         let is_needed = !save.is_empty() && segment.last > self.manifest_slot;
         Ok(is_needed.then_some((segment, save)))
     }

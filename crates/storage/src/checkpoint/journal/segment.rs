@@ -224,7 +224,57 @@ pub struct Records<'a, D> {
     payload: Vec<u8>,
 }
 
+/// Where the readable frames of a segment end.
+#[derive(Clone, Copy)]
+pub struct End {
+    salt: Salt,
+    /// The first slot that could not be read, and the offset of its frame.
+    slot: Slot,
+    offset: u64,
+}
+
+impl End {
+    /// A reused file has old frames beyond its end, and each must be tried with many slots. These
+    /// bound that work, at the price of missing a save that is very far from the damage.
+    const MOST_CANDIDATES: usize = 256;
+    const MOST_SLOTS: u64 = 1 << 14;
+
+    /// Whether a later page begins a save of this segment. A save is begun only once the one before
+    /// it has been synced, so the bad frame is then damage, and not a torn tail.
+    pub fn has_later_save(self, file: &impl File) -> io::Result<bool> {
+        let (page, size) = (file.page_bytes(), file.size()?);
+        let mut candidates = 0;
+        for offset in ((self.offset + 1).next_multiple_of(page)..size).step_by(page as usize) {
+            let mut header = [0; HEADER_BYTES];
+            if file.read_at(offset, &mut header).is_err() || !frame::may_be_header(&header) {
+                continue;
+            }
+            let most_slots = ((offset - self.offset) / HEADER_BYTES as u64).min(End::MOST_SLOTS);
+            let salts =
+                (0..=most_slots).map(|later| salt_of(self.salt, self.slot.plus(later), offset));
+            // The header alone is a truncated frame if the salt is right.
+            let mut likely =
+                salts.filter(|&it| frame::split(it, &header) == Err(BadFrame::Truncated));
+            let read =
+                |salt| frame::read(salt, &mut RetryingReader { file, offset }, &mut Vec::new());
+            if likely.any(|salt| read(salt).is_ok()) {
+                return Ok(true);
+            }
+            candidates += 1;
+            if candidates == End::MOST_CANDIDATES {
+                break;
+            }
+        }
+        Ok(false)
+    }
+}
+
 impl<D: File> Records<'_, D> {
+    /// Call it once [`next`](Self::next) has failed.
+    pub fn end(&self) -> End {
+        End { salt: self.salt, slot: self.slot, offset: self.offset }
+    }
+
     /// The next slot. The end of the file is a bad frame like any other.
     pub fn next(&mut self) -> io::Result<(Slot, Value)> {
         let slot = self.slot;
