@@ -67,13 +67,13 @@ class Gateway:
         self.address, self._tls, self._cluster = address, tls, cluster
         # A write to a dead gateway would be in doubt, so one that has failed is checked first.
         self.answering = False
-        self._is_closed = False
+        self.is_closed = False
         # A forked process must neither use nor close a connection that it shares with its parent.
         self._links: dict[Process, tuple[grpc.Channel, NamespaceStub]] = {}
         self._dial()
 
     def close(self) -> None:
-        self._is_closed = True
+        self.is_closed = True
         if link := self._links.get(this_process()):
             link[0].close()
 
@@ -105,7 +105,7 @@ class Gateway:
 
     def check(self, deadline: float) -> None:
         """Every gateway is checked before its first call, so that call can name the cluster."""
-        if self._is_closed:
+        if self.is_closed:
             raise Closed("the client is closed")
         if self.answering:
             return
@@ -118,7 +118,7 @@ class Gateway:
             self._dial()
             raise errors.Unavailable(f"{self.address}: {error.details()}") from error
         except ValueError as error:
-            if not self._is_closed:
+            if not self.is_closed:
                 raise
             raise Closed("the client is closed") from error
         is_serving = report.status == health_pb2.HealthCheckResponse.SERVING
@@ -147,7 +147,7 @@ class Gateway:
         except grpc.RpcError as error:
             raise self.verdict(error) from error
         except ValueError as error:
-            if not self._is_closed:
+            if not self.is_closed:
                 raise
             # Another thread closed the channel, and the request may have been sent by then.
             raise errors.Unknown("the client was closed during the call") from error

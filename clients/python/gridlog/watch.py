@@ -77,7 +77,9 @@ def _responses(gateway: Gateway, request: pb.WatchRequest) -> Iterator[pb.WatchR
     def cancel_if_silent():
         while not ended.wait(LONGEST_SILENCE / 5) and stream.is_active():
             since = waiting_since
-            if since is not None and time.monotonic() - since > LONGEST_SILENCE:
+            is_silent = since is not None and time.monotonic() - since > LONGEST_SILENCE
+            # Closing a gateway does not reach a stream on a channel that has been replaced.
+            if is_silent or gateway.is_closed:
                 stream.cancel()
 
     threading.Thread(target=cancel_if_silent, name=f"watch of {request.path}", daemon=True).start()
