@@ -15,10 +15,10 @@ use gridlog_storage::frame::Format;
 use serde::{Deserialize, Serialize};
 
 use crate::place::{Part, checksum};
-use crate::{Error, Place, release_0_1};
+use crate::{Error, Place, format_2, release_0_1};
 
 const NAME: &str = "manifest.json";
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 /// The manifest version of release 0.1.
 const OLDEST_VERSION: u32 = 1;
 /// The format of a journal part, which is one list of log values.
@@ -49,7 +49,7 @@ pub struct Manifest {
     pub uneven: Option<Uneven>,
     /// The membership when the backup was taken. Older backups lack it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) membership: Option<Membership>,
+    pub(crate) membership: Option<format_2::Membership>,
     /// Whether the operator has said what session TTL the replicas of release 0.1 ran with.
     #[serde(skip)]
     pub(crate) is_ttl_confirmed: bool,
@@ -117,10 +117,18 @@ impl Manifest {
         Ok(sealed.backup)
     }
 
+    /// Finishes the backup, unless another has been finished in `place` since this one began.
     pub(crate) async fn write(&self, place: &Place) -> Result<(), Error> {
         let checksum = checksum(&codec::encode(self));
         let sealed = Sealed { version: VERSION, checksum, backup: self };
-        place.put(NAME, serde_json::to_vec_pretty(&sealed).expect("it is plain data")).await
+        let text = serde_json::to_vec_pretty(&sealed).expect("it is plain data");
+        if place.create(NAME, text).await? {
+            return Ok(());
+        }
+        for part in self.shards.iter().flat_map(ShardCopy::parts) {
+            place.discard(&part.name).await;
+        }
+        Err(Error::Occupied(place.to_string()))
     }
 
     /// The configuration of the cluster that was copied.
@@ -168,7 +176,8 @@ impl Manifest {
 
     /// The latest membership that is known of the cluster that was copied.
     pub fn membership(&self) -> Membership {
-        self.membership.clone().unwrap_or_else(|| Membership::clone(&self.config().first))
+        let recorded = self.membership.clone().map(format_2::Membership::upgrade);
+        recorded.unwrap_or_else(|| Membership::clone(&self.config().first))
     }
 
     /// The generation of the cluster that was copied.

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gridlog_flow::Shares;
-use smallvec::SmallVec;
 
 use super::admission::{Admission, Resource};
 use crate::peers::{DOWN, OUT_OF_REACH, Pool};
@@ -137,11 +136,8 @@ impl Shards {
         bytes: usize,
         cx: &Context,
     ) -> Result<usize, Refusal> {
-        let seeing = partitions.iter().flat_map(|&it| cx.membership.placement.shards_seeing(it));
-        let mut shards: SmallVec<[ShardId; 8]> = seeing.collect();
-        shards.sort_unstable();
-        shards.dedup();
-        (bytes * shards.len() <= MAX_COPIES_BYTES).then_some(shards.len()).ok_or(Refusal::Invalid)
+        let copies = cx.membership.placement.count_shards_seeing(partitions);
+        (bytes * copies <= MAX_COPIES_BYTES).then_some(copies).ok_or(Refusal::Invalid)
     }
 
     /// `None` if the shard no longer holds anything.
@@ -274,11 +270,11 @@ impl Shards {
     }
 }
 
-/// A batch goes to one of the proxies, one replica of each shard, or a read quorum of each column.
+/// A batch goes to one of the proxies, one replica of each shard, or a read quorum.
 fn fan_in(cx: &Context) -> usize {
     let (membership, grid) = (&cx.membership, &cx.membership.grid);
     let batchers = membership.with_role(Role::Batcher).count();
     let copies = membership.replicas_by_shard().values().map(Vec::len).min().unwrap_or(1);
     let at_proxy_or_replica = batchers / copies.min(membership.with_role(Role::Proxy).count());
-    at_proxy_or_replica.max(batchers * grid.read_quorum() / grid.rows())
+    at_proxy_or_replica.max(batchers * grid.read_quorum_size() / grid.acceptors().count())
 }

@@ -23,8 +23,10 @@ use crate::proxy::Proxy;
 use crate::unbatcher::{self, Duplicates, Unbatcher};
 use crate::wire::message::{Envelope, Found, Message, ToBatcher, ToLeader, ToProxy, ToReplica};
 use crate::wire::status::Status;
+use crate::wire::trust::Trust;
 use crate::{
-    ConnId, Context, Effect, Epoch, Member, Membership, NodeId, Note, Role, Tag, Time, timeouts,
+    Ballot, ConnId, Context, Effect, Epoch, Member, Membership, NodeId, Note, Role, Tag, Time,
+    timeouts,
 };
 
 /// A driver sets the clocks in [`cx`](Self::cx), reports a round of events, calls
@@ -97,6 +99,13 @@ impl<R: ReplicaRole> Host<R> {
         Host { gate, ..self }
     }
 
+    /// What the sender on a link is, if it claims to be `from` and its certificate has this `name`.
+    /// A driver asks before each message, since the one before may have changed the membership.
+    #[inline]
+    pub fn trust_in(&self, from: NodeId, name: Option<&str>) -> Trust {
+        Trust::of(from, name, self.cx.me, &self.cx.membership)
+    }
+
     pub fn on_message(&mut self, from: NodeId, envelope: Envelope) {
         self.cx.note(Note::MessagesReceived);
         let Some(envelope) = self.authorize_message(from, envelope) else {
@@ -116,8 +125,8 @@ impl<R: ReplicaRole> Host<R> {
         }
     }
 
-    /// As much of a message as its sender may say. The driver has made sure of who the sender is if
-    /// that is a member. Any node's key can claim an ID that is not a member's.
+    /// As much of a message as its sender may say. The driver has asked [`Self::trust_in`], and so
+    /// knows who the sender is if that is a member. Any node's key can claim an ID that is no member's.
     fn authorize_message(&mut self, from: NodeId, envelope: Envelope) -> Option<Envelope> {
         let cx = &mut self.cx;
         let (sender, own_epoch) = (cx.membership.nodes.get(&from), cx.membership.epoch);
@@ -245,6 +254,11 @@ impl<R: ReplicaRole> Host<R> {
     /// The job that an [`Effect::Replica`] stands for. Call this once for each, in order.
     pub fn take_job(&mut self) -> R::Job {
         self.replica.as_mut().and_then(|it| it.jobs.pop_front()).expect("each effect has a job")
+    }
+
+    /// The ballot for which its acceptor votes and answers reads, if it is a voter.
+    pub fn voter_in(&self) -> Option<Ballot> {
+        self.acceptor.as_ref()?.voter_in()
     }
 
     /// Whether this is a batcher that has nowhere to send its clients' requests, or an unbatcher

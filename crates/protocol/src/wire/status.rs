@@ -49,10 +49,19 @@ pub struct ProcessStatus {
     pub clients: u32,
     /// When its certificate expires, in seconds since 1970.
     pub certificate_expiry_s: Option<u64>,
+    /// The names that its `ca.pem` revokes.
+    pub revoked: RevokedNames,
     /// The requests of the last [`RECENT_SECONDS`].
     pub recent_requests: RequestCounts,
     /// The nodes that it has a link with, but has not heard from for [`SILENT_SECONDS`].
     pub silent_peers: Vec<NodeId>,
+}
+
+/// Stands for a list of revoked names without showing them. A longer list is the greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RevokedNames {
+    pub count: u32,
+    pub hash: u32,
 }
 
 pub const RECENT_SECONDS: u32 = 10;
@@ -96,6 +105,11 @@ pub struct ReplicaStatus {
     pub log: Option<LogId>,
     /// Its state comes from another log than the cluster's, so it has stopped.
     pub of_another_log: bool,
+    /// It is reading its disk, or copying a peer's files over its own, so the slots below say nothing
+    /// of what it holds.
+    pub is_loading: bool,
+    /// Its disk could not be loaded, and may still hold slots that no other has.
+    pub is_damaged: bool,
     /// The highest slot that it knows to be chosen.
     pub known: Slot,
     pub applied: Slot,

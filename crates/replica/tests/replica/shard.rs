@@ -6,12 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_kv::Store;
-use gridlog_protocol::grid::Standing;
 use gridlog_protocol::wire::message::*;
 use gridlog_protocol::wire::status::{ReplicaStatus, Status};
 use gridlog_protocol::wire::vote::Vote;
 use gridlog_protocol::*;
-use gridlog_replica::{Host, Inline, Job, Tuning};
+use gridlog_replica::{Event, Host, Inline, Job, Report, Task, Tuning};
 use gridlog_storage::MemFs;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -30,6 +29,8 @@ pub struct Shard {
     pub loss: f64,
     /// Changes each message between replicas on its way.
     pub tamper: fn(&mut Message),
+    /// If it is set, only this replica's messages are changed.
+    pub tamper_from: Option<NodeId>,
     /// Whether the acceptor sends votes. It lists them in any case.
     pub answers_fetches: bool,
     /// What the replicas have sent to the other roles, and to which node.
@@ -49,6 +50,10 @@ pub struct Node {
     pub stalled: bool,
     pub saves: bool,
     pub checkpoints: bool,
+    /// Fails every test of its state in memory.
+    pub has_bad_memory: bool,
+    /// How often it has loaded its disk.
+    pub loads: u32,
     /// What it last told the leader was durable.
     pub reported: Slot,
     pub dispute: Option<Dispute>,
@@ -70,6 +75,8 @@ impl Shard {
             stalled: false,
             saves: true,
             checkpoints: true,
+            has_bad_memory: false,
+            loads: 0,
             reported: Slot(0),
             dispute: None,
             process: None,
@@ -82,6 +89,7 @@ impl Shard {
             settings: Settings::default(),
             loss: 0.0,
             tamper: |_| {},
+            tamper_from: None,
             answers_fetches: true,
             outbox: Vec::new(),
             repliers: BTreeSet::new(),
@@ -229,7 +237,9 @@ impl Shard {
         match (self.nodes.get_mut(to.0 as usize), message) {
             (Some(_), _) if from != HUB && self.rng.random_bool(self.loss) => {}
             (Some(node), mut message) => {
-                (self.tamper)(&mut message);
+                if self.tamper_from.is_none_or(|only| only == from) {
+                    (self.tamper)(&mut message);
+                }
                 if let Some(Process { host, .. }) = &mut node.process {
                     let (log, epoch) = (host.cx.log, host.cx.membership.epoch);
                     host.on_message(from, Envelope { log, epoch, message });
@@ -258,12 +268,12 @@ impl Shard {
             ToAcceptor::List { ticket, from, through, .. } => {
                 let slots = (from.0..=through.0).map(Slot).filter(kept);
                 let votes = slots.map(|slot| vote(slot).header()).collect();
-                let (incarnation, standing, trimmed) =
-                    (Incarnation(1), Standing::Voter, self.trimmed);
+                let (incarnation, ballot, trimmed) =
+                    (Incarnation(1), Some(Ballot::default()), self.trimmed);
                 Found::Listing(Listing {
                     ticket,
                     incarnation,
-                    standing,
+                    ballot,
                     trimmed,
                     from,
                     through,
@@ -297,6 +307,11 @@ impl Shard {
             }
         }
         while let Some(job) = jobs.pop_front_if(|_| !node.stalled) {
+            node.loads += u32::from(matches!(job, Job::Load));
+            if node.has_bad_memory && matches!(job, Job::Migration(Task::TestMemory)) {
+                host.on_replica(Event::Migration(Report::Tested(Some("a bad bit".into()))));
+                continue;
+            }
             executor.run(job)?.into_iter().for_each(|event| host.on_replica(event));
         }
         if node.saves && self.rng.random_ratio(1, 3) {

@@ -4,6 +4,7 @@ mod busy;
 mod disks;
 mod hearing;
 mod process;
+mod replaced;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,8 +14,9 @@ use gridlog_protocol::{FormatId, Membership, NodeId, Note, Role, Slot, Time};
 use gridlog_storage::{MemFs, VoteLog};
 use rand::Rng;
 
-use self::disks::VOTE_LOG;
+use self::disks::{VOTE_LOG, owner};
 use self::process::{Exit, Process};
+pub use self::replaced::{node_at_old_address, old_address};
 use crate::agenda::{Event, Packet, RunNumber};
 use crate::env::{Env, PATIENCE};
 use crate::oracle::{AcceptorAudit, Verdict, require};
@@ -48,6 +50,8 @@ pub struct Node {
     pub is_retired: bool,
     /// What it is configured with, and falls back on when its disk is empty.
     pub configured: Arc<Membership>,
+    /// The machine that this one has replaced, for as long as its process may live.
+    pub old: Option<Box<Node>>,
     process: Option<Process>,
     last_ending: Ending,
 }
@@ -67,7 +71,7 @@ impl Node {
     pub fn new(id: NodeId, configured: Arc<Membership>, env: &mut Env) -> Node {
         let fs = MemFs::new();
         if env.scenario.first.has_role(id, Role::Acceptor) {
-            format(&fs, FormatId::default(), env);
+            format(id, &fs, FormatId::default(), env);
         }
         let start = env.soon(PATIENCE * 2);
         env.agenda.add(start, Event::Start(id));
@@ -85,6 +89,7 @@ impl Node {
             doom: None,
             is_retired: false,
             configured,
+            old: None,
             process: None,
             last_ending: Ending::Killed,
         }
@@ -93,7 +98,7 @@ impl Node {
     /// Formats the empty disk of an acceptor that has run before, as an operator might by mistake.
     pub fn format_again(&mut self, env: &mut Env) {
         self.disk.fs.set_capacity(None);
-        format(&self.disk.fs, FormatId(env.rng.random()), env);
+        format(self.id, &self.disk.fs, FormatId(env.rng.random()), env);
         self.disk.is_old = true;
     }
 
@@ -108,7 +113,7 @@ impl Node {
 
     /// Formats the acceptor of a wiped disk for a new log, in which it owes nothing yet.
     pub fn format_for_new_log(&mut self, env: &mut Env) {
-        format(&self.disk.fs, FormatId(env.rng.random()), env);
+        format(self.id, &self.disk.fs, FormatId(env.rng.random()), env);
         self.disk.audit = AcceptorAudit::new(self.id);
     }
 
@@ -190,6 +195,9 @@ impl Node {
     }
 
     pub fn on_task(&mut self, run: RunNumber, task: Task, env: &mut Env) -> Verdict {
+        if let Some(old) = self.old.as_mut().filter(|old| old.run == run) {
+            return old.on_task(run, task, env);
+        }
         let Some(process) = self.process.as_mut().filter(|_| run == self.run) else {
             return Ok(());
         };
@@ -231,7 +239,7 @@ impl Node {
     }
 }
 
-fn format(fs: &MemFs, id: FormatId, env: &Env) {
-    VoteLog::format_after(env.scenario.restored_at, id, fs, VOTE_LOG)
+fn format(node: NodeId, fs: &MemFs, id: FormatId, env: &Env) {
+    VoteLog::format_after(env.scenario.restored_at, id, fs, owner(node), VOTE_LOG)
         .expect("an empty disk takes a format");
 }
