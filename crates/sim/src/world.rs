@@ -228,10 +228,7 @@ impl World {
     fn calm_down(&mut self) {
         self.env.trace(format_args!("CALM"));
         self.env.network.weather = Weather::FAIR;
-        for node in self.nodes.values_mut() {
-            node.disk.fs.fail_after(None);
-            node.doom = None;
-        }
+        self.nodes.values_mut().for_each(Node::lift_doom);
     }
 
     fn inspect(&mut self) -> Verdict {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use gridlog_protocol::{Membership, NodeId};
-use gridlog_storage::fs::Snapshot;
+use gridlog_storage::fs::{PageFault, Snapshot};
 use gridlog_storage::{File, Fs, MemFs};
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -11,7 +11,8 @@ use rand::seq::IteratorRandom;
 use super::{Fault, Nemesis, Nodes};
 use crate::agenda::Event;
 use crate::env::Env;
-use crate::node::{Ending, Node};
+use crate::node::{Ending, Node, VOTES, folder_of};
+use crate::scenario::pick;
 
 /// A copy of all that a node keeps on disk.
 #[derive(Clone)]
@@ -23,6 +24,10 @@ pub struct DiskImage {
 impl DiskImage {
     pub fn of(Node { disk, .. }: &Node) -> DiskImage {
         DiskImage { files: disk.fs.snapshot(), membership: disk.membership.clone() }
+    }
+
+    fn files_in_use(&self) -> impl Iterator<Item = (&String, &Vec<u8>)> {
+        self.files.0.iter().filter(|(path, bytes)| !bytes.is_empty() && !path.contains("spare"))
     }
 }
 
@@ -41,15 +46,32 @@ impl Nemesis {
         if !self.budget.allows_harm(node.id, &env.oracle.log) {
             return false;
         }
-        match (fault, self.images.get(&node.id)) {
-            (Fault::Wipe, _) => self.replace_disk(node, None, env),
-            (Fault::RollBack, Some(image)) if !env.scenario.settings.trust_disks => {
-                self.replace_disk(node, Some(image.clone()), env);
+        let happened = match (fault, self.images.get(&node.id)) {
+            (Fault::Wipe, _) => {
+                self.replace_disk(node, None, env);
+                return true;
             }
-            (Fault::Damage, _) if damage(node, env) => self.on_harmed(node, env),
-            _ => return false,
+            (Fault::RollBack, Some(image))
+                if env.scenario.settings.trust_disks || env.rng.random_bool(0.3) =>
+            {
+                put_back(image, node, env)
+            }
+            (Fault::RollBack, Some(image)) => {
+                self.replace_disk(node, Some(image.clone()), env);
+                return true;
+            }
+            (Fault::Damage, _) if env.rng.random_bool(0.2) => {
+                let victim = node.id;
+                let others = self.images.iter().filter(|(id, _)| **id != victim);
+                misplace(others.map(|(_, image)| image), node, env)
+            }
+            (Fault::Damage, _) => damage(node, env),
+            _ => false,
+        };
+        if happened {
+            self.on_harmed(node, env);
         }
-        true
+        happened
     }
 
     /// Says whether the fault happened.
@@ -73,9 +95,8 @@ impl Nemesis {
         env: &mut Env,
     ) {
         node.stop(Ending::PowerCut, env);
-        if env.oracle.log.membership().grid.column_of(node.id).is_none() {
-            env.replaced_when_retired.insert(node.id);
-        }
+        on_votes_replaced(node.id, env);
+        node.disk.misplaced.clear();
         node.disk.is_old = image.is_some();
         let empty =
             || DiskImage { files: Snapshot::default(), membership: node.configured.clone() };
@@ -91,41 +112,105 @@ impl Nemesis {
     }
 }
 
-/// Inverts a byte of a file, or shortens or removes one.
-fn damage(node: &mut Node, env: &mut Env) -> bool {
-    // A last write that loses its seal as well reads as a torn one, which is a rollback.
-    let may_lose_seal = !node.is_up() || node.disk.is_harmed || node.doom.is_some();
-    if may_lose_seal && env.scenario.settings.trust_disks {
-        return false;
+fn on_votes_replaced(node: NodeId, env: &mut Env) {
+    if env.oracle.log.membership().grid.column_of(node).is_none() {
+        env.replaced_when_retired.insert(node);
     }
-    let fs = node.disk.fs.clone();
-    let files = fs.snapshot().0;
-    if !may_lose_seal {
-        files.keys().for_each(|path| write_back(&fs, path));
-    }
-    let in_use = files.iter().filter(|(path, bytes)| !bytes.is_empty() && !path.contains("spare"));
-    let Some((path, bytes)) = in_use.choose(&mut env.rng) else { return false };
-    let offset = env.rng.random_range(0..bytes.len() as u64) >> env.rng.random_range(0..2);
-    env.trace(format_args!("{} is damaged in {path} at {offset}", node.id));
-    node.disk.is_old |= may_lose_seal;
-    if env.rng.random_bool(0.7) {
-        fs.damage(path, offset).expect("the file is there");
-        // The process may come upon the damage first. If not, its next start does.
-        let restart = env.fault_end();
-        env.agenda.add(restart, Event::Stop(node.id, node.run, Ending::Killed));
-    } else {
-        node.stop(Ending::Killed, env);
-        let mut snapshot = fs.snapshot();
-        match snapshot.0.get_mut(path).filter(|_| env.rng.random()) {
-            Some(bytes) => bytes.truncate(offset as usize),
-            None => drop(snapshot.0.remove(path)),
-        }
-        fs.restore(snapshot);
+}
+
+/// Puts one file back as it was in the image, and leaves the others.
+fn put_back(image: &DiskImage, node: &mut Node, env: &mut Env) -> bool {
+    let (now, trusts) = (node.disk.fs.snapshot().0, env.scenario.settings.trust_disks);
+    let changed = image.files_in_use().filter(|&(path, bytes)| now.get(path) != Some(bytes));
+    let allowed = changed.filter(|(path, _)| !trusts || folder_of(path) != VOTES);
+    let Some((path, bytes)) = allowed.choose(&mut env.rng) else { return false };
+    env.trace(format_args!("{} gets an old {path}", node.id));
+    env.count("files_put_back", 1);
+    node.stop(Ending::Killed, env);
+    node.disk.fs.put_file(path, Some(bytes.clone()));
+    if folder_of(path) == VOTES {
+        node.disk.is_old = true;
+        on_votes_replaced(node.id, env);
     }
     true
 }
 
-/// As the kernel does in time.
-fn write_back(fs: &MemFs, path: &str) {
-    fs.open(path).and_then(|file| file.sync()).expect("the disk has not been set to fail");
+/// Copies a file or a whole folder from another node, which may be of another shard.
+fn misplace<'a>(
+    others: impl Iterator<Item = &'a DiskImage>,
+    node: &mut Node,
+    env: &mut Env,
+) -> bool {
+    let own = node.disk.fs.snapshot().0;
+    let Some(folder) = own.keys().map(|path| folder_of(path)).choose(&mut env.rng) else {
+        return false;
+    };
+    let is_inside = |path: &String| folder_of(path) == folder;
+    let files = others.flat_map(|image| image.files_in_use().map(move |(path, _)| (image, path)));
+    let Some((image, chosen)) = files.filter(|(_, path)| is_inside(path)).choose(&mut env.rng)
+    else {
+        return false;
+    };
+    let is_whole = env.rng.random_bool(0.3);
+    let is_replaced = |path: &&String| *path == chosen || (is_whole && is_inside(path));
+    env.trace(format_args!(
+        "{} gets another's {}",
+        node.id,
+        if is_whole { folder } else { chosen }
+    ));
+    env.count("files_misplaced", 1);
+    node.stop(Ending::Killed, env);
+    for path in own.keys().chain(image.files.0.keys()).filter(is_replaced) {
+        node.disk.fs.put_file(path, image.files.0.get(path).cloned());
+    }
+    node.disk.misplaced.insert(folder.into());
+    if folder == VOTES {
+        on_votes_replaced(node.id, env);
+    }
+    true
+}
+
+/// Inverts a byte of a file or ruins some of its pages, or shortens or removes one.
+fn damage(node: &mut Node, env: &mut Env) -> bool {
+    // A last write that loses its mark as well reads as a torn one, which is a rollback.
+    let may_lose_mark = node.disk.may_lack_mark || node.disk.is_harmed || node.doom.is_some();
+    if may_lose_mark && env.scenario.settings.trust_disks {
+        return false;
+    }
+    let (fs, image) = (node.disk.fs.clone(), DiskImage::of(node));
+    if !may_lose_mark {
+        // As the kernel does in time.
+        for path in image.files.0.keys() {
+            fs.open(path).and_then(|file| file.sync()).expect("the disk has not been set to fail");
+        }
+    }
+    let Some((path, bytes)) = image.files_in_use().choose(&mut env.rng) else { return false };
+    let offset = env.rng.random_range(0..bytes.len() as u64) >> env.rng.random_range(0..2);
+    env.trace(format_args!("{} is damaged in {path} at {offset}", node.id));
+    node.disk.is_old |= may_lose_mark;
+    if env.rng.random_bool(0.25) {
+        node.stop(Ending::Killed, env);
+        fs.put_file(path, env.rng.random::<bool>().then(|| bytes[..offset as usize].to_vec()));
+        return true;
+    }
+    damage_in_place(&fs, path, offset, env);
+    // The process may come upon the damage first. If not, its next start does.
+    let restart = env.fault_end();
+    env.agenda.add(restart, Event::Stop(node.id, node.run, Ending::Killed));
+    true
+}
+
+/// Harms the byte at `offset`, or its page and perhaps some or all of those that follow.
+pub fn damage_in_place(fs: &MemFs, path: &str, offset: u64, env: &mut Env) {
+    let size = fs.open(path).and_then(|file| file.size()).expect("the file is there");
+    let (pages, fault) =
+        (pick(&mut env.rng, [0, 0, 1, 1, 4, usize::MAX]), PageFault::random(&mut env.rng));
+    env.trace(format_args!("{pages} pages are {fault:?}"));
+    if pages == 0 {
+        fs.damage(path, offset).expect("as above");
+    }
+    for offset in (offset..size).step_by(fs.page_bytes() as usize).take(pages) {
+        fs.damage_page(path, offset, fault).expect("as above");
+        env.count("pages_ruined", 1);
+    }
 }

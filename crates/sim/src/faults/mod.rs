@@ -17,6 +17,7 @@ use strum::VariantArray;
 
 use self::budget::Budget;
 use self::disk::DiskImage;
+pub use self::disk::damage_in_place;
 use self::revival::Past;
 use crate::agenda::{Event, Packet};
 use crate::connections::endpoint;
@@ -33,7 +34,7 @@ pub enum Fault {
     PowerCut,
     /// Every node at once.
     Blackout,
-    /// A disk fails between any two of its writes and syncs.
+    /// A disk fails between any two of its writes and syncs, or in one sync alone.
     DiskFailure,
     PlannedStop,
     Pause,
@@ -47,7 +48,9 @@ pub enum Fault {
     StepClock,
     FillDisk,
     Wipe,
+    /// Bytes, pages or files are lost, or files come from another node.
     Damage,
+    /// A whole disk, or one file.
     RollBack,
     Reconfigure,
     /// A step in adding a shard, moving partitions or draining a shard.
@@ -82,6 +85,10 @@ impl Nemesis {
         let choice = env.scenario.faults.choose_weighted(&mut env.rng, |&(_, weight)| weight);
         let Ok(&(fault, _)) = choice else { return };
         let victim = target.unwrap_or_else(|| victim(fault, nodes, env));
+        if env.rng.random_bool(0.1) {
+            // That is no fault: the kernel may evict a clean page whenever it likes.
+            nodes.values().for_each(|node| node.disk.fs.drop_cache());
+        }
         self.take_images(nodes, env);
         env.trace(format_args!("FAULT {fault:?} at {victim}"));
         let happened = match fault {
@@ -118,7 +125,10 @@ impl Nemesis {
                     node.stop(ending, env);
                 }
                 node.doom = Some(ending);
-                node.disk.fs.fail_after(Some(env.rng.random_range(0..16)));
+                match env.rng.random() {
+                    true => node.disk.fs.fail_after(Some(env.rng.random_range(0..16))),
+                    false => node.disk.fs.fail_sync_after(Some(env.rng.random_range(0..6))),
+                }
             }
             Fault::PlannedStop if node.is_up() => {
                 node.drain(env);

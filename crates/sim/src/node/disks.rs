@@ -7,13 +7,15 @@ use gridlog_metadata::Namespace;
 use gridlog_protocol::disk::{DiskEvent, DiskJob, Recovered};
 use gridlog_protocol::{LogId, NodeId, ShardId, Slot, StateMachine};
 use gridlog_replica::{Event, Inline, Job, Setup};
-use gridlog_storage::{Fs, MemFs, VoteLog, VoteLogOptions, VoteLogOwner};
+use gridlog_storage::{Fs, MemFs, VoteLog, VoteLogError, VoteLogOptions, VoteLogOwner};
 use rand::Rng;
 
 use super::process::Exit;
+use super::{Disk, REPLICA, VOTES};
 use crate::connections::CLUSTER;
 use crate::env::Env;
 use crate::machine::{self, Chain, Spy};
+use crate::oracle::require;
 use crate::settings::draw_tuning;
 
 /// Small, so that every run goes through many segments.
@@ -59,8 +61,20 @@ impl<S: StateMachine> AnyInline for Inline<S, MemFs> {
 }
 
 impl Votes {
-    pub fn open(me: NodeId, fs: &MemFs, env: &mut Env) -> Result<(Votes, Recovered), Exit> {
-        let (log, recovered) = VoteLog::open(fs, owner(me), VOTE_LOG, env.rng.random())?;
+    pub fn open(me: NodeId, disk: &mut Disk, env: &mut Env) -> Result<(Votes, Recovered), Exit> {
+        let (before, seed) =
+            (disk.misplaced.contains(VOTES).then(|| disk.fs.snapshot()), env.rng.random());
+        // A few read errors that pass must cost nothing.
+        disk.fs.fail_reads(seed % 4);
+        let opened = VoteLog::open(&disk.fs, owner(me), VOTE_LOG, seed);
+        disk.fs.fail_reads(0);
+        if let Err(refusal @ VoteLogError::OtherOwner { .. }) = &opened {
+            let is_unchanged = before.is_none_or(|before| before == disk.fs.snapshot());
+            require!(Durability, is_unchanged, "node {me} changed votes that it refused");
+            return Err(Exit::Refused(VOTES, refusal.to_string()));
+        }
+        let (log, recovered) = opened?;
+        disk.misplaced.remove(VOTES);
         Ok((Votes { log, jobs: Vec::new() }, recovered))
     }
 
@@ -82,7 +96,7 @@ impl Executor {
             lanes: if env.scenario.judges_service { 1 } else { env.rng.random_range(1..=3) },
             tuning: draw_tuning(env),
         };
-        let folder = fs.folder("replica")?;
+        let folder = fs.folder(REPLICA)?;
         let inline: Box<dyn AnyInline> = match env.scenario.tree {
             Some(_) => Box::new(Inline::<Spy, _>::new(folder, setup)),
             None if env.scenario.judges_service => {

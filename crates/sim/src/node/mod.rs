@@ -5,12 +5,12 @@ mod disks;
 mod hearing;
 mod process;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use gridlog_protocol::wire::status::Status;
 use gridlog_protocol::{FormatId, Membership, NodeId, Note, Role, Slot, Time};
-use gridlog_storage::{MemFs, VoteLog};
+use gridlog_storage::{Fs, MemFs, VoteLog, VoteLogError};
 use rand::Rng;
 
 use self::disks::{VOTE_LOG, owner};
@@ -18,6 +18,10 @@ use self::process::{Exit, Process};
 use crate::agenda::{Event, Packet, RunNumber};
 use crate::env::{Env, PATIENCE};
 use crate::oracle::{AcceptorAudit, Verdict, require};
+
+/// The folders of a disk.
+pub const VOTES: &str = "votes";
+pub const REPLICA: &str = "replica";
 
 /// Something that a process does of its own accord.
 #[derive(Clone, Copy, Debug)]
@@ -59,6 +63,10 @@ pub struct Disk {
     pub is_harmed: bool,
     /// And what is wrong with it cannot be seen from inside.
     pub is_old: bool,
+    /// The mark of the vote log's last commit may have been lost since the last start.
+    pub may_lack_mark: bool,
+    /// Folders that have been given another node's files, and have not been read since.
+    pub misplaced: BTreeSet<String>,
     audit: AcceptorAudit,
 }
 
@@ -66,6 +74,9 @@ impl Node {
     /// Only the nodes of the first membership are formatted.
     pub fn new(id: NodeId, configured: Arc<Membership>, env: &mut Env) -> Node {
         let fs = MemFs::new();
+        if configured.nodes[&id].shard.is_none() {
+            fs.make_harsh(env.rng.clone().random());
+        }
         if env.scenario.first.has_role(id, Role::Acceptor) {
             format(id, &fs, FormatId::default(), env);
         }
@@ -78,6 +89,8 @@ impl Node {
                 membership: configured.clone(),
                 is_harmed: false,
                 is_old: false,
+                may_lack_mark: false,
+                misplaced: BTreeSet::new(),
                 audit: AcceptorAudit::new(id),
             },
             run: 0,
@@ -148,10 +161,18 @@ impl Node {
         if ending == Ending::PowerCut {
             self.disk.fs.crash(&mut env.rng);
         }
-        self.disk.fs.fail_after(None);
-        (self.doom, self.last_ending) = (None, ending);
+        self.disk.may_lack_mark |= ending == Ending::PowerCut || self.doom.is_some();
+        self.lift_doom();
+        self.last_ending = ending;
         let restart = env.fault_end();
         env.agenda.add(restart, Event::Start(self.id));
+    }
+
+    /// Has the disk work again, if it was set to fail.
+    pub fn lift_doom(&mut self) {
+        self.disk.fs.fail_after(None);
+        self.disk.fs.fail_sync_after(None);
+        self.doom = None;
     }
 
     pub fn pause(&mut self, until: Time) {
@@ -208,6 +229,22 @@ impl Node {
         match exit {
             Exit::Violation(violation) => return Err(violation),
             Exit::Removed => self.is_retired = true,
+            Exit::Refused(folder, error) => {
+                let has_cause = self.disk.misplaced.remove(folder);
+                require!(Survival, has_cause, "node {} refused its own files: {error}", self.id);
+                env.trace(format_args!("{} refuses: {error}", self.id));
+                env.count("misplaced_files_refused", 1);
+                // The operator moves the folder aside.
+                let files = self.disk.fs.snapshot().0;
+                let inside = files.keys().filter(|path| folder_of(path) == folder);
+                inside.for_each(|path| self.disk.fs.put_file(path, None));
+                self.disk.is_harmed = true;
+            }
+            Exit::Disk(VoteLogError::NoRoom)
+                if self.disk.fs.free_bytes().is_ok_and(|it| it == 0) =>
+            {
+                env.count("starts_waited_for_room", 1);
+            }
             Exit::Disk(error) => {
                 let has_cause = self.doom.is_some() || self.disk.is_harmed;
                 require!(
@@ -223,6 +260,10 @@ impl Node {
         self.stop(self.doom.unwrap_or(Ending::Killed), env);
         Ok(())
     }
+}
+
+pub fn folder_of(path: &str) -> &str {
+    path.split_once('/').map_or("", |(folder, _)| folder)
 }
 
 fn format(node: NodeId, fs: &MemFs, id: FormatId, env: &Env) {

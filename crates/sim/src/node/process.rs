@@ -40,6 +40,9 @@ pub enum Exit {
     Violation(#[from] Violation),
     #[error(transparent)]
     Disk(#[from] VoteLogError),
+    /// This folder has another node's files.
+    #[error("{1}")]
+    Refused(&'static str, String),
     #[error("it has been removed")]
     Removed,
 }
@@ -79,15 +82,15 @@ impl Process {
         disk: &mut Disk,
         env: &mut Env,
     ) -> Result<Process, Exit> {
-        let member = &disk.membership.nodes[&me];
+        let member = disk.membership.nodes[&me].clone();
         let is_acceptor = member.roles.contains(&Role::Acceptor);
         let (votes, recovered) =
-            is_acceptor.then(|| Votes::open(me, &disk.fs, env)).transpose()?.unzip();
+            is_acceptor.then(|| Votes::open(me, disk, env)).transpose()?.unzip();
         if let Some(recovered) = &recovered {
             disk.audit.on_start(recovered, disk.is_harmed, disk.is_old, &mut env.oracle.log)?;
         }
         let executor = member.shard.map(|it| Executor::new(me, it, &disk.fs, env)).transpose()?;
-        (disk.is_harmed, disk.is_old) = (false, false);
+        (disk.is_harmed, disk.is_old, disk.may_lack_mark) = (false, false, false);
         let clock_offset = Duration::from_micros(env.rng.random_range(0..1 << 26));
         let settings = draw_settings(env);
         let mut cx = Context::new(me, disk.membership.clone(), settings, env.rng.random());

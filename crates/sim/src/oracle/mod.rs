@@ -160,7 +160,7 @@ macro_rules! require {
         let holds: bool = $condition;
         if !holds {
             let promise = $crate::oracle::Promise::$promise;
-            return Err($crate::oracle::Violation { promise, detail: format!($($detail)+) });
+            return Err($crate::oracle::Violation { promise, detail: format!($($detail)+) }.into());
         }
     };
 }
