@@ -90,6 +90,7 @@ impl Votes {
 impl Executor {
     pub fn new(me: NodeId, shard: ShardId, fs: &MemFs, env: &mut Env) -> Result<Executor, Exit> {
         let setup = Setup {
+            cluster: CLUSTER,
             me,
             shard,
             first: env.scenario.first.clone(),
