@@ -34,6 +34,7 @@ mod upkeep;
 mod workload;
 mod world;
 
+pub use beginning_again::simulate_late_new_log;
 pub use campaign::{Campaign, Failed, Reach, Simulation, current_seed, run_seeds};
 pub use census::{Busiest, Census, census};
 pub use episodes::{

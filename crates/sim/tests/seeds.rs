@@ -6,8 +6,8 @@ use std::time::Duration;
 use gridlog_protocol::Epoch;
 use gridlog_sim::{
     Run, Violation, run_seeds, simulate, simulate_full_session_table, simulate_lapsed_sessions,
-    simulate_overtaken_backup, simulate_overtaken_copy, simulate_overtaken_half_copy,
-    simulate_revival, simulate_runaway_changes, simulate_upkeep,
+    simulate_late_new_log, simulate_overtaken_backup, simulate_overtaken_copy,
+    simulate_overtaken_half_copy, simulate_revival, simulate_runaway_changes, simulate_upkeep,
 };
 
 /// Replicas that disagree fail a seed before they could note it.
@@ -22,18 +22,23 @@ const RARE: [(&str, Script); 5] = [
 ];
 
 /// These are counted only when they happen, so a campaign that missed them would not list them.
-const REQUIRED: [&str; 21] = [
+const REQUIRED: [&str; 26] = [
     "backups_in_storm",
     "backups_met_a_move",
     "backups_restored",
+    "earlier_logs_damaged",
     "feed_back_at_home",
     "feed_pages_cut",
     "feed_replica_lacked",
     "feed_resumed",
     "feed_trimmed",
     "feed_turned_to_all_lanes",
+    "files_misplaced",
+    "files_put_back",
     "logs_begun_again",
+    "misplaced_files_refused",
     "new_logs_prevented",
+    "pages_ruined",
     "promises_in_ended_epochs",
     "recoveries_held",
     "recoveries_overtaken",
@@ -87,6 +92,13 @@ fn a_past_grid_is_revived_only_if_nobody_in_it_hears_from_the_present() {
     let (attempted, revived) =
         (runs_with("revivals_attempted"), runs_with("revivals_beyond_guarantees"));
     assert!(0 < revived && revived < attempted, "{revived} of {attempted} grids were revived");
+}
+
+#[test]
+fn replicas_of_an_earlier_log_stop_though_the_new_log_begins_late() {
+    let runs = (0..40).map(|seed| simulate_late_new_log(seed).expect("no promise is broken"));
+    let reached = runs.filter(|run| run.counts.contains_key("replicas_of_an_earlier_log"));
+    assert!(reached.count() > 0, "no replica of an earlier log met a new one");
 }
 
 #[test]

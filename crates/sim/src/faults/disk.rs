@@ -1,5 +1,6 @@
 //! Faults that make a disk forget what it had synced.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use gridlog_protocol::{Membership, NodeId};
@@ -19,11 +20,13 @@ use crate::scenario::pick;
 pub struct DiskImage {
     files: Snapshot,
     membership: Arc<Membership>,
+    misplaced: BTreeSet<String>,
 }
 
 impl DiskImage {
     pub fn of(Node { disk, .. }: &Node) -> DiskImage {
-        DiskImage { files: disk.fs.snapshot(), membership: disk.membership.clone() }
+        let (membership, misplaced) = (disk.membership.clone(), disk.misplaced.clone());
+        DiskImage { files: disk.fs.snapshot(), membership, misplaced }
     }
 
     fn files_in_use(&self) -> impl Iterator<Item = (&String, &Vec<u8>)> {
@@ -96,13 +99,15 @@ impl Nemesis {
     ) {
         node.stop(Ending::PowerCut, env);
         on_votes_replaced(node.id, env);
-        node.disk.misplaced.clear();
         node.disk.is_old = image.is_some();
-        let empty =
-            || DiskImage { files: Snapshot::default(), membership: node.configured.clone() };
-        let DiskImage { files, membership } = image.unwrap_or_else(empty);
+        let empty = || DiskImage {
+            files: Snapshot::default(),
+            membership: node.configured.clone(),
+            misplaced: BTreeSet::new(),
+        };
+        let DiskImage { files, membership, misplaced } = image.unwrap_or_else(empty);
         node.disk.fs.restore(files);
-        node.disk.membership = membership;
+        (node.disk.membership, node.disk.misplaced) = (membership, misplaced);
         self.on_harmed(node, env);
     }
 
@@ -128,6 +133,7 @@ fn put_back(image: &DiskImage, node: &mut Node, env: &mut Env) -> bool {
     env.count("files_put_back", 1);
     node.stop(Ending::Killed, env);
     node.disk.fs.put_file(path, Some(bytes.clone()));
+    node.disk.misplaced.extend(image.misplaced.get(folder_of(path)).cloned());
     if folder_of(path) == VOTES {
         node.disk.is_old = true;
         on_votes_replaced(node.id, env);

@@ -7,6 +7,7 @@ use gridlog_metadata::Namespace;
 use gridlog_protocol::disk::{DiskEvent, DiskJob, Recovered};
 use gridlog_protocol::{LogId, NodeId, ShardId, Slot, StateMachine};
 use gridlog_replica::{Event, Inline, Job, Setup};
+use gridlog_storage::fs::Snapshot;
 use gridlog_storage::{Fs, MemFs, VoteLog, VoteLogError, VoteLogOptions, VoteLogOwner};
 use rand::Rng;
 
@@ -15,7 +16,7 @@ use super::{Disk, REPLICA, VOTES};
 use crate::connections::CLUSTER;
 use crate::env::Env;
 use crate::machine::{self, Chain, Spy};
-use crate::oracle::require;
+use crate::oracle::{Promise, Violation};
 use crate::settings::draw_tuning;
 
 /// Small, so that every run goes through many segments.
@@ -60,6 +61,24 @@ impl<S: StateMachine> AnyInline for Inline<S, MemFs> {
     }
 }
 
+impl Disk {
+    /// Judges a process that refuses a folder as another node's. `before` is what the disk held, if
+    /// files had been misplaced there.
+    pub(super) fn refusal(
+        &mut self,
+        me: NodeId,
+        folder: &'static str,
+        before: Option<Snapshot>,
+        why: VoteLogError,
+    ) -> Exit {
+        if self.misplaced.remove(folder) && before == Some(self.fs.snapshot()) {
+            return Exit::Refused(folder);
+        }
+        let detail = format!("node {me} refused files that are its own, or changed them: {why}");
+        Violation { promise: Promise::Durability, detail }.into()
+    }
+}
+
 impl Votes {
     pub fn open(me: NodeId, disk: &mut Disk, env: &mut Env) -> Result<(Votes, Recovered), Exit> {
         let (before, seed) =
@@ -68,12 +87,10 @@ impl Votes {
         disk.fs.fail_reads(seed % 4);
         let opened = VoteLog::open(&disk.fs, owner(me), VOTE_LOG, seed);
         disk.fs.fail_reads(0);
-        if let Err(refusal @ VoteLogError::OtherOwner { .. }) = &opened {
-            let is_unchanged = before.is_none_or(|before| before == disk.fs.snapshot());
-            require!(Durability, is_unchanged, "node {me} changed votes that it refused");
-            return Err(Exit::Refused(VOTES, refusal.to_string()));
-        }
-        let (log, recovered) = opened?;
+        let (log, recovered) = opened.map_err(|error| match error {
+            VoteLogError::OtherOwner { .. } => disk.refusal(me, VOTES, before, error),
+            _ => error.into(),
+        })?;
         disk.misplaced.remove(VOTES);
         Ok((Votes { log, jobs: Vec::new() }, recovered))
     }

@@ -17,7 +17,7 @@ use self::disks::{VOTE_LOG, owner};
 use self::process::{Exit, Process};
 use crate::agenda::{Event, Packet, RunNumber};
 use crate::env::{Env, PATIENCE};
-use crate::oracle::{AcceptorAudit, Verdict, require};
+use crate::oracle::{AcceptorAudit, ReplicaAudit, Verdict, require};
 
 /// The folders of a disk.
 pub const VOTES: &str = "votes";
@@ -68,15 +68,14 @@ pub struct Disk {
     /// Folders that have been given another node's files, and have not been read since.
     pub misplaced: BTreeSet<String>,
     audit: AcceptorAudit,
+    pub replica_audit: ReplicaAudit,
 }
 
 impl Node {
     /// Only the nodes of the first membership are formatted.
     pub fn new(id: NodeId, configured: Arc<Membership>, env: &mut Env) -> Node {
         let fs = MemFs::new();
-        if configured.nodes[&id].shard.is_none() {
-            fs.make_harsh(env.rng.clone().random());
-        }
+        fs.make_harsh(env.rng.clone().random());
         if env.scenario.first.has_role(id, Role::Acceptor) {
             format(id, &fs, FormatId::default(), env);
         }
@@ -92,6 +91,7 @@ impl Node {
                 may_lack_mark: false,
                 misplaced: BTreeSet::new(),
                 audit: AcceptorAudit::new(id),
+                replica_audit: ReplicaAudit::default(),
             },
             run: 0,
             log_ends: BTreeMap::new(),
@@ -115,6 +115,9 @@ impl Node {
         self.stop(Ending::PowerCut, env);
         let mut files = self.disk.fs.snapshot();
         files.0.retain(|path, _| keeps(path));
+        if !files.0.keys().any(|path| folder_of(path) == REPLICA) {
+            self.disk.replica_audit = ReplicaAudit::default();
+        }
         self.disk.fs.restore(files);
         self.disk.membership = self.configured.clone();
     }
@@ -229,10 +232,8 @@ impl Node {
         match exit {
             Exit::Violation(violation) => return Err(violation),
             Exit::Removed => self.is_retired = true,
-            Exit::Refused(folder, error) => {
-                let has_cause = self.disk.misplaced.remove(folder);
-                require!(Survival, has_cause, "node {} refused its own files: {error}", self.id);
-                env.trace(format_args!("{} refuses: {error}", self.id));
+            Exit::Refused(folder) => {
+                env.trace(format_args!("{} refuses its folder {folder}", self.id));
                 env.count("misplaced_files_refused", 1);
                 // The operator moves the folder aside.
                 let files = self.disk.fs.snapshot().0;

@@ -11,7 +11,7 @@ use gridlog_protocol::disk::{DiskEvent, DiskJob};
 use gridlog_protocol::wire::frontend::{Admin, MAX_REQUEST_FRAME_BYTES, Request, Response};
 use gridlog_protocol::wire::message::{Envelope, Message, ToLeader};
 use gridlog_protocol::{ConnId, Context, Effect, NodeId, Role, Tag, Time, codec, price};
-use gridlog_replica::Host;
+use gridlog_replica::{Host, Job};
 use gridlog_storage::VoteLogError;
 use gridlog_transport::frame;
 use gridlog_transport::handshake::{Greeting, Identity, Reply};
@@ -20,7 +20,7 @@ use rand::Rng;
 use super::busy::Busy;
 use super::disks::{Executor, Votes};
 use super::hearing::Hearing;
-use super::{Disk, Ending, Task};
+use super::{Disk, Ending, REPLICA, Task};
 use crate::agenda::{Event, Packet, RunNumber};
 use crate::connections::CLUSTER;
 use crate::env::{Env, PATIENCE};
@@ -41,8 +41,8 @@ pub enum Exit {
     #[error(transparent)]
     Disk(#[from] VoteLogError),
     /// This folder has another node's files.
-    #[error("{1}")]
-    Refused(&'static str, String),
+    #[error("it has refused its folder {0}")]
+    Refused(&'static str),
     #[error("it has been removed")]
     Removed,
 }
@@ -90,6 +90,7 @@ impl Process {
             disk.audit.on_start(recovered, disk.is_harmed, disk.is_old, &mut env.oracle.log)?;
         }
         let executor = member.shard.map(|it| Executor::new(me, it, &disk.fs, env)).transpose()?;
+        disk.replica_audit.was_harmed |= disk.is_harmed;
         (disk.is_harmed, disk.is_old, disk.may_lack_mark) = (false, false, false);
         let clock_offset = Duration::from_micros(env.rng.random_range(0..1 << 26));
         let settings = draw_settings(env);
@@ -177,7 +178,7 @@ impl Process {
                 self.use_votes(Votes::run)?;
                 self.use_votes(Votes::tend)?;
             }
-            Task::Execute => self.execute(env)?,
+            Task::Execute => self.execute(disk, env)?,
             Task::Chores => {
                 self.use_votes(Votes::tend)?;
                 if let Some(executor) = &mut self.executor {
@@ -201,15 +202,21 @@ impl Process {
         Ok(())
     }
 
-    fn execute(&mut self, env: &mut Env) -> Result<(), Exit> {
+    fn execute(&mut self, disk: &mut Disk, env: &mut Env) -> Result<(), Exit> {
+        let (me, log) = (self.me(), self.host.replica_log());
         let executor = self.executor.as_mut().expect("only a replica has such jobs");
-        self.inbox.extend(
-            executor
-                .run_one(self.host.replica_log(), env)?
-                .into_iter()
-                .map(Box::new)
-                .map(Input::Replica),
-        );
+        let is_load = matches!(executor.jobs.front(), Some(Job::Load));
+        let before = (is_load && disk.misplaced.contains(REPLICA)).then(|| disk.fs.snapshot());
+        let events = match executor.run_one(log, env) {
+            Err(Exit::Disk(error)) if error.to_string().contains("belongs to shard") => {
+                return Err(disk.refusal(me, REPLICA, before, error));
+            }
+            events => events?,
+        };
+        if is_load {
+            disk.misplaced.remove(REPLICA);
+        }
+        self.inbox.extend(events.into_iter().map(Box::new).map(Input::Replica));
         if !executor.jobs.is_empty() {
             self.schedule_work(Task::Execute, env);
         }
@@ -264,6 +271,11 @@ impl Process {
             // What the host has said so far is judged by what it knew to be synced then.
             self.flush(disk, env)?;
             disk.audit.on_synced(ticket, &mut env.oracle.log)?;
+        }
+        if let Input::Replica(event) = &input
+            && !disk.is_harmed
+        {
+            disk.replica_audit.on_event(self.me(), event)?;
         }
         Ok(self.take_in(input, env)?)
     }
@@ -363,6 +375,7 @@ impl Process {
             Effect::Send(to, mut envelope) => {
                 env.service.iter().for_each(|it| it.tamper_with(&mut envelope.message));
                 disk.audit.on_send(&envelope, &env.oracle.log)?;
+                disk.replica_audit.on_send(&envelope.message);
                 let oracle = env.oracle_of(envelope.log);
                 oracle.log.on_envelope(to, &envelope)?;
                 oracle.payloads.on_send(self.me(), to, &envelope.message, &oracle.log)?;
@@ -382,6 +395,7 @@ impl Process {
             }
             Effect::Replica => {
                 let job = self.host.take_job();
+                disk.replica_audit.on_job(self.me(), &job, env.is_earlier(self.host.cx.log))?;
                 let jobs = &mut self.executor.as_mut().expect("only a replica executes").jobs;
                 jobs.push_back(job);
                 if jobs.len() == 1 {
