@@ -7,7 +7,8 @@ use gridlog_protocol::Epoch;
 use gridlog_sim::{
     Run, Violation, run_seeds, simulate, simulate_full_session_table, simulate_lapsed_sessions,
     simulate_late_new_log, simulate_overtaken_backup, simulate_overtaken_copy,
-    simulate_overtaken_half_copy, simulate_revival, simulate_runaway_changes, simulate_upkeep,
+    simulate_overtaken_half_copy, simulate_replacements, simulate_revival,
+    simulate_runaway_changes, simulate_upkeep,
 };
 
 /// Replicas that disagree fail a seed before they could note it.
@@ -99,6 +100,14 @@ fn replicas_of_an_earlier_log_stop_though_the_new_log_begins_late() {
     let runs = (0..40).map(|seed| simulate_late_new_log(seed).expect("no promise is broken"));
     let reached = runs.filter(|run| run.counts.contains_key("replicas_of_an_earlier_log"));
     assert!(reached.count() > 0, "no replica of an earlier log met a new one");
+}
+
+#[test]
+fn old_processes_that_wake_beside_their_replacements_break_no_promise() {
+    let threads = thread::available_parallelism().map_or(1, usize::from);
+    let campaign = run_seeds(simulate_replacements, 0..90, threads, |_| {});
+    assert!(campaign.failed.is_empty(), "{campaign}");
+    assert!(campaign.reach["old_processes_split_off"].seeds > 60, "{campaign}");
 }
 
 #[test]

@@ -21,6 +21,7 @@ use self::active_proxies::ActiveProxies;
 use self::change::{Change, Copied, Step};
 use self::office::{Election, Motive};
 use self::reach::Reaches;
+pub(crate) use self::term::WINDOW_SLOTS;
 use self::term::{Ask, Given, Term};
 use self::trim::Checkpoints;
 use self::watch::{Delays, Watch};
@@ -105,8 +106,8 @@ impl Leader {
                 self.on_already_committed(ballot, slot, cx)
             }
             ToLeader::Need { slot } => self.on_need(from, slot, cx),
-            ToLeader::Checkpointed { durable } => {
-                self.checkpoints.on_report(from, durable, self.progress.trimmed, cx);
+            ToLeader::Checkpointed { durable, dispute } => {
+                self.checkpoints.on_report(from, durable, dispute, self.progress.trimmed, cx);
             }
             ToLeader::DiskFull => self.checkpoints.on_disk_full(cx),
             ToLeader::ProxyPong { sent, backlog, working_on, reach } => {
@@ -130,9 +131,9 @@ impl Leader {
                     );
                 }
             }
-            ToLeader::Report { ticket, report, history } => {
+            ToLeader::Report { ticket, report, history, roster } => {
                 self.disk_history.merge(&history);
-                self.on_report(from, ticket, report, cx);
+                self.on_report(from, ticket, report, &roster, cx);
             }
             ToLeader::Promise { ballot, incarnation } => {
                 self.on_promise(from, ballot, incarnation, cx)
@@ -208,10 +209,15 @@ impl Leader {
             Role::Leader => node == cx.me || self.watch.standbys(cx).contains(&node),
             _ => self.proxies.delay(node, cx) < DOWN,
         };
-        let holds_shard = |node| self.checkpoints.keeps_up(node, cx);
+        let holds_shard = |node| self.checkpoints.keeps_up(node, next, cx);
+        let wins_dispute = |node| self.checkpoints.wins_dispute(node, next, cx);
         let is_settled = |node| self.checkpoints.durable(node, cx) >= Some(cx.membership.since);
-        let health =
-            vet::Health { is_up: &is_up, holds_shard: &holds_shard, is_settled: &is_settled };
+        let health = vet::Health {
+            is_up: &is_up,
+            holds_shard: &holds_shard,
+            wins_dispute: &wins_dispute,
+            is_settled: &is_settled,
+        };
         vet::vet(&cx.membership, next, &health)
     }
 
@@ -272,6 +278,7 @@ impl Leader {
 
     fn give_out_slots(&mut self, cx: &mut Context) {
         let Some(term) = &mut self.term else { return };
+        term.enrol_voters(self.progress.committed, cx);
         let quickest = self.reaches.quickest(&self.proxies, cx);
         term.recover(quickest, self.progress, cx);
         if self.change.as_ref().is_some_and(Change::pauses_log) {

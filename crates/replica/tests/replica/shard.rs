@@ -6,12 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_kv::Store;
-use gridlog_protocol::grid::Standing;
 use gridlog_protocol::wire::message::*;
 use gridlog_protocol::wire::status::{ReplicaStatus, Status};
 use gridlog_protocol::wire::vote::Vote;
 use gridlog_protocol::*;
-use gridlog_replica::{Host, Inline, Job, Tuning};
+use gridlog_replica::{Event, Host, Inline, Job, Report, Task, Tuning};
 use gridlog_storage::MemFs;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -51,8 +50,13 @@ pub struct Node {
     pub stalled: bool,
     pub saves: bool,
     pub checkpoints: bool,
+    /// Fails every test of its state in memory.
+    pub has_bad_memory: bool,
+    /// How often it has loaded its disk.
+    pub loads: u32,
     /// What it last told the leader was durable.
     pub reported: Slot,
+    pub dispute: Option<Dispute>,
     process: Option<Process>,
 }
 
@@ -71,7 +75,10 @@ impl Shard {
             stalled: false,
             saves: true,
             checkpoints: true,
+            has_bad_memory: false,
+            loads: 0,
             reported: Slot(0),
+            dispute: None,
             process: None,
         };
         let mut shard = Shard {
@@ -110,6 +117,16 @@ impl Shard {
     pub fn move_to_log(&mut self, index: usize, log: Option<LogId>) {
         let cx = &mut self.nodes[index].process.as_mut().expect("the node is up").host.cx;
         (cx.log, cx.acceptors_log) = (log, log);
+    }
+
+    /// Tells a node that is up of a new membership.
+    pub fn change_membership(&mut self, index: usize, edit: impl FnOnce(&mut Membership)) {
+        let host = &self.nodes[index].process.as_ref().expect("the node is up").host;
+        let mut next = Membership::clone(&host.cx.membership);
+        next.epoch.0 += 1;
+        edit(&mut next);
+        self.network.push_back((HUB, NodeId(index as u32), Message::Membership(next.into())));
+        self.tick();
     }
 
     pub fn reseed(&mut self, seed: u64) {
@@ -233,8 +250,9 @@ impl Shard {
                 let found = Message::Found(Role::Replica, self.find(question));
                 self.network.push_back((HUB, from, found));
             }
-            (None, Message::Leader(ToLeader::Checkpointed { durable, .. })) => {
-                self.nodes[from.0 as usize].reported = durable;
+            (None, Message::Leader(ToLeader::Checkpointed { durable, dispute })) => {
+                let node = &mut self.nodes[from.0 as usize];
+                (node.reported, node.dispute) = (durable, dispute);
             }
             (None, message) => {
                 self.repliers.extend(matches!(message, Message::Unbatcher(_)).then_some(from));
@@ -250,12 +268,12 @@ impl Shard {
             ToAcceptor::List { ticket, from, through, .. } => {
                 let slots = (from.0..=through.0).map(Slot).filter(kept);
                 let votes = slots.map(|slot| vote(slot).header()).collect();
-                let (incarnation, standing, trimmed) =
-                    (Incarnation(1), Standing::Voter, self.trimmed);
+                let (incarnation, ballot, trimmed) =
+                    (Incarnation(1), Some(Ballot::default()), self.trimmed);
                 Found::Listing(Listing {
                     ticket,
                     incarnation,
-                    standing,
+                    ballot,
                     trimmed,
                     from,
                     through,
@@ -280,7 +298,7 @@ impl Shard {
         let node = &mut self.nodes[index];
         let Some(Process { host, executor, jobs }) = &mut node.process else { return Ok(()) };
         host.cx.now = self.now;
-        host.poll();
+        host.poll(|| self.now);
         for effect in std::mem::take(&mut host.cx.effects) {
             match effect {
                 Effect::Send(to, sent) => self.network.push_back((host.cx.me, to, sent.message)),
@@ -289,6 +307,11 @@ impl Shard {
             }
         }
         while let Some(job) = jobs.pop_front_if(|_| !node.stalled) {
+            node.loads += u32::from(matches!(job, Job::Load));
+            if node.has_bad_memory && matches!(job, Job::Migration(Task::TestMemory)) {
+                host.on_replica(Event::Migration(Report::Tested(Some("a bad bit".into()))));
+                continue;
+            }
             executor.run(job)?.into_iter().for_each(|event| host.on_replica(event));
         }
         if node.saves && self.rng.random_ratio(1, 3) {

@@ -4,6 +4,7 @@ mod busy;
 mod disks;
 mod hearing;
 mod process;
+mod replaced;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use rand::Rng;
 
 use self::disks::{VOTE_LOG, owner};
 use self::process::{Exit, Process};
+pub use self::replaced::{node_at_old_address, old_address};
 use crate::agenda::{Event, Packet, RunNumber};
 use crate::env::{Env, PATIENCE};
 use crate::oracle::{AcceptorAudit, ReplicaAudit, Verdict, require};
@@ -52,6 +54,8 @@ pub struct Node {
     pub is_retired: bool,
     /// What it is configured with, and falls back on when its disk is empty.
     pub configured: Arc<Membership>,
+    /// The machine that this one has replaced, for as long as its process may live.
+    pub old: Option<Box<Node>>,
     process: Option<Process>,
     last_ending: Ending,
 }
@@ -71,33 +75,41 @@ pub struct Disk {
     pub replica_audit: ReplicaAudit,
 }
 
+impl Disk {
+    fn empty(node: NodeId, membership: Arc<Membership>, env: &Env) -> Disk {
+        let fs = MemFs::new();
+        fs.make_harsh(env.rng.clone().random());
+        Disk {
+            fs,
+            membership,
+            is_harmed: false,
+            is_old: false,
+            may_lack_mark: false,
+            misplaced: BTreeSet::new(),
+            audit: AcceptorAudit::new(node),
+            replica_audit: ReplicaAudit::default(),
+        }
+    }
+}
+
 impl Node {
     /// Only the nodes of the first membership are formatted.
     pub fn new(id: NodeId, configured: Arc<Membership>, env: &mut Env) -> Node {
-        let fs = MemFs::new();
-        fs.make_harsh(env.rng.clone().random());
+        let disk = Disk::empty(id, configured.clone(), env);
         if env.scenario.first.has_role(id, Role::Acceptor) {
-            format(id, &fs, FormatId::default(), env);
+            format(id, &disk.fs, FormatId::default(), env);
         }
         let start = env.soon(PATIENCE * 2);
         env.agenda.add(start, Event::Start(id));
         Node {
             id,
-            disk: Disk {
-                fs,
-                membership: configured.clone(),
-                is_harmed: false,
-                is_old: false,
-                may_lack_mark: false,
-                misplaced: BTreeSet::new(),
-                audit: AcceptorAudit::new(id),
-                replica_audit: ReplicaAudit::default(),
-            },
+            disk,
             run: 0,
             log_ends: BTreeMap::new(),
             doom: None,
             is_retired: false,
             configured,
+            old: None,
             process: None,
             last_ending: Ending::Killed,
         }
@@ -182,6 +194,12 @@ impl Node {
         self.process.iter_mut().for_each(|process| process.paused_until = until);
     }
 
+    /// Pauses the process after it has read its clocks, and before it reads its sockets.
+    pub fn pause_within_round(&mut self, until: Time, env: &Env) {
+        self.process.iter_mut().for_each(|process| process.begin_round(env));
+        self.pause(until);
+    }
+
     pub fn step_wall_clock(&mut self, wall_offset_ms: u64) {
         self.process.iter_mut().for_each(|process| process.wall_offset_ms = wall_offset_ms);
     }
@@ -208,6 +226,9 @@ impl Node {
     }
 
     pub fn on_task(&mut self, run: RunNumber, task: Task, env: &mut Env) -> Verdict {
+        if let Some(old) = self.old.as_mut().filter(|old| old.run == run) {
+            return old.on_task(run, task, env);
+        }
         let Some(process) = self.process.as_mut().filter(|_| run == self.run) else {
             return Ok(());
         };

@@ -61,7 +61,11 @@ pub enum Input {
 
 pub struct Process {
     pub host: Host,
+    /// Where it sits in the network: at its node's ID, until its machine is replaced.
+    pub address: NodeId,
     pub paused_until: Time,
+    /// It was paused within a round, after it had read its clocks and before it read its sockets.
+    has_read_clocks: bool,
     pub wall_offset_ms: u64,
     run: RunNumber,
     /// Its monotonic clock starts anywhere.
@@ -103,7 +107,9 @@ impl Process {
         };
         let mut process = Process {
             host: Host::new(cx, recovered).with_gate(gate),
+            address: me,
             paused_until: env.now,
+            has_read_clocks: false,
             wall_offset_ms: 1 << 40,
             run,
             clock_offset,
@@ -135,6 +141,14 @@ impl Process {
 
     pub fn count_notes(&self, env: &mut Env) {
         self.host.cx.counts().for_each(|(note, times)| env.count(note.into(), times));
+    }
+
+    /// Begins a round and reads the clocks, so that a pause from now on falls within that round.
+    pub fn begin_round(&mut self, env: &Env) {
+        if env.now >= self.paused_until {
+            self.set_clocks(env);
+            self.has_read_clocks = true;
+        }
     }
 
     pub fn drain(&mut self, env: &mut Env) {
@@ -241,18 +255,27 @@ impl Process {
     }
 
     fn round(&mut self, disk: &mut Disk, env: &mut Env) -> Result<(), Exit> {
-        self.set_clocks(env);
+        if !std::mem::take(&mut self.has_read_clocks) {
+            self.set_clocks(env);
+        }
         while let Some(input) = self.inbox.pop_front() {
             self.audit_and_take_in(input, disk, env)?;
         }
-        let wake = self.host.poll();
-        self.poll_at(Time(env.now.0 + 1) + wake.since(self.host.cx.now), env);
+        let wake = self.poll_host(env);
+        self.poll_at(wake, env);
         self.flush(disk, env)?;
         self.hearing.end_round(env.now);
         if disk.membership.nodes.contains_key(&self.me()) { Ok(()) } else { Err(Exit::Removed) }
     }
 
+    /// Ends a round, and returns when the next is due.
+    pub(super) fn poll_host(&mut self, env: &Env) -> Time {
+        let now = env.now + self.clock_offset;
+        Time(env.now.0 + 1) + self.host.poll(|| now).since(now)
+    }
+
     pub(super) fn flush(&mut self, disk: &mut Disk, env: &mut Env) -> Result<(), Exit> {
+        disk.audit.on_voter_in(self.host.voter_in(), &mut env.oracle.log)?;
         let mut effects = std::mem::take(&mut self.host.cx.effects);
         for effect in effects.drain(..) {
             self.carry_out(effect, disk, env)?;
@@ -277,16 +300,17 @@ impl Process {
         {
             disk.replica_audit.on_event(self.me(), event)?;
         }
-        Ok(self.take_in(input, env)?)
+        Ok(self.take_in(input, disk, env)?)
     }
 
-    fn take_in(&mut self, input: Input, env: &mut Env) -> Result<(), Violation> {
+    fn take_in(&mut self, input: Input, disk: &mut Disk, env: &mut Env) -> Result<(), Violation> {
         let me = self.me();
         match input {
             Input::Packet(Packet::Message(from, bytes)) => {
                 let envelope: Envelope =
                     codec::decode(&bytes).expect("what was encoded can be decoded");
                 env.trace(format_args!("{from} -> {me} {envelope:?}"));
+                disk.audit.on_received(&envelope.message);
                 self.hearing.on_message(&envelope, &self.host.cx);
                 // A deposed leader may hold a wrong belief for long before anyone asks for it.
                 let is_overtaken =
@@ -379,7 +403,7 @@ impl Process {
                 let oracle = env.oracle_of(envelope.log);
                 oracle.log.on_envelope(to, &envelope)?;
                 oracle.payloads.on_send(self.me(), to, &envelope.message, &oracle.log)?;
-                env.send(self.me(), to, &envelope);
+                env.send(self.address, to, &envelope);
             }
             Effect::Answer(conn, payload) => self.answer(conn, &payload, env),
             Effect::Disk(job) => {

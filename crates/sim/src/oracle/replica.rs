@@ -19,7 +19,7 @@ pub struct ReplicaAudit {
 
 impl ReplicaAudit {
     pub fn on_send(&mut self, message: &Message) {
-        if let Message::Leader(ToLeader::Checkpointed { durable }) = *message {
+        if let Message::Leader(ToLeader::Checkpointed { durable, .. }) = *message {
             self.reported = durable;
         }
     }

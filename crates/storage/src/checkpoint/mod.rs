@@ -7,6 +7,7 @@
 //! pack-RANGE                a bundle: the snapshots of the small partitions of one range
 //! journal-FIRST-SERIAL-LOG  the slots after B
 //! state-hash                a hash of the state at a recent slot, to check a replay against
+//! sound                     an empty file, whose name is the verdict on the state
 //! spare-NAME                an old version of NAME, which its next version will overwrite
 //! ```
 //!
@@ -36,6 +37,7 @@ mod origin;
 mod scrub;
 pub mod state_hash;
 mod stream;
+mod verdict;
 
 use std::io;
 
@@ -46,6 +48,7 @@ pub use manifest::{Floors, Manifest};
 pub use origin::{Origin, Owner};
 pub use scrub::FileScrub;
 pub use stream::{FileReader, Pace, SNAPSHOT_FORMAT, SNAPSHOT_FORMAT_2, Stride};
+pub use verdict::Verdict;
 
 use crate::frame::BadFrame;
 

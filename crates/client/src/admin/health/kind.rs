@@ -58,6 +58,7 @@ pub enum Kind {
     GenerationEnding,
     PlannerFailing,
     CertificateExpiring,
+    RevocationMissing,
 }
 
 impl Kind {
@@ -72,6 +73,7 @@ impl Kind {
             | ShardNearlyFull | GenerationEnding | PlannerFailing | CertificateExpiring => {
                 Severity::Warning
             }
+            RevocationMissing => Severity::Warning,
         }
     }
 
@@ -117,8 +119,9 @@ impl Kind {
                  role, which `gridlog status` names."
             }
             Kind::ReplicaDiverged => {
-                "Run `gridlog verify`. If a majority agrees, keep the other replica's folder for a \
-                 bug report and start it with an empty one. Otherwise delete nothing."
+                "Run `gridlog verify`. If a majority agrees, stop the other replica, move its folder \
+                 aside and start it again. Otherwise start the shard's other replicas, or remove \
+                 the wrong one with `gridlog member remove`. Delete nothing."
             }
             Kind::NodeDown => {
                 "Read its log and start it again. If its machine is lost, use `gridlog member \
@@ -146,6 +149,10 @@ impl Kind {
             Kind::CertificateExpiring => {
                 "Run `gridlog certs renew`, and copy the new files to the nodes and clients. None \
                  needs a restart."
+            }
+            Kind::RevocationMissing => {
+                "Put every `revoked:` line in one ca.pem, and copy it to all nodes, gateways and \
+                 clients. Until then, a revoked key still works at these nodes."
             }
         }
     }

@@ -51,6 +51,7 @@ pub struct Journal<F: Fs> {
     /// manifest covers them.
     kept_after: Slot,
     met_unreadable: bool,
+    damage_count: u64,
 }
 
 /// Consecutive slots.
@@ -88,6 +89,11 @@ impl<F: Fs> Journal<F> {
     /// Whether a read has found damage in a segment that a restart would need.
     pub fn is_damaged(&self) -> bool {
         self.segments.iter().any(|it| it.damaged_at.is_some() && it.last > self.manifest_slot)
+    }
+
+    /// How often reads have found damage since the last call.
+    pub fn take_damage_count(&mut self) -> u64 {
+        std::mem::take(&mut self.damage_count)
     }
 
     pub fn manifest_slot(&self) -> Slot {
@@ -333,17 +339,24 @@ impl<F: Fs> Journal<F> {
     /// Reads about `max_bytes` from the disk itself, of what a restart would read after the slot
     /// `after`. Damage counts as in [`read_after`](Self::read_after). Returns the slot after which
     /// to go on, or `None` if nothing is left.
-    pub fn verify_after(&mut self, after: Slot, max_bytes: u64) -> io::Result<Option<Slot>> {
-        let is_left = |it: &Segment| {
-            it.last > self.manifest_slot && it.last_sound() > after.max(it.first().previous())
-        };
-        let Some(index) = self.segments.iter().position(is_left) else { return Ok(None) };
-        let mut through = after.max(self.segments[index].first().previous());
-        self.read_segment(index, through.next(), true, |_, bytes| {
-            through = through.next();
-            bytes < max_bytes
-        })?;
-        Ok(Some(through))
+    pub fn verify_after(
+        &mut self,
+        mut after: Slot,
+        mut max_bytes: u64,
+    ) -> io::Result<Option<Slot>> {
+        while max_bytes > 0 {
+            let is_left = |it: &Segment| {
+                it.last > self.manifest_slot && it.last_sound() > after.max(it.first().previous())
+            };
+            let Some(index) = self.segments.iter().position(is_left) else { return Ok(None) };
+            after = after.max(self.segments[index].first().previous());
+            let budget = max_bytes;
+            self.read_segment(index, after.next(), true, |_, bytes| {
+                (after, max_bytes) = (after.next(), budget.saturating_sub(bytes));
+                max_bytes > 0
+            })?;
+        }
+        Ok(Some(after))
     }
 
     /// Gives `each` a segment's slots from `from` on, with how many bytes have been read, for as
@@ -355,6 +368,7 @@ impl<F: Fs> Journal<F> {
         is_check: bool,
         mut each: impl FnMut(Value, u64) -> bool,
     ) -> io::Result<()> {
+        let is_last = index + 1 == self.segments.len();
         let segment = &mut self.segments[index];
         let mut at = segment.first();
         let read = self.fs.open(&segment.name()).and_then(|file| {
@@ -372,12 +386,18 @@ impl<F: Fs> Journal<F> {
                     break;
                 }
             }
+            // A restart would not reach a save that followed a bad closing frame.
+            if is_check && is_last && records.slot > segment.last {
+                _ = records.next();
+                self.open.take_if(|_| records.offset != segment.bytes);
+            }
             Ok(())
         });
         match read {
             Err(error) if is_damage(&error) || error.kind() == io::ErrorKind::NotFound => {
                 tracing::error!("the file {} is damaged at slot {at}: {error}", segment.name());
                 segment.damaged_at = Some(at);
+                self.damage_count += 1;
                 Ok(())
             }
             other => other,
