@@ -7,13 +7,16 @@ use gridlog_metadata::Namespace;
 use gridlog_protocol::disk::{DiskEvent, DiskJob, Recovered};
 use gridlog_protocol::{LogId, NodeId, ShardId, Slot, StateMachine};
 use gridlog_replica::{Event, Inline, Job, Setup};
-use gridlog_storage::{Fs, MemFs, VoteLog, VoteLogOptions, VoteLogOwner};
+use gridlog_storage::fs::Snapshot;
+use gridlog_storage::{Fs, MemFs, VoteLog, VoteLogError, VoteLogOptions, VoteLogOwner};
 use rand::Rng;
 
 use super::process::Exit;
+use super::{Disk, REPLICA, VOTES};
 use crate::connections::CLUSTER;
 use crate::env::Env;
 use crate::machine::{self, Chain, Spy};
+use crate::oracle::{Promise, Violation};
 use crate::settings::draw_tuning;
 
 /// Small, so that every run goes through many segments.
@@ -58,9 +61,37 @@ impl<S: StateMachine> AnyInline for Inline<S, MemFs> {
     }
 }
 
+impl Disk {
+    /// Judges a process that refuses a folder as another node's. `before` is what the disk held, if
+    /// files had been misplaced there.
+    pub(super) fn refusal(
+        &mut self,
+        me: NodeId,
+        folder: &'static str,
+        before: Option<Snapshot>,
+        why: VoteLogError,
+    ) -> Exit {
+        if self.misplaced.remove(folder) && before == Some(self.fs.snapshot()) {
+            return Exit::Refused(folder);
+        }
+        let detail = format!("node {me} refused files that are its own, or changed them: {why}");
+        Violation { promise: Promise::Durability, detail }.into()
+    }
+}
+
 impl Votes {
-    pub fn open(me: NodeId, fs: &MemFs, env: &mut Env) -> Result<(Votes, Recovered), Exit> {
-        let (log, recovered) = VoteLog::open(fs, owner(me), VOTE_LOG, env.rng.random())?;
+    pub fn open(me: NodeId, disk: &mut Disk, env: &mut Env) -> Result<(Votes, Recovered), Exit> {
+        let (before, seed) =
+            (disk.misplaced.contains(VOTES).then(|| disk.fs.snapshot()), env.rng.random());
+        // A few read errors that pass must cost nothing.
+        disk.fs.fail_reads(seed % 4);
+        let opened = VoteLog::open(&disk.fs, owner(me), VOTE_LOG, seed);
+        disk.fs.fail_reads(0);
+        let (log, recovered) = opened.map_err(|error| match error {
+            VoteLogError::OtherOwner { .. } => disk.refusal(me, VOTES, before, error),
+            _ => error.into(),
+        })?;
+        disk.misplaced.remove(VOTES);
         Ok((Votes { log, jobs: Vec::new() }, recovered))
     }
 
@@ -83,7 +114,7 @@ impl Executor {
             lanes: if env.scenario.judges_service { 1 } else { env.rng.random_range(1..=3) },
             tuning: draw_tuning(env),
         };
-        let folder = fs.folder("replica")?;
+        let folder = fs.folder(REPLICA)?;
         let inline: Box<dyn AnyInline> = match env.scenario.tree {
             Some(_) => Box::new(Inline::<Spy, _>::new(folder, setup)),
             None if env.scenario.judges_service => {
