@@ -10,7 +10,7 @@ use gridlog_protocol::wire::catch_up::{FileId, FileInfo};
 use gridlog_protocol::{LogId, PartitionId, Slot};
 
 use super::stream::{Draft, FileReader, FileWriter, Header, Pace, Stride, shrink};
-use super::{Origin, Owner, Unreadable, fatal, is_damage, journal, label, never_damage};
+use super::{Origin, Owner, Unreadable, Verdict, fatal, is_damage, journal, label, never_damage};
 use crate::frame::BadFrame;
 use crate::fs::{is_unreadable, read_around_errors};
 use crate::{File, Fs};
@@ -353,6 +353,7 @@ impl<F: Fs> Files<F> {
             .list()?
             .iter()
             .filter(|&name| name != label::NAME && !stays(name))
+            .filter(|name| Verdict::from_file_name(name).is_none())
             .try_for_each(|name| self.fs.remove(name))?;
         self.fs.sync_dir().map_err(fatal)
     }
