@@ -12,13 +12,16 @@
 //! To take a backup, `take` runs a copier from `shard` for each shard. They read from a [`Source`]
 //! and write to a [`Place`], and the [`Manifest`] is written last. To restore one, `restore`
 //! verifies and replays it, and `nodes` makes the new data folders. `generations` chooses the
-//! new cluster's positions, and `release_0_1` converts the formats of that release.
+//! new cluster's positions, `placement` its shards' partitions, and `format_2` and `release_0_1`
+//! convert earlier formats.
 //! `salvage` takes a backup from replicas whose acceptors are gone.
 
+mod format_2;
 mod generations;
 mod manifest;
 mod nodes;
 mod place;
+mod placement;
 mod release_0_1;
 mod restore;
 mod salvage;
@@ -32,12 +35,12 @@ use std::path::PathBuf;
 use gridlog_client::{Failure, admin};
 use gridlog_protocol::{Generation, LogId, MachineMismatch, ShardId, Slot};
 
-pub use generations::{GenerationChoice, Reservation};
+pub use generations::{GenerationChoice, Grounds, Reservation, mark_as_original};
 pub use manifest::{Manifest, Uneven};
 pub use nodes::{check_made_for, check_vacant, restore};
 pub use place::Place;
-pub use restore::{Disputed, Replay, verify};
-pub use salvage::{Extent, Salvaged, salvage};
+pub use restore::{Disputed, Replay, check_volumes, verify};
+pub use salvage::{Extent, Salvage, Salvaged, salvage};
 pub use source::Source;
 pub use take::{Plan, take, take_from};
 
@@ -78,6 +81,26 @@ pub enum Error {
          a later one, or accept that with --force"
     )]
     GenerationUsed(Generation),
+    #[error(
+        "cannot tell which generations earlier restores have used, since {place} was not written \
+         here together with this backup. The backup may have been copied or moved, or be of an \
+         earlier release. Give --generation a number above {latest} and above that of every \
+         earlier restore (see \"Generations\" in docs/backup.md)"
+    )]
+    RecordsInDoubt { place: String, latest: Generation },
+    #[error(
+        "this configuration is of generation {own}, and a later restore has taken {latest}, so IDs \
+         and fencing tokens could fall. Make a new configuration with `gridlog init --restore`. If \
+         this is a rehearsal, or the later restore was one, give --unrecorded"
+    )]
+    Superseded { own: Generation, latest: Generation },
+    #[error(
+        "cannot make sure that this configuration is restored only once: {0}. Restore from the \
+         place that `gridlog init --restore` was given, with the right to write beside it. Or give \
+         --unrecorded, if you know that it has never been restored here and that no later restore \
+         has served"
+    )]
+    RestoreInDoubt(String),
     #[error("the generation must be from {0} to {last}", last = Generation::LAST)]
     GenerationOutOfRange(Generation),
     #[error(
@@ -93,6 +116,8 @@ pub enum Error {
     RestoredBefore(String),
     #[error("{0} is not empty, and a restore overwrites nothing; choose another")]
     NotVacant(PathBuf),
+    #[error("{0} is in use by another restore or by a cluster; wait for that, or choose another")]
+    InUse(PathBuf),
     #[error("cannot tell whether {folder} is empty: {cause}")]
     Unlisted { folder: PathBuf, cause: io::Error },
     #[error(
@@ -129,6 +154,25 @@ pub enum Error {
          replicas, or copy each shard as far as it goes with --uneven (see docs/backup.md)"
     )]
     NoCommonSlot,
+    #[error(
+        "some replicas cannot be copied, and may have writes that the others lack: {faults}. Start \
+         or mend them, or do without what they hold by giving --without {names}"
+    )]
+    Unaccounted { faults: String, names: String },
+    #[error(
+        "the replica that was copied of shard {0} had not saved the volumes that were moved to it, \
+         so this backup cannot be restored. Delete it, start another replica of that shard, and \
+         take it again"
+    )]
+    LacksVolumes(ShardId),
+    #[error("no replica is named {0:?}; correct --without")]
+    NoSuchReplica(String),
+    #[error(
+        "a backup up to slot {slot} would lack later writes that {replica} has. Copy each shard as \
+         far as it goes with --uneven, or give those writes up with --allow-dropped (see \
+         docs/backup.md)"
+    )]
+    LaterWrites { replica: String, slot: Slot },
     #[error("say with --log which log to back up; the running replicas have: {0}")]
     WhichLog(String),
     #[error(transparent)]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridlog_metadata::api::{self, Answer, Attributes, Entry, Op, Quota, Redirect, Reply};
+use gridlog_metadata::api::{self, Answer, Attributes, CallId, Entry, Op, Quota, Redirect, Reply};
 use gridlog_protocol::wire::frontend::NO_FLOOR;
 use gridlog_protocol::{MachineId, MachineMismatch, PartitionId, Route, Seq, Time, codec};
 
@@ -100,8 +100,8 @@ impl Namespace {
         self.execute_as(None, op)
     }
 
-    /// With an identity, a write runs at most once however many processes repeat it. The exception
-    /// is an import into a split volume: a repeat of that skips the entries that exist by then.
+    /// With an identity, a write runs at most once however many processes repeat it. A repeat gets
+    /// the first answer, or [`Failure::ImportBegun`] if the write is an import of several steps.
     pub fn execute_as(
         &self,
         identity: Option<Identity>,
@@ -131,7 +131,11 @@ impl Namespace {
                 other => self.follow(other, op, partition, deadline).await?,
             },
             None => {
-                let number = identity.map(|identity| CallerNumber { identity, floor });
+                let number = identity.map(|identity| CallerNumber {
+                    identity,
+                    floor,
+                    call: CallId(rand::random()),
+                });
                 self.run(self.operation(op, number, deadline)).await?
             }
         };
@@ -234,7 +238,8 @@ impl Namespace {
 
     /// Returns the fencing token. Count `ttl` from before this call.
     pub async fn lease_acquire(&self, path: &str, ttl: Duration) -> Result<u64, Error> {
-        let ttl_ms = ttl.as_millis().try_into().unwrap_or(u64::MAX);
+        // Rounded up, so that the lease is never shorter than its holder counts on.
+        let ttl_ms = ttl.as_nanos().div_ceil(1_000_000).try_into().unwrap_or(u64::MAX);
         expect!(self, Op::LeaseAcquire { path, ttl_ms }, Answer::Leased { token } => token)
     }
 

@@ -21,6 +21,7 @@ use self::active_proxies::ActiveProxies;
 use self::change::{Change, Copied, Step};
 use self::office::{Election, Motive};
 use self::reach::Reaches;
+pub(crate) use self::term::WINDOW_SLOTS;
 use self::term::{Ask, Given, Term};
 use self::trim::Checkpoints;
 use self::watch::{Delays, Watch};
@@ -130,9 +131,9 @@ impl Leader {
                     );
                 }
             }
-            ToLeader::Report { ticket, report, history } => {
+            ToLeader::Report { ticket, report, history, roster } => {
                 self.disk_history.merge(&history);
-                self.on_report(from, ticket, report, cx);
+                self.on_report(from, ticket, report, &roster, cx);
             }
             ToLeader::Promise { ballot, incarnation } => {
                 self.on_promise(from, ballot, incarnation, cx)
@@ -277,6 +278,7 @@ impl Leader {
 
     fn give_out_slots(&mut self, cx: &mut Context) {
         let Some(term) = &mut self.term else { return };
+        term.enrol_voters(self.progress.committed, cx);
         let quickest = self.reaches.quickest(&self.proxies, cx);
         term.recover(quickest, self.progress, cx);
         if self.change.as_ref().is_some_and(Change::pauses_log) {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use strum::EnumDiscriminants;
 
 use super::assignment::Assignment;
 use super::catch_up::{Answer, Question};
@@ -16,6 +17,7 @@ use super::value::{Batch, Stamp, Value};
 use super::vote::{Vote, VoteHeader};
 use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
+use crate::roster::Roster;
 use crate::{
     Ballot, ConnId, Cost, Epoch, FormatId, Incarnation, LogId, Membership, NodeId, Principal, Role,
     ShardId, Slot, Ticket, Time,
@@ -34,7 +36,8 @@ pub struct Envelope {
 }
 
 /// A message, by the role that receives it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, EnumDiscriminants)]
+#[strum_discriminants(name(MessageKind), derive(Deserialize), vis(pub(super)))]
 pub enum Message {
     Batcher(ToBatcher),
     Leader(ToLeader),
@@ -58,7 +61,8 @@ pub enum Message {
 }
 
 /// How a node finds out which log the acceptors are in. These alone pass between logs.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, EnumDiscriminants)]
+#[strum_discriminants(name(LogInquiryKind), derive(Deserialize), vis(pub(super)))]
 pub enum LogInquiry {
     Ask {
         ticket: Ticket,
@@ -91,13 +95,11 @@ impl Message {
     }
 
     /// Whether a batcher or an unbatcher needs to send it. Nothing else is taken from a sidecar.
+    /// [`Trust::take`](super::trust::Trust::take) decodes only these kinds for one.
     pub fn may_come_from_sidecar(&self) -> bool {
-        if let Message::Proxy(ToProxy::Submit { batch, .. }) = self {
-            return batch.has_plausible_width();
-        }
         matches!(
             self,
-            Message::Proxy(ToProxy::Ping { asker: Role::Batcher, .. })
+            Message::Proxy(ToProxy::Submit { .. } | ToProxy::Ping { asker: Role::Batcher, .. })
                 | Message::Acceptor(ToAcceptor::Watermark { .. })
                 | Message::Replica(
                     ToReplica::Read { .. } | ToReplica::Ping { .. } | ToReplica::Receipt(_)
@@ -153,8 +155,8 @@ pub enum ToBatcher {
     Logged { ticket: Ticket },
     /// From a proxy: the leader would like batches to go to these.
     ActiveProxies(Vec<NodeId>),
-    /// From an acceptor: it has acknowledged no vote above this slot.
-    Watermark { ticket: Ticket, slot: Slot },
+    /// From a voter that is enrolled in `ballot`: it has acknowledged no vote above this slot.
+    Watermark { ticket: Ticket, ballot: Ballot, slot: Slot },
     /// From a replica: these reads need a new watermark, from the new membership.
     Returned { queries: Bytes },
     /// From a replica: it has dealt with the reads that were sent as [`Hedging::Original`].
@@ -190,7 +192,7 @@ pub enum ToLeader {
     /// From a proxy or an acceptor: a higher ballot has been promised.
     Fenced { promised: Ballot },
     /// From an acceptor.
-    Report { ticket: Ticket, report: Report, history: DiskHistory },
+    Report { ticket: Ticket, report: Report, history: DiskHistory, roster: Roster },
     /// From an acceptor, once the promise is on disk.
     Promise { ballot: Ballot, incarnation: Incarnation },
     /// From an acceptor that is not a voter, and would like to be.
@@ -243,6 +245,8 @@ pub struct ProxyDistances {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     pub incarnation: Incarnation,
+    /// The name of this incarnation in the [`Roster`], if it has one.
+    pub name: Option<Ballot>,
     pub standing: Standing,
     /// Set if its disk was formatted, and it has not caught up since.
     pub format: Option<FormatId>,
@@ -254,7 +258,8 @@ pub struct Report {
     pub last_heard: Option<Duration>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, EnumDiscriminants)]
+#[strum_discriminants(name(ToProxyKind), derive(Deserialize), vis(pub(super)))]
 pub enum ToProxy {
     /// From a batcher, or from a replica with broadcast records of its own, which ignores the
     /// answer.
@@ -288,12 +293,19 @@ pub enum ToProxy {
     Surcharges(Vec<(Principal, Cost)>),
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, EnumDiscriminants)]
+#[strum_discriminants(name(ToAcceptorKind), derive(Deserialize), vis(pub(super)))]
 pub enum ToAcceptor {
     /// From a would-be leader. It changes nothing.
     Probe { ticket: Ticket },
     /// From a would-be leader: promise, if you are still as you reported.
-    Prepare { ballot: Ballot, incarnation: Incarnation, promised: Ballot, history: DiskHistory },
+    Prepare {
+        ballot: Ballot,
+        incarnation: Incarnation,
+        promised: Ballot,
+        history: DiskHistory,
+        roster: Roster,
+    },
     /// From a would-be leader: this history shows that you ran before your disk was formatted.
     Reformatted(DiskHistory),
     /// From the winner of `ballot`: vote again once you have copied from all of `sources`.
@@ -316,6 +328,8 @@ pub enum ToAcceptor {
     Payload { ticket: Ticket, batches: Vec<Batch> },
     /// From the leader: vote for that payload in this slot.
     Assign { assignment: Assignment, progress: Progress },
+    /// From the winner of `ballot`, now and then: vote in it if `roster` lists you, and else in none.
+    Enrol { ballot: Ballot, roster: Roster, committed: Slot },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -329,14 +343,16 @@ pub enum Found {
 pub struct Listing {
     pub ticket: Ticket,
     pub incarnation: Incarnation,
-    pub standing: Standing,
+    /// The ballot in whose read quorums this listing counts, if any.
+    pub ballot: Option<Ballot>,
     pub trimmed: Slot,
     pub from: Slot,
     pub through: Slot,
     pub votes: Vec<VoteHeader>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, EnumDiscriminants)]
+#[strum_discriminants(name(ToReplicaKind), derive(Deserialize), vis(pub(super)))]
 pub enum ToReplica {
     /// From a proxy: the acceptors of `epoch` chose this value. It has only the broadcast records
     /// and this shard's records.

@@ -1,19 +1,27 @@
 //! The vote log against a plain model, on a disk that crashes, rots and fills.
 
+mod faults;
+
 use std::collections::BTreeMap;
 
 use gridlog_protocol::disk::{DiskEvent, DiskJob, LOAD_LIMIT_BYTES, Record, Recovered};
 use gridlog_protocol::disk_history::DiskHistory;
+use gridlog_protocol::roster::Roster;
 use gridlog_protocol::wire::message::Progress;
 use gridlog_protocol::wire::value::{Batch, Body, Stamp, Value};
 use gridlog_protocol::wire::vote::Vote;
-use gridlog_protocol::{Ballot, FormatId, Grid, Membership, Placement, ShardId, Slot, Ticket};
+use gridlog_protocol::{
+    Ballot, ClusterId, FormatId, Grid, Membership, NodeId, Placement, ShardId, Slot, Ticket,
+};
 use gridlog_storage::frame::{Format, Salt};
-use gridlog_storage::{File, Fs, MemFs, RealFs, VoteLog, VoteLogError, VoteLogOptions};
+use gridlog_storage::{
+    File, Fs, MemFs, RealFs, VoteLog, VoteLogError, VoteLogOptions, VoteLogOwner,
+};
 use proptest::prelude::{any, proptest};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+const OWNER: VoteLogOwner = VoteLogOwner { cluster: ClusterId(0), node: NodeId(0) };
 const TINY: VoteLogOptions = VoteLogOptions {
     min_segment_bytes: 600,
     max_segment_bytes: 1500,
@@ -69,6 +77,7 @@ fn model(records: &[Record]) -> (Recovered, Vec<Vote>) {
             Record::Whole => state.format = None,
             Record::Formatted(id) => state.format = Some(id),
             Record::History(history) => state.history = history,
+            Record::Roster(roster) => state.roster = roster,
             Record::Log(log) => state.log = Some(log),
         }
     }
@@ -90,12 +99,13 @@ fn random_records(rng: &mut SmallRng, from: u64, count: u64) -> Vec<Record> {
 
 fn formatted() -> MemFs {
     let fs = MemFs::new();
+    fs.make_harsh(0);
     VoteLog::format(&fs, TINY).unwrap();
     fs
 }
 
 fn open<F: Fs>(fs: &F) -> (VoteLog<F>, Recovered) {
-    VoteLog::open(fs, TINY, rand::random()).unwrap()
+    VoteLog::open(fs, OWNER, TINY, rand::random()).unwrap()
 }
 
 fn write<F: Fs>(log: &mut VoteLog<F>, records: &[Record]) -> Vec<DiskEvent> {
@@ -140,7 +150,7 @@ fn segments(fs: &MemFs) -> Vec<String> {
 
 /// Runs until the disk fails, and says how many of the records were acknowledged.
 fn run_until_failure(fs: &MemFs, records: &[Record], seed: u64) -> usize {
-    let Ok((mut log, _)) = VoteLog::open(fs, TINY, seed) else { return 0 };
+    let Ok((mut log, _)) = VoteLog::open(fs, OWNER, TINY, seed) else { return 0 };
     let mut acknowledged = 0;
     for chunk in records.chunks(4) {
         let Ok(events) = log.run([DiskJob::Write(Ticket(1), chunk.to_vec())]) else { break };
@@ -237,7 +247,7 @@ fn damage_to_the_last_write_is_noticed_after_a_power_cut_once_the_log_has_been_i
 }
 
 #[test]
-fn a_damaged_seal_does_not_cost_the_write_after_it_even_if_that_one_loses_its_own() {
+fn earlier_damage_does_not_hide_a_later_write_even_if_that_one_loses_its_mark() {
     let before = formatted();
     write(&mut open(&before).0, &[vote(1, 1, 40)]);
     let name = segments(&before).pop().unwrap();
@@ -248,7 +258,7 @@ fn a_damaged_seal_does_not_cost_the_write_after_it_even_if_that_one_loses_its_ow
         fs.damage(&name, offset).unwrap();
         assert!(synced(&write(&mut log, &[vote(2, 1, 40)])));
         fs.crash(&mut SmallRng::seed_from_u64(seed));
-        let Ok((_, found)) = VoteLog::open(&fs, TINY, 0) else { continue };
+        let Ok((_, found)) = VoteLog::open(&fs, OWNER, TINY, 0) else { continue };
         assert!(
             !found.whole || found.votes.len() == 2,
             "a vote vanished, after damage at {offset}"
@@ -306,7 +316,7 @@ fn a_log_from_another_release_is_refused() {
     let preamble = Format { kind: *b"votes   ", version: 99 }.preamble(Salt(0));
     fs.open(&segments(&fs)[0]).unwrap().write_at(0, &preamble).unwrap();
     let before = fs.snapshot();
-    assert!(matches!(VoteLog::open(&fs, TINY, 1), Err(VoteLogError::Unreadable(_))));
+    assert!(matches!(VoteLog::open(&fs, OWNER, TINY, 1), Err(VoteLogError::Unreadable { .. })));
     assert_eq!(fs.snapshot(), before);
 }
 
@@ -444,7 +454,9 @@ fn the_format_and_the_history_of_disks_outlive_the_segment_that_they_were_writte
     let (fs, mut history) = (formatted(), DiskHistory::default());
     history.observe(Default::default(), Some(FormatId(7)));
     let (mut log, _) = open(&fs);
-    write(&mut log, &[Record::History(history.clone())]);
+    let mut roster = Roster::default();
+    roster.enter(Default::default(), Ballot { round: 3, ..Ballot::default() });
+    write(&mut log, &[Record::History(history.clone()), Record::Roster(roster.clone())]);
     for slot in (1..=200).map(Slot) {
         let trim = Record::Progress(Progress { committed: slot, trimmed: slot });
         write(&mut log, &[vote(slot.0, 1, 100), trim]);
@@ -453,6 +465,7 @@ fn the_format_and_the_history_of_disks_outlive_the_segment_that_they_were_writte
     assert!(!fs.folder("votes").unwrap().list().unwrap().contains(&"segment-0000000001".into()));
     let (mut log, found) = open(&fs);
     assert_eq!((found.format, found.history), (Some(FormatId::default()), history));
+    assert_eq!(found.roster, roster);
 
     write(&mut log, &[Record::Whole]);
     assert_eq!(open(&fs).1.format, None);
