@@ -23,5 +23,6 @@ it again in place would not be safe: it may have been durable and reported, and 
 `no_durable_slot_is_lost_to_failed_syncs_full_disks_or_power_cuts`. The planted bug `last-save-not-copied` takes the fix out.
 
 **Cost.** Each save takes whole pages of 4 KiB, so an idle replica's journal grows by a page for each save, up to ten a second, and
-checkpoints come sooner on a quiet cluster. Each start writes one save again. A replica that starts on a full disk reports one save less as
+a quiet cluster now writes a checkpoint every few hours. Padding does not count towards a `journal_floor_kib` below 32 MiB: when it did, idle
+replicas with a small floor checkpointed all the time, and a backup from stopped replicas found no common slot. Each start writes one save again. A replica that starts on a full disk reports one save less as
 durable until it has room. The journal has format 3 and new file names, and the folders of earlier releases are refused.

@@ -219,3 +219,16 @@ fn the_log_of_a_journal_is_known_even_if_none_of_it_can_be_read() {
     fs.fail_reads(u64::MAX);
     assert_eq!(Files::new(fs, OWNER).check_headers().unwrap(), [LOG.unwrap()]);
 }
+
+#[test]
+fn padding_counts_as_disk_space_but_not_as_slots() {
+    let sizes = |slots_per_save: u64| {
+        let (mut journal, _) = open(&MemFs::new(), 0).unwrap();
+        slots(1..=60)
+            .chunks(slots_per_save as usize)
+            .for_each(|it| journal.append(LOG, it).unwrap());
+        (journal.bytes(), journal.slot_bytes())
+    };
+    let (many_saves, one_save) = (sizes(1), sizes(60));
+    assert!(many_saves.0 > one_save.0 && many_saves.1 == one_save.1);
+}

@@ -29,6 +29,9 @@ const SNAPSHOT_BYTES_PER_REPLAY_BYTE: u64 = 6;
 /// The journal that is kept for an absent peer may be this many times the size of the snapshots, or
 /// of the journal's floor. Past that, a state transfer is much the quicker.
 const ABSENT_PEER_JOURNAL_FACTOR: u64 = 4;
+/// Padding alone makes a checkpoint due only once the journal is this large, even if its floor is
+/// lower. The journal of an idle replica is nearly all padding, which costs no time to replay.
+const PADDED_FLOOR_BYTES: u64 = 32 << 20;
 /// A segment is freed over this many saves, because freeing blocks stalls other syncs on the disk.
 const SAVES_TO_FREE_A_SEGMENT: u64 = 32;
 
@@ -233,8 +236,10 @@ impl<F: Fs> JournalWriter<F> {
     /// checkpoint saves the former and frees the disk space of the latter. `replay_bytes` is what
     /// the busiest thread of a restart would have to replay.
     pub fn need(&self, reshuffled_at: Slot, replay_bytes: u64) -> io::Result<Need> {
-        let (lapsed, journal) = match &*self.open.lock() {
-            Some(open) => (open.journal.durable() < open.through, open.journal.bytes()),
+        let (lapsed, journal, slots) = match &*self.open.lock() {
+            Some(Open { journal, through, .. }) => {
+                (journal.durable() < *through, journal.bytes(), journal.slot_bytes())
+            }
             None => return Ok(Need::None),
         };
         let snapshots = self.snapshot_bytes();
@@ -243,8 +248,10 @@ impl<F: Fs> JournalWriter<F> {
         // journal keeps growing too.
         let filling = |margin: u64| journal > self.tuning.segment_bytes && journal * margin > room;
         let is_slow =
-            journal >= snapshots || replay_bytes >= snapshots / SNAPSHOT_BYTES_PER_REPLAY_BYTE;
-        let large = is_slow && journal >= self.tuning.journal_floor_bytes;
+            slots >= snapshots || replay_bytes >= snapshots / SNAPSHOT_BYTES_PER_REPLAY_BYTE;
+        let floor = self.tuning.journal_floor_bytes;
+        let large =
+            is_slow && slots >= floor || journal >= snapshots.max(floor).max(PADDED_FLOOR_BYTES);
         Ok(if lapsed || filling(1) {
             Need::Urgent
         } else if self.spoiled.load(Relaxed)

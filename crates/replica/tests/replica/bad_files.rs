@@ -72,7 +72,7 @@ fn a_transfer_that_is_cut_short_does_not_make_a_peers_older_snapshot_seem_stale(
     for steps in 0.. {
         let mut shard = Shard::new(2);
         shard.reseed(steps);
-        (0..20).for_each(|key| shard.log.write(Op::Put { key: &[key], value: &[1; 200] }));
+        (0..20).for_each(|key| shard.log.write(Op::Put { key: &[key], value: &[1; 8] }));
         settle(&mut shard);
         let write_hot = |shard: &mut Shard, count| {
             for _ in 0..count {
@@ -81,6 +81,8 @@ fn a_transfer_that_is_cut_short_does_not_make_a_peers_older_snapshot_seem_stale(
             }
         };
         // A repair rewrites every file of the first replica, and a restart raises its floors.
+        write_hot(&mut shard, 10);
+        settle(&mut shard);
         write_hot(&mut shard, 10);
         settle(&mut shard);
         shard.nodes[0].fs.damage("base", 0).unwrap();

@@ -9,12 +9,13 @@ use gridlog_storage::Fs;
 
 use crate::shard::Shard;
 
-/// The first replica has been down while the others compacted, and the log is trimmed.
+/// The first replica has been down for longer than the others keep their journals for it, and the
+/// log is trimmed.
 fn left_behind(replicas: u32) -> Shard {
     let mut shard = Shard::new(replicas);
     shard.churn(60);
     shard.crash(0);
-    shard.churn(150);
+    shard.churn(250);
     shard.trimmed = shard.replica(1).durable;
     shard
 }
@@ -109,8 +110,6 @@ fn a_stale_file_of_its_own_does_not_outlive_the_bundle_that_supersedes_it() {
 fn a_rebuild_turns_to_another_peer_when_the_first_dies() {
     let mut shard = left_behind(3);
     shard.trimmed = shard.trimmed.min(shard.replica(2).durable);
-    // With its own files, it might need no more than the journal that its peers have kept for it.
-    shard.nodes[0].fs.wipe();
     shard.start(0);
     shard.run_until(is_copying);
     assert!(shard.status(0).waiting[0].contains("copying the checkpoint of node-1"));

@@ -26,6 +26,10 @@ use super::{Owner, Pace, fatal, is_damage};
 use crate::fs::is_out_of_space;
 use crate::{File, Fs};
 
+/// A segment is full once its slots reach the limit, or it does with its padding. The latter needs
+/// at least this many pages, or a small limit would start a file every few saves.
+const LEAST_PADDED_PAGES: u64 = 1024;
+
 /// An open journal. It may have gaps, and only the slots before the first gap after the manifest
 /// count as [`durable`](Self::durable).
 pub struct Journal<F: Fs> {
@@ -105,9 +109,16 @@ impl<F: Fs> Journal<F> {
         self.bytes_after(self.manifest_slot)
     }
 
+    /// As [`bytes`](Self::bytes), but without padding.
+    pub fn slot_bytes(&self) -> u64 {
+        let after =
+            |it: &Segment| it.slot_bytes - it.landmark(self.manifest_slot.next()).slot_bytes;
+        self.segments.iter().filter(|it| it.last > self.manifest_slot).map(after).sum()
+    }
+
     /// About how many bytes hold slots after `slot`, including any that the manifest covers.
     pub fn bytes_after(&self, slot: Slot) -> u64 {
-        let after = |segment: &Segment| segment.bytes - segment.landmark(slot.next()).1;
+        let after = |segment: &Segment| segment.bytes - segment.landmark(slot.next()).offset;
         self.segments.iter().filter(|segment| segment.last > slot).map(after).sum()
     }
 
@@ -174,9 +185,10 @@ impl<F: Fs> Journal<F> {
         is_copy: bool,
     ) -> io::Result<usize> {
         let (first, limit) = (slots[0].0, if is_copy { u64::MAX } else { self.segment_bytes });
+        let padded_limit = limit.max(LEAST_PADDED_PAGES * self.fs.page_bytes());
         let follows = |it: &Segment| {
             let is_next = it.last.next() == first && it.header.name.log == log;
-            is_next && it.bytes < limit && it.damaged_at.is_none()
+            is_next && it.slot_bytes < limit && it.bytes < padded_limit && it.damaged_at.is_none()
         };
         let open = self.open.take().filter(|_| self.segments.back().is_some_and(follows));
         let (file, new) = match open {
@@ -189,7 +201,7 @@ impl<F: Fs> Journal<F> {
             }
         };
         let segment = new.as_ref().or(self.segments.back()).expect("it is new, or it was open");
-        let (ends, bytes) = segment.write(&file, limit, slots).or_else(|error| {
+        let (frames, bytes) = segment.write(&file, limit, slots).or_else(|error| {
             let undone = match new {
                 Some(_) => self.fs.remove(&segment.name()),
                 None => file.truncate(segment.bytes),
@@ -203,9 +215,9 @@ impl<F: Fs> Journal<F> {
             self.push(segment);
         }
         let segment = self.segments.back_mut().expect("it was open, or has just been added");
-        ends.iter().for_each(|&end| segment.extend(end, self.segment_bytes));
+        frames.iter().for_each(|frame| segment.extend(frame.clone(), self.segment_bytes));
         (segment.bytes, self.open) = (bytes, Some(file));
-        Ok(ends.len())
+        Ok(frames.len())
     }
 
     /// Adds a segment, which takes over from the others at its first slot.

@@ -104,7 +104,7 @@ impl<F: Fs> Journal<F> {
             if slot == records.save_began {
                 save.clear();
             }
-            segment.extend(records.offset, self.segment_bytes);
+            segment.extend(records.frame(), self.segment_bytes);
             segment.bytes = records.offset.next_multiple_of(file.page_bytes());
             each(slot, &value);
             save.push((slot, value));

@@ -10,6 +10,7 @@
 
 use std::fmt;
 use std::io::{self, BufReader, Read, Take};
+use std::ops::Range;
 
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{LogId, Slot, codec};
@@ -58,11 +59,21 @@ pub struct Segment {
     pub damaged_at: Option<Slot>,
     /// The end of the last save, which is that of a page.
     pub bytes: u64,
+    /// The size of the slots' frames alone, without padding.
+    pub slot_bytes: u64,
     /// The end of the last slot's frame.
     frames_end: u64,
     /// A sparse index from slots to the offsets from which to read them. It always includes the
     /// first slot.
-    landmarks: Vec<(Slot, u64)>,
+    landmarks: Vec<Landmark>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Landmark {
+    slot: Slot,
+    pub offset: u64,
+    /// The segment's `slot_bytes` before this slot.
+    pub slot_bytes: u64,
 }
 
 impl Name {
@@ -126,8 +137,9 @@ impl Segment {
             last: first.previous(),
             damaged_at: None,
             bytes: offset,
+            slot_bytes: 0,
             frames_end: offset,
-            landmarks: vec![(first, offset)],
+            landmarks: vec![Landmark { slot: first, offset, slot_bytes: 0 }],
         }
     }
 
@@ -144,32 +156,36 @@ impl Segment {
         self.damaged_at.map_or(self.last, |slot| self.last.min(slot.previous()))
     }
 
-    /// Takes note of one more slot, whose frame ends at `end`.
-    pub fn extend(&mut self, end: u64, segment_bytes: u64) {
+    /// Takes note of one more slot, and of where its frame lies.
+    pub fn extend(&mut self, frame: Range<u64>, segment_bytes: u64) {
         self.last = self.last.next();
-        if self.frames_end - self.landmark(self.last).1 > segment_bytes / LANDMARKS {
-            self.landmarks.push((self.last, self.frames_end));
+        let Segment { last: slot, frames_end: offset, slot_bytes, .. } = *self;
+        if offset - self.landmark(slot).offset > segment_bytes / LANDMARKS {
+            self.landmarks.push(Landmark { slot, offset, slot_bytes });
         }
-        self.frames_end = end;
+        (self.frames_end, self.slot_bytes) = (frame.end, slot_bytes + frame.end - frame.start);
     }
 
-    /// The last indexed slot at or before `slot`, and its offset.
-    pub fn landmark(&self, slot: Slot) -> (Slot, u64) {
-        self.landmarks[self.landmarks.partition_point(|&(at, _)| at <= slot).saturating_sub(1)]
+    /// The last indexed slot at or before `slot`.
+    pub fn landmark(&self, slot: Slot) -> Landmark {
+        self.landmarks[self.landmarks.partition_point(|it| it.slot <= slot).saturating_sub(1)]
     }
 
-    /// Writes a save of `slots`, until they have a gap or the file has `limit` bytes. Returns where
-    /// the frame of each slot ends, and where the save does. It does not sync.
+    /// Writes a save of `slots`, until they have a gap or the segment has `limit` bytes of slots.
+    /// Returns where the frame of each slot lies, and where the save ends. It does not sync.
     pub fn write(
         &self,
         file: &impl File,
         limit: u64,
         slots: &[(Slot, Value)],
-    ) -> io::Result<(Vec<u64>, u64)> {
-        let (mut offset, mut ends, mut next) = (self.bytes, Vec::new(), self.last.next());
+    ) -> io::Result<(Vec<Range<u64>>, u64)> {
+        let (mut offset, mut next) = (self.bytes, self.last.next());
+        let mut frames: Vec<Range<u64>> = Vec::new();
         let mut bytes = if offset == 0 { self.header.encode(self.salt) } else { Vec::new() };
         for (slot, value) in slots {
-            if *slot != next || ends.last() >= Some(&limit) {
+            let ends = frames.first().zip(frames.last());
+            let is_full = ends.is_some_and(|(a, z)| self.slot_bytes + z.end - a.start >= limit);
+            if *slot != next || is_full {
                 break;
             }
             if bytes.len() >= WRITE_BUFFER_BYTES {
@@ -179,20 +195,20 @@ impl Segment {
                 offset += whole as u64;
                 bytes.drain(..whole);
             }
-            let salt = salt_of(self.salt, next, offset + bytes.len() as u64);
-            frame::append_value(salt, &mut bytes, value);
-            ends.push(offset + bytes.len() as u64);
+            let start = offset + bytes.len() as u64;
+            frame::append_value(salt_of(self.salt, next, start), &mut bytes, value);
+            frames.push(start..offset + bytes.len() as u64);
             next = next.next();
         }
         frame::append(salt_of(self.salt, next, offset + bytes.len() as u64), &mut bytes, |_| {});
         bytes.resize(bytes.len().next_multiple_of(file.page_bytes() as usize), 0);
         file.write_at(offset, &bytes)?;
-        Ok((ends, offset + bytes.len() as u64))
+        Ok((frames, offset + bytes.len() as u64))
     }
 
     /// Reads from the last landmark at or before `slot`, and not beyond the offset `end`.
     pub fn records<'a, D: File>(&self, file: &'a D, slot: Slot, end: u64) -> Records<'a, D> {
-        let (slot, offset) = self.landmark(slot);
+        let Landmark { slot, offset, .. } = self.landmark(slot);
         let from = RetryingReader { file, offset }.take(end - offset);
         Records {
             reader: BufReader::with_capacity(READ_BUFFER_BYTES, from),
@@ -225,6 +241,11 @@ pub struct Records<'a, D> {
 }
 
 impl<D: File> Records<'_, D> {
+    /// Where the frame of the slot that was just read lies.
+    pub fn frame(&self) -> Range<u64> {
+        self.offset - (HEADER_BYTES + self.payload.len()) as u64..self.offset
+    }
+
     /// The next slot. The end of the file is a bad frame like any other.
     pub fn next(&mut self) -> io::Result<(Slot, Value)> {
         let slot = self.slot;
