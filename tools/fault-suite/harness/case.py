@@ -1,0 +1,83 @@
+"""How a case waits, checks its own set-up and gives its verdict."""
+
+import os
+import signal
+import subprocess
+import sys
+import time
+import traceback
+
+CONTROL = os.environ.get("CONTROL") == "1"
+now = time.monotonic
+BEGAN = now()
+
+
+class SetUpFailed(Exception):
+    """The case did not get as far as a verdict."""
+
+
+class FaultMissed(SetUpFailed):
+    """The case lost a race to place its fault, so the system was not tested."""
+
+
+def main(scenario):
+    """Runs `scenario`, which returns whether the bug showed and one line that says what it saw."""
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("it ran out of time"))
+    try:
+        shows, line = scenario()
+        verdict = "bug" if shows else "ok"
+    except FaultMissed as error:
+        verdict, line = "missed", str(error)
+    except SetUpFailed as error:
+        verdict, line = "error", str(error)
+    except BaseException as error:
+        traceback.print_exc()
+        verdict, line = "error", repr(error)
+    with open(os.environ["VERDICT"], "w") as file:
+        file.write(f"{verdict} {' '.join(line.split())}")
+    os._exit(0)  # Threads that are still blocked must not keep the case alive.
+
+
+def need(holds, otherwise):
+    """States something that the set-up must have achieved, and returns it."""
+    if not holds:
+        raise SetUpFailed(otherwise)
+    return holds
+
+
+def need_luck(holds, otherwise):
+    """As `need`, for a race between the case and a sound system. The runner starts it afresh."""
+    if not holds:
+        raise FaultMissed(otherwise)
+
+
+def within(seconds, condition, pause=0.1):
+    """Returns the condition's first true value, or None once the time is up."""
+    end = now() + seconds
+    while not (value := condition()):
+        if now() > end:
+            return None
+        time.sleep(pause)
+    return value
+
+
+def wait_for(seconds, condition, otherwise, pause=0.1):
+    """Waits for something that the set-up must achieve, and returns it."""
+    return need(within(seconds, condition, pause), otherwise)
+
+
+def say(*words):
+    """Adds a line to the case's output, which is shown if it fails."""
+    print(f"[{now() - BEGAN:6.1f}]", *words, flush=True)
+
+
+def short(text):
+    """The end of a program's output, on one line."""
+    return " ".join(text.split())[-220:]
+
+
+def shell(*args, **more):
+    """Runs a command that must succeed, and returns its output."""
+    done = subprocess.run(args, text=True, capture_output=True, **more)
+    need(done.returncode == 0, f"{args[0]} failed: {short(done.stderr)}")
+    return done.stdout

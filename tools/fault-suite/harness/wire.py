@@ -1,0 +1,136 @@
+"""Just enough of the wire protocol to speak to a node directly, with one of the cluster's keys."""
+
+import ctypes
+import re
+import socket
+import ssl
+import struct
+
+HANDSHAKE = open("crates/transport/src/handshake.rs").read()
+VERSION = int(re.search(r"WIRE_VERSION: u16 = (\d+)", HANDSHAKE)[1])
+
+
+def xxh3(data, seed=0):
+    """The checksum of gridlog's files and frames, from the system's libxxhash."""
+    function = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
+    function.restype = ctypes.c_uint64
+    function.argtypes = [ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64]
+    return function(bytes(data), len(data), seed)
+
+
+def var(*numbers):
+    out = bytearray()
+    for number in numbers:
+        while number > 127:
+            out.append(number & 127 | 128)
+            number >>= 7
+        out.append(number)
+    return bytes(out)
+
+
+def blob(data):
+    data = data.encode() if isinstance(data, str) else data
+    return var(len(data)) + data
+
+
+def frame(payload):
+    return struct.pack("<II", len(payload), xxh3(payload) & 0xFFFFFFFF) + payload
+
+
+def partition_of(volume):
+    return 1 + xxh3(volume.encode()) % 65535
+
+
+class Reader:
+    def __init__(self, data):
+        self.data, self.at = data, 0
+
+    def take(self, count):
+        self.at += count
+        return self.data[self.at - count : self.at]
+
+    def var(self):
+        number = shift = 0
+        while True:
+            byte = self.take(1)[0]
+            number, shift = number | (byte & 127) << shift, shift + 7
+            if byte < 128:
+                return number
+
+    def blob(self):
+        return self.take(self.var())
+
+    def rest(self):
+        return self.data[self.at :]
+
+
+class Refused(Exception):
+    pass
+
+
+class Line:
+    """A connection with the certificate `name`. It speaks as a client, or else as the node with ID `node`.
+
+    A node must name its callee, so it needs `callee`, which is a client's line to the same address.
+    """
+
+    def __init__(self, address, certs, name, node=None, callee=None):
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.load_verify_locations(f"{certs}/ca.pem")
+        context.load_cert_chain(f"{certs}/{name}.pem")
+        host, port = address.rsplit(":", 1)
+        plain = socket.create_connection((host, int(port)), timeout=10)
+        plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.socket = context.wrap_socket(plain, server_hostname="node.gridlog")
+        if node is None:
+            greeting = var(0, 0, 0, 1, 0)
+        else:
+            greeting = var(1, callee.cluster, 1) + callee.machine + var(1, callee.genesis, 0, node, 1, 1, callee.id)
+        self.socket.sendall(b"gridlog\0" + struct.pack("<H", VERSION) + frame(greeting))
+        assert self.exactly(10) == b"gridlog\0" + struct.pack("<H", VERSION), "another wire version"
+        reply = self.receive()
+        if reply.var() != 0:
+            raise Refused(reply.rest())
+        self.cluster, self.machine = reply.var(), blob(reply.blob()) + var(reply.var())
+        self.genesis, self.id = reply.var(), reply.var()
+
+    def exactly(self, count):
+        data = b""
+        while len(data) < count:
+            more = self.socket.recv(count - len(data))
+            if not more:
+                raise ConnectionError("the node hung up")
+            data += more
+        return data
+
+    def send(self, payload):
+        self.socket.sendall(frame(payload))
+
+    def receive(self):
+        return Reader(self.exactly(struct.unpack("<II", self.exactly(8))[0]))
+
+    def membership(self):
+        self.send(var(6, 0))
+        answer = self.receive()
+        assert (answer.var(), answer.var()) == (4, 0), "no membership"
+        return Membership(answer)
+
+
+class Membership:
+    """`members` maps each ID to its encoded member, and `tail` is all that follows `next_id`."""
+
+    def __init__(self, reader):
+        self.log = b"\1" + reader.take(8) if reader.var() else b"\0"
+        self.epoch, self.since, self.members, self.names = reader.var(), reader.var(), {}, {}
+        for _ in range(reader.var()):
+            node, start = reader.var(), reader.at
+            self.names[reader.blob().decode()] = node
+            for _ in ["address", "http", "zone", "roles"]:
+                reader.blob()
+            reader.var() and reader.var()
+            self.members[node] = reader.data[start : reader.at]
+        self.next_id, self.tail = reader.var(), reader.rest()
+
+    def encode(self):
+        members = b"".join(var(node) + member for node, member in sorted(self.members.items()))
+        return self.log + var(self.epoch, self.since, len(self.members)) + members + var(self.next_id) + self.tail
