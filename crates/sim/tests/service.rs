@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use gridlog_sim::{run_seeds, simulate_collapse};
+use gridlog_sim::{Promise, run_seeds, simulate_collapse, simulate_service};
 
 /// The oracles and the triggers that the seeds must reach between them.
 const REQUIRED: &[&str] = &[
@@ -36,5 +36,18 @@ fn a_seed_with_finite_capacity_replays_exactly() {
     for seed in 0..3 {
         let elsewhere = thread::spawn(move || simulate_collapse(seed, false));
         assert_eq!(simulate_collapse(seed, false), elsewhere.join().unwrap());
+    }
+}
+
+/// About one seed in eight misses the promise, so this does not depend on what any one seed does.
+#[test]
+#[should_panic(expected = "flow-promise-is-not-kept")]
+fn every_cluster_keeps_the_whole_promise_of_flow_control() {
+    use Promise::*;
+    for seed in 0..400 {
+        let Err(violation) = simulate_service(seed, false) else { continue };
+        let of_service = [Liveness, Recovery, Amplification, Overload, Fairness, WorkConservation];
+        assert!(of_service.contains(&violation.promise), "seed {seed}: {violation}");
+        panic!("flow-promise-is-not-kept: seed {seed}: {violation}");
     }
 }

@@ -18,6 +18,7 @@ mod routes;
 mod session_limits;
 mod short_path;
 mod slow_machines;
+mod slow_pace;
 mod slow_parts;
 mod stamps;
 mod tenants;
