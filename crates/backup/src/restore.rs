@@ -14,20 +14,23 @@ use gridlog_protocol::uneven::{Comparison, Repairs};
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::{Membership, NodeId, ShardId, ShardMap, Slot, StateMachine};
 use gridlog_replica::{Recipients, Setup, SourceShard, Tuning};
-use gridlog_storage::checkpoint::{SNAPSHOT_FORMAT, claim_for};
+use gridlog_storage::checkpoint::{SNAPSHOT_FORMAT, SNAPSHOT_FORMAT_2, claim_for};
 use gridlog_storage::frame::{BadFrame, Format};
 use gridlog_storage::{Fs, RealFs};
 use indicatif::ProgressBar;
 
-use crate::manifest::{JOURNAL, ShardCopy};
+use crate::manifest::ShardCopy;
 use crate::place::Part;
-use crate::{Error, Manifest, Place, release_0_1};
+use crate::{Error, Manifest, Place, format_2, release_0_1};
 
 const PARTS_AT_ONCE: usize = 8;
 const MOST_LANES: usize = 8;
 
 /// What the shards of an uneven backup disagree about. See [`StateMachine::add_shared_state`].
 pub type Disputed = BTreeSet<String>;
+
+/// Says which format a part should have.
+type FormatOf = fn(&[u8]) -> Format;
 
 /// A replica of the new cluster, and the empty folder in which to make its checkpoint.
 pub(crate) struct Target {
@@ -41,16 +44,26 @@ pub async fn verify(
     manifest: &Manifest,
     progress: &ProgressBar,
 ) -> Result<(), Error> {
-    let journal = if manifest.is_of_release_0_1() { release_0_1::JOURNAL } else { JOURNAL };
+    // A backup's journal is all of one format, but its manifest does not say which.
+    let journal: FormatOf = match manifest.is_of_release_0_1() {
+        true => |_| release_0_1::JOURNAL,
+        false => format_2::format_of,
+    };
+    // Older backups have files that do not say whose they are.
+    let snapshot: FormatOf = |bytes| match SNAPSHOT_FORMAT_2.split(bytes) {
+        Ok(_) => SNAPSHOT_FORMAT_2,
+        Err(_) => SNAPSHOT_FORMAT,
+    };
     let parts = manifest.shards.iter().flat_map(|shard| {
         let files = shard.files.iter().flat_map(|file| file.parts.iter().enumerate());
-        let files = files.map(|(index, part)| (part, (index == 0).then_some(SNAPSHOT_FORMAT)));
+        let files = files.map(|(index, part)| (part, (index == 0).then_some(snapshot)));
         files.chain(shard.journal.iter().map(move |part| (part, Some(journal))))
     });
-    let check = async |(part, format): (&Part, Option<Format>)| {
+    let check = async |(part, format_of): (&Part, Option<FormatOf>)| {
         let bytes = place.get_part(part).await?;
         progress.inc(part.bytes);
-        format
+        format_of
+            .map(|format_of| format_of(&bytes))
             .map_or(Ok(()), |it| it.split(&bytes).map(drop).map_err(|bad| fault(place, part, bad)))
     };
     stream::iter(parts).map(check).buffered(PARTS_AT_ONCE).try_collect().await
@@ -72,6 +85,7 @@ pub(crate) async fn write_checkpoints<S: StateMachine>(
     let folders = folders.collect::<io::Result<Vec<_>>>()?;
     folders.iter().try_for_each(|(_, folder)| claim_for(config.machine, folder))?;
     let recipients = Recipients::new(
+        config.cluster,
         config.membership(),
         config.generation(),
         folders,
@@ -80,6 +94,28 @@ pub(crate) async fn write_checkpoints<S: StateMachine>(
     let lanes = std::thread::available_parallelism().map_or(1, usize::from).min(MOST_LANES);
     let replay = Replay { place, manifest, old: &manifest.config(), lanes, progress };
     replay.onto::<S, _>(recipients, &scratch.folder("shard")?).await
+}
+
+/// Fails if an uneven backup has a shard without the volumes that were moved to it, which no restore
+/// could make up for. It replays the shards that end before the last change of membership, in the
+/// empty folder `scratch`. No other can lack any.
+pub async fn check_volumes<S: StateMachine>(
+    place: &Place,
+    manifest: &Manifest,
+    scratch: &Path,
+    progress: &ProgressBar,
+) -> Result<(), Error> {
+    let Some(uneven) = &manifest.uneven else { return Ok(()) };
+    let (since, files) = (manifest.membership().since, RealFs::new(scratch)?);
+    let replay = Replay { place, manifest, old: &manifest.config(), lanes: 1, progress };
+    for copy in manifest.shards.iter().filter(|copy| manifest.end_of(copy.shard) < since) {
+        progress.inc_length(copy.parts().map(|part| part.bytes).sum());
+        if load::<S, _>(replay, copy, files.clone()).await?.snapshots(&uneven.owners).is_none() {
+            return Err(Error::LacksVolumes(copy.shard));
+        }
+        files.list()?.iter().try_for_each(|name| files.remove(name))?;
+    }
+    Ok(())
 }
 
 /// A backup that is being restored, on any file system.
@@ -163,6 +199,7 @@ async fn load<S: StateMachine, F: Fs>(
     let upgrade = manifest.is_of_release_0_1().then(|| release_0_1::Upgrade::new(old));
     let settings = upgrade.map_or(old.first.settings, |upgrade| upgrade.settings);
     let setup = Setup {
+        cluster: old.cluster,
         me: NodeId::default(),
         shard: copy.shard,
         first: Arc::new(Membership { settings, ..Membership::clone(&old.first) }),
@@ -183,7 +220,7 @@ async fn load<S: StateMachine, F: Fs>(
         let bytes = place.get_part(part).await?;
         let values = match upgrade {
             Some(upgrade) => upgrade.journal(&bytes),
-            None => JOURNAL.decode(&bytes),
+            None => format_2::journal(&bytes),
         };
         let hashes = source_shard.replay(values.map_err(|bad| fault(place, part, bad))?);
         // A later version of a state machine may hash its state differently.

@@ -13,6 +13,8 @@ mod machines;
 mod moves;
 mod refusals;
 mod routing;
+mod salvage;
+mod seeds;
 mod site;
 mod spread_feed;
 mod tenants;

@@ -117,8 +117,6 @@ impl Replica {
         } else if !self.is_serving(cx) {
             read.refuse(Refusal::Again, cx);
         } else {
-            self.learner.want(read.watermark);
-
             self.reads.admit(read, cx);
         }
     }
@@ -164,10 +162,11 @@ impl Replica {
         self.progress.is_idle() && self.budgets.needs_round(cx) && self.is_serving(cx)
     }
 
-    pub(crate) fn on_ran(&mut self, outcome: Outcome, cx: &mut Context) {
+    pub(crate) fn on_ran(&mut self, outcome: Outcome, cx: &mut JobContext) {
         let before = self.progress.applied;
         let round = self.progress.finish_round();
-        cx.time(Stage::LaneRound, cx.now.since(round.since));
+        let took = cx.now.since(round.since);
+        cx.time(Stage::LaneRound, took);
         cx.note_many(Note::SlotsApplied, self.progress.applied.since(before));
         self.pending_imports = outcome.pending_imports;
         self.load.on_samples(outcome.samples, cx.now);
