@@ -25,6 +25,7 @@ CARGO = [4, 400]
 CARAVAN_LIMIT = 1000
 ROOMY = 48
 TIDE = 16
+SPLITS_PER_LOOK = 4
 # Some writers have no identity, so that they go straight to the owner. They wait out any fault, so that they have no doubts.
 PATIENT_SECONDS = 120
 
@@ -192,6 +193,16 @@ class TreeClients(Clients):
 
     def split(self, _pipe):
         """Any of these may fail, since there are faults and the caravans move."""
-        while not self.done.wait(0.2):
+        for count in itertools.takewhile(lambda _: not self.done.wait(0.2), itertools.count()):
             path, name = self.places.boundary()
             self.recorder.note("split", path=path, status=self.program.run("split", path, "--at", name, "--timeout", 3).returncode)
+            if count % SPLITS_PER_LOOK == 0:
+                self.note_spread()
+
+    def note_spread(self):
+        """Notes which recorded volumes are on several shards. A run in which one never is proves too little."""
+        status = json.loads(self.program.run("status", "--json").stdout or "{}")
+        volumes = (status.get("planner") or {}).get("volumes", [])
+        spread = [v["path"] for v in volumes if v["path"] in self.places.volumes and len({p["shard"] for p in v["places"]}) > 1]
+        if spread:
+            self.recorder.note("spread", volumes=spread)

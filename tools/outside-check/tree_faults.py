@@ -14,14 +14,6 @@ LONG_FREEZE_SECONDS = 1.5
 
 
 class TreeFaults(OperatorFaults):
-    def recovers(self, fault):
-        is_whole = super().recovers(fault)
-        volumes = (self.cluster.status.get("planner") or {}).get("volumes", [])
-        spread = [v["path"] for v in volumes if v["path"] in self.places.volumes and len({p["shard"] for p in v["places"]}) > 1]
-        if spread:
-            self.recorder.note("spread", volumes=spread)
-        return is_whole
-
     def during_split(self, fault):
         """Strikes while `gridlog split` is moving the names of one of the largest directories."""
         name = str(random.randrange(10, 100))
