@@ -11,14 +11,21 @@ from collections import defaultdict
 from dataclasses import replace
 
 from feed_check import check_feed
-from history import READS, grouped
+from history import READS, REFUSALS, grouped
+from imports import check_imports
+from key_faults import check_withdrawn_keys
 from lease_check import check_claims, check_leases
 from order_check import check_register, check_rising
+from restores import check_restores
 from session_check import check_sessions, check_sessions_were_tried
 from tenant import check_tenants
 from tree import ROOMY
 from tree_check import TREE_CHECKS
 from workloads import FILE_BYTES, REMEMBERED, ROOM, VOLUMES
+
+# Faults that may miss, and the line of the record that shows that one did not.
+SIGNS = [(["fail_acceptors_syncs", "fail_replicas_syncs"], lambda line: line.get("note") == "syncs-failed" and line["names"]),
+         (["pause_around_lease"], lambda line: line.get("note") == "paused")]
 
 
 def check_order(history):
@@ -224,13 +231,23 @@ def check_tally(history):
             alive_at = call.t0
 
 
+def check_refused_repeats(history):
+    """A pipe says that a refused write has not happened, so it may not refuse the repeat of one that has."""
+    repeated = history.of("once") + history.of("tally")
+    for attempts in grouped(repeated, lambda call: (call.req["client"], call.req["seq"])).values():
+        done = next((call for call in attempts if call.ok), None)
+        for call in attempts:
+            if done and call.error in REFUSALS and done.t1 < call.t0:
+                yield "definite errors", f"{call}\n  says that nothing was done, after {done}"
+
+
 def check_silences(history):
     """While only a node that has not caught up could make a quorum, nothing may be answered."""
     for silence in history.notes("silence"):
         for call in history.calls:
             is_new = "seq" not in call.req and not call.copy and (silence["writes"] or call.op in READS)
             # A batcher denies a trespass by its certificate alone, which says nothing of the state.
-            is_from_state = call.settled and not (call.work == "trespass" and call.error == "denied")
+            is_from_state = call.settled and not (call.work in ("trespass", "withdrawn") and call.error == "denied")
             if is_new and is_from_state and silence["since"] < call.t0 and call.t1 < silence["t"]:
                 yield "catches up first", f"{call}\n  was answered although {silence['why']}"
 
@@ -240,22 +257,26 @@ def check_notes(history):
         if note["status"] != 0:
             yield "replicas agree", note["said"]
     for note in history.notes("trouble"):
-        yield "keeps working", f"at {note['t']:.1f}: {note['what']}"
+        yield note.get("promise", "keeps working"), f"at {note['t']:.1f}: {note['what']}"
     if not history.notes("end"):
-        yield "keeps working", "the record stops before its last reads"
+        yield "readable at the end", "the record stops before its last reads"
     for opened in history.notes("watching"):
         if sum(note["path"] == opened["path"] for note in history.notes("resumed")) < 2:
-            yield "keeps working", f"the watch of {opened['path']} was hardly resumed, so that is untried"
+            yield "untried", f"the watch of {opened['path']} was hardly resumed, so that is untried"
     if any(n["what"] == "strike_compaction" for n in history.notes("fault")) and not history.notes("struck"):
-        yield "keeps working", "no replica was ever found overwriting an image, so that is untried"
+        yield "untried", "no replica was ever found overwriting an image, so that is untried"
+    for faults, sign in SIGNS:
+        if any(note["what"] in faults for note in history.notes("fault")) and not any(map(sign, history.lines)):
+            yield "untried", f"{' and '.join(faults)} never struck as meant"
     for work in ("register", "names", "shuttle", "once", "lease", "volume", "tally", "session"):
         if not any(call.ok and call.op not in READS for call in history.of(work)):
-            yield "keeps working", f"no write of the workload `{work}` succeeded, so it proves nothing"
+            yield "untried", f"no write of the workload `{work}` succeeded, so it proves nothing"
 
 
 CHECKS = [check_order, check_registers, check_names, check_shuttles, check_once, check_tally,
           check_leases, check_claims, check_feed, check_silences, check_notes,
-          check_sessions, check_sessions_were_tried, check_tenants, *TREE_CHECKS]
+          check_sessions, check_sessions_were_tried, check_tenants, *TREE_CHECKS,
+          check_refused_repeats, check_imports, check_restores, check_withdrawn_keys]
 
 
 def violations(history):

@@ -14,11 +14,12 @@ import tempfile
 import time
 from pathlib import Path
 
+from firewall import Firewall
+from hooks import Hooks
 from program import Program
 
-# A node's packets are told from another's by the user that it runs as.
+# A node's packets are told from another's by the user and the group that it runs as, which have the same number.
 FIRST_UID = 61000
-DISK_BYTES = 4 << 30
 OWN_HOSTS_PORT = 7600
 # What a node may be given at each start. `session_ttl_s` must be ignored.
 MIXED_SETTINGS = {
@@ -79,8 +80,9 @@ def freeze_overwriting(pids, folder, seconds):
 
 
 class Cluster:
-    def __init__(self, binary, folder, layout, can_cut, own_disks=False, settings=None, own_hosts=False):
-        """`settings` gives the values from which each start of a node draws its own."""
+    def __init__(self, binary, folder, layout, can_cut, own_disks=None, settings=None, own_hosts=False, hooked=False):
+        """`settings` gives the values from which each start of a node draws its own. `own_disks` is a class of disks.py."""
+        self.layout, self.disks, self.firewall, self.diverged = layout, {}, Firewall(), set()
         self.settings, self.peaks, self.roles, self.counters = settings, [], {}, {}
         self.folder, self.can_cut, self.own_disks = Path(folder), can_cut, own_disks
         self.program = Program(binary, str(self.folder / "cluster.toml"))
@@ -92,6 +94,8 @@ class Cluster:
         self.first_nodes = set(self.nodes)
         up.terminate()
         up.wait()
+        self.hooks = Hooks(self.folder) if hooked else None
+        self.share_authority()
         # Trim and compact within seconds, so that nodes come back to a log that has moved on.
         config = Path(self.program.config)
         config.write_text(config.read_text().replace("trim_slack_s = 20", "trim_slack_s = 1\njournal_floor_kib = 512"))
@@ -111,11 +115,22 @@ class Cluster:
         for name in re.findall(r'name = "(acceptor.*)"', config.read_text()):
             self.program.run("format", "--name", name, "--data", self.folder / name).check_returncode()
 
+    def share_authority(self):
+        """Nodes run as other users, who must reach their own folders and read what is common to all."""
+        for path in [self.folder, *self.folder.glob("certs")]:
+            path.chmod(0o755)
+        for path in [Path(self.program.config), *self.folder.glob("certs/ca.pem")]:
+            path.chmod(0o644)
+
     def look(self):
         answer = self.program.run("status", "--json")
+        if not answer.stdout and hasattr(self, "nodes"):
+            self.nodes = {name: node | {"up": False} for name, node in self.nodes.items()}
+            return self.nodes
         self.status = json.loads(answer.stdout)
         self.nodes = {node["name"]: node for node in self.status["nodes"]}
         self.roles |= {name: node["roles"] for name, node in self.nodes.items()}
+        self.diverged |= {name for name, node in self.nodes.items() if (node.get("replica") or {}).get("diverged")}
         for node in self.nodes.values():
             planned = (self.status.get("planner") or {}).get("counts", {}) if node["leading"] else {}
             for counter, value in ((node.get("counts") or {}) | planned).items():
@@ -145,21 +160,45 @@ class Cluster:
         durable = lambda name: (self.nodes.get(name, {}).get("replica") or {}).get("durable", 0)
         return wait_for(lambda: self.is_whole() and all(durable(n) >= applied[n] for n in applied), seconds)
 
-    def start(self, name):
+    def start(self, name, is_untouched=False):
+        """Whatever the check has done to the node's folder is flushed first, or a power cut would undo it."""
         data, certs = self.folder / name, self.folder / "certs"
         data.mkdir(exist_ok=True)
-        if self.own_disks and not data.is_mount():
-            subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", name, data], check=True)
+        if self.own_disks and name not in self.disks and {"acceptor", "replica"} & set(self.roles[name]):
+            self.disks[name] = self.own_disks(data)
             self.roll_back(name)
+        if name in self.disks and not is_untouched:
+            self.disks[name].flush()
         if certs.exists() and not (certs / f"{name}.pem").exists():
             self.program.run("certs", "node", name)
         uid = self.uids.setdefault(name, FIRST_UID + len(self.uids)) if self.can_cut else None
-        if uid:
-            for path in [data, *data.rglob("*"), *certs.glob(f"{name}.pem")]:
+        self.processes[name] = self.launch(name, data, uid)
+
+    def launch(self, name, data, group, *args):
+        """Starts a process of the node, which may be a second one."""
+        if uid := self.uids.get(name):
+            for path in [data, *data.rglob("*"), *self.folder.glob(f"certs/{name}.pem")]:
                 os.chown(path, uid, -1)
-        with open(self.folder / f"{name}.log", "a") as log:
-            self.processes[name] = self.configured(name, log).spawn("node", "--name", name, "--data", data, *self.node_args,
-                                                                    stdin=subprocess.DEVNULL, stdout=log, stderr=log, user=uid)
+        with open(self.folder / f"{data.name}.log", "a") as log:
+            return self.configured(name, log).spawn("node", "--name", name, "--data", data, *self.node_args, *args,
+                                                    stdin=subprocess.DEVNULL, stdout=log, stderr=log, user=uid, group=group,
+                                                    env=self.hooks and self.hooks.environment(name))
+
+    def last_words(self, name):
+        return " ".join((self.folder / f"{name}.log").read_text().splitlines()[-2:])[-400:]
+
+    def is_frozen(self, name):
+        threads = Path(f"/proc/{self.processes[name].pid}/task").glob("*/stat")
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            return all(thread.read_text().rsplit(")", 1)[1].split()[0] == "T" for thread in threads)
+
+    @contextlib.contextmanager
+    def drawing_from(self, settings):
+        usual, self.settings = self.settings, (self.settings or {}) | settings
+        try:
+            yield
+        finally:
+            self.settings = usual
 
     def configured(self, name, log):
         """The program, with a configuration of the node's own if there are settings to draw."""
@@ -220,17 +259,6 @@ class Cluster:
         at = random.randrange(len(data.rstrip(b"\0")) or 1)
         data[at] ^= 0x40
         random.choice([lambda: path.write_bytes(data), lambda: path.write_bytes(data[:at]), path.unlink])()
-
-    def resize(self, name, size):
-        return subprocess.run(["mount", "-o", f"remount,size={size}", self.folder / name], capture_output=True).returncode == 0
-
-    def fill(self, name):
-        """Shrinks the disk to what is on it. That fails if it has grown meanwhile."""
-        while not self.resize(name, shutil.disk_usage(self.folder / name).used):
-            pass
-
-    def make_room(self, name):
-        self.resize(name, DISK_BYTES)
 
     def compactions(self):
         return sum(log.read_text().count(" compacted ") for log in self.folder.glob("*.log"))

@@ -20,7 +20,7 @@ class Faults:
         self.extras = [getattr(self, name) for name in extras]
         self.cluster, self.recorder, self.places = cluster, recording.recorder, recording.places
         self.probe = Pipe(cluster.program, self.recorder, 1)
-        self.backup, self.load = None, load
+        self.backup, self.load, self.clients = None, load, recording.clients
 
     def deck(self):
         cluster = self.cluster
@@ -36,17 +36,22 @@ class Faults:
             deck += [self.reshape]
         return random.sample(deck, len(deck))
 
-    def run(self, seconds, only):
-        deadline, deck = time.monotonic() + seconds, []
-        while time.monotonic() < deadline:
-            deck = deck or [fault for fault in self.deck() if not only or fault.__name__ in only]
+    def run(self, seconds, only, extras_first=False):
+        """Deals faults until the time is up or the cluster does not recover from one, and says whether it is whole."""
+        wanted = lambda deck: [fault for fault in deck if not only or fault.__name__ in only]
+        deadline, deck = time.monotonic() + seconds, wanted(random.sample(self.extras, len(self.extras)) * extras_first)
+        is_whole = True
+        while is_whole and time.monotonic() < deadline:
+            deck = deck or wanted(self.deck())
             fault = deck.pop()
             self.recorder.note("fault", what=fault.__name__)
             fault()
-            if not self.recovers(fault.__name__):
-                break
+            is_whole = self.recovers(fault.__name__)
             time.sleep(0.3)
         self.probe.close()
+        if not is_whole:
+            self.recorder.patience = RECOVERY_SECONDS / 2
+        return is_whole
 
     def recovers(self, fault):
         cluster = self.cluster
@@ -55,15 +60,18 @@ class Faults:
             if name not in cluster.nodes:
                 cluster.kill([name])
             elif process.poll() is not None:
-                self.trouble(f"{name} ended by itself with status {process.returncode} after {fault}")
+                self.trouble(f"{name} ended by itself with status {process.returncode} after {fault}: {cluster.last_words(name)}", "no crash")
+        while cluster.diverged:
+            self.trouble(f"{cluster.diverged.pop()} says that it has diverged, after {fault}", "replicas agree")
         if not is_whole:
-            waiting = {name: node["up"] and node["waiting"] for name, node in cluster.nodes.items()
-                       if not node["up"] or node["waiting"]}
-            self.trouble(f"not whole {RECOVERY_SECONDS} s after {fault}: {waiting}")
+            self.trouble(f"not whole {RECOVERY_SECONDS} s after {fault}: {self.waiting()}")
         return is_whole
 
-    def trouble(self, what):
-        self.recorder.note("trouble", what=what)
+    def waiting(self):
+        return {name: node["up"] and node["waiting"] for name, node in self.cluster.nodes.items() if not node["up"] or node["waiting"]}
+
+    def trouble(self, what, promise="keeps working"):
+        self.recorder.note("trouble", what=what, promise=promise)
 
     def say(self, what, names):
         self.recorder.note("step", what=what, names=names)
@@ -73,13 +81,13 @@ class Faults:
         names = list(self.cluster.nodes)
         return random.sample(names, random.randint(1, min(most, len(names))))
 
-    def must_serve(self, despite):
+    def must_serve(self, despite, patience=RECOVERY_SECONDS, promise="keeps working"):
         try:
             for volume in self.places.volumes:
-                self.probe.insist("setup", "stat", patience=RECOVERY_SECONDS, path=volume)
-            self.probe.insist("setup", "open_session", patience=RECOVERY_SECONDS)
+                self.probe.insist("setup", "stat", patience=patience, path=volume)
+            self.probe.insist("setup", "open_session", patience=patience)
         except TimeoutError as error:
-            self.trouble(f"stopped serving for want of {despite} alone: {error}")
+            self.trouble(f"stopped serving for want of {despite} alone: {error}", promise)
 
     def must_be_silent(self, why, writes):
         since = self.recorder.now()
@@ -94,7 +102,7 @@ class Faults:
         for name in random.sample(names, len(names)):
             if random.random() < 0.3:
                 self.cluster.keep_image(name)
-            self.cluster.start(name)
+            self.cluster.start(name, is_untouched=True)
 
     def kill_one(self):
         self.restart(self.some(1), random.choice([signal.SIGKILL, signal.SIGTERM]))
@@ -206,6 +214,10 @@ class Faults:
         nodes = self.cluster.nodes
         return [n for n in self.cluster.named("replica") if n != replica and nodes[n]["shard"] == nodes[replica]["shard"]]
 
+    def a_shard(self):
+        replica = random.choice(self.cluster.named("replica"))
+        return [replica, *self.peers(replica)]
+
     def lone_old_replica(self):
         """The only replica of a shard that can answer is one that has gone back in time."""
         cluster = self.cluster
@@ -241,29 +253,29 @@ class Faults:
         """Reads go on. They are of a quiet volume, since one with a rename in flight is held."""
         acceptors = self.cluster.named("acceptor")
         for name in acceptors:
-            self.cluster.fill(name)
+            self.cluster.disks[name].fill()
         deadline = time.monotonic() + 4
         try:
             while time.monotonic() < deadline:
                 self.probe.insist("setup", "stat", patience=3, path="/gridlog-bench")
                 time.sleep(0.05)
         except TimeoutError as error:
-            self.trouble(f"reads stopped for the acceptors' full disks: {error}")
+            self.trouble(f"reads stopped for the acceptors' full disks: {error}", "reads beside full disks")
         self.say("a write to full disks", self.probe.call("setup", "open_session"))
         for name in acceptors:
-            self.cluster.make_room(name)
+            self.cluster.disks[name].make_room()
 
     def fill_replicas(self):
         """They must serve on, and one is killed and started again with its disk still full."""
         replicas = self.cluster.named("replica")
         for name in replicas:
-            self.cluster.fill(name)
+            self.cluster.disks[name].fill()
         linger()
         self.must_serve("room on the replicas' disks")
         self.restart([random.choice(replicas)])
         linger()
         for name in replicas:
-            self.cluster.make_room(name)
+            self.cluster.disks[name].make_room()
 
     def flood(self):
         """More load than the cluster can take, with a death in the middle of it."""
@@ -306,9 +318,10 @@ class Faults:
         self.order("member", "replace", random.choice(self.cluster.named(random.choice(["replica", "leader", "proxy"]))))
 
     def reshape(self):
+        columns = self.cluster.status["grid"]["columns"]
         self.order("grid", "reshape", "3x1")
         if self.recovers("reshape"):
-            self.order("grid", "reshape", "3x2")
+            self.order("grid", "reshape", f"{len(columns[0])}x{len(columns)}")
 
     def shards(self):
         return sorted({self.cluster.nodes[name]["shard"] for name in self.cluster.named("replica")})
@@ -330,4 +343,15 @@ class Faults:
         place = self.cluster.folder / f"backup-{self.recorder.now():.0f}"
         t0 = self.recorder.now()
         if self.order("backup", "--to", place.as_posix()):
+            self.backup = place, t0, self.recorder.now()
+
+    def race_backups(self):
+        """Two backups begin together in one place, which can hold only one of them."""
+        place, t0 = self.cluster.folder / f"backup-{self.recorder.now():.0f}-raced", self.recorder.now()
+        commands = [self.cluster.program.spawn("backup", "--to", place) for _ in range(2)]
+        said = ["".join(command.communicate()) for command in commands]
+        successes = [command.returncode for command in commands].count(0)
+        if successes == 2:
+            self.trouble(f"two backups to one place both succeeded: {said}", "backup")
+        if successes:
             self.backup = place, t0, self.recorder.now()

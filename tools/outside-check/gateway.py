@@ -19,10 +19,14 @@ import namespace_pb2 as messages
 
 class Gateway:
     def __init__(self, cluster):
-        cluster.program.run("certs", "gateway").check_returncode()
+        if has_tls := (cluster.folder / "certs").exists():
+            cluster.program.run("certs", "gateway").check_returncode()
         with open(cluster.folder / "gateway.log", "w") as log:
             self.process = cluster.program.spawn("gateway", "--listen", "127.0.0.1:0", stderr=log)
         address = self.process.stdout.readline().split()[1]
+        if not has_tls:
+            self.channel = grpc.insecure_channel(address, [("grpc.enable_http_proxy", 0)])
+            return
         authority, own = ((cluster.folder / "certs" / name).read_bytes() for name in ("ca.pem", "admin.pem"))
         options = [("grpc.ssl_target_name_override", "gateway.gridlog"), ("grpc.enable_http_proxy", 0)]
         self.channel = grpc.secure_channel(address, grpc.ssl_channel_credentials(authority, own, own), options)

@@ -6,6 +6,7 @@ has volumes of its own, so records from different machines need no common clock.
 """
 
 import json
+import math
 import threading
 import time
 from collections import defaultdict
@@ -54,6 +55,8 @@ class Recorder:
         self.file = open(path, "w" if resume_at is None else "a", buffering=1)
         self.origin = time.monotonic() - (resume_at or 0)
         self.lock = threading.Lock()
+        # The longest that any client insists. It is lowered once the run has failed for a cluster that does not recover.
+        self.patience = math.inf
 
     def now(self):
         return time.monotonic() - self.origin

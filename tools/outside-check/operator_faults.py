@@ -18,10 +18,6 @@ NEWCOMER_SECONDS = 10
 
 
 class OperatorFaults(Faults):
-    def __init__(self, cluster, recording, load, extras):
-        super().__init__(cluster, recording, load, extras)
-        self.clients = recording.clients
-
     def set_ttl(self, seconds):
         since, order = self.recorder.now(), ("settings", "set", "session-ttl", f"{seconds}s")
         if not self.order(*order, crash=random.random() < 0.3):

@@ -13,6 +13,7 @@ class Program:
     binary: str
     config: str
     tenant: str = None
+    group: int = None  # The group ID of its processes, by which the firewall knows them.
 
     def of_tenant(self, name):
         return replace(self, tenant=name)
@@ -21,11 +22,11 @@ class Program:
         return [self.binary, "--config", self.config, *(["--as", self.tenant] if self.tenant else []), *map(str, args)]
 
     def run(self, *args, timeout=120):
-        return subprocess.run(self.command(*args), capture_output=True, text=True, timeout=timeout)
+        return subprocess.run(self.command(*args), capture_output=True, text=True, timeout=timeout, group=self.group)
 
     def spawn(self, *args, **options):
         streams = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
-        return subprocess.Popen(self.command(*args), text=True, **streams | options)
+        return subprocess.Popen(self.command(*args), text=True, **streams | {"group": self.group} | options)
 
 
 class Pipe:
@@ -49,10 +50,10 @@ class Pipe:
 
     def insist(self, work, op, patience=120, **fields):
         """Calls until the service has run the request, or `patience` seconds have passed."""
-        deadline = time.monotonic() + patience
+        began = time.monotonic()
         while not is_settled(answer := self.call(work, op, **fields)):
-            if time.monotonic() > deadline:
-                raise TimeoutError(f"no answer in {patience} s to {op} {fields}: {answer}")
+            if (waited := time.monotonic() - began) > min(patience, self.recorder.patience):
+                raise TimeoutError(f"no answer in {waited:.0f} s to {op} {fields}: {answer}")
             time.sleep(0.02)
         return answer
 

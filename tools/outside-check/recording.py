@@ -29,10 +29,14 @@ class Recording:
 
     def finish(self):
         self.clients.finish()
-        read_back(self.program, self.pipe, self.places)
-        for watcher in self.watchers:
-            watcher.stop_resuming()
-        ends = [self.mark_end(watcher.path) for watcher in self.watchers]
+        try:
+            read_back(self.program, self.pipe, self.places)
+            for watcher in self.watchers:
+                watcher.stop_resuming()
+            ends = [self.mark_end(watcher.path) for watcher in self.watchers]
+        except TimeoutError as error:
+            self.recorder.note("trouble", what=f"with every fault over, the data cannot be read back: {error}", promise="readable at the end")
+            ends = [0] * len(self.watchers)
         deadline = time.monotonic() + END_SECONDS
         for watcher, end in zip(self.watchers, ends):
             if not wait_for(lambda: watcher.has_reached(end), deadline - time.monotonic()):

@@ -6,11 +6,19 @@ import subprocess
 from dataclasses import dataclass, field
 from pathlib import Path
 
+import restores
 import tenant
 from cluster import MIXED_SETTINGS, Cluster, bring_up, prepare_network
+from disk_faults import DiskFaults
+from disks import Ext4Disk, MemoryDisk
+from history import grouped
+from imports import Importer
+from key_faults import KeyFaults
 from program import Pipe, Program
 from recording import Recording
+from slow_faults import SlowFaults
 from tree_faults import TreeFaults
+from twin_faults import TwinFaults
 
 WORKLOADS = Path(__file__).resolve().parents[2] / "workloads"
 GRID_FAULTS = ["kill_most_tolerated", "spoil_most_tolerated"]
@@ -18,6 +26,16 @@ OPERATOR_FAULTS = ["change_ttl", "format_again", "formatted_quorum", "race_order
 TREE_FAULTS = ["kill_shard_in_transfer", "freeze_shard_in_transfer"] * 2 + ["kill_all_in_transfer", "freeze_planner"]
 HOST_FAULTS = ["kill_sidecars", "freeze_sidecars", "cut_off_sidecars", "stutter", "hedge_to_laggard"] * 2
 STRESS_COUNTERS = ["splits", "merges", "transfers", "slots_on_the_short_path"]
+AIMED_FAULTS = ["replaced_host_wakes", "old_files", "foreign_files"] * 2 + [
+    "removed_member_wakes", "fail_acceptors_syncs", "fail_replicas_syncs", "power_cut", "garbled_sector", "unreadable_sector",
+    "garbled_last_votes", "restart_on_full_disks", "pause_around_lease", "slow_disks", "thin_link", "race_backups"]
+KEY_FAULTS = ["revoked_key", "removed_key"]
+# Small journals, so that checkpoints are frequent.
+AIMED_SETTINGS = {"journal_floor_kib": [16, 64]}
+
+
+class AllFaults(TwinFaults, DiskFaults, SlowFaults, KeyFaults, TreeFaults):
+    pass
 
 
 @dataclass
@@ -35,6 +53,13 @@ class Layout:
     auto_split: str = None  # If given, the clients of tree.py take part, and the load is all in one volume.
     own_hosts: bool = False  # Each node has a loopback address of its own.
     counters: list = field(default_factory=list)  # What the cluster must have counted, or the run proves too little.
+    # Nodes have real file systems and hooks.c, imports are repeated, and the backup is restored in every way. It needs root.
+    is_aimed: bool = False
+    salvages: bool = False  # The backup that is judged is taken from the replicas alone, after the run.
+
+
+def aimed(flags, extra_faults=(), **more):
+    return Layout(flags, [*AIMED_FAULTS, *extra_faults], files=2000, length=4, own_disks=True, settings=AIMED_SETTINGS, is_aimed=True, **more)
 
 
 LAYOUTS = {
@@ -53,6 +78,10 @@ LAYOUTS = {
                        own_hosts=True, counters=[*STRESS_COUNTERS, "reads_hedged", "duplicate_results_dropped"]),
     "one-tree": Layout("--lanes 3 --shards 3 --tls", [*TREE_FAULTS, "flood"], files=1_000_000, weight=12, length=2,
                        auto_split="on", counters=["transfers"]),
+    "aimed-3x1": aimed("--lanes 2 --shards 2", ["raise_quorum"]),
+    "aimed-2x2": aimed("--lanes 2 --shards 2 --grid 2x2", GRID_FAULTS, salvages=True),
+    "aimed-tls": aimed("--lanes 2 --shards 2 --grid 5x1 --tls", KEY_FAULTS + GRID_FAULTS, gateway=True),
+    "aimed-tree": aimed("--lanes 2 --shards 3", TREE_FAULTS[:2], auto_split="stress", counters=STRESS_COUNTERS),
 }
 
 
@@ -73,44 +102,67 @@ class Load:
         wrong = report.get("wrong")
         recorder.note("bench", status=bench.returncode, wrong=wrong, achieved=report.get("achieved"), refused=report.get("refused"))
         if wrong != 0 or bench.returncode != 0:
-            recorder.note("trouble", what=f"the background load ended with status {bench.returncode} and {wrong} wrong answers")
+            recorder.note("trouble", what=f"the background load ended with status {bench.returncode} and {wrong} wrong answers",
+                          promise="linearizable" if wrong else "keeps working")
 
 
 def run(options):
     if options.own_network:
         prepare_network()
     layout, folder = LAYOUTS[options.layout], Path(options.dir) / options.layout
-    own_disks, seconds = layout.own_disks and options.own_network, round(options.seconds * layout.length)
+    seconds = round(options.seconds * layout.length)
+    disks = (Ext4Disk if layout.is_aimed else MemoryDisk) if layout.own_disks and options.own_network else None
     with contextlib.ExitStack() as cleanup:
         binary = options.old_gridlog if layout.old_release else options.gridlog
-        cluster = Cluster(binary, folder, layout.flags.split(), options.own_network, own_disks, layout.settings, layout.own_hosts)
+        cluster = Cluster(binary, folder, layout.flags.split(), options.own_network, disks, layout.settings, layout.own_hosts, layout.is_aimed)
         cleanup.callback(cluster.close)
         cluster.node_args += ["--trust-disk"] * options.lie_about_disks
         load = Load(cluster, layout.files, workload_of(layout, folder))
-        gateway = open_gateway(cluster, cleanup) if layout.gateway else None
+        gateway = open_gateway(cluster, cleanup) if layout.gateway or layout.is_aimed else None
         # A flood offers more writes than one watcher can read, and the documents say that it may be trimmed.
-        watch_all = "flood" not in layout.extra_faults and not layout.greedy_tenant
-        recording = Recording(cluster.program, f"{folder}.jsonl", watch_all, gateway, is_tree=bool(layout.auto_split))
+        # Changes that are watched are part of the snapshots, which would then grow too fast for frequent checkpoints.
+        watch_all = "flood" not in layout.extra_faults and not layout.greedy_tenant and not layout.is_aimed
+        recording = Recording(cluster.program, f"{folder}.jsonl", watch_all, gateway if layout.gateway else None, is_tree=bool(layout.auto_split))
         if layout.auto_split:
             cluster.program.run("settings", "set", "auto-split", layout.auto_split).check_returncode()
         greedy = tenant.GreedyTenant(cluster, recording) if layout.greedy_tenant else None
+        if layout.is_aimed:
+            start_importing(recording, gateway)
         bench = load.start(options.rate * layout.weight, seconds)
         cleanup.callback(bench.kill)
         cluster.wait_until_whole(30)
-        faults = TreeFaults(cluster, recording, load, layout.extra_faults + ["fill_acceptors", "fill_replicas"] * own_disks)
-        faults.run(seconds, options.only)
-        if layout.old_release:
+        faults = AllFaults(cluster, recording, load, layout.extra_faults + ["fill_acceptors", "fill_replicas"] * bool(disks))
+        is_whole = faults.run(seconds, options.only, extras_first=layout.is_aimed)
+        if layout.old_release or layout.is_aimed and is_whole and not faults.backup:
             faults.take_backup()
         if greedy:
             greedy.finish()
         recording.finish()
-        load.finish(bench, recording.recorder)
+        if is_whole:
+            load.finish(bench, recording.recorder)
         recording.recorder.note("compactions", count=cluster.compactions())
         recording.recorder.note("counts", counts=cluster.counts(), wanted=layout.counters)
+        if layout.salvages and is_whole:
+            faults.backup = salvage(cluster, recording.recorder) or faults.backup
     for peak in cluster.peaks if greedy else []:
         recording.recorder.note("peak", **peak)
     if faults.backup:
         read_backup(options.gridlog, recording, *faults.backup)
+        if layout.is_aimed:
+            restores.Restores(options.gridlog, recording.recorder, faults.backup[0]).try_every_way()
+
+
+def start_importing(recording, gateway):
+    if gateway:
+        recording.clients.threads.append(Importer(recording, gateway).thread)
+    else:
+        recording.recorder.note("trouble", what="only the gateway takes an import with an identity", promise="untried")
+
+
+def salvage(cluster, recorder):
+    cluster.wait_until_whole(30)
+    shards = grouped(cluster.named("replica"), lambda name: cluster.nodes[name]["shard"])
+    return restores.salvage(cluster, recorder, stale=[random.choice(names) for names in shards.values()])
 
 
 def workload_of(layout, folder):
@@ -142,7 +194,7 @@ def read_backup(binary, recording, place, t0, t1):
             answer = pipe.exchange(request)
             recording.recorder.write(work=work, t0=t0, t1=t1, req=request, ans=answer, copy=True)
             if not answer["ok"]:
-                recording.recorder.note("trouble", what=f"the restored cluster answered {answer} to {request}")
+                recording.recorder.note("trouble", what=f"the restored cluster answered {answer} to {request}", promise="backup")
             return answer
 
         recording.places.read_all(ask)

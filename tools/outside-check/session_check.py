@@ -63,4 +63,4 @@ def check_sessions_were_tried(history):
     closed = {call.req["client"] for call in calls if call.op == "close_session"}
     expired = {call.req["client"] for call in calls if call.error == "session_expired"}
     if history.notes("ttl") and not expired - closed:
-        yield "keeps working", "no session expired although the TTL was lowered"
+        yield "untried", "no session expired although the TTL was lowered"

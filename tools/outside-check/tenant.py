@@ -129,4 +129,4 @@ def check_tenants(history):
     for note in history.notes("greedy"):
         for limit in ("create no_space", "open_session beyond its share"):
             if not note["answers"].get(limit):
-                yield "keeps working", f"the greedy tenant never met `{limit}`, so that is untried: {json.dumps(note['answers'])}"
+                yield "untried", f"the greedy tenant never met `{limit}`, so that is untried: {json.dumps(note['answers'])}"

@@ -109,19 +109,19 @@ def check_tree_was_tried(history):
     for note in history.notes("counts"):
         for name in note["wanted"]:
             if not note["counts"].get(name):
-                yield "keeps working", f"the cluster counted no `{name}`, so that is untried"
+                yield "untried", f"the cluster counted no `{name}`, so that is untried"
     if not history.notes("start")[0].get("is_tree"):
         return
     if not any(note["status"] == 0 for note in history.notes("split")):
-        yield "keeps working", "no `gridlog split` succeeded, so that is untried"
+        yield "untried", "no `gridlog split` succeeded, so that is untried"
     if len({volume for note in history.notes("spread") for volume in note["volumes"]}) < VOLUMES:
-        yield "keeps working", "some recorded volume was never seen on several shards, so that is untried"
+        yield "untried", "some recorded volume was never seen on several shards, so that is untried"
     if not any(note["seen"] for note in history.notes("replay")):
-        yield "keeps working", "no tide was watched, so that is untried"
+        yield "untried", "no tide was watched, so that is untried"
     wanted = [("abacus", "rename", None), ("caravan", "rename", None), ("caravan", "set_attr", None)]
     for work, op, error in wanted + [("names", "create", "quota_exceeded")]:
         if not any(c.op == op and c.error == error and (work != "names" or "/roomy/" in c.path) for c in history.of(work)):
-            yield "keeps working", f"no {op} of the workload `{work}` gave {error or 'ok'}, so it proves nothing"
+            yield "untried", f"no {op} of the workload `{work}` gave {error or 'ok'}, so it proves nothing"
 
 
 TREE_CHECKS = [check_abaci, check_caravans, check_replays, check_restored_use, check_tree_was_tried]

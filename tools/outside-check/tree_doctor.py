@@ -160,6 +160,6 @@ LIES = [
     (replay_misses_a_partition, tree_check.check_replays, "change feed"),
     (backup_doubles_a_directory, tree_check.check_caravans, "backup"),
     (backup_miscounts, tree_check.check_restored_use, "backup"),
-    (nothing_is_spread, tree_check.check_tree_was_tried, "keeps working"),
-    (nothing_is_merged, tree_check.check_tree_was_tried, "keeps working"),
+    (nothing_is_spread, tree_check.check_tree_was_tried, "untried"),
+    (nothing_is_merged, tree_check.check_tree_was_tried, "untried"),
 ]

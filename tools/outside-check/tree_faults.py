@@ -23,10 +23,6 @@ class TreeFaults(OperatorFaults):
         fault()
         command.communicate()
 
-    def a_shard(self):
-        replica = random.choice(self.cluster.named("replica"))
-        return [replica, *self.peers(replica)]
-
     def kill_shard_in_transfer(self):
         """One side of the transfers under way dies. Its first replica back has an old, empty or damaged disk."""
         def fault():

@@ -1,6 +1,8 @@
 """Clients, each its own process, whose requests are made so that a wrong answer shows."""
 
 import collections
+import contextlib
+import copy
 import itertools
 import random
 import threading
@@ -97,11 +99,23 @@ class Clients:
         """Impatient clients are the ones that get `unknown` and `unavailable`."""
         return 5 if index % 2 else 0.3
 
-    def start(self):
-        for index, job in enumerate(self.jobs()):
+    def start(self, jobs=None):
+        for index, job in enumerate(jobs or self.jobs()):
             thread = threading.Thread(target=self.run, args=(self.timeout(index, job[0]), *job), daemon=True)
             thread.start()
             self.threads.append(thread)
+
+    @contextlib.contextmanager
+    def more(self, program, jobs=("write_registers", "keep_names", "read_registers")):
+        """For a while, a few more clients, which run as `program` and so may be on one side of a partition."""
+        extra = copy.copy(self)
+        extra.program, extra.gateway, extra.done, extra.threads = program, None, threading.Event(), []
+        extra.timeout = lambda *_: 1
+        extra.start([(getattr(extra, job),) for job in jobs])
+        try:
+            yield
+        finally:
+            extra.finish()
 
     def run(self, timeout, job, *args):
         if self.gateway and job not in (self.repeat, self.tally):
@@ -130,6 +144,16 @@ class Clients:
             answer = pipe.call("register", "set_attr", path=path, size=next(self.unique), **guard)
             if answer["ok"]:
                 seen[path] = answer["version"]
+
+    def write_pages(self, pipe):
+        """Renames that fail, but take several pages of the log and of a journal. A small write shares its page with the next."""
+        while self.going():
+            path = random.choice(self.places.volumes) + f"/{'x' * 250}" * 16
+            pipe.exchange({"op": "rename", "from": path, "to": path})
+
+    def read_registers(self, pipe):
+        while self.going():
+            pipe.call("register", "stat", path=random.choice(self.places.registers))
 
     def read(self, pipe):
         places = self.places

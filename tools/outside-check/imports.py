@@ -1,0 +1,72 @@
+"""Imports that are repeated under one identity, through the gateway, and the judging of them.
+
+Each makes a few files with new names, on both sides of a split. One file is then deleted, so a second run would show.
+"""
+
+import itertools
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+from history import grouped
+
+PROMISE = "imports run once"
+PREFIXES = "axbz"
+
+
+class Importer:
+    def __init__(self, recording, gateway):
+        self.program, self.recorder, self.clients = recording.program, recording.recorder, recording.clients
+        self.pipes = [gateway.pipe(self.recorder, timeout) for timeout in (5, 0.3)]
+        # The judge of the change feed passes over paths with `/once` in them.
+        self.volumes = [f"/once{self.clients.places.volumes[0][1:]}-{kind}" for kind in ("whole", "split")]
+        for volume in self.volumes:
+            self.pipes[0].insist("setup", "mkdir", path=volume)
+        self.program.run("split", self.volumes[1], "--at", "m").check_returncode()
+        self.thread = threading.Thread(target=self.run, daemon=True)
+        self.thread.start()
+
+    def run(self):
+        try:
+            with ThreadPoolExecutor(2) as pool:
+                for number in itertools.takewhile(lambda _: not self.clients.done.wait(0.05), itertools.count()):
+                    self.import_and_repeat(pool, self.volumes[number % 2], number)
+        except Exception as error:
+            self.recorder.note("trouble", what=f"the importing client failed: {error!r}")
+
+    def import_and_repeat(self, pool, volume, number):
+        patient, names = self.pipes[0], [f"{prefix}-{number}" for prefix in PREFIXES]
+        entries = [{"directory": volume, "name": name, "kind": "KIND_FILE"} for name in names]
+        identity = self.clients.identity(patient)
+        send = lambda pipe: pipe.call("import", "import", path=volume, entries=entries, **identity)
+        look = lambda: [patient.call("import", "stat", path=f"{volume}/{name}") for name in names]
+        list(pool.map(send, self.pipes[:1 + number // 2 % 2]))
+        look()
+        patient.call("import", "delete", path=f"{volume}/{names[number // 4 % len(names)]}")
+        send(patient)
+        look()
+
+
+def check_imports(history):
+    calls = history.of("import")
+    of_file = grouped((call for call in calls if call.op != "import"), lambda call: call.path)
+    for attempts in grouped((c for c in calls if c.op == "import"), lambda call: (call.req["client"], call.req["seq"])).values():
+        entries = attempts[0].req["entries"]
+        for call in attempts:
+            if call.settled and (call.ans.get("created"), call.ans.get("skipped")) != (len(entries), 0):
+                yield PROMISE, f"{call}\n  is not the answer of a first run, since all its names were new"
+        for entry in entries:
+            yield from check_file(attempts, of_file[f"{entry['directory']}/{entry['name']}"])
+
+
+def check_file(attempts, calls):
+    done = min((call.t1 for call in attempts if call.ok), default=float("inf"))
+    deletes = [call for call in calls if call.op == "delete" and call.may_have_happened]
+    seen = [call for call in calls if call.op == "stat" and call.ok]
+    for stat in seen:
+        if stat.ans["id"] != seen[0].ans["id"] or any(delete.ok and delete.t1 < stat.t0 for delete in deletes):
+            yield PROMISE, f"{stat}\n  shows a file that the repeat of an import has made again"
+        if not any(call.may_have_happened for call in attempts):
+            yield "definite errors", f"{stat}\n  shows the effect of {attempts[0]}"
+    for call in calls:
+        if call.error == "not_found" and done < call.t0 and not any(delete.t0 < call.t1 for delete in deletes):
+            yield "durable", f"{call}\n  misses a file of {attempts[0]}"

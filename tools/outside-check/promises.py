@@ -1,0 +1,61 @@
+"""Names the promises of docs/promises.md that each kind of breach breaks, and says how grave it is."""
+
+import re
+from pathlib import Path
+
+README = Path(__file__).resolve().parents[2] / "README.md"
+
+# Lost data, wrong answers and rights that were not given. None of these is ever excused.
+SAFETY = {
+    "durable": "B1 B5 B8",
+    "readable at the end": "B1 B8",
+    "one order": "B2 D15",
+    "replicas agree": "B2 D38",
+    "linearizable": "B3 B6",
+    "at most once": "B4 D9 D45",
+    "catches up first": "B7 D31",
+    "definite errors": "D1 D46",
+    "leases": "D3",
+    "fencing": "D3",
+    "sessions": "D9",
+    "atomic rename": "D12",
+    "exact quotas": "D13",
+    "joined pages": "D14",
+    "directories move whole": "D12 D14",
+    "imports run once": "B4 D16 D45",
+    "change feed": "D18",
+    "backup": "D40",
+    "restores": "D15 D41",
+    "tenants are isolated": "D10 D42",
+    "withdrawn keys": "D43 X14",
+}
+# Time that was lost, with the bugs that are known to cause it. It counts as known only while the README lists one of them.
+OUTAGES = {
+    "keeps working": ("B6 D4 D5 D24 D34", ""),
+    "no crash": ("B6", ""),
+    "memory is bounded": ("D28 D29", ""),
+    "catches up by itself": ("B7 D31", "unreadable-sector unreadable-vote-sector damaged-journal-is-kept"),
+    "reads beside full disks": ("D32", "full-disks-stop-reads"),
+    "starts on a full disk": ("D8 D32", "full-acceptors-never-rejoin"),
+    "serves on slow disks": ("B7 D25", "slow-disk-never-rejoins shard-never-catches-up slow-syncs-refuse-writes"),
+    "serves beside a thin link": ("D5 D23", "sick-proxy-keeps-its-work batches-keep-going-to-a-deaf-proxy thin-replica-throttles-its-shard"),
+}
+# No promise was broken, but the run proves less than it should.
+UNTRIED = "untried"
+
+
+def known_issues(readme):
+    section = re.search(r"^## Known issues$(.*?)(?=^## |\Z)", readme, re.M | re.S)
+    return set(re.findall(r"[a-z]+(?:-[a-z]+)+", section[1])) if section else set()
+
+
+def verdict(breach, known):
+    """Gives a heading for this kind of breach, and whether it fails the run."""
+    if breach == UNTRIED:
+        return "UNTRIED: the run proves too little", True
+    if breach in SAFETY:
+        return f"SAFETY BREACH of {SAFETY[breach]}: {breach}", True
+    promises, bugs = OUTAGES[breach]
+    if listed := [bug for bug in bugs.split() if bug in known]:
+        return f"known outage, against {promises}: {breach} (see {', '.join(listed)})", False
+    return f"OUTAGE, against {promises}: {breach}", True

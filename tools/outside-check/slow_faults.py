@@ -1,0 +1,88 @@
+"""Pauses at chosen moments, slow disks and thin links. Each may cost time, but never a right answer."""
+
+import contextlib
+import random
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from cluster import wait_for
+from faults import RECOVERY_SECONDS, Faults, linger
+from hooks import Moment
+from program import Pipe
+
+# The documents promise that work moves round a bad link in about two seconds. This allows for a busy machine.
+SETTLING_SECONDS = 10
+LEASE_MS = 1000
+
+
+class SlowFaults(Faults):
+    def pause_at(self, name, moment):
+        """Has a node stop itself at its next such call, and says whether it made one."""
+        with self.cluster.hooks.ordering([name], pause_at=moment):
+            wait_for(lambda: self.cluster.is_frozen(name), 1)
+        time.sleep(0.01)
+        return self.cluster.is_frozen(name)
+
+    def pause_around_lease(self):
+        """A node is paused in the middle of its work, and a lease is asked for just before it wakes. A rival then tries to take it.
+
+        The standby leaders are frozen, so that a long pause ends in no election."""
+        cluster = self.cluster
+        aims = [("leader", Moment.BEFORE_RECEIVE)] * 3 + [(random.choice(["leader", "proxy", "batcher", "replica"]), moment) for moment in Moment]
+        with contextlib.closing(Pipe(cluster.program, self.recorder, 10)) as holder, ThreadPoolExecutor(1) as pool:
+            for role, moment in random.sample(aims, 5):
+                cluster.look()
+                name = self.leader() if role == "leader" else random.choice(cluster.named(role))
+                standbys = [other for other in cluster.named("leader") if other not in (self.leader(), name)]
+                path = self.file_to_lease(holder)
+                cluster.send(standbys, signal.SIGSTOP)
+                if self.pause_at(name, moment):
+                    self.recorder.note("paused", name=name, moment=moment.name)
+                    time.sleep(random.choice([0.06, 0.5, 1.5]))
+                asked = pool.submit(holder.call, "lease", "lease_acquire", path=path, ttl_ms=LEASE_MS)
+                time.sleep(0.03)
+                cluster.send([name], signal.SIGCONT)
+                if asked.result()["ok"]:
+                    self.take_lease(path)
+                cluster.send([name, *standbys], signal.SIGCONT)
+                time.sleep(0.3)
+
+    def file_to_lease(self, pipe):
+        folder = f"{self.places.volumes[0]}/once-paused-{self.recorder.now():.3f}"
+        pipe.insist("setup", "mkdir", path=folder)
+        pipe.insist("setup", "create", path=f"{folder}/leased")
+        return f"{folder}/leased"
+
+    def take_lease(self, path):
+        deadline = time.monotonic() + RECOVERY_SECONDS
+        while not self.probe.call("lease", "lease_acquire", path=path, ttl_ms=1)["ok"]:
+            if time.monotonic() > deadline:
+                return self.trouble(f"a lease of {LEASE_MS} ms on {path} did not end in {RECOVERY_SECONDS} s")
+            time.sleep(0.005)
+
+    def slow_disks(self):
+        """The syncs of one node, or of a whole role, take tens or hundreds of milliseconds. One of those nodes then restarts."""
+        cluster = self.cluster
+        names = cluster.named(random.choice(["acceptor", "replica"]))
+        names, delay_ms = random.choice([names, [random.choice(names)]]), random.choice([40, 120, 400])
+        with cluster.hooks.ordering(self.say(f"syncs of {delay_ms} ms", names), sync_delay_us=delay_ms * 1000):
+            linger()
+            self.must_serve(f"quick syncs at {names}", SETTLING_SECONDS, "serves on slow disks")
+            cluster.kill([restarted := random.choice(names)])
+            cluster.start(restarted)
+            if not wait_for(cluster.is_whole, RECOVERY_SECONDS / 2):
+                self.trouble(f"with syncs of {delay_ms} ms at {names}, {restarted} did not rejoin: {self.waiting()}", "serves on slow disks")
+
+    def thin_link(self):
+        """One node's links pass pings but little else. Every role has a spare, so the cluster must serve."""
+        cluster, firewall = self.cluster, self.cluster.firewall
+        name = random.choice([self.leader(), *(random.choice(cluster.named(role)) for role in ("proxy", "acceptor", "replica", "batcher"))])
+        how = random.choice(["limit rate over 100 kbytes/second drop", "meta length > 1400 drop", "numgen random mod 10 < 2 drop"])
+        others = [uid for other, uid in cluster.uids.items() if other != name]
+        firewall.apply(firewall.between([cluster.uids[name]], others, how))
+        self.say(how, [name])
+        time.sleep(3)
+        self.must_serve(f"a sound link to {name} ({how})", SETTLING_SECONDS, "serves beside a thin link")
+        linger()
+        firewall.apply()

@@ -1,0 +1,99 @@
+"""Shows on small records that the judges of the aimed faults can fail, and that each breach has a promise to its name."""
+
+import re
+import unittest
+from pathlib import Path
+
+import promises
+from checks import check_refused_repeats
+from history import History
+from imports import check_imports
+from key_faults import check_withdrawn_keys
+from restores import check_restores
+
+HERE = Path(__file__).resolve().parent
+IDENTITY = {"client": 7, "seq": 1}
+IMPORT = {"op": "import", "path": "/v", "entries": [{"directory": "/v", "name": "a"}], **IDENTITY}
+STAT, DELETE = ({"op": op, "path": "/v/a"} for op in ("stat", "delete"))
+FIRST_RUN = {"ok": True, "created": 1, "skipped": 0}
+
+
+def error(name):
+    return {"ok": False, "error": name}
+
+
+def calls(work, *exchanges):
+    """A record of calls that are made one after another."""
+    return [{"work": work, "t0": 2 * n, "t1": 2 * n + 1, "req": request, "ans": answer} for n, (request, answer) in enumerate(exchanges)]
+
+
+def breaches(check, lines):
+    return {breach for breach, _ in check(History(lines))}
+
+
+class Imports(unittest.TestCase):
+    def judge(self, repeat, then):
+        return breaches(check_imports, calls("import", (IMPORT, FIRST_RUN), (DELETE, {"ok": True}), (IMPORT, repeat), (STAT, then)))
+
+    def test_a_repeat_may_get_the_first_answer_or_be_left_in_doubt(self):
+        for repeat in (FIRST_RUN, error("session_expired")):
+            self.assertEqual(self.judge(repeat, error("not_found")), set())
+
+    def test_a_repeat_may_not_bring_back_a_deleted_file(self):
+        self.assertEqual(self.judge(error("unknown"), {"ok": True, "id": 9}), {"imports run once"})
+
+    def test_a_repeat_may_not_get_another_answer(self):
+        self.assertEqual(self.judge(FIRST_RUN | {"created": 0, "skipped": 1}, error("not_found")), {"imports run once"})
+
+    def test_an_acknowledged_import_leaves_its_files_and_a_refused_one_none(self):
+        self.assertEqual(breaches(check_imports, calls("import", (IMPORT, FIRST_RUN), (STAT, error("not_found")))), {"durable"})
+        refused = calls("import", (IMPORT, error("overloaded")), (STAT, {"ok": True, "id": 9}))
+        self.assertEqual(breaches(check_imports, refused), {"definite errors"})
+
+
+class Repeats(unittest.TestCase):
+    def test_the_repeat_of_a_write_that_ran_may_be_in_doubt_but_not_refused(self):
+        write = {"op": "create", "path": "/v/a", **IDENTITY}
+        judge = lambda name: breaches(check_refused_repeats, calls("once", (write, {"ok": True}), (write, error(name))))
+        self.assertEqual((judge("unknown"), judge("unavailable")), (set(), {"definite errors"}))
+
+
+class Restores(unittest.TestCase):
+    def judge(self, *ids):
+        notes = [{"note": "restored", "way": "so", "answer": {"ok": True, "id": id}} for id in ids]
+        return breaches(check_restores, calls("names", ({"op": "create", "path": "/v/a"}, {"ok": True, "id": 10})) + notes)
+
+    def test_each_restore_gives_higher_ids_than_the_original_and_every_earlier_restore(self):
+        self.assertEqual((self.judge(20, 30), self.judge(10), self.judge(30, 20)), (set(), {"restores"}, {"restores"}))
+
+
+class Keys(unittest.TestCase):
+    def test_a_withdrawn_key_gets_no_answer_from_the_state(self):
+        judge = lambda answer: breaches(check_withdrawn_keys, calls("withdrawn", (STAT, answer)))
+        self.assertEqual((judge(error("denied")), judge(error("not_found"))), (set(), {"withdrawn keys"}))
+
+    def test_a_withdrawn_key_runs_no_command(self):
+        note = {"note": "withdrawn", "t": 1, "name": "thief", "command": "backup", "status": 0}
+        self.assertEqual(breaches(check_withdrawn_keys, [note]), {"withdrawn keys"})
+
+
+class Verdicts(unittest.TestCase):
+    def test_an_outage_is_excused_only_while_the_readme_lists_its_bug_as_a_known_issue(self):
+        def fails(breach, readme):
+            return promises.verdict(breach, promises.known_issues(readme))[1]
+
+        listed = "## Known issues\n- `full-disks-stop-reads`, `import-runs-twice`\n## Licence\n"
+        self.assertFalse(fails("reads beside full disks", listed))
+        self.assertTrue(fails("reads beside full disks", "## Known issues\n## Fixed\n`full-disks-stop-reads`\n"))
+        self.assertTrue(fails("keeps working", listed))
+        self.assertTrue(fails("imports run once", listed))
+
+    def test_every_breach_that_a_judge_can_report_has_a_verdict(self):
+        sources = "".join(path.read_text() for path in HERE.glob("*.py") if not path.name.startswith("test_"))
+        reported = set(re.findall(r'(?:yield |PROMISE = |promise=|check_rising\(|check_steps\()"([a-z ]+)"', sources))
+        self.assertEqual(reported - {*promises.SAFETY, *promises.OUTAGES, promises.UNTRIED}, set())
+
+    def test_every_promise_that_a_verdict_names_is_in_the_list(self):
+        listed = set(re.findall(r"^\| ([BDX]\d+) \|", (HERE.parents[1] / "docs/promises.md").read_text(), re.M))
+        named = " ".join([*promises.SAFETY.values(), *(ids for ids, _ in promises.OUTAGES.values())])
+        self.assertEqual(set(named.split()) - listed, set())
