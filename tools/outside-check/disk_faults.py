@@ -178,6 +178,8 @@ class DiskFaults(Faults):
                 path = path.parts[0]
                 shutil.rmtree(folder / path, ignore_errors=True)
                 shutil.copytree(source / path, folder / path)
+                if random.random() < 0.5:  # The newest file is the likeliest to give the others away.
+                    max((folder / path).iterdir(), key=lambda file: file.stat().st_mtime_ns).unlink()
             else:
                 (folder / path).parent.mkdir(exist_ok=True)
                 shutil.copyfile(source / path, folder / path)

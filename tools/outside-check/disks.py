@@ -1,5 +1,6 @@
 """File systems of a node's own. They need root, and a mount namespace that ends with the check."""
 
+import contextlib
 import fcntl
 import os
 import re
@@ -70,7 +71,9 @@ class Ext4Disk:
         output("sync", "--file-system", self.mount_point)
 
     def fill(self):
-        subprocess.run(["fallocate", "-l", str(DISK_BYTES), self.mount_point / "ballast"], capture_output=True)
+        """The ballast keeps all the blocks that it got before the disk ran out."""
+        with open(self.mount_point / "ballast", "w") as ballast, contextlib.suppress(OSError):
+            os.posix_fallocate(ballast.fileno(), 0, DISK_BYTES)
 
     def make_room(self):
         (self.mount_point / "ballast").unlink()

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import random
 import subprocess
 from dataclasses import dataclass, field
 from pathlib import Path
