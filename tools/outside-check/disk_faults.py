@@ -70,7 +70,7 @@ class DiskFaults(Faults):
         """Nodes that exit are started again with the page cache as it was. The log then moves on, and later every machine reboots."""
         cluster = self.cluster
         ended = lambda: [name for name in names if cluster.processes[name].poll() is not None]
-        with self.clients.more(cluster.program, ["write_pages"] * 4):
+        with self.clients.more(cluster.program, ["write_pages"] * 12):
             linger()
             for name in self.say("fail syncs", names):
                 cluster.disks[name].fail()
@@ -82,7 +82,8 @@ class DiskFaults(Faults):
         with cluster.drawing_from(LONG_JOURNAL):
             self.restart(names)
         if self.recovers("failed syncs"):
-            time.sleep(random.choice([0, 4, 4]))
+            if random.random() < 0.8:
+                self.must_trim()
             self.reboot(list(cluster.nodes), loses_power=random.random() < 0.3)
 
     def fail_acceptors_syncs(self):

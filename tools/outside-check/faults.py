@@ -89,6 +89,15 @@ class Faults:
         except TimeoutError as error:
             self.trouble(f"stopped serving for want of {despite} alone: {error}", promise)
 
+    def must_trim(self):
+        """Whatever the nodes' settings, the log is trimmed past where it is now."""
+        cluster = self.cluster
+        seated = sum(cluster.status["grid"]["columns"], [])
+        slots = lambda field: [(cluster.nodes[name].get("acceptor") or {}).get(field, 0) for name in seated]
+        reached = max(slots("watermark"))
+        if not wait_for(lambda: cluster.look() and min(slots("trimmed")) >= reached, RECOVERY_SECONDS):
+            self.trouble(f"the log is trimmed to {slots('trimmed')}, {RECOVERY_SECONDS} s after it reached {reached}")
+
     def must_be_silent(self, why, writes):
         since = self.recorder.now()
         time.sleep(2)

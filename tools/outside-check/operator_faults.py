@@ -107,15 +107,6 @@ class OperatorFaults(Faults):
         if (use.get("used_names"), use.get("used_bytes")) != (IMPORTED_FILES + IMPORTED_FILES // 100, sum(range(IMPORTED_FILES))):
             self.trouble(f"an import of {IMPORTED_FILES} files left {use}")
 
-    def must_trim(self):
-        """Whatever the nodes' settings, the log is trimmed past where it is now."""
-        cluster = self.cluster
-        seated = sum(cluster.status["grid"]["columns"], [])
-        slots = lambda field: [(cluster.nodes[name].get("acceptor") or {}).get(field, 0) for name in seated]
-        reached = max(slots("watermark"))
-        if not wait_for(lambda: cluster.look() and min(slots("trimmed")) >= reached, RECOVERY_SECONDS):
-            self.trouble(f"the log is trimmed to {slots('trimmed')}, {RECOVERY_SECONDS} s after it reached {reached}")
-
     def welcome_newcomer(self):
         """With every node up, a new client of another tenant makes a volume and a file at its first try."""
         volume = f"/newcomer-{self.recorder.now():.3f}"
