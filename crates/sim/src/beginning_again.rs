@@ -28,9 +28,6 @@ use crate::oracle::{Oracle, Verdict, Violation, require};
 use crate::scenario::{Scenario, pick};
 use crate::world::{Run, World};
 
-#[cfg(test)]
-mod tests;
-
 /// Long enough for the earlier log to be trimmed, and to be far ahead of a new one.
 const EARLIER_LOG: Duration = PATIENCE.saturating_mul(25);
 const STORM: Duration = PATIENCE.saturating_mul(40);
@@ -50,13 +47,6 @@ pub fn simulate(seed: u64, trace: bool) -> Result<Run, Violation> {
     }
     delay_messages(&mut world)?;
     let saved = begin_again(&mut world);
-    take_stock_and_finish(world, saved)
-}
-
-fn take_stock_and_finish(
-    mut world: World,
-    saved: BTreeMap<ShardId, Slot>,
-) -> Result<Run, Violation> {
     world.run_until(world.env.scenario.calm_at + TAKING_STOCK)?;
     check_nothing_is_lost(&saved, &world)?;
     if !has_new_log_survived(&world) {

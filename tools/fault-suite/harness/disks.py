@@ -8,7 +8,7 @@ import re
 import subprocess
 import tempfile
 
-from .case import need, shell
+from .case import need, shell, wait_for
 from .programs import site
 from .wire import xxh3
 
@@ -94,23 +94,37 @@ def spoil_memory(cluster, name, old, new):
     need(count, "the bytes to spoil are not in the node's memory")
 
 
+def journal_frames(path, data):
+    """Gives the offset, the length and the salt of each slot's frame in a journal segment."""
+    number = lambda at, size: int.from_bytes(data[at : at + size], "little")
+    need(data[16:24] == b"gljournl" and number(24, 4) == 3, "the journal has another format")
+    slot, at = int(os.path.basename(path).split("-")[1]), 36 + 16 + number(36, 4)
+    while True:
+        length, salt = number(at, 4), number(28, 8) ^ slot ^ at * 0x9E3779B97F4A7C15 % 2**64
+        if number(at + 8, 8) != xxh3(data[at + 16 : at + 16 + length], salt):
+            return
+        if length:
+            yield at, length, salt
+            slot, at = slot + 1, at + 16 + length
+        else:  # An empty frame closes a save, and the next begins on a new page.
+            at = (at + 16 + 4095) // 4096 * 4096
+
+
 def diverge(cluster, name, old, new):
     """Makes a replica differ, as if a command had gone bad in memory before it was journaled."""
+    folder, count = cluster.checkpoints(name), 0
+    segments = lambda: glob.glob(f"{folder}/journal-*")
+    wait_for(30, lambda: any(old in open(path, "rb").read() for path in segments()), "the command is never saved")
     cluster.kill(name)
-    count = 0
-    for path in glob.glob(f"{cluster.checkpoints(name)}/journal-*"):
-        data, slot, at = bytearray(open(path, "rb").read()), int(path.rsplit("-", 1)[1]), 36
-        while length := int.from_bytes(data[at : at + 4], "little"):
-            payload = data[at + 16 : at + 16 + length]
-            if old in payload:
-                checksum = xxh3(payload, slot).to_bytes(8, "little")
-                need(data[at + 8 : at + 16] == checksum, "the journal has another format")
+    for path in segments():
+        data = bytearray(open(path, "rb").read())
+        for at, length, salt in journal_frames(path, bytes(data)) if old in data else []:
+            if old in (payload := data[at + 16 : at + 16 + length]):
                 payload, count = payload.replace(old, new), count + 1
-                data[at + 8 : at + 16 + length] = xxh3(payload, slot).to_bytes(8, "little") + payload
-            slot, at = slot + 1, at + 16 + length
+                data[at + 8 : at + 16 + length] = xxh3(payload, salt).to_bytes(8, "little") + payload
         open(path, "wb").write(data)
     need(count, "the command is not in the journal")
-    for path in glob.glob(f"{cluster.checkpoints(name)}/state-hash"):
+    for path in glob.glob(f"{folder}/state-hash"):
         os.remove(path)
     cluster.start(name)
 

@@ -27,7 +27,7 @@ def scenario():
     time.sleep(1)
 
     columns = 1 if CONTROL else COLUMNS
-    membership = wire.var(0, 0, 0, 0, 0, 0, columns) + bytes(columns) + wire.var(0, 0, 0, 1, 0, 0, 0, 0, 0, 0)
+    membership = wire.var(0, 0, 0, 0, 0, 0, columns) + bytes(columns) + wire.var(0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0)
     message, stop = wire.frame(wire.var(0, 0, 7) + membership), threading.Event()
 
     def send(address):
