@@ -12,7 +12,7 @@ import json
 import shutil
 import subprocess
 
-from harness.case import CONTROL, main, wait_for
+from harness.case import CONTROL, main, need, wait_for
 from harness.cluster import Launched
 from harness.programs import site
 
@@ -81,6 +81,7 @@ def scenario():
         config = init(backup, "unused")
         pairs["unused"] = [in_folder(backup, "later"), on_host(config, backup, "/acme/a")]
 
+    need(not CONTROL or None not in [pairs["read-only"][0], *pairs["copy"]], f"a sound restore was refused: {pairs}")
     # A copy that was made before the first restore cannot know of it, so that way is shown and not judged.
     fallen = {way: pair for way, pair in pairs.items() if None not in pair and pair[1] <= pair[0]}
     said = "; ".join(f"{way}: {first} and then {second}" for way, (first, second) in pairs.items())

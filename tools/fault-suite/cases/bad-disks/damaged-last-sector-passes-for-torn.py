@@ -1,5 +1,5 @@
-"""A power cut garbles the one sector of a vote log that was being written. It also held earlier,
-synced votes.
+"""A power cut garbles the one sector of a vote log that was being written. Synced votes that it held
+must not be dropped in silence.
 
 1. One acceptor of three is down, and files are created one after another.
 2. Every node is killed. On one acceptor, the 4 KiB that hold the last vote are filled with noise.
@@ -43,7 +43,7 @@ def trial():
             cluster.kill(behind)
         victims, paths = acceptors if ALL else [damaged], []
 
-        # The power fails when the last sector is partly full, as it nearly always is.
+        # If commits share sectors, the power fails when the last one is partly full.
         def is_partly_full(acceptor):
             return 0.3 < last_vote(cluster, acceptor, paths[-1])[1] % SECTOR / SECTOR < 0.7
 
