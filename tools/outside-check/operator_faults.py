@@ -18,10 +18,6 @@ NEWCOMER_SECONDS = 10
 
 
 class OperatorFaults(Faults):
-    def __init__(self, cluster, recording, load, extras):
-        super().__init__(cluster, recording, load, extras)
-        self.clients = recording.clients
-
     def set_ttl(self, seconds):
         since, order = self.recorder.now(), ("settings", "set", "session-ttl", f"{seconds}s")
         if not self.order(*order, crash=random.random() < 0.3):
@@ -110,15 +106,6 @@ class OperatorFaults(Faults):
         use = self.probe.insist("setup", "quota_get", path=volume)
         if (use.get("used_names"), use.get("used_bytes")) != (IMPORTED_FILES + IMPORTED_FILES // 100, sum(range(IMPORTED_FILES))):
             self.trouble(f"an import of {IMPORTED_FILES} files left {use}")
-
-    def must_trim(self):
-        """Whatever the nodes' settings, the log is trimmed past where it is now."""
-        cluster = self.cluster
-        seated = sum(cluster.status["grid"]["columns"], [])
-        slots = lambda field: [(cluster.nodes[name].get("acceptor") or {}).get(field, 0) for name in seated]
-        reached = max(slots("watermark"))
-        if not wait_for(lambda: cluster.look() and min(slots("trimmed")) >= reached, RECOVERY_SECONDS):
-            self.trouble(f"the log is trimmed to {slots('trimmed')}, {RECOVERY_SECONDS} s after it reached {reached}")
 
     def welcome_newcomer(self):
         """With every node up, a new client of another tenant makes a volume and a file at its first try."""
