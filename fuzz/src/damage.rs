@@ -5,9 +5,9 @@
 
 use std::ops::Range;
 
-use gridlog_storage::MemFs;
 use gridlog_storage::frame::{self, HEADER_BYTES, PREAMBLE_BYTES, Salt};
 use gridlog_storage::fs::Snapshot;
+use gridlog_storage::{Fs, MemFs};
 
 pub struct Pristine {
     files: Snapshot,
@@ -23,7 +23,9 @@ struct Frame {
 impl Pristine {
     pub fn of(disk: &MemFs) -> Pristine {
         let files = disk.snapshot();
-        let frames = files.0.iter().flat_map(|(name, bytes)| frames(name, bytes)).collect();
+        let page_bytes = disk.page_bytes() as usize;
+        let frames =
+            files.0.iter().flat_map(|(name, bytes)| frames(name, bytes, page_bytes)).collect();
         Pristine { files, frames }
     }
 
@@ -58,17 +60,21 @@ fn forge(framed: &mut [u8], salt: Salt, offset: usize, byte: u8) {
     framed.copy_from_slice(&forged);
 }
 
-/// Finds each frame's salt by trying what the files make them from: an offset, or a slot.
-fn frames(file: &str, bytes: &[u8]) -> Vec<Frame> {
+/// Finds each frame's salt by trying what the files make them from: an offset, or a slot. Where
+/// there is no frame, the rest of the page is padding.
+fn frames(file: &str, bytes: &[u8], page_bytes: usize) -> Vec<Frame> {
     let Some(&own) = bytes.get(..PREAMBLE_BYTES).and_then(<[u8]>::last_chunk) else {
         return vec![];
     };
     let (own, mut found, mut start) = (Salt(u64::from_le_bytes(own)), Vec::new(), 0);
-    loop {
+    while start < bytes.len() {
         let by_slot = (0..1000).flat_map(|slot| [Salt(slot), own.at(slot)]);
         let mut salts = [own.at(start as u64)].into_iter().chain(by_slot);
         let opens = |salt| Some((salt, frame::split(salt, &bytes[start..]).ok()?.1.len()));
-        let Some((salt, rest)) = salts.find_map(opens) else { break };
+        let Some((salt, rest)) = salts.find_map(opens) else {
+            start = (start + 1).next_multiple_of(page_bytes);
+            continue;
+        };
         found.push(Frame { file: file.into(), salt, place: start..bytes.len() - rest });
         start = bytes.len() - rest;
     }
