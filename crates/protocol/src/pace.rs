@@ -31,6 +31,7 @@ const NETWORK_COST: u64 = 5;
 
 #[derive(Default)]
 pub(crate) struct Pace {
+    sent: Time,
     /// When the last send's messages have been paid for.
     paid: Time,
     next: Time,
@@ -52,6 +53,11 @@ impl Pace {
         cx.due(self.paid)
     }
 
+    /// How long the pause after the last send is.
+    pub fn pause(&self) -> Duration {
+        self.next.since(self.sent)
+    }
+
     pub fn spend(&mut self, messages: usize, round_trip: Duration, cx: &Context) {
         let longest = timeouts::longest_pause_for_cpu(cx);
         // An urgent send that goes early tells nothing of lateness.
@@ -63,7 +69,7 @@ impl Pace {
         let for_cpu = (self.lateness * PAUSE_IN_LATENESSES).min(longest);
         let for_network = round_trip.min(timeouts::longest_pause_for_round_trip(cx));
         let cost = Duration::from_secs(messages as u64) / cx.settings.messages_per_second.max(1);
-        self.paid = cx.now + cost;
+        (self.sent, self.paid) = (cx.now, cx.now + cost);
         self.next = cx.now + cost.max(for_network).max(for_cpu);
         self.is_awaited = false;
     }

@@ -304,7 +304,8 @@ impl Proxy {
         if is_light {
             self.light_round = took.min(self.light_round * 65 / 64 + Duration::from_micros(10));
         }
-        let span = timeouts::window_span(cx) + self.service(cx);
+        // A slot takes half the window, so a span of under two pauses could only shrink the window.
+        let span = (timeouts::window_span(cx) + self.service(cx)).max(self.pace.pause() * 4);
         // One long sync chooses many values at once, but did not get through them within the span.
         let bytes = vote.value.size_bytes() as f32 * span.div_duration_f32(took.max(span));
         self.chosen.add(bytes as usize, span, cx.now);

@@ -37,11 +37,7 @@ fn a_proxy_with_a_small_quantum_keeps_up_with_a_light_load() {
 
 /// The proxy pauses for 26 ms between slots, so each slot must come to carry several writes.
 #[test]
-#[should_panic(expected = "slow-pace-shuts-the-window")]
 fn a_proxy_that_pauses_for_longer_than_its_patience_keeps_up_too() {
     let backlog = backlog_behind_a_proxy_that_sends(500);
-    assert!(
-        backlog <= 20,
-        "slow-pace-shuts-the-window: {backlog} of 500 writes are not in the log"
-    );
+    assert!(backlog <= 20, "{backlog} of 500 writes are not in the log");
 }
