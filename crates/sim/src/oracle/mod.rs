@@ -9,6 +9,7 @@ mod feed;
 mod history;
 mod log;
 mod payloads;
+mod replica;
 mod revival;
 mod transactions;
 mod tree;
@@ -24,6 +25,7 @@ use self::feed::Watched;
 pub use self::history::{History, Request};
 pub use self::log::Log;
 pub use self::payloads::Payloads;
+pub use self::replica::ReplicaAudit;
 pub use self::revival::{Promiser, Revivals};
 use self::transactions::{Ending, Transactions};
 pub use self::tree::{Caller, OperationId, Tree};
@@ -160,7 +162,7 @@ macro_rules! require {
         let holds: bool = $condition;
         if !holds {
             let promise = $crate::oracle::Promise::$promise;
-            return Err($crate::oracle::Violation { promise, detail: format!($($detail)+) });
+            return Err($crate::oracle::Violation { promise, detail: format!($($detail)+) }.into());
         }
     };
 }
