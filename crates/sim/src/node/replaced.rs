@@ -4,12 +4,10 @@
 //! to the node goes to both places, so cuts alone decide who talks to which process.
 
 use gridlog_protocol::{Ballot, NodeId};
-use gridlog_storage::MemFs;
 
 use super::{Disk, Ending, Node};
 use crate::agenda::Event;
 use crate::env::{Env, PATIENCE};
-use crate::oracle::AcceptorAudit;
 
 /// Far above any node's ID, and far below any client's place.
 const OLD_ADDRESSES: u32 = 1 << 30;
@@ -28,13 +26,13 @@ impl Node {
     /// Moves the node to a new machine, on an empty disk or on a copy of its own. Nothing stops the
     /// process on the old machine.
     pub fn replace(&mut self, copies_disk: bool, env: &mut Env) {
-        let (fs, mut membership) = (MemFs::new(), self.configured.clone());
+        let mut disk = Disk::empty(self.id, self.configured.clone(), env);
+        (disk.is_harmed, disk.is_old) = (true, copies_disk);
         if copies_disk {
-            fs.restore(self.disk.fs.snapshot());
-            membership = self.disk.membership.clone();
+            disk.fs.restore(self.disk.fs.snapshot());
+            disk.membership = self.disk.membership.clone();
+            disk.misplaced = self.disk.misplaced.clone();
         }
-        let audit = AcceptorAudit::new(self.id);
-        let disk = Disk { fs, membership, is_harmed: true, is_old: copies_disk, audit };
         let mut old = Node {
             disk: std::mem::replace(&mut self.disk, disk),
             doom: self.doom.take(),
