@@ -19,7 +19,7 @@ use self::process::{Exit, Process};
 pub use self::replaced::{node_at_old_address, old_address};
 use crate::agenda::{Event, Packet, RunNumber};
 use crate::env::{Env, PATIENCE};
-use crate::oracle::{AcceptorAudit, ReplicaAudit, Verdict, require};
+use crate::oracle::{AcceptorAudit, Promise, ReplicaAudit, Verdict, Violation, require};
 
 /// The folders of a disk.
 pub const VOTES: &str = "votes";
@@ -161,6 +161,11 @@ impl Node {
         let started = Process::start(self.id, self.run, &mut self.disk, env);
         match started {
             Ok(process) => self.process = Some(process),
+            // No damage may keep a node from starting, since every later start would meet it too.
+            Err(Exit::Disk(VoteLogError::Io(error))) if self.doom.is_none() => {
+                let detail = format!("node {} cannot start: {error}", self.id);
+                return Err(Violation { promise: Promise::Survival, detail });
+            }
             Err(exit) => self.exit(exit, env)?,
         }
         Ok(())
