@@ -147,6 +147,8 @@ impl AcceptorAudit {
     /// Of two processes, only the one that votes in a ballot can help to choose in it. So its copies
     /// count from then on, for it would acknowledge them without another write.
     pub fn on_voter_in(&mut self, ballot: Option<Ballot>, log: &mut Log) -> Verdict {
+        // One that is still being synced counts too, even if a higher promise comes first.
+        self.copies.retain(|&(_, voted)| Some(voted) != ballot);
         let mut own = self.uncounted.extract_if(.., |&mut (_, voted)| Some(voted) == ballot);
         own.try_for_each(|(slot, voted)| log.on_voted(self.node, slot, voted))
     }

@@ -11,6 +11,8 @@ use super::{Verdict, require};
 pub struct ReplicaAudit {
     /// What it last told the leaders was durable.
     reported: Slot,
+    /// It has chosen to empty its folder since the last load, as it may once the log is trimmed past it.
+    was_emptied: bool,
     /// Whether the folder has ever been harmed. Damage may lie unseen through any number of starts.
     pub was_harmed: bool,
     /// The folder holds what is left of the earlier log, and no replica of that log has offered more.
@@ -33,14 +35,15 @@ impl ReplicaAudit {
         };
         let is_allowed = !std::mem::take(&mut self.must_keep_earlier_log) || in_earlier_log;
         require!(Durability, is_allowed, "node {node} replaces its copy of the earlier log");
-        if may_empty {
-            self.reported = Slot::default();
-        }
+        self.was_emptied |= may_empty;
         Ok(())
     }
 
     /// Failed syncs and power cuts are no harm: they may cost only what was never reported.
-    pub fn on_event(&self, node: NodeId, event: &Event) -> Verdict {
+    pub fn on_event(&mut self, node: NodeId, event: &Event) -> Verdict {
+        if matches!(event, Event::Loaded(_)) && std::mem::take(&mut self.was_emptied) {
+            self.reported = Slot::default();
+        }
         let reported = self.reported;
         match event {
             _ if self.was_harmed => {}
