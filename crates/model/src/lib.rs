@@ -1,6 +1,6 @@
 //! Exhausts small cases of the protocol, and shows that each of its defences is needed.
 //!
-//! There is one model, a module for each part of the protocol. A [`Scenario`] bounds it, and may
+//! The main model has a module for each part of the protocol. A [`Scenario`] bounds it, and may
 //! take one [`Defence`] out, after which the checker must find a broken promise. Quorums are judged
 //! by the real [`Grid`](gridlog_protocol::Grid).
 //!
@@ -9,12 +9,14 @@
 //! acceptor has since died. That covers loss, delay, repeats and reordering in far fewer states.
 //!
 //! It leaves out the bytes of payloads, trimming, timeouts and liveness, which are the simulator's business.
+//! Seats that have two live processes are left to the model in [`replacement`].
 
 pub mod cases;
 mod election;
 mod membership;
 mod reading;
 mod rejoin;
+pub mod replacement;
 mod scenario;
 mod short_path;
 mod state;

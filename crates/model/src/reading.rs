@@ -36,7 +36,8 @@ impl Scenario {
         let answered =
             |column: &Vec<NodeId>| column.iter().filter(|&&n| read.answered.has_node(n)).count();
         if self.has(Defence::ReadInEveryColumn) {
-            grid.is_read_quorum(|node| read.answered.has_node(node))
+            // A real read quorum may have more, which only a seat with two processes calls for.
+            grid.meets_every_write_quorum(|node| read.answered.has_node(node))
         } else {
             grid.columns.iter().any(|column| answered(column) >= grid.read_quorum())
         }

@@ -138,6 +138,10 @@ impl Set {
         self & other == other
     }
 
+    pub fn members(self) -> impl Iterator<Item = Acceptor> {
+        (0..u8::BITS as usize).filter(move |&member| self.has(member))
+    }
+
     pub fn len(self) -> usize {
         self.0.count_ones() as usize
     }
@@ -154,7 +158,8 @@ impl Set {
     }
 
     pub fn subsets(self) -> impl Iterator<Item = Set> {
-        (1..=self.0).map(Set).filter(move |&subset| self.includes(subset))
+        let next = move |subset: &Set| Some(Set(subset.0.wrapping_sub(self.0) & self.0));
+        std::iter::successors(next(&Set(0)), next).take_while(|subset| subset.0 != 0)
     }
 }
 

@@ -54,11 +54,11 @@ pub enum Action {
 }
 
 #[derive(Debug)]
-pub struct Report {
+pub struct Report<Step = Action> {
     /// How many distinct states were visited: all there are, unless a promise was broken.
     pub states: usize,
     /// A broken promise, and a way to break it.
-    pub counterexample: Option<(Promise, Vec<Action>)>,
+    pub counterexample: Option<(Promise, Vec<Step>)>,
     /// The goals that the scenario calls for, and that were never reached.
     pub unreached: Vec<Goal>,
 }

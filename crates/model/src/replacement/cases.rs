@@ -1,0 +1,83 @@
+//! The scenarios with second processes that are checked. Shapes are written rows, columns, `Q`.
+
+use super::Fault::*;
+use super::{Defence, Fault, Scenario};
+
+const ONE: &[Fault] = &[Replace(0)];
+const TWO_OF_A_COLUMN: &[Fault] = &[Replace(0), Replace(1)];
+/// Of a 2 × 2 grid, as when one host is replaced.
+const A_ROW: &[Fault] = &[Replace(0), Replace(2)];
+
+fn majority(faults: &'static [Fault]) -> Scenario {
+    Scenario::grid(3, 1, 2, faults)
+}
+
+/// Small enough to run with the tests.
+pub fn quick() -> Vec<(&'static str, Scenario)> {
+    let grid = Scenario::grid;
+    vec![
+        ("twin-3x1q2", majority(ONE).ballots(3)),
+        ("twin-2x1q2", grid(2, 1, 2, ONE).ballots(4)),
+        ("twin-power-cut-3x1q2", majority(&[Replace(0), PowerCut])),
+        ("twin-power-cut-2x1q2", grid(2, 1, 2, &[Replace(0), PowerCut]).ballots(3)),
+        ("twin-row-2x2q2", grid(2, 2, 2, A_ROW)),
+        ("twins-3x1q3", grid(3, 1, 3, TWO_OF_A_COLUMN)),
+        ("twins-4x1q3", grid(4, 1, 3, TWO_OF_A_COLUMN)),
+        ("twin-change-3x1q2", majority(ONE).then_change(1)),
+    ]
+}
+
+/// These take minutes on many cores.
+pub fn large() -> Vec<(&'static str, Scenario)> {
+    let grid = Scenario::grid;
+    vec![
+        ("twin-restart-3x1q2", majority(&[Replace(0), Restart(1)]).ballots(3)),
+        ("twin-vouch-3x1q2", majority(&[Replace(0), VouchedRestart(1)]).ballots(3)),
+        ("twin-then-disk-3x1q2", majority(&[Replace(0), Retire(0), BadDisk(1)]).ballots(3)),
+        ("twin-and-disk-2x2q2", grid(2, 2, 2, &[Replace(0), BadDisk(2)])),
+        ("twin-row-three-ballots-2x2q2", grid(2, 2, 2, A_ROW).ballots(3).faults_first()),
+        ("twins-three-ballots-4x1q3", grid(4, 1, 3, TWO_OF_A_COLUMN).ballots(3).faults_first()),
+    ]
+}
+
+/// For each defence, a scenario in which a promise is broken without it.
+pub fn weakened() -> Vec<(Defence, Scenario)> {
+    use Defence::*;
+    let grid = Scenario::grid;
+    let twin = |ballots| majority(ONE).ballots(ballots).faults_first();
+    vec![
+        (Rosters, twin(2)),
+        (WholeRosterIsPassedOn, twin(4).voting_only_in(2)),
+        (
+            RosterIsOnDisk,
+            majority(&[Replace(0), VouchedRestart(1)]).ballots(3).in_turns().voting_only_in(1),
+        ),
+        (ReplacedVoterIsDistrusted, twin(3).voting_only_in(1)),
+        (NewNameEndsVote, twin(3).voting_only_in(1)),
+        (NewNameEndsCopy, twin(4).in_turns().voting_only_in(2)),
+        (AdmissionKnowsName, twin(4).in_turns().voting_only_in(2)),
+        (
+            ElectionsMeetInOneProcess,
+            grid(2, 2, 2, A_ROW).ballots(3).faults_first().in_turns().voting_only_in(1),
+        ),
+        (VoteOnlyIfEnrolled, twin(2)),
+        (EnrolOnlyIfListed, twin(2)),
+        (EnrolOnlyAfterWinning, twin(3)),
+        (EnrolNotBelowPromise, twin(2)),
+        (ReadInOneBallot, twin(2)),
+        (ReadOnWriteQuorum, grid(2, 2, 2, A_ROW).faults_first()),
+        (ChangeCarriesRoster, twin(2).then_change(0).voting_only_in(1)),
+        (ChangeListsExactName, twin(2).then_change(1)),
+    ]
+}
+
+/// Columns with `Q` bad seats, which no protocol survives. They show that the bound is tight.
+pub fn beyond_tolerance() -> Vec<(&'static str, Scenario)> {
+    let grid = Scenario::grid;
+    let cases = [
+        ("too-many-twins-3x1q2", majority(TWO_OF_A_COLUMN)),
+        ("too-many-twin-and-disk-2x1q2", grid(2, 1, 2, &[Replace(0), BadDisk(1)]).ballots(3)),
+        ("too-many-twins-3x1q1", grid(3, 1, 1, ONE)),
+    ];
+    cases.map(|(name, scenario)| (name, scenario.beyond_tolerance())).into()
+}

@@ -1,0 +1,48 @@
+//! A change of membership that gives the last seat to another acceptor.
+
+use gridlog_protocol::grid::Standing;
+
+use super::state::{Change, HEIR, Process, State};
+use super::{Defence, Scenario};
+use crate::state::{Ballot, Set, only_if};
+
+impl Scenario {
+    /// The entry is chosen in one step, either after the slot or before any vote for it. The heir has
+    /// the chosen vote, since its copying begins with a read.
+    pub(super) fn change(&self, state: &mut State, ballot: Ballot, heard: Set) -> Option<()> {
+        let (opening, last_seat) = (self.opening?, self.seats() - 1);
+        let voters = state.seats_of(state.all(|it| self.may_vote(it, ballot)));
+        only_if(self.grid.is_write_quorum(|node| voters.has_node(node)))?;
+        only_if(state.seats_of(heard).len() == heard.len())?;
+        only_if(match state.chosen {
+            Some(chosen) => chosen.ballot <= ballot,
+            None => state.processes.iter().all(|it| it.disk.vote.is_none()),
+        })?;
+        let mut roster = state[ballot].roster;
+        state.seats_of(heard).members().chain([last_seat]).for_each(|seat| roster[seat] = opening);
+        state.change = Some(Change { roster, heard, precedes_slot: state.chosen.is_none() });
+
+        let mut heir = Process::first_in(last_seat);
+        (heir.name, heir.enrolled) = (Some(opening), Some(opening));
+        (heir.disk.is_in_later_epoch, heir.disk.vote) = (true, state.chosen);
+        state.processes[HEIR] = heir;
+        state.alive.insert(HEIR)
+    }
+
+    pub(super) fn learn_change(&self, state: &mut State, id: usize) -> Option<()> {
+        let (Change { roster, heard, .. }, process) = (state.change?, &mut state.processes[id]);
+        only_if(!process.disk.is_in_later_epoch && usize::from(process.seat) != self.seats() - 1)?;
+        if heard.has(id) && process.standing == Standing::Voter {
+            process.name = self.opening;
+        }
+        let is_newer = process.name > Some(roster[usize::from(process.seat)]);
+        if process.is_listed_by(&roster) || is_newer && !self.has(Defence::ChangeListsExactName) {
+            process.enrolled = self.opening;
+        } else {
+            process.demote();
+        }
+        (process.disk.is_in_later_epoch, process.sources) = (true, None);
+        state.terms.iter_mut().for_each(|term| term.withdraw(id));
+        Some(())
+    }
+}

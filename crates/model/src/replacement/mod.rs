@@ -1,0 +1,173 @@
+//! A second model, in which one seat may have two live processes.
+//!
+//! The main model keeps one process for each seat, which is what makes it small. This one gives up
+//! several slots and the short path instead. Ballot 0 is in office at the start, and the others are
+//! tried in any order. Process `i` starts in seat `i`, and second processes take the next numbers.
+//!
+//! Reads are not steps. A state keeps every answer that could have been given since the slot was
+//! chosen and that lacks the chosen vote, and no read quorum may be made of those. That covers any
+//! number of rounds for a watermark, and of listings.
+
+pub mod cases;
+mod change;
+mod election;
+mod faults;
+mod state;
+mod system;
+mod voting;
+
+use gridlog_protocol::{Grid, NodeId};
+
+pub use self::system::Action;
+use crate::state::Ballot;
+
+/// The bounds of one run of the checker.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    grid: Grid,
+    ballots: u8,
+    /// They strike in this order, each at any time.
+    faults: &'static [Fault],
+    /// Round 0 of a second epoch, whose change gives the last seat to another acceptor.
+    opening: Option<Ballot>,
+    /// Whether a ballot begins only once the one before it has won, which makes a large case fit.
+    takes_turns: bool,
+    /// Whether every fault strikes before anything else happens, which does so too.
+    strikes_first: bool,
+    /// If set, no other ballot gets votes or enrols anyone, which shortens the search for a known fault.
+    busy: Option<Ballot>,
+    /// Whether a column may have `Q` bad seats. A seat is bad while it has a bad disk or two processes.
+    is_beyond_tolerance: bool,
+    missing: Option<Defence>,
+}
+
+/// What may happen to a process, by its number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// A second process starts in its seat, on an empty disk or on a copy of its own.
+    Replace(usize),
+    /// It restarts on an empty disk, or on an image from the start.
+    BadDisk(usize),
+    Restart(usize),
+    /// It restarts, and an operator truthfully says that its disk is whole.
+    VouchedRestart(usize),
+    /// It ends for good, once its replacement is a voter.
+    Retire(usize),
+    /// All restart at once, except perhaps process 0, whose machine may keep its power.
+    PowerCut,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Defence {
+    /// All of the rules below. Without them, quorums count seats.
+    Rosters,
+    /// A prepare carries the whole roster, and not only the names that its ballot gives.
+    WholeRosterIsPassedOn,
+    /// An acceptor keeps the roster on disk.
+    RosterIsOnDisk,
+    /// A candidate does not believe a voter whose name is out of date.
+    ReplacedVoterIsDistrusted,
+    /// A process that is given a new name stops voting.
+    NewNameEndsVote,
+    /// It also drops the catching up that it began under its old name.
+    NewNameEndsCopy,
+    /// A process ignores an admission by a ballot below its name.
+    AdmissionKnowsName,
+    /// An election needs a write quorum of trusted acceptors, or else most columns in full.
+    ElectionsMeetInOneProcess,
+    /// A voter votes only in the ballot that it is enrolled in.
+    VoteOnlyIfEnrolled,
+    /// A process enrols only if the roster lists it.
+    EnrolOnlyIfListed,
+    /// A leader enrols voters only once it has won.
+    EnrolOnlyAfterWinning,
+    /// A process does not enrol below its promise.
+    EnrolNotBelowPromise,
+    /// The answers of a read quorum are all of one ballot.
+    ReadInOneBallot,
+    /// A read quorum contains a write quorum.
+    ReadOnWriteQuorum,
+    /// A change carries its ballot's roster, and does not name whoever answered a probe.
+    ChangeCarriesRoster,
+    /// A process with a later name than the change lists gives up its vote too.
+    ChangeListsExactName,
+}
+
+impl Scenario {
+    /// Two ballots on a grid of this shape, with these faults.
+    pub fn grid(
+        rows: u32,
+        columns: u32,
+        write_quorum: usize,
+        faults: &'static [Fault],
+    ) -> Scenario {
+        let column = |column| (column * rows..(column + 1) * rows).map(NodeId).collect();
+        Scenario {
+            grid: Grid::new((0..columns).map(column).collect(), write_quorum),
+            ballots: 2,
+            faults,
+            opening: None,
+            takes_turns: false,
+            strikes_first: false,
+            busy: None,
+            is_beyond_tolerance: false,
+            missing: None,
+        }
+    }
+
+    pub fn ballots(self, ballots: u8) -> Scenario {
+        Scenario { ballots, ..self }
+    }
+
+    /// Lets leaders give the last seat to another acceptor. The new epoch gets `ballots` of its own.
+    pub fn then_change(self, ballots: u8) -> Scenario {
+        Scenario {
+            opening: Some(Ballot(self.ballots)),
+            ballots: self.ballots + 1 + ballots,
+            ..self
+        }
+    }
+
+    pub fn in_turns(self) -> Scenario {
+        Scenario { takes_turns: true, ..self }
+    }
+
+    pub fn faults_first(self) -> Scenario {
+        Scenario { strikes_first: true, ..self }
+    }
+
+    pub fn voting_only_in(self, ballot: u8) -> Scenario {
+        Scenario { busy: Some(Ballot(ballot)), ..self }
+    }
+
+    pub fn beyond_tolerance(self) -> Scenario {
+        Scenario { is_beyond_tolerance: true, ..self }
+    }
+
+    pub fn without(self, defence: Defence) -> Scenario {
+        Scenario { missing: Some(defence), ..self }
+    }
+
+    fn has(&self, defence: Defence) -> bool {
+        self.missing != Some(defence) && self.missing != Some(Defence::Rosters)
+    }
+
+    /// Whether no promise should be broken.
+    fn is_sound(&self) -> bool {
+        self.missing.is_none() && !self.is_beyond_tolerance
+    }
+
+    fn seats(&self) -> usize {
+        self.grid.columns.len() * self.grid.rows()
+    }
+
+    /// Whether the ballot is of the second epoch.
+    fn is_later(&self, ballot: Ballot) -> bool {
+        self.opening.is_some_and(|opening| ballot >= opening)
+    }
+
+    /// The ballots that have leaders.
+    fn all_ballots(&self) -> impl Iterator<Item = Ballot> {
+        (0..self.ballots).map(Ballot).filter(|&ballot| Some(ballot) != self.opening)
+    }
+}

@@ -1,0 +1,185 @@
+//! The parts put together, and handed to the checker.
+
+use gridlog_protocol::grid::Standing;
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+use super::state::{HEIR, MAX_BALLOTS, MAX_PROCESSES, MAX_SEATS, Process, State, Term};
+use super::{Defence, Fault, Scenario};
+use crate::state::{Ballot, Set, Stage};
+use crate::{Goal, Report};
+
+/// A step, in which processes are named by their numbers.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Action {
+    Probe { ballot: Ballot, heard: Set },
+    Prepare(Ballot, usize),
+    TakeOffice { ballot: Ballot, heard: Set },
+    Admit { ballot: Ballot, process: usize, heard: Set },
+    Copy { to: usize, from: usize },
+    FinishCopying(usize),
+    Enrol(Ballot, usize),
+    Vote(Ballot, usize),
+    Strike { fault: Fault, is_unseen: bool },
+    Change { ballot: Ballot, heard: Set },
+    LearnChange(usize),
+}
+
+const SAFE: &str = "every promise is kept";
+const RECOVERED: &str = "after every fault, all seats vote in the last ballot";
+
+impl Scenario {
+    pub fn check(&self, threads: usize) -> Report<Action> {
+        let seconds = self.faults.iter().filter(|it| matches!(it, Fault::Replace(_))).count();
+        let room = if self.opening.is_some() { HEIR } else { MAX_PROCESSES };
+        assert!(self.seats() <= MAX_SEATS && self.seats() + seconds <= room);
+        assert!(usize::from(self.ballots) <= MAX_BALLOTS);
+        let builder = self.clone().checker().threads(threads);
+        let builder = builder.finish_when(HasDiscoveries::AnyFailures);
+        // Breadth first finds short counterexamples, and depth first takes far less memory.
+        match self.is_sound() {
+            true => report(&builder.spawn_dfs().join()),
+            false => report(&builder.spawn_bfs().join()),
+        }
+    }
+
+    /// The processes that are in the ballot's epoch.
+    fn hearers(&self, state: &State, ballot: Ballot) -> Set {
+        state.all(|it| it.disk.is_in_later_epoch == self.is_later(ballot))
+    }
+
+    fn election_actions(&self, state: &State, ballot: Ballot, actions: &mut Vec<Action>) {
+        let (term, hearers) = (&state[ballot], self.hearers(state, ballot));
+        if term.stage == Stage::Unused {
+            let below = hearers & state.all(|it| it.disk.promised < ballot);
+            let is_enough = |heard: &Set| heard.len() >= self.grid.write_quorum;
+            let probe = |heard| Action::Probe { ballot, heard };
+            return actions.extend(below.subsets().filter(is_enough).map(probe));
+        }
+        actions.extend((hearers & term.unchanged).members().map(|id| Action::Prepare(ballot, id)));
+        for heard in term.promised.subsets().filter(|&it| self.is_elected(state, ballot, it)) {
+            if term.stage == Stage::Campaigning {
+                actions.push(Action::TakeOffice { ballot, heard });
+            }
+            let waiting = (heard & hearers & term.same_run).members();
+            let waiting = waiting.filter(|&id| term.reports[id] != Some(Standing::Voter));
+            actions.extend(waiting.map(|process| Action::Admit { ballot, process, heard }));
+        }
+    }
+
+    fn term_actions(&self, state: &State, ballot: Ballot, actions: &mut Vec<Action>) {
+        let (stage, hearers) = (state[ballot].stage, self.hearers(state, ballot));
+        let is_hasty = stage == Stage::Campaigning && !self.has(Defence::EnrolOnlyAfterWinning);
+        if self.has(Defence::Rosters) && (stage == Stage::Leading || is_hasty) {
+            actions.extend(hearers.members().map(|id| Action::Enrol(ballot, id)));
+        }
+        if stage != Stage::Leading {
+            return;
+        }
+        actions.extend(hearers.members().map(|id| Action::Vote(ballot, id)));
+        if self.opening.is_some() && state.change.is_none() {
+            let probed = if self.has(Defence::ChangeCarriesRoster) { Set(0) } else { state.alive };
+            let change = |heard| Action::Change { ballot, heard };
+            actions.extend(probed.subsets().chain([Set(0)]).map(change));
+        }
+    }
+
+    fn process_actions(&self, state: &State, id: usize, actions: &mut Vec<Action>) {
+        if let Some(sources) = state.processes[id].sources {
+            actions.extend(sources.members().map(|from| Action::Copy { to: id, from }));
+            actions.extend((sources.len() == 0).then_some(Action::FinishCopying(id)));
+        }
+        actions.extend(state.change.map(|_| Action::LearnChange(id)));
+    }
+}
+
+fn report(checker: &impl Checker<Scenario>) -> Report<Action> {
+    let counterexample = checker.discovery(SAFE).map(|path| {
+        (path.last_state().broken.expect("it is a counterexample"), path.into_actions())
+    });
+    Report {
+        states: checker.unique_state_count(),
+        counterexample,
+        unreached: Vec::from_iter(checker.discovery(RECOVERED).is_none().then_some(Goal::Rejoin)),
+    }
+}
+
+/// A leader with nobody left to admit has no use for its reports. Forgetting them merges states.
+fn forget_finished_election(term: &mut Term) {
+    let is_voter = |id: usize| term.reports[id] == Some(Standing::Voter);
+    if term.stage == Stage::Leading && term.same_run.members().all(is_voter) {
+        // A late prepare does no more to a voter than an enrolment does.
+        (term.reports, term.same_run, term.unchanged, term.promised) = Default::default();
+    }
+}
+
+impl Model for Scenario {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let mut terms = [Term::UNUSED; MAX_BALLOTS];
+        (terms[0].stage, terms[0].value) = (Stage::Leading, Some(Ballot(0)));
+        vec![State {
+            processes: std::array::from_fn(|id| Process::first_in(id % self.seats())),
+            alive: Set::of(0..self.seats()),
+            terms,
+            faults: 0,
+            chosen: None,
+            behind: Default::default(),
+            change: None,
+            broken: None,
+        }]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        if let Some(&fault) = self.faults.get(usize::from(state.faults)) {
+            actions.extend([false, true].map(|is_unseen| Action::Strike { fault, is_unseen }));
+            if self.strikes_first {
+                return;
+            }
+        }
+        for ballot in self.all_ballots() {
+            self.election_actions(state, ballot, actions);
+            if self.busy.is_none_or(|busy| busy == ballot) {
+                self.term_actions(state, ballot, actions);
+            }
+            if self.takes_turns && state[ballot].stage != Stage::Leading {
+                break;
+            }
+        }
+        state.alive.members().for_each(|id| self.process_actions(state, id, actions));
+    }
+
+    fn next_state(&self, before: &State, action: Action) -> Option<State> {
+        let mut after = *before;
+        let state = &mut after;
+        match action {
+            Action::Probe { ballot, heard } => self.probe(state, ballot, heard),
+            Action::Prepare(ballot, id) => self.prepare(state, ballot, id),
+            Action::TakeOffice { ballot, heard } => self.take_office(state, ballot, heard),
+            Action::Admit { ballot, process, heard } => self.admit(state, ballot, process, heard),
+            Action::Copy { to, from } => self.copy(state, to, from),
+            Action::FinishCopying(id) => self.finish_copying(state, id),
+            Action::Enrol(ballot, id) => self.enrol(state, ballot, id),
+            Action::Vote(ballot, id) => self.vote(state, ballot, id),
+            Action::Strike { fault, is_unseen } => self.strike(state, fault, is_unseen),
+            Action::Change { ballot, heard } => self.change(state, ballot, heard),
+            Action::LearnChange(id) => self.learn_change(state, id),
+        }?;
+        state.terms.iter_mut().for_each(forget_finished_election);
+        self.judge_reads(state);
+        (after != *before).then_some(after)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::<Self>::always(SAFE, |_, state| state.broken.is_none()),
+            // This guards against a design that is safe because it does nothing.
+            Property::<Self>::sometimes(RECOVERED, |scenario, state| {
+                let voted = state[Ballot(scenario.ballots - 1)].voted;
+                usize::from(state.faults) == scenario.faults.len()
+                    && voted.len() == scenario.seats()
+            }),
+        ]
+    }
+}
