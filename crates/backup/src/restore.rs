@@ -14,7 +14,7 @@ use gridlog_protocol::uneven::{Comparison, Repairs};
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::{Membership, NodeId, ShardId, ShardMap, Slot, StateMachine};
 use gridlog_replica::{Recipients, Setup, SourceShard, Tuning};
-use gridlog_storage::checkpoint::{SNAPSHOT_FORMAT, claim_for};
+use gridlog_storage::checkpoint::{SNAPSHOT_FORMAT, SNAPSHOT_FORMAT_2, claim_for};
 use gridlog_storage::frame::{BadFrame, Format};
 use gridlog_storage::{Fs, RealFs};
 use indicatif::ProgressBar;
@@ -49,7 +49,11 @@ pub async fn verify(
         true => |_| release_0_1::JOURNAL,
         false => format_2::format_of,
     };
-    let snapshot: FormatOf = |_| SNAPSHOT_FORMAT;
+    // Older backups have files that do not say whose they are.
+    let snapshot: FormatOf = |bytes| match SNAPSHOT_FORMAT_2.split(bytes) {
+        Ok(_) => SNAPSHOT_FORMAT_2,
+        Err(_) => SNAPSHOT_FORMAT,
+    };
     let parts = manifest.shards.iter().flat_map(|shard| {
         let files = shard.files.iter().flat_map(|file| file.parts.iter().enumerate());
         let files = files.map(|(index, part)| (part, (index == 0).then_some(snapshot)));
@@ -81,6 +85,7 @@ pub(crate) async fn write_checkpoints<S: StateMachine>(
     let folders = folders.collect::<io::Result<Vec<_>>>()?;
     folders.iter().try_for_each(|(_, folder)| claim_for(config.machine, folder))?;
     let recipients = Recipients::new(
+        config.cluster,
         config.membership(),
         config.generation(),
         folders,
@@ -89,6 +94,28 @@ pub(crate) async fn write_checkpoints<S: StateMachine>(
     let lanes = std::thread::available_parallelism().map_or(1, usize::from).min(MOST_LANES);
     let replay = Replay { place, manifest, old: &manifest.config(), lanes, progress };
     replay.onto::<S, _>(recipients, &scratch.folder("shard")?).await
+}
+
+/// Fails if an uneven backup has a shard without the volumes that were moved to it, which no restore
+/// could make up for. It replays the shards that end before the last change of membership, in the
+/// empty folder `scratch`. No other can lack any.
+pub async fn check_volumes<S: StateMachine>(
+    place: &Place,
+    manifest: &Manifest,
+    scratch: &Path,
+    progress: &ProgressBar,
+) -> Result<(), Error> {
+    let Some(uneven) = &manifest.uneven else { return Ok(()) };
+    let (since, files) = (manifest.membership().since, RealFs::new(scratch)?);
+    let replay = Replay { place, manifest, old: &manifest.config(), lanes: 1, progress };
+    for copy in manifest.shards.iter().filter(|copy| manifest.end_of(copy.shard) < since) {
+        progress.inc_length(copy.parts().map(|part| part.bytes).sum());
+        if load::<S, _>(replay, copy, files.clone()).await?.snapshots(&uneven.owners).is_none() {
+            return Err(Error::LacksVolumes(copy.shard));
+        }
+        files.list()?.iter().try_for_each(|name| files.remove(name))?;
+    }
+    Ok(())
 }
 
 /// A backup that is being restored, on any file system.
@@ -172,6 +199,7 @@ async fn load<S: StateMachine, F: Fs>(
     let upgrade = manifest.is_of_release_0_1().then(|| release_0_1::Upgrade::new(old));
     let settings = upgrade.map_or(old.first.settings, |upgrade| upgrade.settings);
     let setup = Setup {
+        cluster: old.cluster,
         me: NodeId::default(),
         shard: copy.shard,
         first: Arc::new(Membership { settings, ..Membership::clone(&old.first) }),

@@ -8,9 +8,9 @@ use gridlog_cluster::Layout;
 use gridlog_protocol::grid::Standing;
 use gridlog_protocol::wire::planner::{FailingVolume, PlannerStatus};
 use gridlog_protocol::wire::status::{
-    AcceptorStatus, LeaderStatus, ReplicaStatus, RequestCounts, Status,
+    AcceptorStatus, LeaderStatus, ReplicaStatus, RequestCounts, RevokedNames, StateHash, Status,
 };
-use gridlog_protocol::{Grid, Member, Membership, Placement, Role};
+use gridlog_protocol::{Grid, Member, Membership, Placement, Role, Slot};
 use strum::VariantArray;
 
 const DAY_S: u64 = 24 * 3600;
@@ -35,7 +35,7 @@ impl Reports {
     fn of(membership: Membership) -> Reports {
         let report = |it: &Member| NodeReport { member: it.clone(), status: Ok(at_work(it)) };
         let nodes = membership.nodes.iter().map(|(&id, member)| (id, report(member))).collect();
-        Reports(Survey { nodes, membership: membership.into() })
+        Reports(Survey { nodes, membership: membership.into(), revoked: Default::default() })
     }
 
     fn report(&mut self, name: &str) -> &mut Result<Status, Error> {
@@ -256,6 +256,17 @@ fn a_replica_that_serves_far_behind_its_work_is_lagging() {
 }
 
 #[test]
+fn replicas_that_differ_are_critical_though_they_have_not_noticed() {
+    let mut reports = Reports::new();
+    let hash = |state| vec![StateHash { slot: Slot(7), log: 1, state }];
+    reports.replica("replica-0-0").state_hashes = hash(1);
+    reports.replica("replica-0-1").state_hashes = hash(1);
+    reports.expect(Severity::Ok, &[]);
+    reports.replica("replica-0-1").state_hashes = hash(2);
+    reports.expect(Severity::Critical, &["replica_diverged shard 0"]);
+}
+
+#[test]
 fn a_node_that_waits_is_quoted_and_its_replica_says_how_bad_that_is() {
     let mut reports = Reports::new();
     reports.status("replica-0-0").waiting.push("its disk is slow".into());
@@ -304,6 +315,24 @@ fn a_certificate_is_a_trouble_in_its_last_week() {
     reports.expect(Severity::Warning, &["certificate_expiring proxy-0"]);
     reports.status("proxy-0").process.certificate_expiry_s = Some(NOW_S - 1);
     assert_eq!(reports.first_detail(), "its certificate has expired");
+}
+
+#[test]
+fn a_node_that_lacks_a_revocation_is_a_trouble_whoever_else_has_it() {
+    let (mut reports, one) = (Reports::new(), RevokedNames { count: 1, hash: 7 });
+    reports.0.revoked = one;
+    let names: Vec<_> = reports.0.nodes.values().map(|it| it.member.name.clone()).collect();
+    names.iter().for_each(|name| reports.status(name).process.revoked = one);
+    reports.expect_all_well();
+    reports.status("proxy-0").process.revoked = RevokedNames::default();
+    reports.expect(Severity::Warning, &["revocation_missing proxy-0"]);
+    reports.0.revoked = RevokedNames::default();
+    reports.expect(Severity::Warning, &["revocation_missing proxy-0"]);
+
+    // The operator has revoked a name, and has copied the file nowhere.
+    let mut reports = Reports::new();
+    reports.0.revoked = one;
+    assert!(reports.first_detail().contains("ca.pem"));
 }
 
 #[test]

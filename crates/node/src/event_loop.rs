@@ -74,7 +74,7 @@ impl EventLoop {
             self.tick_if_due(now);
             let has_more_news = self.read_inbox(now)?;
             self.endpoint.receive(&mut self.edge);
-            let next = self.edge.host.poll();
+            let next = self.edge.host.poll(|| Time::default() + self.started.elapsed());
             self.carry_out_effects(now)?;
             self.endpoint.flush();
             stopwatch.on_round_ended(now, &mut self.edge.host.cx);
@@ -115,6 +115,8 @@ impl EventLoop {
         cx.process.recent_requests = self.recent_requests.tick(cx.counts());
         cx.process.certificate_expiry_s =
             self.tls.as_ref().map(|tls| since_1970(tls.expiry()).as_secs());
+        cx.process.revoked =
+            self.tls.as_ref().map(|tls| tls.revoked().in_file()).unwrap_or_default();
     }
 
     /// Says whether there may be more.

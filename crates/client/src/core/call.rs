@@ -124,6 +124,14 @@ pub enum Failure {
     TooManySessions,
     #[error("the cluster is unavailable, and nothing was done: see `gridlog status`")]
     Unavailable,
+    /// No node of this client's cluster answers, and one of another does. Scripts and gateways see
+    /// it as `unavailable`.
+    #[error(
+        "the cluster is unavailable, and nothing was done: another cluster answers at its \
+         addresses, and if that is a restore, it needs a new client"
+    )]
+    #[strum(serialize = "unavailable")]
+    OtherCluster,
     #[error("the request is too large or malformed, and nothing was done")]
     Invalid,
     #[error(
@@ -137,6 +145,14 @@ pub enum Failure {
         "the session has forgotten this write, which may have happened, once: read to find out"
     )]
     SessionExpired,
+    /// Only the call that begins an import may finish it. Scripts and gateways see this as
+    /// `session_expired`.
+    #[error(
+        "an earlier call with this identity began the import, and may have imported none, part or \
+         all of it, once: read to find out"
+    )]
+    #[strum(serialize = "session_expired")]
+    ImportBegun,
 }
 
 impl Failure {
@@ -144,7 +160,7 @@ impl Failure {
     ///
     /// For a [`Call::WriteAs`], this speaks only for this call, not for others of its identity.
     pub fn is_definite(self) -> bool {
-        !matches!(self, Failure::Unknown | Failure::SessionExpired)
+        !matches!(self, Failure::Unknown | Failure::SessionExpired | Failure::ImportBegun)
     }
 }
 

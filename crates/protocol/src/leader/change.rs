@@ -7,7 +7,8 @@
 //! If a replica is leaving, the pause also lasts until the others of its shard have every slot on
 //! disk. Any leader of this epoch, even one that is deposed and does not know it, may still trim
 //! the log on the strength of the one that leaves. The same goes for a shard that is about to be
-//! given its first partitions, which such a leader does not wait for at all.
+//! given its first partitions, which such a leader does not wait for at all, and for every shard if
+//! the write quorum rises, since such a leader waits for fewer copies than the new grid promises.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -109,7 +110,7 @@ impl Change {
         if let Some(reason) = self.obstacle(cx) {
             return Step::Fail(reason);
         }
-        if !(self.probe.poll(cx) && self.could_elect()) {
+        if !(self.probe.poll(cx) && self.could_elect(cx)) {
             return self.wait_for_quorum(cx);
         }
         let committed = term.committed();
@@ -140,10 +141,13 @@ impl Change {
         Step::Wait
     }
 
-    /// Whether the next grid has an election quorum, once the heirs are seated.
-    fn could_elect(&self) -> bool {
+    /// Whether the next grid has an election quorum, once the heirs are seated. An acceptor whose
+    /// address changes does not count, since it must restart there.
+    fn could_elect(&self, cx: &Context) -> bool {
+        let stays = |node| cx.membership.nodes[&node].address == self.next.nodes[&node].address;
         let seated = |node| self.heirs.contains_key(&node).then_some(Standing::Voter);
-        self.next.grid.is_election_quorum(|node| seated(node).or(self.probe.standing(node)))
+        let standing = |node| seated(node).or(self.probe.standing(node)).filter(|_| stays(node));
+        self.next.grid.is_election_quorum(standing)
     }
 
     fn wait_for_quorum(&mut self, cx: &mut Context) -> Step {
@@ -157,7 +161,9 @@ impl Change {
 
     /// Proposes the entry, once the replicas that stay hold every slot before it.
     fn commit(&mut self, term: &Term, checkpoints: &Checkpoints, cx: &mut Context) -> Step {
-        let holds = |node: &NodeId| checkpoints.durable(*node, cx) >= Some(term.committed());
+        let holds = |node: &NodeId| {
+            checkpoints.durable_under(*node, &self.next, cx) >= Some(term.committed())
+        };
         let is_short =
             |&(shard, needed): &_| self.next.replicas_of(shard).filter(holds).count() < needed;
         let Some((shard, _)) = self.copies.iter().copied().find(is_short) else {

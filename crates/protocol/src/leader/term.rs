@@ -13,7 +13,7 @@ use crate::wire::vote::Vote;
 use crate::{Ballot, Context, Membership, NodeId, Note, Slot, Ticket, Time, timeouts};
 
 /// How far past the committed slot a leader may go. This bounds the cost of Phase 1.
-const WINDOW_SLOTS: u64 = 1024;
+pub(crate) const WINDOW_SLOTS: u64 = 1024;
 /// Few enough that acceptors take all the fetches at once.
 const RECOVERY_WINDOW_SLOTS: usize = 12;
 
@@ -203,7 +203,8 @@ impl Term {
     /// Gives the next slot to a proxy, and assigns it at the acceptors that have the payload.
     pub fn grant(&mut self, proxy: NodeId, ask: Ask, progress: Progress, cx: &mut Context) {
         cx.note(Note::SlotsGranted);
-        let (ticket, slot, stamp) = (ask.ticket, self.last.next(), self.stamp(Some(cx.now), cx));
+        let (ticket, slot, stamp) =
+            (ask.ticket, self.last.next(), self.stamp(Some(cx.stamp_time), cx));
         let assignment = Assignment { payload: PayloadId { proxy, ticket }, slot, stamp };
         let membership = cx.membership.clone();
         // A proxy in another epoch may name a column that this grid does not have.
@@ -216,7 +217,7 @@ impl Term {
 
     /// A no-op that carries the time.
     pub fn tick(&mut self, proxy: NodeId, progress: Progress, cx: &mut Context) {
-        self.propose(Value::no_op(self.stamp(Some(cx.now), cx)), proxy, progress, cx);
+        self.propose(Value::no_op(self.stamp(Some(cx.stamp_time), cx)), proxy, progress, cx);
     }
 
     /// Proposes the last slot of the epoch.

@@ -14,7 +14,7 @@ use gridlog_protocol::{FormatId, Membership, NodeId, Note, Role, Slot, Time};
 use gridlog_storage::{MemFs, VoteLog};
 use rand::Rng;
 
-use self::disks::VOTE_LOG;
+use self::disks::{VOTE_LOG, owner};
 use self::process::{Exit, Process};
 pub use self::replaced::{node_at_old_address, old_address};
 use crate::agenda::{Event, Packet, RunNumber};
@@ -71,7 +71,7 @@ impl Node {
     pub fn new(id: NodeId, configured: Arc<Membership>, env: &mut Env) -> Node {
         let fs = MemFs::new();
         if env.scenario.first.has_role(id, Role::Acceptor) {
-            format(&fs, FormatId::default(), env);
+            format(id, &fs, FormatId::default(), env);
         }
         let start = env.soon(PATIENCE * 2);
         env.agenda.add(start, Event::Start(id));
@@ -98,7 +98,7 @@ impl Node {
     /// Formats the empty disk of an acceptor that has run before, as an operator might by mistake.
     pub fn format_again(&mut self, env: &mut Env) {
         self.disk.fs.set_capacity(None);
-        format(&self.disk.fs, FormatId(env.rng.random()), env);
+        format(self.id, &self.disk.fs, FormatId(env.rng.random()), env);
         self.disk.is_old = true;
     }
 
@@ -113,7 +113,7 @@ impl Node {
 
     /// Formats the acceptor of a wiped disk for a new log, in which it owes nothing yet.
     pub fn format_for_new_log(&mut self, env: &mut Env) {
-        format(&self.disk.fs, FormatId(env.rng.random()), env);
+        format(self.id, &self.disk.fs, FormatId(env.rng.random()), env);
         self.disk.audit = AcceptorAudit::new(self.id);
     }
 
@@ -161,6 +161,12 @@ impl Node {
 
     pub fn pause(&mut self, until: Time) {
         self.process.iter_mut().for_each(|process| process.paused_until = until);
+    }
+
+    /// Pauses the process after it has read its clocks, and before it reads its sockets.
+    pub fn pause_within_round(&mut self, until: Time, env: &Env) {
+        self.process.iter_mut().for_each(|process| process.begin_round(env));
+        self.pause(until);
     }
 
     pub fn step_wall_clock(&mut self, wall_offset_ms: u64) {
@@ -233,7 +239,7 @@ impl Node {
     }
 }
 
-fn format(fs: &MemFs, id: FormatId, env: &Env) {
-    VoteLog::format_after(env.scenario.restored_at, id, fs, VOTE_LOG)
+fn format(node: NodeId, fs: &MemFs, id: FormatId, env: &Env) {
+    VoteLog::format_after(env.scenario.restored_at, id, fs, owner(node), VOTE_LOG)
         .expect("an empty disk takes a format");
 }

@@ -61,6 +61,8 @@ pub struct Process {
     /// Where it sits in the network: at its node's ID, until its machine is replaced.
     pub address: NodeId,
     pub paused_until: Time,
+    /// It was paused within a round, after it had read its clocks and before it read its sockets.
+    has_read_clocks: bool,
     pub wall_offset_ms: u64,
     run: RunNumber,
     /// Its monotonic clock starts anywhere.
@@ -84,7 +86,7 @@ impl Process {
         let member = &disk.membership.nodes[&me];
         let is_acceptor = member.roles.contains(&Role::Acceptor);
         let (votes, recovered) =
-            is_acceptor.then(|| Votes::open(&disk.fs, env)).transpose()?.unzip();
+            is_acceptor.then(|| Votes::open(me, &disk.fs, env)).transpose()?.unzip();
         if let Some(recovered) = &recovered {
             disk.audit.on_start(recovered, disk.is_harmed, disk.is_old, &mut env.oracle.log)?;
         }
@@ -103,6 +105,7 @@ impl Process {
             host: Host::new(cx, recovered).with_gate(gate),
             address: me,
             paused_until: env.now,
+            has_read_clocks: false,
             wall_offset_ms: 1 << 40,
             run,
             clock_offset,
@@ -134,6 +137,14 @@ impl Process {
 
     pub fn count_notes(&self, env: &mut Env) {
         self.host.cx.counts().for_each(|(note, times)| env.count(note.into(), times));
+    }
+
+    /// Begins a round and reads the clocks, so that a pause from now on falls within that round.
+    pub fn begin_round(&mut self, env: &Env) {
+        if env.now >= self.paused_until {
+            self.set_clocks(env);
+            self.has_read_clocks = true;
+        }
     }
 
     pub fn drain(&mut self, env: &mut Env) {
@@ -234,15 +245,23 @@ impl Process {
     }
 
     fn round(&mut self, disk: &mut Disk, env: &mut Env) -> Result<(), Exit> {
-        self.set_clocks(env);
+        if !std::mem::take(&mut self.has_read_clocks) {
+            self.set_clocks(env);
+        }
         while let Some(input) = self.inbox.pop_front() {
             self.audit_and_take_in(input, disk, env)?;
         }
-        let wake = self.host.poll();
-        self.poll_at(Time(env.now.0 + 1) + wake.since(self.host.cx.now), env);
+        let wake = self.poll_host(env);
+        self.poll_at(wake, env);
         self.flush(disk, env)?;
         self.hearing.end_round(env.now);
         if disk.membership.nodes.contains_key(&self.me()) { Ok(()) } else { Err(Exit::Removed) }
+    }
+
+    /// Ends a round, and returns when the next is due.
+    pub(super) fn poll_host(&mut self, env: &Env) -> Time {
+        let now = env.now + self.clock_offset;
+        Time(env.now.0 + 1) + self.host.poll(|| now).since(now)
     }
 
     pub(super) fn flush(&mut self, disk: &mut Disk, env: &mut Env) -> Result<(), Exit> {

@@ -1,14 +1,20 @@
 //! The operating system's files.
 
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 use std::{fs, io};
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 
 use super::{File, Fs};
+
+/// The block of common file systems, and the sector of common drives. Files are laid out by it, so
+/// it does not depend on the machine.
+const PAGE_BYTES: u64 = 4096;
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug)]
 pub struct RealFs {
@@ -19,11 +25,11 @@ pub struct RealFs {
 pub struct RealFile(fs::File);
 
 impl RealFs {
-    /// The folder at `path`, durably made if it is missing.
+    /// The folder at `path`, durably made for its owner alone if it is missing.
     pub fn new(path: impl AsRef<Path>) -> io::Result<RealFs> {
         let path = std::path::absolute(path)?;
         let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
-        fs::create_dir_all(&path)?;
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
         for parent in path.ancestors().skip(1).take(missing) {
             fs::File::open(parent)?.sync_all()?;
         }
@@ -86,6 +92,10 @@ impl Fs for RealFs {
         fs::File::open(&self.path)?.sync_all()
     }
 
+    fn page_bytes(&self) -> u64 {
+        PAGE_BYTES
+    }
+
     fn free_bytes(&self) -> io::Result<u64> {
         let disk = rustix::fs::statvfs(&*self.path)?;
         Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
@@ -95,6 +105,10 @@ impl Fs for RealFs {
 impl File for RealFile {
     fn size(&self) -> io::Result<u64> {
         Ok(self.0.metadata()?.len())
+    }
+
+    fn page_bytes(&self) -> u64 {
+        PAGE_BYTES
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
@@ -120,6 +134,10 @@ impl File for RealFile {
 
     fn sync(&self) -> io::Result<()> {
         self.0.sync_data()
+    }
+
+    fn pause_before_retry(&self) {
+        std::thread::sleep(RETRY_PAUSE);
     }
 
     #[cfg(target_os = "linux")]
