@@ -68,6 +68,8 @@ pub struct Context {
     pub(crate) begun: Option<LogId>,
     /// The highest epoch that a peer has shown to exist, and when one was last ahead of this node.
     later_epoch: (Epoch, Time),
+    /// The epoch that a node which is not believed last claimed to have ended, and when.
+    disputed_epoch: Option<(Epoch, Time)>,
     /// The size of all answers so far. Whoever asked for them is charged the increase.
     pub(crate) answered_bytes: usize,
     /// A moving average.
@@ -102,6 +104,7 @@ impl Context {
             announced: None,
             begun: None,
             later_epoch: Default::default(),
+            disputed_epoch: None,
             answered_bytes: 0,
             round_trip: Duration::ZERO,
             wake: Time::NEVER,
@@ -178,6 +181,19 @@ impl Context {
     pub(crate) fn has_heard_of_later_epoch(&self) -> bool {
         let (epoch, heard) = self.later_epoch;
         epoch > self.membership.epoch && self.now.since(heard) < timeouts::abstention(self)
+    }
+
+    /// A sidecar, or a node outside the membership, claims that this node's epoch has ended.
+    pub(crate) fn dispute_epoch(&mut self) {
+        self.disputed_epoch = Some((self.membership.epoch, self.now));
+    }
+
+    /// Whether such a claim has come lately. A stolen key could keep making it, so it stops only
+    /// the elections that could revive a past grid.
+    pub(crate) fn is_epoch_disputed(&self) -> bool {
+        self.disputed_epoch.is_some_and(|(epoch, heard)| {
+            epoch == self.membership.epoch && self.now.since(heard) < timeouts::abstention(self)
+        })
     }
 
     /// Asks for another poll straight away.

@@ -221,6 +221,8 @@ impl Acceptor {
             standing: self.standing,
             format: self.format,
             holds_log: self.log().is_some(),
+            holds_change: self.may_have_retired(cx),
+            is_epoch_disputed: cx.is_epoch_disputed(),
             promised: self.ledger.promised(),
             progress: self.ledger.progress(),
             last_heard: self.last_heard.map(|at| cx.now.since(at)),

@@ -17,7 +17,7 @@ use std::time::Duration;
 use crate::wire::message::Message;
 use crate::{Context, Effect, Epoch, NodeId, Role, Time, timeouts};
 
-/// For how long, in each epoch, a node heeds claims of a later one that no server has confirmed.
+/// For how long, in each epoch, claims of a later one that no server has confirmed count as a server's.
 /// The cluster stalls for this long if only new members know of a change, so it does not grow with
 /// the configured timeout.
 const UNCONFIRMED_EPOCH_TIME: Duration = Duration::from_secs(5);
@@ -66,7 +66,8 @@ impl Gossip {
     /// the next two servers, since the last two may have been removed.
     ///
     /// The claim may be true, so for a while it keeps this node out of elections as a server's would.
-    /// It may also come from a stolen key, which must not keep that up for ever.
+    /// It may also come from a stolen key, which must not keep that up for ever. Afterwards it
+    /// stops fewer elections: see [`Context::is_epoch_disputed`].
     pub fn on_unconfirmed_epoch(&mut self, epoch: Epoch, cx: &mut Context) {
         let since = *self.first_unconfirmed.get_or_insert(cx.now);
         if cx.now.since(since) < UNCONFIRMED_EPOCH_TIME {

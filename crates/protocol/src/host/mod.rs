@@ -136,6 +136,10 @@ impl<R: ReplicaRole> Host<R> {
         let is_sidecar = sender.is_some();
         if envelope.epoch > own_epoch {
             self.gossip.on_unconfirmed_epoch(envelope.epoch, cx);
+            // The epochs of another log say nothing of this one's.
+            if envelope.log.is_some() && envelope.log == cx.log {
+                cx.dispute_epoch();
+            }
         } else if !is_sidecar && from < cx.membership.next_id && envelope.epoch < own_epoch {
             // It has been removed, and this tells it so.
             self.gossip.on_message(from, envelope.epoch, cx);

@@ -93,7 +93,7 @@ impl Probe {
             let probe = Message::Acceptor(ToAcceptor::Probe { ticket: self.ticket });
             grid.acceptors().for_each(|node| cx.send(node, probe.clone()));
         }
-        if !self.has_quorum(cx) || self.finds_log_gone(cx) {
+        if !self.has_quorum(cx) || self.finds_log_gone(cx) || self.may_revive_grid(cx) {
             return false;
         }
         let settles = *self.settles.get_or_insert(cx.now + timeouts::probe_settling(cx));
@@ -109,6 +109,15 @@ impl Probe {
     fn finds_log_gone(&self, cx: &Context) -> bool {
         let holds = |report: &Report| report.holds_log && report.standing != Standing::Lost;
         cx.log.is_some() && !self.reports.values().any(holds)
+    }
+
+    /// Whether somebody says that this epoch has ended, and only restarted disks say otherwise. An
+    /// election among voters finds any change, and so does one that has a vote for it in hand.
+    fn may_revive_grid(&self, cx: &Context) -> bool {
+        let is_trusted = |node| self.standing(node).is_some_and(Standing::is_trusted);
+        (cx.is_epoch_disputed() || self.reports.values().any(|it| it.is_epoch_disputed))
+            && !cx.membership.grid.meets_every_write_quorum(is_trusted)
+            && !self.reports.values().any(|it| it.holds_change)
     }
 
     pub fn has_heard(&self, acceptor: NodeId) -> bool {
@@ -134,6 +143,12 @@ impl Probe {
             return Some("waiting to be told the membership of a later epoch".into());
         }
         let grid = &cx.membership.grid;
+        if self.has_quorum(cx) && self.may_revive_grid(cx) {
+            let why = "a node that is not one of its servers says that there is a later membership, and \
+                the acceptors have restarted. If no disk was restored, revoke that node's key, or \
+                say so with `gridlog vouch`";
+            return Some(why.into());
+        }
         if self.has_quorum(cx) {
             let why = "the acceptors that answer have none of this log; were they formatted again?";
             return self.finds_log_gone(cx).then(|| why.into());

@@ -252,6 +252,10 @@ pub struct Report {
     pub format: Option<FormatId>,
     /// Whether it has the ID of the log in its vote log.
     pub holds_log: bool,
+    /// Whether it has a vote for a change of membership that may have ended this epoch.
+    pub holds_change: bool,
+    /// Whether a node that it does not believe has lately claimed that the epoch has ended.
+    pub is_epoch_disputed: bool,
     pub promised: Ballot,
     pub progress: Progress,
     /// How long ago it last made or voted in the promised ballot, if it has in this run.
