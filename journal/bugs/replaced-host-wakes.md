@@ -32,27 +32,36 @@ that it is **enrolled** in, in memory only. To **demote** it is to clear both, s
    be enrolled in the same ballot, since it brings its own column's votes along.
 7. **A change of membership carries the roster of the ballot that proposed it.** An incarnation that copied votes for the change is named
    after round 0 of the new epoch. One that the roster lists is enrolled in that round, and any other demotes itself.
+8. **An election needs `Q` voters in some column, or else all the acceptors of most columns,** where the first column breaks a tie. As before, it
+   also needs `R - Q + 1` voters or all the acceptors of each column.
 
-No rule uses a clock. The code is in `roster.rs`, `acceptor/enrolment.rs` and `leader/election.rs` of `crates/protocol`.
+No rule uses a clock. The code is in `roster.rs`, `grid.rs`, `acceptor/enrolment.rs` and `leader/election.rs` of `crates/protocol`.
 
 ### Why it is safe
 
-Call a seat *bad* while it has a bad disk or two live processes. A column may have `Q - 1` bad seats.
+Call a seat *bad* while it has a bad disk or two live processes. A column may have `Q - 1` bad seats, so any `Q` seats of a column include a good one.
+Say that a ballot has *won* once an election quorum has promised it. A read quorum of one ballot is such a quorum too.
 
 **A name belongs to one incarnation.** A ballot's `Prepare` gives the name only to the incarnation that it probed, and a change gives it only to
-the one that reported the copy. No name is ever read from a disk. So by rules 5 and 6 every quorum of a ballot `b`, whether it writes or reads, is drawn
-from the incarnations of one roster. Each such quorum has `Q` seats of one column.
+the one that reported the copy. No name is ever read from a disk. So by rules 5 and 6 every quorum of a ballot, whether it writes or reads, is drawn
+from the incarnations of one roster. An incarnation is a voter only if a ballot that won has admitted it under its present name.
 
-**The next winner meets that quorum in one incarnation.** Let `m` be the first ballot above `b` that wins. In that column `m` has the promises of
-either `R - Q + 1` voters or all `R` seats.
+**If `b < m` have both won, `m` has found the roster of `b`.** An acceptor promises only if it has promised nothing since its report. So a good seat, or
+one incarnation, that promised both gave `m` that roster. Use induction on `m`, and then on `b`. By rule 8 there are two cases.
 
-- The voters share a seat with the `Q`. Ballot `b` has won, or its read quorum would have sufficed to win, so `m` has found its roster by the
-  same argument. By rule 1 only the incarnation that `b` listed then counts as a voter in that seat.
-- If all seats promised, one of the `Q` is good. It has had one process at a time, on a disk that forgot nothing.
+- Neither has `Q` voters in a column. Each then has most columns in full, so they share a full column, and it has a good seat.
+- One has `Q` voters in a column. If the other has that column in full, they share a good seat. If not, it has `R - Q + 1` voters there, and some
+  seat is a voter for both: incarnation `x` for `b`, and `y` for `m`. Suppose that they differ. The ballot that admitted `x` is below `b`, so `m` has found
+  its roster, and by rule 1 `y` has the later name. The ballot `c` that admitted `y` cannot be below `b`, or `b` would have found that name and not believed `x`.
+  So `b < c < m`. Then `c` found the roster of `b`, `y` stored it when it promised `c`, and `y` gave it to `m`.
 
-Either way, what spoke for `b` in that seat did so before the seat promised `m`. So `m` finds every value that `b` chose, and a read that
-`b`'s quorum answered began before anything was chosen above `b`. The same seat gives `m` the roster of `b`. By induction, an incarnation that
-has been replaced counts again only by taking a new name, being admitted, and copying its column's votes, as after a restart.
+**So `m` finds every value that `b` chose.** That value has `Q` votes in one column. If `m` has the column in full, it has a good seat among those. Otherwise one of
+its voters sits in one of those seats. Since `m` knows the roster of `b`, that voter either cast the vote, or was admitted by a ballot between the two and copied
+what that ballot found.
+
+**A read in `b` misses nothing.** Its quorum has won `b`, so it holds what lower ballots chose, by the paragraph above, and it meets every write quorum of `b` itself.
+Had a higher ballot `m` won before the read began, follow the cases above to the lowest such ballot. It shares a good seat or an incarnation with the read quorum, which has
+then promised `m`, and no longer answers in `b`.
 
 **Across a change,** every slot before the entry was chosen in the proposing ballot or below it. So the incarnations of that ballot's roster lack
 nothing that their seats must hold, and they are the only ones that enter the epoch as voters, beside those that have copied.
@@ -60,11 +69,14 @@ nothing that their seats must hold, and they are the only ones that enter the ep
 Two live processes that both reach the leader take the seat from each other in turn. That costs elections, and is safe. An incarnation does not
 exit when it learns of a later name, because a candidate that then loses can cause one.
 
-### A simpler fix that is not safe
+### Two simpler fixes that are not safe
 
 The first idea was to send the roster with every answer, and to discount an answer if another in the same quorum knows of a later incarnation.
 That holds with one old process. But one host of a 2 × 2 grid has a whole row, which used to be a read quorum. When that host is replaced, its two old
 processes answer a read alone, and neither knows better. This is why a read quorum must now contain a write quorum.
+
+The second was rules 1 to 7 alone. A model had exhausted it, but a replaced row only with two ballots. Seed 43 of the simulator's new fault
+broke it with three: see [two-elections-share-no-process](two-elections-share-no-process.md). That added rule 8.
 
 ## What no protocol survives
 
@@ -76,20 +88,28 @@ In each case two histories look the same to every node that must act, and they c
   the emptied peer see what they would if nothing had been replaced or written, and there they must recover. So **an old process counts as a bad disk until it is dead.**
 - **A machine that is resumed from a snapshot with its memory.** It has the name that it had. To a peer that missed what it did after the snapshot, it has
   only paused, and a pause must not cost a voter its vote.
-- **`vouch` or `trust_disks` for the old machine's disk.** The word says that the disk lacks nothing that its seat voted for, and that is then false.
+- **`vouch` or `trust_disks` for a seat that has two processes.** The word says that a disk lacks nothing that its seat has voted for. Of two disks, one does.
 
 ## The tests
 
-TESTS
+- The scripts in `crates/protocol/tests/scripts/replaced.rs` run real hosts with old processes beside them: on 3 × 1, with a whole row of 2 × 2, with `Q = R`, and with
+  acceptors that copy votes for a change.
+- The simulator's fault `Replace` moves a node to an empty or copied disk, and splits the network between its two processes again and again. `gridlog-sim --replacements` runs
+  that fault alone. Its oracle holds a process to what its seat helped to choose. For a seat that has had two processes, that now means in the ballots up to the one that it speaks for.
+- `crates/model/src/replacement` exhausts small grids, finds a broken promise without each of 16 rules, and finds the first two cases of the section above.
+- The planted bugs under "Replaced processes" in `mutants/mutants.toml` each take out one rule.
+
+MEASURED
 
 ## The cost
 
 - **Reads on some grids.** Where `2Q <= R + 1`, as with any majority of an odd number of rows, quorums keep their size. Elsewhere reads need a write quorum too. On
   2 × 2 they ask three acceptors of four, and survive the loss of any one but no longer of a row. With one column and `Q = R` they ask all. Fewer
   cannot do, since all of those might be old processes.
+- **Elections on those same grids** need more when no column has `Q` voters. On 2 × 2 that takes two faults at once.
 - **A voter that the leader has not reached since the last election** neither votes nor counts towards reads. An election that stops half way can stop reads until the next.
 - **Messages.** The leader sends each acceptor a roster 20 times a second by default. Speed was not measured.
 - **Formats.** Reports, `Prepare`, watermarks and listings have new fields, and `Enrol` is new. The vote log has a new record. A membership has a roster, so
   the log's format is version 3. Backups of version 2 still restore.
 
-Elections need what they needed, so a cluster still recovers from a power cut unaided.
+A cluster still recovers from a power cut unaided.

@@ -1,0 +1,46 @@
+# A past grid can come back to life
+
+[The guarantees](../../docs/guarantees.md#where-it-stops) give three conditions under which a grid that has been replaced elects a leader again. This page shows that no protocol can rule that out, and narrows the third condition.
+
+## Why no fix is possible
+
+Assume only that a cluster must recover by itself after a power cut, and that a node's behaviour depends on its disk, its clock and the messages that it gets.
+
+Take any history in which a change of grid is asked for at time `t`, and let `S` be the members at that time. Consider two continuations.
+
+1. The power fails at `t`, before anybody has acted on the request. It comes back a week later. All of `S` start on their own disks. Nothing is bad, so they must elect a leader and accept writes.
+2. An image of every disk is taken at `t`. The change is made, the members of `S` are replaced one by one, and their successors acknowledge writes. A week later the machines of `S` are started from the images, where they cannot
+   reach their successors.
+
+In both, each node of `S` has the same disk and the same clock, and gets messages only from `S`. By induction on those messages it does the same in both. So in the second history the past grid elects a leader.
+
+This leaves no room for a cleverer protocol. Asking replicas, or all members, only adds to `S`. Erasing a disk on retirement does not reach its image. A lease that runs out would also run out in the first history. Revoked keys are listed in
+a file on the image. Only memory outside `S` helps, such as an operator's word after each power cut, or a counter in hardware, and the first gives up recovering unaided.
+
+The conditions in the guarantees are wider than this history: the acceptors of the past grid, a leader and a proxy are enough, since the same argument applies to a power cut after which the other nodes are slow to come back. To wait for those
+too would turn every dead replica into an outage after a power cut, and would still not close the case above.
+
+What a protocol can do is use any evidence that does reach the past grid. There are two kinds. A vote for the change [ends the grid again](retired-grid-refills-a-chosen-slot.md). A message from a later epoch keeps its receiver out of elections.
+
+## Word from a stranger counted for only 5 s
+
+**How it showed.** By reading. A past grid is most likely to hear from nodes that joined after its time. Their word counted for 5 s, and the grid then came back to life although it was still being told that it had ended.
+
+**The cause.** A node cannot tell a new member from the holder of a removed node's key, or trust a sidecar. Word that counted for ever would let a stolen key stop every election. It would also stop an honest cluster for good if the power failed just as a
+change was chosen, and only new members had heard of it. The old members take no membership from those, and must find the change in an election.
+
+**The fix.** Such word now counts for as long as it keeps coming, but after the 5 s only against the elections that could revive a grid. Acceptors report whether they have had it in the last second, and whether they have an undecided vote for a change.
+A candidate does not campaign if all of these hold:
+
+- It, or an acceptor that answered, has had such word.
+- Some column lacks `R - Q + 1` voters, so the election would believe restarted disks. Voters have forgotten nothing, so an election among them finds any change.
+- No acceptor that answered has an undecided vote for a change. In the honest case above one has, and the election goes ahead and finds it.
+
+The rule only ever withholds an election, so it cannot make one unsafe.
+
+**What is left.** An old disk may have an undecided vote for a change that in fact lost its slot. The past grid then goes ahead after 5 s, and makes that change. Its nodes see exactly what they would in the honest case, where they must go ahead. Telling
+the two apart would take a proof of the later epoch that a stranger cannot forge, such as a change that is signed by its leader, and messages carry none.
+
+**The tests.** The script `a_past_grid_stays_dead_for_as_long_as_it_hears_from_a_member_that_it_does_not_know` fails with the planted bug `strangers-word-lapses`. `a_change_that_only_a_new_member_knows_of_is_found_after_a_power_cut` has the honest case.
+
+**The cost.** The holder of a sidecar's key, or of a removed node's that has not been revoked, can keep a column that has lost its voters from recovering. `gridlog status` says so, and revoking the key or `gridlog vouch` ends it. Reports have two more flags.
