@@ -376,3 +376,19 @@ fn two_elections_in_one_column_do_not_both_make_up_their_write_quorums_with_new_
     let shape = Shape { rows: 4, write_quorum: 3, ..MAJORITY };
     assert_only_one_side_elects(shape, ["a1", "a2"], ["a1,o2,a3", "o1,a2,a4"]);
 }
+
+#[test]
+fn an_old_process_that_is_given_a_new_name_answers_nothing_until_it_has_caught_up() {
+    let mut c = after_one_write(MAJORITY);
+    replace(&mut c, &["a1"], empty);
+    c.crash("a1");
+    c.heal();
+    c.lose("l > o1 Enrol,Admit");
+    c.inject("l1", "l2", Message::Leader(ToLeader::TakeOver));
+    c.run_until("l2 leads", |c| c.leads("l2"));
+    assert_eq!(c.acceptor("o1").promised, c.ballot("l2"));
+    c.forget_sent();
+    c.inject("b2", "o1", Message::Acceptor(ToAcceptor::Watermark { ticket: Ticket(1) }));
+    c.commit("x");
+    assert!(c.sent("o1 > b,p Watermark,Accepted").is_empty());
+}
