@@ -30,13 +30,14 @@ pub fn quick() -> Vec<(&'static str, Scenario)> {
 /// These take minutes on many cores.
 pub fn large() -> Vec<(&'static str, Scenario)> {
     let grid = Scenario::grid;
+    let two_elections = |scenario: Scenario| scenario.ballots(3).faults_first().in_turns();
     vec![
         ("twin-restart-3x1q2", majority(&[Replace(0), Restart(1)]).ballots(3)),
         ("twin-vouch-3x1q2", majority(&[Replace(0), VouchedRestart(1)]).ballots(3)),
         ("twin-then-disk-3x1q2", majority(&[Replace(0), Retire(0), BadDisk(1)]).ballots(3)),
         ("twin-and-disk-2x2q2", grid(2, 2, 2, &[Replace(0), BadDisk(2)])),
-        ("twin-row-three-ballots-2x2q2", grid(2, 2, 2, A_ROW).ballots(3).faults_first()),
-        ("twins-three-ballots-4x1q3", grid(4, 1, 3, TWO_OF_A_COLUMN).ballots(3).faults_first()),
+        ("twin-row-three-ballots-2x2q2", two_elections(grid(2, 2, 2, A_ROW))),
+        ("twins-three-ballots-4x1q3", two_elections(grid(4, 1, 3, TWO_OF_A_COLUMN))),
     ]
 }
 
