@@ -6,12 +6,12 @@ mod hearing;
 mod process;
 mod replaced;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use gridlog_protocol::wire::status::Status;
 use gridlog_protocol::{FormatId, Membership, NodeId, Note, Role, Slot, Time};
-use gridlog_storage::{MemFs, VoteLog};
+use gridlog_storage::{Fs, MemFs, VoteLog, VoteLogError};
 use rand::Rng;
 
 use self::disks::{VOTE_LOG, owner};
@@ -19,7 +19,11 @@ use self::process::{Exit, Process};
 pub use self::replaced::{node_at_old_address, old_address};
 use crate::agenda::{Event, Packet, RunNumber};
 use crate::env::{Env, PATIENCE};
-use crate::oracle::{AcceptorAudit, Verdict, require};
+use crate::oracle::{AcceptorAudit, ReplicaAudit, Verdict, require};
+
+/// The folders of a disk.
+pub const VOTES: &str = "votes";
+pub const REPLICA: &str = "replica";
 
 /// Something that a process does of its own accord.
 #[derive(Clone, Copy, Debug)]
@@ -63,27 +67,43 @@ pub struct Disk {
     pub is_harmed: bool,
     /// And what is wrong with it cannot be seen from inside.
     pub is_old: bool,
+    /// The mark of the vote log's last commit may have been lost since the last start.
+    pub may_lack_mark: bool,
+    /// Folders that have been given another node's files, and have not been read since.
+    pub misplaced: BTreeSet<String>,
     audit: AcceptorAudit,
+    pub replica_audit: ReplicaAudit,
+}
+
+impl Disk {
+    fn empty(node: NodeId, membership: Arc<Membership>, env: &Env) -> Disk {
+        let fs = MemFs::new();
+        fs.make_harsh(env.rng.clone().random());
+        Disk {
+            fs,
+            membership,
+            is_harmed: false,
+            is_old: false,
+            may_lack_mark: false,
+            misplaced: BTreeSet::new(),
+            audit: AcceptorAudit::new(node),
+            replica_audit: ReplicaAudit::default(),
+        }
+    }
 }
 
 impl Node {
     /// Only the nodes of the first membership are formatted.
     pub fn new(id: NodeId, configured: Arc<Membership>, env: &mut Env) -> Node {
-        let fs = MemFs::new();
+        let disk = Disk::empty(id, configured.clone(), env);
         if env.scenario.first.has_role(id, Role::Acceptor) {
-            format(id, &fs, FormatId::default(), env);
+            format(id, &disk.fs, FormatId::default(), env);
         }
         let start = env.soon(PATIENCE * 2);
         env.agenda.add(start, Event::Start(id));
         Node {
             id,
-            disk: Disk {
-                fs,
-                membership: configured.clone(),
-                is_harmed: false,
-                is_old: false,
-                audit: AcceptorAudit::new(id),
-            },
+            disk,
             run: 0,
             log_ends: BTreeMap::new(),
             doom: None,
@@ -107,6 +127,9 @@ impl Node {
         self.stop(Ending::PowerCut, env);
         let mut files = self.disk.fs.snapshot();
         files.0.retain(|path, _| keeps(path));
+        if !files.0.keys().any(|path| folder_of(path) == REPLICA) {
+            self.disk.replica_audit = ReplicaAudit::default();
+        }
         self.disk.fs.restore(files);
         self.disk.membership = self.configured.clone();
     }
@@ -153,10 +176,18 @@ impl Node {
         if ending == Ending::PowerCut {
             self.disk.fs.crash(&mut env.rng);
         }
-        self.disk.fs.fail_after(None);
-        (self.doom, self.last_ending) = (None, ending);
+        self.disk.may_lack_mark |= ending == Ending::PowerCut || self.doom.is_some();
+        self.lift_doom();
+        self.last_ending = ending;
         let restart = env.fault_end();
         env.agenda.add(restart, Event::Start(self.id));
+    }
+
+    /// Has the disk work again, if it was set to fail.
+    pub fn lift_doom(&mut self) {
+        self.disk.fs.fail_after(None);
+        self.disk.fs.fail_sync_after(None);
+        self.doom = None;
     }
 
     pub fn pause(&mut self, until: Time) {
@@ -222,6 +253,20 @@ impl Node {
         match exit {
             Exit::Violation(violation) => return Err(violation),
             Exit::Removed => self.is_retired = true,
+            Exit::Refused(folder) => {
+                env.trace(format_args!("{} refuses its folder {folder}", self.id));
+                env.count("misplaced_files_refused", 1);
+                // The operator moves the folder aside.
+                let files = self.disk.fs.snapshot().0;
+                let inside = files.keys().filter(|path| folder_of(path) == folder);
+                inside.for_each(|path| self.disk.fs.put_file(path, None));
+                self.disk.is_harmed = true;
+            }
+            Exit::Disk(VoteLogError::NoRoom)
+                if self.disk.fs.free_bytes().is_ok_and(|it| it == 0) =>
+            {
+                env.count("starts_waited_for_room", 1);
+            }
             Exit::Disk(error) => {
                 let has_cause = self.doom.is_some() || self.disk.is_harmed;
                 require!(
@@ -237,6 +282,10 @@ impl Node {
         self.stop(self.doom.unwrap_or(Ending::Killed), env);
         Ok(())
     }
+}
+
+pub fn folder_of(path: &str) -> &str {
+    path.split_once('/').map_or("", |(folder, _)| folder)
 }
 
 fn format(node: NodeId, fs: &MemFs, id: FormatId, env: &Env) {
