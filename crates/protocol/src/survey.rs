@@ -92,10 +92,10 @@ impl Survey {
 
     pub fn poll(&mut self, cx: &mut Context) {
         let (asker, ticket) = (self.asker, self.ticket);
-        let latest = self.complete.keys().next_back().copied();
         for (&acceptor, cursor) in &mut self.cursors {
-            // It may have enrolled in the later ballot since.
-            if cursor.next.is_none() && cursor.ballot < latest {
+            // It may be in the ballot of the others by now, whether that is higher or lower.
+            let is_missed = self.complete.values().any(|voters| !voters.contains(&acceptor));
+            if cursor.next.is_none() && is_missed {
                 cursor.next = Some(self.from);
             }
             if let Some(from) = cursor.next
@@ -130,7 +130,7 @@ impl Survey {
             Some(ballot) => !self.complete.entry(ballot).or_default().insert(holder),
             None => false,
         };
-        // A voter that stays in an earlier ballot is asked again only now and then.
+        // A voter that stays in another ballot is asked again only now and then.
         if !is_repeat {
             (cursor.resend, self.heard) = (cx.now, cx.now);
         }

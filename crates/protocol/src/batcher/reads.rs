@@ -69,6 +69,12 @@ impl Round {
         self.answers.iter().any(|it| (it.from, it.ballot) == (from, ballot))
     }
 
+    /// Once answers differ in their ballots, all are asked again. The lower may have enrolled in the
+    /// higher since, or the higher may be of a ballot that never won and a process that has died.
+    fn needs_answer(&self, from: NodeId) -> bool {
+        self.answers.is_empty() || self.answers.iter().any(|it| !self.has_answer(from, it.ballot))
+    }
+
     /// The quickest answers in `ballot` that make a read quorum, with none to spare.
     fn quorum_in(&self, ballot: Ballot, grid: &Grid) -> Option<Vec<Answer>> {
         if !grid.is_read_quorum(|node| self.has_answer(node, ballot)) {
@@ -199,9 +205,7 @@ impl Reads {
         {
             cx.note(Note::WatermarksHedged);
             let membership = cx.membership.clone();
-            // One that answered in an earlier ballot may have enrolled in the latest since.
-            let latest = newest.answers.iter().map(|it| it.ballot).max().unwrap_or_default();
-            let missing = membership.grid.acceptors().filter(|&it| !newest.has_answer(it, latest));
+            let missing = membership.grid.acceptors().filter(|&node| newest.needs_answer(node));
             ask(missing, newest.ticket, cx);
         }
     }

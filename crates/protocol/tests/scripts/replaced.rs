@@ -2,7 +2,7 @@
 
 use gridlog_protocol::grid::Standing;
 use gridlog_protocol::wire::frontend::{Admin, Request};
-use gridlog_protocol::wire::message::{Message, ToAcceptor, ToLeader};
+use gridlog_protocol::wire::message::{Found, Listing, Message, ToAcceptor, ToBatcher, ToLeader};
 use gridlog_protocol::{Epoch, Membership, Note, Slot, Ticket};
 
 use crate::harness::{Cluster, Disk, GRID, MAJORITY, Reply, Sent, Shape};
@@ -391,4 +391,43 @@ fn an_old_process_that_is_given_a_new_name_answers_nothing_until_it_has_caught_u
     c.inject("b2", "o1", Message::Acceptor(ToAcceptor::Watermark { ticket: Ticket(1) }));
     c.commit("x");
     assert!(c.sent("o1 > b,p Watermark,Accepted").is_empty());
+}
+
+/// Has the answer of `a1` come from a ballot that never won, as that of a process which then dies may.
+fn answer_in_a_lost_ballot(c: &mut Cluster, pattern: &str) {
+    let mut answer = c.next(pattern);
+    match &mut answer.envelope.message {
+        Message::Batcher(ToBatcher::Watermark { ballot, .. })
+        | Message::Found(_, Found::Listing(Listing { ballot: Some(ballot), .. })) => {
+            ballot.round += 1
+        }
+        other => panic!("{other:?} has no ballot"),
+    }
+    c.deliver(answer);
+}
+
+#[test]
+fn a_read_asks_again_an_acceptor_whose_earlier_process_answered_in_a_later_ballot() {
+    let mut c = after_one_write(MAJORITY);
+    c.crash("a3");
+    c.lose("a1 > b2 Watermark");
+    let read = c.read();
+    answer_in_a_lost_ballot(&mut c, "a1 > b2 Watermark");
+    c.heal();
+    assert_eq!(c.result(read), "old");
+}
+
+#[test]
+fn a_replica_asks_again_an_acceptor_whose_earlier_process_answered_in_a_later_ballot() {
+    let mut c = after_one_write(MAJORITY);
+    c.crash("a3");
+    c.lose("p > r2");
+    c.commit("new");
+    c.heal();
+    c.lose("a1 > r2 Listing");
+    c.lose("r1 > r2");
+    answer_in_a_lost_ballot(&mut c, "a1 > r2 Listing");
+    c.heal();
+    c.lose("r1 > r2");
+    c.run_until("r2 has the write", |c| c.writes("r2") == ["old", "new"]);
 }
