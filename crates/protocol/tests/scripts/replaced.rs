@@ -2,7 +2,7 @@
 
 use gridlog_protocol::grid::Standing;
 use gridlog_protocol::wire::frontend::{Admin, Request};
-use gridlog_protocol::wire::message::{Message, ToAcceptor, ToLeader};
+use gridlog_protocol::wire::message::{Found, Listing, Message, ToAcceptor, ToBatcher, ToLeader};
 use gridlog_protocol::{Epoch, Membership, Note, Slot, Ticket};
 
 use crate::harness::{Cluster, Disk, GRID, MAJORITY, Reply, Sent, Shape};
@@ -375,4 +375,59 @@ fn two_elections_do_not_both_win_with_half_of_an_old_row_and_half_of_a_new_one()
 fn two_elections_in_one_column_do_not_both_make_up_their_write_quorums_with_new_processes() {
     let shape = Shape { rows: 4, write_quorum: 3, ..MAJORITY };
     assert_only_one_side_elects(shape, ["a1", "a2"], ["a1,o2,a3", "o1,a2,a4"]);
+}
+
+#[test]
+fn an_old_process_that_is_given_a_new_name_answers_nothing_until_it_has_caught_up() {
+    let mut c = after_one_write(MAJORITY);
+    replace(&mut c, &["a1"], empty);
+    c.crash("a1");
+    c.heal();
+    c.lose("l > o1 Enrol,Admit");
+    c.inject("l1", "l2", Message::Leader(ToLeader::TakeOver));
+    c.run_until("l2 leads", |c| c.leads("l2"));
+    assert_eq!(c.acceptor("o1").promised, c.ballot("l2"));
+    c.forget_sent();
+    c.inject("b2", "o1", Message::Acceptor(ToAcceptor::Watermark { ticket: Ticket(1) }));
+    c.commit("x");
+    assert!(c.sent("o1 > b,p Watermark,Accepted").is_empty());
+}
+
+/// Has the answer of `a1` come from a ballot that never won, as that of a process which then dies may.
+fn answer_in_a_lost_ballot(c: &mut Cluster, pattern: &str) {
+    let mut answer = c.next(pattern);
+    match &mut answer.envelope.message {
+        Message::Batcher(ToBatcher::Watermark { ballot, .. })
+        | Message::Found(_, Found::Listing(Listing { ballot: Some(ballot), .. })) => {
+            ballot.round += 1
+        }
+        other => panic!("{other:?} has no ballot"),
+    }
+    c.deliver(answer);
+}
+
+#[test]
+fn a_read_asks_again_an_acceptor_whose_earlier_process_answered_in_a_later_ballot() {
+    let mut c = after_one_write(MAJORITY);
+    c.crash("a3");
+    c.lose("a1 > b2 Watermark");
+    let read = c.read();
+    answer_in_a_lost_ballot(&mut c, "a1 > b2 Watermark");
+    c.heal();
+    assert_eq!(c.result(read), "old");
+}
+
+#[test]
+fn a_replica_asks_again_an_acceptor_whose_earlier_process_answered_in_a_later_ballot() {
+    let mut c = after_one_write(MAJORITY);
+    c.crash("a3");
+    c.lose("p > r2");
+    c.commit("new");
+    c.heal();
+    c.lose("a1 > r2 Listing");
+    c.lose("r1 > r2");
+    answer_in_a_lost_ballot(&mut c, "a1 > r2 Listing");
+    c.heal();
+    c.lose("r1 > r2");
+    c.run_until("r2 has the write", |c| c.writes("r2") == ["old", "new"]);
 }
