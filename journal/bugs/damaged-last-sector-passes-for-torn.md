@@ -28,5 +28,6 @@ somebody vouches for it, so `vouch` warns of it.
 damage ruins whole ones. The planted bugs `votes-ignore-their-marks` and `commits-share-a-page` each take one part out.
 
 **Cost.** A commit takes at least 4 KiB of the log, and its sync writes one more page, for the mark. So a log that cannot be trimmed fills its
-disk sooner when commits are small: an idle one grew by 80 KB/s, where it had grown by 1.4 KB/s. The 4 MiB reserve holds about a thousand commits. Segments are sized by what is untrimmed,
+disk sooner when commits are small: an idle one grew by 80 KB/s, where it had grown by 1.4 KB/s. The 4 MiB reserve holds about a thousand commits. A leader goes on ticking while its acceptors are full, so they now use up their
+last room in minutes, where it took hours. Segments are sized by what is untrimmed,
 padding included. Vote segments have format 3.

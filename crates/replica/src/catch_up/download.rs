@@ -103,6 +103,12 @@ impl Download {
         }
     }
 
+    /// The size that a chunk must have. A peer that has restarted may cut its files otherwise than
+    /// it offered to, and the copy would then fail its hash though the peer's file is sound.
+    pub fn chunk_bytes_at(&self, file: FileInfo, offset: u64) -> u64 {
+        self.chunk_bytes.min(file.bytes.saturating_sub(offset))
+    }
+
     pub fn on_chunk(&mut self, ticket: Ticket, bytes: Bytes, cx: &mut JobContext) {
         if let Some((_, place)) = self.asked.iter_mut().find(|(asked, _)| *asked == ticket) {
             *place = Some(bytes);

@@ -240,7 +240,11 @@ impl Replica {
             // The peer knows no quicker way than its journal.
             (Question::QuickestAfter(_), _, Stage::LogCatchUp(_)) => {}
             (Question::After(slot), ..) if slot != self.learner.delivered() => self.catch_up = None,
-            (_, Answer::Chunk(bytes), Stage::StateTransfer(download)) => {
+            (
+                Question::Chunk { file, offset },
+                Answer::Chunk(bytes),
+                Stage::StateTransfer(download),
+            ) if bytes.len() as u64 == download.chunk_bytes_at(file, offset) => {
                 download.on_chunk(ticket, bytes, cx);
             }
             (_, Answer::Replaced, _) => {

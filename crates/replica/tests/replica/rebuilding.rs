@@ -56,6 +56,26 @@ fn an_empty_replica_is_rebuilt_while_the_log_moves_on_and_messages_are_lost() {
 }
 
 #[test]
+fn a_source_that_comes_back_with_another_chunk_size_is_not_told_that_its_files_are_damaged() {
+    let mut shard = left_behind(2);
+    shard.run_for(Duration::from_secs(2));
+    shard.nodes[1].tuning.chunk_bytes = 16;
+    shard.restart(1);
+    shard.nodes[0].fs.wipe();
+    shard.start(0);
+    shard.run_until(is_copying);
+    // The transfer waits for its own disk meanwhile, and so does not notice the restart.
+    shard.nodes[0].stalled = true;
+    shard.run_for(Duration::from_millis(100));
+    shard.nodes[1].tuning.chunk_bytes = 64;
+    shard.restart(1);
+    shard.run_until(|shard| shard.replica(1).serving);
+    shard.nodes[0].stalled = false;
+    shard.assert_catches_up(0);
+    assert_eq!(shard.count(1, Note::DamagedFilesFound), 0);
+}
+
+#[test]
 fn power_may_fail_at_any_step_of_a_rebuild() {
     for steps in 0.. {
         let mut shard = left_behind(2);
