@@ -13,7 +13,7 @@ millisecond before, or for a time such as `.9999999` in the one after.
 ## The fix
 
 The milliseconds are taken from the digits. The same forms are accepted as before, and negative and huge times
-are clamped as before.
+are clamped as before. Those are now named: see `import-loses-times`.
 
 ## The test
 

@@ -90,6 +90,9 @@ pub(crate) fn of<'a>(command: &'a [u8], result: &[u8]) -> Option<Change<&'a str>
         (Op::SetAttr { path, size, mode, owner, .. }, Answer::Changed { version }) => {
             Change::SetAttr { path, version, size, mode, owner }
         }
+        (Op::SetDirectory { path, mode, owner, .. }, Answer::Changed { version }) => {
+            Change::SetAttr { path, version, size: None, mode: Some(mode), owner: Some(owner) }
+        }
         (Op::Delete { path, .. }, _) => Change::Delete { path },
         (Op::Rename { from, to, .. }, _) => Change::Rename { from: Some(from), to: Some(to) },
         (Op::LeaseAcquire { path, .. }, Answer::Leased { token }) => {

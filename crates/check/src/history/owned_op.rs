@@ -65,7 +65,7 @@ pub fn verb_of(op: Op<'_>) -> &'static str {
     match op {
         Op::Mkdir { .. } => "mkdir",
         Op::Create { .. } => "create",
-        Op::SetAttr { .. } => "set_attr",
+        Op::SetAttr { .. } | Op::SetDirectory { .. } => "set_attr",
         Op::Delete { .. } => "delete",
         Op::Rename { .. } => "rename",
         Op::LeaseAcquire { .. } | Op::LeaseRenew { .. } | Op::LeaseRelease { .. } => "lease",

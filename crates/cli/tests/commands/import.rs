@@ -245,3 +245,46 @@ fn sparse_files_never_cause_another_file_to_be_dropped() {
     shell.write("many", many + &file("honest", 100));
     shell.fail("import many --into /many --allow-dropped", "would total 2^53 bytes");
 }
+
+fn time_of(shell: &Shell, path: &str) -> u64 {
+    shell.pipe("").ok(json!({"op": "stat", "path": path}))["mtime_ms"].as_u64().unwrap()
+}
+
+#[test]
+fn volumes_and_directories_get_their_times_wherever_the_listing_has_them() {
+    let shell = Shell::with_cluster("--shards 2 --replicas 1 --lanes 1");
+    let records = [
+        "d 0 755 0 1.001 \0",
+        "d 0 750 6 2.002 private\0",
+        "d 0 755 0 3.003 private/open\0",
+        "f 0 600 6 4.004 private/open/file\0",
+    ];
+    shell.write("parents-first", records.concat());
+    shell.write("children-first", records.into_iter().rev().collect::<String>());
+    for listing in ["parents-first", "children-first"] {
+        for top in [format!("/{listing}"), format!("/v/{listing}")] {
+            for _ in 0..2 {
+                shell.run(&format!("import {listing} --into {top}"));
+                let paths = ["", "/private", "/private/open", "/private/open/file"];
+                let times = paths.map(|path| time_of(&shell, &format!("{top}{path}")));
+                assert_eq!(times, [1001, 2002, 3003, 4004], "{top}");
+            }
+        }
+    }
+    // The list of volumes has its own copy of their attributes.
+    let root = shell.pipe("").ok(json!({"op": "list", "path": "/"}));
+    assert_eq!(root["entries"][0]["mtime_ms"], 1001, "{root}");
+}
+
+#[test]
+fn an_entry_whose_time_cannot_be_stored_is_imported_and_named() {
+    let shell = Shell::with_cluster("--plain");
+    shell
+        .write("list", "d 0 755 0 -1 \0f 1 644 0 -0.5 old\0f 1 644 0 0 zero\0f 1 644 0 1e20 far\0");
+    for (flags, code) in [("", 1), ("--allow-dropped", 0)] {
+        let named = dropped_by(&shell, &format!("import list --into /v {flags}"), code);
+        assert_eq!(named, ["/v", "/v/far", "/v/old"]);
+    }
+    let times = ["/v", "/v/old", "/v/zero", "/v/far"].map(|path| time_of(&shell, path));
+    assert_eq!(times, [0, 0, 0, (1 << 53) - 1]);
+}

@@ -28,7 +28,9 @@ pub fn route(table: &Table, op: Op<'_>, needs: &Needs) -> Route {
         Op::Transfer { to, .. } => to,
         Op::QuotaSet { path, .. } if needs.homes => entry_owner(table, path),
         // The entry of a volume is also in the partition that lists the volumes.
-        Op::Mkdir { .. } | Op::SetAttr { .. } | Op::Delete { .. } if is_volume(op.path()) => {
+        Op::Mkdir { .. } | Op::SetAttr { .. } | Op::SetDirectory { .. } | Op::Delete { .. }
+            if is_volume(op.path()) =>
+        {
             *op.route().partitions().last().expect("a route is never empty")
         }
         _ => owner,

@@ -146,6 +146,9 @@ pub enum Op<'a> {
     /// Stands for an [`Op::List`] in a logged read of so many owners that a whole page from each
     /// would be too much.
     ListPart { path: &'a str, after: Option<&'a str>, limit: Option<u32>, wanted: Wanted<'a> },
+    /// An [`Op::SetAttr`] of a directory that gives its time too, for one that an import has listed
+    /// but could not make. Answers [`Answer::Changed`].
+    SetDirectory { path: &'a str, mode: u32, owner: u32, mtime_ms: u64, if_version: u64 },
 }
 
 /// Checks a path's encoding several times faster than the standard library does.
@@ -332,6 +335,7 @@ impl<'a> Op<'a> {
             | Op::Mkdir { path, .. }
             | Op::Create { path, .. }
             | Op::SetAttr { path, .. }
+            | Op::SetDirectory { path, .. }
             | Op::Delete { path, .. }
             | Op::LeaseAcquire { path, .. }
             | Op::LeaseRenew { path, .. }
@@ -367,7 +371,10 @@ impl<'a> Op<'a> {
         let home = partition_of(self.path());
         let other = match *self {
             Op::Rename { to, .. } => partition_of(to),
-            Op::Mkdir { path, .. } | Op::SetAttr { path, .. } | Op::Delete { path, .. }
+            Op::Mkdir { path, .. }
+            | Op::SetAttr { path, .. }
+            | Op::SetDirectory { path, .. }
+            | Op::Delete { path, .. }
                 if path.len() == 1 + volume_of(path).len() =>
             {
                 ROOT_PARTITION

@@ -40,6 +40,7 @@ fn is_in_range(op: Op<'_>) -> bool {
     match op {
         Op::Create { size, .. } => fit(&[size]),
         Op::SetAttr { size, if_version, token, .. } => fit(&[size, if_version, token]),
+        Op::SetDirectory { mtime_ms, if_version, .. } => fit(&[Some(mtime_ms), Some(if_version)]),
         Op::Delete { if_version, token, .. } => fit(&[if_version, token]),
         Op::Rename { token, to_token, .. } => fit(&[token, to_token]),
         Op::LeaseAcquire { ttl_ms, .. } => ttl_ms != 0 && fit(&[Some(ttl_ms)]),

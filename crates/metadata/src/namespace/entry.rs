@@ -55,7 +55,10 @@ impl Namespace {
 
 /// Whether the catalogue must take part in this operation when its path is a volume's.
 pub fn is_copied_to_catalogue(op: Op<'_>) -> bool {
-    matches!(op, Op::Mkdir { .. } | Op::SetAttr { .. } | Op::Delete { .. })
+    matches!(
+        op,
+        Op::Mkdir { .. } | Op::SetAttr { .. } | Op::SetDirectory { .. } | Op::Delete { .. }
+    )
 }
 
 /// The record that the entry should have after `op`, or `None` if it should be deleted.
@@ -91,6 +94,17 @@ pub fn next_record(
                 grant: record.live_grant(at.log_ms),
                 ..*record
             }))
+        }
+        (
+            Op::SetDirectory { mode, owner, mtime_ms, if_version, .. },
+            Some(Found { record, .. }),
+        ) => {
+            if record.kind != Kind::Directory {
+                return Err(Error::NotADirectory.into());
+            }
+            check_guards(record, Some(if_version), None, at.log_ms)?;
+            let version = (record.version + 1).min(MAX_NUMBER);
+            Ok(Some(Record { mode, owner, mtime_ms, version, ..*record }))
         }
         (Op::Delete { if_version, token, .. }, Some(found)) => {
             if found.has_entries()? {
@@ -194,7 +208,9 @@ pub fn check_token(live: Option<Grant>, token: Option<u64>) -> Result<(), Error>
 pub fn answer(op: Op<'_>, record: Option<Record>) -> Answer {
     match (op, record) {
         (Op::Mkdir { .. } | Op::Create { .. }, Some(Record { id, .. })) => Answer::Created { id },
-        (Op::SetAttr { .. }, Some(Record { version, .. })) => Answer::Changed { version },
+        (Op::SetAttr { .. } | Op::SetDirectory { .. }, Some(Record { version, .. })) => {
+            Answer::Changed { version }
+        }
         (_, Some(Record { grant: Some(Grant { token, .. }), .. })) => Answer::Leased { token },
         _ => Answer::Done,
     }

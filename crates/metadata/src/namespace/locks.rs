@@ -21,6 +21,7 @@ pub fn add(command: &[u8], is_transaction: bool, locks: &mut Locks) {
     match op {
         _ if op.is_read() || path.is_root() => {}
         Op::SetAttr { .. }
+        | Op::SetDirectory { .. }
         | Op::LeaseAcquire { .. }
         | Op::LeaseRenew { .. }
         | Op::LeaseRelease { .. } => add_entry(path, locks),

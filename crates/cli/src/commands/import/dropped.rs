@@ -1,4 +1,4 @@
-//! Entries of the listing that are not imported, and why.
+//! Entries of the listing that are not imported as listed, and why.
 
 use std::fmt;
 
@@ -16,6 +16,8 @@ pub enum Reason {
     TakenByOtherFile,
     TakenByOtherDirectory,
     BelowFile,
+    OtherTime,
+    TimeOutOfRange,
 }
 
 pub struct Dropped {
@@ -40,6 +42,10 @@ impl fmt::Display for Dropped {
                 "a directory with another mode or owner has that name, and was given its entries"
             }
             Reason::BelowFile => "a file has the name of a directory above it",
+            Reason::OtherTime => "only its time, since the directory was given another meanwhile",
+            Reason::TimeOutOfRange => {
+                "only its time, which is before 1970 or over 2^53 ms after; it has the nearest one"
+            }
         };
         write!(f, "dropped {}: {why}", escape::word(&self.path))
     }

@@ -8,7 +8,8 @@ use gridlog_metadata::api::{self, Attributes, DEFAULT_DIRECTORY_MODE, Kind, Op};
 use super::dropped::{Dropped, Reason};
 use crate::escape;
 
-/// Gives a placeholder at `path` the listed mode and owner, and reports any other difference.
+/// Gives a directory at `path` the listed attributes, if it is a placeholder or lacks only the time.
+/// Reports any other difference.
 pub async fn reconcile(
     namespace: &Namespace,
     path: String,
@@ -21,13 +22,15 @@ pub async fn reconcile(
         }
         Err(error) => bail!("cannot check {}: {error}", escape::word(&path)),
     };
-    let reason = match difference(listed, &found) {
-        Some(Reason::TakenByOtherDirectory) if is_placeholder(&found) => {
-            let failed = || format!("cannot set the mode and owner of {}", escape::word(&path));
-            fill_in(namespace, &path, listed).await.with_context(failed)?
-        }
-        reason => reason,
+    let mut reason = difference(listed, &found);
+    let may_fill_in = match reason {
+        None => found.kind == Kind::Directory,
+        Some(reason) => reason == Reason::TakenByOtherDirectory && is_placeholder(&found),
     };
+    if may_fill_in {
+        let failed = || format!("cannot set the attributes of {}", escape::word(&path));
+        reason = fill_in(namespace, &path, listed, &found).await.with_context(failed)?;
+    }
     Ok(reason.map(|reason| Dropped { path: path.into(), reason }))
 }
 
@@ -54,19 +57,28 @@ fn is_placeholder(found: &Attributes) -> bool {
     (found.mode, found.owner, found.version) == (DEFAULT_DIRECTORY_MODE, 0, FIRST_VERSION)
 }
 
-/// Sets a placeholder's mode and owner. Returns why it was left as it is, if it was.
+/// Gives the directory `found` the listed attributes. Returns why it was left as it is, if it was.
 async fn fill_in(
     namespace: &Namespace,
     path: &str,
-    NewEntry { mode, owner, .. }: NewEntry<'_>,
+    listed: NewEntry<'_>,
+    found: &Attributes,
 ) -> Result<Option<Reason>, Error> {
-    let if_version = Some(FIRST_VERSION);
-    let op = Op::SetAttr { path, size: None, mode, owner, if_version, token: None };
+    let NewEntry { mode: Some(mode), owner: Some(owner), mtime_ms: Some(mtime_ms), .. } = listed
+    else {
+        return Ok(None);
+    };
+    if (mode, owner, mtime_ms) == (found.mode, found.owner, found.mtime_ms) {
+        return Ok(None);
+    }
+    let op = Op::SetDirectory { path, mode, owner, mtime_ms, if_version: found.version };
     match namespace.execute(op).await {
         Ok(_) => Ok(None),
-        // Somebody else has just set them.
+        // Another record for this directory, or another client, has just set its attributes.
         Err(Error::Rejected(api::Error::VersionMismatch)) => {
-            Ok(Some(Reason::TakenByOtherDirectory))
+            let found = namespace.stat(path).await?;
+            let has_other_time = (found.mtime_ms != mtime_ms).then_some(Reason::OtherTime);
+            Ok(difference(listed, &found).or(has_other_time))
         }
         Err(error) => Err(error),
     }

@@ -45,6 +45,7 @@ pub struct Listing<R> {
     terminator: Terminator,
     position: Position,
     record: Vec<u8>,
+    is_time_clamped: bool,
 }
 
 pub enum Record<'a> {
@@ -58,12 +59,18 @@ pub enum Record<'a> {
 
 impl<R: BufRead> Listing<R> {
     pub fn new(input: R, terminator: Terminator) -> Self {
-        Listing { input, terminator, position: Position::default(), record: Vec::new() }
+        let (position, record) = (Position::default(), Vec::new());
+        Listing { input, terminator, position, record, is_time_clamped: false }
     }
 
     /// The end of the last record that was returned.
     pub fn position(&self) -> Position {
         self.position
+    }
+
+    /// Whether the last record's time cannot be stored, and was replaced by the nearest that can.
+    pub fn is_time_clamped(&self) -> bool {
+        self.is_time_clamped
     }
 
     /// Returns `None` at the end. An error means that the listing itself is at fault, never a name.
@@ -75,7 +82,9 @@ impl<R: BufRead> Listing<R> {
             return Ok(None);
         }
         self.position = Position { records: number, bytes: self.position.bytes + length };
-        let (entry, path) = parse_fields(&self.record).context(FORMS).with_context(place)?;
+        let Fields { entry, path, is_time_clamped } =
+            parse_fields(&self.record).context(FORMS).with_context(place)?;
+        self.is_time_clamped = is_time_clamped;
         let is_truncated = length > MAX_RECORD_BYTES;
         Ok(Some(match entry {
             _ if is_truncated => Record::Unsupported(path, Reason::TooLong),
@@ -110,25 +119,32 @@ impl<R: BufRead> Listing<R> {
     }
 }
 
-/// Returns the attributes, or `None` for a kind that the namespace lacks, and the path.
-fn parse_fields(record: &[u8]) -> Option<(Option<NewEntry<'static>>, &[u8])> {
-    let directory = Some(NewEntry::directory(""));
-    match record {
-        [] | b"/" => Some((directory, &[])),
-        [b'/', path @ .., b'/'] => Some((directory, path)),
-        [b'/', path @ ..] => Some((Some(NewEntry::file("", 0)), path)),
-        [kind, b' ', rest @ ..] => parse_detailed(*kind, rest),
-        _ => None,
-    }
+struct Fields<'a> {
+    /// The attributes, or `None` for a kind that the namespace lacks.
+    entry: Option<NewEntry<'static>>,
+    path: &'a [u8],
+    is_time_clamped: bool,
 }
 
-fn parse_detailed(kind: u8, rest: &[u8]) -> Option<(Option<NewEntry<'static>>, &[u8])> {
+fn parse_fields(record: &[u8]) -> Option<Fields<'_>> {
+    let (entry, path) = match record {
+        [] | b"/" => (NewEntry::directory(""), &[][..]),
+        [b'/', path @ .., b'/'] => (NewEntry::directory(""), path),
+        [b'/', path @ ..] => (NewEntry::file("", 0), path),
+        [kind, b' ', rest @ ..] => return parse_detailed(*kind, rest),
+        _ => return None,
+    };
+    Some(Fields { entry: Some(entry), path, is_time_clamped: false })
+}
+
+fn parse_detailed(kind: u8, rest: &[u8]) -> Option<Fields<'_>> {
     let mut fields = rest.splitn(5, |&byte| byte == b' ');
     let mut text = || str::from_utf8(fields.next()?).ok();
     let size = text()?.parse().ok()?;
     let mode = Some(u32::from_str_radix(text()?, 8).ok()?);
     let owner = Some(text()?.parse().ok()?);
-    let mtime_ms = Some(parse_milliseconds(text()?)?);
+    let time = parse_milliseconds(text()?)?;
+    let mtime_ms = Some(time.clamp(0, MAX_NUMBER as i64) as u64);
     let path = fields.next()?;
     let entry = match kind {
         b'f' => Some(NewEntry::file("", size)),
@@ -136,16 +152,18 @@ fn parse_detailed(kind: u8, rest: &[u8]) -> Option<(Option<NewEntry<'static>>, &
         _ => None,
     };
     let entry = entry.map(|entry| NewEntry { mode, owner, mtime_ms, ..entry });
-    Some((entry, path.strip_prefix(b"/").unwrap_or(path)))
+    let is_time_clamped = mtime_ms != time.try_into().ok();
+    Some(Fields { entry, path: path.strip_prefix(b"/").unwrap_or(path), is_time_clamped })
 }
 
-/// Cuts a decimal number of seconds to whole milliseconds, within the times that can be stored.
+/// Cuts a decimal number of seconds to whole milliseconds. A time that cannot be stored comes out
+/// just beyond those that can.
 ///
 /// It goes by the digits, since the nearest `f64` may lie in the millisecond before or after.
-fn parse_milliseconds(text: &str) -> Option<u64> {
+fn parse_milliseconds(text: &str) -> Option<i64> {
     let seconds = text.parse::<f64>().ok().filter(|seconds| seconds.is_finite())?;
     if seconds <= 0.0 {
-        return Some(0);
+        return Some(if seconds < 0.0 { -1 } else { 0 });
     }
     if text.contains(['e', 'E']) {
         return parse_milliseconds(&seconds.to_string());
@@ -153,7 +171,8 @@ fn parse_milliseconds(text: &str) -> Option<u64> {
     let unsigned = text.trim_start_matches('+');
     let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
     let digits = whole.bytes().chain(fraction.bytes().chain([b'0'; 3]).take(3));
-    Some(digits.fold(0, |number, digit| (number * 10 + u64::from(digit - b'0')).min(MAX_NUMBER)))
+    let too_late = MAX_NUMBER as i64 + 1;
+    Some(digits.fold(0, |number, digit| (number * 10 + i64::from(digit - b'0')).min(too_late)))
 }
 
 fn with_name<'a>(entry: NewEntry<'static>, path: &'a [u8]) -> Record<'a> {
@@ -171,7 +190,7 @@ mod tests {
     use super::*;
 
     fn time_of(text: &str) -> Option<u64> {
-        parse_fields(format!("f 0 644 0 {text} name").as_bytes())?.0?.mtime_ms
+        parse_fields(format!("f 0 644 0 {text} name").as_bytes())?.entry?.mtime_ms
     }
 
     #[test]

@@ -38,7 +38,8 @@ const MAX_UNREPORTED_DROPS: usize = 4096;
 /// Load an existing namespace from a listing, thousands of entries to a command
 ///
 /// Missing volumes and directories are made, and a name that exists is left as it is, except that a
-/// directory with the default mode and owner takes the listed ones. An entry that cannot be
+/// directory with the default mode and owner takes the listed ones, and one that then has the listed
+/// mode and owner takes the listed time. An entry that cannot be
 /// imported is dropped and named on standard error. The rest are still imported, and the
 /// exit status is then 1. If it is stopped, run it again: it makes what is missing, including
 /// what has been deleted since. It is fastest when each directory's entries are together,
@@ -156,19 +157,33 @@ impl Import {
     async fn all(&mut self, mut listing: Listing<impl BufRead>) -> anyhow::Result<()> {
         let mut path = String::new();
         let end = loop {
-            match listing.next() {
+            path.clone_from(&self.into);
+            let entry = match listing.next() {
                 Ok(Some(Record::Entry(entry))) => {
-                    path.clear();
-                    path.extend([&self.into, "/", entry.name]);
-                    match check_path(&path, entry.kind) {
-                        Ok(()) => self.add(&path, entry).await?,
-                        Err(reason) => self.drop_entry(entry.name.as_bytes(), reason),
-                    }
+                    path.extend(["/", entry.name]);
+                    Some(entry)
                 }
-                Ok(Some(Record::Unsupported(name, reason))) => self.drop_entry(name, reason),
-                Ok(Some(Record::Top(entry))) => self.add_top(entry).await?,
+                Ok(Some(Record::Unsupported(name, reason))) => {
+                    self.drop_entry([path.as_bytes(), b"/", name].concat(), reason);
+                    None
+                }
+                // The top of the tree becomes the directory that it is imported into, unless that
+                // is the root.
+                Ok(Some(Record::Top(top))) => {
+                    (!path.is_empty() && top.mode.is_some()).then_some(top)
+                }
                 Ok(None) => break Ok(()),
                 Err(fault) => break Err(fault),
+            };
+            if let Some(entry) = entry {
+                let mut reason = check_path(&path, entry.kind).err();
+                if reason.is_none() {
+                    self.add(&path, entry).await?;
+                    reason = listing.is_time_clamped().then_some(Reason::TimeOutOfRange);
+                }
+                if let Some(reason) = reason {
+                    self.drop_entry(path.clone().into(), reason);
+                }
             }
             self.read = listing.position();
             if self.dropped.len() >= MAX_UNREPORTED_DROPS {
@@ -180,21 +195,8 @@ impl Import {
         end
     }
 
-    fn drop_entry(&mut self, name: &[u8], reason: Reason) {
-        self.dropped.push(Dropped { path: [self.into.as_bytes(), b"/", name].concat(), reason });
-    }
-
-    /// The top of the tree becomes the directory that it is imported into, unless that is the root.
-    async fn add_top(&mut self, entry: NewEntry<'_>) -> anyhow::Result<()> {
-        let path = self.into.clone();
-        if path.is_empty() || entry.mode.is_none() {
-            return Ok(());
-        }
-        match check_path(&path, entry.kind) {
-            Ok(()) => self.add(&path, entry).await?,
-            Err(reason) => self.dropped.push(Dropped { path: path.into(), reason }),
-        }
-        Ok(())
+    fn drop_entry(&mut self, path: Vec<u8>, reason: Reason) {
+        self.dropped.push(Dropped { path, reason });
     }
 
     async fn add(&mut self, path: &str, entry: NewEntry<'_>) -> anyhow::Result<()> {

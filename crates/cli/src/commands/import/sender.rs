@@ -57,13 +57,15 @@ impl Sender {
         let NewEntry { mode, owner, .. } = listed;
         match self.namespace.execute(Op::Mkdir { path, mode, owner }).await {
             Ok(_) => self.created += 1,
-            Err(Error::Rejected(api::Error::Exists)) if mode.is_none() => {}
-            Err(Error::Rejected(api::Error::Exists)) => {
-                return reconcile(&self.namespace, path.into(), listed).await;
-            }
+            Err(Error::Rejected(api::Error::Exists)) => {}
             Err(error) => bail!("cannot make the volume {}: {error}", escape::word(path)),
         }
-        Ok(None)
+        // Even a new volume still lacks its time.
+        if mode.is_none() {
+            Ok(None)
+        } else {
+            reconcile(&self.namespace, path.into(), listed).await
+        }
     }
 
     pub async fn send(&mut self, section: Section) -> anyhow::Result<()> {
