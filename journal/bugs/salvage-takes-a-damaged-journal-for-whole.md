@@ -18,9 +18,8 @@ segment beyond a gap, a header that cannot be read, or a read error. The replica
 applied another slot, and the backup then fails unless it is given `--allow-dropped` or `--without`. What the
 replica replays and serves is unchanged, so a false alarm costs only a flag.
 
-Damage to the very last save cannot be told from a torn tail, and neither can a file that was cut short or
-removed. Those are missed, as is a save that lies more than 16,384 slots or 256 would-be frames beyond the
-damage.
+These signs miss damage to the very last save, a file that was cut short or removed, and a save that lies more
+than 16,384 slots or 256 would-be frames beyond the damage. See `salvage-misses-a-lost-journal-end` for those.
 
 ## The test
 

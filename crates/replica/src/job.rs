@@ -144,8 +144,9 @@ pub struct Loaded {
     pub is_partial_copy: bool,
     /// Whether the journal gave a read error, and so may reach further another time.
     pub met_unreadable: bool,
-    /// Whether the journal has later slots, behind damage or a gap.
-    pub is_cut_short: bool,
+    /// The highest slot that the disk is known to have had. It is after `slot` if the end of the
+    /// journal is damaged or missing.
+    pub once_reached: Slot,
     /// The slot of the newest snapshot that was loaded. Until it has been applied, some partitions
     /// are ahead of others, so the state must not be read and its hash must not be compared.
     pub whole_at: Slot,

@@ -61,8 +61,8 @@ pub struct Replica {
     pub(crate) progress: Progress,
     /// See [`Loaded::whole_at`].
     pub(crate) whole_at: Slot,
-    /// The slot at which the last load ended, if its journal [went on](Loaded::is_cut_short).
-    cut_short_at: Option<Slot>,
+    /// See [`Loaded::once_reached`].
+    once_reached: Slot,
     pub(crate) saved: Saved,
     pub(crate) doubts: Doubts,
     pub(crate) state_bytes: u64,
@@ -129,7 +129,7 @@ impl ReplicaRole for Replica {
             epoch: Epoch::default(),
             progress: Progress::default(),
             whole_at: Slot::default(),
-            cut_short_at: None,
+            once_reached: Slot::default(),
             saved: Saved::default(),
             doubts: Doubts::default(),
             state_bytes: 0,
@@ -347,7 +347,7 @@ impl ReplicaRole for Replica {
             of_another_log: self.log.is_mismatch(),
             is_loading: matches!(self.state, State::Loading | State::Overtaken),
             is_damaged: matches!(self.state, State::Damaged(_)),
-            is_cut_short: self.cut_short_at == Some(self.progress.applied),
+            is_cut_short: self.progress.applied < self.once_reached,
             known: self.learner.known(),
             applied: self.progress.applied,
             time_left: self.time_left(),
@@ -509,7 +509,7 @@ impl Replica {
         self.doubts.on_load_ended(loaded.met_unreadable, cx);
         self.epoch = loaded.epoch;
         self.whole_at = loaded.whole_at;
-        self.cut_short_at = loaded.is_cut_short.then_some(loaded.slot);
+        self.once_reached = loaded.once_reached;
         self.progress = Progress::at(loaded.slot);
         self.saved = Saved {
             durable: loaded.durable,

@@ -236,7 +236,8 @@ fn fault_of(status: &ReplicaStatus, order: &Salvage<'_>) -> Option<&'static str>
         // The majority that outvoted it may be the ones that are wrong.
         ReplicaStatus { diverged: true, .. } => Some("has diverged from its peers"),
         ReplicaStatus { is_cut_short: true, .. } if !order.may_drop_writes => Some(
-            "has a journal that is damaged before its end (--allow-dropped takes what is before that)",
+            "has a journal that is damaged before its end, or has lost its end (--allow-dropped takes \
+             what is left)",
         ),
         _ => None,
     }

@@ -130,11 +130,13 @@ async fn shards_with_no_slot_in_common_are_each_copied_to_their_own_end() {
     assert!(new.files.stat("/behind/new").await.unwrap().id > last.id);
 }
 
-/// The names of the files in which a replica has its manifest and journal.
+/// The names of the files in which a replica has its manifest, its journal and the journal's end.
 fn manifest_and_journal(folder: &Path) -> Vec<String> {
     let names = fs::read_dir(folder).unwrap().map(|it| it.unwrap().file_name());
     let names = names.map(|name| name.into_string().unwrap());
-    names.filter(|name| name == "base" || name.starts_with("journal")).collect()
+    names
+        .filter(|name| name == "base" || name == "high-water" || name.starts_with("journal"))
+        .collect()
 }
 
 /// Leaves the second replica as if power had failed during a checkpoint, with snapshots that

@@ -167,3 +167,41 @@ async fn later_slots_without_writes_need_no_consent() {
     start_and_load(&mut site, &["replica-0-0", "replica-1-0"]).await;
     site.run(BACKUP);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_journal_that_has_lost_its_end_is_copied_only_by_consent() {
+    for fault in ["zeroed", "truncated", "removed"] {
+        let mut site = Site::with_long_journals(&Layout { replicas: Some(1), ..sharded(1) }).await;
+        site.files.mkdir("/early").await.unwrap();
+        wait_until_saved(&site).await;
+        site.files.mkdir("/the-last-write").await.unwrap();
+        wait_until_saved(&site).await;
+        site.nodes.kill_all();
+
+        let files = fs::read_dir(site.nodes.data_dir(BEHIND).join("replica")).unwrap();
+        let files = files.map(|it| it.unwrap().path());
+        let journals: Vec<_> = files
+            .filter(|it| it.file_name().unwrap().to_string_lossy().starts_with("journal-"))
+            .collect();
+        let [journal] = &journals[..] else { panic!("{journals:?}") };
+        let mut bytes = fs::read(journal).unwrap();
+        let write = bytes.windows(14).position(|it| it == b"the-last-write").unwrap();
+        bytes[write..].fill(0);
+        match fault {
+            "zeroed" => fs::write(journal, bytes),
+            "truncated" => fs::write(journal, &bytes[..write - write % 4096]),
+            _ => fs::remove_file(journal),
+        }
+        .unwrap();
+
+        // A restart must not make the replica forget.
+        for _ in 0..2 {
+            site.nodes.kill_all();
+            start_and_load(&mut site, &[BEHIND]).await;
+            site.refuses(BACKUP, "has lost its end");
+        }
+        if fault != "removed" {
+            site.run(&format!("{BACKUP} --allow-dropped"));
+        }
+    }
+}

@@ -14,7 +14,7 @@ use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{LogId, Slot};
 use gridlog_storage::Fs;
 use gridlog_storage::checkpoint::{
-    Files, Journal, Origin, Owner, Pace, Page, is_damage, state_hash,
+    Files, Journal, Origin, Owner, Pace, Page, high_water, is_damage, state_hash,
 };
 
 use super::copy_guard::CopyGuard;
@@ -81,6 +81,8 @@ struct Open<F: Fs> {
     log: Option<LogId>,
     /// Every slot up to here has been written or left out.
     through: Slot,
+    /// What the file [`high_water`] has.
+    high_water: Slot,
 }
 
 /// How urgently a checkpoint is needed.
@@ -115,9 +117,9 @@ impl<F: Fs> JournalWriter<F> {
     }
 
     /// Takes the journal of a load, which has read every file and replayed `log` up to `through`.
-    pub fn open(&self, journal: Journal<F>, log: Option<LogId>, through: Slot) {
+    pub fn open(&self, journal: Journal<F>, log: Option<LogId>, through: Slot, high_water: Slot) {
         self.spoiled.store(false, Relaxed);
-        *self.open.lock() = Some(Open { journal, log, through });
+        *self.open.lock() = Some(Open { journal, log, through, high_water });
     }
 
     pub fn close(&self) {
@@ -158,8 +160,13 @@ impl<F: Fs> JournalWriter<F> {
         }
         open.through = open.through.max(backlog.through);
         let (durable, checkpoints) = (open.journal.durable(), self.checkpoints.load(Relaxed));
+        let origin = Origin { owner: self.owner, log: open.log };
         if let Some(hash) = backlog.hash.filter(|hash| hash.slot <= durable) {
-            state_hash::record(&self.fs, Origin { owner: self.owner, log: open.log }, hash)?;
+            state_hash::record(&self.fs, origin, hash)?;
+        }
+        if durable > open.high_water {
+            high_water::record(&self.fs, origin, durable)?;
+            open.high_water = durable;
         }
         let lapsed = durable < open.through;
         self.lapsed.store(lapsed, Relaxed);

@@ -13,7 +13,7 @@ use gridlog_protocol::wire::catch_up::FileId;
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{LogId, PartitionId, Slot, StateMachine};
 use gridlog_storage::Fs;
-use gridlog_storage::checkpoint::{Floors, Journal, Origin};
+use gridlog_storage::checkpoint::{Floors, Journal, Origin, high_water};
 
 use super::journal_writer::JournalWriter;
 use super::replay_check::ReplayCheck;
@@ -100,6 +100,7 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
         let (epoch, pending_imports) = (global.epoch(), pending_imports(&self.lanes.lock(0)));
         let (slot, manifest_slot) = (global.slot(), manifest.slot());
         let log = only_log(files_log.into_iter().chain(global.log()))?;
+        let high_water = high_water::recorded(&self.journal_writer.fs, Origin { log, ..origin })?;
         let loaded = Loaded {
             slot,
             durable: journal.durable(),
@@ -107,12 +108,12 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
             log,
             is_partial_copy: slot == Slot::default() && self.logs.is_empty(),
             met_unreadable: journal.met_unreadable(),
-            is_cut_short: journal.was_cut_short(),
+            once_reached: high_water.max(slot.plus(journal.was_cut_short().into())),
             whole_at,
             manifest_slot,
             pending_imports,
         };
-        self.journal_writer.open(journal, global.log(), slot);
+        self.journal_writer.open(journal, global.log(), slot, high_water);
         Ok((loaded, outdated))
     }
 

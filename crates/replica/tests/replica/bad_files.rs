@@ -194,7 +194,7 @@ fn the_journal_of_an_earlier_log_is_not_replayed_on_a_checkpoint_of_the_new_one(
 
 #[test]
 fn a_replica_with_an_unreadable_page_is_rebuilt_from_a_peer() {
-    for prefix in ["base", "pack-", "image-", "journal-", "state-hash"] {
+    for prefix in ["base", "pack-", "image-", "journal-", "state-hash", "high-water"] {
         let mut shard = with_checkpoint_and_journal();
         shard.crash(0);
         let name = names(&shard.nodes[0].fs, prefix).pop().unwrap();

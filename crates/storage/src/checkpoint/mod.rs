@@ -7,6 +7,7 @@
 //! pack-RANGE                a bundle: the snapshots of the small partitions of one range
 //! journal-FIRST-SERIAL-LOG  the slots after B
 //! state-hash                a hash of the state at a recent slot, to check a replay against
+//! high-water                the highest slot that has been durable, to notice a lost end
 //! sound                     an empty file, whose name is the verdict on the state
 //! spare-NAME                an old version of NAME, which its next version will overwrite
 //! ```
@@ -30,9 +31,11 @@
 mod ahead;
 mod files;
 mod headers;
+pub mod high_water;
 mod journal;
 mod label;
 mod manifest;
+mod note;
 mod origin;
 mod scrub;
 pub mod state_hash;

@@ -92,7 +92,8 @@ impl<F: Fs> Journal<F> {
     }
 
     /// Whether the files showed, when the journal was opened, that it had gone on beyond the last slot
-    /// that could be replayed. Damage to the very last save looks like a torn tail, and does not show.
+    /// that could be replayed. Damage to the very last save looks like a torn tail, and shows only in
+    /// [`high_water`](crate::checkpoint::high_water).
     pub fn was_cut_short(&self) -> bool {
         self.is_cut_short || self.met_unreadable
     }
