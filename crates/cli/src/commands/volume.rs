@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
 use anstream::eprintln;
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use gridlog_client::{Client, Namespace};
 use gridlog_cluster::{balance, stock};
@@ -17,6 +17,8 @@ use crate::operator::{Operator, Patience};
 use crate::{escape, table};
 
 const READS_AT_ONCE: usize = 64;
+/// How often a move goes after parts of the volume that have left meanwhile, counting the first time.
+const MOVE_PASSES: usize = 3;
 
 /// Show which shards hold each volume, or move one while it serves
 #[derive(clap::Args)]
@@ -147,22 +149,46 @@ async fn relocate(
     let missing = || format!("no volume is named {name:?}; `gridlog volume list` shows them");
     let mut volume = volumes.remove(index.with_context(missing)?);
     volume.find_holders(client).await?;
+    for _ in 0..MOVE_PASSES {
+        gather(operator, &volume, &volumes, shard).await?;
+        // A range may have been transferred to a partition on another shard meanwhile.
+        volume.find_holders(client).await?;
+        let placement = &operator.survey().await?.0.membership.placement;
+        if volume.holders.iter().all(|&it| placement.shard_of(it) == ShardId(shard)) {
+            return Ok(say!("{} is on shard {shard}", escape::word(name))?);
+        }
+    }
+    bail!(
+        "part of {} is not on shard {shard}, since it is being spread as fast as it is moved; run \
+         `gridlog split --pause`, and move it again",
+        escape::word(name)
+    )
+}
+
+/// Moves the known holders of `volume` to `shard`.
+async fn gather(
+    operator: &Operator,
+    volume: &Volume,
+    others: &[Volume],
+    shard: u16,
+) -> anyhow::Result<()> {
     let survey = match volume.holders.len() {
         1 => operator.survey_for_move(volume.home, ShardId(shard)).await?,
         _ => operator.census().await?.0,
     };
     let (shard, now) = (existing(&survey.membership, shard)?, at_rest(&survey.membership)?);
-    volume.holders.retain(|&partition| now.shard_of(partition) != shard);
-    let sharers = volumes.iter().filter(|other| volume.holders.contains(&other.home));
+    let mut elsewhere = volume.holders.clone();
+    elsewhere.retain(|&partition| now.shard_of(partition) != shard);
+    let sharers = others.iter().filter(|other| elsewhere.contains(&other.home));
     let sharers: Vec<_> = sharers.map(|other| escape::word(&other.name)).collect();
     if !sharers.is_empty() {
         eprintln!("moving with it, in the same partition: {}", table::some_of(&sharers));
     }
     let census = census_of(&survey);
-    let steps = balance::gather(now, &census, &volume.holders, shard, STEP_BYTES);
+    let steps = balance::gather(now, &census, &elsewhere, shard, STEP_BYTES);
     mover::check(&survey, &census, &steps)?;
     for (from, to) in std::iter::once(now).chain(&steps).zip(&steps) {
         operator.shift(from, to).await?;
     }
-    Ok(say!("{} is on shard {shard}", escape::word(name))?)
+    Ok(())
 }

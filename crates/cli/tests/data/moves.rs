@@ -1,13 +1,14 @@
-//! A backup and a move of a volume exclude each other, whichever comes first.
+//! A backup and a move of a volume exclude each other, whichever comes first. A move leaves
+//! no part of its volume behind.
 
 use gridlog_client::admin;
 use gridlog_cluster::Layout;
-use gridlog_metadata::api::partition_of;
-use gridlog_protocol::{Membership, ShardId};
+use gridlog_metadata::api::{Op, partition_of};
+use gridlog_protocol::{Membership, PartitionId, ShardId};
 
 use crate::backup::{fill_bulk, wait_for_checkpoints};
 use crate::bucket::Bucket;
-use crate::site::{LONG, Site, sharded};
+use crate::site::{LONG, Site, sharded, succeed};
 
 const REFUSAL: &str = "volumes were moving";
 
@@ -87,4 +88,29 @@ async fn a_backup_fails_if_a_volume_goes_and_comes_back_meanwhile() {
         wait_until_all_know(&site).await;
     };
     assert_a_backup_is_spoiled_by(&site, there_and_back).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_move_takes_along_a_range_that_is_transferred_meanwhile() {
+    let mut site = Site::new(&Layout { replicas: Some(2), ..sharded(2) }).await;
+    site.run("split --pause");
+    let (home, placement) = (partition_of("/v"), site.nodes.membership().placement.clone());
+    let (from, to) = (placement.shard_of(home), 1 - placement.shard_of(home).0);
+    let other = (1..).map(PartitionId).find(|&it| it != home && placement.shard_of(it) == from);
+    let other = other.unwrap();
+    site.files.mkdir("/v").await.unwrap();
+    site.files.create("/v/x", 0).await.unwrap();
+    site.files.execute(Op::Split { path: "/v", most_split_directories: 1 }).await.unwrap();
+
+    // The move cannot end until this replica is back.
+    site.nodes.kill(&site.replicas(to)[1]);
+    let mut command = site.command(&format!("volume move v {to}"));
+    let moving = tokio::task::spawn_blocking(move || succeed(&mut command));
+    site.wait_for("the move", |it| it.membership.placement.target.as_ref().map(drop)).await;
+    let transfer = Op::Transfer { path: "/v", start: "m", end: None, to: other };
+    site.files.execute(transfer).await.unwrap();
+    site.recover().await;
+    moving.await.unwrap();
+    let placement = &admin::status(&site.cluster).await.unwrap().membership.placement;
+    assert_eq!([home, other].map(|it| placement.shard_of(it)), [ShardId(to); 2]);
 }
