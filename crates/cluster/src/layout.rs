@@ -94,6 +94,17 @@ impl Layout {
         &self,
         place: impl FnOnce(&mut Membership) -> Result<(), E>,
     ) -> Result<Config, E> {
+        let mut first = self.with_volumes()?;
+        place(&mut first)?;
+        first.check().map_err(LayoutError::from)?;
+        let mut config = Config::new(first, self.machine.unwrap_or(stock::METADATA));
+        config.tuning.lanes = self.lanes.map(usize::from);
+        config.tls = self.tls.then(|| crate::Tls { dir: "certs".into(), client: None });
+        Ok(config)
+    }
+
+    /// As [`membership`](Self::membership), with the expected volumes dealt over the shards.
+    pub(crate) fn with_volumes(&self) -> Result<Membership, LayoutError> {
         let mut first = self.membership()?;
         if let Some(path) = &self.volumes {
             let text = std::fs::read_to_string(path).map_err(|cause| cause.to_string());
@@ -101,12 +112,7 @@ impl Layout {
             let weights = weights.map_err(|fault| LayoutError::Volumes(path.clone(), fault))?;
             volumes::pin(&mut first.placement, &weights);
         }
-        place(&mut first)?;
-        first.check().map_err(LayoutError::from)?;
-        let mut config = Config::new(first, self.machine.unwrap_or(stock::METADATA));
-        config.tuning.lanes = self.lanes.map(usize::from);
-        config.tls = self.tls.then(|| crate::Tls { dir: "certs".into(), client: None });
-        Ok(config)
+        Ok(first)
     }
 
     /// The first membership, with each node on an imaginary host of its own name.
@@ -182,7 +188,10 @@ impl Layout {
         let counts = Layout { machine: None, lanes: None, tls: false, ..self.clone() };
         let same_nodes =
             self.membership().is_ok_and(|asked| outline(&asked) == outline(&config.first));
+        let same_placement =
+            || self.with_volumes().is_ok_and(|asked| asked.placement == config.first.placement);
         (counts == Layout::default() || same_nodes)
+            && (self.volumes.is_none() || same_placement())
             && self.machine.is_none_or(|machine| machine == config.machine)
             && (!self.tls || config.tls.is_some())
             && self.lanes.is_none_or(|lanes| Some(lanes.into()) == config.tuning.lanes)

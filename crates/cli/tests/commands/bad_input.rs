@@ -148,3 +148,24 @@ fn a_renewal_passes_over_no_certificate() {
     shell.run("certs --dir certs node cut --force");
     assert_eq!(shell.run("certs --dir certs renew"), "certs/cut.pem\ncerts/sound.pem");
 }
+
+#[test]
+fn a_cluster_is_not_resumed_with_other_volumes_than_it_was_made_with() {
+    let mut shell = Shell::new();
+    shell.write("first", "9 9 acme\n1 1 other\n");
+    shell.write("second", "1 1 acme\n9 9 other\n");
+    let flags = |file| format!("--shards 2 --replicas 1 --lanes 1 --volumes {file}");
+    shell.up(&flags("first"));
+    shell.end_up(Signal::TERM);
+    // Not `up` itself, which would run for ever if it did not refuse.
+    let resume = |file| {
+        let (volumes, replicas) = (Some(shell.path(file)), Some(1));
+        let layout = Layout { shards: Some(2), replicas, volumes, ..Layout::default() };
+        let dir = shell.path("gridlog-data");
+        let opened = LocalCluster::open(env!("CARGO_BIN_EXE_gridlog"), dir, &layout, None);
+        opened.map(drop).expect_err(file).to_string()
+    };
+    assert!(resume("second").contains("made with other flags"));
+    assert!(resume("missing").contains("cannot use the volumes"));
+    shell.up(&flags("first"));
+}

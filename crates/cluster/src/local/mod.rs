@@ -118,6 +118,10 @@ impl LocalCluster {
     }
 
     fn check_resumable(&self, layout: &Layout, base_port: Option<u16>) -> Result<(), LocalError> {
+        if layout.volumes.is_some() {
+            // A file that cannot be used is reported as such, and not as another layout.
+            layout.with_volumes()?;
+        }
         let first = self.config.first.nodes.values().next().map(|member| &member.address);
         let same_ports = base_port.is_none_or(|port| first == Some(&loopback(port)));
         if !(same_ports && layout.describes(&self.config)) {
