@@ -25,9 +25,8 @@ it finds the record that `init --restore` made for this very configuration, and 
 `--unrecorded` is the operator's word in place of those. Of two restores that race, only the one that creates
 the record goes on.
 
-Two cases cannot be seen from the records. A prefix of a bucket may be put back from a copy under the same
-name. And one cluster may be backed up to two places, each with its own true records. `docs/backup.md` names
-both.
+An independent review found further ways. `records-put-back-repeat-tokens` is fixed, and
+`two-places-repeat-tokens` is open.
 
 ## The test
 

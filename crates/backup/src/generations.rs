@@ -7,21 +7,29 @@
 //! ```text
 //! /backups/monday/
 //! /backups/tuesday/
+//! /backups/generations-CLUSTER/anchor    its age tells this folder from a copy
+//! /backups/generations-CLUSTER/complete-HASH    the records at that location lack no restore
 //! /backups/generations-CLUSTER/backup-ID    one object for each backup that was taken here
 //! /backups/generations-CLUSTER/1    one for each generation that was given out
 //! /backups/generations-CLUSTER/1-NEW_CLUSTER-NODE    and one for each acceptor that was restored
 //! ```
 //!
 //! A copy of that folder lacks whatever was recorded after it was made. So an object says where it
-//! was written, and vouches for the folder only there.
+//! was written, and vouches for the folder only there. A later backup must not vouch for a copy either,
+//! so a folder counts as complete only if it began empty, or the operator has given a generation.
 //!
 //! A record is made as late as it can be, and is never taken back. A restore that fails therefore
 //! uses up nothing, even if it is killed or may not delete.
 
+use std::io::ErrorKind;
+
 use gridlog_cluster::Config;
 use gridlog_protocol::{ClusterId, Generation, Member, Role};
 
+use crate::place::checksum;
 use crate::{Error, Manifest, Place};
+
+const ANCHOR: &str = "anchor";
 
 /// How to choose a restored cluster's generation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,7 +86,15 @@ impl Reservation {
             let is_overtaken = latest.as_ref().is_ok_and(|&latest| latest > generation);
             let (name, owner) = (generation.to_string(), cluster.to_string());
             let is_ours = !is_overtaken && records.create(&name, &owner).await?;
-            if is_ours { latest.map(drop) } else { Err(Error::GenerationUsed(generation)) }
+            if !is_ours {
+                return Err(Error::GenerationUsed(generation));
+            }
+            latest?;
+            // The operator has said that no earlier restore used a later generation.
+            if let GenerationChoice::Unused(_) = choice {
+                records.mark_complete().await?;
+            }
+            Ok(())
         };
         match (choice, outcome.await) {
             (GenerationChoice::Forced(_), _)
@@ -97,11 +113,20 @@ impl Reservation {
 /// Notes that the backup in `place` was taken there, so that restores from there may rely on the
 /// records beside it. Without the note, they must be given a generation.
 pub async fn mark_as_original(place: &Place, manifest: &Manifest) -> Result<(), Error> {
-    Records::beside(place, manifest).create(&backup_marker(manifest), "").await.map(drop)
+    let records = Records::beside(place, manifest);
+    if records.place.names().await?.iter().all(|name| name == ANCHOR) {
+        records.mark_complete().await?;
+    }
+    records.create(&backup_marker(manifest), "").await.map(drop)
 }
 
 fn backup_marker(manifest: &Manifest) -> String {
     format!("backup-{}", manifest.id)
+}
+
+/// Each location has its own, since a copy brings along that of the original.
+fn complete_marker(contents: &[u8]) -> String {
+    format!("complete-{}", checksum(contents))
 }
 
 /// What shows that no other cluster has used the generation in a new cluster's configuration.
@@ -209,21 +234,40 @@ impl Records {
 
     async fn next(&self, marker: &str) -> Result<Generation, Error> {
         let latest = self.latest().await?;
-        if !self.is_original(marker, "").await? {
+        if !(self.is_original(marker, "").await? && self.is_complete().await?) {
             return Err(Error::RecordsInDoubt { place: self.place.to_string(), latest });
         }
         latest.next().ok_or(Error::NoGenerationLeft)
     }
 
+    async fn mark_complete(&self) -> Result<(), Error> {
+        let contents = self.prepare("").await?;
+        self.place.create(&complete_marker(&contents), contents).await.map(drop)
+    }
+
+    async fn is_complete(&self) -> Result<bool, Error> {
+        let Some(contents) = self.contents("").await? else { return Ok(false) };
+        Ok(self.place.get(&complete_marker(&contents)).await?.is_some())
+    }
+
     /// Returns false if the object exists, and is of another owner or was written elsewhere.
     async fn create(&self, object: &str, owner: &str) -> Result<bool, Error> {
+        self.place.create(object, self.prepare(owner).await?).await
+    }
+
+    /// Makes the folder and its anchor if they are missing, and returns what `owner` writes here.
+    async fn prepare(&self, owner: &str) -> Result<Vec<u8>, Error> {
+        if let Some(contents) = self.contents(owner).await? {
+            return Ok(contents);
+        }
         self.place.make_folder("")?;
-        self.place.create(object, self.contents(owner)?).await
+        self.place.create(ANCHOR, ANCHOR.into()).await?;
+        self.contents(owner).await?.ok_or_else(|| self.place.failure(ErrorKind::NotFound.into()))
     }
 
     async fn has(&self, object: &str, owner: &str) -> Result<bool, Error> {
         let Some(found) = self.place.get(object).await? else { return Ok(false) };
-        Ok(found == self.contents(owner)?)
+        Ok(self.contents(owner).await?.is_some_and(|contents| found == contents))
     }
 
     /// Whether `owner` wrote the object here. Creating it again changes nothing, and shows before
@@ -232,9 +276,10 @@ impl Records {
         Ok(self.has(object, owner).await? && self.create(object, owner).await?)
     }
 
-    fn contents(&self, owner: &str) -> Result<Vec<u8>, Error> {
-        let location = self.place.location().map_err(|cause| self.place.failure(cause))?;
-        Ok(format!("{location}\n{owner}\n").into_bytes())
+    /// What `owner` writes here, or nothing while there is no anchor.
+    async fn contents(&self, owner: &str) -> Result<Option<Vec<u8>>, Error> {
+        let location = self.place.location(ANCHOR).await?;
+        Ok(location.map(|location| format!("{location}\n{owner}\n").into_bytes()))
     }
 
     fn ask_for_generation(&self, error: Error) -> Error {

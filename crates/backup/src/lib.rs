@@ -82,8 +82,8 @@ pub enum Error {
     )]
     GenerationUsed(Generation),
     #[error(
-        "cannot tell which generations earlier restores have used, since {place} was not written \
-         here together with this backup. The backup may have been copied or moved, or be of an \
+        "cannot tell which generations earlier restores have used, since {place} is not known to \
+         have been here all along with this backup. Either may have been copied or moved, or be of an \
          earlier release. Give --generation a number above {latest} and above that of every \
          earlier restore (see \"Generations\" in docs/backup.md)"
     )]

@@ -114,21 +114,26 @@ impl Place {
         self.root.clone().place(format!("{}{path}", self.root.name), path)
     }
 
-    /// Says where this place is, in a way that tells it from its copies.
+    /// Says where this place is, in a way that tells it from its copies, or nothing if it lacks the
+    /// object `anchor`. That object must be one that is never written again.
     ///
-    /// A copy of a folder is often put back at the same path, so the folder's time of creation is
-    /// part of this, or its inode number if the file system keeps no such time. A prefix in a
-    /// bucket has neither.
-    pub(crate) fn location(&self) -> io::Result<String> {
+    /// A copy is often put back under the same name. So this includes when the store was given the
+    /// anchor, which no upload can choose. For a folder it includes when the anchor and the folder
+    /// were made, or their inode numbers if the file system keeps no such time.
+    pub(crate) async fn location(&self, anchor: &str) -> Result<Option<String>, Error> {
         let path = format!("{}{}", self.root.name, self.path);
-        if let Medium::Bucket(endpoint) = &self.root.medium {
-            return Ok(format!("{path} {endpoint}"));
-        }
-        let folder = std::fs::metadata(&path)?;
-        Ok(match folder.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok()) {
-            Some(made) => format!("{path} made at {}", made.as_nanos()),
-            None => format!("{path} inode {}", folder.ino()),
-        })
+        let stored = match self.store.head(&anchor.into()).await {
+            Ok(object) => object.last_modified.timestamp(),
+            Err(object_store::Error::NotFound { .. }) => return Ok(None),
+            Err(cause) => return Err(failed(&self.name, cause)),
+        };
+        let birth = |path: &str| birth_of(path).map_err(|cause| self.failure(cause));
+        Ok(Some(match &self.root.medium {
+            Medium::Bucket(endpoint) => format!("{path} {endpoint} stored at {stored}"),
+            Medium::Folders => {
+                format!("{path} {} {}", birth(&path)?, birth(&format!("{path}/{anchor}"))?)
+            }
+        }))
     }
 
     /// Makes the folder `name` in this place, and those above it, for their owner alone. The store
@@ -223,6 +228,14 @@ impl fmt::Display for Place {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.name.fmt(f)
     }
+}
+
+fn birth_of(path: &str) -> io::Result<String> {
+    let file = std::fs::metadata(path)?;
+    Ok(match file.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok()) {
+        Some(made) => format!("made at {}", made.as_nanos()),
+        None => format!("inode {}", file.ino()),
+    })
 }
 
 /// Names the variables that must still be set, unless the environment names a source of credentials.

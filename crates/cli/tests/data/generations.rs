@@ -179,6 +179,75 @@ async fn records_that_were_copied_or_lost_vouch_for_nothing() {
     assert_eq!(generation_of(&site, "new", "--generation 3"), 3);
 }
 
+/// Replaces what is in `records` by new files with the contents of those in `archive`.
+async fn put_back(archive: &Path, records: &Path) {
+    // A bucket gives times in whole seconds.
+    tokio::time::sleep(Duration::from_millis(1100)).await;
+    let files = |folder| fs::read_dir(folder).unwrap().map(Result::unwrap);
+    // The old files stay, so that no new one gets an inode of theirs.
+    let aside = tempfile::tempdir_in(records.parent().unwrap()).unwrap();
+    files(records).for_each(|it| fs::rename(it.path(), aside.path().join(it.file_name())).unwrap());
+    for file in files(archive) {
+        fs::write(records.join(file.file_name()), fs::read(file.path()).unwrap()).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn records_that_were_put_back_under_the_same_name_vouch_for_nothing() {
+    let (site, bucket) = (with_a_file().await, Bucket::start().await);
+    bucket.uploads.add_permits(1 << 20);
+    let in_bucket = bucket.folder().join(records(&site).file_name().unwrap());
+    for (place, records) in [("s3://vault/copy", in_bucket), ("copy", records(&site))] {
+        let work = tempfile::tempdir().unwrap();
+        let restore = |dir: &str| {
+            let mut command = bucket.reach(site.command(&format!("restore --from {place} --dir")));
+            command.arg(work.path().join(dir));
+            command
+        };
+        succeed(&mut bucket.reach(site.command(&format!("backup --to {place}"))));
+        let archive = work.path().join("archive");
+        copy(&records, &archive);
+        succeed(&mut restore("first"));
+        put_back(&archive, &records).await;
+        crate::site::refuses(&mut restore("second"), "Give --generation");
+        succeed(restore("second").args(["--generation", "2"]));
+    }
+}
+
+#[tokio::test]
+async fn a_later_backup_does_not_vouch_for_records_that_were_put_back() {
+    let site = with_a_file().await;
+    site.run("backup --to sunday");
+    let archive = site.dir.path().join("archive");
+    copy(&records(&site), &archive);
+    site.run("restore --from sunday --dir first");
+    put_back(&archive, &records(&site)).await;
+
+    site.run("backup --to copy");
+    site.refuses("restore --from copy --dir second", "Give --generation");
+    assert_eq!(generation_of(&site, "rehearsal", "--generation 1 --force"), 1);
+    site.refuses("restore --from copy --dir second", "Give --generation");
+    // From here on the records are complete again.
+    assert_eq!(generation_of(&site, "second", "--generation 2"), 2);
+    assert_eq!(generation_of(&site, "third", ""), 3);
+}
+
+#[tokio::test]
+#[should_panic(expected = "two-places-repeat-tokens")]
+async fn restores_from_two_places_share_no_generation() {
+    let site = with_a_file().await;
+    let places = ["near", "far"];
+    places.iter().for_each(|place| _ = site.run(&format!("backup --to {place}/monday")));
+    // A restore may also refuse.
+    let [first, second] = places.map(|place| {
+        let restore = format!("restore --from {place}/monday --dir from-{place}");
+        site.command(&restore).output().unwrap();
+        let config = Config::load(site.dir.path().join(format!("from-{place}/cluster.toml")));
+        config.ok().map(|config| config.generation())
+    });
+    assert!(second.is_none() || second > first, "two-places-repeat-tokens: both have {first:?}");
+}
+
 #[tokio::test]
 async fn restores_that_race_get_a_generation_each() {
     let site = with_a_file().await;

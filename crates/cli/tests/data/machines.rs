@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::{env, fs};
 
-use gridlog_backup::{Grounds, Manifest, Place};
+use gridlog_backup::{GenerationChoice, Grounds, Manifest, Place, Reservation};
 use gridlog_client::{Cluster, Error, Namespace, admin};
 use gridlog_cluster::{CONFIG_FILE, Config, LocalCluster, Process, stock, terminate};
 use gridlog_node::Options;
@@ -105,7 +105,9 @@ async fn restore<S: StateMachine>(root: &Path, config: &mut Config) -> Result<()
     let place = Place::new(root.join("copy").to_str().unwrap()).unwrap();
     let manifest = Manifest::read(&place).await.unwrap();
     config.machine = MachineId::of::<S>();
-    manifest.bequeath(config, gridlog_protocol::Generation(1));
+    let reservation = Reservation::make(&place, &manifest, GenerationChoice::Next).await.unwrap();
+    manifest.bequeath(config, reservation.generation);
+    reservation.record(config.cluster).await.unwrap();
     let members: Vec<_> = config.first.nodes.values().collect();
     let (dir, progress) = (root.join("new"), ProgressBar::hidden());
     let restoring = gridlog_backup::restore::<S>(
@@ -114,7 +116,7 @@ async fn restore<S: StateMachine>(root: &Path, config: &mut Config) -> Result<()
         config,
         &members,
         &dir,
-        Grounds::Unrecorded,
+        Grounds::Recorded,
         &progress,
     );
     restoring.await.map(drop).map_err(|error| error.to_string())
