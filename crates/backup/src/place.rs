@@ -122,8 +122,8 @@ impl Place {
     /// were made, or their inode numbers if the file system keeps no such time.
     pub(crate) async fn location(&self, anchor: &str) -> Result<Option<String>, Error> {
         let path = format!("{}{}", self.root.name, self.path);
-        let stored = match self.store.head(&anchor.into()).await {
-            Ok(object) => object.last_modified.timestamp(),
+        let stored = match self.store.get(&anchor.into()).await {
+            Ok(object) => object.meta.last_modified.timestamp(),
             Err(object_store::Error::NotFound { .. }) => return Ok(None),
             Err(cause) => return Err(failed(&self.name, cause)),
         };
