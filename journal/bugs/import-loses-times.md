@@ -22,7 +22,8 @@ It is named and counted as dropped.
 
 ## The test
 
-`volumes_and_directories_get_their_times_wherever_the_listing_has_them` and
+`volumes_and_directories_get_their_times_wherever_the_listing_has_them`,
+`split_directories_take_their_listed_times` and
 `an_entry_whose_time_cannot_be_stored_is_imported_and_named` in `crates/cli/tests/commands/import.rs`.
 
 ## The cost

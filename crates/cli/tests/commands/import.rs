@@ -288,3 +288,17 @@ fn an_entry_whose_time_cannot_be_stored_is_imported_and_named() {
     let times = ["/v", "/v/old", "/v/zero", "/v/far"].map(|path| time_of(&shell, path));
     assert_eq!(times, [0, 0, 0, (1 << 53) - 1]);
 }
+
+#[test]
+fn split_directories_take_their_listed_times() {
+    let shell = Shell::with_cluster("--shards 2 --replicas 1 --lanes 1");
+    for line in ["split --pause", "mkdir /v", "mkdir /v/x", "split /v --at m", "split /v/x --at m"]
+    {
+        shell.run(line);
+    }
+    shell.write("list", "f 0 644 0 3 x/y\0d 0 700 5 2 x\0d 0 755 0 1 \0");
+    shell.run("import list --into /v");
+    assert_eq!(["/v", "/v/x", "/v/x/y"].map(|path| time_of(&shell, path)), [1000, 2000, 3000]);
+    assert_eq!(mode_and_owner(&shell, "/v/x"), [0o700, 5]);
+    shell.run("verify");
+}
