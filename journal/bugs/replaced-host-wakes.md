@@ -35,6 +35,8 @@ that it is **enrolled** in, in memory only. To **demote** it is to clear both, s
 8. **An election needs `Q` voters in some column, or else all the acceptors of most columns,** where the first column breaks a tie. As before, it
    also needs `R - Q + 1` voters or all the acceptors of each column.
 
+A node that asks the acceptors which log they are in applies rule 1 to their answers too. Seed 8006798 showed that it could otherwise leave a log that had just begun.
+
 No rule uses a clock. The code is in `roster.rs`, `grid.rs`, `acceptor/enrolment.rs` and `leader/election.rs` of `crates/protocol`.
 
 ### Why it is safe

@@ -30,7 +30,8 @@ pub fn quick() -> Vec<(&'static str, Scenario)> {
 /// These take minutes on many cores.
 pub fn large() -> Vec<(&'static str, Scenario)> {
     let grid = Scenario::grid;
-    let two_elections = |scenario: Scenario| scenario.ballots(3).faults_first().in_turns();
+    // With votes in every ballot, these do not fit.
+    let two_elections = |it: Scenario| it.ballots(3).faults_first().in_turns().voting_only_in(1);
     vec![
         ("twin-restart-3x1q2", majority(&[Replace(0), Restart(1)]).ballots(3)),
         ("twin-vouch-3x1q2", majority(&[Replace(0), VouchedRestart(1)]).ballots(3)),

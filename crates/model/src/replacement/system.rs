@@ -25,7 +25,7 @@ pub enum Action {
 }
 
 const SAFE: &str = "every promise is kept";
-const RECOVERED: &str = "after every fault, all seats vote in the last ballot";
+const RECOVERED: &str = "after every fault, all seats vote in the last ballot that has votes";
 
 impl Scenario {
     pub fn check(&self, threads: usize) -> Report<Action> {
@@ -176,7 +176,7 @@ impl Model for Scenario {
             Property::<Self>::always(SAFE, |_, state| state.broken.is_none()),
             // This guards against a design that is safe because it does nothing.
             Property::<Self>::sometimes(RECOVERED, |scenario, state| {
-                let voted = state[Ballot(scenario.ballots - 1)].voted;
+                let voted = state[scenario.busy.unwrap_or(Ballot(scenario.ballots - 1))].voted;
                 usize::from(state.faults) == scenario.faults.len()
                     && voted.len() == scenario.seats()
             }),

@@ -24,6 +24,8 @@ impl Acceptor {
             standing: self.standing,
             format: self.format,
             history,
+            name: self.name(),
+            roster: self.roster.clone(),
         }
     }
 

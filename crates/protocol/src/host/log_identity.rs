@@ -23,9 +23,10 @@ use std::collections::{BTreeMap, VecDeque};
 use super::{Host, ReplicaRole};
 use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
+use crate::roster::Roster;
 use crate::timeouts::log_inquiry_period;
 use crate::wire::message::{Envelope, LogInquiry, Message};
-use crate::{Context, FormatId, Grid, LogId, NodeId, Note, Ticket, Time};
+use crate::{Ballot, Context, FormatId, Grid, LogId, NodeId, Note, Ticket, Time};
 
 /// How many messages a node keeps while it finds out whether to join their log. That takes one
 /// round trip, and their senders would wait far longer before they sent them again.
@@ -56,18 +57,26 @@ struct Answer {
     standing: Standing,
     format: Option<FormatId>,
     history: DiskHistory,
+    name: Option<Ballot>,
+    roster: Roster,
 }
 
 impl Inquiry {
     /// Whether the acceptors that are in `log` could elect a leader by themselves. As in an election,
-    /// a disk counts as lost if any of them knows that it was formatted a second time.
+    /// a disk counts as lost if any of them knows that it was formatted a second time, and a process as
+    /// restarted if any knows that it was replaced.
     fn has_quorum_in(&self, log: Option<LogId>, grid: &Grid) -> bool {
         let in_log = self.answers.values().filter(|answer| answer.log == log);
         let standing = |node| {
             let answer = self.answers.get(&node).filter(|answer| answer.log == log)?;
             let is_second_format = answer.standing.relies_on_disk()
                 && in_log.clone().any(|peer| peer.history.contradicts(node, answer.format));
-            Some(if is_second_format { Standing::Lost } else { answer.standing })
+            let is_replaced = in_log.clone().any(|peer| peer.roster.name_of(node) > answer.name);
+            Some(match answer.standing {
+                _ if is_second_format => Standing::Lost,
+                Standing::Voter if is_replaced => Standing::Restarted,
+                reported => reported,
+            })
         };
         grid.is_election_quorum(standing)
     }
@@ -145,10 +154,12 @@ impl<R: ReplicaRole> Host<R> {
                 let Some(acceptor) = &self.acceptor else { return };
                 self.cx.send(from, Message::Log(acceptor.answer_log_inquiry(ticket)));
             }
-            LogInquiry::Answer { ticket, is_held, standing, format, history } => {
+            LogInquiry::Answer { ticket, is_held, standing, format, history, name, roster } => {
                 let open = self.discovery.inquiry.as_mut();
                 let Some(inquiry) = open.filter(|it| it.ticket == ticket) else { return };
-                inquiry.answers.insert(from, Answer { log, standing, format, history });
+                inquiry
+                    .answers
+                    .insert(from, Answer { log, standing, format, history, name, roster });
                 let is_settled = match self.cx.log {
                     None => is_held,
                     Some(_) => inquiry.has_quorum_in(log, &self.cx.membership.grid),

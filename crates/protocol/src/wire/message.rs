@@ -75,6 +75,8 @@ pub enum LogInquiry {
         standing: Standing,
         format: Option<FormatId>,
         history: DiskHistory,
+        name: Option<Ballot>,
+        roster: Roster,
     },
 }
 

@@ -2,8 +2,10 @@
 
 use gridlog_protocol::grid::Standing;
 use gridlog_protocol::wire::frontend::{Admin, Request};
-use gridlog_protocol::wire::message::{Found, Listing, Message, ToAcceptor, ToBatcher, ToLeader};
-use gridlog_protocol::{Epoch, Membership, Note, Slot, Ticket};
+use gridlog_protocol::wire::message::{
+    Envelope, Found, Listing, LogInquiry, Message, ToAcceptor, ToBatcher, ToLeader,
+};
+use gridlog_protocol::{Ballot, Epoch, Membership, Note, Slot, Ticket};
 
 use crate::harness::{Cluster, Disk, GRID, MAJORITY, Reply, Sent, Shape};
 
@@ -430,4 +432,24 @@ fn a_replica_asks_again_an_acceptor_whose_earlier_process_answered_in_a_later_ba
     c.heal();
     c.lose("r1 > r2");
     c.run_until("r2 has the write", |c| c.writes("r2") == ["old", "new"]);
+}
+
+/// An acceptor that missed the log's beginning, and an old process from before it, are in no log.
+#[test]
+fn an_old_process_does_not_help_to_lead_a_node_out_of_its_log() {
+    for is_replaced in [false, true] {
+        let mut c = after_one_write(MAJORITY);
+        c.hold("a > p1 Log");
+        let in_no_log = |message| Envelope { log: None, epoch: Epoch(0), message };
+        c.deliver(Sent::new("b1", "p1", in_no_log(Message::Hello)));
+        let (a1, asked) = (c.id("a1"), c.sent("a1,a3 > p1 Log"));
+        for Sent { from, envelope: Envelope { mut message, .. }, .. } in asked {
+            let Message::Log(LogInquiry::Answer { roster, .. }) = &mut message else { panic!() };
+            if is_replaced && from == "a3" {
+                roster.enter(a1, Ballot { round: 99, ..Ballot::default() });
+            }
+            c.deliver(Sent::new(&from, "p1", in_no_log(message)));
+        }
+        assert_eq!(c.log_id("p1").is_some(), is_replaced);
+    }
 }

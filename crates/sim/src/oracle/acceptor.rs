@@ -140,7 +140,11 @@ impl AcceptorAudit {
 
     pub fn on_received(&mut self, message: &Message) {
         if let Message::Found(Role::Acceptor, Found::Votes { votes, .. }) = message {
-            self.copies.extend(votes.iter().map(|vote| (vote.slot, vote.ballot)));
+            let is_cast = |vote: &Vote| {
+                self.unsynced.iter().any(|(_, it)| matches!(it, Record::Vote(own) if own == vote))
+            };
+            let copies = votes.iter().filter(|vote| !is_cast(vote));
+            self.copies.extend(copies.map(|vote| (vote.slot, vote.ballot)));
         }
     }
 
