@@ -73,6 +73,11 @@ Six other cases were cut down after 200 s or 12 GB: reads on six acceptors (two 
 on three rows, three ballots with `Q = 3`, and two ballots in a grown grid. Symmetry between the
 acceptors of a column is not used yet, and is the obvious next reduction.
 
+## Second processes
+
+[Fencing replaced acceptors](bugs/replaced-host-wakes.md) added a second model, `replacement`, whose cases are named `twin`. The main model still has one process for each seat and no rosters. Its reads use
+the smaller quorum that is enough there, which covers the real one.
+
 ## The short path
 
 [The short write path](short-write-path.md) added nine cases, named `short-`, and six defences. Counting announced votes on the

@@ -101,7 +101,11 @@ In each case two histories look the same to every node that must act, and they c
 - `crates/model/src/replacement` exhausts small grids, finds a broken promise without each of 16 rules, and finds the first two cases of the section above.
 - The planted bugs under "Replaced processes" in `mutants/mutants.toml` each take out one rule.
 
-MEASURED
+With the planted bug `no-rosters`, nine scripts failed, and so did all of the first 90 seeds of `--replacements`, four of them on agreement. With the fix, 3,000 such seeds passed. On real processes, the read beside
+the old machine is now refused, so is the write, and no acknowledged file is missing afterwards.
+
+The model does not exhaust everything. With two old processes and two elections it fits only if the elections take turns and one ballot gets votes: 1,819,031 states for a row of 2 × 2, and 3,892,515 for 4 × 1. Without
+those limits the first was stopped after 15 minutes, with nothing found. So rule 8 rests mostly on the argument and the simulator. The model also leaves out several slots, trimming, unsynced writes and reshaping.
 
 ## The cost
 
