@@ -2,7 +2,7 @@
 
 use gridlog_protocol::wire::message::{Message, ToLeader};
 use gridlog_protocol::{NodeId, Slot};
-use gridlog_replica::{Event, Job};
+use gridlog_replica::{Event, Job, Task};
 
 use super::{Verdict, require};
 
@@ -30,6 +30,8 @@ impl ReplicaAudit {
     pub fn on_job(&mut self, node: NodeId, job: &Job, in_earlier_log: bool) -> Verdict {
         let may_empty = match job {
             Job::Wipe | Job::WipeSnapshots => true,
+            // Only a replica of a vacant shard does this, so it holds no partition.
+            Job::Migration(Task::StartFrom(_)) => true,
             Job::Plan { placed_at, .. } => *placed_at > Slot::default(),
             _ => return Ok(()),
         };
