@@ -27,7 +27,7 @@ the record goes on.
 
 Two cases cannot be seen from the records. A prefix of a bucket may be put back from a copy under the same
 name. And one cluster may be backed up to two places, each with its own true records. `docs/backup.md` names
-both.
+both, and they are open as `two-places-repeat-tokens`. `format-repeats-a-restore` was a further way, and is fixed.
 
 ## The test
 

@@ -173,6 +173,12 @@ pub enum Error {
          docs/backup.md)"
     )]
     LaterWrites { replica: String, slot: Slot },
+    #[error(
+        "{replica} has applied slot {applied}, but its shard is saved only up to slot {saved}, so \
+         the backup could lack acknowledged writes. Do not stop that replica. If its disk is full, \
+         make room and try again, or give those writes up with --allow-dropped"
+    )]
+    Unsaved { replica: String, saved: Slot, applied: Slot },
     #[error("say with --log which log to back up; the running replicas have: {0}")]
     WhichLog(String),
     #[error(transparent)]

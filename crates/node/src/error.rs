@@ -27,6 +27,12 @@ pub enum NodeError {
          A node that joins later needs no format"
     )]
     NotFirst(String),
+    #[error(
+        "will not format {0}: this cluster begins from a backup, and formatting could repeat IDs \
+         and fencing tokens. At a host's first start, run `gridlog restore --data`. If the node \
+         has lost its disk, start it without formatting"
+    )]
+    MustBeRestored(String),
     #[error("this node's configuration does not match its peers': {0}")]
     Mismatch(gridlog_client::admin::Error),
     #[error(

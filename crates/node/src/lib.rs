@@ -90,10 +90,14 @@ impl Options {
 /// Prepares the folder of a node that has never run. Only this makes a voter out of an empty disk,
 /// so it must never be used to replace a lost one: an acceptor must pass [`check_first_start`].
 pub fn format(config: &Config, options: &Options) -> Result<FirstStart, NodeError> {
+    // Only a restore can tell whether this configuration has given out IDs and tokens before.
+    if config.restored.is_some() {
+        return Err(NodeError::MustBeRestored(options.name.clone()));
+    }
     format_with(config, options, None)
 }
 
-/// As [`format`], and moves in a replica's `checkpoint`: a folder on the same file system.
+/// As [`format`], but for a restore. It moves in a replica's `checkpoint`: a folder on the same file system.
 pub fn format_with(
     config: &Config,
     options: &Options,

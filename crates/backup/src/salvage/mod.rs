@@ -35,12 +35,12 @@ pub struct Salvage<'a> {
     pub extent: Extent,
     /// The names of replicas that are neither waited for nor copied.
     pub without: &'a [String],
-    /// Whether the backup may lack writes that a running replica has on its disk.
+    /// Whether the backup may lack writes that a running replica has.
     pub may_drop_writes: bool,
-    /// How long a replica may be silent.
+    /// How long a replica may be silent, or take to save the writes that it has applied.
     pub patience: Duration,
-    /// Is told the name of each replica that is waited for.
-    pub on_loading: &'a dyn Fn(&str),
+    /// Is told the name of each replica that is waited for, and what it has yet to do.
+    pub on_waiting: &'a dyn Fn(&str, &str),
 }
 
 /// How far to copy the shards.
@@ -75,7 +75,7 @@ pub async fn salvage(
     let replicas = Replicas::find(config, cluster, order).await?;
     let (&Salvage { extent, patience, .. }, &Replicas { log, ref last, ref found }) =
         (order, &replicas);
-    let ends = find_ends(found, last, log)?;
+    let ends = find_ends(&replicas)?;
     let goals = match extent {
         Extent::EndOfEachShard => ends.clone(),
         Extent::CommonSlot => {
@@ -108,8 +108,9 @@ async fn check_nothing_dropped(
         let best = sources(found, (shard, goal), extent, last).first().map(|node| &found[node]);
         let copied = best.map_or(goal, |best| best.newest_file.max(goal));
         for (&node, replica) in found.iter().filter(|(_, it)| it.shard == shard) {
-            let is_ahead_of_journal = replica.newest_file > replica.end(last).max(copied);
-            if is_ahead_of_journal || replicas.has_writes_after(cluster, node, goal).await? {
+            let end = replica.end(last);
+            let is_ahead_of_journal = replica.newest_file > end.max(copied);
+            if is_ahead_of_journal || replicas.has_writes_between(cluster, node, goal, end).await? {
                 return Err(Error::LaterWrites { replica: last.name_of(node).into(), slot: goal });
             }
         }
@@ -118,17 +119,12 @@ async fn check_nothing_dropped(
 }
 
 /// The furthest slot of each shard that holds partitions.
-fn find_ends(
-    replicas: &BTreeMap<NodeId, Found>,
-    last: &Membership,
-    log: LogId,
-) -> Result<BTreeMap<ShardId, Slot>, Error> {
+fn find_ends(replicas: &Replicas) -> Result<BTreeMap<ShardId, Slot>, Error> {
     let end_of = |shard| {
-        let end = replicas.values().filter(|it| it.shard == shard).map(|it| it.end(last)).max();
-        let why = format!("no running replica has it from log {log}");
-        Ok((shard, end.ok_or(Error::Stalled { shard, why })?))
+        let why = format!("no running replica has it from log {}", replicas.log);
+        Ok((shard, replicas.end_of(shard).ok_or(Error::Stalled { shard, why })?))
     };
-    last.placement.map.shards().map(end_of).collect()
+    replicas.last.placement.map.shards().map(end_of).collect()
 }
 
 /// The last slot to which some replica of every shard can be restored.

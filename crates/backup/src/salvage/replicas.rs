@@ -1,7 +1,8 @@
 //! Finds the replicas to copy, and accounts for every one that cannot be copied.
 //!
 //! Any replica may be the only one with the latest writes. So one that is loading is waited for, and
-//! one that is down, damaged or diverged stops the backup unless the operator does without it.
+//! one that is down, damaged or diverged stops the backup unless the operator does without it. A
+//! replica acknowledges a write before it saves it, so that is waited for too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -104,18 +105,69 @@ impl Replicas {
         }
         let log = log?;
         found.retain(|_, replica| replica.log == log);
-        Ok(Replicas { log, last, found })
+        let mut replicas = Replicas { log, last, found };
+        replicas.wait_until_saved(cluster, order).await?;
+        Ok(replicas)
     }
 
-    /// Whether `node` has a write after `slot`, or may have one that its journal does not show.
-    pub async fn has_writes_after(
+    /// The furthest slot that any replica of `shard` has saved.
+    pub fn end_of(&self, shard: ShardId) -> Option<Slot> {
+        self.found.values().filter(|it| it.shard == shard).map(|it| it.end(&self.last)).max()
+    }
+
+    /// Waits until every write that a replica has applied by now is on some replica's disk.
+    async fn wait_until_saved(
+        &mut self,
+        cluster: &Cluster,
+        order: &Salvage<'_>,
+    ) -> Result<(), Error> {
+        let (began, at_first) = (Instant::now(), self.found.clone());
+        for (&node, &Found { shard, applied, .. }) in &at_first {
+            let mut has_told = false;
+            while let Some(saved) = self.end_of(shard).filter(|&saved| saved < applied)
+                && self.has_writes_between(cluster, node, saved, applied).await?
+            {
+                let replica = self.last.name_of(node);
+                if began.elapsed() >= order.patience {
+                    if order.may_drop_writes {
+                        break;
+                    }
+                    return Err(Error::Unsaved { replica: replica.into(), saved, applied });
+                }
+                if !std::mem::replace(&mut has_told, true) {
+                    (order.on_waiting)(replica, "save its latest writes");
+                }
+                sleep(PAUSE).await;
+                self.ask_again(cluster, order).await;
+            }
+        }
+        // The other shards' slots without writes count towards the slot that all have.
+        self.ask_again(cluster, order).await;
+        Ok(())
+    }
+
+    /// Keeps the earlier report of a replica that can no longer be copied.
+    async fn ask_again(&mut self, cluster: &Cluster, order: &Salvage<'_>) {
+        let reports = self.found.keys().map(|&node| report_of(cluster, &self.last, node, order));
+        let reports = join_all(reports).await;
+        for (earlier, report) in self.found.values_mut().zip(reports) {
+            if let Ok((Report { holding: Holding::Log(found), .. }, _)) = report
+                && found.log == self.log
+            {
+                *earlier = found;
+            }
+        }
+    }
+
+    /// Whether `node` has a write in these slots, or may have one that its journal does not show.
+    pub async fn has_writes_between(
         &self,
         cluster: &Cluster,
         node: NodeId,
         mut after: Slot,
+        through: Slot,
     ) -> Result<bool, Error> {
         let replica = &self.found[&node];
-        let through = replica.end(&self.last);
         let mut reader = ReplicaReader::call(cluster, &self.last, node).await?;
         while after < through {
             let values = match reader.ask(Question::Between { after, through }).await? {
@@ -185,7 +237,7 @@ async fn ask(cluster: &Cluster, known: &Membership, node: NodeId, order: &Salvag
         match report_of(cluster, known, node, order).await {
             Ok((_, true)) if is_wanted => {
                 if !std::mem::replace(&mut has_told, true) {
-                    (order.on_loading)(name);
+                    (order.on_waiting)(name, "load");
                 }
                 heard = Instant::now();
             }

@@ -79,7 +79,7 @@ async fn from_replicas(
         without: &args.without,
         may_drop_writes: args.allow_dropped,
         patience: args.timeout,
-        on_loading: &|name| progress.suspend(|| eprintln!("waiting for {name} to load")),
+        on_waiting: &|name, deed| progress.suspend(|| eprintln!("waiting for {name} to {deed}")),
     };
     let Salvaged { manifest, log, replicas, ends } =
         salvage(config, cluster, &order, place, progress).await?;

@@ -130,6 +130,19 @@ fn init_from_copy(site: &Site) -> impl Fn(&str) -> String {
 }
 
 #[tokio::test]
+async fn formatting_is_no_way_around_the_record_of_restored_acceptors() {
+    let site = with_a_file().await;
+    site.run("backup --to copy");
+    let restore = init_from_copy(&site)("copy");
+    let format = "format --config cluster.toml --name node-0 --data disks/node-0";
+    site.refuses(format, "gridlog restore --data");
+    site.run(&restore);
+    fs::remove_dir_all(site.dir.path().join("disks")).unwrap();
+    site.refuses(format, "could repeat IDs and fencing tokens");
+    assert!(!site.dir.path().join("disks").exists());
+}
+
+#[tokio::test]
 async fn a_configuration_is_not_restored_after_a_later_restore() {
     let site = with_a_file().await;
     site.run("backup --to copy");

@@ -1,7 +1,8 @@
-//! A backup from replicas has every write that is on their disks, or else fails.
+//! A backup from replicas has every write that they have, or else fails.
 
 use std::fs;
 
+use gridlog_backup::{Manifest, Place};
 use gridlog_client::admin::Survey;
 use gridlog_cluster::Layout;
 use gridlog_metadata::api::partition_of;
@@ -166,4 +167,19 @@ async fn later_slots_without_writes_need_no_consent() {
     site.nodes.kill_all();
     start_and_load(&mut site, &["replica-0-0", "replica-1-0"]).await;
     site.run(BACKUP);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_write_that_has_just_been_acknowledged_is_waited_for() {
+    let site = Site::with_long_journals(&Layout { replicas: Some(1), ..sharded(1) }).await;
+    // A replica saves a few times a second, so one try could pass by luck.
+    for number in 0..8 {
+        site.files.mkdir(&format!("/v{number}")).await.unwrap();
+        let applied = site.wait_for("a replica", |it| replicas(it).map(|it| it.applied).max());
+        let (applied, name) = (applied.await, format!("saved-{number}"));
+        site.run(&format!("backup --from-replicas --to {name}"));
+        let place = Place::new(site.dir.path().join(name).to_str().unwrap()).unwrap();
+        let slot = Manifest::read(&place).await.unwrap().slot;
+        assert!(slot >= applied, "the backup is of slot {slot}, and {applied} had been applied");
+    }
 }
