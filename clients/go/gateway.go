@@ -17,6 +17,8 @@ import (
 	"gridlog/pb"
 )
 
+const errorTrailer = "gridlog-error"
+
 type gateway struct {
 	address string
 	options []grpc.DialOption
@@ -99,8 +101,20 @@ func attempt[Q, A any](ctx context.Context, g *gateway, method rpc[Q, A], reques
 	l := g.borrow()
 	defer g.giveBack(l)
 	ctx, wasSent := trackSending(g.cluster.naming(ctx))
-	var trailer metadata.MD
-	answer, err := method(pb.NewNamespaceClient(l), ctx, request, grpc.Trailer(&trailer))
+	var header, trailer metadata.MD
+	answer, err := method(pb.NewNamespaceClient(l), ctx, request, grpc.Header(&header), grpc.Trailer(&trailer))
+	// A gateway that is too old to refuse the call shows itself by naming no cluster. It has run no
+	// write, since it knows none of this client's sessions.
+	id := clusterIn(header)
+	if id == unnamed && err != nil {
+		id = clusterIn(trailer)
+	}
+	// After a passing failure, the next call begins with a health check.
+	names := trailer.Get(errorTrailer)
+	isFinal := err == nil || len(names) > 0 && !Code(names[0]).isPassing()
+	if isFinal && !g.cluster.isOwn(id) {
+		return none, ErrOtherCluster, g.servesOther(id)
+	}
 	if err == nil {
 		return answer, "", nil
 	}
@@ -108,9 +122,13 @@ func attempt[Q, A any](ctx context.Context, g *gateway, method rpc[Q, A], reques
 	return none, code, why
 }
 
+func (g *gateway) servesOther(id string) error {
+	return fmt.Errorf("%s serves another cluster, %s", g.address, id)
+}
+
 func (g *gateway) verdict(l *link, trailer metadata.MD, err error, wasSent bool) (Code, error) {
 	failure := status.Convert(err)
-	if names := trailer.Get("gridlog-error"); len(names) == 1 {
+	if names := trailer.Get(errorTrailer); len(names) == 1 {
 		if Code(names[0]) != ErrOtherCluster {
 			g.cluster.refusals.Add(1)
 		}
@@ -147,7 +165,7 @@ func (g *gateway) check(ctx context.Context) (Code, error) {
 		}
 		return ErrUnavailable, fmt.Errorf("%s: %w", g.address, err)
 	case (isServing || g.cluster.id.Load() != nil) && !g.cluster.isOwn(id):
-		return ErrOtherCluster, fmt.Errorf("%s serves another cluster, %s", g.address, id)
+		return ErrOtherCluster, g.servesOther(id)
 	case !isServing:
 		g.cluster.refusals.Add(1)
 		return ErrUnavailable, fmt.Errorf("%s is stopping, or cut off from the cluster", g.address)

@@ -11,8 +11,14 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"gridlog"
+	"gridlog/pb"
 )
 
 // eventuallyRefused allows for a busy machine, where the time may be up before a gateway has answered.
@@ -56,6 +62,49 @@ func TestAClientPassesOverAnotherClustersGatewayEvenIfThatAnswersFirst(t *testin
 
 	config.Cluster = "production"
 	equal(t, failure(gridlog.New(config)) != nil, true)
+}
+
+// An oldGateway neither names its cluster, nor reads the name in a call.
+type oldGateway struct {
+	pb.UnimplementedNamespaceServer
+}
+
+func (oldGateway) OpenSession(context.Context, *pb.OpenSessionRequest) (*pb.OpenSessionResponse, error) {
+	return &pb.OpenSessionResponse{Client: 1, IdleMs: 60_000, Remembered: 1024}, nil
+}
+
+func (oldGateway) Create(context.Context, *pb.CreateRequest) (*pb.CreateResponse, error) {
+	return &pb.CreateResponse{Id: 1}, nil
+}
+
+func (oldGateway) Stat(ctx context.Context, _ *pb.StatRequest) (*pb.StatResponse, error) {
+	grpc.SetTrailer(ctx, metadata.Pairs("gridlog-error", "not_found"))
+	return nil, status.Error(codes.NotFound, "not_found: there is no such name")
+}
+
+func (oldGateway) Watch(_ *pb.WatchRequest, stream pb.Namespace_WatchServer) error {
+	return stream.Send(&pb.WatchResponse{})
+}
+
+func TestAGatewayThatIsTooOldToRefuseTheClientIsNotBelieved(t *testing.T) {
+	own := startWithoutTLS(t, "", "--plain")
+	config := gridlog.Config{Gateways: own.addresses, Timeout: long}
+	writer, reader, watcher := own.clientWith(config), own.clientWith(config), own.clientWith(config)
+	for _, client := range []*gridlog.Client{writer, reader, watcher} {
+		must(client.Stat(t.Context(), "/acme"))(t)
+	}
+
+	// gRPC dials again by itself, so the next call of each comes with no health check before it.
+	check(t, own.gateways[0].Kill())
+	must(own.gateways[0].Wait())(t)
+	old := grpc.NewServer()
+	pb.RegisterNamespaceServer(old, oldGateway{})
+	grpc_health_v1.RegisterHealthServer(old, health.NewServer())
+	go old.Serve(must(net.Listen("tcp", own.addresses[0]))(t))
+	t.Cleanup(old.Stop)
+	eventuallyRefused(t, func(ctx context.Context) error { return failure(reader.Stat(ctx, file)) })
+	eventuallyRefused(t, func(ctx context.Context) error { return failure(watcher.Watch(ctx, file)) })
+	eventuallyRefused(t, func(ctx context.Context) error { return failure(writer.Create(ctx, file, none)) })
 }
 
 // A forgettable connection drops all that it is sent once the network has forgotten it.

@@ -116,9 +116,21 @@ func (w *Watch) follow(
 func firstResponse(
 	gateway pb.NamespaceClient, ctx context.Context, request *pb.WatchRequest, options ...grpc.CallOption,
 ) (*pb.WatchResponse, error) {
-	stream, err := gateway.Watch(ctx, request, options...)
+	stream, err := gateway.Watch(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	return stream.Recv()
+	response, err := stream.Recv()
+	// gRPC would fill these in only when the stream ends.
+	for _, option := range options {
+		switch option := option.(type) {
+		case grpc.HeaderCallOption:
+			*option.HeaderAddr, _ = stream.Header()
+		case grpc.TrailerCallOption:
+			if err != nil {
+				*option.TrailerAddr = stream.Trailer()
+			}
+		}
+	}
+	return response, err
 }

@@ -12,6 +12,11 @@ gRPC dials again unnoticed. A client can also be given the ID. It reports `other
 cluster has spoken during the call, and an earlier attempt in doubt still makes a write `unknown`. A gateway that is too
 old to give an ID counts as a cluster of its own.
 
+An independent review found that such an old gateway was noticed only by the health check. If gRPC dialled it unnoticed, it
+ignored the header, answered reads, and opened a session whose writes it then acknowledged. So both clients now also compare
+the ID in every answer, and in a stream's first. No write can have run there, since that takes a session of its cluster. The
+tests are `test_a_gateway_that_is_too_old_to_refuse_the_client_is_not_believed` and its like in Go.
+
 **Tests.** `clients/python/tests/test_clusters.py`, `TestAnotherClustersGatewayAtTheSameAddressIsSentNothing` and
 `TestAClientPassesOverAnotherClustersGatewayEvenIfThatAnswersFirst`.
 

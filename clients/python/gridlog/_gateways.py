@@ -4,7 +4,7 @@ import math
 import random
 import re
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -122,19 +122,37 @@ class Gateway:
                 raise
             raise Closed("the client is closed") from error
         is_serving = report.status == health_pb2.HealthCheckResponse.SERVING
-        name = dict(call.initial_metadata() or ()).get(CLUSTER_HEADER, UNNAMED)
-        if (is_serving or self._cluster.headers()) and not self._cluster.is_own(name):
-            raise errors.OtherCluster(f"{self.address} serves another cluster, {name}")
+        may_compare = is_serving or self._cluster.headers()
+        if may_compare and (stranger := self._as_stranger(call.initial_metadata())):
+            raise stranger
         if not is_serving:
             self._cluster.refused_at = time.monotonic()
             raise errors.Unavailable(f"{self.address} is stopping, or cut off from the cluster")
         self.answering = True
 
     def send(self, method: str, request, timeout: float | None):
-        """Returns the answer or the stream. A gateway of another cluster refuses the call."""
+        """Returns the stream. A gateway of another cluster refuses the call."""
         return getattr(self.stub, method)(
             request, timeout=timeout, metadata=self._cluster.headers()
         )
+
+    def _ask(self, method: str, request, timeout: float):
+        """Returns the answer, or a stream's first message, and the call."""
+        if method == "Watch":
+            stream = self.send(method, request, timeout)
+            return next(stream), stream
+        unary = getattr(self.stub, method)
+        return unary.with_call(request, timeout=timeout, metadata=self._cluster.headers())
+
+    def _as_stranger(self, headers) -> errors.OtherCluster | None:
+        """A gateway that is too old to refuse a call shows itself by naming no cluster.
+
+        It has run no write, since it knows none of this client's sessions.
+        """
+        name = dict(headers or ()).get(CLUSTER_HEADER, UNNAMED)
+        if self._cluster.is_own(name):
+            return None
+        return errors.OtherCluster(f"{self.address} serves another cluster, {name}")
 
     def attempt(self, method: str, request, deadline: float):
         """One call, or a stream's first message. What it raises speaks for this attempt alone."""
@@ -142,8 +160,10 @@ class Gateway:
         try:
             if (timeout := deadline - time.monotonic()) <= 0:
                 raise errors.Unavailable("there was no time left to send it")
-            answer = self.send(method, request, timeout)
-            return next(answer) if isinstance(answer, Iterator) else answer
+            answer, call = self._ask(method, request, timeout)
+            if stranger := self._as_stranger(call.initial_metadata()):
+                raise stranger
+            return answer
         except grpc.RpcError as error:
             raise self.verdict(error) from error
         except ValueError as error:
@@ -153,7 +173,10 @@ class Gateway:
             raise errors.Unknown("the client was closed during the call") from error
 
     def verdict(self, error: grpc.RpcError) -> errors.Error:
-        if name := dict(error.trailing_metadata() or ()).get("gridlog-error"):
+        trailers = dict(error.trailing_metadata() or ())
+        if name := trailers.get("gridlog-error"):
+            if stranger := self._as_stranger(dict(error.initial_metadata() or ()) | trailers):
+                return stranger
             kind = errors.BY_NAME.get(name, errors.NoEffect)
             if kind is not errors.OtherCluster:
                 self._cluster.refused_at = time.monotonic()

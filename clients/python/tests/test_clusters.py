@@ -1,12 +1,17 @@
 """A client stays with one cluster."""
 
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 
+import grpc
 import pytest
 from conftest import LONG, eventually
+from grpc_health.v1 import health, health_pb2_grpc
 
 import gridlog
 from gridlog import errors
+from gridlog.v1 import namespace_pb2 as pb
+from gridlog.v1 import namespace_pb2_grpc
 
 
 def eventually_refused(call, *args):
@@ -46,3 +51,43 @@ def test_a_client_passes_over_another_clusters_gateway_even_if_that_answers_firs
         files.create("/acme/first")
     assert "first" in own.run("ls", "/acme")
     pytest.raises(ValueError, gridlog.Client, own.addresses, cluster="production")
+
+
+class OldGateway(namespace_pb2_grpc.NamespaceServicer):
+    """It neither names its cluster, nor reads the name in a call."""
+
+    def OpenSession(self, request, context):
+        return pb.OpenSessionResponse(client=1, idle_ms=60_000, remembered=1024)
+
+    def Create(self, request, context):
+        return pb.CreateResponse(id=1)
+
+    def Stat(self, request, context):
+        context.set_trailing_metadata([("gridlog-error", "not_found")])
+        context.abort(grpc.StatusCode.NOT_FOUND, "not_found: there is no such name")
+
+    def Watch(self, request, context):
+        yield pb.WatchResponse()
+
+
+def test_a_gateway_that_is_too_old_to_refuse_the_client_is_not_believed(new_cluster):
+    own = new_cluster("--plain")
+    files = gridlog.Client(own.addresses, timeout=LONG)
+    files.stat("/acme")
+    files.timeout = 1
+
+    own.gateways[0].kill()
+    own.gateways[0].wait()
+    old = grpc.server(ThreadPoolExecutor())
+    namespace_pb2_grpc.add_NamespaceServicer_to_server(OldGateway(), old)
+    health_pb2_grpc.add_HealthServicer_to_server(health.HealthServicer(), old)
+    old.add_insecure_port(own.addresses[0])
+    old.start()
+    try:
+        eventually_refused(files.stat, "/acme")
+        for call in [files.stat, files.watch, files.create]:
+            # As when gRPC has dialled again between two calls, and no health check is due.
+            files._gateways.current().answering = True
+            eventually_refused(call, "/acme/astray")
+    finally:
+        old.stop(None).wait()
