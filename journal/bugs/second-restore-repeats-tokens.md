@@ -25,8 +25,9 @@ it finds the record that `init --restore` made for this very configuration, and 
 `--unrecorded` is the operator's word in place of those. Of two restores that race, only the one that creates
 the record goes on.
 
-An independent review found further ways. `records-put-back-repeat-tokens` is fixed, and
-`two-places-repeat-tokens` is open.
+One cluster may be backed up to two places, each with its own true records. That is open, as
+`two-places-repeat-tokens`. `format-repeats-a-restore` and `records-put-back-repeat-tokens` were further ways,
+and are fixed.
 
 ## The test
 

@@ -1,30 +1,26 @@
-# two-places-repeat-tokens
-
-This bug is open.
+# two-places-repeat-tokens (open)
 
 ## How it showed
 
-One cluster is backed up to `near/monday` and to `far/monday`, and each is restored. Both restores choose
-generation 1 and exit 0, so the two clusters give out the same IDs and fencing tokens. The same follows if the
-records are deleted and the cluster is backed up again, or if their file system is rolled back to a snapshot.
+A cluster was backed up to `backups/monday/gridlog` and to `backups/tuesday/gridlog`. Both were restored, and both
+restores exited 0 and chose generation 1. Their first fencing tokens were 281474976710661 and then 281474976710660.
 
 ## The cause
 
-Each place has its own records, which are true but know nothing of the other's.
+The records of generations lie beside a backup, so these two have a folder of records each. Each folder is an original,
+and neither knows of the other.
 
-## What a fix can and cannot do
+## The fix that is left to try
 
-No check of the records can close it. Suppose that `far` is out of reach while `near` is written and restored,
-which is the point of a second place. Then `far` holds the same bytes whether or not that restore happened. A
-restore that goes by those bytes does the same in both cases: it repeats the generation, or it asks for one even
-in the ordinary case of one place and one restore. A clock cannot choose among 32 generations either.
+The records alone cannot show this, and to demand `--generation` of every restore would only move the guess to the
+operator. All that the two backups share is the cluster. So it would have to remember, in its log, where its first backup's
+records are, and hand that on to clusters that are restored from it. Every later backup would name that place, and a
+restore that cannot use it would ask for `--generation`. That changes the log's format, and is not built. It would also
+miss a restore from the first place that follows one which could not reach that place.
 
-One narrowing is left to try. The cluster could remember in its log where it has been backed up. Every backup
-but those of the first place would then ask for `--generation`, or consult the first place's records. That
-needs a new kind of record in the log, which a backup from replicas could not write. It would still miss a
-restore from the first place that follows one from the second.
+Records that are deleted, and then made anew by a later backup, are a second place under the first one's name. Records that
+are rolled back with a snapshot of their file system hold the same bytes as before the restore, so no check can find that.
 
 ## The test
 
-`restores_from_two_places_share_no_generation` in `crates/cli/tests/data/generations.rs`, which is expected to
-fail.
+The case of this name in the fault suite, which is expected to fail.

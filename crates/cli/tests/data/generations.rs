@@ -130,6 +130,19 @@ fn init_from_copy(site: &Site) -> impl Fn(&str) -> String {
 }
 
 #[tokio::test]
+async fn formatting_is_no_way_around_the_record_of_restored_acceptors() {
+    let site = with_a_file().await;
+    site.run("backup --to copy");
+    let restore = init_from_copy(&site)("copy");
+    let format = "format --config cluster.toml --name node-0 --data disks/node-0";
+    site.refuses(format, "gridlog restore --data");
+    site.run(&restore);
+    fs::remove_dir_all(site.dir.path().join("disks")).unwrap();
+    site.refuses(format, "could repeat IDs and fencing tokens");
+    assert!(!site.dir.path().join("disks").exists());
+}
+
+#[tokio::test]
 async fn a_configuration_is_not_restored_after_a_later_restore() {
     let site = with_a_file().await;
     site.run("backup --to copy");
@@ -230,22 +243,6 @@ async fn a_later_backup_does_not_vouch_for_records_that_were_put_back() {
     // From here on the records are complete again.
     assert_eq!(generation_of(&site, "second", "--generation 2"), 2);
     assert_eq!(generation_of(&site, "third", ""), 3);
-}
-
-#[tokio::test]
-#[should_panic(expected = "two-places-repeat-tokens")]
-async fn restores_from_two_places_share_no_generation() {
-    let site = with_a_file().await;
-    let places = ["near", "far"];
-    places.iter().for_each(|place| _ = site.run(&format!("backup --to {place}/monday")));
-    // A restore may also refuse.
-    let [first, second] = places.map(|place| {
-        let restore = format!("restore --from {place}/monday --dir from-{place}");
-        site.command(&restore).output().unwrap();
-        let config = Config::load(site.dir.path().join(format!("from-{place}/cluster.toml")));
-        config.ok().map(|config| config.generation())
-    });
-    assert!(second.is_none() || second > first, "two-places-repeat-tokens: both have {first:?}");
 }
 
 #[tokio::test]
