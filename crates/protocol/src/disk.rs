@@ -10,7 +10,7 @@ use crate::wire::message::Progress;
 use crate::wire::vote::{Vote, VoteHeader};
 use crate::{Ballot, FormatId, Incarnation, LogId, Membership, Slot, Ticket};
 
-/// What a disk that has reported itself full should still be able to take.
+/// What a disk that has reported itself exhausted should still be able to take.
 pub const RESERVE_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,8 +52,10 @@ pub enum DiskEvent {
     /// This write and all before it are durable.
     Synced(Ticket),
     Loaded(Ticket, Vec<Vote>),
-    /// The disk is nearly full, or no longer is. While it is, room remains for small records.
+    /// The log may grow no further, or may again. Room remains to finish what is under way.
     Full(bool),
+    /// A full disk has only [`RESERVE_BYTES`] left for the log, or has more again.
+    Exhausted(bool),
 }
 
 /// What an acceptor's disk held when its process started.

@@ -4,6 +4,7 @@
 //! proposal above a chosen one carries the chosen value, whoever happens to report it.
 
 use super::ledger::Ledger;
+use super::space::Space;
 use crate::disk::Record;
 use crate::survey::{Download, Expect, ReadAhead, Survey};
 use crate::timeouts::listing_silence;
@@ -40,10 +41,20 @@ impl CatchUp {
         CatchUp { goal, stage: Stage::Surveying(survey) }
     }
 
-    pub fn on_found(&mut self, from: NodeId, found: Found, ledger: &mut Ledger, cx: &mut Context) {
+    pub fn on_found(
+        &mut self,
+        from: NodeId,
+        found: Found,
+        ledger: &mut Ledger,
+        space: &mut Space,
+        cx: &mut Context,
+    ) {
         match (&mut self.stage, found) {
             (Stage::Surveying(survey), Found::Listing(page)) => survey.on_listing(from, page, cx),
             (Stage::Downloading(download), Found::Votes { ticket, votes }) => {
+                if !space.admits_copies(&votes, ledger.progress().trimmed) {
+                    return;
+                }
                 for vote in download.on_votes(from, ticket, votes, cx) {
                     cx.note(Note::VotesCopied);
                     ledger.vote(vote);
@@ -58,7 +69,7 @@ impl CatchUp {
         &mut self,
         ledger: &mut Ledger,
         voter_in: Option<Ballot>,
-        full: bool,
+        space: &Space,
         cx: &mut Context,
     ) -> Option<Outcome> {
         if let Stage::Surveying(survey) = &mut self.stage {
@@ -81,7 +92,10 @@ impl CatchUp {
             // What has been trimmed since the survey is safe on the replicas.
             download.skip_through(ledger.progress().trimmed);
             if !download.is_complete() {
-                if !full && !ledger.is_congested() {
+                // A full disk takes one fetch at a time, so that it can say when it is exhausted.
+                let must_wait = space.is_full && ledger.has_unsynced_votes()
+                    || space.has_refused_copies(ledger.progress().trimmed);
+                if !must_wait && !ledger.is_congested() {
                     download.poll(ReadAhead::ONE_FETCH, cx);
                 }
                 return download.has_failed().then_some(Outcome::Failed);

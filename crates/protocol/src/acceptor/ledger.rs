@@ -101,6 +101,10 @@ impl Ledger {
         self.unsynced_bytes > MAX_UNSYNCED_BYTES
     }
 
+    pub fn has_unsynced_votes(&self) -> bool {
+        self.unsynced_bytes > 0
+    }
+
     /// About how long a vote would wait for the disk.
     pub fn sync_delay(&self, cx: &Context) -> Duration {
         let oldest = self.syncing.front().map(|write| cx.now.since(write.began));
@@ -134,11 +138,29 @@ impl Ledger {
             cx.note(Note::Trims);
             self.votes = self.votes.split_off(&trimmed.next());
         }
+        // An acceptor that casts no votes, as on a full disk, spends no room on this.
         let trails = committed.since(self.recorded_progress.committed) >= PROGRESS_STEP_SLOTS;
-        if trims || trails {
-            self.recorded_progress = self.progress;
-            self.record(Record::Progress(self.progress));
+        if trims || trails && self.has_votes_past(self.recorded_progress.committed) {
+            self.record_progress();
         }
+    }
+
+    /// Records the committed slot as soon as it covers more of this disk's votes. After a power
+    /// cut those votes would otherwise be cast again, and a full disk may have no room for that.
+    pub fn record_commits_of_own_votes(&mut self) {
+        let first = self.votes_from(self.recorded_progress.committed.next()).next();
+        if first.is_some_and(|vote| vote.slot <= self.progress.committed) {
+            self.record_progress();
+        }
+    }
+
+    fn has_votes_past(&self, slot: Slot) -> bool {
+        self.votes.last_key_value().is_some_and(|(&last, _)| last > slot)
+    }
+
+    fn record_progress(&mut self) {
+        self.recorded_progress = self.progress;
+        self.record(Record::Progress(self.progress));
     }
 
     pub fn record(&mut self, record: Record) {

@@ -12,6 +12,7 @@ mod formatting;
 mod ledger;
 mod log_identity;
 mod short_path;
+mod space;
 
 use std::time::Duration;
 
@@ -19,7 +20,8 @@ use self::catch_up::{CatchUp, Goal, Outcome};
 use self::enrolment::Enrolment;
 use self::fetches::{Fetches, Requester};
 use self::ledger::Ledger;
-use crate::disk::{DiskEvent, RESERVE_BYTES, Record, Recovered};
+use self::space::Space;
+use crate::disk::{DiskEvent, Record, Recovered};
 use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
 use crate::peers::DOWN;
@@ -35,11 +37,9 @@ use crate::wire::vote::Vote;
 use crate::{Ballot, Context, Epoch, FormatId, Incarnation, NodeId, Note, Slot, Ticket, Time};
 
 const HEADERS_PER_PAGE: usize = 4096;
-/// Long enough that any other column is preferred. But a full acceptor must not pass for dead: the
-/// leader would stop ticking, and it is the ticks that bring word of what can be trimmed.
+/// Long enough that any other column is preferred. But a full acceptor must not pass for dead: it
+/// still answers for reads, and the leader treats a full log differently from an unreachable one.
 pub(crate) const FULL_DISK_DELAY: Duration = Duration::from_secs(DOWN.as_secs() / 4);
-/// How much of its reserve a full disk gives to slots that were under way when it filled.
-const FINISHING_BYTES: usize = RESERVE_BYTES / 4 * 3;
 
 pub(crate) struct Acceptor {
     standing: Standing,
@@ -54,9 +54,8 @@ pub(crate) struct Acceptor {
     history: DiskHistory,
     /// When the promised ballot last showed a sign of life.
     last_heard: Option<Time>,
-    disk_full: bool,
-    /// What it has voted for since the disk filled.
-    finished_bytes: usize,
+    space: Space,
+    next_full_report: Time,
     fetches: Fetches,
     catch_up: Option<CatchUp>,
     /// How far it has copied for the change of grid with this ticket.
@@ -84,8 +83,8 @@ impl Acceptor {
             made_whole: None,
             ledger: Ledger::new(disk),
             last_heard: None,
-            disk_full: false,
-            finished_bytes: 0,
+            space: Space::default(),
+            next_full_report: Time::default(),
             fetches: Fetches::default(),
             catch_up: None,
             inherited: Default::default(),
@@ -111,7 +110,13 @@ impl Acceptor {
                 self.on_assignment(assignment, cx);
             }
             ToAcceptor::Watermark { ticket } => self.on_watermark(from, ticket, cx),
-            ToAcceptor::Progress(progress) => self.on_progress(progress, cx),
+            ToAcceptor::Progress(progress) => {
+                // A leader sends this in place of its ticks while the disks are full.
+                if from == self.ledger.promised().leader {
+                    self.last_heard = Some(cx.now);
+                }
+                self.on_progress(progress, cx);
+            }
             ToAcceptor::Ping { sent } => self.on_ping(from, sent, cx),
             ToAcceptor::Probe { .. } | ToAcceptor::Prepare { .. }
                 if cx.has_heard_of_later_epoch() => {}
@@ -167,7 +172,7 @@ impl Acceptor {
         if self.voter_in() != Some(ballot) || self.ledger.is_congested() {
             return false;
         }
-        if self.disk_full && !self.finds_room_for(&vote) {
+        if self.ledger.lacks(vote.slot, ballot) && !self.space.admits(&vote) {
             cx.note(Note::VotesRefusedForSpace);
             return false;
         }
@@ -175,21 +180,6 @@ impl Acceptor {
         self.last_heard = Some(cx.now);
         self.ledger.vote(vote);
         true
-    }
-
-    /// No-ops still pass, so that a leader stays in office and trimming can make room. So does a
-    /// value from an earlier ballot: no other can fill its slot, and every read waits behind it.
-    fn finds_room_for(&mut self, Vote { slot, ballot, value }: &Vote) -> bool {
-        let is_recovered = value.stamp.ballot < *ballot;
-        if value.batches().is_empty() || is_recovered && !self.ledger.lacks(*slot, *ballot) {
-            return true;
-        }
-        let total_bytes = self.finished_bytes + value.size_bytes();
-        let fits = is_recovered && total_bytes <= FINISHING_BYTES;
-        if fits {
-            self.finished_bytes = total_bytes;
-        }
-        fits
     }
 
     /// Whether it has taken a seat, and the write that makes its disk whole is not yet synced.
@@ -207,7 +197,8 @@ impl Acceptor {
     /// A voter that the leader has not enrolled is silent, so that proxies use another column.
     fn on_ping(&self, from: NodeId, sent: Time, cx: &mut Context) {
         if self.voter_in().is_some_and(|ballot| ballot >= self.offered) {
-            let backlog = if self.disk_full { FULL_DISK_DELAY } else { self.ledger.sync_delay(cx) };
+            let backlog =
+                if self.space.is_full { FULL_DISK_DELAY } else { self.ledger.sync_delay(cx) };
             cx.send(from, Message::Proxy(ToProxy::Pong { sent, backlog }));
         }
     }
@@ -338,7 +329,7 @@ impl Acceptor {
 
     pub fn on_found(&mut self, from: NodeId, found: Found, cx: &mut Context) {
         if let Some(catch_up) = &mut self.catch_up {
-            catch_up.on_found(from, found, &mut self.ledger, cx);
+            catch_up.on_found(from, found, &mut self.ledger, &mut self.space, cx);
         }
     }
 
@@ -346,7 +337,8 @@ impl Acceptor {
         match event {
             DiskEvent::Synced(ticket) => self.ledger.on_synced(ticket, cx),
             DiskEvent::Loaded(ticket, votes) => self.fetches.on_loaded(ticket, votes, cx),
-            DiskEvent::Full(full) => (self.disk_full, self.finished_bytes) = (full, 0),
+            DiskEvent::Full(is_full) => self.space.is_full = is_full,
+            DiskEvent::Exhausted(is_exhausted) => self.space.on_exhausted(is_exhausted),
         }
     }
 
@@ -394,13 +386,15 @@ impl Acceptor {
     pub fn poll(&mut self, cx: &mut Context) {
         self.poll_catch_up(cx);
         let asking = self.must_rejoin(cx) && self.catch_up.is_none();
-        let period = if asking {
-            timeouts::rejoin_request_period(cx)
-        } else {
-            DISK_FULL_REPORT.period(cx.patience())
-        };
-        if (asking || self.disk_full) && cx.every(&mut self.next_plea, period) {
-            cx.tell_leaders(if asking { ToLeader::Rejoin } else { ToLeader::DiskFull });
+        if asking && cx.every(&mut self.next_plea, timeouts::rejoin_request_period(cx)) {
+            cx.tell_leaders(ToLeader::Rejoin);
+        }
+        let period = DISK_FULL_REPORT.period(cx.patience());
+        if self.space.is_full && cx.every(&mut self.next_full_report, period) {
+            cx.tell_leaders(ToLeader::DiskFull);
+        }
+        if self.space.is_full {
+            self.ledger.record_commits_of_own_votes();
         }
         self.ledger.flush(cx);
         self.announce_votes(cx);
@@ -408,9 +402,9 @@ impl Acceptor {
     }
 
     fn poll_catch_up(&mut self, cx: &mut Context) {
-        let (voter_in, is_full) = (self.voter_in(), self.disk_full);
+        let (voter_in, space) = (self.voter_in(), &self.space);
         let Some(catch_up) = &mut self.catch_up else { return };
-        let Some(outcome) = catch_up.poll(&mut self.ledger, voter_in, is_full, cx) else { return };
+        let Some(outcome) = catch_up.poll(&mut self.ledger, voter_in, space, cx) else { return };
         self.catch_up = None;
         match outcome {
             Outcome::Failed => {}
@@ -440,10 +434,10 @@ impl Acceptor {
             watermark: self.ledger.watermark(),
             trimmed,
             votes: self.ledger.vote_count() as u64,
-            is_disk_full: self.disk_full,
+            is_disk_full: self.space.is_full,
             acceptors_seen: self.history.acceptors().collect(),
         });
-        if self.disk_full {
+        if self.space.is_full {
             status.waiting.push("its disk is full, so it is not voting until there is room".into());
         }
         if self.must_rejoin(cx) {

@@ -6,6 +6,7 @@
 mod active_proxies;
 mod change;
 mod election;
+mod full_log;
 mod office;
 mod reach;
 mod term;
@@ -66,6 +67,8 @@ pub(crate) struct Leader {
     watch: Watch,
     checkpoints: Checkpoints,
     next_trim: Time,
+    /// When to tell the acceptors of the progress, while the log is full.
+    next_heartbeat: Time,
     change: Option<Change>,
     draining: bool,
 }
@@ -93,6 +96,7 @@ impl Leader {
             watch: Watch::new(cx),
             checkpoints: Checkpoints::default(),
             next_trim: cx.now,
+            next_heartbeat: cx.now,
             change: None,
             draining: false,
         }
@@ -256,9 +260,12 @@ impl Leader {
 
         if self.term.is_some() && cx.every(&mut self.next_trim, timeouts::trim_period(cx)) {
             let point = self.checkpoints.trim_point(cx).min(self.progress.committed);
+            let has_moved = point > self.progress.trimmed;
             self.progress.trimmed = self.progress.trimmed.max(point);
+            self.announce_trim_without_slots(has_moved, cx);
         }
         if self.term.is_some() {
+            self.lead_full_log(cx);
             self.active_proxies.poll(&self.proxies, &self.reaches, cx);
         }
         self.poll_change(cx);
@@ -277,6 +284,7 @@ impl Leader {
     }
 
     fn give_out_slots(&mut self, cx: &mut Context) {
+        let is_full = self.is_log_full(cx);
         let Some(term) = &mut self.term else { return };
         term.enrol_voters(self.progress.committed, cx);
         let quickest = self.reaches.quickest(&self.proxies, cx);
@@ -293,13 +301,16 @@ impl Leader {
         }
         while term.has_room() && term.last() < self.wanted {
             cx.note(Note::WatermarksFilled);
-            term.tick(quickest, self.progress, cx);
+            match is_full {
+                true => term.fill(quickest, self.progress, cx),
+                false => term.tick(quickest, self.progress, cx),
+            }
         }
         // Ticks keep log time moving, and show replicas the slots that they have missed.
         // But the ticks of a leader that hears no proxy would only make the acceptors tell its
         // standbys that it is well.
-        let is_deaf = self.proxies.is_down(cx);
-        if term.has_room() && !is_deaf && cx.due(term.last_given_at() + timeouts::tick_period(cx)) {
+        let may_tick = !is_full && !self.proxies.is_down(cx);
+        if term.has_room() && may_tick && cx.due(term.last_given_at() + timeouts::tick_period(cx)) {
             // If a second proxy gets its slot chosen, the fault is with the one that the log waits for.
             let awaited = term.oldest().map(|(_, given)| given.proxy);
             let other = awaited.and_then(|proxy| self.proxies.best_but(&[proxy], cx));
@@ -316,6 +327,10 @@ impl Leader {
         let deadline = match self.proxies.delay(given.proxy, cx) {
             DOWN if !self.proxies.is_down(cx) => given.at,
             DOWN => given.at + timeout * 2,
+            // Another ballot would propose the same values, and its promises would use up room.
+            _ if self.is_log_full(cx) && !self.term.as_ref().is_some_and(Term::is_open) => {
+                given.confirmed + timeout
+            }
             _ => (given.confirmed + timeout).min(self.stuck_at(given, cx)),
         };
         if cx.due(deadline) && self.election.is_none() {
@@ -329,7 +344,7 @@ impl Leader {
     /// does not count, and the wait is short only if another proxy seems to do better.
     fn stuck_at(&self, given: Given, cx: &Context) -> Time {
         let (first_since, timeout) = (given.at.max(self.active_at), self.timeout(cx));
-        if self.chosen.is_empty() && self.proxies.is_fit(given.proxy, cx) {
+        if self.chosen.is_empty() && self.proxies.is_fit(given.proxy, cx) && !self.is_log_full(cx) {
             return first_since + timeout * 20;
         }
         // Later slots may only have caught an earlier sync. But a full disk is not a slow one.

@@ -220,6 +220,11 @@ impl Term {
         self.propose(Value::no_op(self.stamp(Some(cx.stamp_time), cx)), proxy, progress, cx);
     }
 
+    /// A no-op without the time, which even a full acceptor takes.
+    pub fn fill(&mut self, proxy: NodeId, progress: Progress, cx: &mut Context) {
+        self.propose(Value::no_op(self.stamp(None, cx)), proxy, progress, cx);
+    }
+
     /// Proposes the last slot of the epoch.
     pub fn end(&mut self, next: Membership, proxy: NodeId, progress: Progress, cx: &mut Context) {
         assert_eq!(next.since, self.committed().next(), "all earlier slots must be chosen");

@@ -5,6 +5,7 @@ mod cut_links;
 mod disks;
 mod fencing;
 mod formatting;
+mod full_disks;
 mod grants;
 mod harness;
 mod holes;

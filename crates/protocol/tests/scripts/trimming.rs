@@ -91,11 +91,12 @@ fn a_write_that_one_disk_took_before_all_filled_does_not_hold_up_reads() {
 }
 
 #[test]
-fn a_full_disk_keeps_part_of_its_reserve_however_much_is_left_to_finish() {
+fn an_exhausted_disk_keeps_part_of_its_reserve_however_much_is_left_to_finish() {
     let mut c = Cluster::new(MAJORITY);
     c.lose("p > a Accept");
     let (proxy, mut vote) = c.propose(&"x".repeat(200 << 10));
     report_full(&mut c, true);
+    c.host("a1").on_disk(DiskEvent::Exhausted(true));
     vote.ballot.round += 1;
     let (ballot, roster) = (vote.ballot, c.node("a1").disk.recover().roster);
     let enrol = ToAcceptor::Enrol { ballot, roster, committed: Default::default() };
