@@ -73,6 +73,10 @@ impl Ledger {
         self.votes.get(&slot).copied()
     }
 
+    pub fn vote_count(&self) -> usize {
+        self.votes.len()
+    }
+
     /// Where the vote for the lowest untrimmed slot lies.
     pub fn first_place(&self) -> Option<Place> {
         self.votes.values().next().copied()

@@ -19,6 +19,7 @@ mod ledger;
 mod recovery;
 mod scan;
 mod segment;
+mod space;
 mod spares;
 
 use std::borrow::Cow;
@@ -50,7 +51,7 @@ pub struct VoteLogOptions {
     pub max_segment_bytes: u64,
     /// Held in a file for when the disk is full, so that no other program can take it.
     pub reserve_bytes: u64,
-    /// The disk counts as full with less than this free, until it has twice as much.
+    /// The disk counts as full with less than this free, beyond twice the untrimmed log.
     pub low_space_bytes: u64,
 }
 
@@ -104,6 +105,7 @@ pub struct VoteLog<F: Fs> {
     staged: Option<Ticket>,
     written_since_tending: bool,
     reported_full: bool,
+    reported_exhausted: bool,
 }
 
 impl<F: Fs> VoteLog<F> {
@@ -160,6 +162,7 @@ impl<F: Fs> VoteLog<F> {
             staged: None,
             written_since_tending: false,
             reported_full: false,
+            reported_exhausted: false,
         };
         let has_unproven = !found.unproven.is_empty();
         // The new head sums up the other records.
@@ -210,18 +213,16 @@ impl<F: Fs> VoteLog<F> {
     /// watches the free space, and makes the last mark durable once writes pause. Call it after
     /// passing on the events of each [`run`](Self::run), and some ten times a second when idle.
     pub fn tend(&mut self) -> Result<Vec<DiskEvent>, VoteLogError> {
+        self.leave_trimmed_segment()?;
         self.recycle()?;
         let mut events = self.run([])?;
         let is_idle = !std::mem::take(&mut self.written_since_tending);
         if is_idle {
             self.sync_mark()?;
         }
-        self.spares.shed(is_idle)?;
+        self.spares.shed(is_idle, self.is_short_of_space()?)?;
         self.spares.prepare(self.next_segment_due_bytes())?;
-        if self.is_full()? != self.reported_full {
-            self.reported_full = !self.reported_full;
-            events.push(DiskEvent::Full(self.reported_full));
-        }
+        self.report_space(&mut events)?;
         Ok(events)
     }
 
@@ -341,9 +342,13 @@ impl<F: Fs> VoteLog<F> {
 
     /// How much of the log lies beyond its first untrimmed vote, padding included.
     fn untrimmed_bytes(&self) -> u64 {
-        let Some(first) = self.ledger.first_place() else { return 0 };
-        let ends = self.segments.range(first.segment..).map(|(_, segment)| segment.manifest.end);
-        ends.sum::<u64>().saturating_sub(first.offset)
+        let Some(lowest) = self.ledger.first_place() else { return 0 };
+        let trimmed = self.ledger.summary.progress.trimmed;
+        let live = self.segments.iter().filter(|(_, segment)| segment.manifest.highest > trimmed);
+        // The lowest slot may have been voted on again, or copied, long after the others.
+        let is_first = live.clone().next().is_some_and(|(&number, _)| number == lowest.segment);
+        let bytes: u64 = live.map(|(_, segment)| segment.manifest.end).sum();
+        bytes.saturating_sub(if is_first { lowest.offset } else { 0 })
     }
 
     /// How much of the next segment should be ready by now: all of it when this one is half used.
@@ -352,11 +357,5 @@ impl<F: Fs> VoteLog<F> {
         let size = self.untrimmed_bytes().clamp(min_segment_bytes, max_segment_bytes);
         let used = self.segments.get(&self.newest).map_or(1.0, Segment::share_used);
         (size as f64 * (2.0 * used).min(1.0)) as u64
-    }
-
-    fn is_full(&self) -> io::Result<bool> {
-        let wanted_bytes = self.options.low_space_bytes * if self.reported_full { 2 } else { 1 };
-        let room_bytes = self.fs.free_bytes()? + self.spares.surplus_bytes();
-        Ok(room_bytes < wanted_bytes || !self.spares.has_reserve() || !self.backlog.is_empty())
     }
 }

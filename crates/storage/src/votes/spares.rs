@@ -86,15 +86,17 @@ impl<F: Fs> Spares<F> {
     }
 
     /// Frees a little of what is beyond [`MAX_SPARES`]. When trimming has been held up, all
-    /// acceptors have gigabytes to free at once, which would stop the log.
-    pub fn shed(&mut self, is_idle: bool) -> io::Result<()> {
+    /// acceptors have gigabytes to free at once, which would stop the log. If the disk `is_short`
+    /// of space, only the reserve and the next segment are kept.
+    pub fn shed(&mut self, is_idle: bool, is_short: bool) -> io::Result<()> {
+        let kept = if is_short { NEXT + 1 } else { MAX_SPARES };
         self.sheds = self.sheds.wrapping_add(1);
         let mut left_bytes = match is_idle {
             true => IDLE_SHED_BYTES,
             false if self.sheds.is_multiple_of(SHED_EVERY) => SHED_BYTES,
             false => return Ok(()),
         };
-        while let Some([.., last]) = self.files.get_mut(MAX_SPARES..) {
+        while let Some([.., last]) = self.files.get_mut(kept..) {
             if last.size_bytes > left_bytes {
                 last.size_bytes -= left_bytes;
                 last.file.truncate(last.size_bytes)?;
@@ -114,6 +116,11 @@ impl<F: Fs> Spares<F> {
 
     pub fn has_reserve(&self) -> bool {
         self.files.first().is_some_and(|reserve| reserve.size_bytes >= self.reserve_bytes)
+    }
+
+    /// Whether there are files beyond a whole reserve and the next segment.
+    pub fn has_idle_files(&self) -> bool {
+        self.has_reserve() && self.files.len() > NEXT + 1
     }
 
     pub fn surplus_bytes(&self) -> u64 {
