@@ -32,7 +32,7 @@ pub(crate) struct Checkpointer<S, F: Fs> {
     shard: ShardId,
     genesis: GlobalState,
     parallel: bool,
-    /// See [`Loader::load`].
+    /// See [`Loader::load`]. They are kept until a checkpoint has written them all.
     outdated: Vec<PartitionId>,
     checkpoint: Option<Checkpoint>,
     /// How many bytes the busiest thread of a load would replay, of the commands applied since the
@@ -270,16 +270,18 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
             // written.
             pace(bytes, if self.journal_writer.has_lapsed() { Haste::Utmost } else { haste })
         };
-        let step = match checkpoint.step(&self.lanes, &self.journal_writer, pace) {
-            Ok(()) => Step::Wrote,
+        match checkpoint.step(&self.lanes, &self.journal_writer, pace) {
+            Ok(()) if checkpoint.is_done() => self.outdated.clear(),
+            Ok(()) => self.checkpoint = Some(checkpoint),
+            // The next step plans afresh, since a partition may shrink or leave meanwhile, and
+            // writing that one first makes room.
             Err(error) if is_out_of_space(&error) => {
-                self.scrubber.step(&self.journal_writer)?;
-                Step::DiskFull
+                self.replay_bytes += std::mem::take(&mut self.earlier_replay_bytes);
+                return self.scrubber.step(&self.journal_writer).map(|()| Step::DiskFull);
             }
             Err(error) => return Err(error),
-        };
-        self.checkpoint = Some(checkpoint).filter(|checkpoint| !checkpoint.is_done());
-        Ok(step)
+        }
+        Ok(Step::Wrote)
     }
 
     /// Returns the checkpoint under way or starts one, unless none is needed or it must wait.
@@ -305,9 +307,8 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         let (lanes, journal_writer) = (&*self.lanes, &*self.journal_writer);
         let survey = lanes.survey(journal_writer.manifest_slot())?;
         self.earlier_replay_bytes = std::mem::take(&mut self.replay_bytes);
-        let outdated = std::mem::take(&mut self.outdated);
         if !journal_writer.spoiled.load(Relaxed) {
-            return Some(Checkpoint::plan(lanes, journal_writer, survey, outdated));
+            return Some(Checkpoint::plan(lanes, journal_writer, survey, self.outdated.clone()));
         }
         Some(Checkpoint::repair(lanes, journal_writer, survey))
     }

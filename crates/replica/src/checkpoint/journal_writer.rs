@@ -233,8 +233,9 @@ impl<F: Fs> JournalWriter<F> {
     /// Decides whether a checkpoint is needed.
     ///
     /// `reshuffled_at` is the last slot at which the shard gained or lost partitions. Only a
-    /// checkpoint saves the former and frees the disk space of the latter. `replay_bytes` is what
-    /// the busiest thread of a restart would have to replay.
+    /// checkpoint saves the former and frees the disk space of the latter. The move and the
+    /// trimming of the log wait for that checkpoint, so no peer's copy may hold it up.
+    /// `replay_bytes` is what the busiest thread of a restart would have to replay.
     pub fn need(&self, reshuffled_at: Slot, replay_bytes: u64) -> io::Result<Need> {
         let (lapsed, journal, slots) = match &*self.open.lock() {
             Some(Open { journal, through, .. }) => {
@@ -252,11 +253,9 @@ impl<F: Fs> JournalWriter<F> {
         let floor = self.tuning.journal_floor_bytes;
         let large =
             is_slow && slots >= floor || journal >= snapshots.max(floor).max(PADDED_FLOOR_BYTES);
-        Ok(if lapsed || filling(1) {
+        Ok(if lapsed || filling(1) || self.manifest_slot() < reshuffled_at {
             Need::Urgent
-        } else if self.spoiled.load(Relaxed)
-            || !held && (large || filling(2) || self.manifest_slot() < reshuffled_at)
-        {
+        } else if self.spoiled.load(Relaxed) || !held && (large || filling(2)) {
             Need::Due
         } else {
             Need::None

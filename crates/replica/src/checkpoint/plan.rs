@@ -36,8 +36,7 @@ pub(crate) struct Checkpoint {
     global: GlobalState,
     /// It has every partition that has been used.
     floors: Floors,
-    /// The files that remain to be written, each with the memory size of its contents. A file is
-    /// removed only once it has been written, so a failed step can be retried.
+    /// The files that remain to be written, each with the memory size of its contents.
     files: VecDeque<(FileId, u64)>,
     state_bytes: u64,
     /// The size of the journal when this checkpoint began.
@@ -182,16 +181,20 @@ impl Checkpoint {
     }
 }
 
-/// Orders the files: snapshots, then bundles, then the manifest. The oldest snapshots go first, so
-/// that a checkpoint interrupted by a restart resumes where it stopped.
+/// Orders the files: snapshots, then bundles, then the manifest. Snapshots that have shrunk to
+/// under half go first, from the smallest up, since they make room for the others. Then the oldest
+/// go first, so that a checkpoint interrupted by a restart resumes where it stopped.
 fn in_order<F: Fs>(
     files: BTreeMap<FileId, u64>,
     journal_writer: &JournalWriter<F>,
 ) -> VecDeque<(FileId, u64)> {
     let mut files = Vec::from_iter(files);
     let snapshots = files.partition_point(|(id, _)| matches!(id, FileId::Snapshot(_)));
-    files[..snapshots]
-        .sort_by_cached_key(|&(id, _)| journal_writer.files.get(id).map(|file| file.slot));
+    files[..snapshots].sort_by_cached_key(|&(id, bytes)| {
+        let old = journal_writer.files.get(id);
+        let has_shrunk = old.is_some_and(|old| bytes < old.bytes / 2);
+        (if has_shrunk { bytes } else { u64::MAX }, old.map(|old| old.slot))
+    });
     files.into()
 }
 

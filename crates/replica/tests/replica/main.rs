@@ -7,6 +7,7 @@ mod catching_up;
 mod checkpoints;
 mod deadlines;
 mod divergence;
+mod full_disks;
 mod load_memory;
 mod log;
 mod memory;
