@@ -8,6 +8,7 @@ use gridlog_storage::checkpoint::{Files, Journal, Owner, is_damage};
 use gridlog_storage::fs::PageFault;
 use gridlog_storage::{File, Fs, MemFs};
 use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 const SEGMENT_BYTES: u64 = 400;
@@ -75,6 +76,21 @@ impl History {
         Ok(())
     }
 
+    /// A load that finds one page bad for a while, and whose replica gets no slot from elsewhere.
+    fn run_process_that_misreads(&mut self) {
+        let names = self.fs.list().unwrap();
+        let Some(name) = names.choose(&mut self.rng) else { return };
+        let file = self.fs.open(name).unwrap();
+        let offset = self.rng.random_range(0..=file.size().unwrap());
+        let offset = offset - offset % file.page_bytes();
+        self.fs.damage(name, offset).unwrap();
+        let opened = open(&self.fs, self.manifest);
+        _ = self.fs.damage(name, offset);
+        if let Ok((journal, _)) = opened {
+            self.promised = self.promised.max(journal.durable().0);
+        }
+    }
+
     fn change_capacity(&mut self) {
         let tight = self.fs.used_bytes() + self.rng.random_range(0..300);
         self.fs.set_capacity(self.rng.random_bool(0.4).then_some(tight));
@@ -83,6 +99,15 @@ impl History {
 
 #[test]
 fn no_durable_slot_is_lost_to_failed_syncs_full_disks_or_power_cuts() {
+    run_histories(false);
+}
+
+#[test]
+fn no_durable_slot_is_lost_if_some_loads_also_meet_a_read_error_that_passes() {
+    run_histories(true);
+}
+
+fn run_histories(misreads: bool) {
     let mut failed_syncs = 0;
     for seed in 0..5000 {
         let (fs, rng) = (MemFs::new(), SmallRng::seed_from_u64(seed));
@@ -92,6 +117,9 @@ fn no_durable_slot_is_lost_to_failed_syncs_full_disks_or_power_cuts() {
             let (fault, steps) = (history.rng.random_range(0..4), history.rng.random_range(0..12));
             fs.fail_sync_after((fault < 2).then_some(steps / 3));
             fs.fail_after((fault == 2).then_some(steps));
+            while misreads && history.rng.random_bool(0.4) {
+                history.run_process_that_misreads();
+            }
             let outcome = history.run_process();
             assert!(!outcome.as_ref().is_err_and(is_damage), "seed {seed}: {outcome:?}");
             failed_syncs += u32::from(fault < 2 && outcome.is_err());
@@ -167,6 +195,25 @@ fn what_lies_beyond_damage_is_kept_until_a_new_slot_is_appended() {
     fs.restore(kept);
     fs.damage(&names[1], 0).unwrap();
     assert_eq!(open(&fs, 0).unwrap().1, 60);
+}
+
+/// A read error may pass. Here a damaged byte stands in for one, and is put right afterwards.
+#[test]
+fn neither_a_load_nor_a_checkpoint_frees_a_segment_that_was_read_only_in_part() {
+    let (fs, _) = journal_of_60_slots();
+    let (sound, name) = (fs.snapshot(), fs.list().unwrap().remove(1));
+    for offset in 0..fs.open(&name).unwrap().size().unwrap() {
+        for checkpoints in [false, true] {
+            fs.restore(sound.clone());
+            fs.damage(&name, offset).unwrap();
+            open(&fs, 0).unwrap();
+            let (mut journal, through) = open(&fs, 0).unwrap();
+            let manifest = if checkpoints && through < 60 { through } else { 0 };
+            journal.advance_manifest_slot(Slot(manifest))(&mut |_| Ok(())).unwrap();
+            fs.damage(&name, offset).unwrap_or_else(|_| panic!("offset {offset}: it is gone"));
+            assert_eq!(open(&fs, manifest).unwrap().1, 60, "offset {offset}");
+        }
+    }
 }
 
 #[test]

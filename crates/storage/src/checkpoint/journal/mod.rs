@@ -48,6 +48,9 @@ pub struct Journal<F: Fs> {
     replaced: Vec<Name>,
     /// Segments that could not be replayed. They are removed before a new slot is appended.
     set_aside: Vec<Name>,
+    /// Segments that were replayed only in part. The rest may be the only copy of later slots, so
+    /// they are set aside instead of being freed, and are cut short before a new slot is appended.
+    partly_read: Vec<Name>,
     /// Segments that the manifest covers, waiting to be reused or freed.
     spent: Vec<Segment>,
     recycles: bool,
@@ -146,18 +149,40 @@ impl<F: Fs> Journal<F> {
         Ok(())
     }
 
-    /// Removes the segments that could not be replayed. Call it only when the slot after the last
-    /// that was replayed has come from elsewhere. The removal is durable before any new slot is,
-    /// since a save in those segments may be in doubt, and must never come to seem proven.
+    /// Removes all that could not be replayed. Call it only when the slot after the last that was
+    /// replayed has come from elsewhere. The removal is durable before any new slot is, since a
+    /// save that was not replayed may be in doubt, and must never come to seem proven.
     pub fn remove_set_aside(&mut self) -> io::Result<()> {
         let needed_through = self.in_doubt().last().map_or(Slot::default(), |&(slot, _)| slot);
         let needless: Vec<_> =
             self.set_aside.extract_if(.., |name| name.first > needed_through).collect();
-        if needless.is_empty() {
-            return Ok(());
+        if !needless.is_empty() {
+            needless.into_iter().try_for_each(|name| remove(&self.fs, name))?;
+            self.fs.sync_dir().map_err(fatal)?;
         }
-        needless.into_iter().try_for_each(|name| remove(&self.fs, name))?;
-        self.fs.sync_dir().map_err(fatal)
+        // Not before the removal, or a copy that is in doubt could come to end where a segment does.
+        if self.in_doubt().is_empty() { self.cut_tails() } else { Ok(()) }
+    }
+
+    /// Cuts from the loaded segments what was not replayed, and the saves that copies have replaced.
+    fn cut_tails(&mut self) -> io::Result<()> {
+        let partly_read = std::mem::take(&mut self.partly_read);
+        for segment in &mut self.segments {
+            match segment.last_loaded_save.take() {
+                Some((first, offset)) if first > segment.last => segment.bytes = offset,
+                _ if partly_read.contains(&segment.header.name) => {}
+                _ => continue,
+            }
+            match self.fs.open(&segment.name()) {
+                Ok(file) if file.size()? > segment.bytes => {
+                    file.truncate(segment.bytes)?;
+                    file.sync().map_err(fatal)?;
+                }
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(())
     }
 
     /// Makes the last save that was replayed durable. Returns false if the disk has no room.
@@ -173,6 +198,7 @@ impl<F: Fs> Journal<F> {
                 saved => _ = saved?,
             }
         }
+        self.set_aside.extend(self.replaced.extract_if(.., |it| self.partly_read.contains(it)));
         self.replaced.drain(..).try_for_each(|name| remove(&self.fs, name))?;
         Ok(true)
     }
@@ -274,7 +300,12 @@ impl<F: Fs> Journal<F> {
         }
         let through = self.manifest_slot.min(self.kept_after);
         let is_spent = |segment: &mut Segment| segment.last <= through;
-        self.spent.extend(std::iter::from_fn(|| self.segments.pop_front_if(is_spent)));
+        while let Some(segment) = self.segments.pop_front_if(is_spent) {
+            match self.partly_read.contains(&segment.header.name) {
+                true => self.set_aside.push(segment.header.name),
+                false => self.spent.push(segment),
+            }
+        }
         if self.segments.is_empty() {
             self.open = None;
         }

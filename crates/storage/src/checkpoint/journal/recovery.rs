@@ -41,6 +41,7 @@ impl<F: Fs> Journal<F> {
             uncopied: Vec::new(),
             replaced: Vec::new(),
             set_aside: Vec::new(),
+            partly_read: Vec::new(),
             spent: Vec::new(),
             recycles: false,
             kept_after: Slot::MAX,
@@ -65,10 +66,18 @@ impl<F: Fs> Journal<F> {
                 // Of two segments that end alike, the newer is the one that was proven durable.
                 Some((segment, last_save)) if segment.last >= through => {
                     (through, self.uncopied) = (segment.last, last_save);
+                    // Unless it is a copy, it was begun where the segments before it ended.
+                    self.partly_read.retain(|&other| segment.header.is_copy || other == name);
                     self.push(segment);
                 }
                 _ => self.set_aside.push(name),
             }
+        }
+        // A later segment that begins at the next slot proves the last save, even if it cannot be
+        // read now. A copy would seem to be proven by that segment too, once it could be read.
+        let newest = self.segments.back().map(|it| it.header.name.serial);
+        if self.set_aside.iter().any(|it| it.first == through.next() && Some(it.serial) > newest) {
+            self.uncopied.clear();
         }
         covered.iter().try_for_each(|name| self.fs.remove(&name.to_string()))?;
         self.finish_copy().map(drop)
@@ -103,11 +112,15 @@ impl<F: Fs> Journal<F> {
         while let Some((slot, value)) = self.unless_damaged(records.next())? {
             if slot == records.save_began {
                 save.clear();
+                segment.last_loaded_save = Some((slot, records.frame().start));
             }
             segment.extend(records.frame(), self.segment_bytes);
             segment.bytes = records.offset.next_multiple_of(file.page_bytes());
             each(slot, &value);
             save.push((slot, value));
+        }
+        if records.offset < file.size()? {
+            self.partly_read.push(name);
         }
         let is_needed = !save.is_empty() && segment.last > self.manifest_slot;
         Ok(is_needed.then_some((segment, save)))

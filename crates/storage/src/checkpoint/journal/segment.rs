@@ -59,6 +59,8 @@ pub struct Segment {
     pub damaged_at: Option<Slot>,
     /// The end of the last save, which is that of a page.
     pub bytes: u64,
+    /// The first slot and the offset of the last save that a load read.
+    pub last_loaded_save: Option<(Slot, u64)>,
     /// The size of the slots' frames alone, without padding.
     pub slot_bytes: u64,
     /// The end of the last slot's frame.
@@ -137,6 +139,7 @@ impl Segment {
             last: first.previous(),
             damaged_at: None,
             bytes: offset,
+            last_loaded_save: None,
             slot_bytes: 0,
             frames_end: offset,
             landmarks: vec![Landmark { slot: first, offset, slot_bytes: 0 }],
