@@ -19,6 +19,6 @@ cut may ruin a page that is being written.
 `failed_syncs_and_power_cuts_that_ruin_pages_lose_nothing_and_leave_the_log_whole`. The simulated disk now forgets a failed sync as Linux
 does, and the simulator restarts processes after one without a power cut. The planted bug `votes-trust-the-cache` takes the fix out.
 
-**Cost.** A start after a power cut, or after a kill in the middle of a commit, begins a new segment. If the disk is full *and* the
-reserve is in use, that start waits for room and says so, where it used to go on in the old segment. Vote segments have format 3, and
+**Cost.** A start after a power cut, or after a kill in the middle of a commit, begins a new segment. For a full disk, see
+[full-acceptor-cannot-start](full-acceptor-cannot-start.md). Vote segments have format 3, and
 folders of earlier releases are refused: move their data through a backup.

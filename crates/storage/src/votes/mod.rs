@@ -10,7 +10,8 @@
 //! A *mark* says how far a segment has been synced, and lies apart from the commits that it speaks
 //! of. A bad frame before the mark is damage, and one beyond it is a write that was never
 //! acknowledged. Sound records beyond the mark may have been acknowledged, or may be only in the
-//! cache after a failed sync, so a start copies them to a new segment before it reports them.
+//! cache after a failed sync, so a start copies them to a new segment before it reports them. On
+//! a full disk the copy goes to the unused pages of the same segment.
 //!
 //! A *head* sums up all that came before it and lists the older segments, so any of them can be
 //! dropped once trimmed, and none can go missing unseen.
@@ -34,7 +35,7 @@ use rand::{Rng, SeedableRng};
 
 use self::ledger::{Ledger, Place, Summary};
 pub use self::segment::VoteLogOwner;
-use self::segment::{Entry, Head, Name, Segment, frame_bytes};
+use self::segment::{Entry, Head, Name, Segment, Tail, frame_bytes};
 use self::spares::Spares;
 use crate::Fs;
 use crate::frame::{BadFrame, Salt};
@@ -161,15 +162,10 @@ impl<F: Fs> VoteLog<F> {
             written_since_tending: false,
             reported_full: false,
         };
-        let has_unproven = !found.unproven.is_empty();
-        // The new head sums up the other records.
-        let is_live_vote = |(place, record): &(Place, Record)| matches!(record, Record::Vote(vote) if log.ledger.place_of(vote.slot) == Some(*place));
-        let votes: Vec<_> =
-            found.unproven.into_iter().filter(is_live_vote).map(|(_, vote)| vote).collect();
         if found.can_continue {
             log.mark_newest()?;
-        } else if !log.begin_segment(&votes, 0)? && has_unproven {
-            return Err(VoteLogError::NoRoom);
+        } else {
+            log.copy_unproven(found.unproven, found.tail)?;
         }
         log.spares.prepare(0)?;
         Ok((log, found.recovered))
@@ -306,6 +302,35 @@ impl<F: Fs> VoteLog<F> {
         self.newest = head.number;
         self.segments.insert(head.number, segment);
         votes.iter().zip(places).for_each(|(vote, place)| self.ledger.enter(vote, place));
+        self.mark_newest()?;
+        Ok(true)
+    }
+
+    /// Makes the records durable that a start found beyond the mark, and leaves the tail behind.
+    fn copy_unproven(
+        &mut self,
+        unproven: Vec<(Place, Record)>,
+        tail: Option<Tail>,
+    ) -> Result<(), VoteLogError> {
+        // A new segment's head sums up the other records.
+        let is_live_vote = |(place, record): &&(Place, Record)| match record {
+            Record::Vote(vote) => self.ledger.place_of(vote.slot) == Some(*place),
+            _ => false,
+        };
+        let votes: Vec<_> = unproven.iter().filter(is_live_vote).map(|it| it.1.clone()).collect();
+        let all: Vec<_> = unproven.into_iter().map(|(_, record)| record).collect();
+        // On a full disk a new segment would take the reserve, and waste what is left of this one.
+        let is_copied = self.is_full()? && self.reopen_newest(tail, &all)?
+            || self.begin_segment(&votes, 0)?
+            || self.reopen_newest(tail, &all)?;
+        if is_copied || all.is_empty() { Ok(()) } else { Err(VoteLogError::NoRoom) }
+    }
+
+    /// Goes on in the newest segment, beyond its tail. False if that is damaged or has no room.
+    fn reopen_newest(&mut self, tail: Option<Tail>, unproven: &[Record]) -> io::Result<bool> {
+        let Some((tail, segment)) = tail.zip(self.active()) else { return Ok(false) };
+        let Some(places) = segment.reopen_after(tail, unproven)? else { return Ok(false) };
+        unproven.iter().zip(places).for_each(|(record, place)| self.ledger.enter(record, place));
         self.mark_newest()?;
         Ok(true)
     }

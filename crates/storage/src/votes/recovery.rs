@@ -11,7 +11,7 @@ use gridlog_protocol::wire::vote::VoteHeader;
 use super::VoteLogError;
 use super::ledger::{Ledger, Place, Summary};
 use super::scan::Opened;
-use super::segment::{Manifest, Marks, Name, Segment, VoteLogOwner};
+use super::segment::{Manifest, Name, Segment, Tail, VoteLogOwner};
 use crate::{File, Fs};
 
 pub struct Found<F> {
@@ -21,6 +21,8 @@ pub struct Found<F> {
     pub newest: u64,
     /// Nothing is damaged or torn, and the newest segment is open for more records.
     pub can_continue: bool,
+    /// How the newest segment ends, unless something is damaged.
+    pub tail: Option<Tail>,
     /// Records that were read, but that no mark proves to be durable. A sync would not make them
     /// so, if an earlier one has failed. `recovered` and `ledger` count them, but no segment does.
     pub unproven: Vec<(Place, Record)>,
@@ -36,8 +38,9 @@ struct Replay<F> {
     unproven: Vec<(Place, Record)>,
     /// What the newest head lists, if the segment that it heads is sound.
     expected: Option<Vec<Manifest>>,
-    /// The size and marks of the newest segment, if nothing lies beyond what they prove.
-    open_end: Option<(u64, Marks)>,
+    tail: Option<Tail>,
+    /// Whether both marks of the newest segment are sound, and nothing lies beyond what they prove.
+    is_clean: bool,
 }
 
 pub fn recover<F: Fs>(fs: &F, owner: VoteLogOwner) -> Result<Found<F::File>, VoteLogError> {
@@ -94,7 +97,7 @@ fn open_segments<F: Fs>(
 impl<F: File> Replay<F> {
     fn new() -> Replay<F> {
         let (ledger, votes, segments, unproven) = Default::default();
-        Replay { ledger, votes, segments, unproven, expected: None, open_end: None }
+        Replay { ledger, votes, segments, unproven, expected: None, tail: None, is_clean: false }
     }
 
     /// Its end is unknown if the heads of all later segments are damaged.
@@ -111,16 +114,18 @@ impl<F: File> Replay<F> {
         if let Some(head) = &opened.head
             && head.size_bytes <= file_bytes
             // A power cut can ruin only the one that is being written.
-            && !scan.marks.is_empty()
+            && let Some(&(_, newer)) = scan.marks.last()
             && scan.synced_end <= scan.unbroken_end
         {
             scan.records.retain(|(place, _)| place.offset < scan.unbroken_end);
             self.expected = Some(head.older.clone());
             // Later commits could join up with whatever a tear has left.
-            let is_clean = scan.used_end <= scan.synced_end;
-            if let (true, &[(_, older), (_, newer)]) = (is_clean, &scan.marks[..]) {
-                self.open_end = Some((head.size_bytes, [newer, older]));
-            }
+            self.is_clean = scan.used_end <= scan.synced_end && scan.marks.len() == 2;
+            // The marks have the second and third pages. An only one must not be written over.
+            let other = 3 * opened.file.page_bytes() - newer;
+            let marks = if scan.marks.len() == 2 { [newer, other] } else { [other, newer] };
+            let end = scan.used_end.max(scan.synced_end);
+            self.tail = Some(Tail { end, size_bytes: head.size_bytes, marks });
         }
         self.segment(opened, scan.synced_end, scan.records, scan.has_bad_page);
         Ok(())
@@ -165,9 +170,9 @@ impl<F: File> Replay<F> {
             (self.ledger.summary.whole, self.ledger.summary.heir) = (false, None);
             self.ledger.summary.format = None;
             // A later `Whole` must follow a head that allows for the damage.
-            self.open_end = None;
+            self.tail = None;
         }
-        if let Some((size_bytes, marks)) = self.open_end {
+        if let Some(Tail { size_bytes, marks, .. }) = self.tail.filter(|_| self.is_clean) {
             self.segments.get_mut(&newest).expect("it was read").reopen(size_bytes, marks)?;
         }
         let Summary { whole, format, history, roster, log, heir, promised, progress, membership } =
@@ -185,8 +190,8 @@ impl<F: File> Replay<F> {
             membership,
             votes,
         };
-        let Replay { ledger, segments, unproven, open_end, .. } = self;
-        let can_continue = open_end.is_some();
-        Ok(Found { recovered, ledger, segments, newest, can_continue, unproven, unusable })
+        let Replay { ledger, segments, unproven, tail, is_clean, .. } = self;
+        let can_continue = tail.is_some() && is_clean;
+        Ok(Found { recovered, ledger, segments, newest, can_continue, tail, unproven, unusable })
     }
 }

@@ -36,6 +36,13 @@ pub struct Scan {
     pub has_bad_page: bool,
 }
 
+/// An [`Entry::Copy`] and the unbroken records after it, which count only once they are closed.
+struct Copying {
+    from: u64,
+    end: u64,
+    records: Vec<(Place, Record)>,
+}
+
 impl<F: File> Opened<F> {
     /// `None` if the preamble is damaged. One of another version is an error.
     pub fn read(number: u64, file: F) -> io::Result<Option<Opened<F>>> {
@@ -63,28 +70,42 @@ impl<F: File> Opened<F> {
             has_bad_page: !bad_pages.is_empty(),
             ..Scan::default()
         };
-        let mut offset = page_bytes;
+        let (mut offset, mut copy) = (page_bytes, None::<Copying>);
         while let Some(rest) = bytes.get(offset as usize..) {
             let Some((entry, bytes)) = entry_at(self.salt, offset, rest) else {
                 offset += 1;
                 continue;
             };
             let mut next = (offset + bytes).next_multiple_of(page_bytes);
+            copy.take_if(|copy| copy.end != offset);
             match entry {
                 Entry::Record(record) => {
                     let place = Place { segment: self.number, offset, bytes };
-                    scan.records.push((place, record.into_owned()));
+                    let records = copy.as_mut().map_or(&mut scan.records, |it| &mut it.records);
+                    records.push((place, record.into_owned()));
                     next = offset + bytes;
                 }
-                Entry::Close(begun) => scan.synced_end = scan.synced_end.max(begun),
+                Entry::Copy(from) => copy = Some(Copying { from, end: next, records: Vec::new() }),
+                Entry::Close(synced_end) => {
+                    scan.synced_end = scan.synced_end.max(synced_end);
+                    if let Some(Copying { from, records, .. }) = copy.take() {
+                        scan.records.retain(|(place, _)| place.offset < from);
+                        scan.records.extend(records);
+                        if from <= scan.unbroken_end {
+                            scan.unbroken_end = next;
+                        }
+                    }
+                }
                 Entry::Mark(end) => {
                     scan.synced_end = scan.synced_end.max(end);
                     scan.marks.push((end, offset));
                 }
                 Entry::Head(_) => {}
             }
-            if offset == scan.unbroken_end {
-                scan.unbroken_end = next;
+            match &mut copy {
+                Some(copy) => copy.end = next,
+                None if offset == scan.unbroken_end => scan.unbroken_end = next,
+                None => {}
             }
             (offset, scan.used_end) = (next, scan.used_end.max(next));
         }

@@ -31,6 +31,15 @@ pub const PAGES_BEFORE_HEAD: u64 = 3;
 /// The offset of the mark to write next, and that of the other, which is durable.
 pub type Marks = [u64; 2];
 
+/// How the newest segment ends, if nothing before its last mark is damaged.
+#[derive(Clone, Copy)]
+pub struct Tail {
+    /// Where the last frame or unreadable page ends.
+    pub end: u64,
+    pub size_bytes: u64,
+    pub marks: Marks,
+}
+
 /// The acceptor whose votes a log holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VoteLogOwner {
@@ -51,10 +60,13 @@ pub enum Name {
 pub enum Entry<'a> {
     Head(Cow<'a, Head>),
     Record(Cow<'a, Record>),
-    /// Ends a commit. All before this offset, where the commit began, had been synced by then.
+    /// Ends a commit. All before this offset, where the one before it ended, had been synced by then.
     Close(u64),
     /// All before this offset has been synced.
     Mark(u64),
+    /// Begins a commit that copies the sound records from this offset on. Once the commit is
+    /// complete it takes their place, and nothing between that offset and this frame counts.
+    Copy(u64),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -185,6 +197,31 @@ impl<F: File> Segment<F> {
         self.sync_mark()
     }
 
+    /// Takes records again after a tail that is torn or unproven, of which `records` are the sound
+    /// ones. They are copied to fresh pages beyond it, durably. Says where they now lie, or gives
+    /// `None` if they do not fit.
+    pub fn reopen_after(
+        &mut self,
+        tail: Tail,
+        records: &[Record],
+    ) -> io::Result<Option<Vec<Place>>> {
+        let (synced_end, page_bytes) = (self.manifest.end, self.file.page_bytes());
+        let start = tail.end.next_multiple_of(page_bytes);
+        let bytes = records.iter().map(|it| frame_bytes(&Entry::Record(Cow::Borrowed(it))));
+        let copy_bytes = (bytes.sum::<u64>() + CLOSE_BYTES).next_multiple_of(page_bytes);
+        if start + page_bytes + copy_bytes > tail.size_bytes {
+            return Ok(None);
+        }
+        self.reopen(tail.size_bytes, tail.marks)?;
+        self.manifest.end = start;
+        self.push_last(&Entry::Copy(synced_end));
+        let stage = |record| self.stage(record).expect("they were found to fit");
+        let places = records.iter().map(stage).collect();
+        self.commit_after(synced_end)?;
+        self.sync_mark()?;
+        Ok(Some(places))
+    }
+
     pub fn close(&mut self) {
         (self.size_bytes, self.staged) = (0, Vec::new());
     }
@@ -206,7 +243,11 @@ impl<F: File> Segment<F> {
         if self.staged.is_empty() {
             return Ok(());
         }
-        self.push_last(&Entry::Close(self.manifest.end));
+        self.commit_after(self.manifest.end)
+    }
+
+    fn commit_after(&mut self, synced_end: u64) -> io::Result<()> {
+        self.push_last(&Entry::Close(synced_end));
         self.write_staged()?;
         self.file.sync()?;
         self.write_mark()

@@ -35,8 +35,13 @@ fn reopened(fs: &MemFs, rng: &mut SmallRng) -> (Recovered, Vec<Vote>) {
 /// Runs several processes, each of which ends badly, as do some of the recoveries between them.
 /// All that any of them acknowledged or recovered must stay. Gives the records that the log holds.
 fn stormy_history(fs: &MemFs, seed: u64, rng: &mut SmallRng) -> Vec<Record> {
-    fs.make_harsh(seed);
     let mut history = Vec::new();
+    continue_stormy_history(fs, &mut history, seed, rng);
+    history
+}
+
+fn continue_stormy_history(fs: &MemFs, history: &mut Vec<Record>, seed: u64, rng: &mut SmallRng) {
+    fs.make_harsh(seed);
     for _ in 0..rng.random_range(1..6) {
         let records = random_records(rng, history.len() as u64, 24);
         doom(fs, 50, rng);
@@ -53,7 +58,6 @@ fn stormy_history(fs: &MemFs, seed: u64, rng: &mut SmallRng) -> Vec<Record> {
         let kept = (acknowledged..=history.len()).find(|&n| model(&history[..n]) == found);
         history.truncate(kept.unwrap_or_else(|| panic!("seed {seed}: a record was lost")));
     }
-    history
 }
 
 #[test]
@@ -160,6 +164,67 @@ fn records_that_cannot_be_copied_are_not_reported_until_there_is_room() {
     assert!(matches!(VoteLog::open(&fs, OWNER, TINY, 1), Err(VoteLogError::NoRoom)));
     fs.set_capacity(None);
     assert_eq!(contents(&fs), model(&records));
+}
+
+/// A log whose disk is full, and whose reserve has become its newest segment.
+fn running_on_its_reserve(history: &mut Vec<Record>) -> MemFs {
+    let fs = MemFs::new();
+    VoteLog::format(&fs, TINY).unwrap();
+    fs.put_file("votes/spare-0000000099", Some(vec![0; 128 << 10]));
+    let (mut log, _) = open(&fs);
+    history.push(vote(1, 1, 2000));
+    assert!(synced(&log.run([DiskJob::Write(Ticket(1), history.clone())]).unwrap()));
+    log.close().unwrap();
+    let spares = fs.snapshot().0.into_keys().filter(|path| path.contains("spare"));
+    spares.for_each(|path| fs.put_file(&path, None));
+    fs.set_capacity(Some(0));
+    fs
+}
+
+/// Only a running acceptor can be told to trim, so one that waited for room would wait for good.
+#[test]
+fn a_start_with_no_room_for_a_new_segment_goes_on_in_the_old_one_and_loses_nothing() {
+    for seed in 0..HISTORIES / 6 {
+        let (mut history, rng) = (Vec::new(), &mut SmallRng::seed_from_u64(seed));
+        let fs = running_on_its_reserve(&mut history);
+        let before = segments(&fs);
+        continue_stormy_history(&fs, &mut history, seed, rng);
+        fs.crash(rng);
+        assert_eq!(reopened(&fs, rng), model(&history), "seed {seed}");
+        assert!(segments(&fs).last() == before.last(), "seed {seed}: there was room after all");
+
+        // The segment is read alike once it is no longer the newest.
+        fs.set_capacity(None);
+        let records = [vote(290, 999, 128 << 10)];
+        assert_eq!(run_until_failure(&fs, &records, seed), 1);
+        history.extend(records);
+        fs.crash(rng);
+        assert_eq!(reopened(&fs, rng), model(&history), "seed {seed}");
+    }
+}
+
+#[test]
+fn no_ruined_page_in_or_around_a_copy_is_read_as_not_having_voted() {
+    let mut history = Vec::new();
+    let fs = running_on_its_reserve(&mut history);
+    fs.make_harsh(1);
+    let records = [vote(2, 1, 100), vote(2, 2, 100), Record::Promise(ballot(7))];
+    let (mut log, _) = open(&fs);
+    fs.fail_sync_after(Some(0));
+    log.run([DiskJob::Write(Ticket(1), records.to_vec())]).unwrap_err();
+    history.extend(records);
+    assert_eq!(contents(&fs), model(&history));
+
+    let (sound, path, mut noticed) = (fs.snapshot(), segments(&fs).pop().unwrap(), 0);
+    fs.set_capacity(None);
+    for offset in (0..4096).step_by(fs.page_bytes() as usize) {
+        fs.restore(sound.clone());
+        fs.damage_page(&path, offset, PageFault::Garbled).unwrap();
+        let found = contents(&fs);
+        assert!(!found.0.whole || found == model(&history), "offset {offset}");
+        noticed += usize::from(!found.0.whole);
+    }
+    assert!(noticed > 30, "only {noticed} were noticed");
 }
 
 #[test]
