@@ -12,6 +12,10 @@ counts it as nothing, and so does every other change.
 Such a removal needs only the one replica, even if the shard has a third. The third may be down for good, or too far behind to catch up while neither party may
 act as a source. The removal gives up no copy, since the opponent's disk already counts as none.
 
+An independent review found that the replica which was removed counted the members that were left as a majority for itself, and renamed its verdict to `sound`.
+It could then send replies from its wrong state until it exited, and its folder no longer showed the verdict. A replica that is not a member now judges nothing.
+The replica's test `the_replica_that_loses_a_dispute_by_its_removal_keeps_its_verdict` shows this.
+
 **Test.** The script `a_disputed_replica_counts_as_a_copy_only_for_a_change_that_removes_its_opponent`, and the planted bug `dispute-never-won`.
 
 **Cost.** One more field in the message `Checkpointed`.

@@ -89,6 +89,10 @@ impl StateHashes {
     }
 
     fn judge(&mut self, shard: ShardId, cx: &mut JobContext) {
+        // Once it has been removed, the members that are left are no majority for its state.
+        if !cx.membership.nodes.contains_key(&cx.me) {
+            return;
+        }
         let standing = match self.opponent() {
             // After a restart the node may know only a membership from before the dispute.
             Some(peer) if peer >= cx.membership.next_id => return,
@@ -149,8 +153,8 @@ impl StateHashes {
             )),
             Verdict::Outvoted(slot) => Some(format!(
                 "DIVERGED: most of the shard differs from this replica at slot {slot}, so it has \
-                 stopped answering; stop it, move its data folder aside and keep that, and start \
-                 it again (see \"If replicas differ\" in docs/operating.md)"
+                 stopped answering; stop it, move its `replica` folder aside and keep that, and \
+                 start it again (see \"If replicas differ\" in docs/operating.md)"
             )),
         }
     }

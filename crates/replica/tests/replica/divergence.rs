@@ -156,6 +156,15 @@ fn a_remembered_dispute_is_ended_by_the_opponents_removal_and_by_no_other_change
 }
 
 #[test]
+fn the_replica_that_loses_a_dispute_by_its_removal_keeps_its_verdict() {
+    let mut shard = Shard::new(2);
+    shard.churn(20);
+    mislead(&mut shard);
+    shard.change_membership(0, |next| _ = next.nodes.remove(&NodeId(0)));
+    assert!(matches!(Verdict::read(&shard.nodes[0].fs), Ok(Verdict::Disputed(..))));
+}
+
+#[test]
 fn a_dispute_is_not_judged_under_a_membership_from_before_the_opponent_joined() {
     let mut shard = Shard::new(1);
     shard.churn(20);

@@ -119,9 +119,9 @@ impl Kind {
                  role, which `gridlog status` names."
             }
             Kind::ReplicaDiverged => {
-                "Run `gridlog verify`. If a majority agrees, stop the other replica, move its folder \
-                 aside and start it again. Otherwise start the shard's other replicas, or remove \
-                 the wrong one with `gridlog member remove`. Delete nothing."
+                "Run `gridlog verify`. If a majority agrees, stop the other replica, move its \
+                 `replica` folder aside and start it again. Otherwise start the shard's other \
+                 replicas, or remove the wrong one with `gridlog member remove`. Delete nothing."
             }
             Kind::NodeDown => {
                 "Read its log and start it again. If its machine is lost, use `gridlog member \
