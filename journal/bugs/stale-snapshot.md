@@ -11,11 +11,13 @@ load reports damage if a partition's newest snapshot is below its floor, or abse
 A snapshot at or above the floor is safe, since no change lies between the floor and the manifest's slot, and the journal has the later ones.
 
 Floors differ between replicas, because a load or an import raises them. So before a state transfer replaces bundles, the replica rewrites
-its own manifest without the floors that rest on those bundles. The peer's manifest, which comes last, brings the peer's floors. If the
-transfer is never finished, those partitions have no floor until the next checkpoint. A restore writes floors too.
+its own manifest, with the floors that rest on those bundles lowered to the peer's, which come with its list of files. That is safe, since the
+peer's floor says that nothing changed up to the peer's manifest, which is the later one. At first those floors were dropped, and an independent
+review showed that a bundle could then go back unnoticed after a transfer that was cut short. A restore writes floors too.
 
 **Test.** Replica's `a_snapshot_or_bundle_that_has_gone_back_is_not_served_and_is_replaced_from_a_peer` (planted bug `floors-not-checked`), and
-`a_transfer_that_is_cut_short_does_not_make_a_peers_older_snapshot_seem_stale` (`floors-outlast-a-transfer`).
+`a_transfer_that_is_cut_short_does_not_make_a_peers_older_snapshot_seem_stale` (`floors-outlast-a-transfer`), and
+`a_bundle_that_goes_back_is_noticed_also_after_a_transfer_that_was_cut_short`.
 
-**Cost.** The manifest grows by a few bytes for each partition that has been used. A state transfer first needs room for a second manifest.
+**Cost.** The manifest grows by a few bytes for each partition that has been used. So does a peer's offer of its files. A state transfer may first need room for a second manifest.
 Snapshots, bundles, the manifest and a backup's `manifest.json` have format 3. A restore still reads format 2, without floors.

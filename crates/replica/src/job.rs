@@ -13,7 +13,7 @@ use gridlog_protocol::wire::message::Replies;
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{Epoch, LogId, NodeId, Slot, Ticket};
-use gridlog_storage::checkpoint::Verdict;
+use gridlog_storage::checkpoint::{Floors, Verdict};
 
 use crate::migration::{PendingImports, Report, Task};
 
@@ -43,6 +43,7 @@ pub enum Job {
         attempt: Ticket,
         files: Vec<FileInfo>,
         placed_at: Slot,
+        floors: Floors,
     },
     /// Writes the next bytes of the planned files. Reports `Stored`.
     Store {

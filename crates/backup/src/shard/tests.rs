@@ -73,7 +73,8 @@ impl Source for BusyReplica {
             Question::Checkpoint => {
                 let hash = xxh3_64(&vec![0; bytes as usize]);
                 let files = vec![FileInfo { id: FileId::Manifest, slot, bytes, hash }];
-                Answer::Files { files, chunk_bytes: PART_BYTES as u32, placed_at: Slot(0) }
+                let (placed_at, floors) = Default::default();
+                Answer::Files { files, chunk_bytes: PART_BYTES as u32, placed_at, floors }
             }
             Question::Chunk { file, .. } if file.slot != slot => Answer::Replaced,
             Question::Chunk { offset, .. } => {

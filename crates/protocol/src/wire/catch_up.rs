@@ -1,6 +1,8 @@
 //! The messages of log catch-up and state transfer between replicas of one shard. Backups use them
 //! too.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +45,8 @@ pub enum Answer {
         chunk_bytes: u32,
         /// A slot at or after the last change of placement that the files reflect.
         placed_at: Slot,
+        /// For each partition, a slot that its newest snapshot in those files has reached.
+        floors: BTreeMap<PartitionId, Slot>,
     },
     Chunk(Bytes),
     /// A newer checkpoint has replaced the requested file.

@@ -26,6 +26,7 @@ use gridlog_protocol::timeouts::{
 use gridlog_protocol::wire::catch_up::{Answer, FileId, FileInfo, Question};
 use gridlog_protocol::wire::message::{Message, ToReplica};
 use gridlog_protocol::{Context, NodeId, Note, Slot, Ticket};
+use gridlog_storage::checkpoint::Floors;
 
 use self::download::{Asker, Download};
 use self::log::{LogCatchUp, Page};
@@ -64,6 +65,7 @@ struct Offer {
     files: Vec<FileInfo>,
     chunk_bytes: u32,
     placed_at: Slot,
+    floors: Floors,
 }
 
 impl CatchUp {
@@ -234,8 +236,8 @@ impl Replica {
                     _ => Page { after, values: Vec::new(), more: false },
                 });
             }
-            (_, Answer::Files { files, chunk_bytes, placed_at }, _) => {
-                self.on_offer(Offer { files, chunk_bytes, placed_at }, cx);
+            (_, Answer::Files { files, chunk_bytes, placed_at, floors }, _) => {
+                self.on_offer(Offer { files, chunk_bytes, placed_at, floors }, cx);
             }
             // The peer knows no quicker way than its journal.
             (Question::QuickestAfter(_), _, Stage::LogCatchUp(_)) => {}
@@ -331,12 +333,12 @@ impl Replica {
             }
             cx.assign(Job::WipeSnapshots);
         }
-        let Offer { files, chunk_bytes, placed_at } = offer;
+        let Offer { files, chunk_bytes, placed_at, floors } = offer;
         let stage = Stage::Planning { chunk_bytes };
         self.catch_up = Some(CatchUp { id, asker, stage, has_restarted });
         self.transfers += u32::from(matches!(self.state, State::Loaded));
         self.state = State::Overtaken;
-        cx.assign(Job::Plan { attempt: id, files, placed_at });
+        cx.assign(Job::Plan { attempt: id, files, placed_at, floors });
     }
 
     pub(crate) fn on_planned(&mut self, attempt: Ticket, files: Vec<FileInfo>) {

@@ -93,7 +93,9 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
                 self.stop();
                 return self.journal_writer.files.wipe_snapshots().map(|()| None);
             }
-            Job::Plan { attempt, files, placed_at } => self.plan(attempt, files, placed_at)?,
+            Job::Plan { attempt, files, placed_at, floors } => {
+                self.plan(attempt, files, placed_at, &floors)?
+            }
             Job::Store { attempt, bytes } => self.store(attempt, &bytes)?,
             Job::Answer { to, ticket, question } => {
                 Event::Answered { to, ticket, answer: self.journal_writer.answer(question)? }
@@ -200,6 +202,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         attempt: Ticket,
         files: Vec<FileInfo>,
         placed_at: Slot,
+        floors: &Floors,
     ) -> io::Result<Event> {
         self.stop();
         // If our manifest is from an earlier placement, it needs partitions that the peer's bundles
@@ -213,7 +216,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
             self.wipe()?;
         }
         self.journal_writer.files.set_recycling(false, &mut |_| Ok(()))?;
-        match self.journal_writer.files.drop_floors_for(&files) {
+        match self.journal_writer.files.lower_floors_for(&files, floors) {
             Err(error) if is_out_of_space(&error) => {
                 return Ok(Event::Stored { attempt, result: Err(Unstored::DiskFull) });
             }

@@ -306,8 +306,11 @@ impl<F: Fs> JournalWriter<F> {
             if self.spoiled.load(Relaxed) {
                 return Answer::Unable;
             }
+            // In this order, since files that have been replaced meanwhile still meet older floors.
+            let floors = self.files.floors();
             let files = self.files.list();
-            Answer::Files { files, chunk_bytes, placed_at: Slot(self.placed_at.load(Relaxed)) }
+            let placed_at = Slot(self.placed_at.load(Relaxed));
+            Answer::Files { files, chunk_bytes, placed_at, floors }
         };
         let skipped_bytes = |slot| journal.bytes_after(slot).saturating_sub(journal.bytes());
         Ok(match question {

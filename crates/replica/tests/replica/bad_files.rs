@@ -107,6 +107,34 @@ fn a_transfer_that_is_cut_short_does_not_make_a_peers_older_snapshot_seem_stale(
     }
 }
 
+#[test]
+fn a_bundle_that_goes_back_is_noticed_also_after_a_transfer_that_was_cut_short() {
+    for steps in 0.. {
+        let mut shard = Shard::new(2);
+        shard.reseed(steps);
+        shard.churn(100);
+        settle(&mut shard);
+        let (fs, name) = (shard.nodes[0].fs.clone(), &names(&shard.nodes[0].fs, "pack-")[0]);
+        let old = fs.read_file(name).unwrap();
+        shard.churn(300);
+        settle(&mut shard);
+        shard.crash(0);
+        shard.churn(1000);
+        settle(&mut shard);
+
+        fs.fail_after(Some(steps));
+        shard.start(0);
+        shard.run_until(|shard| !shard.is_up(0) || shard.replica(0).serving);
+        if shard.is_up(0) {
+            return assert!(steps > 15 && shard.count(0, Note::Rebuilds) == 1);
+        }
+        fs.put_file(name, old);
+        let loaded = load(&fs, setup(NodeId(0), &shard.first, Tuning::tiny()));
+        let is_noticed = matches!(&loaded, Ok(Event::Damaged(it)) if it.why.contains("gone back"));
+        assert!(is_noticed, "after {steps} steps: {loaded:?}");
+    }
+}
+
 fn load(fs: &MemFs, setup: Setup) -> io::Result<Event> {
     Ok(Inline::<Store, _>::new(fs.clone(), setup).run(Job::Load)?.remove(0))
 }

@@ -10,7 +10,9 @@ use gridlog_protocol::wire::catch_up::{FileId, FileInfo};
 use gridlog_protocol::{LogId, PartitionId, Slot};
 
 use super::stream::{Draft, FileReader, FileWriter, Header, Pace, Stride, shrink};
-use super::{Origin, Owner, Unreadable, Verdict, fatal, is_damage, journal, label, never_damage};
+use super::{
+    Floors, Origin, Owner, Unreadable, Verdict, fatal, is_damage, journal, label, never_damage,
+};
 use crate::frame::BadFrame;
 use crate::fs::{is_unreadable, read_around_errors};
 use crate::{File, Fs};
@@ -36,6 +38,8 @@ pub struct Files<F> {
     pub(super) accepts_format_2: bool,
     /// The files that have been written, received or read in full since [`scan`](Self::scan).
     catalog: Mutex<BTreeMap<FileId, FileInfo>>,
+    /// Those of the manifest that was last read or written.
+    pub(super) floors: Mutex<Floors>,
     /// The size of each file's spare.
     spares: Mutex<BTreeMap<FileId, u64>>,
     recycles: AtomicBool,
@@ -62,6 +66,7 @@ impl<F: Fs> Files<F> {
             owner,
             accepts_format_2: false,
             catalog: Mutex::default(),
+            floors: Mutex::default(),
             spares: Mutex::default(),
             recycles: AtomicBool::new(false),
             stride_bytes: AtomicU64::new(Stride::SHORT.0),
@@ -82,6 +87,7 @@ impl<F: Fs> Files<F> {
 
     fn try_scan(&self) -> io::Result<Vec<FileId>> {
         self.catalog().clear();
+        self.set_floors(Floors::new());
         self.discard_draft()?;
         // The last process may have died between a rename and its sync.
         self.fs.sync_dir().map_err(fatal)?;
@@ -282,7 +288,7 @@ impl<F: Fs> Files<F> {
     }
 
     /// Prepares to receive those of a peer's files that are needed. Call
-    /// [`drop_floors_for`](Self::drop_floors_for) first, if this disk may have a manifest.
+    /// [`lower_floors_for`](Self::lower_floors_for) first, if this disk may have a manifest.
     ///
     /// None is needed if this disk has a later manifest, as it may after a transfer that was given
     /// up just as it finished. Files are replaced one by one, so a crash could otherwise leave that

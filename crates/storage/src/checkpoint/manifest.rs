@@ -47,6 +47,7 @@ impl<F: Fs> Files<F> {
         if let Some(id) = needed.into_iter().find(|id| present.binary_search(id).is_err()) {
             return Err(missing(id));
         }
+        self.set_floors(floors.clone());
         let undecodable = |error| {
             let complaint = format!("cannot decode the file {}: {error}", name(FileId::Manifest));
             io::Error::new(io::ErrorKind::InvalidData, complaint)
@@ -76,27 +77,38 @@ impl<F: Fs> Files<F> {
         )
     }
 
-    /// Rewrites the manifest without the floors that rest on bundles which a state transfer from
-    /// the files `theirs` will replace.
+    /// The floors of the manifest. The files only ever get later, so they go on meeting them.
+    pub fn floors(&self) -> Floors {
+        self.floors.lock().expect("a panic ends the process").clone()
+    }
+
+    pub(super) fn set_floors(&self, floors: Floors) {
+        *self.floors.lock().expect("a panic ends the process") = floors;
+    }
+
+    /// Lowers to a peer's floors those of ours that rest on bundles which a state transfer from its
+    /// files will replace.
     ///
     /// Floors differ between replicas. A peer's snapshot of a partition that has not changed may
     /// be of an earlier slot than ours, and as good. If the transfer were cut short, our floor
-    /// would make that seem to be damage.
-    pub fn drop_floors_for(&self, theirs: &[FileInfo]) -> io::Result<()> {
+    /// would make that seem to be damage. The peer's floor serves as well, as its manifest is later.
+    pub fn lower_floors_for(&self, files: &[FileInfo], theirs: &Floors) -> io::Result<()> {
         if self.get(FileId::Manifest).is_none() {
             return Ok(());
         }
-        let coming: Vec<_> = self.expect(theirs.to_vec()).files().iter().map(|it| it.id).collect();
+        let coming: Vec<_> = self.expect(files.to_vec()).files().iter().map(|it| it.id).collect();
         let (mut stored, log) = self.read_stored()?.ok_or(BadFrame::Truncated)?;
-        let before = stored.floors.len();
-        stored.floors.retain(|&partition, &mut floor| {
+        let lower = |(&partition, &floor): (&PartitionId, &Slot)| {
             let own = self.get(FileId::Snapshot(partition));
-            own.is_some_and(|own| own.slot >= floor)
-                || coming.binary_search(&bundle_of(partition)).is_err()
-        });
-        if stored.floors.len() == before {
+            let stays = own.is_some_and(|own| own.slot >= floor)
+                || coming.binary_search(&bundle_of(partition)).is_err();
+            Some((partition, if stays { floor } else { floor.min(*theirs.get(&partition)?) }))
+        };
+        let floors: Floors = stored.floors.iter().filter_map(lower).collect();
+        if floors == stored.floors {
             return Ok(());
         }
+        stored.floors = floors;
         self.write_stored(&stored, log, &mut |_| Ok(()))
     }
 
@@ -118,7 +130,9 @@ impl<F: Fs> Files<F> {
 
     fn write_stored(&self, stored: &Stored, log: Option<LogId>, pace: Pace) -> io::Result<()> {
         let bytes = codec::encode(stored);
-        self.write(FileId::Manifest, log, pace, |to| to.write_all(&bytes).map(|()| stored.slot))
+        self.write(FileId::Manifest, log, pace, |to| to.write_all(&bytes).map(|()| stored.slot))?;
+        self.set_floors(stored.floors.clone());
+        Ok(())
     }
 }
 
