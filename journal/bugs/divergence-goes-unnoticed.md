@@ -15,6 +15,9 @@ that a restore must find again. Replicas keep 64 hashes where they kept 32, whic
 `verify` fails unless every replica that serves has a hash at one slot, at or past all that had been applied when it began. `health` compares the hashes too,
 because replicas that cannot hear each other do not stop by themselves.
 
+An independent review found that `verify` still exited with 0 if it could not reach a replica that the batchers could. It now counts a replica as serving if
+another node's status shows that it answers pings. Client's `a_replica_that_serves_the_batchers_is_not_taken_for_down_though_it_cannot_be_asked` shows this.
+
 **Tests.** Replica `a_replica_whose_log_time_differs_from_its_peers_is_found_out`, with the planted bug `hashes-follow-log-time-only`. Client
 `a_replica_that_serves_must_be_compared_at_a_slot_that_covers_what_was_applied` and `replicas_that_differ_are_critical_though_they_have_not_noticed`.
 

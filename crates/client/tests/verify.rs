@@ -1,9 +1,11 @@
 //! What a comparison of digests concludes.
 
+use std::time::Duration;
+
 use gridlog_client::admin::{Error, NodeReport, Survey, Verdict};
 use gridlog_cluster::Layout;
-use gridlog_protocol::Slot;
 use gridlog_protocol::wire::status::{ReplicaStatus, StateHash, Status};
+use gridlog_protocol::{Role, Slot};
 
 /// Each replica is down, or has a state digest at each of some slots.
 fn verdict(replicas: [Option<&[(u64, u64)]>; 3]) -> Verdict {
@@ -11,6 +13,10 @@ fn verdict(replicas: [Option<&[(u64, u64)]>; 3]) -> Verdict {
 }
 
 fn verdict_if_serving(replicas: [Option<&[(u64, u64)]>; 3], serving: bool) -> Verdict {
+    Verdict::of(&survey(replicas, serving), Slot(20))
+}
+
+fn survey(replicas: [Option<&[(u64, u64)]>; 3], serving: bool) -> Survey {
     let membership = Layout::default().membership().unwrap();
     let status = |state_hashes: &[(u64, u64)]| {
         let state_hashes = state_hashes.iter().map(|&(slot, state)| StateHash {
@@ -35,14 +41,7 @@ fn verdict_if_serving(replicas: [Option<&[(u64, u64)]>; 3], serving: bool) -> Ve
             },
         )
     });
-    Verdict::of(
-        &Survey {
-            nodes: nodes.collect(),
-            membership: membership.into(),
-            revoked: Default::default(),
-        },
-        Slot(20),
-    )
+    Survey { nodes: nodes.collect(), membership: membership.into(), revoked: Default::default() }
 }
 
 #[test]
@@ -82,4 +81,17 @@ fn a_replica_that_serves_must_be_compared_at_a_slot_that_covers_what_was_applied
         assert!(!verdict.agrees() && !verdict.differs(), "{verdict:?}");
     }
     assert!(verdict_if_serving([Some(current), Some(current), None], true).agrees());
+}
+
+#[test]
+fn a_replica_that_serves_the_batchers_is_not_taken_for_down_though_it_cannot_be_asked() {
+    let current: &[_] = &[(20, 2)];
+    let mut survey = survey([Some(current), Some(current), None], true);
+    let hidden = *survey.nodes.keys().last().unwrap();
+    let batcher = survey.membership.with_role(Role::Batcher).next().unwrap();
+    let status = Ok(Status { lateness: vec![(hidden, Duration::ZERO)], ..Status::default() });
+    let member = survey.membership.nodes[&batcher].clone();
+    survey.nodes.insert(batcher, NodeReport { member, status });
+    let verdict = Verdict::of(&survey, Slot(20));
+    assert!(!verdict.agrees() && !verdict.is_current(), "{verdict:?}");
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gridlog_protocol::wire::status::{ReplicaStatus, StateHash};
-use gridlog_protocol::{ShardId, Slot};
+use gridlog_protocol::{NodeId, ShardId, Slot};
 use tokio::time::{Instant, sleep};
 
 use super::{Error, Survey, status};
@@ -32,7 +32,7 @@ pub struct ShardVerdict {
     /// Other replicas that are up, but have no digests at that slot.
     pub behind: Vec<String>,
     /// Replicas that serve, and so could give wrong answers, but were not compared at a slot that
-    /// covers all that had been applied.
+    /// covers all that had been applied. That includes any which only the batchers can reach.
     pub unchecked: Vec<String>,
     pub down: Vec<String>,
 }
@@ -81,7 +81,8 @@ impl Verdict {
     pub fn is_current(&self) -> bool {
         self.shards.iter().all(|shard| {
             let is_dead = shard.state_hashes.is_empty();
-            shard.behind.is_empty() && (is_dead || shard.slot() >= Some(self.applied))
+            let is_whole = shard.behind.is_empty() && shard.unchecked.is_empty();
+            is_whole && (is_dead || shard.slot() >= Some(self.applied))
         })
     }
 }
@@ -89,9 +90,11 @@ impl Verdict {
 impl ShardVerdict {
     fn of(survey: &Survey, shard: ShardId, applied: Slot) -> ShardVerdict {
         let (mut up, mut down) = (Vec::<(&String, &ReplicaStatus)>::new(), Vec::new());
-        for node in survey.nodes.values().filter(|node| node.member.shard == Some(shard)) {
+        let mut out_of_reach = Vec::new();
+        for (&id, node) in survey.nodes.iter().filter(|(_, it)| it.member.shard == Some(shard)) {
             match node.status.as_ref().ok().and_then(|status| status.replica.as_ref()) {
                 Some(replica) => up.push((&node.member.name, replica)),
+                None if is_answering(id, survey) => out_of_reach.push(node.member.name.clone()),
                 None => down.push(node.member.name.clone()),
             }
         }
@@ -121,7 +124,7 @@ impl ShardVerdict {
             behind: names(&|name, it| {
                 !it.of_another_log && state_hashes.iter().all(|(marked, _)| marked != name)
             }),
-            unchecked: unchecked(&state_hashes),
+            unchecked: [unchecked(&state_hashes), out_of_reach].concat(),
             down,
             state_hashes,
         }
@@ -140,6 +143,11 @@ impl ShardVerdict {
         let is_whole = self.behind.is_empty() && self.down.is_empty();
         self.unchecked.is_empty() && (self.state_hashes.len() >= 2 || is_whole)
     }
+}
+
+/// Whether some node has its pings answered by this one. A replica answers only while it serves.
+fn is_answering(id: NodeId, survey: &Survey) -> bool {
+    survey.up().any(|(.., status)| status.lateness.iter().any(|&(peer, _)| peer == id))
 }
 
 fn differ(state_hashes: &[(String, StateHash)]) -> bool {
