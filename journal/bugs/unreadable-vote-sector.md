@@ -11,9 +11,13 @@ Before the mark it is damage, and the acceptor catches up. A file with such a pa
 until the log is whole again, in case the fault passes. The log writes only whole pages, since the kernel must read a page to write a part
 of it. The folder's `identity`, `genesis` and `membership` files are read in the same way.
 
+Damage is recorded for good, so an outage of shared storage that ended while the acceptors were starting could leave them all `lost`. A start that finds
+damage therefore first writes and syncs a page of a spare, which fails while the disk is out of reach, and then reads the log once more. Only the second
+reading counts. `an_outage_of_the_disk_that_outlasts_the_retries_but_ends_during_the_start_costs_nothing` shows this.
+
 **Test.** Storage's `an_unreadable_page_that_holds_no_vote_costs_nothing_and_its_file_is_not_used_again`,
 `a_segment_that_cannot_be_read_is_kept_until_the_log_is_whole_again` and `a_read_error_that_passes_costs_nothing`, and the simulator. The
 planted bug `read-errors-are-fatal` takes the fix out.
 
-**Cost.** A start takes two seconds longer for each read that meets such a page. An acceptor whose votes stay unreadable for longer than
-that must catch up, even if they can be read again later.
+**Cost.** A start takes two seconds longer for each read that meets such a page. A start that finds damage reads the log twice.
+An acceptor whose votes are unreadable both times, on a disk that takes writes, must catch up, even if they can be read again later.

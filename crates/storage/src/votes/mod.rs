@@ -146,9 +146,18 @@ impl<F: Fs> VoteLog<F> {
         seed: u64,
     ) -> Result<(VoteLog<F>, Recovered), VoteLogError> {
         let fs = data.folder(FOLDER)?;
-        let found = recovery::recover(&fs, owner)?;
+        let mut found = recovery::recover(&fs, owner)?;
+        let spares = Spares::open(fs.clone(), options.reserve_bytes)?;
+        if found.is_damaged {
+            // Damage is recorded for good, and the disk may merely have been out of reach.
+            spares.probe()?;
+            found = recovery::recover(&fs, owner)?;
+        }
+        if found.is_damaged {
+            tracing::error!("the vote log is damaged; this acceptor will catch up before it votes");
+        }
         let mut log = VoteLog {
-            spares: Spares::open(fs.clone(), options.reserve_bytes)?,
+            spares,
             fs,
             owner,
             options,

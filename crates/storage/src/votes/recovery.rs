@@ -19,6 +19,8 @@ pub struct Found<F> {
     pub ledger: Ledger,
     pub segments: BTreeMap<u64, Segment<F>>,
     pub newest: u64,
+    /// Something that was synced cannot be read, and no head allows for that yet.
+    pub is_damaged: bool,
     /// Nothing is damaged or torn, and the newest segment is open for more records.
     pub can_continue: bool,
     /// How the newest segment ends, unless something is damaged.
@@ -165,8 +167,8 @@ impl<F: File> Replay<F> {
     }
 
     fn finish(mut self, newest: u64, unusable: Vec<String>) -> io::Result<Found<F>> {
-        if !self.is_intact() && newest > 0 {
-            tracing::error!("the vote log is damaged; this acceptor will catch up before it votes");
+        let is_damaged = !self.is_intact() && newest > 0;
+        if is_damaged {
             (self.ledger.summary.whole, self.ledger.summary.heir) = (false, None);
             self.ledger.summary.format = None;
             // A later `Whole` must follow a head that allows for the damage.
@@ -192,6 +194,16 @@ impl<F: File> Replay<F> {
         };
         let Replay { ledger, segments, unproven, tail, is_clean, .. } = self;
         let can_continue = tail.is_some() && is_clean;
-        Ok(Found { recovered, ledger, segments, newest, can_continue, tail, unproven, unusable })
+        Ok(Found {
+            recovered,
+            ledger,
+            segments,
+            newest,
+            is_damaged,
+            can_continue,
+            tail,
+            unproven,
+            unusable,
+        })
     }
 }

@@ -112,6 +112,16 @@ impl<F: Fs> Spares<F> {
         self.sheds = SHED_EVERY - 1;
     }
 
+    /// Fails unless the disk takes a write, if there is a spare to try that with.
+    pub fn probe(&self) -> io::Result<()> {
+        let page_bytes = self.fs.page_bytes();
+        let Some(spare) = self.files.iter().find(|it| it.size_bytes >= page_bytes) else {
+            return Ok(());
+        };
+        spare.file.write_at(0, &vec![0; page_bytes as usize])?;
+        spare.file.sync()
+    }
+
     pub fn has_reserve(&self) -> bool {
         self.files.first().is_some_and(|reserve| reserve.size_bytes >= self.reserve_bytes)
     }

@@ -242,6 +242,18 @@ fn an_unreadable_page_that_holds_no_vote_costs_nothing_and_its_file_is_not_used_
 }
 
 #[test]
+fn an_outage_of_the_disk_that_outlasts_the_retries_but_ends_during_the_start_costs_nothing() {
+    let (fs, records) = used_disk();
+    let sound = fs.snapshot();
+    // The preamble of each segment is read six times before it is given up.
+    for reads in 0..=6 * segments(&fs).len() as u64 {
+        fs.restore(sound.clone());
+        fs.fail_reads(reads);
+        assert_eq!(contents(&fs), model(&records), "after {reads} failed reads");
+    }
+}
+
+#[test]
 fn a_read_error_that_passes_costs_nothing() {
     let (fs, records) = used_disk();
     fs.fail_reads(4);
