@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use gridlog_protocol::wire::status::Status;
 use gridlog_protocol::{FormatId, Membership, NodeId, Note, Role, Slot, Time};
-use gridlog_storage::{MemFs, VoteLog, VoteLogError};
+use gridlog_storage::{Fs, MemFs, VoteLog, VoteLogError};
 use rand::Rng;
 
 use self::disks::{VOTE_LOG, owner};
@@ -266,6 +266,12 @@ impl Node {
                 let inside = files.keys().filter(|path| folder_of(path) == folder);
                 inside.for_each(|path| self.disk.fs.put_file(path, None));
                 self.disk.is_harmed = true;
+            }
+            // Even the newest segment has no room to prove its last commit in. A real node waits.
+            Exit::Disk(VoteLogError::NoRoom)
+                if self.disk.fs.free_bytes().is_ok_and(|it| it == 0) =>
+            {
+                env.count("starts_waited_for_room", 1);
             }
             Exit::Disk(error) => {
                 let has_cause = self.doom.is_some() || self.disk.is_harmed;
