@@ -278,6 +278,10 @@ impl<F: File> Segment<F> {
         }
     }
 
+    pub fn unused_bytes(&self) -> u64 {
+        self.size_bytes.saturating_sub(self.manifest.end)
+    }
+
     /// The marks take turns, so that a power cut which ruins this one leaves the one before.
     fn write_mark(&mut self) -> io::Result<()> {
         let (offset, page_bytes) = (self.marks[0], self.file.page_bytes() as usize);

@@ -9,6 +9,7 @@ use gridlog_protocol::Slot;
 use gridlog_protocol::disk::DiskEvent;
 
 use super::VoteLog;
+use super::segment::Segment;
 use crate::Fs;
 
 /// Each untrimmed slot takes about 190 bytes of an acceptor's memory, however small its value is.
@@ -28,11 +29,17 @@ impl<F: Fs> VoteLog<F> {
         Ok(())
     }
 
+    pub(super) fn is_full(&self) -> io::Result<bool> {
+        Ok(self.fullness(self.fs.free_bytes()?).0)
+    }
+
     /// Whether the disk is full, and whether it is exhausted too.
     fn fullness(&self, free_bytes: u64) -> (bool, bool) {
         let untrimmed_bytes = self.untrimmed_bytes();
-        let room_bytes =
-            (free_bytes + self.spares.surplus_bytes()).saturating_sub(2 * untrimmed_bytes);
+        // Without the rest of the newest segment, the room would drop by a whole segment at once.
+        let unused_bytes = self.segments.get(&self.newest).map_or(0, Segment::unused_bytes);
+        let usable_bytes = free_bytes + self.spares.surplus_bytes() + unused_bytes;
+        let room_bytes = usable_bytes.saturating_sub(2 * untrimmed_bytes);
         let is_exhausted =
             room_bytes == 0 || !self.spares.has_reserve() || !self.backlog.is_empty();
 

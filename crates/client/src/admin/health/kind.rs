@@ -89,7 +89,8 @@ impl Kind {
             }
             Kind::AcceptorDiskFull => {
                 "Make room on its disk, but never delete its files. Mend any shard that is down, \
-                 since acceptors keep the votes that it has not saved."
+                 since acceptors keep the votes that it has not saved. Those may take only a third \
+                 of the free disk, and 300,000 slots."
             }
             Kind::NoQuorum => {
                 "Start the acceptors that are down, and make room on any disk that is full. Never \
