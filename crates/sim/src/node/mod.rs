@@ -267,6 +267,7 @@ impl Node {
                 inside.for_each(|path| self.disk.fs.put_file(path, None));
                 self.disk.is_harmed = true;
             }
+            // Even the newest segment has no room to prove its last commit in. A real node waits.
             Exit::Disk(VoteLogError::NoRoom)
                 if self.disk.fs.free_bytes().is_ok_and(|it| it == 0) =>
             {

@@ -10,7 +10,8 @@
 //! A *mark* says how far a segment has been synced, and lies apart from the commits that it speaks
 //! of. A bad frame before the mark is damage, and one beyond it is a write that was never
 //! acknowledged. Sound records beyond the mark may have been acknowledged, or may be only in the
-//! cache after a failed sync, so a start copies them to a new segment before it reports them.
+//! cache after a failed sync, so a start copies them to a new segment before it reports them. On
+//! a full disk the copy goes to the unused pages of the same segment.
 //!
 //! A *head* sums up all that came before it and lists the older segments, so any of them can be
 //! dropped once trimmed, and none can go missing unseen.
@@ -19,6 +20,7 @@ mod ledger;
 mod recovery;
 mod scan;
 mod segment;
+mod space;
 mod spares;
 
 use std::borrow::Cow;
@@ -34,7 +36,7 @@ use rand::{Rng, SeedableRng};
 
 use self::ledger::{Ledger, Place, Summary};
 pub use self::segment::VoteLogOwner;
-use self::segment::{Entry, Head, Name, Segment, frame_bytes};
+use self::segment::{Entry, Head, Name, Segment, Tail, frame_bytes};
 use self::spares::Spares;
 use crate::Fs;
 use crate::frame::{BadFrame, Salt};
@@ -50,7 +52,7 @@ pub struct VoteLogOptions {
     pub max_segment_bytes: u64,
     /// Held in a file for when the disk is full, so that no other program can take it.
     pub reserve_bytes: u64,
-    /// The disk counts as full with less than this free, until it has twice as much.
+    /// The disk counts as full with less than this free, beyond twice the untrimmed log.
     pub low_space_bytes: u64,
 }
 
@@ -104,6 +106,7 @@ pub struct VoteLog<F: Fs> {
     staged: Option<Ticket>,
     written_since_tending: bool,
     reported_full: bool,
+    reported_exhausted: bool,
 }
 
 impl<F: Fs> VoteLog<F> {
@@ -145,9 +148,18 @@ impl<F: Fs> VoteLog<F> {
         seed: u64,
     ) -> Result<(VoteLog<F>, Recovered), VoteLogError> {
         let fs = data.folder(FOLDER)?;
-        let found = recovery::recover(&fs, owner)?;
+        let mut found = recovery::recover(&fs, owner)?;
+        let spares = Spares::open(fs.clone(), options.reserve_bytes)?;
+        if found.is_damaged {
+            // Damage is recorded for good, and the disk may merely have been out of reach.
+            spares.probe()?;
+            found = recovery::recover(&fs, owner)?;
+        }
+        if found.is_damaged {
+            tracing::error!("the vote log is damaged; this acceptor will catch up before it votes");
+        }
         let mut log = VoteLog {
-            spares: Spares::open(fs.clone(), options.reserve_bytes)?,
+            spares,
             fs,
             owner,
             options,
@@ -160,16 +172,12 @@ impl<F: Fs> VoteLog<F> {
             staged: None,
             written_since_tending: false,
             reported_full: false,
+            reported_exhausted: false,
         };
-        let has_unproven = !found.unproven.is_empty();
-        // The new head sums up the other records.
-        let is_live_vote = |(place, record): &(Place, Record)| matches!(record, Record::Vote(vote) if log.ledger.place_of(vote.slot) == Some(*place));
-        let votes: Vec<_> =
-            found.unproven.into_iter().filter(is_live_vote).map(|(_, vote)| vote).collect();
         if found.can_continue {
             log.mark_newest()?;
-        } else if !log.begin_segment(&votes, 0)? && has_unproven {
-            return Err(VoteLogError::NoRoom);
+        } else {
+            log.copy_unproven(found.unproven, found.tail)?;
         }
         log.spares.prepare(0)?;
         Ok((log, found.recovered))
@@ -210,18 +218,16 @@ impl<F: Fs> VoteLog<F> {
     /// watches the free space, and makes the last mark durable once writes pause. Call it after
     /// passing on the events of each [`run`](Self::run), and some ten times a second when idle.
     pub fn tend(&mut self) -> Result<Vec<DiskEvent>, VoteLogError> {
+        self.leave_trimmed_segment()?;
         self.recycle()?;
         let mut events = self.run([])?;
         let is_idle = !std::mem::take(&mut self.written_since_tending);
         if is_idle {
             self.sync_mark()?;
         }
-        self.spares.shed(is_idle)?;
+        self.spares.shed(is_idle, self.is_short_of_space()?)?;
         self.spares.prepare(self.next_segment_due_bytes())?;
-        if self.is_full()? != self.reported_full {
-            self.reported_full = !self.reported_full;
-            events.push(DiskEvent::Full(self.reported_full));
-        }
+        self.report_space(&mut events)?;
         Ok(events)
     }
 
@@ -310,6 +316,35 @@ impl<F: Fs> VoteLog<F> {
         Ok(true)
     }
 
+    /// Makes the records durable that a start found beyond the mark, and leaves the tail behind.
+    fn copy_unproven(
+        &mut self,
+        unproven: Vec<(Place, Record)>,
+        tail: Option<Tail>,
+    ) -> Result<(), VoteLogError> {
+        // A new segment's head sums up the other records.
+        let is_live_vote = |(place, record): &&(Place, Record)| match record {
+            Record::Vote(vote) => self.ledger.place_of(vote.slot) == Some(*place),
+            _ => false,
+        };
+        let votes: Vec<_> = unproven.iter().filter(is_live_vote).map(|it| it.1.clone()).collect();
+        let all: Vec<_> = unproven.into_iter().map(|(_, record)| record).collect();
+        // On a full disk a new segment would take the reserve, and waste what is left of this one.
+        let is_copied = self.is_full()? && self.reopen_newest(tail, &all)?
+            || self.begin_segment(&votes, 0)?
+            || self.reopen_newest(tail, &all)?;
+        if is_copied || all.is_empty() { Ok(()) } else { Err(VoteLogError::NoRoom) }
+    }
+
+    /// Goes on in the newest segment, beyond its tail. False if that is damaged or has no room.
+    fn reopen_newest(&mut self, tail: Option<Tail>, unproven: &[Record]) -> io::Result<bool> {
+        let Some((tail, segment)) = tail.zip(self.active()) else { return Ok(false) };
+        let Some(places) = segment.reopen_after(tail, unproven)? else { return Ok(false) };
+        unproven.iter().zip(places).for_each(|(record, place)| self.ledger.enter(record, place));
+        self.mark_newest()?;
+        Ok(true)
+    }
+
     fn mark_newest(&self) -> io::Result<()> {
         let marker = Name::Newest.numbered(self.newest);
         match Name::Newest.numbers(&self.fs)?.pop() {
@@ -341,9 +376,13 @@ impl<F: Fs> VoteLog<F> {
 
     /// How much of the log lies beyond its first untrimmed vote, padding included.
     fn untrimmed_bytes(&self) -> u64 {
-        let Some(first) = self.ledger.first_place() else { return 0 };
-        let ends = self.segments.range(first.segment..).map(|(_, segment)| segment.manifest.end);
-        ends.sum::<u64>().saturating_sub(first.offset)
+        let Some(lowest) = self.ledger.first_place() else { return 0 };
+        let trimmed = self.ledger.summary.progress.trimmed;
+        let live = self.segments.iter().filter(|(_, segment)| segment.manifest.highest > trimmed);
+        // The lowest slot may have been voted on again, or copied, long after the others.
+        let is_first = live.clone().next().is_some_and(|(&number, _)| number == lowest.segment);
+        let bytes: u64 = live.map(|(_, segment)| segment.manifest.end).sum();
+        bytes.saturating_sub(if is_first { lowest.offset } else { 0 })
     }
 
     /// How much of the next segment should be ready by now: all of it when this one is half used.
@@ -352,11 +391,5 @@ impl<F: Fs> VoteLog<F> {
         let size = self.untrimmed_bytes().clamp(min_segment_bytes, max_segment_bytes);
         let used = self.segments.get(&self.newest).map_or(1.0, Segment::share_used);
         (size as f64 * (2.0 * used).min(1.0)) as u64
-    }
-
-    fn is_full(&self) -> io::Result<bool> {
-        let wanted_bytes = self.options.low_space_bytes * if self.reported_full { 2 } else { 1 };
-        let room_bytes = self.fs.free_bytes()? + self.spares.surplus_bytes();
-        Ok(room_bytes < wanted_bytes || !self.spares.has_reserve() || !self.backlog.is_empty())
     }
 }

@@ -89,7 +89,8 @@ impl Kind {
             }
             Kind::AcceptorDiskFull => {
                 "Make room on its disk, but never delete its files. Mend any shard that is down, \
-                 since acceptors keep the votes that it has not saved."
+                 since acceptors keep the votes that it has not saved. Those may take only a third \
+                 of the free disk, and 300,000 slots."
             }
             Kind::NoQuorum => {
                 "Start the acceptors that are down, and make room on any disk that is full. Never \
@@ -119,9 +120,9 @@ impl Kind {
                  role, which `gridlog status` names."
             }
             Kind::ReplicaDiverged => {
-                "Run `gridlog verify`. If a majority agrees, stop the other replica, move its folder \
-                 aside and start it again. Otherwise start the shard's other replicas, or remove \
-                 the wrong one with `gridlog member remove`. Delete nothing."
+                "Run `gridlog verify`. If a majority agrees, stop the other replica, move its \
+                 `replica` folder aside and start it again. Otherwise start the shard's other \
+                 replicas, or remove the wrong one with `gridlog member remove`. Delete nothing."
             }
             Kind::NodeDown => {
                 "Read its log and start it again. If its machine is lost, use `gridlog member \
