@@ -1,8 +1,8 @@
 """Two of three replicas are down for long enough that the acceptors' disks fill. When they are
 back, writes must resume.
 
-A full acceptor goes on logging the leader's ticks, which use up its last 68 MiB in about half a
-day. Two things shorten that here: each disk is shrunk to what is in use once writes are refused,
+A full acceptor goes on logging the leader's ticks, which use up its last 68 MiB in some fifteen
+minutes. Two things shorten that here: each disk is shrunk to what is in use once writes are refused,
 and the leaders tick faster until the replicas return. A real disk gets gigabytes back from
 trimming, so each of these small ones is enlarged once its log has been trimmed. CONTROL=1 shrinks
 the disks too, but brings the replicas back at once.
