@@ -140,13 +140,19 @@ impl AcceptorAudit {
 
     pub fn on_received(&mut self, message: &Message) {
         if let Message::Found(Role::Acceptor, Found::Votes { votes, .. }) = message {
-            self.copies.extend(votes.iter().map(|vote| (vote.slot, vote.ballot)));
+            let is_cast = |vote: &Vote| {
+                self.unsynced.iter().any(|(_, it)| matches!(it, Record::Vote(own) if own == vote))
+            };
+            let copies = votes.iter().filter(|vote| !is_cast(vote));
+            self.copies.extend(copies.map(|vote| (vote.slot, vote.ballot)));
         }
     }
 
     /// Of two processes, only the one that votes in a ballot can help to choose in it. So its copies
     /// count from then on, for it would acknowledge them without another write.
     pub fn on_voter_in(&mut self, ballot: Option<Ballot>, log: &mut Log) -> Verdict {
+        // One that is still being synced counts too, even if a higher promise comes first.
+        self.copies.retain(|&(_, voted)| Some(voted) != ballot);
         let mut own = self.uncounted.extract_if(.., |&mut (_, voted)| Some(voted) == ballot);
         own.try_for_each(|(slot, voted)| log.on_voted(self.node, slot, voted))
     }

@@ -2,7 +2,7 @@
 
 use gridlog_protocol::wire::message::{Message, ToLeader};
 use gridlog_protocol::{NodeId, Slot};
-use gridlog_replica::{Event, Job};
+use gridlog_replica::{Event, Job, Task};
 
 use super::{Verdict, require};
 
@@ -11,6 +11,8 @@ use super::{Verdict, require};
 pub struct ReplicaAudit {
     /// What it last told the leaders was durable.
     reported: Slot,
+    /// It has chosen to empty its folder since the last load, as it may once the log is trimmed past it.
+    was_emptied: bool,
     /// Whether the folder has ever been harmed. Damage may lie unseen through any number of starts.
     pub was_harmed: bool,
     /// The folder holds what is left of the earlier log, and no replica of that log has offered more.
@@ -28,19 +30,22 @@ impl ReplicaAudit {
     pub fn on_job(&mut self, node: NodeId, job: &Job, in_earlier_log: bool) -> Verdict {
         let may_empty = match job {
             Job::Wipe | Job::WipeSnapshots => true,
+            // Only a replica of a vacant shard does this, so it holds no partition.
+            Job::Migration(Task::StartFrom(_)) => true,
             Job::Plan { placed_at, .. } => *placed_at > Slot::default(),
             _ => return Ok(()),
         };
         let is_allowed = !std::mem::take(&mut self.must_keep_earlier_log) || in_earlier_log;
         require!(Durability, is_allowed, "node {node} replaces its copy of the earlier log");
-        if may_empty {
-            self.reported = Slot::default();
-        }
+        self.was_emptied |= may_empty;
         Ok(())
     }
 
     /// Failed syncs and power cuts are no harm: they may cost only what was never reported.
-    pub fn on_event(&self, node: NodeId, event: &Event) -> Verdict {
+    pub fn on_event(&mut self, node: NodeId, event: &Event) -> Verdict {
+        if matches!(event, Event::Loaded(_)) && std::mem::take(&mut self.was_emptied) {
+            self.reported = Slot::default();
+        }
         let reported = self.reported;
         match event {
             _ if self.was_harmed => {}
