@@ -74,6 +74,7 @@ class Ext4Disk:
         """The ballast keeps all the blocks that it got before the disk ran out."""
         with open(self.mount_point / "ballast", "w") as ballast, contextlib.suppress(OSError):
             os.posix_fallocate(ballast.fileno(), 0, DISK_BYTES)
+        self.flush()
 
     def make_room(self):
         (self.mount_point / "ballast").unlink()
