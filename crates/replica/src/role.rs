@@ -10,7 +10,7 @@ use gridlog_protocol::timeouts::DURABILITY_REPORT;
 use gridlog_protocol::wire::assignment::PayloadId;
 use gridlog_protocol::wire::catch_up::{Answer, Question};
 use gridlog_protocol::wire::load::Sample;
-use gridlog_protocol::wire::message::{Found, Message, ToLeader, ToReplica};
+use gridlog_protocol::wire::message::{Dispute, Found, Message, ToLeader, ToReplica};
 use gridlog_protocol::wire::status::{ReplicaStatus, Status};
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{
@@ -21,6 +21,7 @@ use gridlog_protocol::{
 use crate::catch_up::CatchUp;
 use crate::catch_up::pace::Pace;
 use crate::catch_up::source::CatchUpSource;
+use crate::checkpoint::doubts::Doubts;
 use crate::job::{Event, Hold, Job, Loaded, Saved};
 use crate::migration::statistics::PartitionStatistics;
 use crate::migration::{Exporter, Importer, PendingImports};
@@ -61,6 +62,7 @@ pub struct Replica {
     /// See [`Loaded::whole_at`].
     pub(crate) whole_at: Slot,
     pub(crate) saved: Saved,
+    pub(crate) doubts: Doubts,
     pub(crate) state_bytes: u64,
     /// See [`ReplicaStatus::positions_left`].
     pub(crate) positions_left: Option<u64>,
@@ -85,6 +87,8 @@ pub struct Replica {
     /// How many state transfers it has begun since it was last current.
     pub(crate) transfers: u32,
     pub(crate) sources_tried: usize,
+    /// It has diverged, and the only help that a peer could offer was to replace its files.
+    pub(crate) has_declined_transfer: bool,
     pub(crate) next_catch_up: Time,
     /// The earliest time to ask a peer for slots that the acceptors could also supply.
     pub(crate) next_shortcut: Time,
@@ -111,6 +115,7 @@ impl ReplicaRole for Replica {
 
     fn new(cx: &mut JobContext) -> Replica {
         let shard = cx.membership.nodes[&cx.me].shard.expect("a replica has a shard");
+        cx.assign(Job::ReadVerdict);
         cx.assign(Job::Load);
         Replica {
             shard,
@@ -123,6 +128,7 @@ impl ReplicaRole for Replica {
             progress: Progress::default(),
             whole_at: Slot::default(),
             saved: Saved::default(),
+            doubts: Doubts::default(),
             state_bytes: 0,
             positions_left: None,
             is_shard_full: false,
@@ -144,6 +150,7 @@ impl ReplicaRole for Replica {
             pace: Pace::default(),
             transfers: 0,
             sources_tried: 0,
+            has_declined_transfer: false,
             next_catch_up: cx.now,
             next_shortcut: cx.now,
             next_peer_report: cx.now,
@@ -249,11 +256,8 @@ impl ReplicaRole for Replica {
         match event {
             Event::Unloaded => cx.assign(Job::Load),
             Event::Loaded(loaded) => self.on_loaded(State::Loaded, loaded, cx),
-            Event::Damaged(why) => {
-                tracing::error!("the checkpoint is damaged, and will be rebuilt: {why}");
-                cx.note(Note::CheckpointsDamaged);
-                self.on_loaded(State::Damaged(why), Loaded::default(), cx);
-            }
+            Event::Damaged(damage) => self.on_damaged(damage, cx),
+            Event::Verdict(verdict) => self.state_hashes.on_recalled(verdict, self.shard, cx),
             Event::Replied(replies) => self.send_replies(replies, cx),
             Event::Ran(outcome) => self.on_ran(outcome, cx),
             Event::Saved(saved) => self.on_saved(saved, cx),
@@ -300,7 +304,8 @@ impl ReplicaRole for Replica {
         self.report_to_peers(self.durable(), cx);
         let period = DURABILITY_REPORT.period(cx.settings.patience);
         if cx.every(&mut self.next_report, period) {
-            cx.tell_leaders(ToLeader::Checkpointed { durable: self.durable() });
+            let (durable, dispute) = (self.durable(), self.dispute());
+            cx.tell_leaders(ToLeader::Checkpointed { durable, dispute });
         }
     }
 
@@ -321,7 +326,12 @@ impl ReplicaRole for Replica {
                  back the cluster up and restore it (see \"Generations\" in docs/backup.md)"
             ));
         }
-        if self.saved.lapsed {
+        status.waiting.extend(self.doubts.complaint());
+        if self.saved.is_damaged {
+            status
+                .waiting
+                .push("a file on disk is damaged; writing a checkpoint to replace it".into());
+        } else if self.saved.lapsed {
             status.waiting.push(format!(
                 "the disk is too slow or too full, so the checkpoint is stuck at slot {}",
                 self.saved.durable
@@ -332,6 +342,8 @@ impl ReplicaRole for Replica {
             diverged: !self.state_hashes.is_sound(),
             log: self.log.own(),
             of_another_log: self.log.is_mismatch(),
+            is_loading: matches!(self.state, State::Loading | State::Overtaken),
+            is_damaged: matches!(self.state, State::Damaged(_)),
             known: self.learner.known(),
             applied: self.progress.applied,
             time_left: self.time_left(),
@@ -363,8 +375,17 @@ impl Replica {
 
     /// Advances everything that can change the state or the disk: rounds, catch-up and imports.
     fn follow_log(&mut self, cx: &mut JobContext) {
+        if self.reload_if_in_doubt(cx) {
+            return;
+        }
         let is_helped =
             |replica: &Self| replica.catch_up.as_ref().is_some_and(CatchUp::is_under_way);
+        // Files that have a verdict against them stay as they are, even if they cannot be used.
+        let is_usable = matches!(self.state, State::Loading | State::Overtaken)
+            || matches!(self.state, State::Loaded) && !self.log.has_foreign_snapshots(cx);
+        if !is_usable && !self.state_hashes.is_sound() {
+            return self.learner.expire(cx);
+        }
         match self.state {
             State::Loaded if self.log.has_foreign_snapshots(cx) => {
                 return self.discard_foreign_snapshots(cx);
@@ -376,6 +397,7 @@ impl Replica {
             }
             State::Loading | State::Damaged(_) | State::Overtaken => {}
         }
+        self.learner.want(self.reads.last_watermark());
         match self.is_loading() || is_helped(self) {
             true => self.learner.expire(cx),
             false => self.learner.poll(cx),
@@ -426,20 +448,26 @@ impl Replica {
         if self.log.is_mismatch() { Slot::default() } else { self.on_disk() }
     }
 
+    /// As [`recoverable`](Self::recoverable), but a state that may be wrong counts for nothing.
+    fn on_disk(&self) -> Slot {
+        if self.state_hashes.is_sound() { self.recoverable() } else { Slot::default() }
+    }
+
     /// The slot up to which the files on disk can recreate the state.
     ///
-    /// A state that may be wrong counts for nothing. After a migration to this shard, only the last
-    /// checkpoint counts until a new one includes the imported partitions, because replaying the
-    /// journal cannot recreate them.
-    fn on_disk(&self) -> Slot {
-        match self.state_hashes.is_sound() {
-            false => Slot::default(),
-            true if self.saved.manifest_slot < self.pending_imports.began => {
-                self.saved.durable.min(self.saved.manifest_slot)
-            }
+    /// After a migration to this shard, only the last checkpoint counts until a new one includes
+    /// the imported partitions, because replaying the journal cannot recreate them.
+    fn recoverable(&self) -> Slot {
+        match self.saved.manifest_slot < self.pending_imports.began {
+            true => self.saved.durable.min(self.saved.manifest_slot),
             // A round that has not been reported yet may contain the start of a migration.
-            true => self.saved.durable.min(self.progress.applied),
+            false => self.saved.durable.min(self.progress.applied),
         }
+    }
+
+    fn dispute(&self) -> Option<Dispute> {
+        let opponent = self.state_hashes.opponent()?;
+        Some(Dispute { opponent, durable: self.recoverable() })
     }
 
     pub(crate) fn is_loading(&self) -> bool {
@@ -447,9 +475,14 @@ impl Replica {
     }
 
     pub(crate) fn load(&mut self, cx: &mut JobContext) {
-        if matches!(self.state, State::Damaged(_)) {
+        if matches!(self.state, State::Damaged(_)) && !self.doubts.take_last_try() {
             self.wipe(cx);
         }
+        self.reload(cx);
+    }
+
+    /// Loads the disk as it is, even if it is damaged.
+    pub(crate) fn reload(&mut self, cx: &mut JobContext) {
         self.state = State::Loading;
         (self.catch_up, self.pace) = (None, Pace::default());
         self.forget_tail();
@@ -458,21 +491,26 @@ impl Replica {
         cx.assign(Job::Unload);
     }
 
+    /// Empties the disk, unless the replica has diverged and so may have the only right copy.
     pub(crate) fn wipe(&mut self, cx: &mut JobContext) {
-        self.saved.durable = Slot::default();
-        cx.assign(Job::Wipe);
+        if self.state_hashes.is_sound() {
+            self.saved.durable = Slot::default();
+            cx.assign(Job::Wipe);
+        }
     }
 
-    fn on_loaded(&mut self, state: State, loaded: Loaded, cx: &mut Context) {
+    pub(crate) fn on_loaded(&mut self, state: State, loaded: Loaded, cx: &mut Context) {
         self.state = state;
         self.log.on_loaded(&loaded);
+        self.doubts.on_load_ended(loaded.met_unreadable, cx);
         self.epoch = loaded.epoch;
         self.whole_at = loaded.whole_at;
         self.progress = Progress::at(loaded.slot);
         self.saved = Saved {
-            durable: loaded.slot,
+            durable: loaded.durable,
             manifest_slot: loaded.manifest_slot,
             lapsed: false,
+            is_damaged: false,
             ..self.saved
         };
         self.pending_imports = loaded.pending_imports;
@@ -492,13 +530,16 @@ impl Replica {
     fn on_saved(&mut self, saved: Saved, cx: &mut Context) {
         // In any other state, the report describes a checkpoint that is being replaced.
         if matches!(self.state, State::Loaded) {
-            if saved.lapsed && !self.saved.lapsed {
+            if saved.lapsed && !self.saved.lapsed && !saved.is_damaged {
                 tracing::warn!("the disk is too slow or too full to journal every slot");
                 cx.note(Note::JournalLapses);
             }
             cx.note_many(Note::Checkpoints, saved.checkpoints - self.saved.checkpoints);
+            cx.note_many(Note::CheckpointsVerified, saved.scrubs - self.saved.scrubs);
+            cx.note_many(Note::DamagedFilesFound, saved.damaged_files - self.saved.damaged_files);
             if self.saved.manifest_slot < self.pending_imports.began
                 && self.pending_imports.began <= saved.manifest_slot
+                || saved.durable < self.saved.durable
             {
                 self.next_report = cx.now;
             }

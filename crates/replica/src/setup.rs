@@ -5,16 +5,24 @@ use std::time::Duration;
 
 use gridlog_execution::ReadLimits;
 use gridlog_execution::budget::Cost;
-use gridlog_protocol::{Membership, NodeId, ShardId};
+use gridlog_protocol::{ClusterId, Membership, NodeId, ShardId};
+use gridlog_storage::checkpoint::Owner;
 
 #[derive(Clone, Debug)]
 pub struct Setup {
+    pub cluster: ClusterId,
     pub me: NodeId,
     pub shard: ShardId,
     /// The membership that the cluster was formatted with. An empty disk starts from it.
     pub first: Arc<Membership>,
     pub lanes: usize,
     pub tuning: Tuning,
+}
+
+impl Setup {
+    pub(crate) fn owner(&self) -> Owner {
+        Owner { cluster: self.cluster, shard: self.shard }
+    }
 }
 
 /// Sizes and rates. They affect performance but not safety, and may differ between replicas.
@@ -42,6 +50,12 @@ pub struct Tuning {
     pub pending_backlog_bytes: usize,
     /// How fast a checkpoint writes, unless the journal is growing fast or the disk is filling up.
     pub checkpoint_bytes_per_second: u64,
+    /// How much of the disk is read back, to find damage, each time that the checkpointer has
+    /// nothing to write. In a node that is four times a second.
+    pub scrub_bytes: u32,
+    /// How many of those steps are left out between two passes, so that a small state is not read
+    /// all the time.
+    pub scrub_rest_steps: u32,
     /// How much memory the state may take. A checkpoint writes at full speed if copy-on-write could
     /// exceed it.
     pub state_limit_bytes: u64,
@@ -72,6 +86,8 @@ impl Default for Tuning {
             migration_chunk_bytes: 64 << 20,
             pending_backlog_bytes: 512 << 20,
             checkpoint_bytes_per_second: 48 << 20,
+            scrub_bytes: 1 << 20,
+            scrub_rest_steps: 40,
             state_limit_bytes: u64::MAX,
             resident_bytes: || 0,
             feed_bytes: gridlog_execution::DEFAULT_FEED_BYTES,
@@ -96,6 +112,8 @@ impl Tuning {
             chunk_bytes: 256,
             migration_chunk_bytes: 1024,
             pending_backlog_bytes: 1024,
+            scrub_bytes: 4096,
+            scrub_rest_steps: 0,
             feed_page_cost: 200,
             ..Tuning::default()
         }

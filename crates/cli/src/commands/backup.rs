@@ -1,10 +1,17 @@
 use std::time::Duration;
 
-use gridlog_backup::{Extent, Manifest, Place, Salvaged, salvage, take};
+use anstream::eprintln;
+use gridlog_backup::{
+    Extent, Manifest, Place, Salvage, Salvaged, check_volumes, mark_as_original, salvage, take,
+};
 use gridlog_client::Cluster;
+use gridlog_cluster::Config;
+use gridlog_kv::Store;
+use gridlog_metadata::Namespace;
 use gridlog_protocol::LogId;
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 
+use crate::built_in::BuiltIn;
 use crate::common::{ConfigPath, block_on, say, seconds};
 
 /// Copy a serving cluster as it is at one slot
@@ -31,6 +38,13 @@ pub struct Args {
     /// but a rename between shards in the last slots may be half done
     #[arg(long, requires = "from_replicas")]
     uneven: bool,
+    /// Do without these replicas, and without any writes that only they have. Each that is down,
+    /// damaged or diverged must be named
+    #[arg(long, value_name = "NAME", value_delimiter = ',', requires = "from_replicas")]
+    without: Vec<String>,
+    /// Go on even if a replica has writes from after the slot that is copied
+    #[arg(long, requires = "from_replicas")]
+    allow_dropped: bool,
 }
 
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
@@ -38,21 +52,54 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     let cluster = Cluster::new(&config)?;
     let manifest = block_on(async {
         let progress = progress("copying", 0);
-        if !args.from_replicas {
-            return Ok(take(&config, &cluster, &place, args.timeout, &progress).await?);
-        }
-        let extent = if args.uneven { Extent::EndOfEachShard } else { Extent::CommonSlot };
-        let Salvaged { manifest, log, ends } =
-            salvage(&config, &cluster, (args.log, extent), &place, args.timeout, &progress).await?;
-        say!("copied the replicas of log {log}")?;
-        for (shard, end) in ends.into_iter().filter(|&(_, end)| end > manifest.slot) {
-            say!("shard {shard} goes on to slot {end}, but another shard lacks those slots")?;
+        let manifest = match args.from_replicas {
+            false => take(&config, &cluster, &place, args.timeout, &progress).await?,
+            true => from_replicas(&args, &config, &cluster, &place, &progress).await?,
+        };
+        if let Err(error) = mark_as_original(&place, &manifest).await {
+            progress.suspend(|| eprintln!("warning: a restore will need --generation: {error}"));
         }
         Ok(manifest)
     })?;
     warn_if_uneven(&manifest)?;
     let size = HumanBytes(manifest.size_bytes());
     Ok(say!("backed up slot {} to {place}: {size}", manifest.slot)?)
+}
+
+async fn from_replicas(
+    args: &Args,
+    config: &Config,
+    cluster: &Cluster,
+    place: &Place,
+    progress: &ProgressBar,
+) -> anyhow::Result<Manifest> {
+    let order = Salvage {
+        log: args.log,
+        extent: if args.uneven { Extent::EndOfEachShard } else { Extent::CommonSlot },
+        without: &args.without,
+        may_drop_writes: args.allow_dropped,
+        patience: args.timeout,
+        on_loading: &|name| progress.suspend(|| eprintln!("waiting for {name} to load")),
+    };
+    let Salvaged { manifest, log, replicas, ends } =
+        salvage(config, cluster, &order, place, progress).await?;
+    say!("copied the replicas of log {log}")?;
+    replicas.iter().try_for_each(|(name, end)| say!("{name} ends at slot {end}"))?;
+    for (shard, end) in ends.into_iter().filter(|&(_, end)| end > manifest.slot) {
+        say!("shard {shard} goes on to slot {end}, but another shard lacks those slots")?;
+    }
+    if manifest.uneven.is_some() {
+        let scratch = tempfile::tempdir()?;
+        let dir = scratch.path();
+        match BuiltIn::find(config.machine) {
+            Ok(BuiltIn::Metadata) => {
+                check_volumes::<Namespace>(place, &manifest, dir, progress).await?
+            }
+            Ok(BuiltIn::Kv) => check_volumes::<Store>(place, &manifest, dir, progress).await?,
+            Err(_) => eprintln!("warning: only a restore can show that no shard lacks moved data"),
+        }
+    }
+    Ok(manifest)
 }
 
 pub fn warn_if_uneven(manifest: &Manifest) -> anyhow::Result<()> {

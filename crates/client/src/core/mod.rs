@@ -30,12 +30,14 @@ use std::time::Duration;
 
 use gridlog_protocol::wire::frontend::{Refusal, Response};
 use gridlog_protocol::{ClientId, NodeId, Principal, Time, codec};
+use gridlog_transport::handshake::{Rejection, WireError};
 
 use self::alarm::Alarm;
 pub use self::call::{
     Call, Diverted, Failure, Full, Identity, OpenedSession, Options, ShouldDivert, Token,
 };
 pub use self::directory::{Directory, FindSidecar};
+use self::link::NO_TAG;
 pub use self::link::{Link, LinkId};
 use self::parts::Part;
 pub use self::parts::{decode_parts, encode_parts};
@@ -166,7 +168,10 @@ impl Session {
         link.heard = now;
         let mut reader = std::mem::take(&mut link.reader);
         let in_flight = self.requests.in_flight();
-        let fed = reader.feed(bytes, |frame| {
+        // Only a new link needs it, and all the sessions of a process share its reference count.
+        let directory = reader.listener().is_none().then(|| self.steering.scout.directory.clone());
+        let check = |listener| directory.map_or(Ok(()), |it| it.check_listener(listener));
+        let fed = reader.feed_checked(bytes, check, |frame| {
             self.requests.prefetch(frame);
             for response in codec::decode_each(frame) {
                 self.on_response(now, id, response?, &mut on_done);
@@ -175,6 +180,9 @@ impl Session {
         });
         if self.requests.in_flight() < in_flight {
             self.steering.on_outcomes(id, now);
+        }
+        if let Err(WireError::Rejected(Rejection::OtherCluster(_))) = fed {
+            self.steering.scout.directory.note_other_cluster();
         }
         match (fed, self.steering.link(id)) {
             (Ok(()), Some(link)) => link.reader = reader,
@@ -201,7 +209,7 @@ impl Session {
         let mut alarm = Alarm::at(now);
         self.requests.admit(self.steering.placement(), now, &mut on_done);
         if now >= self.requests.next_sweep() {
-            let oldest_attempt = self.requests.sweep(now, &mut on_done);
+            let oldest_attempt = self.requests.sweep(now, self.outage(), &mut on_done);
             self.steering.release_retired(oldest_attempt);
         }
         let demand = self.requests.demand();
@@ -223,6 +231,13 @@ impl Session {
         alarm.wake.min(self.requests.next_sweep())
     }
 
+    /// What to tell a request that times out because the cluster is out of reach.
+    fn outage(&self) -> Failure {
+        let is_displaced = self.steering.active().is_none()
+            && self.steering.scout.directory.has_met_other_cluster();
+        if is_displaced { Failure::OtherCluster } else { Failure::Unavailable }
+    }
+
     #[inline]
     fn on_response(
         &mut self,
@@ -232,6 +247,7 @@ impl Session {
         on_done: &mut impl OnDone,
     ) {
         match response {
+            Response::Result { tag: NO_TAG, .. } | Response::Refused { tag: NO_TAG, .. } => {}
             Response::Result { tag, result } => self.requests.on_result(tag, result, now, on_done),
             Response::Part { tag, log, position, index, part: bytes } => {
                 self.requests.on_part(tag, Part { log, position, index, bytes }, now, on_done);

@@ -10,10 +10,10 @@ use crate::wire::assignment::{Assignment, PayloadId};
 use crate::wire::message::{Message, Progress, ToAcceptor, ToProxy};
 use crate::wire::value::{Stamp, Value};
 use crate::wire::vote::Vote;
-use crate::{Ballot, Context, Membership, NodeId, Note, Slot, Ticket, Time};
+use crate::{Ballot, Context, Membership, NodeId, Note, Slot, Ticket, Time, timeouts};
 
 /// How far past the committed slot a leader may go. This bounds the cost of Phase 1.
-const WINDOW_SLOTS: u64 = 1024;
+pub(crate) const WINDOW_SLOTS: u64 = 1024;
 /// Few enough that acceptors take all the fetches at once.
 const RECOVERY_WINDOW_SLOTS: usize = 12;
 
@@ -28,6 +28,7 @@ pub(super) struct Term {
     last: Slot,
     last_given_at: Time,
     began: Time,
+    next_enrolment: Time,
     in_flight: BTreeMap<Slot, Given>,
     /// The membership in the last slot, if that ends the epoch.
     ending: Option<Arc<Membership>>,
@@ -84,7 +85,17 @@ impl Term {
         }
         let in_flight = BTreeMap::new();
         let (opening, last, began) = (slot, slot, cx.now);
-        Term { roll, inherited, opening, last, last_given_at: began, began, in_flight, ending }
+        Term {
+            roll,
+            inherited,
+            opening,
+            last,
+            last_given_at: began,
+            began,
+            next_enrolment: began,
+            in_flight,
+            ending,
+        }
     }
 
     pub fn ballot(&self) -> Ballot {
@@ -160,6 +171,16 @@ impl Term {
         None
     }
 
+    /// Tells the acceptors which runs this ballot lists. A voter that missed the election takes no
+    /// part in the ballot until it hears this, and a run that has been replaced stops voting.
+    pub fn enrol_voters(&mut self, committed: Slot, cx: &mut Context) {
+        if cx.every(&mut self.next_enrolment, timeouts::request_resend(cx)) {
+            let (ballot, roster) = (self.ballot(), self.roll.roster.clone());
+            let enrol = Message::Acceptor(ToAcceptor::Enrol { ballot, roster, committed });
+            cx.membership.clone().grid.acceptors().for_each(|node| cx.send(node, enrol.clone()));
+        }
+    }
+
     /// Proposes more of what Phase 1 left. Until the log has an ID, that is only the first slot.
     pub fn recover(&mut self, proxy: NodeId, progress: Progress, cx: &mut Context) {
         let window = if cx.log.is_some() { RECOVERY_WINDOW_SLOTS } else { 1 };
@@ -182,7 +203,8 @@ impl Term {
     /// Gives the next slot to a proxy, and assigns it at the acceptors that have the payload.
     pub fn grant(&mut self, proxy: NodeId, ask: Ask, progress: Progress, cx: &mut Context) {
         cx.note(Note::SlotsGranted);
-        let (ticket, slot, stamp) = (ask.ticket, self.last.next(), self.stamp(Some(cx.now), cx));
+        let (ticket, slot, stamp) =
+            (ask.ticket, self.last.next(), self.stamp(Some(cx.stamp_time), cx));
         let assignment = Assignment { payload: PayloadId { proxy, ticket }, slot, stamp };
         let membership = cx.membership.clone();
         // A proxy in another epoch may name a column that this grid does not have.
@@ -195,7 +217,7 @@ impl Term {
 
     /// A no-op that carries the time.
     pub fn tick(&mut self, proxy: NodeId, progress: Progress, cx: &mut Context) {
-        self.propose(Value::no_op(self.stamp(Some(cx.now), cx)), proxy, progress, cx);
+        self.propose(Value::no_op(self.stamp(Some(cx.stamp_time), cx)), proxy, progress, cx);
     }
 
     /// Proposes the last slot of the epoch.

@@ -14,6 +14,8 @@ mod missed_epochs;
 mod node_keys;
 mod over_budget;
 mod reads;
+mod replaced;
+mod retired;
 mod routes;
 mod session_limits;
 mod short_path;

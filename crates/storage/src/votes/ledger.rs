@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use gridlog_protocol::disk::Record;
 use gridlog_protocol::disk_history::DiskHistory;
+use gridlog_protocol::roster::Roster;
 use gridlog_protocol::wire::message::Progress;
 use gridlog_protocol::{Ballot, FormatId, Incarnation, LogId, Membership, Slot};
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,7 @@ pub struct Summary {
     pub whole: bool,
     pub format: Option<FormatId>,
     pub history: DiskHistory,
+    pub roster: Roster,
     pub log: Option<LogId>,
     pub heir: Option<Incarnation>,
     pub promised: Ballot,
@@ -23,7 +25,7 @@ pub struct Summary {
 }
 
 /// Where a record's frame lies.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Place {
     pub segment: u64,
     pub offset: u64,
@@ -35,7 +37,6 @@ pub struct Ledger {
     pub summary: Summary,
     /// The last vote for each untrimmed slot.
     votes: BTreeMap<Slot, Place>,
-    untrimmed_bytes: u64,
 }
 
 impl Ledger {
@@ -51,6 +52,7 @@ impl Ledger {
             Record::Whole => (self.summary.whole, self.summary.format) = (true, None),
             Record::Formatted(id) => (self.summary.whole, self.summary.format) = (true, Some(*id)),
             Record::History(history) => self.summary.history.clone_from(history),
+            Record::Roster(roster) => self.summary.roster.clone_from(roster),
             Record::Log(log) => self.summary.log = Some(*log),
             Record::Inherited(run) => self.summary.heir = Some(*run),
         }
@@ -61,6 +63,7 @@ impl Ledger {
         (self.summary.whole, self.summary.heir) = (summary.whole, summary.heir);
         (self.summary.format, self.summary.log) = (summary.format, summary.log);
         self.summary.history.clone_from(&summary.history);
+        self.summary.roster.clone_from(&summary.roster);
         self.summary.membership.clone_from(&summary.membership);
         self.promise(summary.promised);
         self.advance(summary.progress);
@@ -70,8 +73,9 @@ impl Ledger {
         self.votes.get(&slot).copied()
     }
 
-    pub fn untrimmed_bytes(&self) -> u64 {
-        self.untrimmed_bytes
+    /// Where the vote for the lowest untrimmed slot lies.
+    pub fn first_place(&self) -> Option<Place> {
+        self.votes.values().next().copied()
     }
 
     fn promise(&mut self, ballot: Ballot) {
@@ -80,8 +84,7 @@ impl Ledger {
 
     fn vote(&mut self, slot: Slot, place: Place) {
         if slot > self.summary.progress.trimmed {
-            self.untrimmed_bytes += place.bytes;
-            self.untrimmed_bytes -= self.votes.insert(slot, place).map_or(0, |old| old.bytes);
+            self.votes.insert(slot, place);
         }
     }
 
@@ -90,7 +93,7 @@ impl Ledger {
         while let Some(vote) = self.votes.first_entry()
             && *vote.key() <= progress.trimmed
         {
-            self.untrimmed_bytes -= vote.remove().bytes;
+            vote.remove();
         }
     }
 }

@@ -64,6 +64,7 @@ pub struct Node {
     pub disk_stalled: bool,
     disk_jobs: VecDeque<DiskJob>,
     register: Register,
+    saves_at_once: bool,
 }
 
 /// Starting and stopping.
@@ -126,9 +127,22 @@ impl Cluster {
         self.start(name);
     }
 
+    /// Starts a new process for an acceptor, and leaves the old one running: `a1` becomes `o1`.
+    /// Whatever is sent to the acceptor goes to both.
+    pub fn start_beside(&mut self, name: &str, disk: Disk) {
+        let old = std::mem::take(self.node(name));
+        self.nodes.insert(name.replacen('a', "o", 1), old);
+        self.start_on(name, disk);
+    }
+
     /// From now on the replica restarts with all that it has applied, and must never give that up.
     pub fn keep_disk(&mut self, replica: &str) {
         self.node(replica).register.is_durable = true;
+    }
+
+    /// From now on the replica makes each slot durable as it applies it.
+    pub fn save_at_once(&mut self, replica: &str) {
+        self.node(replica).saves_at_once = true;
     }
 
     /// Makes all that the replica has applied durable, and returns how far that is.
@@ -220,6 +234,17 @@ impl Cluster {
         find(self).expect("just found")
     }
 
+    /// Delivers a message to a node that was paused just after it had read its clock at `paused_at`,
+    /// and that now finishes that round.
+    pub fn deliver_within_round(&mut self, sent: Sent, paused_at: Time) {
+        let (from, now) = (self.id(&sent.from), self.now);
+        let host = self.host(&sent.to);
+        host.cx.now = paused_at;
+        host.on_message(from, sent.envelope);
+        host.poll(|| now);
+        self.settle();
+    }
+
     /// Runs until the idle leader has ticked, so that the next slot is the script's to fill.
     pub fn after_tick(&mut self) {
         self.next("l > p Propose");
@@ -252,7 +277,7 @@ impl Cluster {
         while let Some(job) = node.disk_jobs.pop_front_if(|_| !node.disk_stalled) {
             host.on_disk(node.disk.run(job));
         }
-        let wake = host.poll();
+        let wake = host.poll(|| now);
         let effects = std::mem::take(&mut host.cx.effects);
         let busy = wake <= now || !effects.is_empty();
         effects.into_iter().for_each(|effect| self.carry_out(name, effect));
@@ -262,7 +287,12 @@ impl Cluster {
     fn carry_out(&mut self, name: &str, effect: Effect) {
         match effect {
             Effect::Send(to, envelope) => {
-                self.send(Sent::new(name, self.first.name_of(to), envelope));
+                let to = self.first.name_of(to).to_owned();
+                let old = to.strip_prefix('a').map(|number| format!("o{number}"));
+                if let Some(old) = old.filter(|old| self.nodes.contains_key(old)) {
+                    self.send(Sent::new(name, &old, envelope.clone()));
+                }
+                self.send(Sent::new(name, &to, envelope));
             }
             Effect::Answer(_, frame) => self.on_answer(&frame),
             Effect::Disk(job) => {
@@ -274,6 +304,9 @@ impl Cluster {
                 let (me, before) = (self.id(name), self.log(name).len());
                 if let Some(event) = self.node(name).register.run(job, me) {
                     self.host(name).on_replica(event);
+                }
+                if self.node(name).saves_at_once {
+                    self.checkpoint(name);
                 }
                 self.check_agreement(name, before);
             }
@@ -320,7 +353,9 @@ impl Cluster {
 /// Looking in.
 impl Cluster {
     pub fn id(&self, name: &str) -> NodeId {
-        self.first.id_of(name).unwrap_or_else(|| panic!("there is no {name}"))
+        self.first
+            .id_of(&name.replacen('o', "a", 1))
+            .unwrap_or_else(|| panic!("there is no {name}"))
     }
 
     pub fn node(&mut self, name: &str) -> &mut Node {
