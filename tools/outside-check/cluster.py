@@ -167,18 +167,23 @@ class Cluster:
         if self.own_disks and name not in self.disks and {"acceptor", "replica"} & set(self.roles[name]):
             self.disks[name] = self.own_disks(data)
             self.roll_back(name)
-        if name in self.disks and not is_untouched:
-            self.disks[name].flush()
         if certs.exists() and not (certs / f"{name}.pem").exists():
             self.program.run("certs", "node", name)
         uid = self.uids.setdefault(name, FIRST_UID + len(self.uids)) if self.can_cut else None
+        if not is_untouched:
+            self.hand_over(name, data)
+            if name in self.disks:
+                self.disks[name].flush()
         self.processes[name] = self.launch(name, data, uid)
+
+    def hand_over(self, name, data):
+        if self.can_cut:
+            for path in [data, *data.rglob("*"), *self.folder.glob(f"certs/{name}.pem")]:
+                os.chown(path, self.uids[name], -1)
 
     def launch(self, name, data, group, *args):
         """Starts a process of the node, which may be a second one."""
-        if uid := self.uids.get(name):
-            for path in [data, *data.rglob("*"), *self.folder.glob(f"certs/{name}.pem")]:
-                os.chown(path, uid, -1)
+        uid = self.uids.get(name)
         with open(self.folder / f"{data.name}.log", "a") as log:
             return self.configured(name, log).spawn("node", "--name", name, "--data", data, *self.node_args, *args,
                                                     stdin=subprocess.DEVNULL, stdout=log, stderr=log, user=uid, group=group,

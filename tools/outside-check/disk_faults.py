@@ -67,7 +67,18 @@ class DiskFaults(Faults):
             self.reboot(names, loses_power=True)
 
     def fail_syncs(self, names):
-        """Nodes that exit are started again with the page cache as it was. The log then moves on, and later every machine reboots."""
+        """Disks fail for a moment, up to three times. The log then moves on, and later every machine reboots."""
+        with self.cluster.drawing_from(LONG_JOURNAL):
+            for _ in range(random.randint(1, 3)):
+                self.fail_for_a_moment(names)
+                if not self.recovers("failed syncs"):
+                    return
+        if random.random() < 0.8:
+            self.must_trim()
+        self.reboot(list(self.cluster.nodes), loses_power=random.random() < 0.3)
+
+    def fail_for_a_moment(self, names):
+        """The nodes exit, and are started again with the page cache as it was. One may also try while its disk still fails."""
         cluster = self.cluster
         ended = lambda: [name for name in names if cluster.processes[name].poll() is not None]
         with self.clients.more(cluster.program, ["write_pages"] * 12):
@@ -75,16 +86,14 @@ class DiskFaults(Faults):
             for name in self.say("fail syncs", names):
                 cluster.disks[name].fail()
             wait_for(lambda: len(ended()) == len(names), 3)
-        for name in names:
-            cluster.disks[name].mend()
-        time.sleep(0.5)
         self.recorder.note("syncs-failed", names=ended())
-        with cluster.drawing_from(LONG_JOURNAL):
-            self.restart(names)
-        if self.recovers("failed syncs"):
-            if random.random() < 0.8:
-                self.must_trim()
-            self.reboot(list(cluster.nodes), loses_power=random.random() < 0.3)
+        for name in ended()[:random.randrange(2)]:
+            cluster.start(name, is_untouched=True)
+            time.sleep(0.5)
+        for name in names:
+            if not cluster.disks[name].mend():
+                self.trouble(f"the file system of {name} was harmed, so later breaches may be the check's own doing", "untried")
+        self.restart(names)
 
     def fail_acceptors_syncs(self):
         names = self.cluster.named("acceptor")

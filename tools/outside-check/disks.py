@@ -7,15 +7,15 @@ import re
 import shutil
 import struct
 import subprocess
+from pathlib import Path
 
 DISK_BYTES = 4 << 30
 SECTOR = 4096
 LOOP_SET_STATUS64, LOOP_GET_STATUS64, LOOP_STATUS_BYTES, SIZE_LIMIT_OFFSET = 0x4C04, 0x4C05, 232, 32
 EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
-# All the file system's own blocks come first, so that the rest of the device can fail without them.
+# The file system's journal, inodes and bitmaps come first, so that the rest of the device can fail without them.
 EXT4_LAYOUT = ("-b 4096 -m 0 -N 8192 -J size=32 -O sparse_super2,^resize_inode "
                "-E packed_meta_blocks=1,num_backup_sb=0,lazy_itable_init=0,lazy_journal_init=0").split()
-DIRECTORY_BLOCKS = 64
 
 
 def output(*command):
@@ -57,7 +57,7 @@ class Ext4Disk:
             image.truncate(DISK_BYTES)
         output("mkfs.ext4", "-q", *EXT4_LAYOUT, self.image)
         first_free = int(re.search(r"^  Free blocks: (\d+)", output("dumpe2fs", self.image), re.M)[1])
-        self.data_offset = (first_free + DIRECTORY_BLOCKS) * SECTOR
+        self.data_offset = first_free * SECTOR
         self.mount()
 
     def mount(self):
@@ -68,7 +68,8 @@ class Ext4Disk:
         output("mount", "--bind", self.mount_point / "data", self.path)
 
     def flush(self):
-        output("sync", "--file-system", self.mount_point)
+        """The status is ignored, since it reports again any earlier sync that failed."""
+        subprocess.run(["sync", "--file-system", self.mount_point], capture_output=True)
 
     def fill(self):
         """The ballast keeps all the blocks that it got before the disk ran out."""
@@ -87,12 +88,14 @@ class Ext4Disk:
             fcntl.ioctl(device, LOOP_SET_STATUS64, status)
 
     def fail(self):
-        """Files' contents can no longer be written. A sync then fails once, and Linux keeps its pages as if they were stored."""
+        """Files and directories can no longer be written. A sync then fails once, and Linux keeps its pages as if they were stored."""
         self.flush()
         self.end_device_at(self.data_offset)
 
     def mend(self):
+        """Says whether the file system has come through unharmed, as it does unless it wrote back a directory meanwhile."""
         self.end_device_at(0)
+        return int(Path(f"/sys/fs/ext4/{Path(self.device).name}/errors_count").read_text()) == 0
 
     def lose_power(self):
         folder = os.open(self.mount_point, os.O_RDONLY)

@@ -51,6 +51,7 @@ class TwinFaults(Faults):
         source = random.choice([None, cluster.folder / name, cluster.folder / f"{name}.image"])
         shutil.copytree(source, data) if source and source.exists() else data.mkdir()
         self.say(f"start a second process on a copy of {source and source.name}", [name])
+        cluster.hand_over(name, data)
         address, http = (f"{TWIN_HOST}:{cluster.nodes[name][key].split(':')[1]}" for key in ("address", "http"))
         return cluster.launch(name, data, cluster.uids[name] + TWIN_GROUPS, "--listen", address, "--http-listen", http)
 
