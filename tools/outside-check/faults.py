@@ -81,13 +81,13 @@ class Faults:
         names = list(self.cluster.nodes)
         return random.sample(names, random.randint(1, min(most, len(names))))
 
-    def must_serve(self, despite, patience=RECOVERY_SECONDS, promise="keeps working"):
+    def must_serve(self, despite):
         try:
             for volume in self.places.volumes:
-                self.probe.insist("setup", "stat", patience=patience, path=volume)
-            self.probe.insist("setup", "open_session", patience=patience)
+                self.probe.insist("setup", "stat", patience=RECOVERY_SECONDS, path=volume)
+            self.probe.insist("setup", "open_session", patience=RECOVERY_SECONDS)
         except TimeoutError as error:
-            self.trouble(f"stopped serving for want of {despite} alone: {error}", promise)
+            self.trouble(f"stopped serving for want of {despite} alone: {error}")
 
     def must_trim(self):
         """Whatever the nodes' settings, the log is trimmed past where it is now."""

@@ -61,6 +61,14 @@ class SlowFaults(Faults):
                 return self.trouble(f"a lease of {LEASE_MS} ms on {path} did not end in {RECOVERY_SECONDS} s")
             time.sleep(0.005)
 
+    def must_serve_slowly(self, despite, promise):
+        """A new client gives each request one long attempt, since the usual probe gives up before a slow answer can come."""
+        requests = [{"op": "stat", "path": volume} for volume in self.places.volumes] + [{"op": "open_session"}]
+        with contextlib.closing(Pipe(self.cluster.program, self.recorder, SETTLING_SECONDS)) as pipe:
+            for request in requests:
+                if not (answer := pipe.call("setup", **request))["ok"]:
+                    return self.trouble(f"with {despite}, {request} got no answer in {SETTLING_SECONDS} s: {answer}", promise)
+
     def slow_disks(self):
         """The syncs of one node, or of a whole role, take tens or hundreds of milliseconds. One of those nodes then restarts."""
         cluster = self.cluster
@@ -68,7 +76,7 @@ class SlowFaults(Faults):
         names, delay_ms = random.choice([names, [random.choice(names)]]), random.choice([40, 120, 400])
         with cluster.hooks.ordering(self.say(f"syncs of {delay_ms} ms", names), sync_delay_us=delay_ms * 1000):
             linger()
-            self.must_serve(f"quick syncs at {names}", SETTLING_SECONDS, "serves on slow disks")
+            self.must_serve_slowly(f"syncs of {delay_ms} ms at {names}", "serves on slow disks")
             cluster.kill([restarted := random.choice(names)])
             cluster.start(restarted)
             if not wait_for(cluster.is_whole, RECOVERY_SECONDS / 2):
@@ -83,6 +91,6 @@ class SlowFaults(Faults):
         firewall.apply(firewall.between([cluster.uids[name]], others, how))
         self.say(how, [name])
         time.sleep(3)
-        self.must_serve(f"a sound link to {name} ({how})", SETTLING_SECONDS, "serves beside a thin link")
+        self.must_serve_slowly(f"a thin link to {name} ({how})", "serves beside a thin link")
         linger()
         firewall.apply()
