@@ -12,7 +12,7 @@ import signal
 import time
 
 from cluster import bring_up, wait_for
-from disks import SECTOR
+from disks import SECTOR, Ext4Disk
 from faults import RECOVERY_SECONDS, Faults, linger
 
 # The default, with which a replica takes minutes to write a checkpoint over whatever its journal lacks.
@@ -66,25 +66,25 @@ class DiskFaults(Faults):
             time.sleep(random.uniform(0, 0.5))
             self.reboot(names, loses_power=True)
 
-    def fail_syncs(self, names):
+    def fail_syncs(self, names, fail):
         """Disks fail for a moment, up to three times. The log then moves on, and later every machine reboots."""
         with self.cluster.drawing_from(LONG_JOURNAL):
             for _ in range(random.randint(1, 3)):
-                self.fail_for_a_moment(names)
+                self.fail_for_a_moment(names, fail)
                 if not self.recovers("failed syncs"):
                     return
         if random.random() < 0.8:
             self.must_trim()
         self.reboot(list(self.cluster.nodes), loses_power=random.random() < 0.3)
 
-    def fail_for_a_moment(self, names):
+    def fail_for_a_moment(self, names, fail):
         """The nodes exit, and are started again with the page cache as it was. One may also try while its disk still fails."""
         cluster = self.cluster
         ended = lambda: [name for name in names if cluster.processes[name].poll() is not None]
         with self.clients.more(cluster.program, ["write_pages"] * 12):
             linger()
             for name in self.say("fail syncs", names):
-                cluster.disks[name].fail()
+                fail(cluster.disks[name])
             wait_for(lambda: len(ended()) == len(names), 3)
         self.recorder.note("syncs-failed", names=ended())
         for name in ended()[:random.randrange(2)]:
@@ -97,7 +97,7 @@ class DiskFaults(Faults):
 
     def fail_acceptors_syncs(self):
         names = self.cluster.named("acceptor")
-        self.fail_syncs(random.sample(names, random.choice([len(names), len(names), 2])))
+        self.fail_syncs(random.sample(names, random.choice([len(names), len(names), 2])), Ext4Disk.fail_all_blocks)
 
     def fail_replicas_syncs(self):
         """The sync that fails is the journal's, or perhaps a checkpoint's."""
@@ -106,7 +106,7 @@ class DiskFaults(Faults):
             with self.cluster.drawing_from(LONG_JOURNAL):
                 self.restart(shard)
         if self.recovers("restarting a shard"):
-            self.fail_syncs(shard)
+            self.fail_syncs(shard, Ext4Disk.fail_new_blocks)
 
     def expose(self, victim, harm, may_refuse=False):
         """Harms a node's files while it is down, and starts it where its word would decide the clients' answers."""

@@ -48,16 +48,18 @@ class Ext4Disk:
     """An ext4 on a loop device in memory. Its errors, its page cache and its losses in a power cut are the kernel's own."""
 
     def __init__(self, path):
-        self.path, store = path, path.with_name(f"{path.name}.device")
-        self.image, self.mount_point = store / "image", store / "mounted"
-        store.mkdir()
-        output("mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", path.name, store)
+        self.path, pool = path, path.with_name(f"{path.name}.device")
+        self.image, self.mount_point = pool / "image", pool / "mounted"
+        pool.mkdir()
+        self.pool = MemoryDisk(pool)
         self.mount_point.mkdir()
         with open(self.image, "w") as image:
             image.truncate(DISK_BYTES)
         output("mkfs.ext4", "-q", *EXT4_LAYOUT, self.image)
         first_free = int(re.search(r"^  Free blocks: (\d+)", output("dumpe2fs", self.image), re.M)[1])
         self.data_offset = first_free * SECTOR
+        with open(self.image, "r+b") as image:
+            os.posix_fallocate(image.fileno(), 0, self.data_offset)
         self.mount()
 
     def mount(self):
@@ -87,14 +89,23 @@ class Ext4Disk:
             struct.pack_into("Q", status, SIZE_LIMIT_OFFSET, offset)
             fcntl.ioctl(device, LOOP_SET_STATUS64, status)
 
-    def fail(self):
-        """Files and directories can no longer be written. A sync then fails once, and Linux keeps its pages as if they were stored."""
+    def fail_all_blocks(self):
+        """No file or directory can be written. A sync then fails once, and Linux keeps its pages as if they were stored."""
         self.flush()
         self.end_device_at(self.data_offset)
+
+    def fail_new_blocks(self):
+        """The same for blocks that are not in use yet, as on a thin volume whose pool is full.
+
+        This is for replicas, whose files grow and shrink. Shortening a file beyond the end of its device harms an ext4."""
+        self.flush()
+        output("fstrim", self.mount_point)
+        self.pool.fill()
 
     def mend(self):
         """Says whether the file system has come through unharmed, as it does unless it wrote back a directory meanwhile."""
         self.end_device_at(0)
+        self.pool.make_room()
         return int(Path(f"/sys/fs/ext4/{Path(self.device).name}/errors_count").read_text()) == 0
 
     def lose_power(self):
