@@ -13,6 +13,8 @@ use crate::site::{Site, sharded};
 const BEHIND: &str = "replica-0-0";
 const AHEAD: &str = "replica-0-1";
 const BACKUP: &str = "backup --from-replicas --to saved";
+/// For replicas that may have been killed during a checkpoint.
+const LENIENT_BACKUP: &str = "backup --from-replicas --uneven --allow-dropped --to saved";
 
 /// Only [`AHEAD`] has `/bulk/late`, and only [`BEHIND`] is running.
 async fn with_one_replica_behind() -> Site {
@@ -73,7 +75,56 @@ async fn a_replica_that_is_down_or_damaged_is_left_out_only_by_name() {
     start_and_load(&mut site, &[AHEAD]).await;
     site.refuses(BACKUP, &format!("{AHEAD} has a damaged checkpoint"));
     site.refuses(&format!("{BACKUP} --without replica-01"), "no replica is named");
-    assert!(site.run(&format!("{BACKUP} --without {AHEAD}")).contains(&format!("{BEHIND} ends")));
+    assert!(
+        site.run(&format!("{LENIENT_BACKUP} --without {AHEAD}"))
+            .contains(&format!("{BEHIND} ends"))
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_that_was_outvoted_is_left_out_only_by_name() {
+    let mut site = with_one_replica_behind().await;
+    let folder = site.nodes.data_dir(AHEAD).join("replica");
+    fs::rename(folder.join("sound"), folder.join("outvoted-1")).unwrap();
+    start_and_load(&mut site, &[AHEAD]).await;
+    site.refuses(BACKUP, &format!("{AHEAD} has diverged"));
+    site.run(&format!("{LENIENT_BACKUP} --without {AHEAD}"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_journal_that_is_damaged_before_its_end_is_copied_only_by_consent() {
+    const PAGE_BYTES: usize = 4096;
+    // The header, the start of a save, and the middle of the largest save.
+    for place in ["header", "page", "bulk"] {
+        let mut site = Site::with_long_journals(&Layout { replicas: Some(1), ..sharded(1) }).await;
+        site.files.mkdir("/early").await.unwrap();
+        wait_until_saved(&site).await;
+        fill_bulk(&site.files).await;
+        wait_until_saved(&site).await;
+        site.files.mkdir("/late").await.unwrap();
+        wait_until_saved(&site).await;
+        site.nodes.kill_all();
+
+        let files = fs::read_dir(site.nodes.data_dir(BEHIND).join("replica")).unwrap();
+        let journal =
+            files.map(|it| it.unwrap().path()).max_by_key(|it| it.metadata().unwrap().len());
+        let journal = journal.unwrap();
+        let mut bytes = fs::read(&journal).unwrap();
+        let start = match place {
+            "header" => 0,
+            "page" => PAGE_BYTES,
+            _ => bytes.len() / 2,
+        };
+        bytes[start..start + PAGE_BYTES].iter_mut().for_each(|byte| *byte = !*byte);
+        fs::write(journal, bytes).unwrap();
+        start_and_load(&mut site, &[BEHIND]).await;
+        site.refuses(BACKUP, "damaged before its end");
+        if place == "bulk" {
+            site.run(&format!("{BACKUP} --allow-dropped"));
+            let new = Site::restored(site.command("restore --from saved"), "--plain").await;
+            new.files.stat("/early").await.unwrap();
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -81,7 +132,7 @@ async fn a_replica_with_an_empty_folder_does_not_stand_in_the_way() {
     let mut site = with_one_replica_behind().await;
     fs::remove_dir_all(site.nodes.data_dir(AHEAD)).unwrap();
     start_and_load(&mut site, &[AHEAD]).await;
-    site.run(BACKUP);
+    site.run(LENIENT_BACKUP);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
