@@ -7,15 +7,15 @@ import re
 import shutil
 import struct
 import subprocess
+from pathlib import Path
 
 DISK_BYTES = 4 << 30
 SECTOR = 4096
 LOOP_SET_STATUS64, LOOP_GET_STATUS64, LOOP_STATUS_BYTES, SIZE_LIMIT_OFFSET = 0x4C04, 0x4C05, 232, 32
 EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
-# All the file system's own blocks come first, so that the rest of the device can fail without them.
+# The file system's journal, inodes and bitmaps come first, so that the rest of the device can fail without them.
 EXT4_LAYOUT = ("-b 4096 -m 0 -N 8192 -J size=32 -O sparse_super2,^resize_inode "
                "-E packed_meta_blocks=1,num_backup_sb=0,lazy_itable_init=0,lazy_journal_init=0").split()
-DIRECTORY_BLOCKS = 64
 
 
 def output(*command):
@@ -48,16 +48,18 @@ class Ext4Disk:
     """An ext4 on a loop device in memory. Its errors, its page cache and its losses in a power cut are the kernel's own."""
 
     def __init__(self, path):
-        self.path, store = path, path.with_name(f"{path.name}.device")
-        self.image, self.mount_point = store / "image", store / "mounted"
-        store.mkdir()
-        output("mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", path.name, store)
+        self.path, pool = path, path.with_name(f"{path.name}.device")
+        self.image, self.mount_point = pool / "image", pool / "mounted"
+        pool.mkdir()
+        self.pool = MemoryDisk(pool)
         self.mount_point.mkdir()
         with open(self.image, "w") as image:
             image.truncate(DISK_BYTES)
         output("mkfs.ext4", "-q", *EXT4_LAYOUT, self.image)
         first_free = int(re.search(r"^  Free blocks: (\d+)", output("dumpe2fs", self.image), re.M)[1])
-        self.data_offset = (first_free + DIRECTORY_BLOCKS) * SECTOR
+        self.data_offset = first_free * SECTOR
+        with open(self.image, "r+b") as image:
+            os.posix_fallocate(image.fileno(), 0, self.data_offset)
         self.mount()
 
     def mount(self):
@@ -68,12 +70,14 @@ class Ext4Disk:
         output("mount", "--bind", self.mount_point / "data", self.path)
 
     def flush(self):
-        output("sync", "--file-system", self.mount_point)
+        """The status is ignored, since it reports again any earlier sync that failed."""
+        subprocess.run(["sync", "--file-system", self.mount_point], capture_output=True)
 
     def fill(self):
         """The ballast keeps all the blocks that it got before the disk ran out."""
         with open(self.mount_point / "ballast", "w") as ballast, contextlib.suppress(OSError):
             os.posix_fallocate(ballast.fileno(), 0, DISK_BYTES)
+        self.flush()
 
     def make_room(self):
         (self.mount_point / "ballast").unlink()
@@ -85,13 +89,24 @@ class Ext4Disk:
             struct.pack_into("Q", status, SIZE_LIMIT_OFFSET, offset)
             fcntl.ioctl(device, LOOP_SET_STATUS64, status)
 
-    def fail(self):
-        """Files' contents can no longer be written. A sync then fails once, and Linux keeps its pages as if they were stored."""
+    def fail_all_blocks(self):
+        """No file or directory can be written. A sync then fails once, and Linux keeps its pages as if they were stored."""
         self.flush()
         self.end_device_at(self.data_offset)
 
+    def fail_new_blocks(self):
+        """The same for blocks that are not in use yet, as on a thin volume whose pool is full.
+
+        This is for replicas, whose files grow and shrink. Shortening a file beyond the end of its device harms an ext4."""
+        self.flush()
+        output("fstrim", self.mount_point)
+        self.pool.fill()
+
     def mend(self):
+        """Says whether the file system has come through unharmed, as it does unless it wrote back a directory meanwhile."""
         self.end_device_at(0)
+        self.pool.make_room()
+        return int(Path(f"/sys/fs/ext4/{Path(self.device).name}/errors_count").read_text()) == 0
 
     def lose_power(self):
         folder = os.open(self.mount_point, os.O_RDONLY)
