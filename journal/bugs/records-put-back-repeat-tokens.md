@@ -22,7 +22,8 @@ which an upload cannot choose. For a folder that is the file's time of creation.
 
 A restore chooses a generation by itself only if the records are marked as complete at that location. A backup
 marks them only if they are empty. A restore marks them when it is given `--generation` without `--force`, since
-that is the operator's word that no later one was used. Both changes only add refusals.
+that is the operator's word that no later one was used. Both changes only add refusals. Since `two-places-repeat-tokens`,
+the folder that was replaced also counts as out of reach, so later restores go on asking.
 
 ## The test
 

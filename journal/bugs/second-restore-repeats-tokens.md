@@ -25,9 +25,8 @@ it finds the record that `init --restore` made for this very configuration, and 
 `--unrecorded` is the operator's word in place of those. Of two restores that race, only the one that creates
 the record goes on.
 
-One cluster may be backed up to two places, each with its own true records. That is open, as
-`two-places-repeat-tokens`. `format-repeats-a-restore` and `records-put-back-repeat-tokens` were further ways,
-and are fixed.
+`two-places-repeat-tokens`, `format-repeats-a-restore` and `records-put-back-repeat-tokens` were further ways, and are
+fixed.
 
 ## The test
 

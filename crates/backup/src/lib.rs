@@ -89,6 +89,15 @@ pub enum Error {
     )]
     RecordsInDoubt { place: String, latest: Generation },
     #[error(
+        "cannot tell which generations earlier restores have used. The cluster was also backed up \
+         beside {places}, and those records are gone, have been replaced, or cannot be read from \
+         here. Give --generation a number above {latest} and above that of every earlier restore \
+         (see \"Generations\" in docs/backup.md)"
+    )]
+    RecordsOutOfReach { places: String, latest: Generation },
+    #[error("no acceptor or replica could save the place of this backup")]
+    Unregistered,
+    #[error(
         "this configuration is of generation {own}, and a later restore has taken {latest}, so IDs \
          and fencing tokens could fall. Make a new configuration with `gridlog init --restore`. If \
          this is a rehearsal, or the later restore was one, give --unrecorded"

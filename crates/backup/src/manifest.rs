@@ -1,6 +1,6 @@
 //! The list of what a backup holds. It is written last, so a backup without one is unfinished.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -50,6 +50,10 @@ pub struct Manifest {
     /// The membership when the backup was taken. Older backups lack it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) membership: Option<format_2::Membership>,
+    /// The addresses of the records of generations: those beside this backup, and those beside the
+    /// earlier ones that the cluster knew of. The first is missing if the cluster could not be told of it.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(crate) places: BTreeSet<String>,
     /// Whether the operator has said what session TTL the replicas of release 0.1 ran with.
     #[serde(skip)]
     pub(crate) is_ttl_confirmed: bool,

@@ -60,9 +60,10 @@ pub async fn restore<S: StateMachine>(
         disputed = made.inspect_err(|_| _ = discard(&work))?;
     }
     claim.record().await.inspect_err(|_| _ = discard(&work))?;
+    let places = claim.places().await;
     for member in members {
         let checkpoint = member.shard.map(|_| checkpoint_of(member));
-        gridlog_node::format_with(config, &options_of(member), checkpoint.as_deref())?;
+        gridlog_node::format_with(config, &options_of(member), checkpoint.as_deref(), &places)?;
     }
     discard(&work)?;
     Ok(disputed)

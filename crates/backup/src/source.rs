@@ -1,6 +1,7 @@
 //! The cluster that a backup is taken from. All of a backup's network and clock is behind this
 //! trait, so the simulator runs the same code against simulated replicas.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use gridlog_client::admin::{self, ReplicaReader};
@@ -8,6 +9,8 @@ use gridlog_client::{Client, Cluster, Reader};
 use gridlog_protocol::wire::catch_up::{Answer, Question};
 use gridlog_protocol::wire::status::Status;
 use gridlog_protocol::{Membership, NodeId};
+
+use crate::{Manifest, Place, generations};
 
 pub trait Source {
     /// A connection to one replica. It is dropped after an error.
@@ -35,6 +38,12 @@ pub trait Source {
         replica: &mut Self::Connection,
         question: Question,
     ) -> impl Future<Output = Result<Answer, admin::Error>>;
+
+    /// Tells the cluster that it has a backup in `place`, and returns the addresses of all its
+    /// records of generations. With none, a restore of that backup must be given a generation.
+    fn register(&self, _: &Place, _: &Manifest) -> impl Future<Output = BTreeSet<String>> {
+        async { BTreeSet::new() }
+    }
 }
 
 /// A cluster that is reached over the network.
@@ -77,5 +86,9 @@ impl Source for Remote<'_> {
         question: Question,
     ) -> Result<Answer, admin::Error> {
         replica.ask(question).await
+    }
+
+    async fn register(&self, place: &Place, manifest: &Manifest) -> BTreeSet<String> {
+        generations::register(self.cluster, place, manifest).await
     }
 }

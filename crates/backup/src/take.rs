@@ -60,6 +60,7 @@ impl<'a> Plan<'a> {
             settings: Some(membership.settings),
             membership: Some(crate::format_2::Membership::without_roster(membership)),
             uneven: None,
+            places: Default::default(),
             is_ttl_confirmed: false,
         }
     }
@@ -138,8 +139,18 @@ async fn copy(
     if latest.placement != membership.placement {
         return Err(Error::Moving);
     }
-    let manifest = plan.manifest(goal.get(), shards, &latest);
-    manifest.write(plan.place).await.map(|()| manifest)
+    finish(source, plan.place, plan.manifest(goal.get(), shards, &latest)).await
+}
+
+/// Writes the manifest. The cluster hears of the place only now, so that restores never have to
+/// look for records beside a backup that failed.
+pub(crate) async fn finish(
+    source: &impl Source,
+    place: &Place,
+    manifest: Manifest,
+) -> Result<Manifest, Error> {
+    let manifest = Manifest { places: source.register(place, &manifest).await, ..manifest };
+    manifest.write(place).await.map(|()| manifest)
 }
 
 /// Runs the copiers until all are at their goals.

@@ -1,41 +1,81 @@
-//! Keeps the latest membership on disk for the next start, without holding up the loop.
+//! Keeps the latest membership and the places of backups on disk for the next start, without
+//! holding up the loop.
 
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 use std::thread::{self, JoinHandle};
 
-use gridlog_protocol::Membership;
+use gridlog_protocol::{BackupPlaces, Membership};
 use gridlog_storage::DataDir;
 
 use crate::NodeError;
 use crate::inbox::{News, Post};
 
 /// It holds the data folder's lock. Dropping it waits for the last write.
-pub struct MembershipCache {
-    updates: Option<Sender<Arc<Membership>>>,
+pub struct Cache {
+    updates: Option<Sender<Update>>,
     thread: Option<JoinHandle<DataDir>>,
 }
 
-impl MembershipCache {
-    pub fn spawn(dir: DataDir, post: Post) -> io::Result<MembershipCache> {
-        let (updates, queue) = mpsc::channel::<Arc<Membership>>();
+enum Update {
+    Membership(Arc<Membership>),
+    Places(BackupPlaces),
+}
+
+impl Cache {
+    /// `saved` is what the folder holds already.
+    pub fn spawn(dir: DataDir, mut saved: BackupPlaces, post: Post) -> io::Result<Cache> {
+        let (updates, queue) = mpsc::channel();
         let thread = thread::Builder::new().name("membership".into()).spawn(move || {
-            if let Err(error) = queue.iter().try_for_each(|latest| dir.cache_membership(&latest)) {
+            let outcome = queue.iter().try_for_each(|update| match update {
+                Update::Membership(latest) => dir.cache_membership(&latest),
+                Update::Places(more) => {
+                    add_places(&dir, &mut saved, more, &post);
+                    Ok(())
+                }
+            });
+            if let Err(error) = outcome {
                 post.send(News::Failed(NodeError::Cache(error)));
             }
             dir
         })?;
-        Ok(MembershipCache { updates: Some(updates), thread: Some(thread) })
+        Ok(Cache { updates: Some(updates), thread: Some(thread) })
     }
 
     pub fn keep(&self, membership: Arc<Membership>) {
+        self.send(Update::Membership(membership));
+    }
+
+    /// Posts [`News::PlacesSaved`] if any of them is new.
+    pub fn add_places(&self, places: BackupPlaces) {
+        if !places.is_empty() {
+            self.send(Update::Places(places));
+        }
+    }
+
+    fn send(&self, update: Update) {
         // If the thread has gone, its reason is in the inbox.
-        self.updates.iter().for_each(|updates| _ = updates.send(membership.clone()));
+        _ = self.updates.as_ref().map(|updates| updates.send(update));
     }
 }
 
-impl Drop for MembershipCache {
+/// A failure does not stop the node. Whoever offered the places sees that they were not saved.
+fn add_places(dir: &DataDir, saved: &mut BackupPlaces, more: BackupPlaces, post: &Post) {
+    let all: BackupPlaces = saved.clone().into_iter().chain(more).collect();
+    if all == *saved {
+        return;
+    }
+    match dir.save_backup_places(&all) {
+        Ok(()) => {
+            saved.clone_from(&all);
+            post.send(News::PlacesSaved(all));
+        }
+        Err(error) => tracing::warn!(%error, "could not save the places of backups"),
+    }
+}
+
+impl Drop for Cache {
     fn drop(&mut self) {
         self.updates = None;
         _ = self.thread.take().map(JoinHandle::join);

@@ -15,7 +15,7 @@ use gridlog_transport::Endpoint;
 use gridlog_transport::tls::Tls;
 
 use crate::NodeError;
-use crate::cache::MembershipCache;
+use crate::cache::Cache;
 use crate::edge::Edge;
 use crate::heartbeats::TICK;
 use crate::inbox::News;
@@ -60,7 +60,7 @@ pub struct EventLoop {
     pub votes: Option<VoteWriter>,
     pub executor: Option<Threaded>,
     /// Last, so that the folder stays locked while anything else may write to it.
-    pub cache: MembershipCache,
+    pub cache: Cache,
 }
 
 impl EventLoop {
@@ -130,6 +130,8 @@ impl EventLoop {
                 News::Planned(status) => self.edge.host.cx.planner = status,
                 News::ShowMembership(asker) => _ = asker.send(self.edge.host.cx.membership.clone()),
                 News::MembershipFound(later) => self.edge.host.on_membership_found(later),
+                News::PlacesFound(places) => self.edge.host.offered_places.extend(places),
+                News::PlacesSaved(places) => self.edge.host.saved_places = places,
                 News::Stop if self.phase == Phase::Serving => {
                     tracing::info!("stopping: handing over work and sending clients elsewhere");
                     self.phase = Phase::Draining { until: now + DRAIN_LIMIT };
@@ -168,7 +170,14 @@ impl EventLoop {
         }
         self.edge.host.cx.effects = effects;
         self.votes.iter_mut().for_each(VoteWriter::flush);
+        self.save_new_places();
         Ok(())
+    }
+
+    fn save_new_places(&mut self) {
+        let host = &mut self.edge.host;
+        let offered = std::mem::take(&mut host.offered_places).into_iter();
+        self.cache.add_places(offered.filter(|place| !host.saved_places.covers(place)).collect());
     }
 
     fn adopt(&mut self, membership: Arc<Membership>, now: Instant) -> Result<(), NodeError> {

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
-use gridlog_protocol::Membership;
 use gridlog_protocol::disk::DiskEvent;
 use gridlog_protocol::wire::planner::PlannerStatus;
+use gridlog_protocol::{BackupPlaces, Membership};
 use gridlog_transport::Waker;
 use tokio::sync::oneshot;
 
@@ -24,12 +24,16 @@ pub enum News {
     ShowMembership(oneshot::Sender<Arc<Membership>>),
     /// A later membership than the node's, from one of its [seeds](crate::seeds).
     MembershipFound(Arc<Membership>),
+    /// The places of backups that a peer has.
+    PlacesFound(BackupPlaces),
+    /// All the places of backups that are now on disk.
+    PlacesSaved(BackupPlaces),
     Stop,
     Failed(NodeError),
 }
 
 /// Posting never blocks. The queue is bounded all the same: news answers the loop's own jobs, or
-/// one of a fixed number of HTTP connections, or comes from the planner or the seeds a few times a second.
+/// one of a fixed number of HTTP connections, or comes from the planner, seeds or peers a few times a second.
 #[derive(Clone)]
 pub struct Post {
     sender: Sender<News>,

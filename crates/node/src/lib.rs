@@ -9,6 +9,7 @@
 //! The loop never blocks but to sleep. Whatever might runs on another thread, and reports back
 //! through one inbox.
 
+mod backup_places;
 mod cache;
 mod edge;
 mod error;
@@ -34,7 +35,7 @@ use std::path::{Path, PathBuf};
 use gridlog_cluster::Config;
 use gridlog_protocol::access::NO_VOLUMES;
 use gridlog_protocol::memory::Budget;
-use gridlog_protocol::{FormatId, Role, StateMachine};
+use gridlog_protocol::{BackupPlaces, FormatId, Role, StateMachine};
 use gridlog_storage::{DataDir, Fs, Identity, VoteLog, VoteLogOptions, VoteLogOwner};
 
 pub use crate::error::NodeError;
@@ -94,14 +95,16 @@ pub fn format(config: &Config, options: &Options) -> Result<FirstStart, NodeErro
     if config.restored.is_some() {
         return Err(NodeError::MustBeRestored(options.name.clone()));
     }
-    format_with(config, options, None)
+    format_with(config, options, None, &BackupPlaces::default())
 }
 
 /// As [`format`], but for a restore. It moves in a replica's `checkpoint`: a folder on the same file system.
+/// `places` are those of the original cluster's backups.
 pub fn format_with(
     config: &Config,
     options: &Options,
     checkpoint: Option<&Path>,
+    places: &BackupPlaces,
 ) -> Result<FirstStart, NodeError> {
     let first = config.membership();
     let me = first.id_of(&options.name).ok_or_else(|| NodeError::NotFirst(options.name.clone()))?;
@@ -113,6 +116,9 @@ pub fn format_with(
     };
     let dir = DataDir::format(&options.data, &options.identity(config))?;
     dir.pin_genesis(config.genesis())?;
+    if !places.is_empty() && BackupPlaces::keepers(&first).any(|keeper| keeper == me) {
+        dir.save_backup_places(places)?;
+    }
     if let Some(checkpoint) = checkpoint {
         std::fs::rename(checkpoint, options.data.join(REPLICA_FOLDER))?;
         dir.fs().sync_dir()?;

@@ -9,7 +9,8 @@ use gridlog_client::Cluster;
 use gridlog_cluster::memory::ClientLimits;
 use gridlog_cluster::{Config, raise_file_limit};
 use gridlog_protocol::{
-    Context, LogId, MachineId, Member, Membership, NodeId, Role, Settings, StateMachine,
+    BackupPlaces, Context, LogId, MachineId, Member, Membership, NodeId, Role, Settings,
+    StateMachine,
 };
 use gridlog_replica::{Host, ReadLimits, Setup, Threaded, Tuning};
 use gridlog_storage::{DataDir, Fs, VoteLogOwner, checkpoint};
@@ -17,14 +18,14 @@ use gridlog_transport::handshake::Identity;
 use gridlog_transport::tls::{Holder, Kind, Tls, TlsFiles};
 use gridlog_transport::{Endpoint, Limits};
 
-use crate::cache::MembershipCache;
+use crate::cache::Cache;
 use crate::edge::Edge;
 use crate::event_loop::{EventLoop, Phase};
 use crate::gauges::Gauges;
 use crate::inbox::{News, Post, inbox};
 use crate::share::Share;
 use crate::votes::{self, VoteWriter};
-use crate::{NodeError, Options, joining, monitor, planning, seeds};
+use crate::{NodeError, Options, backup_places, joining, monitor, planning, seeds};
 
 /// File descriptors that no connection may take. They are for the disk, HTTP and the status page.
 const FILES_RESERVED: u64 = 192;
@@ -68,6 +69,10 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     if !config.extra_seeds.is_empty() {
         runtime.spawn(seeds::follow(cluster.clone(), config.extra_seeds.clone(), me, post.clone()));
     }
+    let places = dir.backup_places()?;
+    if BackupPlaces::keepers(&membership).any(|keeper| keeper == me) {
+        runtime.spawn(backup_places::follow(cluster.clone(), me, post.clone()));
+    }
     if let Some(planner) = options.planner.filter(|_| member.roles.contains(&Role::Leader)) {
         planning::spawn(planner, cluster.clone(), post.clone())?;
     }
@@ -90,7 +95,9 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     (options.fit_allocator)(member.shard.map(|_| settings.memory_budget()))?;
     let tuning = tuning(config, &settings);
     let executor = executor::<S>(config, tuning, &membership, me, &dir, post.clone());
-    let host = Host::new(Context::new(me, membership.clone(), settings, rand::random()), recovered);
+    let mut host =
+        Host::new(Context::new(me, membership.clone(), settings, rand::random()), recovered);
+    host.saved_places = places.clone();
 
     let (address, roles) = (endpoint.local_address()?, &member.roles);
     tracing::info!(node = member.name, id = %me, ?roles, %address, epoch = %membership.epoch, "started");
@@ -111,7 +118,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
         inbox,
         votes,
         executor: executor.map_err(NodeError::Replica)?,
-        cache: MembershipCache::spawn(dir, post)?,
+        cache: Cache::spawn(dir, places, post)?,
     })
 }
 

@@ -39,7 +39,8 @@ pub enum Rights {
     /// The key of the node with this name. By itself it may only ask for the membership. While the
     /// node is a member, it has one of the next two instead.
     Node(Arc<str>),
-    /// May ask for a node's status, which every member's status page needs.
+    /// May ask for a node's status, which every member's status page needs, and for the places of
+    /// backups.
     Member,
     /// May also use every volume and see samples of requests. A leader node runs the planner.
     Planner,
@@ -80,7 +81,9 @@ impl Rights {
             Request::ReadMany { ref partitions, query, .. } => {
                 self.cover(&Route::Many(partitions.clone()), query, gate)
             }
-            Request::Admin { order: Admin::Status, .. } => self.include_orders(),
+            Request::Admin { order: Admin::Status | Admin::BackupPlaces(None), .. } => {
+                self.include_orders()
+            }
             Request::Admin { order: Admin::Samples(_), .. } => {
                 matches!(self, Rights::Admin | Rights::Planner)
             }

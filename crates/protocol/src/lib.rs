@@ -29,8 +29,9 @@ mod throughput;
 mod unbatcher;
 
 pub mod access;
+pub mod backup_places;
 pub mod client_memory;
-pub mod cluster_settings;
+mod cluster_settings;
 pub mod context;
 pub mod disk;
 pub mod disk_history;
@@ -55,6 +56,7 @@ pub mod testing;
 pub mod timeouts;
 pub mod wire;
 
+pub use backup_places::BackupPlaces;
 pub use cluster_settings::{AutoSplit, ClusterSettings, Setting};
 pub use context::{Context, Effect};
 pub use generation::Generation;

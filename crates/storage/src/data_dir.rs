@@ -3,7 +3,9 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use gridlog_protocol::{ClusterId, GenesisHash, MachineId, MachineMismatch, Membership};
+use gridlog_protocol::{
+    BackupPlaces, ClusterId, GenesisHash, MachineId, MachineMismatch, Membership,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::frame::{BadFrame, Format};
@@ -16,6 +18,8 @@ const GENESIS_FILE: &str = "genesis";
 const GENESIS: Format = Format { kind: *b"genesis ", version: 1 };
 const MEMBERSHIP_FILE: &str = "membership";
 const MEMBERSHIP: Format = Format { kind: *b"members ", version: 3 };
+const PLACES_FILE: &str = "backup-places";
+const PLACES: Format = Format { kind: *b"places  ", version: 1 };
 /// What a new file system holds, and what a crash while claiming a folder leaves.
 const DEBRIS: [&str; 2] = ["lost+found", "identity.draft"];
 
@@ -151,6 +155,21 @@ impl DataDir {
             }
             outcome => outcome,
         }
+    }
+
+    /// The places of backups that were saved, unless they have been damaged: peers will tell them again.
+    pub fn backup_places(&self) -> io::Result<BackupPlaces> {
+        let Some(file) = self.read(PLACES_FILE)? else { return Ok(BackupPlaces::default()) };
+        let warn =
+            |error: &BadFrame| tracing::warn!(%error, "ignoring the saved places of backups");
+        match PLACES.decode(&file) {
+            Err(later @ BadFrame::UnknownVersion { .. }) => Err(later.into()),
+            decoded => Ok(decoded.inspect_err(warn).unwrap_or_default()),
+        }
+    }
+
+    pub fn save_backup_places(&self, places: &BackupPlaces) -> io::Result<()> {
+        self.fs.replace_file(PLACES_FILE, &PLACES.encode(places))
     }
 
     /// The whole of a small file, if it exists. A page that cannot be read counts as a garbled one.

@@ -25,7 +25,7 @@ use indicatif::ProgressBar;
 use self::replicas::{Found, Replicas};
 use crate::shard::{Copier, LaterFiles, Shared};
 use crate::source::Remote;
-use crate::take::{check_machine, run_copiers};
+use crate::take::{check_machine, finish, run_copiers};
 use crate::{Error, Manifest, Place, Plan, Uneven};
 
 /// What to copy, and what the operator agrees to do without.
@@ -91,7 +91,7 @@ pub async fn salvage(
     let plan =
         Plan { id: rand::random(), began: SystemTime::now(), config, place, patience, progress };
     let manifest = copy(&source, &plan, (log, last), found, (goals, extent)).await?;
-    manifest.write(place).await?;
+    let manifest = finish(&source, place, manifest).await?;
     let replicas = found.iter().map(|(&node, it)| (last.name_of(node).into(), it.end(last)));
     Ok(Salvaged { manifest, log, replicas: replicas.collect(), ends })
 }

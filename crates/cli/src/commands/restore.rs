@@ -91,6 +91,12 @@ pub async fn announce(reservation: &Reservation, config: &Config) {
              the next restore a higher --generation."
         ),
     }
+    for place in reservation.missing_from().await {
+        anstream::eprintln!(
+            "It could not be recorded in {place}, so give a restore from beside that folder a \
+             higher --generation."
+        );
+    }
 }
 
 pub struct Backup {

@@ -17,7 +17,7 @@ use crate::site::{LONG, Site, small, succeed};
 
 const PATH: &str = "/acme/file";
 
-async fn with_a_file() -> Site {
+pub async fn with_a_file() -> Site {
     let site = Site::new(&small()).await;
     site.files.mkdir("/acme").await.unwrap();
     site.files.create(PATH, 0).await.unwrap();
@@ -38,11 +38,11 @@ async fn restored(first: &Site, name: &str) -> Site {
     Site::restored(first.command(&format!("restore --from {name}")), "--plain --lanes 1").await
 }
 
-fn records(site: &Site) -> PathBuf {
+pub fn records(site: &Site) -> PathBuf {
     site.dir.path().join(format!("generations-{:016x}", site.nodes.config().cluster.0))
 }
 
-fn copy(from: &Path, to: &Path) {
+pub fn copy(from: &Path, to: &Path) {
     succeed(Command::new("cp").arg("-a").arg(from).arg(to));
 }
 
@@ -207,11 +207,14 @@ async fn put_back(archive: &Path, records: &Path) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn records_that_were_put_back_under_the_same_name_vouch_for_nothing() {
-    let (site, bucket) = (with_a_file().await, Bucket::start().await);
+    let bucket = Bucket::start().await;
     bucket.uploads.add_permits(1 << 20);
-    let in_bucket = bucket.folder().join(records(&site).file_name().unwrap());
-    for (place, records) in [("s3://vault/copy", in_bucket), ("copy", records(&site))] {
-        let work = tempfile::tempdir().unwrap();
+    for place in ["s3://vault/copy", "copy"] {
+        let (site, work) = (with_a_file().await, tempfile::tempdir().unwrap());
+        let records = match place {
+            "copy" => records(&site),
+            _ => bucket.folder().join(records(&site).file_name().unwrap()),
+        };
         let restore = |dir: &str| {
             let mut command = bucket.reach(site.command(&format!("restore --from {place} --dir")));
             command.arg(work.path().join(dir));
@@ -240,9 +243,9 @@ async fn a_later_backup_does_not_vouch_for_records_that_were_put_back() {
     site.refuses("restore --from copy --dir second", "Give --generation");
     assert_eq!(generation_of(&site, "rehearsal", "--generation 1 --force"), 1);
     site.refuses("restore --from copy --dir second", "Give --generation");
-    // From here on the records are complete again.
     assert_eq!(generation_of(&site, "second", "--generation 2"), 2);
-    assert_eq!(generation_of(&site, "third", ""), 3);
+    // The earlier folder of that name may live on, as on another host.
+    site.refuses("restore --from copy --dir third", "a number above 2");
 }
 
 #[tokio::test]

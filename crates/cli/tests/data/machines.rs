@@ -231,8 +231,13 @@ async fn a_configuration_that_names_the_wrong_machine_reaches_no_node_and_opens_
     // The checkpoint alone, moved into a folder of the other machine.
     site.nodes.stop_all();
     let other = site.dir.path().join("other");
-    gridlog_node::format_with(&wrong, &Options::new("node-0", &other), Some(&data.join("replica")))
-        .unwrap();
+    gridlog_node::format_with(
+        &wrong,
+        &Options::new("node-0", &other),
+        Some(&data.join("replica")),
+        &Default::default(),
+    )
+    .unwrap();
     let before = contents(&other);
     refuses(
         &site,

@@ -99,6 +99,7 @@ fn owned(response: Response<'_>) -> Option<Result<Response<'static>, Error>> {
         Response::Status { tag, status } => Ok(Response::Status { tag, status }),
         Response::ReplicaAnswer { tag, answer } => Ok(Response::ReplicaAnswer { tag, answer }),
         Response::Samples { tag, samples } => Ok(Response::Samples { tag, samples }),
+        Response::BackupPlaces { tag, places } => Ok(Response::BackupPlaces { tag, places }),
         Response::Done { tag, outcome } => Ok(Response::Done { tag, outcome }),
         Response::InDoubt { .. } => Err(Error::LeaderChanged),
         Response::Refused { why: Refusal::Denied, .. } => Err(Error::denied()),

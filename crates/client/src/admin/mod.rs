@@ -14,7 +14,7 @@ use futures_util::stream::{self, StreamExt};
 use gridlog_protocol::wire::frontend::{Admin, Request, Response};
 use gridlog_protocol::wire::load::Sample;
 use gridlog_protocol::wire::status::Status;
-use gridlog_protocol::{Membership, NodeId, PartitionId, Route, Tag};
+use gridlog_protocol::{BackupPlaces, Membership, NodeId, PartitionId, Route, Tag};
 use gridlog_transport::handshake::{Rejection, WireError};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep_until};
@@ -153,6 +153,20 @@ pub async fn samples(
 ) -> Result<Vec<Sample>, Error> {
     match order(cluster, membership, replica, Admin::Samples(partition), PATIENCE).await? {
         Response::Samples { samples, .. } => Ok(samples),
+        _ => Err(Error::Unexpected),
+    }
+}
+
+/// The places of backups that a node has saved. If one is `offered`, the node begins to save it.
+pub async fn backup_places(
+    cluster: &Cluster,
+    membership: &Membership,
+    node: NodeId,
+    offered: Option<&str>,
+) -> Result<BackupPlaces, Error> {
+    let question = Admin::BackupPlaces(offered.map(Into::into));
+    match order(cluster, membership, node, question, PATIENCE).await? {
+        Response::BackupPlaces { places, .. } => Ok(places),
         _ => Err(Error::Unexpected),
     }
 }

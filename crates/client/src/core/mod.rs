@@ -270,6 +270,7 @@ impl Session {
             | Response::Done { .. }
             | Response::InDoubt { .. }
             | Response::Samples { .. }
+            | Response::BackupPlaces { .. }
             | Response::ReplicaAnswer { .. } => {}
         }
     }

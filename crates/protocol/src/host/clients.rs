@@ -185,6 +185,11 @@ impl<R: ReplicaRole> Host<R> {
                 }
                 None => Err("this node is not a replica".into()),
             },
+            (Admin::BackupPlaces(offered), ..) => {
+                self.offered_places.extend(offered);
+                let places = self.saved_places.clone();
+                return self.cx.answer(conn, &Response::BackupPlaces { tag, places });
+            }
             (Admin::Reconfigure(next), Some(leader), _) => {
                 return leader.reconfigure(next, (conn, tag), &mut self.cx);
             }

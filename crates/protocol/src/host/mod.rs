@@ -25,8 +25,8 @@ use crate::wire::message::{Envelope, Found, Message, ToBatcher, ToLeader, ToProx
 use crate::wire::status::Status;
 use crate::wire::trust::Trust;
 use crate::{
-    Ballot, ConnId, Context, Effect, Epoch, Member, Membership, NodeId, Note, Role, Tag, Time,
-    timeouts,
+    BackupPlaces, Ballot, ConnId, Context, Effect, Epoch, Member, Membership, NodeId, Note, Role,
+    Tag, Time, timeouts,
 };
 
 /// A driver sets the clocks in [`cx`](Self::cx), reports a round of events, calls
@@ -38,6 +38,10 @@ use crate::{
 /// the earlier reading, so that no peer counts as silent while its messages wait in a socket.
 pub struct Host<R: ReplicaRole> {
     pub cx: Context,
+    /// The places that are on this node's disk. The driver keeps this up to date.
+    pub saved_places: BackupPlaces,
+    /// The places that backups have named, for the driver to take and save.
+    pub offered_places: BackupPlaces,
     batcher: Option<Batcher>,
     leader: Option<Leader>,
     proxy: Option<Proxy>,
@@ -90,6 +94,8 @@ impl<R: ReplicaRole> Host<R> {
             gossip: Gossip::default(),
             discovery: LogDiscovery::default(),
             draining_since: None,
+            saved_places: BackupPlaces::default(),
+            offered_places: BackupPlaces::default(),
             cx,
         }
     }

@@ -11,8 +11,8 @@ use super::load::Sample;
 use super::status::Status;
 pub use crate::log_format::{PROVISIONAL_TTL_MS, REMEMBERED_WRITES};
 use crate::{
-    ClientId, ConnId, Epoch, LogId, Membership, NodeId, Participants, PartitionId, Position,
-    Principal, Route, Seq, Tag, codec,
+    BackupPlaces, ClientId, ConnId, Epoch, LogId, Membership, NodeId, Participants, PartitionId,
+    Position, Principal, Route, Seq, Tag, codec,
 };
 
 pub use gridlog_machine::MAX_COMMAND_BYTES;
@@ -163,6 +163,9 @@ pub enum Admin {
     AskReplica(Question),
     /// To a replica: show the requests that you have lately sampled for this partition.
     Samples(PartitionId),
+    /// To an acceptor or a replica: begin to save this place, if one is given, and show the places
+    /// that you have saved so far.
+    BackupPlaces(Option<String>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -222,6 +225,10 @@ pub enum Response<'a> {
         index: u16,
         #[serde(borrow, with = "serde_bytes")]
         part: &'a [u8],
+    },
+    BackupPlaces {
+        tag: Tag,
+        places: BackupPlaces,
     },
 }
 

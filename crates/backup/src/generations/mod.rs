@@ -10,6 +10,7 @@
 //! /backups/generations-CLUSTER/anchor    its age tells this folder from a copy
 //! /backups/generations-CLUSTER/complete-HASH    the records at that location lack no restore
 //! /backups/generations-CLUSTER/backup-ID    one object for each backup that was taken here
+//! /backups/generations-CLUSTER/link-HASH    the address of another such folder
 //! /backups/generations-CLUSTER/1    one for each generation that was given out
 //! /backups/generations-CLUSTER/1-NEW_CLUSTER-NODE    and one for each acceptor that was restored
 //! ```
@@ -18,18 +19,25 @@
 //! was written, and vouches for the folder only there. A later backup must not vouch for a copy either,
 //! so a folder counts as complete only if it began empty, or the operator has given a generation.
 //!
+//! A cluster may be backed up to several places. Its nodes remember them all, so each backup learns
+//! of the earlier ones, and links their folders with its own. A restore reads every folder that it
+//! can find that way, and must be given a generation if one is out of reach.
+//!
 //! A record is made as late as it can be, and is never taken back. A restore that fails therefore
 //! uses up nothing, even if it is killed or may not delete.
 
-use std::io::ErrorKind;
+mod group;
+mod records;
+mod register;
 
 use gridlog_cluster::Config;
-use gridlog_protocol::{ClusterId, Generation, Member, Role};
+use gridlog_protocol::{BackupPlaces, ClusterId, Generation, Member, Role};
 
-use crate::place::checksum;
+use self::group::Group;
+use self::records::Records;
+pub use self::register::mark_as_original;
+pub(crate) use self::register::register;
 use crate::{Error, Manifest, Place};
-
-const ANCHOR: &str = "anchor";
 
 /// How to choose a restored cluster's generation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,13 +68,13 @@ impl Reservation {
         choice: GenerationChoice,
     ) -> Result<Reservation, Error> {
         let records = Records::beside(place, manifest);
-        let own = records.own;
+        let (own, group) = (records.own, Group::around(&records).await);
         let generation = match choice {
             GenerationChoice::Next => {
-                let next = records.next(&backup_marker(manifest)).await;
+                let next = Reservation::next(&records, &group, manifest).await;
                 next.map_err(|error| records.ask_for_generation(error))?
             }
-            GenerationChoice::Unused(asked) => match records.latest().await.unwrap_or(own) {
+            GenerationChoice::Unused(asked) => match group.latest {
                 latest if asked <= latest => return Err(Error::GenerationUsed(latest)),
                 _ => asked,
             },
@@ -78,18 +86,33 @@ impl Reservation {
         Ok(Reservation { generation, choice, records })
     }
 
+    async fn next(
+        records: &Records,
+        group: &Group,
+        manifest: &Manifest,
+    ) -> Result<Generation, Error> {
+        let latest = group.latest.max(records.latest().await?);
+        if !records.vouch_for(manifest).await? {
+            return Err(Error::RecordsInDoubt { place: records.place.to_string(), latest });
+        }
+        group.check_whole()?;
+        latest.next().ok_or(Error::NoGenerationLeft)
+    }
+
     /// Gives the generation to `cluster`. Of two restores that race for it, only one succeeds.
     pub async fn record(&self, cluster: ClusterId) -> Result<(), Error> {
         let Reservation { generation, choice, ref records } = *self;
         let outcome = async {
-            let latest = records.latest().await;
-            let is_overtaken = latest.as_ref().is_ok_and(|&latest| latest > generation);
-            let (name, owner) = (generation.to_string(), cluster.to_string());
-            let is_ours = !is_overtaken && records.create(&name, &owner).await?;
-            if !is_ours {
+            let group = Group::around(records).await;
+            if group.latest > generation {
                 return Err(Error::GenerationUsed(generation));
             }
-            latest?;
+            let is_operators_choice = choice != GenerationChoice::Next;
+            if !is_operators_choice {
+                group.check_whole()?;
+            }
+            group.record(generation, &cluster.to_string(), is_operators_choice).await?;
+            records.latest().await?;
             // The operator has said that no earlier restore used a later generation.
             if let GenerationChoice::Unused(_) = choice {
                 records.mark_complete().await?;
@@ -108,25 +131,11 @@ impl Reservation {
         let is_there = self.records.has(&self.generation.to_string(), &cluster.to_string()).await;
         is_there.unwrap_or(false).then_some(&self.records.place)
     }
-}
 
-/// Notes that the backup in `place` was taken there, so that restores from there may rely on the
-/// records beside it. Without the note, they must be given a generation.
-pub async fn mark_as_original(place: &Place, manifest: &Manifest) -> Result<(), Error> {
-    let records = Records::beside(place, manifest);
-    if records.place.names().await?.iter().all(|name| name == ANCHOR) {
-        records.mark_complete().await?;
+    /// The folders beside the cluster's other backups that have no record of the generation.
+    pub async fn missing_from(&self) -> Vec<String> {
+        Group::around(&self.records).await.lacking(self.generation)
     }
-    records.create(&backup_marker(manifest), "").await.map(drop)
-}
-
-fn backup_marker(manifest: &Manifest) -> String {
-    format!("backup-{}", manifest.id)
-}
-
-/// Each location has its own, since a copy brings along that of the original.
-fn complete_marker(contents: &[u8]) -> String {
-    format!("complete-{}", checksum(contents))
 }
 
 /// What shows that no other cluster has used the generation in a new cluster's configuration.
@@ -171,8 +180,8 @@ impl<'a> Claim<'a> {
             return Err(Error::RestoredBefore(name.into()));
         }
         let Grounds::Recorded = self.grounds else { return Ok(()) };
-        let (own, latest) = (self.config.generation(), self.records.latest().await);
-        if let Some(&latest) = latest.as_ref().ok().filter(|&&latest| latest > own) {
+        let (own, latest) = (self.config.generation(), Group::around(&self.records).await.latest);
+        if latest > own {
             return Err(Error::Superseded { own, latest });
         }
         // Only acceptors can begin a log, so other hosts need no more than to read the backup.
@@ -180,7 +189,7 @@ impl<'a> Claim<'a> {
             return Ok(());
         }
         let (name, owner) = (own.to_string(), self.config.cluster.to_string());
-        match latest.and(self.records.is_original(&name, &owner).await) {
+        match self.records.latest().await.and(self.records.is_original(&name, &owner).await) {
             Ok(true) => Ok(()),
             Ok(false) => Err(Error::RestoreInDoubt(format!(
                 "{} is not where generation {own} was recorded for this configuration",
@@ -208,84 +217,13 @@ impl<'a> Claim<'a> {
         Ok(())
     }
 
+    /// The places that the new cluster must name to its own backups.
+    pub async fn places(&self) -> BackupPlaces {
+        let own = self.records.address().await.ok().flatten();
+        own.into_iter().chain(self.records.inherited.iter().cloned()).collect()
+    }
+
     fn object_of(&self, acceptor: &str) -> String {
         format!("{}-{:016x}-{acceptor}", self.config.generation(), self.config.cluster.0)
-    }
-}
-
-/// The folder of records beside a backup.
-#[derive(Debug)]
-struct Records {
-    place: Place,
-    /// The backup's own generation.
-    own: Generation,
-}
-
-impl Records {
-    fn beside(place: &Place, manifest: &Manifest) -> Records {
-        let place = place.sibling(&format!("generations-{}", manifest.origin()));
-        Records { place, own: manifest.generation() }
-    }
-
-    async fn latest(&self) -> Result<Generation, Error> {
-        let numbers = self.place.names().await?.into_iter().filter_map(|name| name.parse().ok());
-        Ok(numbers.map(Generation).fold(self.own, Ord::max))
-    }
-
-    async fn next(&self, marker: &str) -> Result<Generation, Error> {
-        let latest = self.latest().await?;
-        if !(self.is_original(marker, "").await? && self.is_complete().await?) {
-            return Err(Error::RecordsInDoubt { place: self.place.to_string(), latest });
-        }
-        latest.next().ok_or(Error::NoGenerationLeft)
-    }
-
-    async fn mark_complete(&self) -> Result<(), Error> {
-        let contents = self.prepare("").await?;
-        self.place.create(&complete_marker(&contents), contents).await.map(drop)
-    }
-
-    async fn is_complete(&self) -> Result<bool, Error> {
-        let Some(contents) = self.contents("").await? else { return Ok(false) };
-        Ok(self.place.get(&complete_marker(&contents)).await?.is_some())
-    }
-
-    /// Returns false if the object exists, and is of another owner or was written elsewhere.
-    async fn create(&self, object: &str, owner: &str) -> Result<bool, Error> {
-        self.place.create(object, self.prepare(owner).await?).await
-    }
-
-    /// Makes the folder and its anchor if they are missing, and returns what `owner` writes here.
-    async fn prepare(&self, owner: &str) -> Result<Vec<u8>, Error> {
-        if let Some(contents) = self.contents(owner).await? {
-            return Ok(contents);
-        }
-        self.place.make_folder("")?;
-        self.place.create(ANCHOR, ANCHOR.into()).await?;
-        self.contents(owner).await?.ok_or_else(|| self.place.failure(ErrorKind::NotFound.into()))
-    }
-
-    async fn has(&self, object: &str, owner: &str) -> Result<bool, Error> {
-        let Some(found) = self.place.get(object).await? else { return Ok(false) };
-        Ok(self.contents(owner).await?.is_some_and(|contents| found == contents))
-    }
-
-    /// Whether `owner` wrote the object here. Creating it again changes nothing, and shows before
-    /// any slow work whether records may be made.
-    async fn is_original(&self, object: &str, owner: &str) -> Result<bool, Error> {
-        Ok(self.has(object, owner).await? && self.create(object, owner).await?)
-    }
-
-    /// What `owner` writes here, or nothing while there is no anchor.
-    async fn contents(&self, owner: &str) -> Result<Option<Vec<u8>>, Error> {
-        let location = self.place.location(ANCHOR).await?;
-        Ok(location.map(|location| format!("{location}\n{owner}\n").into_bytes()))
-    }
-
-    fn ask_for_generation(&self, error: Error) -> Error {
-        match error {
-            Error::Store { place, cause } => Error::Unrecorded { place, cause, own: self.own },
-            other => other,
-        }
     }
 }

@@ -1,0 +1,158 @@
+//! One folder of records of generations.
+
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
+use std::time::Duration;
+
+use gridlog_protocol::Generation;
+
+use crate::place::checksum;
+use crate::{Error, Manifest, Place};
+
+const ANCHOR: &str = "anchor";
+const LINK: &str = "link-";
+
+/// How long to try a store that the operator did not name, and that may be gone for good.
+pub const OTHER_STORE_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The folder of records beside a backup.
+#[derive(Clone, Debug)]
+pub struct Records {
+    pub place: Place,
+    /// The backup's own generation.
+    pub own: Generation,
+    /// The addresses in the backup's manifest, which are there even if the backup was copied alone.
+    pub inherited: BTreeSet<String>,
+}
+
+/// What a folder holds, as far as other folders are concerned.
+pub struct Listing {
+    pub latest: Generation,
+    pub links: BTreeSet<String>,
+}
+
+impl Records {
+    pub fn beside(place: &Place, manifest: &Manifest) -> Records {
+        let place = place.sibling(&format!("generations-{}", manifest.origin()));
+        Records { place, own: manifest.generation(), inherited: manifest.places.clone() }
+    }
+
+    /// The folder at `address`, if it can be read and is still the very one that had that address.
+    pub async fn other(&self, address: &str) -> Option<Records> {
+        let place = Place::new(name_in(address)).ok()?;
+        let other = Records { place, own: self.own, inherited: BTreeSet::new() };
+        (other.address().await.ok()?? == address).then_some(other)
+    }
+
+    /// The folder's name and its [location](Place::location), or nothing while there is no anchor.
+    pub async fn address(&self) -> Result<Option<String>, Error> {
+        let location = self.place.location(ANCHOR).await?;
+        Ok(location.map(|location| format!("{}\n{location}", self.place)))
+    }
+
+    /// Makes restores from here look at the folder at `address` too.
+    pub async fn link(&self, address: &str) -> Result<(), Error> {
+        self.place.create(&link_to(address), address.into()).await.map(drop)
+    }
+
+    /// A link that is damaged gives an address that leads nowhere.
+    pub async fn list(&self) -> Result<Listing, Error> {
+        let (names, mut links) = (self.place.names().await?, BTreeSet::new());
+        for name in names.iter().filter(|name| name.starts_with(LINK)) {
+            links.extend(self.place.get(name).await?.map(|it| String::from_utf8_lossy(&it).into()));
+        }
+        Ok(Listing { latest: self.latest_among(&names), links })
+    }
+
+    pub async fn latest(&self) -> Result<Generation, Error> {
+        Ok(self.latest_among(&self.place.names().await?))
+    }
+
+    fn latest_among(&self, names: &[String]) -> Generation {
+        names.iter().filter_map(|name| name.parse().ok()).map(Generation).fold(self.own, Ord::max)
+    }
+
+    /// Marks the folder as complete if no backup or restore has been recorded in it.
+    pub async fn begin_if_new(&self) -> Result<(), Error> {
+        if self.place.names().await?.iter().all(|name| name == ANCHOR || name.starts_with(LINK)) {
+            self.mark_complete().await?;
+        }
+        Ok(())
+    }
+
+    pub async fn note_backup(&self, manifest: &Manifest) -> Result<(), Error> {
+        self.create(&backup_marker(manifest), "").await.map(drop)
+    }
+
+    /// Whether the backup was taken beside this very folder, which lacks no restore from here.
+    pub async fn vouch_for(&self, manifest: &Manifest) -> Result<bool, Error> {
+        Ok(self.is_original(&backup_marker(manifest), "").await? && self.is_complete().await?)
+    }
+
+    pub async fn mark_complete(&self) -> Result<(), Error> {
+        let contents = self.prepare("").await?;
+        self.place.create(&complete_marker(&contents), contents).await.map(drop)
+    }
+
+    async fn is_complete(&self) -> Result<bool, Error> {
+        let Some(contents) = self.contents("").await? else { return Ok(false) };
+        Ok(self.place.get(&complete_marker(&contents)).await?.is_some())
+    }
+
+    /// Returns false if the object exists, and is of another owner or was written elsewhere.
+    pub async fn create(&self, object: &str, owner: &str) -> Result<bool, Error> {
+        self.place.create(object, self.prepare(owner).await?).await
+    }
+
+    /// Makes the folder and its anchor if they are missing, and returns what `owner` writes here.
+    pub async fn prepare(&self, owner: &str) -> Result<Vec<u8>, Error> {
+        if let Some(contents) = self.contents(owner).await? {
+            return Ok(contents);
+        }
+        self.place.make_folder("")?;
+        self.place.create(ANCHOR, ANCHOR.into()).await?;
+        self.contents(owner).await?.ok_or_else(|| self.place.failure(ErrorKind::NotFound.into()))
+    }
+
+    pub async fn has(&self, object: &str, owner: &str) -> Result<bool, Error> {
+        let Some(found) = self.place.get(object).await? else { return Ok(false) };
+        Ok(self.contents(owner).await?.is_some_and(|contents| found == contents))
+    }
+
+    /// Whether `owner` wrote the object here. Creating it again changes nothing, and shows before
+    /// any slow work whether records may be made.
+    pub async fn is_original(&self, object: &str, owner: &str) -> Result<bool, Error> {
+        Ok(self.has(object, owner).await? && self.create(object, owner).await?)
+    }
+
+    /// What `owner` writes here, or nothing while there is no anchor.
+    async fn contents(&self, owner: &str) -> Result<Option<Vec<u8>>, Error> {
+        let location = self.place.location(ANCHOR).await?;
+        Ok(location.map(|location| format!("{location}\n{owner}\n").into_bytes()))
+    }
+
+    pub fn ask_for_generation(&self, error: Error) -> Error {
+        match error {
+            Error::Store { place, cause } => Error::Unrecorded { place, cause, own: self.own },
+            other => other,
+        }
+    }
+}
+
+/// The folder that an [address](Records::address) names.
+pub fn name_in(address: &str) -> &str {
+    address.split_once('\n').map_or(address, |(name, _)| name)
+}
+
+fn link_to(address: &str) -> String {
+    format!("{LINK}{}", checksum(address.as_bytes()))
+}
+
+fn backup_marker(manifest: &Manifest) -> String {
+    format!("backup-{}", manifest.id)
+}
+
+/// Each location has its own, since a copy brings along that of the original.
+fn complete_marker(contents: &[u8]) -> String {
+    format!("complete-{}", checksum(contents))
+}

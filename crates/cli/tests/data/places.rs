@@ -1,0 +1,155 @@
+//! Generations rise wherever a cluster's backups are kept, or else the restore is refused.
+
+use std::fs;
+use std::process::Stdio;
+
+use gridlog_client::admin::{self, Survey};
+use gridlog_cluster::Config;
+use gridlog_protocol::Slot;
+
+use crate::bucket::Bucket;
+use crate::generations::{copy, with_a_file};
+use crate::site::{LONG, Site, refuses, succeed};
+
+const OUT_OF_REACH: &str = "cannot be read from here. Give --generation";
+
+fn generation_in(site: &Site, dir: &str) -> u8 {
+    Config::load(site.dir.path().join(dir).join("cluster.toml")).unwrap().generation().0
+}
+
+/// Restores without starting the cluster, and returns its generation.
+fn restore(site: &Site, words: &str) -> u8 {
+    site.run(&format!("restore --dir new --from {words}"));
+    let generation = generation_in(site, "new");
+    fs::remove_dir_all(site.dir.path().join("new")).unwrap();
+    generation
+}
+
+#[tokio::test]
+async fn generations_rise_through_restores_from_places_that_are_not_side_by_side() {
+    let site = with_a_file().await;
+    site.run("backup --to a/copy");
+    assert_eq!(restore(&site, "a/copy"), 1);
+    site.run("backup --to b/copy");
+    site.run("backup --from-replicas --to c/copy");
+    let generations = ["b", "a", "c", "b"].map(|place| restore(&site, &format!("{place}/copy")));
+    assert_eq!(generations, [2, 3, 4, 5]);
+}
+
+#[tokio::test]
+async fn a_place_that_is_out_of_reach_is_named_and_the_operator_must_choose() {
+    let site = with_a_file().await;
+    site.run("backup --to a/copy");
+    site.run("backup --to b/copy");
+    let (here, away) = (site.dir.path().join("b"), site.dir.path().join("unmounted"));
+    fs::rename(&here, &away).unwrap();
+    site.refuses("restore --from a/copy --dir new", "/b/generations-");
+    let said = site.command("restore --from a/copy --dir first --generation 1").output().unwrap();
+    assert!(String::from_utf8_lossy(&said.stderr).contains("It could not be recorded in"));
+
+    fs::rename(&away, &here).unwrap();
+    assert_eq!(restore(&site, "b/copy"), 2);
+}
+
+#[tokio::test]
+async fn records_that_were_deleted_are_missed_by_the_next_backup() {
+    let site = with_a_file().await;
+    site.run("backup --to vault/sunday");
+    assert_eq!(restore(&site, "vault/sunday"), 1);
+    fs::remove_dir_all(site.dir.path().join("vault")).unwrap();
+    site.run("backup --to vault/monday");
+    site.refuses("restore --from vault/monday --dir new", OUT_OF_REACH);
+}
+
+#[tokio::test]
+async fn a_restore_from_a_copy_is_recorded_where_the_backup_was_taken() {
+    let site = with_a_file().await;
+    site.run("backup --to vault/copy");
+    assert_eq!(restore(&site, "vault/copy"), 1);
+    fs::create_dir(site.dir.path().join("fetched")).unwrap();
+    copy(&site.dir.path().join("vault/copy"), &site.dir.path().join("fetched"));
+    site.refuses("restore --from fetched/copy --dir new --generation 1", "has been used");
+    assert_eq!(restore(&site, "fetched/copy --generation 2"), 2);
+    fs::remove_dir_all(site.dir.path().join("fetched")).unwrap();
+    assert_eq!(restore(&site, "vault/copy"), 3);
+}
+
+#[tokio::test]
+async fn a_restored_cluster_knows_the_places_of_its_original() {
+    let first = with_a_file().await;
+    first.run("backup --to a/copy");
+    let second = Site::restored(first.command("restore --from a/copy"), "--lanes 1").await;
+    second.run("backup --to b/copy");
+    assert_eq!(restore(&first, "a/copy"), 2);
+    assert_eq!(restore(&second, "b/copy"), 3);
+    assert_eq!(restore(&first, "a/copy"), 4);
+}
+
+#[tokio::test]
+async fn a_node_that_missed_a_backup_hears_of_its_place_from_its_peers() {
+    let mut site = with_a_file().await;
+    site.nodes.kill("node-2");
+    site.run("backup --to a/copy");
+    site.recover().await;
+    let membership = site.nodes.membership();
+    let late = membership.id_of("node-2").unwrap();
+    let has_heard = async || {
+        let places = admin::backup_places(&site.cluster, &membership, late, None).await;
+        places.is_ok_and(|places| !places.is_empty())
+    };
+    tokio::time::timeout(LONG, async { while !has_heard().await {} }).await.unwrap();
+
+    let has_saved = |survey: &Survey| {
+        let (.., status) = survey.up().find(|&(node, ..)| node == late)?;
+        status.replica.as_ref().filter(|replica| replica.durable > Slot(0)).map(drop)
+    };
+    site.wait_for("node-2 to save a slot", has_saved).await;
+    site.nodes.names().iter().for_each(|name| site.nodes.kill(name));
+    site.nodes.start("node-2").unwrap();
+    site.wait_for("node-2", |survey| survey.up().next().map(drop)).await;
+    site.run("backup --from-replicas --without node-0,node-1 --to b/copy");
+    assert_eq!([restore(&site, "a/copy"), restore(&site, "b/copy")], [1, 2]);
+}
+
+#[tokio::test]
+async fn a_configuration_is_not_restored_after_a_later_restore_from_another_place() {
+    let site = with_a_file().await;
+    site.run("backup --to a/copy");
+    site.run("backup --to b/copy");
+    fs::write(site.dir.path().join("hosts"), "127.0.0.1").unwrap();
+    site.run("init --hosts hosts --restore a/copy --plain --lanes 1 --base-port 2000");
+    assert_eq!(restore(&site, "b/copy"), 2);
+    let words = "restore --from a/copy --config cluster.toml --host 127.0.0.1 --data disks";
+    site.refuses(words, "a later restore has taken 2");
+}
+
+#[tokio::test]
+async fn backups_and_restores_that_race_in_different_places_share_no_generation() {
+    let site = with_a_file().await;
+    let places = ["a", "b", "c", "d"];
+    for words in ["backup --to @/copy", "restore --from @/copy --dir @/new"] {
+        let command = |place| site.command(&words.replace('@', place));
+        let racing = places.map(|place| command(place).stdout(Stdio::null()).spawn().unwrap());
+        assert!(racing.map(|mut it| it.wait().unwrap()).iter().all(|it| it.success()));
+    }
+    let mut generations = places.map(|place| generation_in(&site, &format!("{place}/new")));
+    generations.sort_unstable();
+    assert!(generations.is_sorted_by(|earlier, later| earlier < later), "{generations:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_folder_and_a_bucket_know_of_each_other_though_one_backup_had_no_credentials() {
+    let (site, bucket) = (with_a_file().await, Bucket::start().await);
+    bucket.uploads.add_permits(1 << 20);
+    let without_credentials = |words: &str| {
+        let mut command = site.command(words);
+        command.env_clear().env("GRIDLOG_CONFIG", site.nodes.config_path());
+        command
+    };
+    succeed(&mut bucket.reach(site.command("backup --to s3://vault/copy")));
+    succeed(&mut without_credentials("backup --to copy"));
+    refuses(&mut without_credentials("restore --from copy --dir first"), OUT_OF_REACH);
+    succeed(&mut bucket.reach(site.command("restore --from copy --dir first")));
+    succeed(&mut bucket.reach(site.command("restore --from s3://vault/copy --dir second")));
+    assert_eq!(["first", "second"].map(|dir| generation_in(&site, dir)), [1, 2]);
+}
