@@ -39,6 +39,7 @@ pub struct Client {
     room: Arc<Semaphore>,
     machine: Option<MachineId>,
     timeout: Duration,
+    is_impatient: bool,
     pub(crate) retries_refusals: bool,
     /// For a [`Namespace`](crate::Namespace) that is made from this client.
     pub(crate) routes: RouteCache,
@@ -52,6 +53,7 @@ struct Job {
     bytes: Vec<u8>,
     deadline: Instant,
     is_tentative: bool,
+    is_impatient: bool,
     reply: Reply,
 }
 
@@ -62,8 +64,15 @@ impl Client {
         let room = Arc::new(Semaphore::new(options.window.clamp(QUEUED_JOBS, u32::MAX as usize)));
         let (machine, routes) = (cluster.directory().machine, cluster.routes().clone());
         let (timeout, retries_refusals) = (options.timeout, options.retry_refusals);
-        let client =
-            Client { jobs, room: room.clone(), machine, timeout, retries_refusals, routes };
+        let client = Client {
+            jobs,
+            room: room.clone(),
+            machine,
+            timeout,
+            is_impatient: false,
+            retries_refusals,
+            routes,
+        };
         let pipeline = cluster.pipeline(options);
         let (received, taken, replies) = Default::default();
         let expiry = Box::pin(sleep(FOREVER));
@@ -88,12 +97,30 @@ impl Client {
             }
         };
         let (timeout, routes) = (Options::default().timeout, RouteCache::default());
-        (Client { jobs, room, machine: None, timeout, retries_refusals: false, routes }, serving)
+        (
+            Client {
+                jobs,
+                room,
+                machine: None,
+                timeout,
+                is_impatient: false,
+                retries_refusals: false,
+                routes,
+            },
+            serving,
+        )
     }
 
     /// The same client, with another limit on how long each request is retried.
     pub fn with_timeout(&self, timeout: Duration) -> Client {
         Client { timeout, ..self.clone() }
+    }
+
+    /// The same client, but its requests do not wait for a dead shard while other shards may be up.
+    /// They fail as [`Failure::Unavailable`], unless they may have had an effect. This is for a caller
+    /// whose waiting calls hold something that is scarce.
+    pub fn impatient(self) -> Client {
+        Client { is_impatient: true, ..self }
     }
 
     /// The state machine that its connections ask for.
@@ -183,7 +210,8 @@ impl Client {
         is_tentative: bool,
     ) -> impl Future<Output = Result<Vec<u8>, Failure>> {
         let (reply, outcome) = oneshot::channel();
-        let job = Job { call, bytes, deadline, is_tentative, reply };
+        let job =
+            Job { call, bytes, deadline, is_tentative, is_impatient: self.is_impatient, reply };
         // A timer and a job would make every call's future several times larger, so they are boxed.
         let queueing = match self.room.try_acquire() {
             Ok(permit) => {
@@ -286,8 +314,9 @@ impl Worker {
     fn submit_taken(&mut self) {
         let (now, before) = (Instant::now(), self.taken.len());
         while self.pipeline.has_room()
-            && let Some(Job { call, bytes, deadline, is_tentative, reply }) = self.taken.pop_front()
+            && let Some(job) = self.taken.pop_front()
         {
+            let Job { call, bytes, deadline, is_tentative, is_impatient, reply } = job;
             let (call, token) = (call.with_bytes(&bytes).0, self.replies.vacant_key() as Token);
             let timeout = deadline.saturating_duration_since(now);
             let taken = match is_tentative {
@@ -295,6 +324,9 @@ impl Worker {
                 false => self.pipeline.submit_within(call, timeout, token),
             };
             taken.expect("there was room");
+            if is_impatient {
+                self.pipeline.make_last_impatient();
+            }
             self.replies.insert((reply, bytes));
         }
         self.room.add_permits(before - self.taken.len());

@@ -116,7 +116,8 @@ impl Pipeline {
         self.session.submit(Call::ReadMany { partitions, query }, token)
     }
 
-    /// Sends what has been submitted, and returns once `on_done` has had at least one outcome.
+    /// Sends what has been submitted, and returns once `on_done` has had at least one outcome, or
+    /// a dead shard's writes have [left the window](Options::window).
     ///
     /// With nothing in flight it never returns, but keeps the session alive. It may be cancelled
     /// at any point without loss.
@@ -168,7 +169,10 @@ impl Pipeline {
         cx: &mut Context<'_>,
         mut on_done: impl FnMut(Token, Result<&[u8], Failure>),
     ) -> Poll<()> {
-        let mut progress = Poll::Pending;
+        let has_room = |session: &Session, router: &Option<&mut Router>| {
+            router.as_ref().map_or(session.has_room(), |router| router.has_room(session))
+        };
+        let (was_full, mut progress) = (!has_room(&self.session, &router), Poll::Pending);
         let mut on_done = |token, outcome: Result<&[u8], Failure>| {
             progress = Poll::Ready(());
             on_done(token, outcome);
@@ -184,7 +188,8 @@ impl Pipeline {
                 && !self.session.has_more_to_send()
                 && !router.as_ref().is_some_and(|router| router.has_work(&self.session));
             if is_settled && self.poll_timer(now, wake, cx).is_pending() {
-                return progress;
+                let has_opened = was_full && has_room(&self.session, &router);
+                return if has_opened { Poll::Ready(()) } else { progress };
             }
         }
     }

@@ -23,8 +23,12 @@ impl Default for Budget {
 impl Budget {
     /// For memory that a call can do without. It leaves half of the budget to those that cannot.
     pub fn reserve_spare(&self, bytes: usize) -> Option<Reservation> {
-        let is_spare = self.0.available_permits() >= BYTES_PER_NAME / 2 + bytes;
-        is_spare.then(|| self.reserve(bytes).ok()).flatten()
+        self.has_spare(bytes).then(|| self.reserve(bytes).ok()).flatten()
+    }
+
+    /// Whether half of the budget would still be free without this much.
+    pub fn has_spare(&self, bytes: usize) -> bool {
+        self.0.available_permits() >= BYTES_PER_NAME / 2 + bytes
     }
 
     pub fn reserve(&self, bytes: usize) -> Result<Reservation, Failure> {

@@ -21,6 +21,8 @@ use crate::budget::Budget;
 
 /// One name's unfinished calls. More are refused, not queued.
 const CALLS_AT_ONCE: usize = 8192;
+/// The same on one connection. HTTP/2 makes more wait at the caller's end.
+pub const CALLS_ON_A_CONNECTION: u32 = 1024;
 /// A tool that connects for each call should not open a session for each.
 const LINGER: Duration = Duration::from_secs(60);
 
@@ -43,7 +45,15 @@ pub struct Caller {
     only: Option<BTreeSet<String>>,
     is_admin: bool,
     upstream: Arc<Upstream>,
+    /// Each [`Turn`] holds a clone, so the number of clones says how many calls are unfinished.
+    turns: Arc<()>,
     _connection: OwnedSemaphorePermit,
+}
+
+/// Leave to make one call, which lasts until it is dropped.
+pub struct Turn {
+    _of_name: OwnedSemaphorePermit,
+    _of_connection: Arc<()>,
 }
 
 impl Callers {
@@ -66,7 +76,13 @@ impl Callers {
             Some(Kind::Node) => return None,
         };
         let connection = upstream.connections.clone().try_acquire_owned().ok()?;
-        Some(Caller { only, is_admin, upstream: upstream.clone(), _connection: connection })
+        Some(Caller {
+            only,
+            is_admin,
+            upstream: upstream.clone(),
+            turns: Arc::default(),
+            _connection: connection,
+        })
     }
 
     pub fn forget_idle(&self) {
@@ -102,7 +118,13 @@ impl Caller {
         let [calls, connections] = [CALLS_AT_ONCE, 1].map(|limit| Arc::new(Semaphore::new(limit)));
         let connection = connections.clone().try_acquire_owned().expect("it is the first");
         let upstream = Arc::new(Upstream { client, calls, connections, memory: Budget::default() });
-        Caller { is_admin: only.is_none(), only, upstream, _connection: connection }
+        Caller {
+            is_admin: only.is_none(),
+            only,
+            upstream,
+            turns: Arc::default(),
+            _connection: connection,
+        }
     }
 
     /// The same test that a node puts to a client that comes directly.
@@ -112,9 +134,12 @@ impl Caller {
         is_permitted.then_some(()).ok_or(Failure::Denied)
     }
 
-    /// Leave to make one call, which lasts until it is dropped.
-    pub fn turn(&self) -> Result<OwnedSemaphorePermit, Failure> {
-        self.upstream.calls.clone().try_acquire_owned().map_err(|_| Failure::Overloaded)
+    pub fn turn(&self) -> Result<Turn, Failure> {
+        let permit = self.upstream.calls.clone().try_acquire_owned();
+        Ok(Turn {
+            _of_name: permit.map_err(|_| Failure::Overloaded)?,
+            _of_connection: self.turns.clone(),
+        })
     }
 
     /// The memory that all calls under this name share.
@@ -124,5 +149,15 @@ impl Caller {
 
     pub fn client(&self) -> &Client {
         &self.upstream.client
+    }
+
+    /// The client for one more call. Calls that wait for a dead shard must leave room for the others,
+    /// so a call waits only if half of the connection's calls, and of the name's calls and memory, are free.
+    pub fn client_for_call(&self, timeout: Duration) -> Client {
+        let has_room = Arc::strong_count(&self.turns) <= CALLS_ON_A_CONNECTION as usize / 2
+            && self.upstream.calls.available_permits() >= CALLS_AT_ONCE / 2
+            && self.memory().has_spare(0);
+        let client = self.client().with_timeout(timeout);
+        if has_room { client } else { client.impatient() }
     }
 }

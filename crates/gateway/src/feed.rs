@@ -5,11 +5,12 @@ use std::time::Duration;
 use futures_util::stream::{self, BoxStream, StreamExt};
 use gridlog_client::{Change, Error, Event, Failure, Watch, WatchError};
 use prost::Message;
-use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep};
 use tonic::{Code, Status};
 
 use crate::budget::{Budget, Reservation};
+use crate::callers::Turn;
 use crate::pb::change::Op;
 use crate::{pb, refusal};
 
@@ -32,11 +33,11 @@ pub struct Feed {
     large_round: Option<Reservation>,
     /// Whether the last round had any changes.
     is_busy: bool,
-    _turn: OwnedSemaphorePermit,
+    _turn: Turn,
 }
 
 impl Feed {
-    pub fn new(watch: Watch, memory: Budget, turn: OwnedSemaphorePermit) -> Feed {
+    pub fn new(watch: Watch, memory: Budget, turn: Turn) -> Feed {
         Feed { watch, memory, large_round: None, is_busy: false, _turn: turn }
     }
 

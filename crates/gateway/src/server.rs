@@ -19,7 +19,7 @@ use tonic::transport::Server;
 use tonic_health::ServingStatus;
 use tonic_health::server::HealthReporter;
 
-use crate::callers::Callers;
+use crate::callers::{CALLS_ON_A_CONNECTION, Callers};
 use crate::door::{Connection, Door};
 use crate::pb::namespace_server::{NamespaceServer, SERVICE_NAME};
 use crate::service::{LONGEST_CALL, Service};
@@ -27,7 +27,6 @@ use crate::{DEFAULT_HOLDER, cluster_id, memory, pb};
 
 const STRANGERS: usize = 512;
 const CONNECTIONS: usize = 1 << 15;
-const CALLS_ON_A_CONNECTION: u32 = 1024;
 const REQUEST_BYTES: usize = 1 << 20;
 /// A caller that has vanished gives up its connection after twice this.
 const KEEPALIVE: Duration = Duration::from_secs(20);

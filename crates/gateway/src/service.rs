@@ -181,7 +181,7 @@ async fn execute<T>(
     let caller = caller(request);
     caller.check(op)?;
     let _turn = caller.turn()?;
-    let namespace = Namespace::from(caller.client().with_timeout(patience(request)));
+    let namespace = Namespace::from(caller.client_for_call(patience(request)));
     let Some(given) = identity else { return namespace.execute(op).await };
     // Sessions may last for months, so one that gives no floor is taken to count 1, 2, 3.
     let identity = Identity::from(given);

@@ -185,12 +185,14 @@ pub struct Full;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Options {
-    /// How many requests may be unfinished at once. Memory follows use, not this limit.
+    /// How many requests may be unfinished at once. Memory follows use, not this limit. Writes
+    /// that a dead shard may have got do not count, up to as many again.
     pub window: usize,
     /// How long a request is retried before it fails.
     pub timeout: Duration,
     /// Whether to back off and retry when the cluster says that it is overloaded or unavailable.
-    /// If not, the request fails at once, provided that it certainly had no effect.
+    /// If not, the request fails at once, provided that it certainly had no effect. So does one for
+    /// a dead shard, while other shards may be up and the window is over half full.
     pub retry_refusals: bool,
     /// Which batcher to use while it is well: a fraction of the way through them, in units of
     /// 2^-32. Give the sessions of one machine nearby homes, and the machines even shares of the

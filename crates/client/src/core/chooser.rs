@@ -60,7 +60,11 @@ impl Chooser {
 
     /// Blames those of the pair's nodes that `is_guilty`.
     pub fn blame(&mut self, pair: &Pair, now: Time, is_guilty: impl Fn(&Link) -> bool) {
-        for node in pair.links().filter(|link| is_guilty(link)).filter_map(Link::node) {
+        self.blame_nodes(pair.links().filter(|link| is_guilty(link)).filter_map(Link::node), now);
+    }
+
+    pub fn blame_nodes(&mut self, nodes: impl IntoIterator<Item = NodeId>, now: Time) {
+        for node in nodes {
             self.blamed.retain(|&(blamed, _)| blamed != node);
             self.blamed.push((node, now));
         }

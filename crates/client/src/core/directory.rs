@@ -9,12 +9,7 @@ use gridlog_transport::handshake::{Greeting, Identity, Rejection};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-/// Dialling costs far more than a request. If thousands of sessions did it at once, their process
-/// would stall, and every other session in it would take its own nodes for silent.
-const MOVES_AT_ONCE: usize = 32;
-/// A call to a frozen sidecar lasts until it times out. Sessions that try to return to it must
-/// leave most of the turns to those that have yet to get away.
-const RETURNS_AT_ONCE: usize = MOVES_AT_ONCE / 4;
+use super::dials::Dials;
 
 /// How often a process may look for the sidecars on its host, in multiples of the cluster's patience.
 const SIDECAR_SEARCH: u32 = 5;
@@ -33,12 +28,8 @@ pub struct Directory {
     pub settings: Settings,
     find_sidecar: Option<FindSidecar>,
     state: Mutex<State>,
-    /// Counted by its clones.
-    moves: Permit,
+    pub(super) dials: Dials,
 }
-
-/// Held by a session that has a pair, while it dials another.
-pub(super) type Permit = Arc<()>;
 
 #[derive(Debug, Default)]
 struct State {
@@ -70,8 +61,8 @@ pub(super) struct View {
 impl Directory {
     /// Without a `cluster`, it belongs for good to that of the first seed that answers.
     pub fn new(cluster: Option<ClusterId>, seeds: Vec<String>, settings: Settings) -> Directory {
-        let (state, moves) = (Mutex::new(State { cluster, ..State::default() }), Permit::default());
-        Directory { machine: None, seeds, settings, find_sidecar: None, state, moves }
+        let (state, dials) = (Mutex::new(State { cluster, ..State::default() }), Dials::default());
+        Directory { machine: None, seeds, settings, find_sidecar: None, state, dials }
     }
 
     /// Without this, its sessions use no sidecar.
@@ -167,11 +158,6 @@ impl Directory {
 
     pub(super) fn view(&self) -> Option<Arc<View>> {
         self.lock().view.clone()
-    }
-
-    pub(super) fn permit_to_move(&self, is_returning_to_sidecar: bool) -> Option<Permit> {
-        let limit = if is_returning_to_sidecar { RETURNS_AT_ONCE } else { MOVES_AT_ONCE };
-        (Arc::strong_count(&self.moves) <= limit).then(|| self.moves.clone())
     }
 
     /// Whether it is the caller's turn to fetch the membership.

@@ -10,9 +10,11 @@ mod alarm;
 mod backoff;
 mod call;
 mod chooser;
+mod dials;
 mod directory;
 mod link;
 mod numbering;
+mod outages;
 mod pair;
 mod parts;
 mod requests;
@@ -29,7 +31,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_protocol::wire::frontend::{Refusal, Response};
-use gridlog_protocol::{ClientId, NodeId, Principal, Time, codec};
+use gridlog_protocol::{ClientId, NodeId, Principal, Tag, Time, codec};
 use gridlog_transport::handshake::{Rejection, WireError};
 
 use self::alarm::Alarm;
@@ -98,6 +100,11 @@ impl Session {
         self.requests.submit(call, timeout, token).map(|()| self.requests.make_tentative())
     }
 
+    /// Marks the request that has just been taken. See [`Client::impatient`](crate::Client::impatient).
+    pub fn make_last_impatient(&mut self) {
+        self.requests.make_impatient();
+    }
+
     /// Opens the replicated session now, rather than with the first write.
     pub fn prepare_to_write(&mut self) {
         self.requests.open_own_session();
@@ -131,6 +138,11 @@ impl Session {
 
     pub fn has_room(&self) -> bool {
         self.requests.has_room()
+    }
+
+    /// How many requests may be unfinished now. See [`Options::window`].
+    pub(crate) fn limit(&self) -> usize {
+        self.requests.limit()
     }
 
     pub fn in_flight(&self) -> usize {
@@ -211,6 +223,9 @@ impl Session {
         if now >= self.requests.next_sweep() {
             let oldest_attempt = self.requests.sweep(now, self.outage(), &mut on_done);
             self.steering.release_retired(oldest_attempt);
+            if let Some(placement) = self.steering.placement() {
+                self.requests.set_stranded_aside(placement, now, &mut on_done);
+            }
         }
         let demand = self.requests.demand();
         let moved = self.steering.poll(demand, &mut alarm);
@@ -239,6 +254,13 @@ impl Session {
     }
 
     #[inline]
+    fn watch_shards(&mut self, tag: Tag, is_result: bool, now: Time) {
+        if let Some(placement) = self.steering.placement() {
+            self.requests.watch_shards(tag, is_result, placement, now);
+        }
+    }
+
+    #[inline]
     fn on_response(
         &mut self,
         now: Time,
@@ -248,13 +270,20 @@ impl Session {
     ) {
         match response {
             Response::Result { tag: NO_TAG, .. } | Response::Refused { tag: NO_TAG, .. } => {}
-            Response::Result { tag, result } => self.requests.on_result(tag, result, now, on_done),
+            Response::Result { tag, result } => {
+                self.watch_shards(tag, true, now);
+                self.requests.on_result(tag, result, now, on_done);
+            }
             Response::Part { tag, log, position, index, part: bytes } => {
+                self.watch_shards(tag, true, now);
                 self.requests.on_part(tag, Part { log, position, index, bytes }, now, on_done);
             }
             Response::Refused { tag, why } => {
                 if let (Refusal::Overloaded, Some(placement)) = (why, self.steering.placement()) {
                     self.requests.slow_down(tag, placement, now);
+                }
+                if why == Refusal::Unavailable {
+                    self.watch_shards(tag, false, now);
                 }
                 self.requests.on_refusal(tag, why, now, on_done)
             }

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use gridlog_flow::RetryBudget;
 use gridlog_protocol::wire::frontend::{Refusal, Response};
-use gridlog_protocol::{ClientId, Participants, Placement, Route, Settings, Tag, Time, codec};
+use gridlog_protocol::{
+    ClientId, Participants, PartitionId, Placement, Route, Settings, Tag, Time, codec,
+};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
@@ -13,6 +15,7 @@ use super::alarm::Alarm;
 use super::backoff::{Destination, Pauses, Resends};
 use super::link::Link;
 use super::numbering::{Numbering, Replaced};
+use super::outages::Outages;
 use super::parts::{Part, Parts};
 use super::send_window::SendWindow;
 use super::spacing::Spacing;
@@ -24,6 +27,9 @@ use super::{
 
 /// How many resends a session may save up for.
 const RESENDS_AT_ONCE: usize = 32;
+/// A shard counts as dead once it has given no result for this long after a refusal, in multiples of
+/// the cluster's patience. One refusal alone may have been the batcher's own trouble.
+const DEAD_AFTER: u32 = 2;
 
 pub struct Requests {
     pub options: Options,
@@ -38,7 +44,14 @@ pub struct Requests {
     queue: VecDeque<Tag>,
     /// Those that are due to go again, and wait for the `budget`.
     retries: VecDeque<Tag>,
+    /// The same for dead shards. They get only what is left of the budget.
+    stranded_retries: VecDeque<Tag>,
     budget: RetryBudget,
+    outages: Outages,
+    /// Whether some request may be marked as stranded.
+    has_stranded: bool,
+    /// How many writes that a dead shard may have got are not counted against the window.
+    excused: usize,
     pauses: Pauses,
     /// Writes that wait for a session.
     parked: Vec<Tag>,
@@ -69,15 +82,19 @@ enum Start {
 impl Requests {
     pub fn new(options: Options, settings: Settings, seed: u64) -> Requests {
         Requests {
-            // One more, for opening the session.
-            window: Window::new(options.window + 1),
+            // As many again may be excused, and one more opens the session.
+            window: Window::new(options.window.saturating_mul(2).saturating_add(1)),
             parts: Parts::default(),
             should_divert: None,
             diverted: VecDeque::new(),
             fresh: Vec::new(),
             queue: VecDeque::new(),
             retries: VecDeque::new(),
+            stranded_retries: VecDeque::new(),
             budget: RetryBudget::new(RESENDS_AT_ONCE),
+            outages: Outages::default(),
+            has_stranded: false,
+            excused: 0,
             pauses: Pauses::default(),
             parked: Vec::new(),
             numbering: None,
@@ -101,9 +118,13 @@ impl Requests {
         self.window.len() - usize::from(self.is_opening)
     }
 
+    /// How many requests may be unfinished now.
+    pub fn limit(&self) -> usize {
+        self.options.window + self.excused
+    }
+
     pub fn has_room(&self) -> bool {
-        self.in_flight() < self.options.window
-            && self.numbering.as_ref().is_none_or(Numbering::has_room)
+        self.in_flight() < self.limit() && self.numbering.as_ref().is_none_or(Numbering::has_room)
     }
 
     /// Whether requests wait only for room on the link.
@@ -162,6 +183,13 @@ impl Requests {
         }
     }
 
+    /// The same.
+    pub fn make_impatient(&mut self) {
+        if let Some(pending) = self.fresh.last().and_then(|&(tag, ..)| self.window.get(tag)) {
+            pending.is_impatient = true;
+        }
+    }
+
     pub fn open_own_session(&mut self) {
         if self.numbering.is_none() && !std::mem::replace(&mut self.is_opening, true) {
             let tag = self.window.insert(Kind::OpenOwnSession, &[], 0);
@@ -184,7 +212,7 @@ impl Requests {
         let tags: Vec<_> = self.window.iter_mut().map(|pending| pending.first).collect();
         tags.into_iter().for_each(|tag| self.window.remove(tag));
         (self.parts, self.fresh, self.queue, self.parked, self.is_opening) = Default::default();
-        self.retries.clear();
+        (self.retries, self.stranded_retries, self.excused) = Default::default();
         self.diverted.clear();
     }
 
@@ -213,15 +241,17 @@ impl Requests {
 
     /// Queues the retries that the budget allows.
     fn release_retries(&mut self, alarm: &mut Alarm) {
-        while let Some(&tag) = self.retries.front() {
-            if self.window.get(tag).is_some() {
-                if !self.budget.try_spend(1, alarm.now) {
-                    alarm.due(self.budget.ready_at(alarm.now));
-                    return;
+        for line in [&mut self.retries, &mut self.stranded_retries] {
+            while let Some(&tag) = line.front() {
+                if self.window.get(tag).is_some() {
+                    if !self.budget.try_spend(1, alarm.now) {
+                        alarm.due(self.budget.ready_at(alarm.now));
+                        return;
+                    }
+                    self.queue.push_back(tag);
                 }
-                self.queue.push_back(tag);
+                line.pop_front();
             }
-            self.retries.pop_front();
         }
     }
 
@@ -309,6 +339,7 @@ impl Requests {
     /// one resend is outside the budget.
     pub fn resend_all(&mut self) {
         self.queue.append(&mut self.retries);
+        self.queue.append(&mut self.stranded_retries);
         for pending in self.window.iter_mut().filter(|pending| pending.stage != Stage::Queued) {
             (pending.stage, pending.silences) = (Stage::Queued, 0);
             self.queue.push_back(pending.first);
@@ -353,8 +384,10 @@ impl Requests {
                 Stage::Queued
                     if self.numbering.as_ref().is_some_and(|it| it.is_oldest(pending.kind)) =>
                 {
-                    let place = self.retries.iter().position(|&tag| tag == pending.first);
-                    self.queue.extend(place.and_then(|place| self.retries.remove(place)));
+                    for line in [&mut self.retries, &mut self.stranded_retries] {
+                        let place = line.iter().position(|&tag| tag == pending.first);
+                        self.queue.extend(place.and_then(|place| line.remove(place)));
+                    }
                 }
                 _ => {}
             }
@@ -368,6 +401,59 @@ impl Requests {
         oldest_attempt
     }
 
+    /// Takes note of the outcome of an attempt, before that may end its request.
+    #[inline]
+    pub fn watch_shards(&mut self, tag: Tag, is_result: bool, placement: &Placement, now: Time) {
+        if is_result && self.outages.is_empty() {
+            return;
+        }
+        let Some(route) = self.window.route_of(tag) else { return };
+        if is_result {
+            self.outages.on_result(route.partitions(), placement, now);
+        } else {
+            self.outages.on_refusal(route.partitions(), placement, now);
+        }
+    }
+
+    /// Keeps the requests for dead shards from holding up the others. It follows each sweep.
+    ///
+    /// While the window is over half full, it fails those that certainly had no effect. A write that
+    /// may have had one goes on until its deadline, but outside the window.
+    pub fn set_stranded_aside(
+        &mut self,
+        placement: &Placement,
+        now: Time,
+        on_done: &mut impl OnDone,
+    ) {
+        let patience = self.settings.patience;
+        let dead = self.outages.dead(placement, patience * DEAD_AFTER, now);
+        if !self.outages.is_empty() && self.window.len() > 0 {
+            self.next_sweep = self.next_sweep.min(now + patience / 2);
+        }
+        if dead.is_empty() && !self.has_stranded {
+            return;
+        }
+        self.has_stranded = !dead.is_empty();
+        let (mut in_doubt, mut doomed, mut spare) = (0, Vec::new(), Vec::new());
+        for (route, pending) in self.window.with_routes() {
+            let is_dead = |&partition: &PartitionId| dead.contains(&placement.shard_of(partition));
+            pending.is_stranded = pending.was_sent() && route.partitions().iter().any(is_dead);
+            if pending.is_stranded && pending.is_in_doubt() {
+                in_doubt += 1;
+            } else if pending.is_stranded && !matches!(pending.stage, Stage::Sent { .. }) {
+                if pending.is_impatient { &mut doomed } else { &mut spare }
+                    .push((pending.first, Failure::Unavailable));
+            }
+        }
+        self.excused = in_doubt.min(self.options.window);
+        let crowd = self.in_flight() - self.excused - doomed.len();
+        doomed.extend(spare.into_iter().rev().take(crowd.saturating_sub(self.options.window / 2)));
+        self.expire(doomed, now, on_done);
+        let lines = self.retries.drain(..).chain(self.stranded_retries.drain(..));
+        (self.stranded_retries, self.retries) =
+            lines.partition(|&tag| self.window.get(tag).is_some_and(|it| it.is_stranded));
+    }
+
     fn expire(&mut self, expired: Vec<(Tag, Failure)>, now: Time, on_done: &mut impl OnDone) {
         for &(tag, excuse) in &expired {
             self.finish(tag, Err(excuse), now, on_done);
@@ -375,6 +461,7 @@ impl Requests {
         if !expired.is_empty() {
             self.queue.retain(|&tag| self.window.get(tag).is_some());
             self.retries.retain(|&tag| self.window.get(tag).is_some());
+            self.stranded_retries.retain(|&tag| self.window.get(tag).is_some());
             self.parked.retain(|&tag| self.window.get(tag).is_some());
         }
     }
@@ -538,6 +625,9 @@ impl Requests {
         let (token, outcome) = (pending.token, outcome.map_err(|failure| pending.verdict(failure)));
         let may_go_elsewhere = pending.is_tentative && outcome == Err(Failure::Unavailable);
         let (kind, first) = (pending.kind, pending.first);
+        if pending.is_stranded && pending.is_in_doubt() {
+            self.excused = self.excused.saturating_sub(1);
+        }
         if let Kind::Write { number: Some(Number { identity, is_own: true, .. }), .. } = kind {
             let is_over = outcome == Err(Failure::SessionExpired);
             self.numbering.take_if(|numbering| is_over && numbering.client() == identity.client);

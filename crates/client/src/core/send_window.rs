@@ -4,13 +4,17 @@
 //! So the excess waits in the session, where refusing it costs the batcher nothing. A ping waits in the
 //! same socket, and so measures the queue there. Once a ping has been slow, the session sends only as
 //! many requests before each further ping as the batcher reads in the tolerated time.
+//!
+//! A ping is also slow if the way to the batcher has become longer, and no smaller window mends that.
+//! So if a smaller window has not made the ping quicker, one ping is sent behind the smallest window
+//! to measure the way again. BBR (Cardwell et al., 2016) measures its base round trip likewise.
 
 use std::time::Duration;
 
 use gridlog_flow::Overload;
 use gridlog_protocol::Time;
 
-use super::link::Link;
+use super::link::{Link, LinkId};
 
 /// However slow the pings, a session may send this many requests for each.
 const LEAST_REQUESTS: usize = 8;
@@ -23,21 +27,56 @@ pub struct SendWindow {
     answered: Time,
     /// That much of each ping is not spent behind this session's requests.
     base: Duration,
+    /// The link on which `base` was measured.
+    link: LinkId,
+    trend: Trend,
+    /// Whether a smaller window made pings quick again, when they were last slow.
+    has_helped: bool,
     /// When the session last had nothing waiting for the window.
     emptied: Time,
     overload: Overload,
 }
 
+#[derive(Clone, Copy)]
+enum Trend {
+    Steady,
+    /// The last ping took `took`, which was too long. `from` was the size before pings became slow.
+    Shrinking {
+        from: usize,
+        took: Duration,
+    },
+    /// The window is at its smallest for one ping. It goes back to `from` if the way is longer, and
+    /// else to `to`.
+    Measuring {
+        from: usize,
+        to: usize,
+    },
+}
+
 impl Default for SendWindow {
     fn default() -> SendWindow {
-        let (answered, emptied, overload) = Default::default();
-        SendWindow { size: usize::MAX, sent: 0, answered, base: Duration::MAX, emptied, overload }
+        let (answered, link, emptied, overload) = Default::default();
+        let (size, base, trend) = (usize::MAX, Duration::MAX, Trend::Steady);
+        SendWindow {
+            size,
+            sent: 0,
+            answered,
+            base,
+            link,
+            trend,
+            has_helped: false,
+            emptied,
+            overload,
+        }
     }
 }
 
 impl SendWindow {
     /// How many more requests may be sent now. `in_flight` is how many are unfinished.
     pub fn room(&mut self, batcher: &Link, in_flight: usize, now: Time) -> usize {
+        if batcher.id() != self.link {
+            (self.link, self.base) = (batcher.id(), Duration::MAX);
+        }
         if batcher.answered != self.answered {
             self.answered = batcher.answered;
             self.on_pong(batcher.round_trip, in_flight);
@@ -61,18 +100,45 @@ impl SendWindow {
         }
         let must_shed =
             self.overload.must_shed(now.since(self.emptied), Overload::TOLERATED_WAIT / 2, now);
-        if must_shed { waiting.saturating_sub(self.size) } else { 0 }
+        let size = if let Trend::Measuring { to, .. } = self.trend { to } else { self.size };
+        // Over a long way, the pings that show it to be long outlast the onset of an overload.
+        let is_undecided = !self.has_helped && !matches!(self.trend, Trend::Steady);
+        if must_shed && !is_undecided { waiting.saturating_sub(size) } else { 0 }
     }
 
     fn on_pong(&mut self, took: Duration, in_flight: usize) {
+        let (sent, was_slow) = (std::mem::take(&mut self.sent), took > self.target());
         // A ping that is slow even with the smallest window shows that the way has become longer.
         self.base = if self.size == LEAST_REQUESTS { took } else { self.base.min(took) };
-        let factor = self.target().div_duration_f64(took).clamp(0.125, 2.0);
-        let sent = std::mem::take(&mut self.sent);
-        if factor < 1.0 || sent >= self.size {
-            let used = if factor < 1.0 { self.size.min(sent).min(in_flight) } else { self.size };
-            self.size = ((used as f64 * factor).ceil() as usize).max(LEAST_REQUESTS);
+        let trend = std::mem::replace(&mut self.trend, Trend::Steady);
+        if let Trend::Measuring { from, to } = trend {
+            (self.size, self.has_helped) = if was_slow { (from, false) } else { (to, true) };
+            return;
         }
+        let factor = self.target().div_duration_f64(took).clamp(0.125, 2.0);
+        if factor >= 1.0 {
+            self.has_helped |= matches!(trend, Trend::Shrinking { .. });
+            if sent >= self.size {
+                self.size = (self.size as f64 * factor).ceil() as usize;
+            }
+            return;
+        }
+        let to =
+            ((self.size.min(sent).min(in_flight) as f64 * factor) as usize).max(LEAST_REQUESTS);
+        (self.size, self.trend) = match trend {
+            // The window shrank so that the ping would take no longer than the target.
+            Trend::Shrinking { from, took: before } if took * 2 >= before + self.target() => {
+                (LEAST_REQUESTS, Trend::Measuring { from, to })
+            }
+            Trend::Shrinking { from, .. } if to > LEAST_REQUESTS => {
+                (to, Trend::Shrinking { from, took })
+            }
+            Trend::Steady if to > LEAST_REQUESTS => {
+                (to, Trend::Shrinking { from: self.size, took })
+            }
+            Trend::Shrinking { from, .. } => (to, Trend::Measuring { from, to }),
+            _ => (to, Trend::Measuring { from: self.size, to }),
+        };
     }
 
     fn target(&self) -> Duration {

@@ -16,7 +16,8 @@ use rand::{Rng, SeedableRng};
 use super::alarm::Alarm;
 
 use super::chooser::Chooser;
-use super::directory::{Directory, Permit, View};
+use super::dials::{Permit, Urgency};
+use super::directory::{Directory, View};
 use super::link::{Dialler, Link, LinkId};
 use super::pair::Pair;
 use super::scout::{Doubt, Scout};
@@ -36,6 +37,9 @@ const SIDECAR_LOYALTY: u32 = 4;
 
 /// In multiples of the silence that a session puts up with.
 const BRIEF_STAY: u32 = 5;
+
+/// A crowd of sessions avoids a node that has let a dial time out, for this many such timeouts.
+const MUTE_FOR: u32 = 10;
 
 /// This many slow pongs are a reason to look for another pair.
 const SLOW_PONGS: u32 = 3;
@@ -75,6 +79,14 @@ pub enum Motive {
     Homing,
 }
 
+/// The session has been denied a permit to dial so many `times` in a row, and asks again at `until`.
+#[derive(Clone, Copy)]
+struct Denied {
+    motive: Motive,
+    times: u32,
+    until: Time,
+}
+
 pub struct Steering {
     pub scout: Scout,
     chooser: Chooser,
@@ -87,6 +99,7 @@ pub struct Steering {
     retired: Option<Pair>,
     candidate: Option<(Pair, Motive)>,
     permit: Option<Permit>,
+    denied: Option<Denied>,
     redirect: Option<NodeId>,
     /// How many candidates in a row have come to nothing, and when the last did.
     failures: u32,
@@ -120,6 +133,7 @@ impl Steering {
             retired: None,
             candidate: None,
             permit: None,
+            denied: None,
             redirect: None,
             failures: 0,
             failed: Time(0),
@@ -201,6 +215,7 @@ impl Steering {
         }
         self.ping(demand, alarm);
         if self.candidate.is_none() {
+            self.permit = None;
             match self.motive(demand, alarm) {
                 Some(motive) => self.search(motive, demand, alarm),
                 None if alarm.now.since(self.adopted) >= self.patience => self.failures = 0,
@@ -293,21 +308,29 @@ impl Steering {
     }
 
     fn search(&mut self, motive: Motive, demand: Demand, alarm: &mut Alarm) {
-        if !alarm.due(self.failed + self.pause(demand)) {
+        if !alarm.due(self.failed + self.pause(demand)) || !self.may_ask_for_permit(motive, alarm) {
             return;
         }
-        let is_returning = motive == Motive::Homing && self.has_sidecar();
-        self.permit = self.scout.directory.permit_to_move(is_returning);
-        if self.permit.is_none() && self.active.is_some() {
-            alarm.due(alarm.now + jittered(self.patience, &mut self.rng));
-            return;
-        }
+        let urgency = match motive {
+            Motive::Homing if self.has_sidecar() => Urgency::ReturningToSidecar,
+            Motive::Lost if demand.is_busy => Urgency::Stopped,
+            _ => Urgency::Usual,
+        };
+        self.permit = self.scout.directory.dials.permit(urgency, self.dial_timeout(), alarm.now);
+        let Some(permit) = &self.permit else {
+            return self.wait_for_permit(motive, alarm);
+        };
+        self.denied = None;
+        let (timeout, mute) = (permit.timeout, permit.nodes_to_avoid(alarm.now));
         self.scout.directory.search_for_sidecars(alarm.now);
         if self.scout.refresh() {
             self.reconsider_home(alarm.now);
         }
         let Some(view) = self.scout.view.clone() else { return };
         self.blame_active(motive, &view, alarm);
+        if motive == Motive::Lost {
+            self.chooser.blame_nodes(mute, alarm.now);
+        }
         let told =
             self.active.as_ref().and_then(Pair::redirect).filter(|_| motive == Motive::Dismissed);
         let choice = self.chooser.choose(&view, self.redirect.take().or(told), alarm.now);
@@ -326,7 +349,28 @@ impl Steering {
             pair.links_mut().filter(|link| !link.awaits_pong).for_each(|link| link.ping(alarm.now));
         }
         self.candidate = Some((Pair::dial(choice, &view, &mut self.dialler, alarm.now), motive));
-        alarm.due(alarm.now + self.dial_timeout());
+        alarm.due(alarm.now + timeout);
+    }
+
+    /// A wait that began for one motive does not hold up a more pressing one.
+    fn may_ask_for_permit(&mut self, motive: Motive, alarm: &mut Alarm) -> bool {
+        self.denied.take_if(|denied| motive < denied.motive);
+        self.denied.is_none_or(|denied| alarm.due(denied.until))
+    }
+
+    /// Waiting must cost little, since thousands of sessions may be doing it.
+    fn wait_for_permit(&mut self, motive: Motive, alarm: &mut Alarm) {
+        // When so many sessions find their nodes slow, the cause is probably their own process. The
+        // frequent pings of a session that suspects slowness would keep it so.
+        let times = self.denied.take().map_or(0, |denied| denied.times);
+        if motive == Motive::Slow && times > 0 {
+            return self.resign(alarm.now);
+        }
+        let most = if motive == Motive::Homing { IDLE_PING } else { BUSY_PING / 2 };
+        let backoff = Backoff { first: self.patience / 2, longest: self.patience * most };
+        let until = alarm.now + jittered(backoff.after(times), &mut self.rng);
+        self.denied = Some(Denied { motive, times: times.saturating_add(1), until });
+        alarm.due(until);
     }
 
     fn blame_active(&mut self, motive: Motive, view: &View, alarm: &mut Alarm) {
@@ -378,9 +422,14 @@ impl Steering {
         let is_unconfirmed = matches!(motive, Motive::Dismissed | Motive::Distant)
             && self.active.as_ref().is_some_and(|active| active.batcher.awaits_pong);
         if is_broken || is_unconfirmed || pair.any(|link| link.welcome.is_none()) {
-            if !is_broken && !alarm.due(pair.batcher.opened + self.dial_timeout()) {
+            let timeout = self.permit.as_ref().expect("a candidate has a permit").timeout;
+            if !is_broken && !alarm.due(pair.batcher.opened + timeout) {
                 self.candidate = Some((pair, dialled_for));
                 return None;
+            }
+            let mute = pair.links().filter(|link| !is_broken && link.welcome.is_none());
+            for node in mute.filter_map(Link::node) {
+                self.scout.directory.dials.note_mute(node, now + timeout * MUTE_FOR);
             }
             let is_guilty =
                 |link: &Link| if is_broken { link.is_broken } else { link.welcome.is_none() };
@@ -446,6 +495,9 @@ impl Steering {
     fn adopt(&mut self, mut pair: Pair, motive: Motive, now: Time) {
         pair.attach();
         self.scout.directory.set_trouble(None);
+        pair.links()
+            .filter_map(Link::node)
+            .for_each(|it| self.scout.directory.dials.note_answer(it));
         // A node that welcomes us and then hangs up must not be dialled in a tight loop.
         let is_flapping = motive == Motive::Lost && now.since(self.adopted) < self.patience;
         (self.failures, self.failed) = (if is_flapping { self.failures + 1 } else { 0 }, now);

@@ -88,6 +88,10 @@ pub struct Pending {
     pub refusals: Refusals,
     /// See [`Session::submit_tentatively`](super::Session::submit_tentatively).
     pub is_tentative: bool,
+    /// See [`Client::impatient`](crate::Client::impatient).
+    pub is_impatient: bool,
+    /// Whether it needed a dead shard at the last sweep.
+    pub is_stranded: bool,
     /// What to report at the deadline, if it is certain that nothing was done.
     pub excuse: Failure,
     /// The tag of its first attempt, which also names the request.
@@ -145,6 +149,8 @@ impl Window {
             waiting_since: Time::NEVER,
             silences: 0,
             is_tentative: false,
+            is_impatient: false,
+            is_stranded: false,
             refusals: Refusals::default(),
             excuse: Failure::Unavailable,
             first,
@@ -219,17 +225,21 @@ impl Window {
     /// Copies a request that has finished with `outcome`.
     #[cold]
     pub fn divert(&self, request: Tag, outcome: Result<&[u8], Failure>) -> Diverted {
-        let Pending { kind, token, deadline, bytes, .. } = self.places[self.place_of(request)];
-        let mut bytes = self.shelf.get(bytes);
-        let route = match kind {
-            Kind::Read(partition) | Kind::Write { route: StoredRoute::One(partition), .. } => {
-                Route::One(partition)
-            }
-            // Nothing is kept of a request that was invalid, or that is not for a partition.
-            _ => Route::Many(codec::take(&mut bytes).unwrap_or_default()),
-        };
-        let outcome = outcome.map(<[u8]>::to_vec);
+        let pending = &self.places[self.place_of(request)];
+        let (route, bytes) = pending.route_and_bytes(&self.shelf);
+        let (&Pending { token, deadline, .. }, outcome) = (pending, outcome.map(<[u8]>::to_vec));
         Diverted { token, route, bytes: bytes.to_vec(), deadline, outcome }
+    }
+
+    /// The partitions that an unfinished request needs.
+    pub fn route_of(&mut self, tag: Tag) -> Option<Route> {
+        self.get(tag)?;
+        Some(self.places[self.place_of(tag)].route_and_bytes(&self.shelf).0)
+    }
+
+    pub fn with_routes(&mut self) -> impl Iterator<Item = (Route, &mut Pending)> {
+        let unfinished = self.places.iter_mut().filter(|pending| pending.stage != Stage::Vacant);
+        unfinished.map(|pending| (pending.route_and_bytes(&self.shelf).0, pending))
     }
 
     #[inline]
@@ -257,6 +267,18 @@ fn take_participants(bytes: &mut &[u8]) -> Participants {
 }
 
 impl Pending {
+    fn route_and_bytes<'a>(&self, shelf: &'a Shelf) -> (Route, &'a [u8]) {
+        let mut bytes = shelf.get(self.bytes);
+        let route = match self.kind {
+            Kind::Read(partition) | Kind::Write { route: StoredRoute::One(partition), .. } => {
+                Route::One(partition)
+            }
+            // Nothing is kept of a request that was invalid, or that is not for a partition.
+            _ => Route::Many(codec::take(&mut bytes).unwrap_or_default()),
+        };
+        (route, bytes)
+    }
+
     /// How much longer than other requests it may take before it counts as unanswered. A bulk write
     /// queues behind others like it, and a copy of it would only make that queue longer.
     #[inline]

@@ -74,7 +74,7 @@ impl Router {
 
     #[inline]
     pub fn has_room(&self, session: &Session) -> bool {
-        session.has_room() && self.in_flight(session) < session.options().window
+        session.has_room() && self.in_flight(session) < session.limit()
     }
 
     #[inline]

@@ -2,6 +2,8 @@
 
 mod closing;
 mod clusters;
+mod crowds;
+mod dead_shards;
 mod failover;
 mod overload;
 mod retries;

@@ -120,6 +120,19 @@ fn a_session_that_fails_over_to_a_batcher_that_is_far_away_keeps_its_throughput(
 }
 
 #[test]
+fn no_rise_of_the_round_trip_makes_a_session_refuse_its_own_requests() {
+    let refuses = |&delay_ms: &u64| {
+        let mut world = world(false);
+        offer(&mut world, 5, 1000);
+        world.set_all(Health::Slow(delay_ms));
+        offer(&mut world, 5, 8000);
+        count(&world, Err(Failure::Overloaded)) > 0
+    };
+    let delays_ms = (45..65).chain([10, 30, 80, 120, 190, 300, 450]);
+    assert_eq!(Vec::from_iter(delays_ms.filter(refuses)), [0; 0]);
+}
+
+#[test]
 fn lost_requests_are_sent_again_in_time_though_others_keep_being_answered() {
     let mut world = world(true);
     (world.script, world.otherwise) = (vec![Lost; 5000].into(), Answered(80));

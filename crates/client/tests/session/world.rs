@@ -71,6 +71,8 @@ pub struct World {
     /// The fates of the next attempts, and of those after them.
     pub script: VecDeque<Fate>,
     pub otherwise: Fate,
+    /// The fate of every attempt at this partition.
+    pub down: Option<(PartitionId, Fate)>,
     /// Every attempt at this write is lost.
     pub stuck: Option<(ClientId, Seq)>,
     /// How long a batcher takes to read each request from a connection.
@@ -129,6 +131,7 @@ impl World {
             redirect: None,
             script: VecDeque::new(),
             otherwise: Fate::Answered(1),
+            down: None,
             stuck: None,
             reading_us: 0,
             now_ms: 0,
@@ -328,7 +331,7 @@ impl World {
             }
             Request::Renew { .. } => self.renewals += 1,
             Request::ReadMany { .. } => unreachable!("only the simulator makes logged reads"),
-            Request::Read { tag, query, .. } => {
+            Request::Read { tag, partition, query } => {
                 self.attempts.push(Attempt {
                     at_ms,
                     batcher,
@@ -336,12 +339,12 @@ impl World {
                     seq: 0,
                     floor: 0,
                 });
-                self.execute(link, tag, query);
+                self.execute(link, tag, &[partition], query);
             }
-            Request::Write { tag, client, seq, floor, command, .. } => {
+            Request::Write { tag, client, seq, floor, route, command, .. } => {
                 self.attempts.push(Attempt { at_ms, batcher, client, seq: seq.0, floor: floor.0 });
                 if self.stuck != Some((client, seq)) {
-                    self.execute(link, tag, command);
+                    self.execute(link, tag, route.partitions(), command);
                 }
             }
             Request::Admin { .. } | Request::ActFor { .. } => panic!("a session gives no orders"),
@@ -349,9 +352,10 @@ impl World {
     }
 
     /// A result echoes its request.
-    fn execute(&mut self, link: LinkId, tag: Tag, result: &[u8]) {
+    fn execute(&mut self, link: LinkId, tag: Tag, partitions: &[PartitionId], result: &[u8]) {
         let unread_ms = self.unread_ms(link);
-        match self.script.pop_front().unwrap_or(self.otherwise) {
+        let down = self.down.filter(|(down, _)| partitions.contains(down)).map(|(_, fate)| fate);
+        match down.or_else(|| self.script.pop_front()).unwrap_or(self.otherwise) {
             Fate::Answered(ms) => {
                 self.result(link, &Response::Result { tag, result }, ms + unread_ms)
             }
