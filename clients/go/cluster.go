@@ -9,6 +9,7 @@ import (
 
 const (
 	clusterHeader = "gridlog-cluster"
+	logHeader     = "gridlog-log"
 	// unnamed stands for the ID of a cluster whose gateways are too old to give one.
 	unnamed = "unnamed"
 )
@@ -17,6 +18,8 @@ const (
 type cluster struct {
 	// id is set once, and before any call but a health check is sent.
 	id atomic.Pointer[string]
+	// log is that of the first answer. A log that begins again has the same cluster ID, and no data.
+	log atomic.Pointer[string]
 	// refusals counts how often a gateway of this cluster has said why it could not serve.
 	refusals atomic.Uint64
 }
@@ -29,7 +32,17 @@ func (c *cluster) isOwn(id string) bool {
 
 // naming returns a context whose calls a gateway of any other cluster refuses.
 func (c *cluster) naming(ctx context.Context) context.Context {
+	if log := c.log.Load(); log != nil {
+		ctx = metadata.AppendToOutgoingContext(ctx, logHeader, *log)
+	}
 	return metadata.AppendToOutgoingContext(ctx, clusterHeader, *c.id.Load())
+}
+
+// noteLog takes the log that a response names for its own, unless it has one.
+func (c *cluster) noteLog(header, trailer metadata.MD) {
+	if logs := append(header.Get(logHeader), trailer.Get(logHeader)...); len(logs) > 0 {
+		c.log.CompareAndSwap(nil, &logs[0])
+	}
 }
 
 func clusterIn(header metadata.MD) string {

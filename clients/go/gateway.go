@@ -115,6 +115,9 @@ func attempt[Q, A any](ctx context.Context, g *gateway, method rpc[Q, A], reques
 	if isFinal && !g.cluster.isOwn(id) {
 		return none, ErrOtherCluster, g.servesOther(id)
 	}
+	if isFinal {
+		g.cluster.noteLog(header, trailer)
+	}
 	if err == nil {
 		return answer, "", nil
 	}

@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"net"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -51,6 +54,35 @@ func TestAnotherClustersGatewayAtTheSameAddressIsSentNothing(t *testing.T) {
 	eventuallyRefused(t, func(ctx context.Context) error { return failure(reader.Watch(ctx, file)) })
 	eventuallyRefused(t, func(ctx context.Context) error { return failure(writer.Create(ctx, "/acme/astray", none)) })
 	equal(t, strings.Contains(string(other.run("ls", "/acme")), "astray"), false)
+}
+
+func TestAClusterThatWasFormattedAgainIsAnotherCluster(t *testing.T) {
+	c := &cluster{t: t, dir: t.TempDir()}
+	up, _ := c.spawn("up", "--dir", c.dir, "--lanes", "1", "--plain")
+	c.run("mkdir", "/acme")
+	gateway, address := c.spawn("gateway", "--listen", "127.0.77.1:0")
+	config := gridlog.Config{Gateways: []string{address}, Timeout: long}
+	writer, reader := c.clientWith(config), c.clientWith(config)
+	must(writer.Create(t.Context(), file, none))(t)
+	must(reader.Stat(t.Context(), file))(t)
+
+	for _, process := range []*os.Process{gateway, up} {
+		check(t, process.Signal(syscall.SIGTERM))
+		must(process.Wait())(t)
+	}
+	names := []string{"node-0", "node-1", "node-2"}
+	for _, name := range names {
+		check(t, os.RemoveAll(filepath.Join(c.dir, name)))
+	}
+	for _, name := range names {
+		c.run("format", "--name", name, "--data", filepath.Join(c.dir, name))
+	}
+	c.spawn("up", "--dir", c.dir)
+	c.run("mkdir", "/acme")
+	c.spawn("gateway", "--listen", address)
+	eventuallyRefused(t, func(ctx context.Context) error { return failure(reader.Stat(ctx, "/acme")) })
+	eventuallyRefused(t, func(ctx context.Context) error { return failure(writer.Create(ctx, "/acme/astray", none)) })
+	fails(t, failure(c.clientWith(config).Stat(t.Context(), "/acme/astray")), gridlog.ErrNotFound)
 }
 
 func TestAClientPassesOverAnotherClustersGatewayEvenIfThatAnswersFirst(t *testing.T) {

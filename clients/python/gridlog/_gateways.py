@@ -25,6 +25,7 @@ MAX_ANSWER_BYTES = 64 << 20
 NO_CONNECTION = "failed to connect to all addresses"
 PASSING = (errors.Overloaded, errors.Unavailable, errors.Unknown, errors.OtherCluster)
 CLUSTER_HEADER = "gridlog-cluster"
+LOG_HEADER = "gridlog-log"
 # Stands for the ID of a cluster whose gateways are too old to give one.
 UNNAMED = "unnamed"
 
@@ -60,6 +61,11 @@ class Cluster:
     def is_own(self, name: str) -> bool:
         """The first that it is asked about is its own for good, unless it was given one."""
         return self._header.setdefault(CLUSTER_HEADER, name) == name
+
+    def note_log(self, log: str | None) -> None:
+        """Every later call names the first log that answers, so one that begins again refuses it."""
+        if log:
+            self._header.setdefault(LOG_HEADER, log)
 
 
 class Gateway:
@@ -163,6 +169,7 @@ class Gateway:
             answer, call = self._ask(method, request, timeout)
             if stranger := self._as_stranger(call.initial_metadata()):
                 raise stranger
+            self._cluster.note_log(dict(call.initial_metadata()).get(LOG_HEADER))
             return answer
         except grpc.RpcError as error:
             raise self.verdict(error) from error
@@ -175,9 +182,12 @@ class Gateway:
     def verdict(self, error: grpc.RpcError) -> errors.Error:
         trailers = dict(error.trailing_metadata() or ())
         if name := trailers.get("gridlog-error"):
-            if stranger := self._as_stranger(dict(error.initial_metadata() or ()) | trailers):
+            headers = dict(error.initial_metadata() or ()) | trailers
+            if stranger := self._as_stranger(headers):
                 return stranger
             kind = errors.BY_NAME.get(name, errors.NoEffect)
+            if not issubclass(kind, PASSING):
+                self._cluster.note_log(headers.get(LOG_HEADER))
             if kind is not errors.OtherCluster:
                 self._cluster.refused_at = time.monotonic()
             return kind(error.details().removeprefix(f"{name}: "))

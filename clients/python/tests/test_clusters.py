@@ -1,5 +1,6 @@
 """A client stays with one cluster."""
 
+import shutil
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
@@ -42,6 +43,28 @@ def test_another_clusters_gateway_at_the_same_address_is_sent_nothing(new_cluste
     writer._gateways.current().answering = True
     eventually_refused(writer.create, "/acme/astray")
     assert "astray" not in other.run("ls", "/acme")
+
+
+def test_a_cluster_that_was_formatted_again_is_another_cluster(new_cluster):
+    cluster = new_cluster("--plain")
+    writer, reader = (gridlog.Client(cluster.addresses, timeout=LONG) for _ in range(2))
+    writer.create("/acme/first")
+    reader.stat("/acme/first")
+    writer.timeout = reader.timeout = 1
+
+    cluster.stop()
+    for node in cluster.folder.glob("node-*"):
+        shutil.rmtree(node)
+    for name in ["node-0", "node-1", "node-2"]:
+        cluster.run("format", "--name", name, "--data", cluster.folder / name)
+    cluster.spawn("up", "--dir", cluster.folder)
+    cluster.run("mkdir", "/acme")
+    cluster.spawn("gateway", "--listen", cluster.addresses[0])
+    eventually_refused(reader.stat, "/acme")
+    eventually_refused(reader.watch, "/acme")
+    eventually_refused(writer.create, "/acme/astray")
+    with gridlog.Client(cluster.addresses, timeout=LONG) as files:
+        pytest.raises(errors.NotFound, files.stat, "/acme/astray")
 
 
 def test_a_client_passes_over_another_clusters_gateway_even_if_that_answers_first(new_cluster):

@@ -52,7 +52,7 @@ pub fn fit_node(replica: Option<Budget>) -> io::Result<()> {
 }
 
 /// Where this is refused, they stay in use.
-fn avoid_huge_pages() {
+pub fn avoid_huge_pages() {
     _ = rustix::thread::disable_transparent_huge_pages(true);
 }
 

@@ -36,6 +36,7 @@ impl Cluster {
     pub fn with_tls(config: &Config, tls: Option<Tls>) -> Cluster {
         let directory = Directory::new(Some(config.cluster), config.seeds(), config.settings())
             .with_sidecars(local::is_listening)
+            .staying_with_one_log()
             .with_machine(config.machine)
             .with_genesis(config.genesis());
         directory.learn(config.membership());
@@ -68,6 +69,7 @@ impl Cluster {
         let seeds = seeds.into_iter().map(Into::into).collect();
         let directory = Directory::new(id, seeds, Settings::default())
             .with_sidecars(local::is_listening)
+            .staying_with_one_log()
             .with_machine(machine);
         Cluster {
             directory: Arc::new(directory),

@@ -2,11 +2,17 @@
 //!
 //! Every response names the gateway's cluster, and a call that names another is refused. Checking
 //! once for each connection would not do, since gRPC libraries dial again without telling anybody.
+//!
+//! A cluster whose acceptors have all been formatted again keeps its ID and has none of its data. So
+//! the same goes for the ID of its log, which a gateway knows once it has had a result.
+
+use std::sync::Arc;
 
 use axum::extract::{Request, State};
-use axum::http::HeaderValue;
+use axum::http::{HeaderName, HeaderValue};
 use axum::middleware::Next;
 use axum::response::Response;
+use gridlog_client::core::Directory;
 use gridlog_protocol::ClusterId;
 use tonic::Code;
 
@@ -14,23 +20,56 @@ use crate::refusal;
 
 /// Holds a cluster's ID as `cluster.toml` has it, in requests and in responses.
 pub const CLUSTER_HEADER: &str = "gridlog-cluster";
+/// The same for the ID of its log.
+pub const LOG_HEADER: &str = "gridlog-log";
 
-pub fn header_value(cluster: ClusterId) -> HeaderValue {
-    format!("{:016x}", cluster.0).try_into().expect("digits are allowed in a header")
+/// What a gateway serves.
+#[derive(Clone)]
+pub struct Served {
+    cluster: HeaderValue,
+    directory: Arc<Directory>,
+}
+
+impl Served {
+    pub fn new(cluster: ClusterId, directory: Arc<Directory>) -> Served {
+        Served { cluster: header_value(cluster.0), directory }
+    }
+
+    fn log(&self) -> Option<HeaderValue> {
+        self.directory.log().map(|log| header_value(log.0))
+    }
+}
+
+fn header_value(id: u64) -> HeaderValue {
+    format!("{id:016x}").try_into().expect("digits are allowed in a header")
 }
 
 /// The middleware around every service. A call that names no cluster is served.
-pub async fn check(State(own): State<HeaderValue>, request: Request, next: Next) -> Response {
-    let other = request.headers().get_all(CLUSTER_HEADER).iter().find(|&named| *named != own);
-    let mut response = match other {
-        None => next.run(request).await,
-        Some(other) => {
-            let why = format!(
-                "this gateway serves the cluster {own:?} and not {other:?}, and nothing was done"
-            );
-            refusal::named("other_cluster", Code::FailedPrecondition, why).into_http()
+pub async fn check(State(served): State<Served>, request: Request, next: Next) -> Response {
+    let [clusters, logs] = [CLUSTER_HEADER, LOG_HEADER]
+        .map(|header| request.headers().get_all(header).iter().cloned().collect::<Vec<_>>());
+    let refusal_of_log = || refusal("log", &served.log()?, &logs);
+    let mut response = match refusal("cluster", &served.cluster, &clusters).or_else(refusal_of_log)
+    {
+        Some(refusal) => refusal,
+        // This call may be the one from which the gateway learns its log. A write with an identity
+        // has not run then, since no other log knows its session.
+        None if served.directory.log().is_none() => {
+            let response = next.run(request).await;
+            refusal_of_log().unwrap_or(response)
         }
+        None => next.run(request).await,
     };
-    response.headers_mut().insert(CLUSTER_HEADER, own);
     response
+        .headers_mut()
+        .extend(served.log().map(|log| (HeaderName::from_static(LOG_HEADER), log)));
+    response.headers_mut().insert(CLUSTER_HEADER, served.cluster);
+    response
+}
+
+fn refusal(kind: &str, own: &HeaderValue, named: &[HeaderValue]) -> Option<Response> {
+    let other = named.iter().find(|&named| named != own)?;
+    let why =
+        format!("this gateway serves the {kind} {own:?} and not {other:?}, and nothing was done");
+    Some(refusal::named("other_cluster", Code::FailedPrecondition, why).into_http())
 }

@@ -15,7 +15,7 @@ mod refusal;
 mod server;
 mod service;
 
-pub use self::cluster_id::CLUSTER_HEADER;
+pub use self::cluster_id::{CLUSTER_HEADER, LOG_HEADER};
 pub use self::in_process::{Handlers, handlers};
 pub use self::refusal::ERROR_TRAILER;
 pub use self::server::{Gateway, GatewayError, Options};

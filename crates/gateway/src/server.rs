@@ -107,9 +107,10 @@ impl Gateway {
         let routes = reflection()
             .add_service(health_service)
             .add_service(service.max_decoding_message_size(REQUEST_BYTES));
+        let served = cluster_id::Served::new(id, cluster.directory().clone());
         let router = (routes.into_axum_router())
             .layer(from_fn(memory::charge_call))
-            .layer(from_fn_with_state(cluster_id::header_value(id), cluster_id::check));
+            .layer(from_fn_with_state(served, cluster_id::check));
         let routes = Routes::from(router);
 
         let serving = Server::builder()

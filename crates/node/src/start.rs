@@ -50,6 +50,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     }
 
     let cluster = Cluster::with_tls(config, tls.clone());
+    cluster.directory().follow_any_log();
     let (mut endpoint, membership) = match listen(config, options, me, &membership, tls.clone()) {
         // A node that was moved while it was down cannot hear of that at its old address.
         Err(error @ NodeError::Listen { .. }) if options.listen.is_none() => {

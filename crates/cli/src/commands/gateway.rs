@@ -3,6 +3,10 @@ use gridlog_gateway::{Gateway, Options};
 use crate::common::{ConfigPath, interrupted, say};
 use crate::logging::Logging;
 
+/// The allocator keeps free memory for each thread, and a gateway's bound on memory must hold on a
+/// machine of any size.
+const MOST_THREADS: usize = 8;
+
 /// Serve the metadata service over gRPC, with reflection and health checks
 ///
 /// A gateway keeps no state: run as many as you like, anywhere. It prints `ready HOST:PORT` once it
@@ -24,7 +28,11 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     let config = config.load()?;
     args.logging.start()?;
     let options = Options { listen: args.listen, insecure: args.insecure };
-    tokio::runtime::Runtime::new()?.block_on(async {
+    crate::heap::avoid_huge_pages();
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS);
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+    runtime.block_on(async {
         let stop = interrupted()?;
         let gateway = Gateway::bind(&config, &options).await?;
         say!("ready {}", gateway.address())?;

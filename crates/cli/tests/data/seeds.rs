@@ -45,3 +45,34 @@ async fn a_seeded_client_is_told_when_another_cluster_has_taken_its_addresses() 
     }
     assert_eq!(theirs.stat("/astray").await, Err(api::Error::NotFound.into()));
 }
+
+#[tokio::test]
+async fn a_client_that_only_reads_is_told_when_its_cluster_has_been_formatted_again() {
+    let mut site = Site::new(&small()).await;
+    site.run("mkdir /acme");
+    site.files.stat("/acme").await.unwrap();
+
+    site.nodes.kill_all();
+    let names = site.nodes.names();
+    names.iter().for_each(|name| std::fs::remove_dir_all(site.nodes.data_dir(name)).unwrap());
+    for name in &names {
+        site.run(&format!("format --name {name} --data {}", site.nodes.data_dir(name).display()));
+    }
+    site.recover().await;
+    let new = Cluster::new(site.nodes.config()).unwrap().client().with_timeout(LONG);
+    assert_eq!(Namespace::from(new).stat("/acme").await, Err(api::Error::NotFound.into()));
+
+    let old = Namespace::from(site.files.client().with_timeout(Duration::from_millis(200)));
+    let refused = async {
+        loop {
+            match old.stat("/acme").await {
+                Err(Error::Failed(Failure::Unavailable)) => {}
+                outcome => break outcome,
+            }
+        }
+    };
+    assert_eq!(
+        tokio::time::timeout(LONG, refused).await.unwrap(),
+        Err(Failure::OtherCluster.into())
+    );
+}

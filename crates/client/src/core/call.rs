@@ -128,7 +128,7 @@ pub enum Failure {
     /// it as `unavailable`.
     #[error(
         "the cluster is unavailable, and nothing was done: another cluster answers at its \
-         addresses, and if that is a restore, it needs a new client"
+         addresses, and if that is a restore, or was formatted again, it needs a new client"
     )]
     #[strum(serialize = "unavailable")]
     OtherCluster,

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use gridlog_protocol::{
-    ClusterId, GenesisHash, MachineId, Membership, NodeId, Role, Settings, Time,
+    ClusterId, GenesisHash, LogId, MachineId, Membership, NodeId, Role, Settings, Time,
 };
 use gridlog_transport::handshake::{Greeting, Identity, Rejection};
 use rand::Rng;
@@ -37,6 +37,9 @@ struct State {
     cluster: Option<ClusterId>,
     /// Likewise. Nodes refuse a configuration file that has been edited.
     genesis: Option<GenesisHash>,
+    /// The log that gave the first result, if its sessions stay with one.
+    log: Option<LogId>,
+    stays_with_one_log: bool,
     /// Whether a node of another cluster has answered since one of this cluster last did.
     has_met_other_cluster: bool,
     view: Option<Arc<View>>,
@@ -77,6 +80,34 @@ impl Directory {
     pub fn with_genesis(self, genesis: GenesisHash) -> Directory {
         self.lock().genesis = Some(genesis);
         self
+    }
+
+    /// Makes its sessions take a log that has begun again for another cluster. That log has the same
+    /// cluster ID and none of the data.
+    pub fn staying_with_one_log(self) -> Directory {
+        self.lock().stays_with_one_log = true;
+        self
+    }
+
+    /// Undoes that, for a node's own clients. They must be in whatever log the node is in.
+    pub fn follow_any_log(&self) {
+        let mut state = self.lock();
+        (state.stays_with_one_log, state.log) = (false, None);
+    }
+
+    /// The log that its sessions stay with, once they have had a result.
+    pub fn log(&self) -> Option<LogId> {
+        self.lock().log
+    }
+
+    /// Whether results from `log` may be used. A welcome alone does not settle which log is this
+    /// process's own, because it may come from a node that was left behind in an earlier one.
+    pub(super) fn admits(&self, log: LogId, has_result: bool) -> bool {
+        let mut state = self.lock();
+        if has_result && state.stays_with_one_log {
+            state.log.get_or_insert(log);
+        }
+        state.log.is_none_or(|own| own == log)
     }
 
     /// The first bytes to send on a connection.

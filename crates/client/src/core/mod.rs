@@ -31,7 +31,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_protocol::wire::frontend::{Refusal, Response};
-use gridlog_protocol::{ClientId, NodeId, Principal, Tag, Time, codec};
+use gridlog_protocol::{ClientId, LogId, NodeId, Principal, Tag, Time, codec};
 use gridlog_transport::handshake::{Rejection, WireError};
 
 use self::alarm::Alarm;
@@ -55,6 +55,8 @@ impl<F: FnMut(Token, Result<&[u8], Failure>)> OnDone for F {}
 pub struct Session {
     requests: Requests,
     steering: Steering,
+    /// The log of its latest result, which the directory has admitted.
+    log: Option<LogId>,
 }
 
 impl Session {
@@ -63,6 +65,7 @@ impl Session {
         Session {
             steering: Steering::new(directory.clone(), options.home, seed),
             requests: Requests::new(options, directory.settings.clone(), !seed),
+            log: None,
         }
     }
 
@@ -179,6 +182,7 @@ impl Session {
         let Some(link) = self.steering.link(id).filter(|link| !link.is_broken) else { return };
         link.heard = now;
         let mut reader = std::mem::take(&mut link.reader);
+        let (mut log, mut is_of_other_log) = (link.welcome.and_then(|welcome| welcome.log), false);
         let in_flight = self.requests.in_flight();
         // Only a new link needs it, and all the sessions of a process share its reference count.
         let directory = reader.listener().is_none().then(|| self.steering.scout.directory.clone());
@@ -186,12 +190,20 @@ impl Session {
         let fed = reader.feed_checked(bytes, check, |frame| {
             self.requests.prefetch(frame);
             for response in codec::decode_each(frame) {
-                self.on_response(now, id, response?, &mut on_done);
+                let response = response?;
+                is_of_other_log = is_of_other_log || !self.is_of_own_log(&response, &mut log);
+                if !is_of_other_log {
+                    self.on_response(now, id, response, &mut on_done);
+                }
             }
             Ok(())
         });
         if self.requests.in_flight() < in_flight {
             self.steering.on_outcomes(id, now);
+        }
+        if is_of_other_log {
+            self.steering.scout.directory.note_other_cluster();
+            return self.on_closed(id, "its log has begun again, without this client's data");
         }
         if let Err(WireError::Rejected(Rejection::OtherCluster(_))) = fed {
             self.steering.scout.directory.note_other_cluster();
@@ -201,6 +213,28 @@ impl Session {
             (Ok(()), None) => {}
             (Err(error), _) => self.on_closed(id, error),
         }
+    }
+
+    /// `log` is that of the connection's latest welcome.
+    #[inline]
+    fn is_of_own_log(&mut self, response: &Response<'_>, log: &mut Option<LogId>) -> bool {
+        let has_result = match response {
+            Response::Welcome { welcome, .. } => {
+                *log = welcome.log;
+                false
+            }
+            Response::Result { .. }
+            | Response::Part { .. }
+            | Response::SessionOpened { .. }
+            | Response::Refused { why: Refusal::SessionExpired, .. } => true,
+            _ => false,
+        };
+        let Some(log) = log.filter(|&log| Some(log) != self.log) else { return true };
+        let is_admitted = self.steering.scout.directory.admits(log, has_result);
+        if is_admitted && has_result {
+            self.log = Some(log);
+        }
+        is_admitted
     }
 
     /// The connection has ended, or could not be made.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use gridlog_client::core::Directory;
 use gridlog_client::{Failure, Options};
 use gridlog_cluster::Layout;
-use gridlog_protocol::{ClusterId, Epoch, Membership, Settings};
+use gridlog_protocol::{ClusterId, Epoch, LogId, Membership, Settings};
 
 use crate::world::*;
 
@@ -49,4 +49,31 @@ fn an_outage_is_not_blamed_on_another_cluster_once_a_node_of_its_own_has_answere
     other.call(READ).0.unwrap();
     other.set_all(Health::Dead);
     assert_eq!(other.call(READ).0, Err(Failure::Unavailable));
+}
+
+#[test]
+fn no_answer_is_taken_from_a_log_that_has_begun_again() {
+    let mut world = World::new();
+    world.call(READ).0.unwrap();
+    world.move_to_log(None);
+    world.run_for(10);
+    // This read is sent before the session has heard of the new log.
+    world.move_to_log(Some(LogId(2)));
+    world.otherwise = Fate::Answered(5);
+    let early = world.submit(READ);
+    world.run_until(|world| world.outcomes.contains_key(&early));
+    assert_eq!(world.outcomes[&early], Err(Failure::OtherCluster));
+
+    let attempts = world.attempts.len();
+    assert_eq!(world.call(WRITE).0, Err(Failure::OtherCluster));
+    assert!(world.attempts.len() == attempts && world.sessions == 0);
+    world.move_to_log(Some(LogId(1)));
+    world.call(WRITE).0.unwrap();
+}
+
+#[test]
+fn a_log_that_has_given_no_result_does_not_become_the_sessions_own() {
+    let mut world = World::new();
+    world.move_to_log(Some(LogId(2)));
+    world.call(READ).0.unwrap();
 }

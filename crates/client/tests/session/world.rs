@@ -65,6 +65,7 @@ pub struct World {
     pub session: Session,
     /// The one that its nodes belong to.
     pub cluster: ClusterId,
+    log: Option<LogId>,
     pub membership: Arc<Membership>,
     pub health: BTreeMap<NodeId, Health>,
     pub redirect: Option<NodeId>,
@@ -101,7 +102,7 @@ pub struct World {
 
 pub fn directory(membership: &Membership) -> Arc<Directory> {
     let seeds = membership.nodes.values().map(|node| node.address.clone()).collect();
-    Arc::new(Directory::new(Some(CLUSTER), seeds, Settings::default()))
+    Arc::new(Directory::new(Some(CLUSTER), seeds, Settings::default()).staying_with_one_log())
 }
 
 impl World {
@@ -126,6 +127,7 @@ impl World {
         World {
             session: Session::new(directory, options, seed),
             cluster: CLUSTER,
+            log: Some(LogId(1)),
             membership,
             health: BTreeMap::new(),
             redirect: None,
@@ -171,6 +173,13 @@ impl World {
         self.health.insert(node, Health::Leaving);
         let links: Vec<_> =
             self.conns.iter().filter(|(_, conn)| conn.node == node).map(|(&id, _)| id).collect();
+        links.into_iter().for_each(|link| self.welcome(link, Tag::UNASKED));
+    }
+
+    /// Puts every node in `log`, which each says unasked.
+    pub fn move_to_log(&mut self, log: Option<LogId>) {
+        self.log = log;
+        let links: Vec<_> = self.conns.keys().copied().collect();
         links.into_iter().for_each(|link| self.welcome(link, Tag::UNASKED));
     }
 
@@ -378,6 +387,7 @@ impl World {
             leave: self.health_of(node) == Health::Leaving,
             distance: distance(node),
             distance_with_unbatcher: distance(node).max(distance(unbatcher.unwrap_or(node))),
+            log: self.log,
         };
         self.respond(link, &Response::Welcome { tag, welcome }, 1 + self.unread_ms(link));
     }

@@ -27,6 +27,7 @@ impl<R: ReplicaRole> Host<R> {
 
     pub fn on_client_close(&mut self, conn: ConnId) {
         self.clients.remove(&conn);
+        self.welcomed.remove(&conn);
         self.batcher.iter_mut().for_each(|batcher| batcher.detach(conn));
     }
 
@@ -157,8 +158,17 @@ impl<R: ReplicaRole> Host<R> {
             leave: cut_off || self.draining_since.is_some(),
             distance: distance(None),
             distance_with_unbatcher: distance(unbatcher),
+            log: cx.log,
         };
         cx.answer(conn, &Response::Welcome { tag, welcome });
+        self.welcomed.insert(conn, unbatcher);
+    }
+
+    /// Tells each client that has had a welcome of the node's new log, ahead of any result from it.
+    pub(super) fn announce_log(&mut self) {
+        for (conn, unbatcher) in self.welcomed.clone() {
+            self.welcome(conn, Tag::UNASKED, unbatcher);
+        }
     }
 
     fn on_admin(&mut self, conn: ConnId, tag: Tag, order: Admin) {

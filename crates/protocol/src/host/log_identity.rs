@@ -205,6 +205,7 @@ impl<R: ReplicaRole> Host<R> {
         self.proxy.iter_mut().for_each(|proxy| proxy.on_log_changed(cx));
         self.acceptor.iter_mut().for_each(|acceptor| acceptor.on_log_changed(cx));
         cx.begun = None;
+        self.announce_log();
         for (from, envelope) in early.into_iter().filter(|(_, envelope)| envelope.log == log) {
             self.on_message_in_log(from, envelope.epoch, envelope.message);
         }

@@ -51,6 +51,8 @@ pub struct Host<R: ReplicaRole> {
 
     duplicates: Option<Duplicates>,
     clients: BTreeMap<ConnId, Credentials>,
+    /// The clients that have been sent a welcome, each with the unbatcher that it named.
+    welcomed: BTreeMap<ConnId, Option<NodeId>>,
     gate: Gate,
 
     gossip: Gossip,
@@ -90,6 +92,7 @@ impl<R: ReplicaRole> Host<R> {
 
             duplicates: Duplicates::new(&cx),
             clients: BTreeMap::new(),
+            welcomed: BTreeMap::new(),
             gate: NO_VOLUMES,
             gossip: Gossip::default(),
             discovery: LogDiscovery::default(),

@@ -246,6 +246,9 @@ pub struct Welcome {
     pub distance: Duration,
     /// The same if the results go to the unbatcher that the client named.
     pub distance_with_unbatcher: Duration,
+    /// The log that all later results on this connection are of. A node that joins another log first
+    /// sends a new welcome.
+    pub log: Option<LogId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

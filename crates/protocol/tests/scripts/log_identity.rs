@@ -1,6 +1,8 @@
 //! A log that begins again, because every acceptor lost its disk, beside a replica of the old one.
 
+use gridlog_protocol::access::Credentials;
 use gridlog_protocol::wire::catch_up::{Answer, Question};
+use gridlog_protocol::wire::frontend::Request;
 use gridlog_protocol::wire::message::{
     Envelope, Hedging, Message, Progress, ToAcceptor, ToReplica,
 };
@@ -57,6 +59,20 @@ fn a_replica_of_an_earlier_log_stops_keeps_its_disk_and_says_why() {
         assert!(c.host("r2").status().waiting[0].starts_with("ANOTHER LOG"));
         assert!(!replica(&mut c, "r1").of_another_log);
     }
+}
+
+#[test]
+fn a_node_tells_its_clients_when_it_joins_a_log() {
+    let (mut c, conn, tag) = (Cluster::new(MAJORITY), ConnId(1000), Tag(1000));
+    c.start("u1");
+    c.host("u1").on_client_open(conn, Credentials::UNAUTHENTICATED);
+    c.host("u1").on_request(conn, Request::Hello { tag, unbatcher: None });
+    c.commit("x");
+    let logs = [tag, Tag::UNASKED].map(|tag| match c.reply(tag) {
+        Some(Reply::Welcome(welcome)) => welcome.log,
+        other => panic!("{other:?} is no welcome"),
+    });
+    assert_eq!(logs, [None, Some(c.host("a1").cx.log.unwrap())]);
 }
 
 #[test]

@@ -1,0 +1,24 @@
+# A crowd of sessions that dialled at once never got connected
+
+**How it showed.** One process had 8,000 sessions over TLS. The batchers and unbatchers were killed, and were back after a second.
+Half a minute later, 0 to 57% of the requests were being answered.
+
+**Cause.** Only a session that still had a pair needed a permit to dial. Those that had lost theirs all dialled together. Their
+handshakes shared one thread, so most timed out half done and began again.
+
+**Fix.** Every dial takes a permit (`core/dials.rs`).
+
+- A session with requests and no pair may dial while fewer than 128 others do, and any other while fewer than 32 do.
+- A dial's timeout grows with the number of dials beside it.
+- While permits are scarce, sessions avoid a node that has let a dial time out. Otherwise a frozen node would hold every permit.
+- A permit lapses with its dial's timeout, since a `Pipeline` may be left undriven.
+- A session that is denied a permit backs off. If it only wanted a quicker node, it gives up at the second denial. When that
+  many sessions are slow the cause is their own process, and their frequent pings kept it slow.
+
+The gateway's sessions share one set of permits. The Go and Python clients have one connection for each gateway, and give a dial
+gRPC's own 20 s.
+
+**Tests.** `crates/client/tests/session/crowds.rs`, and the case of this name.
+
+**Cost.** In a process with over 128 busy sessions, some wait for a permit before they move, by 25 to 500 ms at a time. Far from the
+cluster, at most 128 sessions connect in each three round trips.
