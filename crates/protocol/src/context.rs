@@ -12,7 +12,7 @@ use strum::{EnumCount, VariantArray};
 use crate::disk::DiskJob;
 use crate::latency::{Histogram, STALL, Stage, Stalls};
 use crate::wire::frontend::Response;
-use crate::wire::message::{Envelope, Message, ToLeader};
+use crate::wire::message::{Envelope, Message, Relay, ToLeader};
 use crate::wire::planner::PlannerStatus;
 use crate::wire::status::ProcessStatus;
 use crate::wire::value::Stamp;
@@ -127,6 +127,14 @@ impl Context {
         match to == self.me {
             true => self.to_self.push_back(envelope),
             false => self.effects.push(Effect::Send(to, envelope)),
+        }
+    }
+
+    /// Sends `relay` to the next node on its path.
+    pub(crate) fn relay(&mut self, mut relay: Relay) {
+        if let Some(next) = relay.ahead.pop().filter(|it| self.membership.nodes.contains_key(it)) {
+            relay.behind.push(self.me);
+            self.send(next, Message::Relay(relay));
         }
     }
 

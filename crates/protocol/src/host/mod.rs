@@ -204,6 +204,8 @@ impl<R: ReplicaRole> Host<R> {
                 cx.send(from, Message::Replica(ToReplica::Receipt(receipt)))
             }
             Message::AskEcho { asker, sent } => cx.send(from, echo(asker, sent)?),
+            Message::Relay(relay) if !relay.ahead.is_empty() => cx.relay(relay),
+            Message::Relay(relay) => self.leader.as_mut()?.on_relay(relay, cx),
             Message::Found(asker, found) => self.on_found(from, asker, found)?,
             Message::Membership(_) | Message::Hello | Message::Log(_) => {}
         }

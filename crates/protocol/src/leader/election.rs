@@ -128,13 +128,15 @@ impl Probe {
         self.reports.get(&acceptor).map(|report| report.standing)
     }
 
-    /// Whether some acceptor has lately heard from another node's ballot.
-    pub fn sees_a_rival(&self, cx: &Context) -> bool {
-        self.reports.values().any(|Report { promised, last_heard, .. }| {
+    /// An acceptor that has lately heard from another node's ballot, and that node.
+    pub fn rival(&self, cx: &Context) -> Option<(NodeId, NodeId)> {
+        let heard = self.reports.iter().filter(|(_, Report { promised, last_heard, .. })| {
             promised.leader != cx.me
                 && promised.epoch == cx.membership.epoch
                 && last_heard.is_some_and(|ago| ago < leader_silence(promised.leader, cx))
-        })
+        });
+        let latest = heard.min_by_key(|(_, report)| report.last_heard);
+        latest.map(|(&acceptor, report)| (acceptor, report.promised.leader))
     }
 
     /// Why there is no quorum, in words for an operator.

@@ -9,6 +9,7 @@ mod election;
 mod full_log;
 mod office;
 mod reach;
+mod relay;
 mod term;
 mod trim;
 mod vet;

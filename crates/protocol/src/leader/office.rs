@@ -8,7 +8,7 @@ use super::term::Term;
 use super::watch::Delays;
 use crate::grid::Standing;
 use crate::roster::Roster;
-use crate::wire::message::{Found, Message, Report, ToLeader, ToProxy};
+use crate::wire::message::{Found, LeaderReach, Message, Reach, Report, ToLeader, ToProxy};
 use crate::{Ballot, Context, Incarnation, LogId, NodeId, Note, Role, Slot, Ticket, timeouts};
 
 /// After this many fruitless ballots in a row, the fault may be this node's: let another try.
@@ -132,9 +132,12 @@ impl Leader {
     }
 
     /// In plain MultiPaxos a new leader means moving every client, which a calmer host is not worth.
-    fn delays(&self, cx: &Context) -> Delays {
+    pub(super) fn delays(&self, cx: &Context) -> Delays {
         let usual = self.proxies.usual_best(cx).filter(|_| !cx.membership.plain);
-        let reach = (self.reaches.best(&self.proxies, cx), self.proxies.near(cx).count());
+        let Reach { has_batcher, shards, replicas } = self.reaches.best(&self.proxies, cx);
+        let reporting_shards = self.checkpoints.reporting_shards(cx);
+        let proxies = self.proxies.near(cx).count();
+        let reach = LeaderReach { has_batcher, shards, reporting_shards, replicas, proxies };
         Delays { now: self.proxies.best(cx).1.max(self.distance_to_quorum(cx)), usual, reach }
     }
 
@@ -182,8 +185,7 @@ impl Leader {
     /// Asks a standby to take over, and leads on until it has. It may be unable to reach the acceptors.
     fn invite(&mut self, heir: NodeId, cx: &mut Context) {
         tracing::info!(to = cx.membership.name_of(heir), "handing over");
-        cx.send(heir, Message::Leader(ToLeader::TakeOver));
-        self.watch.on_invitation();
+        self.watch.invite(heir, cx);
     }
 
     /// Standbys are invited in turn, since some of them may be cut off too.
@@ -261,7 +263,10 @@ impl Leader {
         match motive {
             Motive::Rejoin(acceptor) if probe.standing(acceptor) == Some(Standing::Voter) => {}
             Motive::Invited => self.campaign(probe, cx),
-            _ if probe.sees_a_rival(cx) => self.step_down(timeouts::hold_off_for_rival(cx), cx),
+            _ if probe.rival(cx).is_some() => {
+                self.step_down(timeouts::hold_off_for_rival(cx), cx);
+                self.ping_rival(&probe, cx);
+            }
             Motive::Hole if self.strikes % STRIKES_PER_TURN == STRIKES_PER_TURN - 1 => {
                 self.strikes += 1;
                 self.step_down(timeouts::hold_off_after_holes(cx), cx);

@@ -1,4 +1,4 @@
-//! Compares the proxy leaders by how many replicas each can reach.
+//! Compares the proxy leaders by whether a batcher reaches each, and by how many replicas it reaches.
 //!
 //! A proxy cannot tell a cut link from a dead replica, but the leader can: another proxy reaches that
 //! replica. The result is only advice, and a proxy that reaches fewer still gets a slot when it asks.

@@ -78,6 +78,17 @@ impl Checkpoints {
         durable.is_some_and(|slot| slot >= self.reports[&replica].trimmed_before)
     }
 
+    /// How many shards have as many replicas reporting to this node as a trim needs.
+    pub fn reporting_shards(&self, cx: &Context) -> usize {
+        let membership = &cx.membership;
+        let reports = |&shard: &ShardId| {
+            let replicas = || membership.replicas_of(shard);
+            let heard = replicas().filter(|&node| self.recent(node, cx).is_some()).count();
+            heard >= replicas().count().min(membership.grid.write_quorum)
+        };
+        membership.placement.shards().into_iter().filter(reports).count()
+    }
+
     /// How far the log may be trimmed now.
     ///
     /// It trails what is safe while any replica still needs the slots, for a limited time, since

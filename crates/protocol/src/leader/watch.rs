@@ -6,8 +6,8 @@ use std::time::Duration;
 use rand::Rng;
 
 use crate::peers::DOWN;
-use crate::timeouts::{self, STANDBY_PING, standby_wait};
-use crate::wire::message::{Message, Reach, ToLeader};
+use crate::timeouts::{self, DURABILITY_REPORT, STANDBY_PING, standby_wait};
+use crate::wire::message::{LeaderReach, Message, Relay, ToLeader};
 use crate::{Context, NodeId, Role, Time};
 
 /// The leader gives way to a standby that is usually quicker by a quarter and by this much more, once
@@ -20,9 +20,7 @@ pub(super) struct Delays {
     pub now: Duration,
     /// The mean of the last few seconds, with the node's own stalls.
     pub usual: Option<Duration>,
-    /// The best reach of its proxies, and how many are near it. A proxy that it cannot use may be the
-    /// only one that some batcher can.
-    pub reach: (Reach, usize),
+    pub reach: LeaderReach,
 }
 
 impl Delays {
@@ -31,6 +29,16 @@ impl Delays {
         let is_quicker = |a: Delays, b: Delays| b.now > a.now * 3 + timeouts::quicker_margin(cx);
         let reaches_more = self.reach > other.reach && !is_quicker(other, self);
         self.now < DOWN && (is_quicker(self, other) || reaches_more)
+    }
+
+    /// For how long it must outdo the `other` before it leads. Replicas report seldom, so an edge in
+    /// their reports alone may only mean that the other's are still to come.
+    fn wait_to_replace(self, other: Delays, cx: &Context) -> Duration {
+        let reach = LeaderReach { reporting_shards: other.reach.reporting_shards, ..self.reach };
+        match (Delays { reach, ..self }).outdoes(other, cx) {
+            true => timeouts::quicker_standby_wait(cx),
+            false => DURABILITY_REPORT.lifetime(cx.settings.patience),
+        }
     }
 }
 
@@ -41,6 +49,8 @@ pub(super) struct Watch {
     stand_at: Time,
     next_ping: Time,
     standbys: BTreeMap<NodeId, Standby>,
+    /// The path by which each standby's ping was last [relayed](super::relay), and when.
+    paths: BTreeMap<NodeId, (Vec<NodeId>, Time)>,
     /// Its usual delay when it last gave way for that, and until when that counts.
     as_leader: (Duration, Time),
 }
@@ -51,6 +61,8 @@ struct Standby {
     delay: Duration,
     /// Since when it has been much quicker than this node.
     quicker_since: Option<Time>,
+    /// How long that must last.
+    wait: Duration,
     /// Since when its usual delay has been clearly below this node's.
     calmer_since: Option<Time>,
 }
@@ -63,6 +75,7 @@ impl Watch {
             stand_at,
             next_ping: cx.now,
             standbys: BTreeMap::new(),
+            paths: BTreeMap::new(),
             as_leader: Default::default(),
         }
     }
@@ -79,7 +92,9 @@ impl Watch {
     }
 
     pub fn on_link_down(&mut self, peer: NodeId, cx: &Context) {
-        self.standbys.remove(&peer);
+        if self.path_to(peer, cx).is_none() {
+            self.standbys.remove(&peer);
+        }
         if self.leader.take_if(|(leader, _)| *leader == peer).is_some() {
             self.stand_at = cx.now;
         }
@@ -119,6 +134,7 @@ impl Watch {
             heard: cx.now,
             delay: its.now,
             quicker_since: since(is_quicker, earlier.and_then(|it| it.quicker_since)),
+            wait: its.wait_to_replace(own, cx),
             calmer_since: since(is_calmer, earlier.and_then(|it| it.calmer_since)),
         };
         self.standbys.insert(from, standby);
@@ -135,8 +151,21 @@ impl Watch {
         self.as_leader = (own.usual.unwrap_or_default(), until);
     }
 
-    /// A standby has been asked to take over, so every comparison begins again.
-    pub fn on_invitation(&mut self) {
+    pub fn on_path(&mut self, standby: NodeId, path: Vec<NodeId>, cx: &Context) {
+        self.paths.insert(standby, (path, cx.now));
+    }
+
+    fn path_to(&self, standby: NodeId, cx: &Context) -> Option<&Vec<NodeId>> {
+        let (path, at) = self.paths.get(&standby)?;
+        (cx.now.since(*at) < STANDBY_PING.lifetime(cx.patience())).then_some(path)
+    }
+
+    /// Asks a standby to take over. Every comparison then begins again.
+    pub fn invite(&mut self, heir: NodeId, cx: &mut Context) {
+        cx.send(heir, Message::Leader(ToLeader::TakeOver));
+        if let Some(ahead) = self.path_to(heir, cx).cloned() {
+            cx.relay(Relay { behind: Vec::new(), ahead, message: ToLeader::TakeOver });
+        }
         for standby in self.standbys.values_mut() {
             (standby.quicker_since, standby.calmer_since) = (None, None);
         }
@@ -153,9 +182,9 @@ impl Watch {
 
     /// Whether this node has been the slow one for long enough that `standby` should lead.
     pub fn is_outdone_by(&self, standby: NodeId, cx: &Context) -> bool {
-        let since = self.standbys.get(&standby).and_then(|standby| standby.quicker_since);
-
-        since.is_some_and(|since| cx.now.since(since) > timeouts::quicker_standby_wait(cx))
+        self.standbys.get(&standby).is_some_and(|standby| {
+            standby.quicker_since.is_some_and(|since| cx.now.since(since) > standby.wait)
+        })
     }
 }
 

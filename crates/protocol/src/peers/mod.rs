@@ -29,6 +29,8 @@ pub const OUT_OF_REACH: Duration = Duration::from_secs(DOWN.as_secs() / 2);
 
 /// Pings slow down by one step for each of this many links, so that their rate at a node is bounded.
 const LINKS_PER_PING_STEP: usize = 64;
+/// A pool that is not in use pings this many times less often.
+const IDLE_PING_FACTOR: u32 = 10;
 
 /// A peer that is usually this much later than the best gets half as much work. Where delays are
 /// long, a quarter of the best delay takes its place.
@@ -69,6 +71,15 @@ struct Peer {
     credit: f32,
 }
 
+fn ping_steps(links: usize) -> u32 {
+    1 + (links / LINKS_PER_PING_STEP) as u32
+}
+
+/// The time between the pings of an idle [`Pool`] with so many `links`.
+pub(crate) fn idle_ping_period(links: usize, cx: &Context) -> Duration {
+    timeouts::ping_period(cx) * ping_steps(links) * IDLE_PING_FACTOR
+}
+
 impl Pool {
     /// `links` is how many such pairs the busier end of a ping is part of.
     pub fn new(peers: impl IntoIterator<Item = NodeId>, links: usize, cx: &Context) -> Pool {
@@ -77,7 +88,7 @@ impl Pool {
             spans_hosts: cx.membership.spans_hosts(peers.iter().map(|peer| peer.id)),
             own_lateness: Average::default(),
             peers,
-            period: 1 + (links / LINKS_PER_PING_STEP) as u32,
+            period: ping_steps(links),
             last_used: None,
             next_ping: cx.now,
             last_ping: cx.now,
@@ -116,7 +127,7 @@ impl Pool {
         let awaited =
             self.peers.iter().any(|peer| peer.silent_since.is_some() && peer.delay(cx) < DOWN);
         let doubtful = awaited && cx.due(self.last_ping + often.min(timeouts::ping_repeat(cx)));
-        let period = if in_use { often } else { often * 10 };
+        let period = if in_use { often } else { often * IDLE_PING_FACTOR };
         if cx.now >= self.next_ping {
             self.own_lateness
                 .add(cx.now.since(self.next_ping).min(timeouts::longest_counted_delay(cx)));

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use crate::peers::{OUT_OF_REACH, Pool};
+use crate::peers::{OUT_OF_REACH, Pool, idle_ping_period};
 use crate::wire::message::{Message, ProxyDistances, Reach};
 use crate::{Ballot, Context, NodeId, Role, Time, timeouts};
 
@@ -17,6 +17,8 @@ pub(super) struct Links {
     distance: Duration,
     ballot: Ballot,
     until: Time,
+    /// When a batcher last pinged this proxy, or it started.
+    batcher_heard: Time,
 }
 
 impl Links {
@@ -27,6 +29,7 @@ impl Links {
             distance,
             ballot,
             until: cx.now + timeouts::peer_silence(cx),
+            batcher_heard: cx.now,
         }
     }
 
@@ -43,6 +46,10 @@ impl Links {
         }
     }
 
+    pub fn on_batchers_ping(&mut self, cx: &Context) {
+        self.batcher_heard = cx.now;
+    }
+
     /// Whether another leader than `node` is known to be in office.
     pub fn is_replaced(&self, node: NodeId, cx: &Context) -> bool {
         cx.now < self.until && self.ballot != Ballot::default() && self.ballot.leader != node
@@ -55,7 +62,9 @@ impl Links {
     pub fn reach(&self, cx: &Context) -> Reach {
         let shard_of = |node| cx.membership.nodes.get(&node)?.shard;
         let shards: BTreeSet<_> = self.replicas.near(cx).filter_map(shard_of).collect();
-        Reach { shards: shards.len(), replicas: self.replicas.near(cx).count() }
+        let pause = idle_ping_period(cx.membership.nodes.len(), cx);
+        let has_batcher = cx.now.since(self.batcher_heard) < pause + timeouts::peer_silence(cx);
+        Reach { has_batcher, shards: shards.len(), replicas: self.replicas.near(cx).count() }
     }
 
     pub fn distance(&self, cx: &Context) -> Duration {

@@ -383,6 +383,7 @@ impl Proxy {
     }
 
     fn on_batchers_ping(&mut self, from: NodeId, sent: Time, usage: &[Usage], cx: &mut Context) {
+        self.links.on_batchers_ping(cx);
         let voting = self.columns.quickest(cx);
         // The proxy stands for the whole log, since whatever limits the log makes batches queue here.
         let in_voting = self.rounds.values().flat_map(|round| &round.submissions);

@@ -58,6 +58,17 @@ pub enum Message {
         sent: Time,
     },
     Log(LogInquiry),
+    Relay(Relay),
+}
+
+/// A message between two leader nodes whose own link is down. Other servers pass it on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Relay {
+    /// The nodes that have sent it so far, from its origin on. It is thus the path of an answer.
+    pub behind: Vec<NodeId>,
+    /// The nodes that it has yet to reach, with the next one last.
+    pub ahead: Vec<NodeId>,
+    pub message: ToLeader,
 }
 
 /// How a node finds out which log the acceptors are in. These alone pass between logs.
@@ -130,7 +141,7 @@ impl Message {
             ),
             Message::Unbatcher(_) | Message::AskReceipt(_) => true,
             Message::Leader(_) | Message::Membership(_) | Message::Hello => false,
-            Message::AskEcho { .. } | Message::Log(_) => false,
+            Message::AskEcho { .. } | Message::Log(_) | Message::Relay(_) => false,
         }
     }
 }
@@ -214,9 +225,8 @@ pub enum ToLeader {
     ProxyPong { sent: Time, backlog: Duration, working_on: Option<(Ballot, Slot)>, reach: Reach },
     /// From a proxy, in answer to [`ToProxy::ActiveProxies`]: how much it has lately been sending.
     ProxyLoad { bytes_per_second: u64 },
-    /// From a standby, with how long it would take to get a value chosen: now, and usually. `reach` is
-    /// the best of the proxies that are near it, and their number.
-    Ping { delay: Duration, usual: Option<Duration>, reach: (Reach, usize) },
+    /// From a standby, with how long it would take to get a value chosen: now, and usually.
+    Ping { delay: Duration, usual: Option<Duration>, reach: LeaderReach },
     /// From an acceptor that was sent [`Message::AskEcho`].
     Echo { sent: Time },
     /// From a leader whose log is moving.
@@ -225,11 +235,26 @@ pub enum ToLeader {
     TakeOver,
 }
 
-/// How many shards have a replica that is near a proxy, and how many replicas are. More is better.
+/// Which of the nodes that it needs a proxy is in touch with. More is better, field by field.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Reach {
+    /// Whether any batcher has lately pinged it.
+    pub has_batcher: bool,
+    /// How many shards have a replica that is near it.
     pub shards: usize,
     pub replicas: usize,
+}
+
+/// The same for a leader node. Three of the fields are the [`Reach`] of its best proxy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LeaderReach {
+    pub has_batcher: bool,
+    pub shards: usize,
+    /// How many shards have enough replicas reporting to it for the log to be trimmed.
+    pub reporting_shards: usize,
+    pub replicas: usize,
+    /// How many proxies are near it. One that is not may be the only one that some batcher can use.
+    pub proxies: usize,
 }
 
 /// What the leader in office knows of the proxies' links.

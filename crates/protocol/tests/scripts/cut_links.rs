@@ -156,6 +156,79 @@ fn a_leader_gives_way_to_one_that_reaches_more_proxies() {
     assert_eq!(c.count("l2", Note::ElectionsWon), 1);
 }
 
+/// The leader changes once, and then stays.
+fn assert_standby_takes_over(c: &mut Cluster, within_ms: u64) {
+    c.run_ms(within_ms);
+    assert!(c.leads("l2"), "the standby does not lead");
+    let elections = ["l1", "l2"].map(|leader| c.count(leader, Note::ElectionsWon));
+    assert_serves_promptly(c);
+    c.run_ms(5000);
+    assert_eq!(["l1", "l2"].map(|leader| c.count(leader, Note::ElectionsWon)), elections);
+}
+
+#[test]
+fn a_leader_that_is_stranded_with_one_proxy_gives_way_to_a_standby_that_it_cannot_reach() {
+    for (from_leader, from_proxy) in [
+        ("l2,p2,b,u,r", "l2,p2,b,u,r"),
+        ("l2,p2,b,u,r,a", "l2,p2,b,u,r"),
+        // Each leader node has one proxy, and they differ only in the batchers.
+        ("l2,p2", "l2,b"),
+    ] {
+        let mut c = warm(SHORT);
+        cut(&mut c, "l1", from_leader);
+        cut(&mut c, "p1", from_proxy);
+        assert_standby_takes_over(&mut c, 1500);
+    }
+}
+
+#[test]
+fn a_leader_whose_only_proxy_has_no_batcher_gives_way() {
+    let mut c = warm(SHORT);
+    cut(&mut c, "l1", "p2");
+    cut(&mut c, "p1", "l2,b");
+    assert_standby_takes_over(&mut c, 1500);
+}
+
+#[test]
+fn a_leader_that_hears_too_few_replicas_to_trim_gives_way() {
+    for others in ["r", "r4", "r,l2"] {
+        let mut c = warm(Shape { shards: 2, ..SHORT });
+        cut(&mut c, "l1", others);
+        assert_standby_takes_over(&mut c, 5000);
+        let durable = ["r1", "r2", "r3", "r4"].map(|replica| c.checkpoint(replica))[0];
+        c.run_ms(1500);
+        assert_eq!(c.acceptor("a1").trimmed, durable, "with l1 cut from {others}");
+    }
+}
+
+#[test]
+fn a_leader_stays_if_its_standby_would_do_no_better() {
+    for cuts in [
+        &[("l1", "l2")][..],
+        &[("l", "r1")],
+        &[("l1", "l2,r1"), ("l2", "r2")],
+        &[("l1", "l2,p1"), ("l2", "p2")],
+    ] {
+        let mut c = warm(SHORT);
+        cuts.iter().for_each(|(these, those)| cut(&mut c, these, those));
+        c.run_ms(10_000);
+        assert_eq!(c.count("l2", Note::ElectionsWon), 0, "with {cuts:?} cut");
+    }
+}
+
+#[test]
+fn a_replica_that_returns_and_reports_to_the_standby_first_causes_no_election() {
+    let mut c = warm(SHORT);
+    c.isolate("r1");
+    c.run_ms(3000);
+    c.heal();
+    c.lose("r1 > l1");
+    c.run_ms(1000);
+    c.heal();
+    c.run_ms(5000);
+    assert_eq!(c.count("l2", Note::ElectionsWon), 0);
+}
+
 #[test]
 fn proxies_ignore_a_leader_that_does_not_know_that_it_was_replaced() {
     let mut c = warm(SHORT);
