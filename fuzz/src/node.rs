@@ -48,6 +48,7 @@ pub fn membership() -> Arc<Membership> {
         placement: Placement::even(1),
         plain: false,
         settings: Default::default(),
+        former_names: Default::default(),
     })
 }
 

@@ -20,6 +20,9 @@ a file on the image. Only memory outside `S` helps, such as an operator's word a
 The conditions in the guarantees are wider than this history: the acceptors of the past grid, a leader and a proxy are enough, since the same argument applies to a power cut after which the other nodes are slow to come back. To wait for those
 too would turn every dead replica into an outage after a power cut, and would still not close the case above.
 
+An independent review checked this argument. It needs no timing assumption, and it holds for randomised nodes too, since both histories give them the same choices. The script
+`a_past_grid_on_old_disks_stays_dead_though_it_hears_from_nobody` plays the second history, and is expected to fail.
+
 What a protocol can do is use any evidence that does reach the past grid. There are two kinds. A vote for the change [ends the grid again](retired-grid-refills-a-chosen-slot.md). A message from a later epoch keeps its receiver out of elections.
 
 ## Word from a stranger counted for only 5 s
@@ -42,5 +45,7 @@ The rule only ever withholds an election, so it cannot make one unsafe.
 the two apart would take a proof of the later epoch that a stranger cannot forge, such as a change that is signed by its leader, and messages carry none.
 
 **The tests.** The script `a_past_grid_stays_dead_for_as_long_as_it_hears_from_a_member_that_it_does_not_know` fails with the planted bug `strangers-word-lapses`. `a_change_that_only_a_new_member_knows_of_is_found_after_a_power_cut` has the honest case.
+`a_past_grid_with_a_vote_for_a_change_that_lost_stays_dead_while_a_new_member_disputes_it` shows what is left, and is expected to fail.
 
-**The cost.** The holder of a sidecar's key, or of a removed node's that has not been revoked, can keep a column that has lost its voters from recovering. `gridlog status` says so, and revoking the key or `gridlog vouch` ends it. Reports have two more flags.
+**The cost.** The holder of a sidecar's key, who could already stop the service, can keep a column that has lost its voters from recovering. So can the holder of a node's key that was issued and never added.
+`gridlog status` says so, and revoking the key or `gridlog vouch` ends it. A removed node's key [cannot](removed-key-stalls-recovery.md). Reports have two more flags.

@@ -18,8 +18,8 @@ Each ballot lists one incarnation (one run of a process) for each seat. An incar
 listed it, and a **roster** maps seats to names. Rosters merge by the highest name. An incarnation holds its name, and the ballot
 that it is **enrolled** in, in memory only. To **demote** it is to clear both, stop its catching up, and take away its vote.
 
-1. **Probe.** A report carries the incarnation's name and its stored roster. The candidate merges all the rosters with the
-   membership's. An incarnation whose name is not its seat's entry is named after the new ballot, and is not believed as a voter.
+1. **Probe.** A report carries the incarnation's name and its stored roster. The candidate merges the names that
+   were given [in this epoch](name-outlives-its-epoch.md) with the membership's roster. An incarnation whose name is not its seat's entry is named after the new ballot, and is not believed as a voter.
 2. **Prepare** carries the whole roster. An incarnation that promises stores the roster and is enrolled. If its entry is a new
    name, it first demotes itself.
 3. **Admit** is obeyed only by an incarnation whose name is no higher than the admitting ballot.
@@ -90,7 +90,8 @@ In each case two histories look the same to every node that must act, and they c
   the emptied peer see what they would if nothing had been replaced or written, and there they must recover. So **an old process counts as a bad disk until it is dead.**
 - **A machine that is resumed from a snapshot with its memory.** It has the name that it had. To a peer that missed what it did after the snapshot, it has
   only paused, and a pause must not cost a voter its vote.
-- **`vouch` or `trust_disks` for a seat that has two processes.** The word says that a disk lacks nothing that its seat has voted for. Of two disks, one does.
+- **`vouch` or `trust_disks` for a seat that has two processes.** The word says that a disk lacks nothing that its seat has voted for. Of two disks, one does. A word that was true when it was given
+  [does not cover a later process](vouch-outlives-its-seat.md).
 
 ## The tests
 

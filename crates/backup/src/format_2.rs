@@ -1,7 +1,7 @@
-//! Reads the backups of log format 2, in which a grid had no roster.
+//! Reads the backups of log format 2, in which a membership had no roster and no former names.
 //!
-//! A roster says which acceptors' processes may vote, and a restore has no acceptors. So an empty
-//! one takes its place, and a manifest goes on storing its membership in this form.
+//! Both are about the nodes of the cluster, and a restore has none of those. So they are left
+//! empty, and a manifest goes on storing its membership in this form.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -88,6 +88,7 @@ impl Membership {
             placement,
             plain,
             settings,
+            former_names: _,
         } = present.clone();
         let gridlog_protocol::Grid { columns, write_quorum, seated, known_runs, roster: _ } = grid;
         let grid = Grid { columns, write_quorum, seated, known_runs };
@@ -117,6 +118,7 @@ impl Membership {
             placement: self.placement,
             plain: self.plain,
             settings: self.settings,
+            former_names: Default::default(),
         }
     }
 }

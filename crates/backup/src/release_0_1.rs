@@ -125,6 +125,7 @@ impl Membership {
             placement,
             plain,
             settings,
+            former_names: Default::default(),
         }
     }
 }

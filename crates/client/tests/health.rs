@@ -165,6 +165,18 @@ fn acceptors_count_only_while_they_can_vote() {
 }
 
 #[test]
+fn a_voter_counts_only_once_the_leader_has_reached_it() {
+    let mut reports = Reports::new();
+    reports.status("leader-0").leader.as_mut().unwrap().ballot.round = 2;
+    for (acceptor, round) in [("acceptor-0-0", 1), ("acceptor-0-1", 2), ("acceptor-0-2", 2)] {
+        reports.acceptor(acceptor).promised.round = round;
+    }
+    reports.expect(Severity::Warning, &["redundancy_lost the acceptors"]);
+    reports.acceptor("acceptor-0-0").promised.round = 2;
+    reports.expect_all_well();
+}
+
+#[test]
 fn one_acceptors_full_disk_is_critical_although_the_others_take_the_writes() {
     let mut reports = Reports::new();
     reports.acceptor("acceptor-0-0").is_disk_full = true;

@@ -181,6 +181,7 @@ impl File {
             placement,
             plain: self.plain,
             settings: self.first_settings,
+            former_names: Default::default(),
             nodes,
         };
         first.check().map_err(|unsound| unsound.to_string())?;

@@ -134,6 +134,7 @@ impl Layout {
             placement: Placement::even(self.shards.unwrap_or(1)),
             plain: self.plain,
             settings: Default::default(),
+            former_names: Default::default(),
         };
         membership.check()?;
         Ok(membership)

@@ -51,6 +51,7 @@ fn run(log: &[(Slot, Value)], index: usize, count: usize) -> Lane<Store> {
         placement: Placement::even(1),
         plain: false,
         settings: Default::default(),
+        former_names: Default::default(),
     };
     let config = LaneConfig { me: ME, shard: SHARD, index, count };
     let (mut lane, mut out) =

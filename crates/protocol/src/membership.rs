@@ -79,6 +79,9 @@ pub struct Membership {
     /// Plain MultiPaxos: every client is sent to the leader's node.
     pub plain: bool,
     pub settings: ClusterSettings,
+    /// The names of the nodes that have been removed. A key with such a name is not taken for that
+    /// of a member from a later epoch. Filled in by the leader.
+    pub former_names: BTreeSet<String>,
 }
 
 /// Why a membership could not work.
@@ -163,6 +166,14 @@ impl Membership {
 
     pub fn id_of(&self, name: &str) -> Option<NodeId> {
         self.nodes.iter().find(|(_, node)| node.name == name).map(|(&id, _)| id)
+    }
+
+    /// The names that have been members' by now, and are not in `next`.
+    pub fn names_missing_from(&self, next: &Membership) -> BTreeSet<String> {
+        let present = self.nodes.values().map(|node| &node.name);
+        let mut names: BTreeSet<_> = present.chain(&self.former_names).cloned().collect();
+        next.nodes.values().for_each(|node| _ = names.remove(&node.name));
+        names
     }
 
     /// Checks what every role takes for granted.

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Ballot, Grid, NodeId};
+use crate::{Ballot, Epoch, Grid, NodeId};
 
 /// The name of the incarnation that holds each seat.
 ///
@@ -37,6 +37,12 @@ impl Roster {
 
     pub fn merge(&mut self, other: &Roster) {
         other.0.iter().for_each(|(&acceptor, &name)| self.enter(acceptor, name));
+    }
+
+    /// The same for only those names of `other` that were given in `epoch`.
+    pub fn merge_from_epoch(&mut self, other: &Roster, epoch: Epoch) {
+        let given = other.0.iter().filter(|(_, name)| name.epoch == epoch);
+        given.for_each(|(&acceptor, &name)| self.enter(acceptor, name));
     }
 
     pub fn names(&self) -> impl Iterator<Item = Ballot> + '_ {

@@ -26,6 +26,7 @@ pub fn proxies(count: u32) -> Context {
         placement: Placement::even(1),
         plain: false,
         settings: Default::default(),
+        former_names: Default::default(),
     };
     Context::new(NodeId(count + 1), Arc::new(membership), Settings::default(), 1)
 }

@@ -255,6 +255,7 @@ pub fn unstaffed(shards: u16, write_quorum: usize, plain: bool) -> Membership {
         placement: Placement::even(shards),
         plain,
         settings: Default::default(),
+        former_names: Default::default(),
     }
 }
 

@@ -81,6 +81,7 @@ fn a_cached_membership_comes_back_unless_it_is_damaged() {
         placement: Placement::even(3),
         plain: false,
         settings: Default::default(),
+        former_names: Default::default(),
     };
     dir.cache_membership(&membership).unwrap();
     assert_eq!(dir.cached_membership().unwrap(), Some(membership));

@@ -51,6 +51,7 @@ fn membership(shards: u16) -> Membership {
         placement: Placement::even(shards),
         plain: false,
         settings: ClusterSettings { session_ttl_ms: SESSION_TTL_MS, ..ClusterSettings::default() },
+        former_names: Default::default(),
     }
 }
 

@@ -67,6 +67,7 @@ pub fn membership(shards: u16) -> Membership {
         placement: Placement::even(shards),
         plain: false,
         settings: ClusterSettings { session_ttl_ms: SESSION_TTL_MS, ..ClusterSettings::INITIAL },
+        former_names: Default::default(),
     }
 }
 

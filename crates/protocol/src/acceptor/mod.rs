@@ -46,6 +46,10 @@ pub(crate) struct Acceptor {
     enrolment: Option<Enrolment>,
     /// The rosters of all the ballots that this disk has promised, merged.
     roster: Roster,
+    /// The latest name that a candidate has found for its seat.
+    probed_name: Option<Ballot>,
+    /// See [`Report::vouched_through`].
+    vouched_through: Option<Ballot>,
     /// The highest ballot in which it has been asked to vote.
     offered: Ballot,
     ledger: Ledger,
@@ -76,6 +80,8 @@ impl Acceptor {
             standing: if disk.whole { standing_of_whole_disk(cx) } else { Standing::Lost },
             enrolment: None,
             roster: disk.roster.clone(),
+            probed_name: None,
+            vouched_through: None,
             offered: Ballot::default(),
             format: disk.format,
             history: disk.history.clone(),
@@ -120,9 +126,15 @@ impl Acceptor {
             ToAcceptor::Ping { sent } => self.on_ping(from, sent, cx),
             ToAcceptor::Probe { .. } | ToAcceptor::Prepare { .. }
                 if cx.has_heard_of_later_epoch() => {}
-            ToAcceptor::Probe { ticket } => self.on_probe(from, ticket, cx),
-            ToAcceptor::Prepare { ballot, incarnation, promised, history, roster } => {
+            ToAcceptor::Probe { ticket, name } => {
+                self.probed_name = self.probed_name.max(name);
+                self.on_probe(from, ticket, cx);
+            }
+            ToAcceptor::Prepare { ballot, incarnation, promised, standing, history, roster } => {
                 self.learn_history(&history, cx);
+                if (incarnation, standing) == (cx.incarnation, Standing::Vouched) {
+                    self.extend_vouch(&roster, cx);
+                }
                 self.on_prepare(from, ballot, (incarnation, promised), &roster, cx);
             }
             ToAcceptor::Enrol { ballot, roster, committed } => {
@@ -210,6 +222,7 @@ impl Acceptor {
             incarnation: cx.incarnation,
             name: self.name(),
             standing: self.standing,
+            vouched_through: self.vouched_through,
             format: self.format,
             holds_log: self.log().is_some(),
             holds_change: self.may_have_retired(cx),
@@ -373,12 +386,17 @@ impl Acceptor {
         self.ledger.record(Record::Membership(cx.membership.clone()));
     }
 
-    /// An operator's word that the disk was not rolled back.
-    pub fn vouch(&mut self) -> Result<(), String> {
+    /// An operator's word that the disk lacks nothing that its seat has voted for so far.
+    pub fn vouch(&mut self, cx: &Context) -> Result<(), String> {
         match self.standing {
             Standing::Lost => return Err("its disk is empty or damaged; it must catch up".into()),
-            Standing::Restarted => self.standing = Standing::Vouched,
-            Standing::Voter | Standing::Vouched => {}
+            Standing::Voter => {}
+            // With `trust_disks`, the word holds for all time.
+            Standing::Vouched if self.vouched_through.is_none() => {}
+            Standing::Restarted | Standing::Vouched => {
+                self.standing = Standing::Vouched;
+                self.vouched_through = Some(self.latest_name_of_seat(cx));
+            }
         }
         Ok(())
     }

@@ -189,7 +189,7 @@ impl<R: ReplicaRole> Host<R> {
                 return leader.reconfigure(next, (conn, tag), &mut self.cx);
             }
             (Admin::Reconfigure(_), None, _) => Err("this node is not a leader".into()),
-            (Admin::Vouch, _, Some(acceptor)) => acceptor.vouch(),
+            (Admin::Vouch, _, Some(acceptor)) => acceptor.vouch(&self.cx),
             (Admin::Vouch, _, None) => Err("this node is not an acceptor".into()),
         };
         self.cx.answer(conn, &Response::Done { tag, outcome });

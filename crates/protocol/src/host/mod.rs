@@ -145,7 +145,8 @@ impl<R: ReplicaRole> Host<R> {
         let is_sidecar = sender.is_some();
         if envelope.epoch > own_epoch {
             self.gossip.on_unconfirmed_epoch(envelope.epoch, cx);
-            // The epochs of another log say nothing of this one's.
+            // The epochs of another log say nothing of this one's. Nor do those of a removed
+            // node's key, whose messages [`Trust::take`] has left with no log.
             if envelope.log.is_some() && envelope.log == cx.log {
                 cx.dispute_epoch();
             }

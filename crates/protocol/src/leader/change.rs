@@ -200,6 +200,7 @@ impl Change {
         let mut next = Membership {
             log: cx.log,
             since: term.committed().next(),
+            former_names: cx.membership.names_missing_from(&self.next),
             ..Membership::clone(&self.next)
         };
         let (mut seated, mut known_runs) =
@@ -239,6 +240,7 @@ impl Change {
         asked.grid.seated = membership.grid.seated.clone();
         asked.grid.known_runs = membership.grid.known_runs.clone();
         asked.grid.roster = membership.grid.roster.clone();
+        asked.former_names = membership.former_names.clone();
         asked == *membership
     }
 

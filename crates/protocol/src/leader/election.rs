@@ -18,7 +18,7 @@ pub(super) struct Probe {
     resend: Time,
     /// No run counts as a voter here unless `roster` lists it.
     reports: BTreeMap<NodeId, Report>,
-    /// The membership's roster, merged with all that have been reported.
+    /// The membership's roster, merged with all the names of this epoch that have been reported.
     roster: Roster,
     /// When to stop waiting for stragglers, once there is a quorum.
     settles: Option<Time>,
@@ -52,16 +52,30 @@ impl Probe {
         (adds_empty_disk && !self.is_repeat).then(|| Probe { is_repeat: true, ..Probe::new(cx) })
     }
 
-    pub fn on_report(&mut self, from: NodeId, ticket: Ticket, report: Report, roster: &Roster) {
+    pub fn on_report(
+        &mut self,
+        from: NodeId,
+        ticket: Ticket,
+        report: Report,
+        roster: &Roster,
+        cx: &Context,
+    ) {
         if ticket != self.ticket {
             self.has_heard_late = true;
             return;
         }
         self.reports.insert(from, report);
-        self.roster.merge(roster);
+        // The membership alone says who entered this epoch. A higher name from the last one was given
+        // after the change was proposed, and its run lacks what the listed run has voted for since.
+        self.roster.merge_from_epoch(roster, cx.membership.epoch);
         // A run that has been replaced lacks its successor's votes, just as an old disk does.
         for (&acceptor, report) in &mut self.reports {
-            if report.standing == Standing::Voter && !self.roster.lists(acceptor, report.name) {
+            let is_replaced = match (report.standing, report.vouched_through) {
+                (Standing::Voter, _) => !self.roster.lists(acceptor, report.name),
+                (Standing::Vouched, Some(name)) => self.roster.name_of(acceptor) > Some(name),
+                _ => false,
+            };
+            if is_replaced {
                 report.standing = Standing::Restarted;
             }
         }
@@ -90,8 +104,10 @@ impl Probe {
         let membership = cx.membership.clone();
         let grid = &membership.grid;
         if cx.every(&mut self.resend, timeouts::request_resend(cx)) {
-            let probe = Message::Acceptor(ToAcceptor::Probe { ticket: self.ticket });
-            grid.acceptors().for_each(|node| cx.send(node, probe.clone()));
+            for node in grid.acceptors() {
+                let (ticket, name) = (self.ticket, self.roster.name_of(node));
+                cx.send(node, Message::Acceptor(ToAcceptor::Probe { ticket, name }));
+            }
         }
         if !self.has_quorum(cx) || self.finds_log_gone(cx) || self.may_revive_grid(cx) {
             return false;
@@ -297,10 +313,16 @@ impl Campaign {
         if cx.every(&mut self.resend, timeouts::request_resend(cx)) {
             let Roll { ballot, roster, reports, promised } = &self.roll;
             for (&node, report) in reports.iter().filter(|(node, _)| !promised.contains_key(node)) {
-                let Report { incarnation, promised, .. } = *report;
+                let Report { incarnation, promised, standing, .. } = *report;
                 let (ballot, history, roster) = (*ballot, history.clone(), roster.clone());
-                let prepare =
-                    ToAcceptor::Prepare { ballot, incarnation, promised, history, roster };
+                let prepare = ToAcceptor::Prepare {
+                    ballot,
+                    incarnation,
+                    promised,
+                    standing,
+                    history,
+                    roster,
+                };
                 cx.send(node, Message::Acceptor(prepare));
             }
         }

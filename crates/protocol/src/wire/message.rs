@@ -250,6 +250,9 @@ pub struct Report {
     /// The name of this incarnation in the [`Roster`], if it has one.
     pub name: Option<Ballot>,
     pub standing: Standing,
+    /// The latest name of its seat that an operator's word covers. The word says nothing of a process
+    /// that is named later. This is not set with `trust_disks`, which is a word for all time.
+    pub vouched_through: Option<Ballot>,
     /// Set if its disk was formatted, and it has not caught up since.
     pub format: Option<FormatId>,
     /// Whether it has the ID of the log in its vote log.
@@ -302,13 +305,15 @@ pub enum ToProxy {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, EnumDiscriminants)]
 #[strum_discriminants(name(ToAcceptorKind), derive(Deserialize), vis(pub(super)))]
 pub enum ToAcceptor {
-    /// From a would-be leader. It changes nothing.
-    Probe { ticket: Ticket },
+    /// From a would-be leader. It changes nothing. `name` is the latest that it knows for this seat.
+    Probe { ticket: Ticket, name: Option<Ballot> },
     /// From a would-be leader: promise, if you are still as you reported.
     Prepare {
         ballot: Ballot,
         incarnation: Incarnation,
         promised: Ballot,
+        /// How the candidate counts this incarnation.
+        standing: Standing,
         history: DiskHistory,
         roster: Roster,
     },

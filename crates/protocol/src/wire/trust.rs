@@ -21,6 +21,8 @@ pub enum Trust {
     Sidecar,
     /// The ID is no member's. Any node's key can claim it, so only its epoch is of interest.
     Outsider,
+    /// An outsider whose certificate is that of a node which has been removed.
+    Removed,
     /// The ID is the receiver's own, or belongs to another name than the certificate's.
     Impostor,
 }
@@ -32,6 +34,9 @@ impl Trust {
     pub fn of(from: NodeId, name: Option<&str>, me: NodeId, membership: &Membership) -> Trust {
         match membership.nodes.get(&from) {
             _ if from == me => Trust::Impostor,
+            None if name.is_some_and(|name| membership.former_names.contains(name)) => {
+                Trust::Removed
+            }
             None => Trust::Outsider,
             Some(member) if name.is_some_and(|name| name != member.name) => Trust::Impostor,
             Some(member) if member.is_trusted() => Trust::Server,
@@ -39,17 +44,26 @@ impl Trust {
         }
     }
 
+    /// Whether the ID is no member's.
+    pub fn is_outsider(self) -> bool {
+        matches!(self, Trust::Outsider | Trust::Removed)
+    }
+
     /// Takes the next message off `frame`, as far as such a sender may send it.
     ///
-    /// An outsider's frame becomes one [`Message::Hello`]. `None` is a message that was refused. The
-    /// rest of its frame goes with it, since only decoding finds where a message ends.
+    /// An outsider's frame becomes one [`Message::Hello`]. That of a removed node names no log, so
+    /// its epoch holds up this log's elections only for a while, whichever ID it claims.
+    ///
+    /// `None` is a message that was refused. The rest of its frame goes with it, since only decoding
+    /// finds where a message ends.
     #[inline]
     pub fn take(self, frame: &mut &[u8]) -> Result<Option<Envelope>, Malformed> {
         match self {
             Trust::Server => codec::take(frame).map(Some),
             Trust::Sidecar if is_sidecars_kind(frame)? => codec::take(frame).map(Some),
-            Trust::Outsider => {
-                let (log, epoch) = codec::take(&mut std::mem::take(frame))?;
+            Trust::Outsider | Trust::Removed => {
+                let (log, epoch): (Option<_>, _) = codec::take(&mut std::mem::take(frame))?;
+                let log = log.filter(|_| self == Trust::Outsider);
                 Ok(Some(Envelope { log, epoch, message: Message::Hello }))
             }
             Trust::Sidecar | Trust::Impostor => {

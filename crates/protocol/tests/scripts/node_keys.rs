@@ -148,6 +148,32 @@ fn an_unconfirmed_claim_of_a_later_epoch_holds_up_an_election_only_for_a_while()
 }
 
 #[test]
+fn a_removed_nodes_key_holds_up_the_recovery_from_a_power_cut_only_for_a_while() {
+    for claims_new_id in [false, true] {
+        let mut c = without_b2();
+        // A name stays a former one through later changes.
+        c.reconfigure(|next| next.settings.session_ttl_ms = 5000).unwrap();
+        c.commit("x");
+        let (from, log) = (if claims_new_id { NodeId(999) } else { c.id("b2") }, c.log_id("a1"));
+        let frame = codec::encode(&Envelope { log, epoch: Epoch(3), message: Message::Hello });
+        let restarted = ["a1", "a2", "a3", "l1", "l2"];
+        restarted.into_iter().for_each(|node| c.start(node));
+        for second in 0..6 {
+            assert!(!c.is_voter("a1"), "the claim was ignored after {second} s");
+            for _ in 0..22 {
+                for node in restarted {
+                    let host = c.host(node);
+                    let hello = host.trust_in(from, Some("b2")).take(&mut &frame[..]);
+                    host.on_message(from, hello.unwrap().expect("its epoch is of interest"));
+                }
+                c.run_ms(50);
+            }
+        }
+        assert!(c.is_voter("a1"), "the acceptors still wait");
+    }
+}
+
+#[test]
 fn neither_a_sidecar_nor_a_removed_node_can_fetch_the_log() {
     let (asker, slots) = (Role::Replica, vec![Slot(1)]);
     let fetch = ToAcceptor::Fetch { asker, ticket: Ticket(1), slots, shard: None };

@@ -453,3 +453,92 @@ fn an_old_process_does_not_help_to_lead_a_node_out_of_its_log() {
         assert_eq!(c.log_id("p1").is_some(), is_replaced);
     }
 }
+
+/// The entry lists the old process, since it was proposed before the new one was named. So the old
+/// one holds the seat in the next epoch, although the peers' disks have a higher name for it.
+#[test]
+fn a_process_that_was_named_while_a_change_was_chosen_does_not_return_by_skipping_that_epoch() {
+    let mut c = after_one_write(Shape { spares: 1, ..MAJORITY });
+    c.crash("l2");
+    let mut next = Membership { epoch: Epoch(1), ..Membership::clone(&c.host("l1").cx.membership) };
+    seat_a4(&mut next);
+    let (operator, order) = (c.connect("l1", 0), Admin::Reconfigure(next.into()));
+    c.request(operator, |tag| Request::Admin { tag, order: order.clone() });
+    c.hold("a4 > l Inherited");
+    c.run_ms(5);
+    c.heal();
+    c.hold("a > p Accepted");
+    c.release("a4 > l Inherited");
+    c.run_until("a2 votes for the change", |c| {
+        c.node("a2").disk.votes.values().any(|vote| vote.value.membership().is_some())
+    });
+    c.start("l1");
+    replace(&mut c, &["a1"], empty);
+
+    c.heal();
+    c.isolate("o,a1");
+    c.lose("l > a2 Probe");
+    c.run_until("the change is made", |c| c.host("a4").cx.membership.epoch == Epoch(1));
+    c.heal();
+    c.isolate("a1,a2");
+    c.run_ms(1000);
+    let (_, vote) = c.propose("new");
+    c.value_at("r1", vote.slot);
+    c.run_ms(500);
+
+    c.crash("o1");
+    c.heal();
+    c.isolate("a1");
+    c.start("l1");
+    c.reconfigure(|next| next.settings.session_ttl_ms = 5000).unwrap();
+    assert_eq!(c.host("a1").cx.membership.epoch, Epoch(0));
+    let entry = c.host("l1").cx.membership.clone();
+    c.inject("l1", "a1", Message::Membership(entry));
+    assert!(!c.is_voter("a1"), "it votes without the write that its seat helped to choose");
+    c.heal();
+    c.run_until("it votes again", |c| c.is_voter("a1"));
+    assert_eq!(c.node("a1").disk.votes[&vote.slot].value, vote.value);
+}
+
+#[test]
+fn a_vouched_process_is_not_believed_once_another_has_taken_its_seat() {
+    let mut c = after_one_write(MAJORITY);
+    c.isolate("a1");
+    c.start("a1");
+    c.order("a1", Admin::Vouch).unwrap();
+    c.heal();
+    replace(&mut c, &["a1"], empty);
+    split_and_write(&mut c, "o1,a3", "a1,a2");
+    assert_the_old_side_does_nothing(c);
+}
+
+#[test]
+fn an_operator_can_vouch_for_a_disk_that_missed_the_election_that_named_its_last_process() {
+    let mut c = after_one_write(MAJORITY);
+    c.lose("l > a1 Prepare");
+    c.start("a1");
+    c.next("l > a1 Prepare");
+    c.run_ms(10);
+    c.crash("a2");
+    c.start("a1");
+    c.heal();
+    c.run_ms(2000);
+    assert!(!c.is_voter("a1"));
+    c.order("a1", Admin::Vouch).unwrap();
+    c.run_until("it votes", |c| c.is_voter("a1"));
+    c.commit("new");
+}
+
+#[test]
+fn an_election_that_stops_half_way_does_not_undo_an_operators_word() {
+    let mut c = after_one_write(MAJORITY);
+    c.crash("a2");
+    c.start("a1");
+    c.run_ms(1000);
+    c.lose("l > a Admit");
+    c.order("a1", Admin::Vouch).unwrap();
+    c.next("l > a1 Admit");
+    c.heal();
+    c.run_until("it votes", |c| c.is_voter("a1"));
+    c.commit("new");
+}

@@ -44,6 +44,7 @@ pub fn membership(replicas: u32) -> Membership {
         placement: Placement::even(1),
         plain: false,
         settings: ClusterSettings { session_ttl_ms: 24 * 3_600_000, ..ClusterSettings::INITIAL },
+        former_names: Default::default(),
     }
 }
 

@@ -56,6 +56,7 @@ fn membership(since: u64) -> Record {
         placement: Placement::even(1),
         plain: false,
         settings: Default::default(),
+        former_names: Default::default(),
     };
     Record::Membership(membership.into())
 }

@@ -124,7 +124,7 @@ impl Endpoint {
         let connection = &mut self.connections[key];
         // Nobody is banned: a member that this node has yet to hear of calls again.
         if let Party::Node(id) = connection.party
-            && handler.trust_in(id.node, connection.name.as_deref()) == Trust::Outsider
+            && handler.trust_in(id.node, connection.name.as_deref()).is_outsider()
             && !connection.charge_outsider(count, self.now)
         {
             return Err(Hangup::NotAMember);

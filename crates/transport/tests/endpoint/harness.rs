@@ -160,6 +160,7 @@ pub fn membership_of(peer: NodeId, address: impl ToString) -> Membership {
         placement: Placement::even(1),
         plain: false,
         settings: Default::default(),
+        former_names: Default::default(),
     }
 }
 

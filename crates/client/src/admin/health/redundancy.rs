@@ -42,7 +42,12 @@ fn stateless(survey: &Survey, role: Role, subject: &str) -> Option<Finding> {
 fn acceptors(survey: &Survey) -> Option<Finding> {
     let grid = &survey.membership.grid;
     let acceptor = |node| survey.nodes.get(&node)?.status.as_ref().ok()?.acceptor.as_ref();
-    let reads = |node| acceptor(node).is_some_and(|it| it.standing == Standing::Voter);
+    // A voter that the leader has not reached counts in no quorum of its ballot.
+    let leader = survey.leader().and_then(|node| survey.nodes[&node].status.as_ref().ok());
+    let ballot = leader.and_then(|it| it.leader.as_ref()).map(|it| it.ballot).unwrap_or_default();
+    let reads = |node| {
+        acceptor(node).is_some_and(|it| it.standing == Standing::Voter && it.promised >= ballot)
+    };
     let writes = |node| reads(node) && acceptor(node).is_some_and(|it| !it.is_disk_full);
     let as_laid_out = failures_to_stop(grid, |_| true, |_| true);
     let (kind, consequence) = match failures_to_stop(grid, reads, writes) {

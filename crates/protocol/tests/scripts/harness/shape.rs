@@ -78,6 +78,7 @@ impl Shape {
             placement: Placement::even(self.shards),
             plain: false,
             settings: Default::default(),
+            former_names: Default::default(),
         }
     }
 }
