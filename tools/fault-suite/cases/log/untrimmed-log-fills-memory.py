@@ -3,7 +3,6 @@ gives it.
 
 One replica of two is down. Small writes that are hardly batched fill about 5,000 slots a second.
 The run ends when the acceptor passes its bound, refuses further writes, or has seen enough slots.
-A machine that is too slow for that can still show the bug by the rate of growth, but cannot pass.
 With CONTROL=1 both replicas stay up.
 """
 
@@ -39,7 +38,7 @@ def scenario():
         cluster.spawn(
             "bench", "--workload", workload_file(cluster, WORKLOAD), "--rate", "12000", "--seconds", str(SECONDS)
         )
-        end, empty = time.monotonic() + SECONDS, resident_mib(cluster.running["acceptor-0-0"].pid)
+        end = time.monotonic() + SECONDS
         while True:
             time.sleep(3)
             mib = need(resident_mib(cluster.running["acceptor-0-0"].pid), "the acceptor died")
@@ -50,11 +49,7 @@ def scenario():
                     f"with {acceptor['votes']} untrimmed votes an acceptor is resident in {mib} MiB, and writes "
                     f"are {'refused' if is_refusing else 'still accepted'}"
                 )
-            if time.monotonic() > end:
-                projected = empty + (mib - empty) * ENOUGH_SLOTS // acceptor["watermark"]
-                saw = f"an acceptor grew from {empty} to {mib} MiB in {acceptor['watermark']} slots"
-                need(projected > BOUND_MIB, f"this machine fills slots too slowly: {saw}")
-                return True, f"{saw}, which would make {projected} MiB in {ENOUGH_SLOTS}"
+            need(time.monotonic() < end, "this machine fills slots too slowly")
 
 
 main(scenario)
