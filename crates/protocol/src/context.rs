@@ -11,6 +11,7 @@ use strum::{EnumCount, VariantArray};
 
 use crate::disk::DiskJob;
 use crate::latency::{Histogram, STALL, Stage, Stalls};
+use crate::marks::Marks;
 use crate::wire::frontend::Response;
 use crate::wire::message::{Envelope, Message, ToLeader};
 use crate::wire::planner::PlannerStatus;
@@ -74,6 +75,7 @@ pub struct Context {
     pub(crate) answered_bytes: usize,
     /// A moving average.
     pub(crate) round_trip: Duration,
+    pub(crate) marks: Marks,
     wake: Time,
     tickets: u64,
     counts: [u64; Note::COUNT],
@@ -107,6 +109,7 @@ impl Context {
             disputed_epoch: None,
             answered_bytes: 0,
             round_trip: Duration::ZERO,
+            marks: Marks::default(),
             wake: Time::NEVER,
             counts: [0; Note::COUNT],
             latencies: Default::default(),
@@ -120,6 +123,9 @@ impl Context {
             "no node would take this from a sidecar: {message:?}"
         );
         self.note(Note::MessagesSent);
+        if message.is_bulky() && !matches!(message, Message::MarkReceipt { .. }) {
+            self.marks.on_work_sent(to);
+        }
         // A replica may speak in another log than its node's, where the node's epoch means nothing.
         let is_foreign = self.membership.log.is_some_and(|log| Some(log) != self.log);
         let epoch = if is_foreign { Epoch::default() } else { self.membership.epoch };

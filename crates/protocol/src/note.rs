@@ -37,6 +37,8 @@ pub enum Note {
     SlotsChosen,
     SlotsRelayed,
     ColumnsSkipped,
+    /// Times that a link began to lose or delay large messages while it carried pings.
+    LinksLagged,
     PayloadsRequeued,
     // Acceptor
     VotesCast,

@@ -38,6 +38,11 @@ impl Settings {
         (self.quantum / price::RECORD_BYTE).max(2)
     }
 
+    /// A longer message is not repeated while a copy may be on the link. By default it is 16 KiB.
+    pub fn large_message_bytes(&self) -> usize {
+        self.quantum_bytes() / 5
+    }
+
     /// How many bytes of resends a batcher or a replica may save up for.
     pub fn resend_burst_bytes(&self) -> usize {
         self.quantum_bytes() * 8

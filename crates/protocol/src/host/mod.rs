@@ -204,6 +204,8 @@ impl<R: ReplicaRole> Host<R> {
                 cx.send(from, Message::Replica(ToReplica::Receipt(receipt)))
             }
             Message::AskEcho { asker, sent } => cx.send(from, echo(asker, sent)?),
+            Message::Mark { mark, padding } => cx.on_mark(from, mark, padding),
+            Message::MarkReceipt { mark, .. } => cx.on_mark_receipt(from, mark),
             Message::Found(asker, found) => self.on_found(from, asker, found)?,
             Message::Membership(_) | Message::Hello | Message::Log(_) => {}
         }
@@ -232,6 +234,7 @@ impl<R: ReplicaRole> Host<R> {
         tracing::info!(epoch = %membership.epoch, "the membership has changed");
         cx.note(Note::MembershipsLearned);
         cx.membership = membership.clone();
+        cx.marks.on_membership(&membership);
         cx.effects.push(Effect::Membership(membership));
         self.gossip.on_membership();
         self.duplicates = Duplicates::new(cx);

@@ -371,5 +371,5 @@ impl Leader {
 }
 
 fn all_proxies(cx: &Context) -> Pool {
-    Pool::new(cx.membership.with_role(Role::Proxy), 1, cx).setting_patience()
+    Pool::new(cx.membership.with_role(Role::Proxy), 1, cx).setting_patience().for_small_messages()
 }

@@ -1,4 +1,5 @@
-//! Choosing among peers that could all do the same job, by how promptly they answer pings.
+//! Choosing among peers that could all do the same job, by how promptly they answer pings and
+//! by whether their work [gets through](crate::marks).
 //!
 //! Peers are judged against each other, not against a limit, so a cluster that is slow all over
 //! carries on, while one slow node loses its work to the rest.
@@ -9,6 +10,7 @@
 //!
 //! A peer's *distance* is the part of its delay that links cause: the round trip to it, and what it
 //! reports of its own links onwards. Load does not change it, so it tells a slow or cut link from a queue.
+//! A link that loses or delays large messages adds its *lag* to both the distance and the delay.
 
 mod average;
 #[cfg(test)]
@@ -61,6 +63,8 @@ struct Peer {
     silent_since: Option<Time>,
     link_down: bool,
     is_remote: bool,
+    /// Whether the work that this pool gives it travels in bulky messages.
+    gets_bulk: bool,
     /// Whether it has answered anything since the last ping.
     has_answered: bool,
     /// Of all its samples.
@@ -86,9 +90,16 @@ impl Pool {
         }
     }
 
-    /// For a role that pings every acceptor.
+    /// For a role that pings every acceptor, and sends them nothing large.
     pub fn of_acceptors(asker: Role, cx: &Context) -> Pool {
         Pool::new(cx.membership.grid.acceptors(), cx.membership.with_role(asker).count(), cx)
+            .for_small_messages()
+    }
+
+    /// Makes it disregard what becomes of the large messages of this node's other roles.
+    pub fn for_small_messages(mut self) -> Pool {
+        self.peers.iter_mut().for_each(|peer| peer.gets_bulk = false);
+        self
     }
 
     /// Makes these peers the node's measure of how slow the whole cluster is.
@@ -191,6 +202,9 @@ impl Pool {
         peer.is_remote = from != cx.me;
         peer.silent_since = (sent < self.last_ping).then_some(self.last_ping);
         peer.link_down = false;
+        if peer.gets_bulk {
+            cx.watch_link(from, sent);
+        }
 
         // The pongs that one pause held back come together, and are evidence of one slow moment.
         let is_news = !std::mem::replace(&mut peer.has_answered, true);
@@ -387,6 +401,7 @@ impl Peer {
             round_trips: None,
             onward: Duration::ZERO,
             is_remote: false,
+            gets_bulk: true,
             finished_before: Time::default(),
             silent_since: None,
             link_down: false,
@@ -409,7 +424,11 @@ impl Peer {
             return DOWN;
         }
         // The better of two samples, so that one hiccup moves no traffic.
-        self.silence(cx).max(self.samples[0].min(self.samples[1])).max(self.onward)
+        self.silence(cx).max(self.samples[0].min(self.samples[1])).max(self.onward) + self.lag(cx)
+    }
+
+    fn lag(&self, cx: &Context) -> Duration {
+        if self.gets_bulk { cx.lag(self.id) } else { Duration::ZERO }
     }
 
     fn distance(&self, cx: &Context) -> Duration {
@@ -418,7 +437,7 @@ impl Peer {
 
     fn link(&self, cx: &Context) -> Duration {
         let [last, before] = self.round_trips.unwrap_or_default();
-        if self.is_down(cx) { OUT_OF_REACH } else { last.min(before) }
+        if self.is_down(cx) { OUT_OF_REACH } else { last.min(before) + self.lag(cx) }
     }
 }
 

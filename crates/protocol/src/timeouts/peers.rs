@@ -45,6 +45,27 @@ pub(crate) fn near(cx: &Context) -> Duration {
     cx.settings.patience / 4 + cx.round_trip * 2
 }
 
+/// A link lags once pings have overtaken a mark by this much. A connection that has been idle needs
+/// several round trips for a large message.
+pub(crate) fn longest_mark_delay(round_trip: Duration, cx: &Context) -> Duration {
+    cx.patience() + round_trip * 8
+}
+
+/// How much further away a peer counts while its link lags.
+pub(crate) fn lag_penalty(cx: &Context) -> Duration {
+    cx.patience() * 10
+}
+
+/// How long a node waits for a trial of a link after a late mark, or after a trial that failed.
+pub(crate) fn link_trial_pause(cx: &Context) -> Duration {
+    cx.patience() * 10
+}
+
+/// How long it takes to forgive a link one of the times that it began to lag.
+pub(crate) fn lag_memory(cx: &Context) -> Duration {
+    cx.settings.patience * 300
+}
+
 /// About how late a replica gets a slot that it must fetch, because its proxy leader cannot reach it.
 pub fn repair_delay(cx: &Context) -> Duration {
     cx.patience() / 2

@@ -19,8 +19,8 @@ use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
 use crate::roster::Roster;
 use crate::{
-    Ballot, ConnId, Cost, Epoch, FormatId, Incarnation, LogId, Membership, NodeId, Principal, Role,
-    ShardId, Slot, Ticket, Time,
+    Ballot, ConnId, Cost, Epoch, FormatId, Incarnation, LogId, Mark, Membership, NodeId, Principal,
+    Role, ShardId, Slot, Ticket, Time,
 };
 
 /// No encoded [`Envelope`] is larger.
@@ -58,6 +58,15 @@ pub enum Message {
         sent: Time,
     },
     Log(LogInquiry),
+    /// Follows bulky messages: send this back. It has `padding` only to try a link that has lagged.
+    Mark {
+        mark: Mark,
+        padding: Bytes,
+    },
+    MarkReceipt {
+        mark: Mark,
+        padding: Bytes,
+    },
 }
 
 /// How a node finds out which log the acceptors are in. These alone pass between logs.
@@ -109,6 +118,8 @@ impl Message {
                 | Message::AskEcho { asker: Role::Batcher, .. }
                 | Message::Log(LogInquiry::Ask { .. })
                 | Message::Hello
+                | Message::Mark { .. }
+                | Message::MarkReceipt { .. }
         )
     }
 
@@ -129,6 +140,7 @@ impl Message {
                 ToReplica::Ping { .. } | ToReplica::Pong { .. } | ToReplica::Echo { .. }
             ),
             Message::Unbatcher(_) | Message::AskReceipt(_) => true,
+            Message::Mark { .. } | Message::MarkReceipt { .. } => true,
             Message::Leader(_) | Message::Membership(_) | Message::Hello => false,
             Message::AskEcho { .. } | Message::Log(_) => false,
         }

@@ -5,7 +5,8 @@ use crate::harness::{Cluster, GRID, MAJORITY, Shape};
 /// What has been said, apart from the pings and reports that go on all the time.
 fn transcript(c: &Cluster) -> String {
     let talk = c.sent("* > *").into_iter();
-    let routine = "* > * Ping,Pong,LeaderPing,ProxyPong,AskEcho,Echo,Hello,Checkpointed";
+    let routine =
+        "* > * Ping,Pong,LeaderPing,ProxyPong,AskEcho,Echo,Mark,MarkReceipt,Hello,Checkpointed";
     let talk = talk.filter(|sent| !sent.matches(routine));
     talk.map(|sent| format!("{} > {} {}\n", sent.from, sent.to, sent.kind)).collect()
 }

@@ -35,6 +35,8 @@ fn a_sidecars_messages_are_decoded() {
         Message::AskEcho { asker: Role::Batcher, sent: Time(1) },
         Message::Log(LogInquiry::Ask { ticket }),
         Message::Hello,
+        Message::Mark { mark: Default::default(), padding: vec![0; 9].into() },
+        Message::MarkReceipt { mark: Default::default(), padding: vec![0; 9].into() },
     ];
     let all: Vec<_> = others.into_iter().chain(with_lists(MAX_LIST_ITEMS)).map(envelope).collect();
     let frame: Vec<u8> = all.iter().flat_map(codec::encode).collect();
