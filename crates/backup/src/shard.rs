@@ -78,13 +78,27 @@ pub(crate) struct Copier<'a, S: Source> {
     /// Every file that has been copied in full. A later checkpoint may include the same files,
     /// which then need not be copied again.
     copied: Vec<FileCopy>,
+    /// The file that was being copied when a step failed.
+    unfinished: Option<Unfinished>,
     parts_put: u64,
+    /// The checkpoint that was tried last, and how many different ones have been.
+    listed: Option<Vec<FileInfo>>,
     checkpoints: u32,
     replica: Option<S::Connection>,
     /// The replicas to read, in order, if they have been chosen beforehand.
     chosen: Option<Vec<NodeId>>,
     replicas_tried: usize,
+    /// Whether anything new has come over the present connection.
+    has_advanced: bool,
     last_progress: Instant,
+}
+
+/// The first `offset` bytes of a file, which are in the stored parts of `copy` and then in `part`.
+struct Unfinished {
+    copy: FileCopy,
+    part: Vec<u8>,
+    hash: Xxh3,
+    offset: u64,
 }
 
 /// Why a step made no progress.
@@ -117,11 +131,14 @@ impl<'a, S: Source> Copier<'a, S> {
             copy: ShardCopy { shard, files: Vec::new(), journal: Vec::new(), state_hash: None },
             through: None,
             copied: Vec::new(),
+            unfinished: None,
             parts_put: 0,
+            listed: None,
             checkpoints: 0,
             replica: None,
             chosen: None,
             replicas_tried: 0,
+            has_advanced: false,
             last_progress: shared.source.reader().now(),
         }
     }
@@ -148,6 +165,7 @@ impl<'a, S: Source> Copier<'a, S> {
                     continue;
                 }
                 Err(Setback::NotYet) => {
+                    self.has_advanced = false;
                     format!("no replica has saved slot {}", self.shared.goal.get())
                 }
                 Err(Setback::Replica(why)) => why,
@@ -159,6 +177,33 @@ impl<'a, S: Source> Copier<'a, S> {
             clock.sleep(PAUSE).await;
         }
         Ok(())
+    }
+
+    /// Stays at the goal until no copier is `behind` it. Another may yet raise the goal, so the
+    /// replica's journal is held meanwhile. Without that, two slow shards could take turns at
+    /// copying a newer checkpoint for ever.
+    pub async fn keep_at_goal(&mut self, behind: &Cell<usize>) -> Result<(), Error> {
+        let (source, clock) = (self.shared.source, self.shared.source.reader());
+        loop {
+            self.reach_goal().await?;
+            behind.set(behind.get() - 1);
+            let mut renewed = clock.now();
+            while behind.get() > 0 && self.is_at_goal() {
+                clock.sleep(PAUSE).await;
+                if clock.now() - renewed >= HOLD_RENEWAL
+                    && let Some(replica) = &mut self.replica
+                {
+                    renewed = clock.now();
+                    if source.ask(replica, Question::Hold { snapshots: false }).await.is_err() {
+                        self.replica = None;
+                    }
+                }
+            }
+            if self.is_at_goal() {
+                return Ok(());
+            }
+            behind.set(behind.get() + 1);
+        }
     }
 
     /// Deletes the parts of abandoned checkpoints, and returns the shard's entry for the manifest.
@@ -200,7 +245,8 @@ impl<'a, S: Source> Copier<'a, S> {
         }
         let bytes = JOURNAL.encode(&values);
         self.shared.progress.inc_length(bytes.len() as u64);
-        let part = self.put(bytes, Question::Between { after: through, through }).await?;
+        self.on_advance();
+        let part = self.put(bytes, Question::Hold { snapshots: false }).await?;
         self.copy.journal.push(part);
         self.through = Some(through.plus(values.len() as u64));
         Ok(())
@@ -209,7 +255,8 @@ impl<'a, S: Source> Copier<'a, S> {
     /// Copies a checkpoint, which replaces the files and journal copied so far. If it fails, the
     /// earlier copy stays valid.
     async fn copy_checkpoint(&mut self, listed: Vec<FileInfo>) -> Result<(), Setback> {
-        self.checkpoints += 1;
+        self.checkpoints +=
+            u32::from(self.listed.replace(listed.clone()).as_ref() != Some(&listed));
         if self.checkpoints > MAX_CHECKPOINTS {
             let why = "its replicas replace their files faster than those can be copied".into();
             return Err(Error::Stalled { shard: self.copy.shard, why }.into());
@@ -225,7 +272,9 @@ impl<'a, S: Source> Copier<'a, S> {
         }
 
         let is_new = |info: &FileInfo| self.copied.iter().all(|file| file.info != *info);
-        let missing: Vec<_> = listed.iter().copied().filter(is_new).collect();
+        let mut missing: Vec<_> = listed.iter().copied().filter(is_new).collect();
+        let unfinished = self.unfinished.as_ref().map(|it| it.copy.info);
+        missing.sort_by_key(|&info| Some(info) != unfinished);
         self.shared.progress.inc_length(missing.iter().map(|file| file.bytes).sum());
         for info in missing {
             let file = self.copy_file(info).await?;
@@ -239,26 +288,46 @@ impl<'a, S: Source> Copier<'a, S> {
         Ok(())
     }
 
+    /// Goes on from where an earlier attempt at the same version of the file stopped.
     async fn copy_file(&mut self, file: FileInfo) -> Result<FileCopy, Setback> {
-        let (mut parts, mut part, mut hash, mut offset) = (Vec::new(), Vec::new(), Xxh3::new(), 0);
-        while offset < file.bytes {
-            let chunk = match self.ask(Question::Chunk { file, offset }).await? {
+        let earlier = self.unfinished.take().filter(|it| it.copy.info == file);
+        let mut it = earlier.unwrap_or_else(|| {
+            let copy = FileCopy { info: file, parts: Vec::new() };
+            Unfinished { copy, part: Vec::new(), hash: Xxh3::new(), offset: 0 }
+        });
+        if let Err(setback) = self.copy_rest(&mut it).await {
+            self.unfinished = Some(it);
+            return Err(setback);
+        }
+        if it.hash.digest() != file.hash {
+            self.ask(Question::Spoiled).await?;
+            self.has_advanced = false;
+            return Err(Setback::Replica("a replica's checkpoint is damaged".into()));
+        }
+        Ok(it.copy)
+    }
+
+    async fn copy_rest(&mut self, it: &mut Unfinished) -> Result<(), Setback> {
+        let file = it.copy.info;
+        while it.offset < file.bytes {
+            let chunk = match self.ask(Question::Chunk { file, offset: it.offset }).await? {
                 Answer::Chunk(chunk) if !chunk.is_empty() => chunk,
                 _ => return Err(Setback::NotYet),
             };
-            hash.update(&chunk);
-            offset += chunk.len() as u64;
-            part.extend_from_slice(&chunk);
-            if part.len() >= PART_BYTES || offset >= file.bytes {
-                let renewal = Question::Chunk { file, offset: file.bytes };
-                parts.push(self.put(std::mem::take(&mut part), renewal).await?);
+            self.on_advance();
+            it.hash.update(&chunk);
+            it.offset += chunk.len() as u64;
+            it.part.extend_from_slice(&chunk);
+            if it.part.len() >= PART_BYTES || it.offset >= file.bytes {
+                let renewal = Question::Hold { snapshots: true };
+                it.copy.parts.push(self.put(std::mem::take(&mut it.part), renewal).await?);
             }
         }
-        if hash.digest() != file.hash {
-            self.ask(Question::Spoiled).await?;
-            return Err(Setback::Replica("a replica's checkpoint is damaged".into()));
-        }
-        Ok(FileCopy { info: file, parts })
+        Ok(())
+    }
+
+    fn on_advance(&mut self) {
+        (self.has_advanced, self.last_progress) = (true, self.shared.source.reader().now());
     }
 
     /// Stores a part. The replica holds its files only while it is asked questions, so meanwhile it
@@ -306,6 +375,8 @@ impl<'a, S: Source> Copier<'a, S> {
     async fn call_next_replica(&mut self) -> Result<S::Connection, admin::Error> {
         let membership = self.shared.source.membership().await?;
         let replicas = self.replicas_to_try(&membership);
+        // One that was delivering is called once more, since it alone has the rest of its file.
+        self.replicas_tried -= usize::from(std::mem::take(&mut self.has_advanced));
         let turn = self.replicas_tried.checked_rem(replicas.len());
         self.replicas_tried += 1;
         let replica = replicas[turn.ok_or(admin::Error::Unreachable)?];

@@ -149,7 +149,8 @@ pub(crate) async fn run_copiers<S: Source>(
     // A copier that gets a file from beyond the goal raises the goal, so the others may have to go
     // on.
     while !copiers.iter().all(Copier::is_at_goal) {
-        try_join_all(copiers.iter_mut().map(Copier::reach_goal)).await?;
+        let behind = &Cell::new(copiers.len());
+        try_join_all(copiers.iter_mut().map(|copier| copier.keep_at_goal(behind))).await?;
     }
     let mut shards = Vec::new();
     for copier in copiers {

@@ -162,11 +162,6 @@ pub(crate) fn fetch_retry(timeouts: u32, cx: &Context) -> Duration {
     cx.patience() / 2 * (timeouts + 1)
 }
 
-/// How long a replica waits for a peer's answer when that peer has already missed this many timeouts.
-pub fn peer_answer_retry(timeouts: u32, cx: &Context) -> Duration {
-    cx.patience() * (2 << timeouts)
-}
-
 /// How long a replica waits to ask the next peer, after one has failed to help it.
 pub fn next_source_pause(cx: &Context) -> Duration {
     cx.patience()
@@ -177,9 +172,10 @@ pub fn unreadable_disk_pause(cx: &Context) -> Duration {
     cx.settings.patience * 50
 }
 
-/// How long a replica waits to copy a checkpoint again, after one did not fit on its disk.
-pub fn full_disk_transfer_pause(cx: &Context) -> Duration {
-    cx.settings.patience * 10
+/// How long a replica waits to copy a checkpoint again, after so many earlier ones did not fit on its
+/// disk either. The longest pause outlasts a hold, so that the peer can make its own checkpoints.
+pub fn full_disk_transfer_pause(earlier: u32, cx: &Context) -> Duration {
+    STATE_TRANSFER_HOLD.lifetime(cx.settings.patience) / 3 * (1 << earlier.min(3))
 }
 
 /// A replica measures its pace of catching up over at least this long, and at most twice as long.

@@ -113,10 +113,12 @@ pub enum Event {
     Replied(Vec<(NodeId, Replies)>),
     Ran(Outcome),
     Saved(Saved),
-    /// The files that the disk lacks, in the order in which to store them.
+    /// The files that the disk lacks, in the order in which to store them. An earlier attempt has left
+    /// `offset` bytes of the first.
     Planned {
         attempt: Ticket,
         files: Vec<FileInfo>,
+        offset: u64,
     },
     Stored {
         attempt: Ticket,

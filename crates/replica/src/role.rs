@@ -88,6 +88,10 @@ pub struct Replica {
     pub(crate) pace: Pace,
     /// How many state transfers it has begun since it was last current.
     pub(crate) transfers: u32,
+    /// How many of those did not fit on its disk.
+    pub(crate) full_disk_transfers: u32,
+    /// How often a source has stalled since then.
+    pub(crate) source_stalls: u32,
     pub(crate) sources_tried: usize,
     /// It has diverged, and the only help that a peer could offer was to replace its files.
     pub(crate) has_declined_transfer: bool,
@@ -152,6 +156,8 @@ impl ReplicaRole for Replica {
             catch_up: None,
             pace: Pace::default(),
             transfers: 0,
+            full_disk_transfers: 0,
+            source_stalls: 0,
             sources_tried: 0,
             has_declined_transfer: false,
             next_catch_up: cx.now,
@@ -264,7 +270,7 @@ impl ReplicaRole for Replica {
             Event::Replied(replies) => self.send_replies(replies, cx),
             Event::Ran(outcome) => self.on_ran(outcome, cx),
             Event::Saved(saved) => self.on_saved(saved, cx),
-            Event::Planned { attempt, files } => self.on_planned(attempt, files),
+            Event::Planned { attempt, files, offset } => self.on_planned(attempt, files, offset),
             Event::Stored { attempt, result } => self.on_stored(attempt, result, cx),
             Event::Migration(report) => self.on_report(report, cx),
             Event::Answered { to, ticket, answer } => {
@@ -286,9 +292,7 @@ impl ReplicaRole for Replica {
     fn on_link_down(&mut self, peer: NodeId, cx: &mut JobContext) {
         self.links.on_link_down(peer);
         self.importer.on_link_down(peer, cx);
-        if self.catch_up.as_ref().is_some_and(|catch_up| catch_up.peer() == peer) {
-            self.give_up_on_source(cx);
-        }
+        self.on_link_to_source_down(peer, cx);
     }
 
     fn poll(&mut self, cx: &mut JobContext) {

@@ -1,6 +1,7 @@
 //! A copier between a model of a replica and a slow store, in simulated time.
 
 use std::cell::Cell;
+use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -14,6 +15,7 @@ use indicatif::ProgressBar;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Copier, LaterFiles, PART_BYTES, Shared};
+use crate::take::run_copiers;
 use crate::{Error, Place, Source};
 
 const LOG: LogId = LogId(1);
@@ -110,4 +112,110 @@ async fn a_replica_holds_its_files_during_a_slow_upload() {
 #[tokio::test(start_paused = true)]
 async fn a_replica_is_let_go_if_an_upload_outlasts_the_timeout() {
     assert!(matches!(copy_with(UPLOAD / 2).await, Err(Error::Stalled { .. })));
+}
+
+const CHUNK_BYTES: u64 = 256 << 10;
+const CHUNKS: u64 = 64;
+
+/// Replicas behind thin links. Each has another version of its shard's only file.
+struct DistantReplicas {
+    clock: BusyReplica,
+    /// A connection breaks after this many questions.
+    questions_per_connection: u32,
+    chunks_sent: Cell<u64>,
+    /// When shard 0, whose file is tiny, was last asked, and the longest that it went unasked.
+    small_shard: Cell<(Instant, Duration)>,
+}
+
+impl Source for DistantReplicas {
+    type Connection = (NodeId, ShardId, u32);
+
+    fn reader(&self) -> &impl Reader {
+        &self.clock
+    }
+
+    async fn membership(&self) -> Result<Arc<Membership>, admin::Error> {
+        Ok(Arc::new(Layout { shards: Some(2), ..Layout::default() }.membership().unwrap()))
+    }
+
+    async fn status(&self, all: &Membership, node: NodeId) -> Result<Status, admin::Error> {
+        self.clock.status(all, node).await
+    }
+
+    async fn connect(
+        &self,
+        all: &Membership,
+        node: NodeId,
+    ) -> Result<Self::Connection, admin::Error> {
+        Ok((node, all.nodes[&node].shard.unwrap(), self.questions_per_connection))
+    }
+
+    async fn ask(
+        &self,
+        (node, shard, left): &mut Self::Connection,
+        question: Question,
+    ) -> Result<Answer, admin::Error> {
+        *left = left.checked_sub(1).ok_or(io::Error::other("the connection has broken"))?;
+        let is_small = *shard == ShardId(0);
+        if is_small {
+            let ((last, longest), now) = (self.small_shard.get(), self.clock.now());
+            self.small_shard.set((now, longest.max(now - last)));
+        }
+        let contents =
+            vec![node.0 as u8; if is_small { 1 } else { (CHUNKS * CHUNK_BYTES) as usize }];
+        Ok(match question {
+            Question::Checkpoint => {
+                let (bytes, hash) = (contents.len() as u64, xxh3_64(&contents));
+                let files = vec![FileInfo { id: FileId::Manifest, slot: Slot(1), bytes, hash }];
+                let (placed_at, floors) = Default::default();
+                Answer::Files { files, chunk_bytes: CHUNK_BYTES as u32, placed_at, floors }
+            }
+            Question::Chunk { file, offset } => {
+                self.clock.sleep(Duration::from_secs(1)).await;
+                self.chunks_sent.set(self.chunks_sent.get() + u64::from(!is_small));
+                Answer::Chunk(
+                    contents[..CHUNK_BYTES.min(file.bytes - offset) as usize].to_vec().into(),
+                )
+            }
+            _ => Answer::Held,
+        })
+    }
+}
+
+/// The backup's timeout is shorter than one part takes to arrive.
+async fn copy_from_afar(questions_per_connection: u32) -> DistantReplicas {
+    let now = tokio::time::Instant::now().into_std();
+    let source = DistantReplicas {
+        clock: BusyReplica { slot: Cell::new(Slot(1)), last_asked: Cell::new(now) },
+        questions_per_connection,
+        chunks_sent: Cell::new(0),
+        small_shard: Cell::new((now, Duration::ZERO)),
+    };
+    let shared = Shared {
+        id: "backup".into(),
+        log: LOG,
+        epoch: Epoch::default(),
+        since: Slot(0),
+        source: &source,
+        place: &Place::in_slow_memory(Duration::ZERO),
+        patience: Duration::from_secs(10),
+        progress: &ProgressBar::hidden(),
+        goal: &Cell::new(Slot(1)),
+        later_files: LaterFiles::RaiseGoal,
+    };
+    run_copiers([0, 1].map(|shard| Copier::new(ShardId(shard), &shared)).into()).await.unwrap();
+    source
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_whose_connections_keep_breaking_fetches_no_chunk_twice() {
+    assert_eq!(copy_from_afar(2).await.chunks_sent.get(), CHUNKS);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_has_been_copied_is_held_until_the_others_have_been() {
+    let source = copy_from_afar(u32::MAX).await;
+    let (last, longest) = source.small_shard.get();
+    let lifetime = STATE_TRANSFER_HOLD.lifetime(Settings::default().patience);
+    assert!(longest.max(source.clock.now() - last) < lifetime);
 }

@@ -40,27 +40,36 @@ impl Line {
     }
 
     pub async fn ask(&mut self, request: &Request<'_>) -> Result<Response<'static>, Error> {
-        frame::append(&codec::encode(request), &mut self.buffer);
-        self.stream.write_all(&self.buffer).await?;
-        self.stream.flush().await?;
-        self.buffer.clear();
-        let mut answer = None;
+        self.send(request).await?;
         loop {
-            if self.stream.read_buf(&mut self.buffer).await? == 0 {
-                return Err(io::Error::other("the node closed the connection").into());
-            }
-            let check = |listener| self.directory.check_listener(listener);
-            self.reader.feed_checked(&self.buffer, check, |frame| {
-                for response in codec::decode_each(frame) {
-                    answer = answer.take().or(owned(response?));
-                }
-                Ok(())
-            })?;
-            self.buffer.clear();
-            if let Some(answer) = answer {
-                return answer;
+            if let Some(answer) = self.read().await? {
+                return Ok(answer);
             }
         }
+    }
+
+    async fn send(&mut self, request: &Request<'_>) -> io::Result<()> {
+        frame::append(&codec::encode(request), &mut self.buffer);
+        self.stream.write_all(&self.buffer).await?;
+        self.buffer.clear();
+        self.stream.flush().await
+    }
+
+    /// Waits for some bytes, and returns the answer if they complete it.
+    async fn read(&mut self) -> Result<Option<Response<'static>>, Error> {
+        if self.stream.read_buf(&mut self.buffer).await? == 0 {
+            return Err(io::Error::other("the node closed the connection").into());
+        }
+        let mut answer = None;
+        let check = |listener| self.directory.check_listener(listener);
+        self.reader.feed_checked(&self.buffer, check, |frame| {
+            for response in codec::decode_each(frame) {
+                answer = answer.take().or(owned(response?));
+            }
+            Ok(())
+        })?;
+        self.buffer.clear();
+        answer.transpose()
     }
 }
 
@@ -68,7 +77,8 @@ impl Line {
 pub struct ReplicaReader(Line);
 
 impl ReplicaReader {
-    /// The replica answers from its disk, which may be busy.
+    /// The replica answers from its disk, which may be busy. This limits a wait in which no byte comes,
+    /// so a large answer may take as long as a thin link needs.
     const PATIENCE: Duration = Duration::from_secs(10);
 
     pub async fn call(
@@ -83,10 +93,15 @@ impl ReplicaReader {
 
     pub async fn ask(&mut self, question: Question) -> Result<Answer, Error> {
         let request = Request::Admin { tag: Tag(0), order: Admin::AskReplica(question) };
-        let answered = tokio::time::timeout(ReplicaReader::PATIENCE, self.0.ask(&request)).await;
-        match answered.map_err(|_| Error::TimedOut)?? {
-            Response::ReplicaAnswer { answer, .. } => Ok(answer),
-            _ => Err(Error::Unexpected),
+        let sent = tokio::time::timeout(ReplicaReader::PATIENCE, self.0.send(&request)).await;
+        sent.map_err(|_| Error::TimedOut)??;
+        loop {
+            let read = tokio::time::timeout(ReplicaReader::PATIENCE, self.0.read()).await;
+            match read.map_err(|_| Error::TimedOut)?? {
+                Some(Response::ReplicaAnswer { answer, .. }) => return Ok(answer),
+                Some(_) => return Err(Error::Unexpected),
+                None => {}
+            }
         }
     }
 }

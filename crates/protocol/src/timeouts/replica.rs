@@ -2,7 +2,11 @@
 
 use std::time::Duration;
 
+use super::patience_with_disks;
 use crate::Context;
+
+/// A source that hangs must not be waited for ever longer.
+const MOST_DOUBLINGS: u32 = 3;
 
 /// A replica that lags by more than this stops serving, and leaves reads to its peers.
 pub fn longest_serving_lag(cx: &Context) -> Duration {
@@ -44,7 +48,26 @@ pub fn migration_retry_pause(cx: &Context) -> Duration {
     cx.patience() / 2
 }
 
-/// The source of a partition is presumed dead after this long without an answer.
-pub fn migration_source_silence(cx: &Context) -> Duration {
-    cx.patience() * 15
+/// A source of a copy may take this long to begin, and the source of a move may pause for this long.
+/// Another is then asked. It doubles with each of the `stalls` that came before, up to a limit.
+pub fn source_start(stalls: u32, cx: &Context) -> Duration {
+    patience_with_disks(cx) * (45 << stalls.min(MOST_DOUBLINGS))
+}
+
+/// The same for a source that has begun to send its journal or its checkpoint. It is longer, since
+/// no other source has the rest of an unfinished file.
+pub fn source_stall(stalls: u32, cx: &Context) -> Duration {
+    patience_with_disks(cx) * (100 << stalls.min(MOST_DOUBLINGS))
+}
+
+/// A replica that waits for its own disk renews its hold on a peer's files for at most this long, so
+/// that a disk which hangs does not stop the peer's checkpoints.
+pub fn longest_idle_hold(cx: &Context) -> Duration {
+    patience_with_disks(cx) * 600
+}
+
+/// How long an answer of this size may take to reach a backup, which can renew no hold meanwhile. The
+/// copiers of all shards may share one thin link.
+pub fn backup_answer_transit(bytes: usize) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / f64::from(32 << 10))
 }

@@ -30,6 +30,11 @@ pub enum Question {
     /// As `After`, but the answer is also `Files` if those are smaller than the part of the journal
     /// that they would let the asker skip.
     QuickestAfter(Slot),
+    /// Asks the source to go on keeping its journal, and perhaps its snapshots too. The answer is
+    /// `Held`. It follows the answers to all earlier questions, and so shows which were lost.
+    Hold {
+        snapshots: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -53,6 +58,7 @@ pub enum Answer {
     Replaced,
     /// This replica cannot help, so another should be asked.
     Unable,
+    Held,
 }
 
 /// One of the files of a checkpoint. They sort in the order in which they may be replaced.

@@ -17,7 +17,8 @@ pub enum Wanted {
 /// A message between a destination and a source. `order` is the destination's ID for its request.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Migration {
-    /// Asks the source to build a chunk. It is repeated until the first piece arrives.
+    /// Asks the source to build a chunk, and is repeated for as long as the source should keep it.
+    /// Once the chunk is built, the answer is an empty `Piece`, which gives its label.
     Order {
         order: Ticket,
         wanted: Wanted,

@@ -1,78 +1,18 @@
-//! Requests to a catch-up source, with retries, and the pipelined download of its checkpoint files.
+//! The pipelined download of a peer's checkpoint files.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use gridlog_protocol::timeouts::peer_answer_retry;
 use gridlog_protocol::wire::catch_up::{FileInfo, Question};
-use gridlog_protocol::wire::message::{Message, ToReplica};
-use gridlog_protocol::{Context, NodeId, Note, Ticket, Time};
+use gridlog_protocol::{Context, Note, Ticket};
 
+use super::asker::Asker;
 use super::pace::Pace;
 use crate::job::Job;
 use crate::role::JobContext;
 
 /// How many chunks may have been requested and not yet stored.
 const WINDOW: usize = 16;
-/// The peer is presumed dead after this many consecutive timeouts, each twice as long as the last.
-const MAX_SILENCES: u32 = 4;
-
-/// The unanswered questions to one peer, which are repeated with exponential backoff.
-pub(crate) struct Asker {
-    pub peer: NodeId,
-    open: Vec<(Ticket, Question)>,
-    /// When the current timeout began.
-    since: Time,
-    silences: u32,
-}
-
-impl Asker {
-    pub fn new(peer: NodeId) -> Asker {
-        Asker { peer, open: Vec::new(), since: Time::NEVER, silences: 0 }
-    }
-
-    pub fn ask(&mut self, question: Question, cx: &mut Context) -> Ticket {
-        let ticket = cx.ticket();
-        if self.open.is_empty() {
-            self.since = cx.now;
-        }
-        self.open.push((ticket, question.clone()));
-        cx.send(self.peer, Message::Replica(ToReplica::Question { ticket, question }));
-        ticket
-    }
-
-    pub fn is_waiting(&self) -> bool {
-        !self.open.is_empty()
-    }
-
-    /// Marks a question as answered and returns it, or `None` if `ticket` is not outstanding.
-    pub fn settle(&mut self, ticket: Ticket, cx: &Context) -> Option<Question> {
-        let index = self.open.iter().position(|&(open, _)| open == ticket)?;
-        (self.silences, self.since) = (0, cx.now);
-        Some(self.open.remove(index).1)
-    }
-
-    /// Repeats the questions if they are overdue. Returns false once the peer is presumed dead.
-    pub fn poll(&mut self, cx: &mut Context) -> bool {
-        if self.is_waiting() && cx.due(self.deadline(cx)) {
-            self.silences += 1;
-            if self.silences == MAX_SILENCES {
-                return false;
-            }
-            self.since = cx.now;
-            cx.due(self.deadline(cx));
-            for (ticket, question) in self.open.iter().cloned() {
-                cx.send(self.peer, Message::Replica(ToReplica::Question { ticket, question }));
-            }
-        }
-        true
-    }
-
-    /// Computed each time, so that the deadline shortens again when the adaptive timeout does.
-    fn deadline(&self, cx: &Context) -> Time {
-        self.since + peer_answer_retry(self.silences, cx)
-    }
-}
 
 /// Downloads files. Chunks may arrive in any order, but are given to the disk in order.
 pub(crate) struct Download {
@@ -89,16 +29,17 @@ pub(crate) struct Download {
 }
 
 impl Download {
-    pub fn new(attempt: Ticket, files: Vec<FileInfo>, chunk_bytes: u32) -> Download {
+    /// The disk already has `offset` bytes of the first file.
+    pub fn new(attempt: Ticket, files: Vec<FileInfo>, offset: u64, chunk_bytes: u32) -> Download {
         Download {
             attempt,
             chunk_bytes: chunk_bytes.max(1).into(),
             total_bytes: files.iter().map(|file| file.bytes).sum(),
             files: files.into(),
-            offset: 0,
+            offset,
             asked: VecDeque::new(),
             storing: 0,
-            received_bytes: 0,
+            received_bytes: offset,
             pace: Pace::default(),
         }
     }

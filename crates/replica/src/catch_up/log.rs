@@ -10,7 +10,7 @@ use gridlog_protocol::wire::catch_up::Question;
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{Context, Slot};
 
-use super::download::Asker;
+use super::asker::Asker;
 
 /// How many stretches may have been requested and not yet taken for the lanes.
 const WINDOW: usize = 16;

@@ -11,8 +11,9 @@
 //! attempt through those stages, and [`source`] is the peer's side.
 //!
 //! An attempt may be abandoned at any point. The disk stays loadable, and the next attempt keeps
-//! the files that have already arrived.
+//! the files that have already arrived, and the first part of one that the peer still has.
 
+mod asker;
 mod download;
 mod log;
 pub(crate) mod pace;
@@ -21,14 +22,16 @@ pub(crate) mod source;
 use std::time::Duration;
 
 use gridlog_protocol::timeouts::{
-    STATE_TRANSFER_HOLD, full_disk_transfer_pause, next_source_pause, slow_catch_up,
+    STATE_TRANSFER_HOLD, full_disk_transfer_pause, next_source_pause, slow_catch_up, source_stall,
+    source_start,
 };
 use gridlog_protocol::wire::catch_up::{Answer, FileId, FileInfo, Question};
 use gridlog_protocol::wire::message::{Message, ToReplica};
 use gridlog_protocol::{Context, NodeId, Note, Slot, Ticket};
 use gridlog_storage::checkpoint::Floors;
 
-use self::download::{Asker, Download};
+use self::asker::Asker;
+use self::download::Download;
 use self::log::{LogCatchUp, Page};
 use self::pace::Pace;
 use super::job::{Job, Unstored};
@@ -81,8 +84,9 @@ impl CatchUp {
     /// Asks for the checkpoint again, unless that has been tried. A peer finishes the file that it
     /// was writing when it made its first offer, but after that it holds its files still.
     fn restart(self, cx: &mut Context) -> Option<CatchUp> {
-        (!self.has_restarted).then(|| {
-            let mut asker = Asker::new(self.peer());
+        let CatchUp { mut asker, has_restarted, .. } = self;
+        (!has_restarted).then(|| {
+            asker.abandon_all();
             asker.ask(Question::Checkpoint, cx);
             CatchUp { id: cx.ticket(), asker, stage: Stage::Restarting, has_restarted: true }
         })
@@ -135,7 +139,7 @@ impl Replica {
         if self.catch_up.is_none() && self.wants_help(cx) && cx.due(self.next_catch_up) {
             self.catch_up = self.next_source(cx).map(|peer| CatchUp {
                 id: cx.ticket(),
-                asker: Asker::new(peer),
+                asker: Asker::new(peer, cx),
                 stage: Stage::Asking,
                 has_restarted: false,
             });
@@ -172,15 +176,31 @@ impl Replica {
             }
             Stage::StateTransfer(download) => download.fill_window(asker, cx),
         }
-        if !asker.poll(cx) {
+        let (snapshots, limit) = match stage {
+            Stage::Asking => (false, source_start(self.source_stalls, cx)),
+            Stage::LogCatchUp(_) => (false, source_stall(self.source_stalls, cx)),
+            _ => (true, source_stall(self.source_stalls, cx)),
+        };
+        if !asker.poll(snapshots, limit, cx) {
+            self.source_stalls += 1;
             self.give_up_on_source(cx);
+        }
+    }
+
+    /// A peer that was delivering is asked once more, since it alone has the rest of its file.
+    pub(crate) fn on_link_to_source_down(&mut self, peer: NodeId, cx: &mut Context) {
+        match self.catch_up.take_if(|catch_up| catch_up.peer() == peer) {
+            Some(broken) if broken.asker.has_advanced() => self.pause_catch_up(cx),
+            Some(_) => self.give_up_on_source(cx),
+            None => {}
         }
     }
 
     fn measure_pace(&mut self, cx: &mut Context) {
         let is_loaded = matches!(self.state, State::Loaded);
         if is_loaded && self.is_current(cx) {
-            (self.pace, self.transfers) = (Pace::default(), 0);
+            self.pace = Pace::default();
+            (self.transfers, self.source_stalls, self.full_disk_transfers) = (0, 0, 0);
         } else if is_loaded && self.goal() > self.progress.applied {
             self.pace.observe(self.progress.applied.0, self.goal().0, cx);
         } else {
@@ -217,7 +237,8 @@ impl Replica {
 
     pub(crate) fn on_answer(&mut self, ticket: Ticket, answer: Answer, cx: &mut JobContext) {
         let Some(catch_up) = &mut self.catch_up else { return };
-        let Some(question) = catch_up.asker.settle(ticket, cx) else { return };
+        let has_data = matches!(answer, Answer::Slots { .. } | Answer::Chunk(_));
+        let Some(question) = catch_up.asker.settle(ticket, has_data, cx) else { return };
         match (question, answer, &mut catch_up.stage) {
             (
                 Question::After(after) | Question::QuickestAfter(after),
@@ -297,7 +318,7 @@ impl Replica {
         match &mut self.catch_up {
             Some(catch_up) if is_accepted => {
                 // The pages of the journal that are still on their way will be ignored.
-                catch_up.asker = Asker::new(catch_up.peer());
+                catch_up.asker.abandon_all();
                 catch_up.stage = Stage::Draining(offer);
             }
             Some(CatchUp { stage: Stage::LogCatchUp(_), .. }) => {}
@@ -345,11 +366,12 @@ impl Replica {
         cx.assign(Job::Plan { attempt: id, files, placed_at, floors });
     }
 
-    pub(crate) fn on_planned(&mut self, attempt: Ticket, files: Vec<FileInfo>) {
+    pub(crate) fn on_planned(&mut self, attempt: Ticket, files: Vec<FileInfo>, offset: u64) {
         if let Some(catch_up) = self.catch_up.as_mut().filter(|catch_up| catch_up.id == attempt)
             && let Stage::Planning { chunk_bytes } = catch_up.stage
         {
-            catch_up.stage = Stage::StateTransfer(Download::new(attempt, files, chunk_bytes));
+            catch_up.stage =
+                Stage::StateTransfer(Download::new(attempt, files, offset, chunk_bytes));
         }
     }
 
@@ -380,7 +402,9 @@ impl Replica {
                     self.wipe(cx);
                 }
                 self.catch_up = None;
-                self.next_catch_up = cx.now + full_disk_transfer_pause(cx);
+                self.next_catch_up =
+                    cx.now + full_disk_transfer_pause(self.full_disk_transfers, cx);
+                self.full_disk_transfers += 1;
                 cx.due(self.next_catch_up);
             }
         }
@@ -389,6 +413,10 @@ impl Replica {
     pub(crate) fn give_up_on_source(&mut self, cx: &mut Context) {
         self.catch_up = None;
         self.sources_tried += 1;
+        self.pause_catch_up(cx);
+    }
+
+    fn pause_catch_up(&mut self, cx: &mut Context) {
         self.next_catch_up = cx.now + next_source_pause(cx);
         cx.due(self.next_catch_up);
     }

@@ -1,15 +1,18 @@
 //! The source's side of catch-up: answers a lagging peer, or an operator who is taking a backup.
 //!
 //! Each question renews a *hold*, which keeps the files being read from being replaced or deleted
-//! for a limited time. Peers also report how far their disks reach, and the journal is kept from
+//! for a limited time. An operator asks one question at a time, so its hold also lasts while the answer
+//! waits for the disk or is on its way. Peers also report how far their disks reach, and the journal is kept from
 //! there in case one goes away.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use gridlog_protocol::timeouts::STATE_TRANSFER_HOLD;
+use gridlog_protocol::timeouts::{STATE_TRANSFER_HOLD, backup_answer_transit};
 use gridlog_protocol::wire::catch_up::{Answer, Question};
 use gridlog_protocol::wire::frontend::Response;
 use gridlog_protocol::wire::message::{Message, ToReplica};
+use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{ConnId, NodeId, Slot, Tag, Ticket, Time};
 
 use crate::job::{Hold, Job};
@@ -21,8 +24,9 @@ const MAX_UNANSWERED: usize = 64;
 #[derive(Default)]
 pub(crate) struct CatchUpSource {
     unanswered: usize,
-    /// Operators' questions that the disk has not answered yet, each with where to send the answer.
-    orders: BTreeMap<Ticket, (ConnId, Tag)>,
+    /// Operators' questions that the disk has not answered yet, each with where to send the answer
+    /// and what it holds.
+    orders: BTreeMap<Ticket, ((ConnId, Tag), Hold)>,
     /// When the hold on the journal expires, and when the hold on the snapshots does.
     journal_until: Option<Time>,
     snapshots_until: Option<Time>,
@@ -39,10 +43,7 @@ impl CatchUpSource {
         question: Question,
         cx: &mut JobContext,
     ) {
-        match question {
-            Question::Checkpoint | Question::Chunk { .. } => self.hold(Hold::Everything, cx),
-            _ => self.hold(Hold::Journal, cx),
-        }
+        self.hold(hold_for(&question), cx);
         if self.unanswered < MAX_UNANSWERED {
             self.unanswered += 1;
             cx.assign(Job::Answer { to, ticket, question });
@@ -61,7 +62,7 @@ impl CatchUpSource {
                 .answer(from.0, &Response::ReplicaAnswer { tag: from.1, answer: Answer::Unable });
         };
         let ticket = cx.ticket();
-        self.orders.insert(ticket, from);
+        self.orders.insert(ticket, (from, hold_for(&question)));
         self.on_question(cx.me, ticket, question, cx);
     }
 
@@ -71,8 +72,14 @@ impl CatchUpSource {
             self.hold(Hold::Everything, cx);
         }
         if to == cx.me
-            && let Some((conn, tag)) = self.orders.remove(&ticket)
+            && let Some(((conn, tag), what)) = self.orders.remove(&ticket)
         {
+            let bytes = match &answer {
+                Answer::Chunk(bytes) => bytes.len(),
+                Answer::Slots { values, .. } => values.iter().map(Value::size_bytes).sum(),
+                _ => 0,
+            };
+            self.hold_longer(what, backup_answer_transit(bytes), cx);
             return cx.answer(conn, &Response::ReplicaAnswer { tag, answer });
         }
         cx.send(to, Message::Replica(ToReplica::Answer { ticket, answer }));
@@ -97,10 +104,15 @@ impl CatchUpSource {
     }
 
     pub fn hold(&mut self, what: Hold, cx: &mut JobContext) {
+        self.hold_longer(what, Duration::ZERO, cx);
+    }
+
+    fn hold_longer(&mut self, what: Hold, extra: Duration, cx: &mut JobContext) {
         let before = self.held();
-        self.journal_until = Some(cx.now + STATE_TRANSFER_HOLD.lifetime(cx.settings.patience));
+        let until = Some(cx.now + STATE_TRANSFER_HOLD.lifetime(cx.settings.patience) + extra);
+        self.journal_until = self.journal_until.max(until);
         if what == Hold::Everything {
-            self.snapshots_until = self.journal_until;
+            self.snapshots_until = self.snapshots_until.max(until);
         }
         self.tell_disk(before, cx);
     }
@@ -108,7 +120,7 @@ impl CatchUpSource {
     pub fn poll(&mut self, cx: &mut JobContext) {
         let before = self.held();
         for until in [&mut self.journal_until, &mut self.snapshots_until] {
-            until.take_if(|until| cx.due(*until));
+            until.take_if(|until| self.orders.is_empty() && cx.due(*until));
         }
         self.tell_disk(before, cx);
     }
@@ -125,5 +137,14 @@ impl CatchUpSource {
         if self.held() != before {
             cx.assign(Job::Hold(self.held()));
         }
+    }
+}
+
+fn hold_for(question: &Question) -> Hold {
+    match question {
+        Question::Checkpoint | Question::Chunk { .. } | Question::Hold { snapshots: true } => {
+            Hold::Everything
+        }
+        _ => Hold::Journal,
     }
 }

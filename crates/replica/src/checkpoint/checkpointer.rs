@@ -204,6 +204,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         placed_at: Slot,
         floors: &Floors,
     ) -> io::Result<Event> {
+        let earlier = self.incoming.take();
         self.stop();
         // If our manifest is from an earlier placement, it needs partitions that the peer's bundles
         // may lack. Replacing files one at a time would then leave an incomplete checkpoint.
@@ -223,10 +224,11 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
             Err(error) if is_damage(&error) => self.journal_writer.files.wipe_snapshots()?,
             other => other?,
         }
-        let incoming = self.journal_writer.files.expect(files);
-        let files = incoming.files();
+        let mut incoming = self.journal_writer.files.expect(files);
+        self.journal_writer.files.resume(&mut incoming, earlier.map(|(_, it)| it))?;
+        let (files, offset) = (incoming.files(), incoming.offset());
         self.incoming = Some((attempt, incoming));
-        Ok(Event::Planned { attempt, files })
+        Ok(Event::Planned { attempt, files, offset })
     }
 
     fn store(&mut self, attempt: Ticket, bytes: &[u8]) -> io::Result<Event> {

@@ -34,6 +34,8 @@ const ABSENT_PEER_JOURNAL_FACTOR: u64 = 4;
 const PADDED_FLOOR_BYTES: u64 = 32 << 20;
 /// A segment is freed over this many saves, because freeing blocks stalls other syncs on the disk.
 const SAVES_TO_FREE_A_SEGMENT: u64 = 32;
+/// A sample of the journal is enough to show how large its slots are.
+const SAMPLES_PER_PAGE: u64 = 32;
 
 /// The replica's disk, shared by the lanes, the journal's thread and the checkpointer. The durable
 /// slot that it reports is never past a gap in the journal, or past a write that was not synced.
@@ -325,7 +327,10 @@ impl<F: Fs> JournalWriter<F> {
                 checkpoint()
             }
             Question::After(slot) | Question::QuickestAfter(slot) => {
-                match journal.read_after(slot, page_bytes)? {
+                // A peer that is reading the journal repeats the latter, and has no use for its page.
+                let is_sample = matches!(question, Question::QuickestAfter(_));
+                let bytes = if is_sample { page_bytes / SAMPLES_PER_PAGE } else { page_bytes };
+                match journal.read_after(slot, bytes)? {
                     Some(Page { values, more }) => Answer::Slots { values, more },
                     None if slot < journal.manifest_slot() => checkpoint(),
                     None => Answer::Unable,
@@ -345,6 +350,7 @@ impl<F: Fs> JournalWriter<F> {
                 }
                 Err(error) => return Err(error),
             },
+            Question::Hold { .. } => Answer::Held,
             Question::Spoiled => {
                 self.on_spoiled(&"a copy of a file did not match its hash");
                 Answer::Unable

@@ -1,5 +1,6 @@
 //! The source's side of a migration: has chunks built, and sends them a piece at a time.
 
+use bytes::Bytes;
 use gridlog_protocol::timeouts::MIGRATION_REQUEST;
 use gridlog_protocol::wire::migration::{Label, Migration, Wanted};
 use gridlog_protocol::{Context, NodeId, Note, Ticket, Time};
@@ -41,10 +42,21 @@ impl Exporter {
             self.exports.push(Export { id, destination, order, chunk: None, last_asked });
             cx.assign(Job::Migration(Task::Export { id, wanted }));
         }
-        self.on_pull(destination, order, 0, cx);
+        self.answer(destination, order, None, cx);
     }
 
     pub fn on_pull(&mut self, destination: NodeId, order: Ticket, offset: u64, cx: &mut Context) {
+        self.answer(destination, order, Some(offset), cx);
+    }
+
+    /// Sends the piece at the offset that has been `pulled`, or else an empty one.
+    fn answer(
+        &mut self,
+        destination: NodeId,
+        order: Ticket,
+        pulled: Option<u64>,
+        cx: &mut Context,
+    ) {
         let Some(index) = self.find(destination, order) else {
             return send(destination, Migration::Unable { order }, cx);
         };
@@ -54,6 +66,10 @@ impl Exporter {
             return send(destination, Migration::Exporting { order }, cx);
         };
         let label = Label { id: export.id, through: *through, bytes: bytes.len() as u64 };
+        let Some(offset) = pulled else {
+            let empty = Migration::Piece { order, label, offset: 0, bytes: Bytes::new() };
+            return send(destination, empty, cx);
+        };
         if offset >= label.bytes {
             self.exports.remove(index);
             return;
@@ -71,7 +87,7 @@ impl Exporter {
             cx.note(Note::MigrationChunksExported);
             self.exports.push(Export { chunk, ..export });
         }
-        self.on_pull(destination, order, 0, cx);
+        self.answer(destination, order, None, cx);
     }
 
     pub fn poll(&mut self, cx: &mut Context) {

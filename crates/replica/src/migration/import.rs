@@ -1,10 +1,11 @@
 //! The destination's side of a migration: fetches missing state, one chunk at a time.
 
 use bytes::Bytes;
-use gridlog_protocol::timeouts::{self, MIGRATION_REQUEST};
+use gridlog_protocol::timeouts;
 use gridlog_protocol::wire::migration::{Label, Migration, Wanted};
 use gridlog_protocol::{Context, NodeId, Note, ShardId, Slot, Ticket, Time};
 
+use super::fetch::Fetch;
 use super::{Task, send};
 use crate::job::Job;
 use crate::role::{JobContext, Replica, State};
@@ -12,9 +13,14 @@ use crate::role::{JobContext, Replica, State};
 #[derive(Default)]
 pub(crate) struct Importer {
     stage: Stage,
-    /// The replica that was asked last.
+    /// The replica that the last chunk came from.
     source: NodeId,
+    /// Whose turn it is to be asked.
     sources_tried: usize,
+    /// How often a source has stalled since there was last nothing to import.
+    stalls: u32,
+    /// The last order, if it brought nothing. Sources may still be building its chunk.
+    unfilled: Option<(Ticket, Wanted)>,
     next_order: Time,
 }
 
@@ -30,16 +36,6 @@ enum Stage {
         through: Slot,
         bytes: Bytes,
     },
-}
-
-struct Fetch {
-    source: NodeId,
-    order: Ticket,
-    wanted: Wanted,
-    label: Option<Label>,
-    bytes: Vec<u8>,
-    last_heard: Time,
-    next_request: Time,
 }
 
 impl Replica {
@@ -59,10 +55,20 @@ impl Replica {
                     importer.work(Task::Review, cx);
                 }
             }
+            Stage::Idle if !has_pending && !is_adrift => {
+                (importer.stalls, importer.unfilled) = (0, None);
+            }
             Stage::Idle | Stage::Working => {}
+            // If the move has ended meanwhile, the partitions are now to be had from a peer.
+            Stage::Fetching(fetch) if fetch.epoch < cx.membership.epoch && !fetch.has_begun() => {
+                importer.give_up(cx);
+            }
             Stage::Fetching(fetch) => {
-                if !fetch.poll(cx) {
-                    importer.give_up(cx);
+                let rounds = importer.stalls / fetch.sources.len() as u32;
+                if !fetch.poll(timeouts::source_start(rounds, cx), cx) {
+                    importer.stalls += 1;
+                    importer.sources_tried += 1;
+                    fetch.turn_to(cx.me.0 as usize + importer.sources_tried, cx);
                 }
             }
             Stage::Fetched { wanted: Wanted::GlobalState(_), through, bytes } => {
@@ -108,24 +114,22 @@ impl Importer {
         }
     }
 
-    pub fn on_answer(&mut self, answer: Migration, cx: &mut Context) {
+    pub fn on_answer(&mut self, from: NodeId, answer: Migration, cx: &mut Context) {
         let Stage::Fetching(fetch) = &mut self.stage else { return };
         match answer {
-            Migration::Exporting { order } if order == fetch.order => fetch.last_heard = cx.now,
-            Migration::Unable { order } if order == fetch.order => self.give_up(cx),
-            Migration::Piece { order, label, offset, bytes }
-                if order == fetch.order && offset == fetch.bytes.len() as u64 =>
-            {
-                if *fetch.label.get_or_insert(label) != label {
-                    return self.give_up(cx);
+            Migration::Unable { order } if order == fetch.order && from == fetch.source => {
+                self.give_up(cx);
+            }
+            Migration::Piece { order, label, offset, bytes } if order == fetch.order => {
+                let whole = fetch.on_piece(from, (label, offset, bytes), cx);
+                // The next chunk is asked of the source that is delivering this one.
+                if let Some(index) = fetch.sources.iter().position(|&it| it == fetch.source) {
+                    let count = fetch.sources.len();
+                    self.sources_tried = index + count - cx.me.0 as usize % count;
                 }
-                fetch.bytes.reserve_exact((label.bytes - offset) as usize);
-                fetch.bytes.extend_from_slice(&bytes);
-                fetch.last_heard = cx.now;
-                fetch.request(cx);
-                if fetch.bytes.len() as u64 >= label.bytes {
-                    let (wanted, bytes) = (fetch.wanted.clone(), std::mem::take(&mut fetch.bytes));
-                    let through = label.through;
+                if let Some((Label { through, .. }, bytes)) = whole {
+                    let wanted = fetch.wanted.clone();
+                    self.source = from;
                     self.stage = Stage::Fetched { wanted, through, bytes: bytes.into() };
                 }
             }
@@ -145,8 +149,9 @@ impl Importer {
         self.give_up(cx);
     }
 
+    /// A chunk that has begun to arrive is kept, since the link may come back.
     pub fn on_link_down(&mut self, peer: NodeId, cx: &mut Context) {
-        if matches!(&self.stage, Stage::Fetching(fetch) if fetch.source == peer) {
+        if matches!(&self.stage, Stage::Fetching(it) if it.source == peer && !it.has_begun()) {
             self.give_up(cx);
         }
     }
@@ -158,50 +163,23 @@ impl Importer {
 
     fn order(&mut self, from: impl IntoIterator<Item = ShardId>, wanted: Wanted, cx: &mut Context) {
         let replicas = from.into_iter().flat_map(|shard| cx.membership.replicas_of(shard));
-        let suppliers: Vec<_> = replicas.filter(|&node| node != cx.me).collect();
-        let Some(turn) = (cx.me.0 as usize + self.sources_tried).checked_rem(suppliers.len())
-        else {
+        let sources: Vec<_> = replicas.filter(|&node| node != cx.me).collect();
+        if sources.is_empty() {
             return self.give_up(cx);
-        };
-        self.source = suppliers[turn];
-        let mut fetch = Fetch {
-            source: self.source,
-            order: cx.ticket(),
-            wanted,
-            label: None,
-            bytes: Vec::new(),
-            last_heard: cx.now,
-            next_request: cx.now,
-        };
-        fetch.request(cx);
+        }
+        let unfilled = self.unfilled.take().filter(|(_, earlier)| *earlier == wanted);
+        let order = unfilled.map_or_else(|| cx.ticket(), |(order, _)| order);
+        let mut fetch = Fetch::new(order, wanted, sources, cx);
+        fetch.turn_to(cx.me.0 as usize + self.sources_tried, cx);
         self.stage = Stage::Fetching(fetch);
     }
 
     fn give_up(&mut self, cx: &mut Context) {
-        self.stage = Stage::Idle;
+        if let Stage::Fetching(fetch) = std::mem::take(&mut self.stage) {
+            self.unfilled = Some((fetch.order, fetch.wanted));
+        }
         self.sources_tried += 1;
         self.next_order = cx.now + timeouts::migration_retry_pause(cx);
         cx.due(self.next_order);
-    }
-}
-
-impl Fetch {
-    /// Repeats a request that is overdue. Returns false once the source is presumed dead.
-    fn poll(&mut self, cx: &mut Context) -> bool {
-        if cx.due(self.next_request) {
-            self.request(cx);
-        }
-        cx.now.since(self.last_heard) < timeouts::migration_source_silence(cx)
-    }
-
-    fn request(&mut self, cx: &mut Context) {
-        let order = self.order;
-        let request = match self.label {
-            None => Migration::Order { order, wanted: self.wanted.clone() },
-            Some(_) => Migration::Pull { order, offset: self.bytes.len() as u64 },
-        };
-        send(self.source, request, cx);
-        self.next_request = cx.now + MIGRATION_REQUEST.period(cx.patience());
-        cx.due(self.next_request);
     }
 }

@@ -10,6 +10,7 @@
 
 mod chunk;
 mod export;
+mod fetch;
 mod import;
 pub(crate) mod release_memory;
 pub(crate) mod statistics;
@@ -88,7 +89,7 @@ impl Replica {
             Migration::Order { order, wanted } => self.exporter.on_order(from, order, wanted, cx),
             Migration::Pull { order, offset } => self.exporter.on_pull(from, order, offset, cx),
             Migration::Undecodable if self.is_sound() => self.doubts.on_undecodable(cx),
-            answer => self.importer.on_answer(answer, cx),
+            answer => self.importer.on_answer(from, answer, cx),
         }
     }
 

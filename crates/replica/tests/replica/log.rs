@@ -49,7 +49,8 @@ pub fn membership(replicas: u32) -> Membership {
 
 pub fn setup(me: NodeId, first: &Arc<Membership>, tuning: Tuning) -> Setup {
     let lanes = 2 + me.0 as usize;
-    Setup { cluster: ClusterId(1), me, shard: SHARD, first: first.clone(), lanes, tuning }
+    let shard = first.nodes.get(&me).and_then(|member| member.shard).unwrap_or(SHARD);
+    Setup { cluster: ClusterId(1), me, shard, first: first.clone(), lanes, tuning }
 }
 
 pub fn reply_to(tag: u64) -> ReplyTo {

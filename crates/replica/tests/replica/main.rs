@@ -15,5 +15,6 @@ mod rebuilding;
 mod serving;
 mod shard;
 mod slow_checkpoint;
+mod slow_copies;
 mod slow_lane;
 mod threads;

@@ -1,6 +1,6 @@
 //! The replicas of one shard, on simulated disks and simulated time.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,6 +27,12 @@ pub struct Shard {
     pub settings: Settings,
     /// The share of the messages between replicas that are lost.
     pub loss: f64,
+    /// If it is set, each link between replicas carries only this many bytes a second, in order.
+    pub link_rate: Option<usize>,
+    /// How many bytes those links have been given.
+    pub carried_bytes: usize,
+    /// What is on each of them, with the time at which it arrives.
+    thin_links: BTreeMap<(NodeId, NodeId), VecDeque<(Time, Message)>>,
     /// Changes each message between replicas on its way.
     pub tamper: fn(&mut Message),
     /// If it is set, only this replica's messages are changed.
@@ -48,6 +54,10 @@ pub struct Node {
     pub tuning: Tuning,
     /// Keeps its jobs waiting, as lanes do that cannot keep up.
     pub stalled: bool,
+    /// Until then the jobs that need its disk wait. Loads and rounds do not.
+    pub disk_free_at: Time,
+    /// After it has done those that were waiting, it is busy again for this long.
+    pub sync_time: Duration,
     pub saves: bool,
     pub checkpoints: bool,
     /// Fails every test of its state in memory.
@@ -64,6 +74,7 @@ struct Process {
     host: Host,
     executor: Inline<Store, MemFs>,
     jobs: VecDeque<Job>,
+    disk_jobs: Vec<Job>,
 }
 
 impl Shard {
@@ -73,6 +84,8 @@ impl Shard {
             fs: MemFs::new(),
             tuning: Tuning::tiny(),
             stalled: false,
+            disk_free_at: Time(0),
+            sync_time: Duration::ZERO,
             saves: true,
             checkpoints: true,
             has_bad_memory: false,
@@ -88,6 +101,9 @@ impl Shard {
             nodes: (0..replicas).map(node).collect(),
             settings: Settings::default(),
             loss: 0.0,
+            link_rate: None,
+            carried_bytes: 0,
+            thin_links: BTreeMap::new(),
             tamper: |_| {},
             tamper_from: None,
             answers_fetches: true,
@@ -138,7 +154,20 @@ impl Shard {
         let mut cx = Context::new(me, self.first.clone(), self.settings.clone(), self.rng.random());
         cx.now = self.now;
         let executor = Inline::new(node.fs.clone(), setup(me, &self.first, node.tuning));
-        node.process = Some(Process { host: Host::new(cx, None), executor, jobs: VecDeque::new() });
+        let (host, jobs) = (Host::new(cx, None), VecDeque::new());
+        node.process = Some(Process { host, executor, jobs, disk_jobs: Vec::new() });
+    }
+
+    pub fn now(&self) -> Time {
+        self.now
+    }
+
+    /// Loses what is on the thin links, and tells a node that its links to the others have broken.
+    pub fn break_links(&mut self, index: usize) {
+        self.thin_links.clear();
+        let peers = (0..self.nodes.len() as u32).map(NodeId);
+        let host = &mut self.nodes[index].process.as_mut().expect("the node is up").host;
+        peers.for_each(|peer| host.on_link_down(peer));
     }
 
     /// Cuts the node's power.
@@ -224,13 +253,32 @@ impl Shard {
         }
         self.announced = committed;
         for (from, to, message) in std::mem::take(&mut self.network) {
-            self.deliver(from, to, message);
+            let is_replica = |node: NodeId| (node.0 as usize) < self.nodes.len();
+            match self.link_rate.filter(|_| from != to && is_replica(from) && is_replica(to)) {
+                Some(rate) => self.queue_on_thin_link((from, to), message, rate),
+                None => self.deliver(from, to, message),
+            }
+        }
+        for (from, to) in Vec::from_iter(self.thin_links.keys().copied()) {
+            while let Some(link) = self.thin_links.get_mut(&(from, to))
+                && let Some((_, message)) = link.pop_front_if(|(arrival, _)| *arrival <= self.now)
+            {
+                self.deliver(from, to, message);
+            }
         }
         for index in 0..self.nodes.len() {
             if self.step(index).is_err() {
                 self.crash(index);
             }
         }
+    }
+
+    fn queue_on_thin_link(&mut self, ends: (NodeId, NodeId), message: Message, rate: usize) {
+        let (link, bytes) =
+            (self.thin_links.entry(ends).or_default(), codec::encode(&message).len());
+        let start = link.back().map_or(self.now, |&(last, _)| last.max(self.now));
+        link.push_back((start + Duration::from_secs_f64(bytes as f64 / rate as f64), message));
+        self.carried_bytes += bytes;
     }
 
     fn deliver(&mut self, from: NodeId, to: NodeId, message: Message) {
@@ -296,7 +344,9 @@ impl Shard {
 
     fn step(&mut self, index: usize) -> io::Result<()> {
         let node = &mut self.nodes[index];
-        let Some(Process { host, executor, jobs }) = &mut node.process else { return Ok(()) };
+        let Some(Process { host, executor, jobs, disk_jobs }) = &mut node.process else {
+            return Ok(());
+        };
         host.cx.now = self.now;
         host.poll(|| self.now);
         for effect in std::mem::take(&mut host.cx.effects) {
@@ -306,7 +356,18 @@ impl Shard {
                 _ => {}
             }
         }
+        let is_disk_free = self.now >= node.disk_free_at;
+        if is_disk_free {
+            node.disk_free_at = self.now + node.sync_time;
+            disk_jobs.drain(..).rev().for_each(|job| jobs.push_front(job));
+        }
         while let Some(job) = jobs.pop_front_if(|_| !node.stalled) {
+            let needs_disk =
+                matches!(job, Job::Answer { .. } | Job::Store { .. } | Job::Migration(_));
+            if needs_disk && !is_disk_free {
+                disk_jobs.push(job);
+                continue;
+            }
             node.loads += u32::from(matches!(job, Job::Load));
             if node.has_bad_memory && matches!(job, Job::Migration(Task::TestMemory)) {
                 host.on_replica(Event::Migration(Report::Tested(Some("a bad bit".into()))));

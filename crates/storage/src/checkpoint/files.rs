@@ -23,6 +23,8 @@ const PARTITIONS_PER_BUNDLE: u16 = 512;
 const SPARE: &str = "spare-";
 /// The temporary name of the file being written, unless a spare is being overwritten.
 const DRAFT: &str = "draft";
+/// The temporary name of the file being received. It outlasts the writing of a manifest.
+const INCOMING: &str = "incoming";
 
 /// The bundle that holds a partition, unless the partition has a file of its own.
 pub fn bundle_of(partition: PartitionId) -> FileId {
@@ -50,12 +52,19 @@ pub struct Files<F> {
 /// The files that a state transfer has yet to receive, in order.
 pub struct Incoming<F: Fs> {
     files: VecDeque<FileInfo>,
+    /// What has arrived of the first.
     draft: Option<Draft<F::File>>,
+    has_begun: bool,
 }
 
 impl<F: Fs> Incoming<F> {
     pub fn files(&self) -> Vec<FileInfo> {
         self.files.iter().copied().collect()
+    }
+
+    /// How much of the first file has arrived.
+    pub fn offset(&self) -> u64 {
+        self.draft.as_ref().map_or(0, |draft| draft.bytes)
     }
 }
 
@@ -88,7 +97,8 @@ impl<F: Fs> Files<F> {
     fn try_scan(&self) -> io::Result<Vec<FileId>> {
         self.catalog().clear();
         self.set_floors(Floors::new());
-        self.discard_draft()?;
+        self.remove_if_present(DRAFT)?;
+        self.remove_if_present(INCOMING)?;
         // The last process may have died between a rename and its sync.
         self.fs.sync_dir().map_err(fatal)?;
         let names = self.fs.list()?;
@@ -305,26 +315,52 @@ impl<F: Fs> Files<F> {
             // may lack some that the peer's has.
             (_, ours) => ours != Some(*theirs),
         });
-        Incoming { files: files.into(), draft: None }
+        Incoming { files: files.into(), draft: None, has_begun: false }
+    }
+
+    /// Goes on with the file that an `earlier` transfer left unfinished, if that very version is
+    /// still expected and may come first. Otherwise it frees that file.
+    pub fn resume(
+        &self,
+        incoming: &mut Incoming<F>,
+        earlier: Option<Incoming<F>>,
+    ) -> io::Result<()> {
+        // A wipe may have removed it.
+        let earlier = earlier.filter(|_| self.fs.open(INCOMING).is_ok());
+        if let Some(Incoming { files, draft: Some(draft), .. }) = earlier
+            && let Some(index) = incoming.files.iter().position(|&file| file == files[0])
+            && (index == 0 || matches!(files[0].id, FileId::Snapshot(_)))
+        {
+            incoming.files.make_contiguous()[..=index].rotate_right(1);
+            incoming.draft = Some(draft);
+            return Ok(());
+        }
+        self.remove_if_present(INCOMING).map_err(never_damage)
     }
 
     /// Takes the next chunk of the expected files, and installs each file once it is complete. Any
     /// error ends the transfer. A file that does not match its hash gives one for which
     /// [`is_damage`] holds.
+    ///
+    /// Nothing is written if the files cannot fit, since the attempt would take the room of an
+    /// acceptor on the same disk.
     pub fn receive(&self, incoming: &mut Incoming<F>, chunk: &[u8]) -> io::Result<()> {
         self.try_receive(incoming, chunk)
             .or_else(|error| {
-                *incoming = Incoming { files: VecDeque::new(), draft: None };
-                self.discard_draft().and(Err(error))
+                (incoming.files, incoming.draft) = Default::default();
+                self.remove_if_present(INCOMING).and(Err(error))
             })
             .map_err(never_damage)
     }
 
     fn try_receive(&self, incoming: &mut Incoming<F>, chunk: &[u8]) -> io::Result<()> {
         let &expected = incoming.files.front().ok_or(BadFrame::Damaged)?;
+        if !std::mem::replace(&mut incoming.has_begun, true) {
+            self.check_room_for(incoming)?;
+        }
         let mut draft = match incoming.draft.take() {
             Some(draft) => draft,
-            None => Draft::for_loading(self.fs.create(DRAFT)?),
+            None => Draft::for_loading(self.fs.create(INCOMING)?),
         };
         draft.append(chunk, &mut |_| Ok(()))?;
         if draft.bytes < expected.bytes {
@@ -335,7 +371,17 @@ impl<F: Fs> Files<F> {
             return Err(BadFrame::Damaged.into());
         }
         incoming.files.pop_front();
-        self.install(DRAFT, expected)
+        self.install(INCOMING, expected)
+    }
+
+    /// Each file needs room beside the version that it replaces.
+    fn check_room_for(&self, incoming: &Incoming<F>) -> io::Result<()> {
+        let mut free = self.fs.free_bytes()?.saturating_add(incoming.offset());
+        for file in &incoming.files {
+            let left = free.checked_sub(file.bytes).ok_or(io::ErrorKind::StorageFull)?;
+            free = left.saturating_add(self.get(file.id).map_or(0, |old| old.bytes));
+        }
+        Ok(())
     }
 
     /// Removes all data, including the journal. The manifest goes first, so that a crash cannot
@@ -368,7 +414,7 @@ impl<F: Fs> Files<F> {
     /// two names, the old version becomes the next spare.
     fn install(&self, draft: &str, info: FileInfo) -> io::Result<()> {
         let mut catalog = self.catalog();
-        let old = catalog.get(&info.id).filter(|_| draft != DRAFT);
+        let old = catalog.get(&info.id).filter(|_| draft.starts_with(SPARE));
         let cannot = [io::ErrorKind::Unsupported, io::ErrorKind::NotFound];
         match old.map(|old| self.fs.exchange(draft, &name(info.id)).map(|()| old.bytes)) {
             Some(Ok(bytes)) => _ = self.spares().insert(info.id, bytes),
@@ -378,10 +424,6 @@ impl<F: Fs> Files<F> {
         catalog.insert(info.id, info);
         drop(catalog);
         self.fs.sync_dir().map_err(fatal)
-    }
-
-    fn discard_draft(&self) -> io::Result<()> {
-        self.remove_if_present(DRAFT)
     }
 
     fn remove_if_present(&self, name: &str) -> io::Result<()> {

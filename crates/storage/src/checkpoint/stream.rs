@@ -77,8 +77,9 @@ impl<D: File> Draft<D> {
         Draft { file, stride, hash: Xxh3::new(), bytes: 0, unsynced: 0, is_wanted: false }
     }
 
+    /// The replica serves nothing until it has this file, so slow syncs must not set its pace.
     pub fn for_loading(file: D) -> Self {
-        Draft { is_wanted: true, ..Draft::new(file, Stride::SHORT) }
+        Draft { is_wanted: true, ..Draft::new(file, Stride::LONG) }
     }
 
     pub fn append(&mut self, bytes: &[u8], pace: Pace) -> io::Result<()> {

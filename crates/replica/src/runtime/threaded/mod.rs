@@ -37,6 +37,9 @@ const SHORTEST_SAVE_INTERVAL: Duration = Duration::from_millis(5);
 /// How many of the peers' questions are answered between two saves. On a slow disk a save is always
 /// due, and one page for each save would be too slow for a peer to catch up.
 const ANSWERS_BETWEEN_SAVES: usize = 8;
+/// While peers are asking, the next save is put off by this fraction of the time that the last took. A
+/// backup asks one question at a time, and would otherwise get one answer for each save.
+const ANSWERS_SHARE_DIVISOR: u32 = 4;
 /// How often a lane that is waiting for a checkpoint looks whether it may go on.
 const MEMORY_POLL: Duration = Duration::from_millis(2);
 const BALANCE_INTERVAL: Duration = Duration::from_millis(500);
@@ -329,6 +332,7 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
         questions: Receiver<(NodeId, Ticket, Question)>,
     ) -> io::Result<()> {
         let (mut last_save, mut next_save) = (Instant::now(), Instant::now());
+        let mut answers_until = last_save;
         loop {
             if Instant::now() >= next_save {
                 let elapsed = std::mem::replace(&mut last_save, Instant::now()).elapsed();
@@ -337,9 +341,11 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
                     .save()?
                     .into_iter()
                     .for_each(|saved| self.emit(Event::Saved(saved)));
+                answers_until = Instant::now() + last_save.elapsed() / ANSWERS_SHARE_DIVISOR;
             }
             match questions.recv_timeout(next_save.saturating_duration_since(Instant::now())) {
                 Ok(first) => {
+                    next_save = next_save.max(answers_until);
                     let waiting = questions.try_iter().take(ANSWERS_BETWEEN_SAVES - 1);
                     for (to, ticket, question) in std::iter::once(first).chain(waiting) {
                         let answer = self.journal_writer.answer(question)?;
