@@ -15,7 +15,13 @@ the others. Read changes are freed, and a response ends at 8 KiB.
 Pages that have arrived and have yet to be added are not charged. They are few, because each watch has a task of its own that
 does not wait for its caller during a round.
 
-**Tests.** `watchers_that_resume_together_stay_within_their_names_memory`. Some of the simulator's watchers now have room
+**A second cause.** An independent review once saw 692 MiB with 8,000 watchers. That peak did not come again, but the peak proved to depend on
+the number of threads, of which a gateway had one for each core. With 8,000 watchers that resumed together it was 263 to 266 MiB on one to four
+threads, 325 to 462 MiB on 32, and 472 to 504 MiB on 64 or more. Without huge pages the last was about 400 MiB. The allocator keeps free memory
+for each thread, and huge pages make all of that resident. A gateway now has at most eight threads for its calls, and no huge pages. Eight runs
+then peaked at 261 to 283 MiB. What that costs a gateway on a larger machine in speed was not measured.
+
+**Tests.** `watchers_that_resume_together_stay_within_their_names_memory`, and `a_gateway_on_a_large_machine_has_few_threads`. Some of the simulator's watchers now have room
 for only a change or two, and its oracle checks that they miss and repeat nothing.
 
 **Cost.** While a name has used half of its memory, its watchers catch up in smaller steps, and the rest of a page that they

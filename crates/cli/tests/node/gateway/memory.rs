@@ -185,3 +185,16 @@ async fn watchers_that_resume_together_stay_within_their_names_memory() {
     }
     assert_others_are_served(&site, &gateway).await;
 }
+
+/// Free memory is kept for each thread, so their number must not follow the size of the machine.
+#[tokio::test]
+async fn a_gateway_on_a_large_machine_has_few_threads() {
+    let site = Site::serving(&small()).await;
+    let mut command = site.command("gateway --listen 127.0.0.1:0");
+    command.env("TOKIO_WORKER_THREADS", "64").stdout(Stdio::piped());
+    let mut gateway = Gateway { process: command.spawn().unwrap(), address: String::new() };
+    BufReader::new(gateway.process.stdout.take().unwrap()).read_line(&mut gateway.address).unwrap();
+    let threads =
+        std::fs::read_dir(format!("/proc/{}/task", gateway.process.id())).unwrap().count();
+    assert!(threads < 32, "{threads}");
+}
