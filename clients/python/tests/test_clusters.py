@@ -53,7 +53,7 @@ def test_a_cluster_that_was_formatted_again_is_another_cluster(new_cluster):
     writer.timeout = reader.timeout = 1
 
     cluster.stop()
-    for node in cluster.folder.glob("node-*"):
+    for node in cluster.folder.glob("node-?"):
         shutil.rmtree(node)
     for name in ["node-0", "node-1", "node-2"]:
         cluster.run("format", "--name", name, "--data", cluster.folder / name)

@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use gridlog_flow::Bucket;
 use gridlog_protocol::{
     ClusterId, GenesisHash, LogId, MachineId, Membership, NodeId, Role, Settings, Time,
 };
@@ -10,6 +11,10 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 
 use super::dials::Dials;
+
+/// How many pings a process may send early in each `patience`, because its sessions suspect their nodes.
+/// When the process itself is short of CPU, all its sessions do, and their pings would keep it so.
+const EARLY_PINGS: f64 = 200.0;
 
 /// How often a process may look for the sidecars on its host, in multiples of the cluster's patience.
 const SIDECAR_SEARCH: u32 = 5;
@@ -29,6 +34,7 @@ pub struct Directory {
     find_sidecar: Option<FindSidecar>,
     state: Mutex<State>,
     pub(super) dials: Dials,
+    early_pings: Mutex<Bucket>,
 }
 
 #[derive(Debug, Default)]
@@ -65,7 +71,9 @@ impl Directory {
     /// Without a `cluster`, it belongs for good to that of the first seed that answers.
     pub fn new(cluster: Option<ClusterId>, seeds: Vec<String>, settings: Settings) -> Directory {
         let (state, dials) = (Mutex::new(State { cluster, ..State::default() }), Dials::default());
-        Directory { machine: None, seeds, settings, find_sidecar: None, state, dials }
+        let rate = EARLY_PINGS / settings.patience.as_secs_f64();
+        let early_pings = Mutex::new(Bucket::full(rate, EARLY_PINGS, Time(0)));
+        Directory { machine: None, seeds, settings, find_sidecar: None, state, dials, early_pings }
     }
 
     /// Without this, its sessions use no sidecar.
@@ -189,6 +197,16 @@ impl Directory {
 
     pub(super) fn view(&self) -> Option<Arc<View>> {
         self.lock().view.clone()
+    }
+
+    /// Whether the caller may send a ping before its usual time.
+    pub(super) fn claim_early_ping(&self, now: Time) -> bool {
+        let mut pings = self.early_pings.lock().unwrap_or_else(PoisonError::into_inner);
+        let has_credit = pings.has_credit(now);
+        if has_credit {
+            pings.spend(1.0, now);
+        }
+        has_credit
     }
 
     /// Whether it is the caller's turn to fetch the membership.

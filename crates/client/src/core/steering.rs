@@ -265,7 +265,10 @@ impl Steering {
             let is_suspicious = link.is_local
                 && demand.is_busy
                 && alarm.due(link.heard.max(demand.busy_since) + silence / 2);
-            if is_suspicious || alarm.due(link.pinged + self.patience * period) {
+            let is_due = alarm.due(link.pinged + self.patience * period)
+                && (alarm.due(link.pinged + self.patience * BUSY_PING)
+                    || self.scout.directory.claim_early_ping(alarm.now));
+            if is_suspicious || is_due {
                 link.ping(alarm.now);
                 alarm.due(alarm.now + silence);
             }

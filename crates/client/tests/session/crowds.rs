@@ -6,7 +6,7 @@ use gridlog_client::Options;
 use gridlog_cluster::Layout;
 use gridlog_protocol::Role;
 
-use crate::world::{Health, READ, World, directory};
+use crate::world::{Fate, Health, READ, World, directory};
 
 /// Sessions that have yet to dial, each with a request.
 fn crowd(sessions: u64) -> Vec<World> {
@@ -46,6 +46,21 @@ fn sessions_that_lose_their_nodes_together_dial_a_few_at_a_time() {
     }
     let (took_ms, most) = serve(&mut crowd);
     assert!(most <= 128 && took_ms < 2000, "{most} at once, in {took_ms} ms");
+}
+
+#[test]
+fn a_crowd_whose_answers_are_all_late_does_not_multiply_its_pings() {
+    let mut crowd = crowd(1000);
+    serve(&mut crowd);
+    let pings = |crowd: &[World]| crowd.iter().map(|world| world.pings).sum::<usize>();
+    let before = pings(&crowd);
+    for world in &mut crowd {
+        world.otherwise = Fate::Answered(450);
+        world.submit(READ);
+    }
+    serve(&mut crowd);
+    // Each session has two links, which would otherwise be pinged every 100 ms.
+    assert!(pings(&crowd) - before < 2000, "{}", pings(&crowd) - before);
 }
 
 #[test]
