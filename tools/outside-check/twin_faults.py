@@ -55,21 +55,46 @@ class TwinFaults(Faults):
         address, http = (f"{TWIN_HOST}:{cluster.nodes[name][key].split(':')[1]}" for key in ("address", "http"))
         return cluster.launch(name, data, cluster.uids[name] + TWIN_GROUPS, "--listen", address, "--http-listen", http)
 
-    def partition_and_wake(self, frozen, old, new, redirects=()):
-        """Clients of their own work on each side, and the others reach both."""
-        cluster, program = self.cluster, self.cluster.program
+    def to_twins(self, twins, callers):
+        return [self.cluster.firewall.redirect(callers, self.cluster.nodes[name]["address"], TWIN_HOST) for name in twins]
+
+    def divide(self, frozen, beside, twins, is_cut=True):
+        """Each side finds its own process at a twin's address. The usual clients reach both sides."""
+        firewall, old = self.cluster.firewall, self.groups(frozen + beside)
+        new = [group for group in self.cluster.uids.values() if group not in old] + [group + TWIN_GROUPS for group in self.groups(twins)]
         refusal = random.choice(["drop", "meta l4proto tcp reject with tcp reset"])
-        cluster.firewall.apply(cluster.firewall.between([*old, OLD_SIDE], [*new, NEW_SIDE], refusal), redirects)
-        with self.clients.more(replace(program, group=NEW_SIDE)), self.clients.more(replace(program, group=OLD_SIDE)):
-            with contextlib.closing(Pipe(replace(program, group=NEW_SIDE), self.recorder, 5)) as pipe:
+        firewall.apply(firewall.between([*old, OLD_SIDE], [*new, NEW_SIDE], refusal) * is_cut, self.to_twins(twins, [*new, NEW_SIDE, CLIENTS]))
+
+    def partition_and_wake(self, frozen, beside, twins=()):
+        """Clients of their own work on each side. Then nodes restart or change sides, an epoch ends, or the partition heals."""
+        cluster = self.cluster
+        new_side, old_side = (replace(cluster.program, group=group) for group in (NEW_SIDE, OLD_SIDE))
+        others = [name for name in cluster.processes if name not in frozen]
+
+        def restart_one():
+            name = random.choice([name for name in cluster.processes if {"leader", "acceptor"} & set(cluster.roles[name])])
+            cluster.kill(self.say("restart", [name]))
+            cluster.start(name, is_untouched=True)
+
+        def change_sides():
+            self.divide(frozen, self.say("beside the old machine", random.sample(others, len(others) // 2)), twins)
+
+        def end_epoch():
+            said = random.choice([new_side, old_side]).run("settings", "set", "session-ttl", f"{random.randint(90, 99)}s", "--timeout", 2)
+            self.say(f"changing a setting ended with {said.returncode}", [])
+
+        def heal():
+            self.divide(self.say("heal while the old processes live", frozen), beside, twins, is_cut=False)
+
+        self.divide(frozen, beside, twins)
+        with self.clients.more(new_side), self.clients.more(old_side):
+            with contextlib.closing(Pipe(new_side, self.recorder, 5)) as pipe:
                 self.say("a write on the new side", pipe.call("setup", "open_session"))
             linger()
             cluster.send(self.say("wake", frozen), signal.SIGCONT)
-            time.sleep(random.uniform(4, 7))
-            if random.random() < 0.5:
-                self.say("heal while the old processes live", frozen)
-                cluster.firewall.apply([], redirects)
-                linger()
+            time.sleep(random.uniform(2, 6))
+            for step in random.choices([restart_one, change_sides, end_epoch, heal], k=random.randrange(6)):
+                step()
                 linger()
 
     def replaced_host_wakes(self):
@@ -79,17 +104,15 @@ class TwinFaults(Faults):
         beside = self.say("beside the old machine", self.old_side(frozen))
         others = [name for name in cluster.nodes if name not in frozen]
         twin_groups = [group + TWIN_GROUPS for group in self.groups(frozen)]
-        to_twins = lambda callers: [firewall.redirect(callers, cluster.nodes[name]["address"], TWIN_HOST) for name in frozen]
         cluster.send(frozen, signal.SIGSTOP)
         everybody = [*self.groups(others), *twin_groups, CLIENTS]
-        firewall.apply(firewall.between(self.groups(frozen), everybody, "drop"), to_twins(everybody))
+        firewall.apply(firewall.between(self.groups(frozen), everybody, "drop"), self.to_twins(frozen, everybody))
         twins = {name: self.start_twin(name) for name in frozen}
         if random.random() < 0.2:
             linger()
         elif not cluster.wait_until_whole(RECOVERY_SECONDS):
             self.trouble(f"the new processes of {frozen} did not catch up: {self.waiting()}", "catches up by itself")
-        new = [*self.groups(name for name in others if name not in beside), *twin_groups]
-        self.partition_and_wake(frozen, self.groups(frozen + beside), new, to_twins([*new, NEW_SIDE, CLIENTS]))
+        self.partition_and_wake(frozen, beside, twins)
         self.keep_one_machine(twins)
 
     def keep_one_machine(self, twins):
@@ -121,6 +144,5 @@ class TwinFaults(Faults):
         cluster.send(frozen, signal.SIGSTOP)
         cluster.firewall.apply(cluster.firewall.between(self.groups(frozen), [*self.groups(cluster.nodes.keys() - frozen), CLIENTS], "drop"))
         self.order("member", "replace", old)
-        new = [name for name in cluster.processes if name not in frozen + beside]
-        self.partition_and_wake(frozen, self.groups(frozen + beside), self.groups(new))
+        self.partition_and_wake(frozen, beside)
         cluster.firewall.apply()
