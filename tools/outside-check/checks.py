@@ -10,8 +10,8 @@ import math
 from collections import defaultdict
 from dataclasses import replace
 
-from feed_check import check_feed
-from history import READS, REFUSALS, grouped
+from feed_check import check_feed, check_library_watch
+from history import DOUBTS, READS, REFUSALS, grouped
 from imports import check_imports
 from key_faults import check_withdrawn_keys
 from lease_check import check_claims, check_leases
@@ -23,6 +23,8 @@ from tree import ROOMY
 from tree_check import TREE_CHECKS
 from workloads import FILE_BYTES, REMEMBERED, ROOM, VOLUMES
 
+# How long a busy machine may keep a client, or this check, from running.
+LATE_SECONDS = 3
 # Faults that may miss, and the line of the record that shows that one did not.
 SIGNS = [(["fail_acceptors_syncs", "fail_replicas_syncs"], lambda line: line.get("note") == "syncs-failed" and line["names"]),
          (["pause_around_lease"], lambda line: line.get("note") == "paused")]
@@ -178,9 +180,9 @@ def check_shuttles(history):
             return next((hop for hop in range(floor, ceiling + 1) if fits(call, hop, floor)), None)
 
         yield from check_rising("atomic rename", [call for call in calls if call.settled], place)
-        copied = [len(call.ans.get("entries", [])) for call in calls if call.copy]
-        if copied and sum(copied) != 1:
-            yield "backup", f"a restored backup has {sum(copied)} of the shuttle in {calls[0].path}"
+        for pages in grouped((call for call in calls if call.copy), lambda call: call.t0).values():
+            if (copies := sum(len(page.ans.get("entries", [])) for page in pages)) != 1:
+                yield "backup", f"a restored backup has {copies} of the shuttle in {calls[0].path}"
 
 
 def hop_of(path):
@@ -241,6 +243,18 @@ def check_refused_repeats(history):
                 yield "definite errors", f"{call}\n  says that nothing was done, after {done}"
 
 
+def check_reads_are_never_in_doubt(history):
+    for call in history.calls:
+        if call.op in READS and call.error in DOUBTS:
+            yield "definite errors", f"{call}\n  is a read, and so cannot be in doubt"
+
+
+def check_timeouts(history):
+    for call in history.calls:
+        if call.t1 - call.t0 > call.timeout + LATE_SECONDS:
+            yield "calls end in time", f"{call}\n  had a timeout of {call.timeout} s"
+
+
 def check_silences(history):
     """While only a node that has not caught up could make a quorum, nothing may be answered."""
     for silence in history.notes("silence"):
@@ -276,7 +290,8 @@ def check_notes(history):
 CHECKS = [check_order, check_registers, check_names, check_shuttles, check_once, check_tally,
           check_leases, check_claims, check_feed, check_silences, check_notes,
           check_sessions, check_sessions_were_tried, check_tenants, *TREE_CHECKS,
-          check_refused_repeats, check_imports, check_restores, check_withdrawn_keys]
+          check_refused_repeats, check_reads_are_never_in_doubt, check_timeouts, check_library_watch,
+          check_imports, check_restores, check_withdrawn_keys]
 
 
 def violations(history):

@@ -178,8 +178,13 @@ class Cluster:
 
     def hand_over(self, name, data):
         if self.can_cut:
-            for path in [data, *data.rglob("*"), *self.folder.glob(f"certs/{name}.pem")]:
+            for path in [data, *data.rglob("*")]:
                 os.chown(path, self.uids[name], -1)
+            self.hand_over_key(name)
+
+    def hand_over_key(self, name):
+        for path in self.folder.glob(f"certs/{name}.pem"):
+            os.chown(path, self.uids[name], -1)
 
     def launch(self, name, data, group, *args):
         """Starts a process of the node, which may be a second one."""

@@ -120,8 +120,7 @@ class DiskFaults(Faults):
             for name in peers:
                 cluster.start(name)
         else:
-            column = next(column for column in cluster.status["grid"]["columns"] if victim in column)
-            self.forget_in([victim, *random.sample([name for name in column if name != victim], len(column) - 1)], harm)
+            self.forget_in(self.column_led_by(victim), harm)
         has_ended = lambda: cluster.processes[victim].poll() is not None
         is_whole = wait_for(lambda: has_ended() or cluster.is_whole(), 5 if may_refuse else RECOVERY_SECONDS) and not has_ended()
         if not is_whole and not may_refuse:

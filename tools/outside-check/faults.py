@@ -1,5 +1,6 @@
 """What is done to a cluster. A column or a shard has at most Q - 1 bad disks at a time."""
 
+import contextlib
 import random
 import signal
 import time
@@ -9,6 +10,9 @@ from program import Pipe
 from recording import verify
 
 RECOVERY_SECONDS = 40
+# The documents promise that work moves round a bad link in about two seconds. This allows for a busy machine.
+SETTLING_SECONDS = 10
+PAUSE_ADVICE, PAUSE_SECONDS = "run `gridlog split --pause`", 5
 
 
 def linger():
@@ -16,11 +20,12 @@ def linger():
 
 
 class Faults:
-    def __init__(self, cluster, recording, load, extras):
+    def __init__(self, cluster, recording, load, extras, gateways=None):
         self.extras = [getattr(self, name) for name in extras]
         self.cluster, self.recorder, self.places = cluster, recording.recorder, recording.places
         self.probe = Pipe(cluster.program, self.recorder, 1)
-        self.backup, self.load, self.clients = None, load, recording.clients
+        self.backups, self.load, self.clients, self.gateways = [], load, recording.clients, gateways
+        self.is_planner_paused = False
 
     def deck(self):
         cluster = self.cluster
@@ -89,6 +94,14 @@ class Faults:
         except TimeoutError as error:
             self.trouble(f"stopped serving for want of {despite} alone: {error}")
 
+    def must_serve_slowly(self, despite, promise):
+        """A new client gives each request one long attempt, since the usual probe gives up before a slow answer can come."""
+        requests = [{"op": "stat", "path": volume} for volume in self.places.volumes] + [{"op": "open_session"}]
+        with contextlib.closing(Pipe(self.cluster.program, self.recorder, SETTLING_SECONDS)) as pipe:
+            for request in requests:
+                if not (answer := pipe.call("setup", **request))["ok"]:
+                    return self.trouble(f"with {despite}, {request} got no answer in {SETTLING_SECONDS} s: {answer}", promise)
+
     def must_trim(self):
         """Whatever the nodes' settings, the log is trimmed past where it is now."""
         cluster = self.cluster
@@ -100,12 +113,17 @@ class Faults:
 
     def must_be_silent(self, why, writes):
         since = self.recorder.now()
+        health = self.cluster.program.spawn("health")
         time.sleep(2)
+        said = health.communicate()[0]
         self.recorder.note("silence", since=since, why=why, writes=writes)
+        if health.returncode != 2:
+            self.trouble(f"`gridlog health` ended with {health.returncode} although {why}: {said}", "health tells")
 
-    def restart(self, names, number=signal.SIGKILL, is_tolerated=False):
+    def restart(self, names, number=signal.SIGKILL, must_serve=None):
+        """Unless told otherwise, demands service meanwhile if only one node is down."""
         self.cluster.kill(self.say(f"end by {number.name}", names), number)
-        if len(names) == 1 or is_tolerated:
+        if len(names) == 1 if must_serve is None else must_serve:
             self.must_serve(names)
         linger()
         for name in random.sample(names, len(names)):
@@ -133,7 +151,7 @@ class Faults:
 
     def kill_most_tolerated(self):
         """As many acceptors as the grid can do without, and the leader, so that there is an election."""
-        self.restart([*self.in_every_column(lambda rows, quorum: rows - quorum), self.leader()], is_tolerated=True)
+        self.restart([*self.in_every_column(lambda rows, quorum: rows - quorum), self.leader()], must_serve=True)
 
     def spoil_most_tolerated(self):
         cluster = self.cluster
@@ -205,6 +223,34 @@ class Faults:
         column = random.choice(self.cluster.status["grid"]["columns"])
         self.forget_in(random.sample(column, len(column)), random.choice([self.cluster.wipe, self.cluster.roll_back]))
 
+    def column_led_by(self, name):
+        """The acceptor, and then the rest of its column in any order."""
+        column = next(column for column in self.cluster.status["grid"]["columns"] if name in column)
+        return [name, *random.sample([other for other in column if other != name], len(column) - 1)]
+
+    def replayed_clean_stop(self):
+        """An acceptor stops cleanly and goes on. Later its disk goes back to that stop, and so looks as if nothing had followed."""
+        cluster = self.cluster
+        name = random.choice(sum(cluster.status["grid"]["columns"], []))
+        cluster.kill([name], signal.SIGTERM)
+        cluster.keep_image(name)
+        cluster.start(name, is_untouched=True)
+        if self.recovers("a clean stop"):
+            self.forget_in(self.column_led_by(name), cluster.roll_back)
+
+    def restart_with_others_down(self):
+        """As many acceptors of a column are down as it can spare, and one more restarts. A quorum is then alive again."""
+        cluster, grid = self.cluster, self.cluster.status["grid"]
+        column = random.choice(grid["columns"])
+        restarted, *down = self.say("restarted, down", random.sample(column, 1 + len(column) - grid["write_quorum"]))
+        number = random.choice([signal.SIGTERM, signal.SIGKILL])
+        cluster.kill(down)
+        linger()
+        self.restart([restarted], number, must_serve=False)
+        self.must_serve_slowly(f"{down} down and {restarted} restarted after {number.name}", "serves with a quorum alive")
+        for name in down:
+            cluster.start(name, is_untouched=True)
+
     def forget_in(self, column, forget):
         cluster, columns = self.cluster, self.cluster.status["grid"]["columns"]
         forgetful, *rest = self.say("forgetful, absent, frozen", column)
@@ -222,6 +268,9 @@ class Faults:
     def peers(self, replica):
         nodes = self.cluster.nodes
         return [n for n in self.cluster.named("replica") if n != replica and nodes[n]["shard"] == nodes[replica]["shard"]]
+
+    def replicas_of(self, shard):
+        return [name for name in self.cluster.named("replica") if self.cluster.nodes[name]["shard"] == shard]
 
     def a_shard(self):
         replica = random.choice(self.cluster.named("replica"))
@@ -293,7 +342,7 @@ class Faults:
         self.kill_one()
         self.load.finish(bench, self.recorder)
 
-    def order(self, *args, crash=False, stall=False):
+    def order(self, *args, crash=False, stall=False, promise="keeps working"):
         """Runs an operator's command, starting the nodes that it adds, perhaps with a fault in its way."""
         cluster = self.cluster
         command = cluster.program.spawn(*args, "--timeout", RECOVERY_SECONDS)
@@ -314,10 +363,22 @@ class Faults:
         command.kill()
         said = "".join(command.communicate())
         self.recorder.note("order", args=args, status=command.returncode, said=said)
+        if command.returncode != 0 and PAUSE_ADVICE in said and not self.is_planner_paused:
+            return self.order_with_planner_paused(*args)
         if command.returncode != 0 and not crash:
-            self.trouble(f"`gridlog {' '.join(map(str, args))}` failed on a whole cluster: {said}")
+            self.trouble(f"`gridlog {' '.join(map(str, args))}` failed on a whole cluster: {said}", promise)
         cluster.start_newcomers()
         return command.returncode == 0
+
+    def order_with_planner_paused(self, *args):
+        """The planner can spread a volume as fast as a move gathers it. The move then says what to do, and that must work."""
+        self.is_planner_paused = True
+        self.order("split", "--pause")
+        time.sleep(PAUSE_SECONDS)
+        has_succeeded = self.order(*args)
+        self.order("split", "--resume")
+        self.is_planner_paused = False
+        return has_succeeded
 
     def replace_acceptor(self):
         seated = sum(self.cluster.status["grid"]["columns"], [])
@@ -352,7 +413,7 @@ class Faults:
         place = self.cluster.folder / f"backup-{self.recorder.now():.0f}"
         t0 = self.recorder.now()
         if self.order("backup", "--to", place.as_posix()):
-            self.backup = place, t0, self.recorder.now()
+            self.backups.append((place, t0, self.recorder.now()))
 
     def race_backups(self):
         """Two backups begin together in one place, which can hold only one of them."""
@@ -363,4 +424,4 @@ class Faults:
         if successes == 2:
             self.trouble(f"two backups to one place both succeeded: {said}", "backup")
         if successes:
-            self.backup = place, t0, self.recorder.now()
+            self.backups.append((place, t0, self.recorder.now()))

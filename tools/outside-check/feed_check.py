@@ -46,6 +46,18 @@ def check_feed(history):
             yield from check_same_positions(watched, feeds[watched], feeds["/"])
 
 
+def check_library_watch(history):
+    """A watch through the gateways gives the same positions as `gridlog watch`, up to the change that ends the run."""
+    for opened, watched in zip(history.notes("library-watching"), history.notes("library-watched")):
+        theirs = [note["change"]["position"] for note in history.notes("change") if note["path"] == opened["path"]]
+        for ours, expected in zip(watched["positions"], (position for position in theirs if position > opened["after"])):
+            if ours != expected:
+                yield PROMISE, f"the Python library's watch of {opened['path']} gave the change at {ours}, and not that at {expected}"
+                break
+        if not watched["has_ended"]:
+            yield "keeps working", f"the Python library's watch of {opened['path']} never reached the end of the feed"
+
+
 def check_lease_events(changes, calls):
     """A token is acquired once, and renewed and released at most once, in these workloads."""
     seen = Counter((c["op"], c["path"], c["token"]) for c in changes if c["op"].startswith("lease"))

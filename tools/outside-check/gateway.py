@@ -1,48 +1,74 @@
-"""Clients that share one `gridlog gateway`, and so one session with many writes in flight.
+"""Clients that share two `gridlog gateway` processes, and so sessions with many writes in flight.
 
-A `gridlog pipe` has only one. These speak bare gRPC, and answer in the JSON that a pipe would.
+A `gridlog pipe` has only one. Most speak bare gRPC, and a few use the Python library. All answer in the JSON that a pipe would.
 """
 
 import os
+import random
 import sys
+import threading
 from pathlib import Path
 
 os.environ["GRPC_ENABLE_FORK_SUPPORT"] = "0"  # Or it complains of every process that is started.
+os.environ["GRPC_VERBOSITY"] = "ERROR"  # Or it reports every connection that a fault breaks.
+sys.path.append(str(Path(__file__).resolve().parents[2] / "clients/python"))
 
+import gridlog
 import grpc
+from gridlog.v1 import namespace_pb2 as messages
 
+from history import READS
 from program import Pipe
 
-sys.path.append(str(Path(__file__).resolve().parents[2] / "clients/python/gridlog/v1"))
-import namespace_pb2 as messages
+# No outgoing connection comes from this address, so a gateway finds its port free when it starts again.
+HOST = "127.0.8.1"
+ERROR_NAMES = {kind: name for name, kind in gridlog.errors.BY_NAME.items()}
 
 
-class Gateway:
+class Gateways:
     def __init__(self, cluster):
-        if has_tls := (cluster.folder / "certs").exists():
+        self.cluster, self.processes, self.tls = cluster, {}, None
+        if (certs := cluster.folder / "certs").exists():
             cluster.program.run("certs", "gateway").check_returncode()
-        with open(cluster.folder / "gateway.log", "w") as log:
-            self.process = cluster.program.spawn("gateway", "--listen", "127.0.0.1:0", stderr=log)
-        address = self.process.stdout.readline().split()[1]
-        if not has_tls:
-            self.channel = grpc.insecure_channel(address, [("grpc.enable_http_proxy", 0)])
-            return
-        authority, own = ((cluster.folder / "certs" / name).read_bytes() for name in ("ca.pem", "admin.pem"))
-        options = [("grpc.ssl_target_name_override", "gateway.gridlog"), ("grpc.enable_http_proxy", 0)]
-        self.channel = grpc.secure_channel(address, grpc.ssl_channel_credentials(authority, own, own), options)
+            self.tls = gridlog.Tls(certs / "ca.pem", certs / "admin.pem")
+        self.channels = [self.dial(self.start(f"{HOST}:0")) for _ in range(2)]
+
+    def start(self, address):
+        with open(self.cluster.folder / "gateway.log", "a") as log:
+            process = self.cluster.program.spawn("gateway", "--listen", address, stderr=log)
+        address = process.stdout.readline().split()[1]
+        self.processes[address] = process
+        return address
+
+    def dial(self, address):
+        options = [("grpc.enable_http_proxy", 0), ("grpc.initial_reconnect_backoff_ms", 100), ("grpc.max_reconnect_backoff_ms", 200)]
+        if not self.tls:
+            return grpc.insecure_channel(address, options)
+        return grpc.secure_channel(address, self.tls.credentials(), [*options, ("grpc.ssl_target_name_override", "gateway.gridlog")])
+
+    def dial_again(self):
+        """A channel keeps the certificates that it was made with. The old ones stay open for the calls in flight."""
+        self.channels[:] = map(self.dial, self.processes)
 
     def pipe(self, recorder, timeout):
-        return GatewayPipe(self.channel, recorder, timeout)
+        return GatewayPipe(self.channels, recorder, timeout)
+
+    def library(self, timeout):
+        return gridlog.Client(list(self.processes), tls=self.tls, timeout=timeout)
 
     def close(self):
-        self.channel.close()
-        self.process.kill()
-        self.process.wait()
+        for channel in self.channels:
+            channel.close()
+        for process in self.processes.values():
+            process.kill()
+            process.wait()
 
 
 class GatewayPipe(Pipe):
-    def __init__(self, channel, recorder, timeout):
-        self.channel, self.recorder, self.timeout = channel, recorder, timeout
+    """Sends each request to either gateway, so that a repeat often goes through the other one."""
+
+    def __init__(self, channels, recorder, timeout):
+        self.channels, self.recorder, self.timeout = channels, recorder, timeout
 
     def exchange(self, request):
         fields = {"path" if name == "from" else name: value for name, value in request.items()}
@@ -51,13 +77,67 @@ class GatewayPipe(Pipe):
             fields["identity"] = {"client": fields.pop("client"), "seq": fields.pop("seq")}
         body = getattr(messages, f"{method}Request")(**fields).SerializeToString()
         try:
-            reply = self.channel.unary_unary(f"/gridlog.v1.Namespace/{method}")(body, timeout=self.timeout)
+            reply = random.choice(self.channels).unary_unary(f"/gridlog.v1.Namespace/{method}")(body, timeout=self.timeout)
         except grpc.RpcError as error:
-            return {"ok": False, "error": dict(error.trailing_metadata() or ()).get("gridlog-error", "unknown")}
+            no_verdict = "unavailable" if request["op"] in READS else "unknown"
+            return {"ok": False, "error": dict(error.trailing_metadata() or ()).get("gridlog-error", no_verdict)}
         return {"ok": True, **flattened(getattr(messages, f"{method}Response").FromString(reply))}
 
     def close(self):
         pass
+
+
+class LibraryPipe(Pipe):
+    """The Python library numbers the writes, retries them over both gateways, and gives the verdict."""
+
+    ANSWERS = {"create": lambda id: {"id": id}, "set_attr": lambda version: {"version": version}, "delete": lambda _: {},
+               "stat": lambda attributes: flattened(attributes)}
+
+    def __init__(self, client, recorder):
+        self.client, self.recorder, self.timeout = client, recorder, client.timeout
+
+    def exchange(self, request):
+        fields = dict(request)
+        op = fields.pop("op")
+        try:
+            return {"ok": True, **self.ANSWERS[op](getattr(self.client, op)(**fields))}
+        except gridlog.errors.Error as error:
+            return {"ok": False, "error": ERROR_NAMES.get(type(error), repr(error))}
+
+    def close(self):
+        pass
+
+
+class LibraryClients:
+    """Threads that share a patient client and an impatient one, and a watch of a volume that `gridlog watch` also follows."""
+
+    def __init__(self, gateways, recording):
+        self.recorder = recording.recorder
+        clients, libraries = recording.clients, [gateways.library(timeout) for timeout in (5, 0.5)]
+        jobs = [(library, job) for library in libraries for job in (clients.write_registers, clients.keep_names)]
+        for library, job in [*jobs, (libraries[0], clients.read_registers)]:
+            clients.start_with(LibraryPipe(library, self.recorder), job)
+        path = recording.places.volumes[0]
+        self.watch, self.changes = libraries[0].watch(path), []
+        self.recorder.note("library-watching", path=path, after=self.watch.position)
+        self.thread = threading.Thread(target=self.follow, args=(path,), daemon=True)
+        self.thread.start()
+
+    def follow(self, path):
+        while True:
+            try:
+                for change in self.watch:
+                    self.changes.append(change.position)
+                    if change.path == f"{path}/end":
+                        return
+            except (gridlog.errors.Unavailable, gridlog.errors.Overloaded):
+                continue
+            except gridlog.errors.Error as error:
+                return self.recorder.note("watch-failed", path=path, said=f"the Python library raised {error!r}")
+
+    def finish(self, seconds):
+        self.thread.join(seconds)
+        self.recorder.note("library-watched", positions=list(self.changes), has_ended=not self.thread.is_alive())
 
 
 def flattened(message):

@@ -37,6 +37,7 @@ class Call:
     req: dict
     ans: dict
     copy: bool = False  # Read from a restored backup; t0 and t1 are then the backup's.
+    timeout: float = math.inf
 
     def __post_init__(self):
         self.op = self.req["op"]

@@ -1,6 +1,7 @@
-/* Preloaded into a node, to make its disk slow or unreadable and to choose the moment at which it is paused.
+/* Preloaded into a node, to make its disk slow, hung or unreadable, to step its clock and to choose the moment at which it is paused.
  * The check gives its orders through a file that both have mapped. See hooks.py. */
 #define _GNU_SOURCE
+#include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <signal.h>
@@ -10,19 +11,29 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <time.h>
 #include <unistd.h>
 
 enum { SECTOR = 4096, BEFORE_RECEIVE = 1, AFTER_RECEIVE, BEFORE_SEND, BEFORE_SYNC };
 
 static volatile struct {
-    int64_t sync_delay_us, read_delay_us, pause_at, bad_device, bad_inode, bad_offset;
+    int64_t sync_delay_us, read_delay_us, pause_at, bad_device, bad_inode, bad_offset, syncs_hang, clock_step_s;
 } *orders;
+static int (*true_clock)(clockid_t, struct timespec *);
 
 __attribute__((constructor)) static void map_orders(void) {
     int file = open(getenv("OUTSIDE_CHECK_ORDERS"), O_RDWR);
     orders = mmap(0, sizeof *orders, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
     if (orders == MAP_FAILED) abort();
     close(file);
+    true_clock = dlsym(RTLD_NEXT, "clock_gettime");
+}
+
+/* The allocator reads the clock before the orders have been mapped. */
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int status = true_clock ? true_clock(clock, time) : syscall(SYS_clock_gettime, clock, time);
+    if (orders && !status && clock == CLOCK_REALTIME) time->tv_sec += orders->clock_step_s;
+    return status;
 }
 
 static void pause_if_ordered(int64_t moment) {
@@ -49,6 +60,7 @@ ssize_t writev(int socket, const struct iovec *parts, int count) {
 static int sync_slowly(long call, int file) {
     pause_if_ordered(BEFORE_SYNC);
     if (orders->sync_delay_us) usleep(orders->sync_delay_us);
+    while (orders->syncs_hang) usleep(10000);
     return syscall(call, file);
 }
 

@@ -17,7 +17,7 @@ class Moment(enum.IntEnum):
 
 
 class Orders(ctypes.Structure):
-    _fields_ = [(name, ctypes.c_int64) for name in "sync_delay_us read_delay_us pause_at bad_device bad_inode bad_offset".split()]
+    _fields_ = [(name, ctypes.c_int64) for name in "sync_delay_us read_delay_us pause_at bad_device bad_inode bad_offset syncs_hang clock_step_s".split()]
 
 
 class Hooks:

@@ -1,6 +1,7 @@
 """Imports that are repeated under one identity, through the gateway, and the judging of them.
 
 Each makes a few files with new names, on both sides of a split. One file is then deleted, so a second run would show.
+Some have an entry in a directory that does not exist, and must stop exactly there.
 """
 
 import itertools
@@ -11,6 +12,7 @@ from history import grouped
 
 PROMISE = "imports run once"
 PREFIXES = "axbz"
+MISSING = "/missing"
 
 
 class Importer:
@@ -36,6 +38,8 @@ class Importer:
     def import_and_repeat(self, pool, volume, number):
         patient, names = self.pipes[0], [f"{prefix}-{number}" for prefix in PREFIXES]
         entries = [{"directory": volume, "name": name, "kind": "KIND_FILE"} for name in names]
+        if number % 5 == 0:
+            entries[number // 5 % len(entries)]["directory"] += MISSING
         identity = self.clients.identity(patient)
         send = lambda pipe: pipe.call("import", "import", path=volume, entries=entries, **identity)
         look = lambda: [patient.call("import", "stat", path=f"{volume}/{name}") for name in names]
@@ -51,11 +55,17 @@ def check_imports(history):
     of_file = grouped((call for call in calls if call.op != "import"), lambda call: call.path)
     for attempts in grouped((c for c in calls if c.op == "import"), lambda call: (call.req["client"], call.req["seq"])).values():
         entries = attempts[0].req["entries"]
+        sound = list(itertools.takewhile(lambda entry: not entry["directory"].endswith(MISSING), entries))
+        first_run = (len(sound), 0, len(sound) < len(entries))
         for call in attempts:
-            if call.settled and (call.ans.get("created"), call.ans.get("skipped")) != (len(entries), 0):
+            if call.settled and (call.ans.get("created"), call.ans.get("skipped"), bool(call.ans.get("stopped"))) != first_run:
                 yield PROMISE, f"{call}\n  is not the answer of a first run, since all its names were new"
         for entry in entries:
-            yield from check_file(attempts, of_file[f"{entry['directory']}/{entry['name']}"])
+            uses = of_file[f"{attempts[0].path}/{entry['name']}"]
+            if entry in sound:
+                yield from check_file(attempts, uses)
+            else:
+                yield from ((PROMISE, f"{call}\n  finds an entry from after the error of {attempts[0]}") for call in uses if call.ok)
 
 
 def check_file(attempts, calls):

@@ -4,18 +4,29 @@ The thief has only the program. Forged messages would tie this check to the wire
 """
 
 import contextlib
+import os
 import random
 import shutil
 import time
 from dataclasses import replace
+from pathlib import Path
 
-from faults import Faults, linger
+from faults import RECOVERY_SECONDS, Faults, linger
 from history import DOUBTS, REFUSALS
 from program import Pipe
 
 PROMISE = "withdrawn keys"
 # Nodes read the folder of certificates every second. This allows for a busy machine.
 NOTICE_SECONDS = 5
+
+
+def put_in_place(path, text):
+    """By a rename, and with the owner and the mode of the file that it replaces."""
+    draft, old = path.with_suffix(".draft"), path.stat()
+    draft.write_text(text)
+    os.chown(draft, old.st_uid, old.st_gid)
+    draft.chmod(old.st_mode)
+    draft.rename(path)
 
 
 class KeyFaults(Faults):
@@ -43,8 +54,15 @@ class KeyFaults(Faults):
             self.trouble(f"the key of {name} cannot be revoked: {said.stderr.splitlines()[0]}", PROMISE)
         return said.returncode == 0
 
+    def renew_certificates(self):
+        cluster = self.cluster
+        cluster.program.run("certs", "renew").check_returncode()
+        cluster.share_authority()
+        for name in cluster.processes:
+            cluster.hand_over_key(name)
+
     def revoked_key(self):
-        """A client's or an administrator's key is revoked while it has a connection open. Then some nodes restart."""
+        """A client's or an administrator's key is revoked while it has a connection open. Then some nodes restart, perhaps after a renewal."""
         name, cluster = f"former-{self.recorder.now():.0f}", self.cluster
         cluster.program.run("certs", *random.choice([["client", name, "--all-volumes"], ["admin", name]])).check_returncode()
         thief = self.steal(name)
@@ -53,8 +71,40 @@ class KeyFaults(Faults):
             if self.revoke(name):
                 time.sleep(NOTICE_SECONDS)
                 self.try_key(thief, pipe)
+                if random.random() < 0.5:
+                    self.renew_certificates()
                 self.restart(cluster.named("batcher"))
                 linger()
+                self.try_key(thief, pipe)
+
+    def replace_authority(self):
+        """The three documented steps, with restarts in between. A key of the old authority must then open no connection."""
+        cluster, name = self.cluster, f"outdated-{self.recorder.now():.0f}"
+        certs, new = cluster.folder / "certs", cluster.folder / f"authority-after-{name}"
+        cluster.program.run("certs", "admin", name).check_returncode()
+        thief = self.steal(name)
+        (certs / f"{name}.pem").unlink()
+        thief.run("stat", "/", "--timeout", RECOVERY_SECONDS).check_returncode()
+        for holder in [[], ["gateway"], *(["--force", "node", node] for node in cluster.processes)]:
+            cluster.program.run("certs", "--dir", new, *holder).check_returncode()
+        old_authority, new_authority = ((folder / "ca.pem").read_text() for folder in (certs, new))
+
+        def step(files):
+            for file, text in files.items():
+                put_in_place(certs / file, text)
+            time.sleep(NOTICE_SECONDS)
+            self.restart(self.some(1))
+            return self.recovers("a step to a new authority")
+
+        (Path(thief.config).parent / "certs/ca.pem").write_text(old_authority + new_authority)
+        holders = {f"{holder}.pem" for holder in [*cluster.processes, "admin", "gateway"]} | {"ca.key"}
+        revoked = "".join(line for line in old_authority.splitlines(True) if line.startswith("revoked:"))
+        steps = [{"ca.pem": old_authority + new_authority}, {file: (new / file).read_text() for file in holders}, {"ca.pem": new_authority + revoked}]
+        is_done = all(map(step, steps))
+        if self.gateways:
+            self.gateways.dial_again()
+        if is_done:
+            with contextlib.closing(Pipe(thief, self.recorder, 1)) as pipe:
                 self.try_key(thief, pipe)
 
     def removed_key(self):

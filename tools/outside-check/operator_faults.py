@@ -60,10 +60,7 @@ class OperatorFaults(Faults):
     def formatted_quorum(self):
         """As `forgetful_quorum`, but the disk claims that its acceptor has never voted."""
         if self.cluster.can_cut:
-            name = random.choice(self.first_acceptors())
-            column = next(column for column in self.cluster.status["grid"]["columns"] if name in column)
-            others = random.sample([other for other in column if other != name], len(column) - 1)
-            self.forget_in([name, *others], self.format_unseen)
+            self.forget_in(self.column_led_by(random.choice(self.first_acceptors())), self.format_unseen)
 
     def replace_acceptor(self):
         """Keeps one of the first acceptors for the faults above."""

@@ -33,7 +33,7 @@ class Pipe:
     """One `gridlog pipe` process, whose every request and answer is recorded."""
 
     def __init__(self, program, recorder, timeout):
-        self.recorder = recorder
+        self.recorder, self.timeout = recorder, timeout
         self.process = program.spawn("pipe", "--timeout", timeout, stderr=None)
 
     def exchange(self, request):
@@ -45,7 +45,7 @@ class Pipe:
         request = {"op": op, **fields}
         t0 = self.recorder.now()
         answer = self.exchange(request)
-        self.recorder.write(work=work, t0=t0, t1=self.recorder.now(), req=request, ans=answer)
+        self.recorder.write(work=work, t0=t0, t1=self.recorder.now(), req=request, ans=answer, timeout=self.timeout)
         return answer
 
     def insist(self, work, op, patience=120, **fields):

@@ -23,22 +23,30 @@ SAFETY = {
     "joined pages": "D14",
     "directories move whole": "D12 D14",
     "imports run once": "B4 D16 D45",
-    "change feed": "D18",
-    "backup": "D40",
-    "restores": "D15 D41",
+    "change feed": "D18 D68",
+    "backup": "D40 D57",
+    "restores": "D15 D41 D54",
     "tenants are isolated": "D10 D42",
-    "withdrawn keys": "D43 X14",
+    "withdrawn keys": "D43 D65 X14",
 }
 # Time that was lost, with the bugs that are known to cause it. It counts as known only while the README lists one of them.
 OUTAGES = {
     "keeps working": ("B6 D4 D5 D24 D34", ""),
     "no crash": ("B6", ""),
     "memory is bounded": ("D28 D29", ""),
-    "catches up by itself": ("B7 D31", "unreadable-sector unreadable-vote-sector damaged-journal-is-kept"),
-    "reads beside full disks": ("D32", "full-disks-stop-reads"),
-    "starts on a full disk": ("D8 D32", "full-acceptors-never-rejoin"),
+    "catches up by itself": ("B7 D31", ""),
+    "reads beside full disks": ("D32", ""),
+    "starts on a full disk": ("D8 D32", ""),
     "serves on slow disks": ("B7 D25", "slow-disk-never-rejoins shard-never-catches-up slow-syncs-refuse-writes"),
     "serves beside a thin link": ("D5 D23", "sick-proxy-keeps-its-work batches-keep-going-to-a-deaf-proxy thin-replica-throttles-its-shard"),
+    "serves beside cut links": ("D5 D23", "stranded-leader-keeps-its-office batchers-never-find-the-good-proxy"),
+    "serves beside a hung disk": ("D5", ""),
+    "replaces a hung disk": ("D34 D61", "hung-disk-cannot-be-replaced"),
+    "serves with a quorum alive": ("B5 X1", "one-down-one-restarted"),
+    "health tells": ("D39", ""),
+    "health tells of a hung disk": ("D33 D39", "hung-disk-looks-healthy"),
+    "calls end in time": ("D53", ""),
+    "gateways stop in time": ("D69", ""),
 }
 # No promise was broken, but the run proves less than it should.
 UNTRIED = "untried"

@@ -42,8 +42,8 @@ class Restores:
                      "-o", folder / "cluster.toml").check_returncode()
         return folder / "cluster.toml"
 
-    def onto_host(self, way, config, may_refuse):
-        """Restores and runs the one host of `config`, which then loses its disks."""
+    def onto_host(self, way, config, may_refuse, stranger=None):
+        """Restores and runs the one host of `config`, which then loses its disks. `stranger` has the same addresses, but another cluster."""
         data = config.with_name("data")
         said = self.gridlog("restore", "--config", config, "--from", self.place, "--data", data, "--host", HOST)
         if said.returncode != 0:
@@ -51,6 +51,8 @@ class Restores:
         host = Program(self.binary, str(config)).spawn("host", "--data", data, "--host", HOST, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         try:
             self.note_new_id(way, config)
+            if stranger and Program(self.binary, str(stranger)).run("stat", "/", "--timeout", 2).returncode == 0:
+                self.recorder.note("trouble", what="a client of another cluster was served by a restored one", promise=PROMISE)
         finally:
             host.terminate()
             host.wait()
@@ -71,7 +73,7 @@ class Restores:
         self.into_folder("twice")
         self.onto_host("with a configuration from before those", early, may_refuse=True)
         fresh = self.configure("fresh")
-        self.onto_host("with a new configuration", fresh, may_refuse=False)
+        self.onto_host("with a new configuration", fresh, may_refuse=False, stranger=early)
         self.onto_host("with that configuration again", fresh, may_refuse=True)
         unrecorded = self.configure("unrecorded")
         with self.record_is_read_only():

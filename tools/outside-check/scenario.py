@@ -10,13 +10,13 @@ from pathlib import Path
 import restores
 import tenant
 from cluster import MIXED_SETTINGS, Cluster, bring_up, prepare_network
-from disk_faults import DiskFaults
 from disks import Ext4Disk, MemoryDisk
+from edge_faults import EdgeFaults
 from history import grouped
 from imports import Importer
 from key_faults import KeyFaults
 from program import Pipe, Program
-from recording import Recording
+from recording import END_SECONDS, Recording
 from slow_faults import SlowFaults
 from tree_faults import TreeFaults
 from twin_faults import TwinFaults
@@ -29,13 +29,17 @@ HOST_FAULTS = ["kill_sidecars", "freeze_sidecars", "cut_off_sidecars", "stutter"
 STRESS_COUNTERS = ["splits", "merges", "transfers", "slots_on_the_short_path"]
 AIMED_FAULTS = ["replaced_host_wakes", "old_files", "foreign_files"] * 2 + [
     "removed_member_wakes", "fail_acceptors_syncs", "fail_replicas_syncs", "power_cut", "garbled_sector", "unreadable_sector",
-    "garbled_last_votes", "restart_on_full_disks", "pause_around_lease", "slow_disks", "thin_link", "race_backups"]
-KEY_FAULTS = ["revoked_key", "removed_key"]
+    "garbled_last_votes", "restart_on_full_disks", "pause_around_lease", "slow_disks", "thin_link", "race_backups",
+    "replayed_clean_stop", "restart_with_others_down", "cut_links", "flap_links", "hung_disk", "step_clocks",
+    "kill_gateways", "crash_in_backup", "rot_before_backup"]
+KEY_FAULTS = ["revoked_key", "removed_key", "replace_authority"]
+# Each restore takes one of the 32 generations, and `Restores` needs some more.
+JUDGED_BACKUPS = 12
 # Small journals, so that checkpoints are frequent.
 AIMED_SETTINGS = {"journal_floor_kib": [16, 64]}
 
 
-class AllFaults(TwinFaults, DiskFaults, SlowFaults, KeyFaults, TreeFaults):
+class AllFaults(TwinFaults, EdgeFaults, SlowFaults, KeyFaults, TreeFaults):
     pass
 
 
@@ -54,13 +58,13 @@ class Layout:
     auto_split: str = None  # If given, the clients of tree.py take part, and the load is all in one volume.
     own_hosts: bool = False  # Each node has a loopback address of its own.
     counters: list = field(default_factory=list)  # What the cluster must have counted, or the run proves too little.
-    # Nodes have real file systems and hooks.c, imports are repeated, and the backup is restored in every way. It needs root.
+    # Nodes have real file systems and hooks.c, imports are repeated, every backup is judged and the last is restored in every way. It needs root.
     is_aimed: bool = False
-    salvages: bool = False  # The backup that is judged is taken from the replicas alone, after the run.
+    salvages: bool = False  # One more backup is taken from the replicas alone, after the run.
 
 
 def aimed(flags, extra_faults=(), **more):
-    return Layout(flags, [*AIMED_FAULTS, *extra_faults], files=2000, length=4, own_disks=True, settings=AIMED_SETTINGS, is_aimed=True, **more)
+    return Layout(flags, [*AIMED_FAULTS, *extra_faults], files=2000, length=5, own_disks=True, settings=AIMED_SETTINGS, is_aimed=True, **more)
 
 
 LAYOUTS = {
@@ -69,7 +73,7 @@ LAYOUTS = {
     "shards-tls": Layout("--lanes 2 --shards 3 --tls"),
     "grid": Layout("--lanes 2 --grid 3x2 --shards 2 --unbatchers 0", GRID_FAULTS),
     "heavy": Layout("--lanes 4 --shards 3 --tls", ["strike_compaction"] * 5 + ["flood"], files=1_000_000, weight=16, length=2),
-    "five-rows": Layout("--lanes 3 --grid 5x1 --shards 2 --tls", [*GRID_FAULTS, "flood"], length=2, own_disks=True, gateway=True),
+    "five-rows": Layout("--lanes 3 --grid 5x1 --shards 2 --tls", [*GRID_FAULTS, "flood", "kill_gateways"], length=2, own_disks=True, gateway=True),
     "mixed-settings": Layout("--lanes 2 --shards 2", OPERATOR_FAULTS, length=2, settings=MIXED_SETTINGS),
     "tenants": Layout("--lanes 2 --tls", ["change_ttl"] + ["welcome_newcomer"] * 4, length=2, gateway=True,
                       settings={"memory_limit_mib": [tenant.MEMORY_LIMIT_MIB]}, greedy_tenant=True),
@@ -129,28 +133,31 @@ def run(options):
         greedy = tenant.GreedyTenant(cluster, recording) if layout.greedy_tenant else None
         if layout.is_aimed:
             start_importing(recording, gateway)
+        library = start_library(recording, gateway) if gateway and layout.is_aimed else None
         bench = load.start(options.rate * layout.weight, seconds)
         cleanup.callback(bench.kill)
         cluster.wait_until_whole(30)
-        faults = AllFaults(cluster, recording, load, layout.extra_faults + ["fill_acceptors", "fill_replicas"] * bool(disks))
+        faults = AllFaults(cluster, recording, load, layout.extra_faults + ["fill_acceptors", "fill_replicas"] * bool(disks), gateway)
         is_whole = faults.run(seconds, options.only, extras_first=layout.is_aimed)
-        if layout.old_release or layout.is_aimed and is_whole and not faults.backup:
+        if layout.old_release or layout.is_aimed and is_whole and not faults.backups:
             faults.take_backup()
         if greedy:
             greedy.finish()
         recording.finish()
+        if library:
+            library.finish(END_SECONDS)
         if is_whole:
             load.finish(bench, recording.recorder)
         recording.recorder.note("compactions", count=cluster.compactions())
         recording.recorder.note("counts", counts=cluster.counts(), wanted=layout.counters)
-        if layout.salvages and is_whole:
-            faults.backup = salvage(cluster, recording.recorder) or faults.backup
+        if layout.salvages and is_whole and (salvaged := salvage(cluster, recording.recorder)):
+            faults.backups.append(salvaged)
     for peak in cluster.peaks if greedy else []:
         recording.recorder.note("peak", **peak)
-    if faults.backup:
-        read_backup(options.gridlog, recording, *faults.backup)
-        if layout.is_aimed:
-            restores.Restores(options.gridlog, recording.recorder, faults.backup[0]).try_every_way()
+    for backup in faults.backups[-(JUDGED_BACKUPS if layout.is_aimed else 1):]:
+        read_backup(options.gridlog, recording, *backup)
+    if faults.backups and layout.is_aimed:
+        restores.Restores(options.gridlog, recording.recorder, faults.backups[-1][0]).try_every_way()
 
 
 def start_importing(recording, gateway):
@@ -158,6 +165,11 @@ def start_importing(recording, gateway):
         recording.clients.threads.append(Importer(recording, gateway).thread)
     else:
         recording.recorder.note("trouble", what="only the gateway takes an import with an identity", promise="untried")
+
+
+def start_library(recording, gateways):
+    from gateway import LibraryClients
+    return LibraryClients(gateways, recording)
 
 
 def salvage(cluster, recorder):
@@ -175,17 +187,19 @@ def workload_of(layout, folder):
 
 def open_gateway(cluster, cleanup):
     try:
-        from gateway import Gateway
+        from gateway import Gateways
     except ImportError as error:
         print(f"{error}, so no client will use the gateway")
         return None
-    return cleanup.enter_context(contextlib.closing(Gateway(cluster)))
+    return cleanup.enter_context(contextlib.closing(Gateways(cluster)))
 
 
 def read_backup(binary, recording, place, t0, t1):
     """A backup is a read of everything, made while the command ran, and is judged as one."""
     folder = f"{place}-restored"
-    subprocess.run([binary, "restore", "--from", place, "--dir", folder, "--shards", "2"], check=True, capture_output=True)
+    said = subprocess.run([binary, "restore", "--from", place, "--dir", folder, "--shards", "2"], capture_output=True, text=True)
+    if said.returncode != 0:
+        return recording.recorder.note("trouble", what=f"{place.name} succeeded, but cannot be restored: {said.stderr}", promise="backup")
     up = bring_up(binary, folder)
     try:
         pipe = Pipe(Program(binary, f"{folder}/cluster.toml"), None, 30)

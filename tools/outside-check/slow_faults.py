@@ -1,4 +1,4 @@
-"""Pauses at chosen moments, slow disks and thin links. Each may cost time, but never a right answer."""
+"""Pauses at chosen moments, stepped clocks, slow and hung disks, and thin and cut links. Each may cost time, but never a right answer."""
 
 import contextlib
 import random
@@ -11,9 +11,9 @@ from faults import RECOVERY_SECONDS, Faults, linger
 from hooks import Moment
 from program import Pipe
 
-# The documents promise that work moves round a bad link in about two seconds. This allows for a busy machine.
-SETTLING_SECONDS = 10
 LEASE_MS = 1000
+# Certificates are valid from an hour before they were made, and a node whose clock is further out rightly refuses them.
+STEPS_SECONDS, STEPS_WITHOUT_TLS = [3, 100, 3000], [86_400, 300_000_000]
 
 
 class SlowFaults(Faults):
@@ -61,14 +61,6 @@ class SlowFaults(Faults):
                 return self.trouble(f"a lease of {LEASE_MS} ms on {path} did not end in {RECOVERY_SECONDS} s")
             time.sleep(0.005)
 
-    def must_serve_slowly(self, despite, promise):
-        """A new client gives each request one long attempt, since the usual probe gives up before a slow answer can come."""
-        requests = [{"op": "stat", "path": volume} for volume in self.places.volumes] + [{"op": "open_session"}]
-        with contextlib.closing(Pipe(self.cluster.program, self.recorder, SETTLING_SECONDS)) as pipe:
-            for request in requests:
-                if not (answer := pipe.call("setup", **request))["ok"]:
-                    return self.trouble(f"with {despite}, {request} got no answer in {SETTLING_SECONDS} s: {answer}", promise)
-
     def slow_disks(self):
         """The syncs of one node, or of a whole role, take tens or hundreds of milliseconds. One of those nodes then restarts."""
         cluster = self.cluster
@@ -94,3 +86,51 @@ class SlowFaults(Faults):
         self.must_serve_slowly(f"a thin link to {name} ({how})", "serves beside a thin link")
         linger()
         firewall.apply()
+
+    def cut_links(self):
+        """One node loses its links to some roles, and keeps the others. Every role has a spare, so the cluster must serve."""
+        cluster, roles = self.cluster, ["leader", "proxy", "batcher", "acceptor", "replica", "unbatcher"]
+        name = random.choice([self.leader(), self.leader(), *(random.choice(cluster.named(role) or [self.leader()]) for role in roles[1:])])
+        lost = random.sample(roles, random.randint(1, 3))
+        others = [other for role in lost for other in cluster.named(role) if other != name] or cluster.named("acceptor")
+        cluster.firewall.apply(cluster.firewall.between([cluster.uids[name]], [cluster.uids[other] for other in others if other != name], "drop"))
+        self.say(f"cut from {lost}", [name])
+        time.sleep(3)
+        self.must_serve_slowly(f"{name} cut off from {lost}", "serves beside cut links")
+        cluster.firewall.apply()
+
+    def flap_links(self):
+        """Links between any nodes are cut and mended several times a second, so that leaders and routes keep changing."""
+        cluster = self.cluster
+        for _ in range(15):
+            rules = []
+            for name in {random.choice(cluster.named("leader")), *self.some(3)}:
+                if others := [cluster.uids[other] for other in self.some(10) if other != name]:
+                    rules += cluster.firewall.between([cluster.uids[name]], others, random.choice(["drop", "meta l4proto tcp reject with tcp reset"]))
+            cluster.firewall.apply(rules)
+            time.sleep(random.uniform(0.05, 0.8))
+        cluster.firewall.apply()
+
+    def hung_disk(self):
+        """One node's syncs never return. The cluster must serve and say so, and may replace the node. Then the syncs return after all."""
+        cluster = self.cluster
+        name = random.choice(random.choice([sum(cluster.status["grid"]["columns"], []), cluster.named("replica")]))
+        with cluster.hooks.ordering(self.say("hang syncs", [name]), syncs_hang=1):
+            self.must_serve_slowly(f"a hung disk at {name}", "serves beside a hung disk")
+            if not wait_for(lambda: name in cluster.program.run("health").stdout, RECOVERY_SECONDS / 2):
+                self.trouble(f"`gridlog health` does not name {name}, whose disk has hung for {RECOVERY_SECONDS / 2} s", "health tells of a hung disk")
+            if random.random() < 0.5:
+                self.order("member", "replace", name, promise="replaces a hung disk")
+
+    def step_clocks(self):
+        """Every node's wall clock jumps, each by its own amount, again and again. The leader may die in between."""
+        cluster = self.cluster
+        steps = STEPS_SECONDS + STEPS_WITHOUT_TLS * ("--tls" not in cluster.layout)
+        for _ in range(4):
+            with contextlib.ExitStack() as stepped:
+                for name in cluster.processes:
+                    stepped.enter_context(cluster.hooks.ordering([name], clock_step_s=random.choice(steps) * random.choice([-1, 1])))
+                linger()
+                self.must_serve("true clocks")
+                if random.random() < 0.5 and cluster.look():
+                    self.kill_leader()

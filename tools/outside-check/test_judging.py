@@ -5,7 +5,8 @@ import unittest
 from pathlib import Path
 
 import promises
-from checks import check_refused_repeats
+from checks import check_reads_are_never_in_doubt, check_refused_repeats, check_timeouts
+from feed_check import check_library_watch
 from history import History
 from imports import check_imports
 from key_faults import check_withdrawn_keys
@@ -50,6 +51,37 @@ class Imports(unittest.TestCase):
         refused = calls("import", (IMPORT, error("overloaded")), (STAT, {"ok": True, "id": 9}))
         self.assertEqual(breaches(check_imports, refused), {"definite errors"})
 
+    def test_an_import_stops_exactly_at_its_first_bad_entry(self):
+        request = IMPORT | {"entries": [{"directory": "/v/missing", "name": "b"}, *IMPORT["entries"]]}
+        stopped = {"ok": True, "created": 0, "skipped": 0, "stopped": "not_found"}
+        judge = lambda answer, then: breaches(check_imports, calls("import", (request, answer), (STAT, then)))
+        self.assertEqual(judge(stopped, error("not_found")), set())
+        self.assertEqual(judge(stopped, {"ok": True, "id": 9}), {"imports run once"})
+        self.assertEqual(judge(stopped | {"stopped": ""}, error("not_found")), {"imports run once"})
+
+
+class Reads(unittest.TestCase):
+    def test_a_read_may_be_refused_but_is_never_in_doubt(self):
+        judge = lambda name: breaches(check_reads_are_never_in_doubt, calls("names", (STAT, error(name))))
+        self.assertEqual((judge("unavailable"), judge("unknown")), (set(), {"definite errors"}))
+
+
+class Timeouts(unittest.TestCase):
+    def test_a_call_may_not_outlast_its_timeout_by_seconds(self):
+        judge = lambda t1: breaches(check_timeouts, [calls("names", (STAT, error("unavailable")))[0] | {"t1": t1, "timeout": 1}])
+        self.assertEqual((judge(1.5), judge(5)), (set(), {"calls end in time"}))
+
+
+class LibraryWatch(unittest.TestCase):
+    def judge(self, *positions, has_ended=True):
+        changes = [{"note": "change", "path": "/v", "change": {"position": position}} for position in (1, 2, 3, 4)]
+        return breaches(check_library_watch, [*changes, {"note": "library-watching", "path": "/v", "after": 1},
+                                              {"note": "library-watched", "positions": positions, "has_ended": has_ended}])
+
+    def test_it_may_neither_miss_nor_repeat_a_change_nor_stop_early(self):
+        self.assertEqual((self.judge(2, 3, 4), self.judge(2, 4), self.judge(2, 2, 3, 4)), (set(), {"change feed"}, {"change feed"}))
+        self.assertEqual(self.judge(2, has_ended=False), {"keeps working"})
+
 
 class Repeats(unittest.TestCase):
     def test_the_repeat_of_a_write_that_ran_may_be_in_doubt_but_not_refused(self):
@@ -82,9 +114,9 @@ class Verdicts(unittest.TestCase):
         def fails(breach, readme):
             return promises.verdict(breach, promises.known_issues(readme))[1]
 
-        listed = "## Known issues\n- `full-disks-stop-reads`, `import-runs-twice`\n## Licence\n"
-        self.assertFalse(fails("reads beside full disks", listed))
-        self.assertTrue(fails("reads beside full disks", "## Known issues\n## Fixed\n`full-disks-stop-reads`\n"))
+        listed = "## Known issues\n- `one-down-one-restarted`, `import-runs-twice`\n## Licence\n"
+        self.assertFalse(fails("serves with a quorum alive", listed))
+        self.assertTrue(fails("serves with a quorum alive", "## Known issues\n## Fixed\n`one-down-one-restarted`\n"))
         self.assertTrue(fails("keeps working", listed))
         self.assertTrue(fails("imports run once", listed))
 

@@ -63,9 +63,9 @@ def check_caravans(history):
         yield from check_steps("directories move whole", calls, hop_of, lambda call, hop: fits_hop(call, hop, names))
         yield from check_ids_stay(calls, lambda name: name if name in names else "the caravan")
         yield from check_register([as_register(c) for c in calls if c.path.endswith("/register") and c.error != "not_found"])
-        copied = [len(c.ans.get("entries", [])) for c in calls if c.copy and c.op == "list" and c.path.endswith(road)]
-        if copied and sum(copied) != 1:
-            yield "backup", f"a restored backup has {sum(copied)} of the caravan on {road}"
+        for pages in grouped((c for c in calls if c.copy and c.op == "list" and c.path.endswith(road)), lambda call: call.t0).values():
+            if (copies := sum(len(page.ans.get("entries", [])) for page in pages)) != 1:
+                yield "backup", f"a restored backup has {copies} of the caravan on {road}"
 
 
 def fits_hop(call, hop, names):
@@ -97,7 +97,7 @@ def check_replays(history):
 
 def check_restored_use(history):
     """Nothing writes to a restored cluster, so each directory's use is exactly what it lists."""
-    for path, calls in grouped((c for c in history.of("names") if c.copy and c.ok), lambda call: call.path).items():
+    for (path, _), calls in grouped((c for c in history.of("names") if c.copy and c.ok), lambda call: (call.path, call.t0)).items():
         listed = sum(len(call.ans["entries"]) for call in calls if call.op == "list")
         for call in calls:
             if call.op == "quota_get" and use_of(call) != (listed, listed * FILE_BYTES):

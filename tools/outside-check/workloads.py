@@ -101,9 +101,12 @@ class Clients:
 
     def start(self, jobs=None):
         for index, job in enumerate(jobs or self.jobs()):
-            thread = threading.Thread(target=self.run, args=(self.timeout(index, job[0]), *job), daemon=True)
-            thread.start()
-            self.threads.append(thread)
+            self.start_with(self.pipe_for(job[0], self.timeout(index, job[0])), *job)
+
+    def start_with(self, pipe, job, *args):
+        thread = threading.Thread(target=self.run, args=(pipe, job, *args), daemon=True)
+        thread.start()
+        self.threads.append(thread)
 
     @contextlib.contextmanager
     def more(self, program, jobs=("write_registers", "keep_names", "read_registers")):
@@ -117,11 +120,12 @@ class Clients:
         finally:
             extra.finish()
 
-    def run(self, timeout, job, *args):
+    def pipe_for(self, job, timeout):
         if self.gateway and job not in (self.repeat, self.tally):
-            pipe = self.gateway.pipe(self.recorder, timeout)
-        else:
-            pipe = Pipe(self.program, self.recorder, timeout)
+            return self.gateway.pipe(self.recorder, timeout)
+        return Pipe(self.program, self.recorder, timeout)
+
+    def run(self, pipe, job, *args):
         try:
             job(pipe, *args)
             pipe.close()
