@@ -19,12 +19,17 @@ const JOURNAL: Format = Format { version: 2, ..manifest::JOURNAL };
 
 /// The format of a journal part that is not of release 0.1: this one, or else the present one.
 pub fn format_of(part: &[u8]) -> Format {
-    if JOURNAL.split(part).is_ok() { JOURNAL } else { manifest::JOURNAL }
+    if is_format_of(part) { JOURNAL } else { manifest::JOURNAL }
+}
+
+/// Whether a journal part is of this format, and so must be replayed under its rules.
+pub fn is_format_of(part: &[u8]) -> bool {
+    JOURNAL.split(part).is_ok()
 }
 
 /// Decodes a journal part of either format.
 pub fn journal(part: &[u8]) -> Result<Vec<value::Value>, BadFrame> {
-    if format_of(part).version != JOURNAL.version {
+    if !is_format_of(part) {
         return manifest::JOURNAL.decode(part);
     }
     let old: Vec<Value> = JOURNAL.decode(part)?;

@@ -214,6 +214,11 @@ async fn load<S: StateMachine, F: Fs>(
     }
     if let Some(upgrade) = upgrade {
         upgrade.checkpoint(&mut source_shard, &setup.first)?;
+    } else if let Some(part) = copy.journal.first()
+        && format_2::is_format_of(&place.get_part(part).await?)
+    {
+        let genesis = GlobalState::genesis(&setup.first).under_format_2();
+        source_shard.upgrade_manifest(genesis, GlobalState::under_format_2)?;
     }
     source_shard.load()?;
     for part in &copy.journal {

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use gridlog_protocol::log_format::LARGEST_COUNTED_LIMIT_BYTES;
 use gridlog_protocol::memory::{MemoryReport, Restriction, ShardMemory};
 use gridlog_protocol::wire::frontend::{NO_FLOOR, Refusal};
 use gridlog_protocol::wire::value::{Body, Command, ShardRecords, Value};
@@ -20,11 +21,12 @@ use crate::feed::Watches;
 use crate::release_0_1::Replay;
 use crate::session::window::ResultLimit;
 use crate::session::{Sessions, Term};
+use crate::transaction::footprints::{Claim, Footprints, Pair};
 
 /// One lane's copy of the global state.
 ///
 /// Invariant: at a given slot it is the same on every lane of every replica of a shard. Between
-/// shards, only `log_digest`, `bulk`, `submitter`, `gained_at` and `lost_at` differ.
+/// shards, only `log_digest`, `bulk`, `submitter`, `gained_at`, `lost_at` and the footprints differ.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GlobalState {
     /// Set by the first slot that is applied after genesis or a restore.
@@ -51,8 +53,47 @@ pub struct GlobalState {
     pub(crate) watches: Watches,
     /// The replica of the shard that was last named as a responder. It decides no result.
     pub(crate) submitter: Option<NodeId>,
-    /// Is present only while a restore replays a journal of release 0.1.
-    pub(crate) release_0_1: Option<Box<Replay>>,
+    pub(crate) era: Era,
+}
+
+/// The rules by which the log is applied, with the state that only those rules have. The older ones
+/// are in force only while a restore replays a journal.
+///
+/// Format 2 had an `Option<Box<Replay>>` in this place, which is encoded as the first two variants.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Era {
+    Format2,
+    Release01(Box<Replay>),
+    Current(Box<TransactionLimits>),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct TransactionLimits {
+    footprints: Footprints,
+}
+
+impl Era {
+    #[inline]
+    fn rules(&self) -> Rules {
+        match self {
+            Era::Format2 => Rules::Format2,
+            Era::Release01(_) => Rules::Release01,
+            Era::Current(_) => Rules::Current,
+        }
+    }
+
+    #[inline]
+    fn is_release_0_1(&self) -> bool {
+        matches!(self, Era::Release01(_))
+    }
+
+    pub fn release_0_1(&mut self) -> Option<&mut Replay> {
+        if let Era::Release01(replay) = self { Some(replay) } else { None }
+    }
+
+    fn limits(&mut self) -> Option<&mut TransactionLimits> {
+        if let Era::Current(limits) = self { Some(limits) } else { None }
+    }
 }
 
 /// How a change of placement alters what a shard holds or follows.
@@ -83,8 +124,13 @@ impl GlobalState {
             sessions: Sessions::new(first),
             watches: Watches::default(),
             submitter: None,
-            release_0_1: None,
+            era: Era::Current(Box::default()),
         }
+    }
+
+    /// The same state, for replaying a journal of log format 2 under the rules of that format.
+    pub fn under_format_2(self) -> GlobalState {
+        GlobalState { era: Era::Format2, ..self }
     }
 
     /// The initial state of a new cluster that is restored from this one at `slot`. Log time
@@ -102,7 +148,8 @@ impl GlobalState {
 
     /// Converts this state for use by `shard`, if that shard is vacant. A vacant shard has no
     /// partitions, so its replicas can start from the global state of any other.
-    pub fn for_vacant(self, shard: ShardId) -> Option<GlobalState> {
+    pub fn for_vacant(mut self, shard: ShardId) -> Option<GlobalState> {
+        self.forget_footprints();
         let (gained_at, lost_at, log_digest, bulk, submitter) = Default::default();
         let is_vacant = self.placement.is_vacant(shard);
         is_vacant.then_some(GlobalState { gained_at, lost_at, log_digest, bulk, submitter, ..self })
@@ -199,7 +246,7 @@ impl GlobalState {
         self.wall_ms = value.stamp.wall_ms;
         self.log_digest = xxh3_64_with_seed(&hash.to_le_bytes(), self.log_digest);
         self.sessions.remove_some_expired(self.log_ms());
-        if let Some(replay) = &mut self.release_0_1 {
+        if let Some(replay) = self.era.release_0_1() {
             replay.sessions.enter(&self.sessions, value, shard, self.clock.now_ms());
         }
         let mut reshuffle = None;
@@ -222,7 +269,34 @@ impl GlobalState {
         (self.placement, self.placed_at) = (placement.clone(), self.slot);
         self.gained_at = if gained.is_empty() { self.gained_at } else { self.slot };
         self.lost_at = if lost.is_empty() { self.lost_at } else { self.slot };
+        self.forget_footprints();
         Reshuffle { gained, lost }
+    }
+
+    /// After a change of placement, a shard may not be sent the aborts of the transactions that it
+    /// has counted. And the two shards of a move must begin with the same ledger.
+    fn forget_footprints(&mut self) {
+        if let Some(limits) = self.era.limits() {
+            limits.footprints = Footprints::default();
+        }
+    }
+
+    pub(crate) fn footprints(&self) -> Option<&Footprints> {
+        if let Era::Current(limits) = &self.era { Some(&limits.footprints) } else { None }
+    }
+
+    /// See [`Footprints::admit`]. Every lane must call it, whether or not it runs a participant.
+    pub(crate) fn admit_large(&mut self, shard: ShardId, claim: &Claim<'_>) -> Vec<Pair> {
+        let Some(limits) = self.era.limits() else { return Vec::new() };
+        let limit_bytes = |shard| counted_limit_bytes(self.memory.get(&shard));
+        limits.footprints.admit(claim, shard, &self.placement, limit_bytes)
+    }
+
+    /// Every lane must call it for every abort that its shard is sent.
+    pub(crate) fn on_abort(&mut self, transaction: Position) {
+        if let Some(limits) = self.era.limits() {
+            limits.footprints.on_abort(transaction);
+        }
     }
 
     /// The replica that submits the votes and messages which these records cause: their responder.
@@ -254,14 +328,14 @@ impl GlobalState {
         // Finding the account may mean decoding a command.
         let stops = |it: &Restriction| !matches!(it, Restriction::None) && it.stops(account());
         let allows = |shard| self.memory(shard).is_none_or(|it| !stops(it.in_force()));
-        let target = self.placement.target.as_ref().filter(|_| self.release_0_1.is_none());
+        let target = self.placement.target.as_ref().filter(|_| !self.era.is_release_0_1());
         allows(shard) && target.is_none_or(|target| allows(target.shard_of(partition)))
     }
 
     /// The ID of a session that is opened at `position`. In release 0.1 it was the position.
     pub(crate) fn session_id(&self, position: Position) -> ClientId {
         match self.log {
-            Some(log) if self.release_0_1.is_none() => ClientId::opened_at(position, log),
+            Some(log) if !self.era.is_release_0_1() => ClientId::opened_at(position, log),
             _ => ClientId(position.0),
         }
     }
@@ -272,7 +346,7 @@ impl GlobalState {
         tenant: Principal,
         term: Term,
     ) -> Result<(), Refusal> {
-        let Some(Replay { sessions: rules, .. }) = self.release_0_1.as_deref_mut() else {
+        let Some(Replay { sessions: rules, .. }) = self.era.release_0_1() else {
             return self.sessions.open(client, tenant, term);
         };
         rules.open(&mut self.sessions, client, tenant, term).then_some(()).ok_or(Refusal::Again)
@@ -287,8 +361,7 @@ impl GlobalState {
     ) -> bool {
         let (now_ms, ttl_ms) = (self.log_ms(), self.settings.session_ttl_ms);
         let is_renewed = self.sessions.renew(client, tenant, floor, now_ms, ttl_ms);
-        if is_renewed && let Some(Replay { sessions: rules, .. }) = self.release_0_1.as_deref_mut()
-        {
+        if is_renewed && let Some(Replay { sessions: rules, .. }) = self.era.release_0_1() {
             rules.on_renewed(&mut self.sessions, client, now_ms + ttl_ms);
         }
         is_renewed
@@ -297,7 +370,7 @@ impl GlobalState {
     /// The limit on stored results for a command that has this floor.
     #[inline]
     pub(crate) fn result_limit(&self, floor: Seq) -> ResultLimit {
-        match floor == NO_FLOOR || self.release_0_1.is_some() {
+        match floor == NO_FLOOR || self.era.is_release_0_1() {
             true => ResultLimit::Count,
             false => ResultLimit::CountAndBytes,
         }
@@ -353,18 +426,24 @@ impl GlobalState {
     ) -> Moment {
         let (log_ms, wall_ms) = (self.log_ms(), self.wall_ms);
         let growth = self.growth(self.has_free_memory(shard, partition, account));
-        let rules = if self.release_0_1.is_some() { Rules::Release01 } else { Rules::Current };
+        let rules = self.era.rules();
         Moment { position, width, commit: position, log_ms, wall_ms, growth, rules }
     }
 
     #[inline]
     fn growth(&self, has_free_memory: bool) -> Growth {
-        match (has_free_memory, &self.release_0_1) {
+        match (has_free_memory, self.era.is_release_0_1()) {
             (true, _) => Growth::Allowed,
-            (false, None) => Growth::Stopped,
-            (false, Some(_)) => Growth::StoppedInRelease01,
+            (false, false) => Growth::Stopped,
+            (false, true) => Growth::StoppedInRelease01,
         }
     }
+}
+
+/// The smallest memory limit of some shards, as it counts for transactions.
+fn counted_limit_bytes<'a>(shards: impl IntoIterator<Item = &'a ShardMemory>) -> u64 {
+    let limits = shards.into_iter().filter_map(ShardMemory::smallest_limit_bytes);
+    limits.fold(LARGEST_COUNTED_LIMIT_BYTES, u64::min)
 }
 
 /// Carries the reports in `before` over to the shards and replicas of a membership.

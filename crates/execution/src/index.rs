@@ -6,12 +6,14 @@
 
 use bytes::Bytes;
 use gridlog_machine::cache::fetch_span;
+use gridlog_protocol::wire::addressed::{Addressed, Envelope};
 use gridlog_protocol::wire::record::{Entry, Location};
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{PartitionId, ShardId, Slot, StateMachine, codec};
 use twox_hash::XxHash3_64;
 
 use crate::bulk::BulkCommand;
+use crate::transaction::footprints::is_large;
 
 /// Only this much of a long record is prefetched. The processor then follows on by itself.
 const MOST_FETCHED_BYTES: usize = 512;
@@ -30,7 +32,7 @@ pub struct RecordIndex {
 }
 
 /// The number of a record in a [`RecordIndex`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RecordId(u32);
 
 impl RecordIndex {
@@ -113,6 +115,8 @@ pub struct SlotIndex {
     pub(crate) records: RecordIndex,
     /// The bulk commands in each of those buffers.
     pub(crate) bulk: Vec<Vec<BulkCommand>>,
+    /// In order, the addressed records that change the global state: large transactions and aborts.
+    pub(crate) for_every_lane: Vec<RecordId>,
     /// The hash of each slot, for the log digest.
     pub(crate) hashes: Vec<u64>,
 }
@@ -129,15 +133,28 @@ impl SlotIndex {
         let mut records = RecordIndex::new(buffers);
         records.skip_overlaps(&batch_of_buffer);
         let mut bulk = vec![Vec::new(); records.buffer_count()];
+        let mut for_every_lane = Vec::new();
         for id in (0..records.records.len() as u32).map(RecordId) {
-            if let (_, Entry::Command(record)) = records.get(id)
-                && let Some(command) = BulkCommand::of::<S>(record)
-            {
-                bulk[records.buffer_of(id)].push(command);
+            match records.get(id).1 {
+                Entry::Command(record) => {
+                    if let Some(command) = BulkCommand::of::<S>(record) {
+                        bulk[records.buffer_of(id)].push(command);
+                    }
+                }
+                Entry::Addressed(it) => for_every_lane.extend(is_for_every_lane(it).then_some(id)),
             }
         }
         let hashes = slots.iter().map(|(_, value)| hash(value, shard)).collect();
-        SlotIndex { records, bulk, hashes }
+        SlotIndex { records, bulk, for_every_lane, hashes }
+    }
+}
+
+fn is_for_every_lane(envelope: Envelope<'_>) -> bool {
+    match envelope.open().map(|opened| opened.record) {
+        Some(Addressed::Transaction { participants, command }) => {
+            is_large(participants.len(), command.bytes.len())
+        }
+        record => matches!(record, Some(Addressed::Abort { .. })),
     }
 }
 

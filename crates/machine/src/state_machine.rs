@@ -65,6 +65,9 @@ pub enum Rules {
     /// A restore is replaying a journal of release 0.1. A state machine that was part of that
     /// release must give each command the result that it gave then.
     Release01,
+    /// A restore is replaying a journal of log format 2, in which the memory that transactions
+    /// take and add was not limited. Votes must be as they were then.
+    Format2,
 }
 
 /// Whether a partition may take more memory. It comes from the log, so every replica sees the same.

@@ -63,6 +63,21 @@ pub const LONGEST_JOINED_WAIT_MS: u64 = 250;
 /// the logged abort has an effect, so this alone may change without a new version.
 pub const TRANSACTION_TIMEOUT_MS: u64 = 1000;
 
+// The memory of all the transactions on a shard. Version 2 had no such limits.
+
+/// A participant counts for this much more than its queued command, since it may be in memory for
+/// nothing else. The sum over a transaction's participants is its *footprint*.
+pub const PARTICIPANT_PARTITION_BYTES: usize = 1400;
+/// A transaction with a larger footprint needs room in a pool on each of its shards.
+pub const LARGE_FOOTPRINT_BYTES: usize = 16 << 10;
+/// The pool is this fraction of the shard's memory limit, and at least this large.
+pub const FOOTPRINT_POOL_DIVISOR: u64 = 8;
+pub const LEAST_FOOTPRINT_POOL_BYTES: u64 = 4 << 20;
+/// One transaction of up to this footprint may be undecided beside the pool. No batcher admits more.
+pub const MAX_OVERSIZE_FOOTPRINT_BYTES: u64 = 34 << 20;
+/// For transactions, a larger memory limit counts as this one. Replicas need not report such a limit.
+pub const LARGEST_COUNTED_LIMIT_BYTES: u64 = 1 << 30;
+
 // Bulk commands, on a shard whose memory limit is in the log.
 
 /// A command is taken to add its own size to the state, and this much for each position it takes.
@@ -122,6 +137,12 @@ mod tests {
         assert_eq!(queued, (384, 64, 144), "{ADVICE}");
         let votes = (MAX_VOTE_BYTES, MAX_LATER_VOTES, MAX_TRANSACTION_VOTE_BYTES);
         assert_eq!(votes, (1_048_576, 8, 4_194_304), "{ADVICE}");
+        let large = (PARTICIPANT_PARTITION_BYTES, LARGE_FOOTPRINT_BYTES);
+        assert_eq!(large, (1400, 16_384), "{ADVICE}");
+        let pool = (FOOTPRINT_POOL_DIVISOR, LEAST_FOOTPRINT_POOL_BYTES);
+        assert_eq!(pool, (8, 4_194_304), "{ADVICE}");
+        let most = (MAX_OVERSIZE_FOOTPRINT_BYTES, LARGEST_COUNTED_LIMIT_BYTES);
+        assert_eq!(most, (35_651_584, 1 << 30), "{ADVICE}");
         let bulk = (GROWTH_PER_POSITION_BYTES, LEAST_BYTES_PER_POSITION, BULK_BYTES);
         assert_eq!(bulk, (64, 8, 4096), "{ADVICE}");
         let rate = (BULK_INTERVAL_MS, BULK_INTERVALS_TO_THE_LIMIT, LEAST_BULK_INTERVAL_BYTES);

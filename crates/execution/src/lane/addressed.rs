@@ -48,6 +48,7 @@ impl<S: StateMachine> Lane<S> {
                 self.apply_votes(recipients, position, (transaction, client), votes, sink);
             }
             Addressed::Abort { transaction } => {
+                self.global.on_abort(transaction);
                 let record = |now| Record::Abort { now, transaction };
                 self.apply_submitted(recipients, position, record, sink);
             }

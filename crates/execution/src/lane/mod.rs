@@ -296,6 +296,7 @@ impl<S: StateMachine> Lane<S> {
             self.bound_feed(std::mem::take(&mut out.recorded_bytes));
             self.keep_time(before_ms, before_wall_ms, out);
         }
+        out.has_unsettled |= self.has_footprints();
     }
 
     /// Does the periodic work that has fallen due since the slot before, whose log time and time of

@@ -21,7 +21,7 @@ use crate::partition::PREFETCH_GROUP;
 #[derive(Clone, Copy)]
 pub(super) enum Step<'a> {
     Command(Placed<'a>),
-    /// The lane runs at least one of its recipients.
+    /// The lane runs at least one of its recipients, or it changes the global state.
     Addressed(Envelope<'a>),
 }
 
@@ -90,7 +90,8 @@ impl<'a> Upcoming<'a> {
             let step = match entry {
                 Entry::Command(record) => decoder.decode(record).map(Step::Command),
                 Entry::Addressed(envelope) => {
-                    let is_ours = envelope.recipients().any(|id| lane.runs(id));
+                    let is_ours = envelope.recipients().any(|id| lane.runs(id))
+                        || self.index.for_every_lane.binary_search(&id).is_ok();
                     is_ours.then_some(Step::Addressed(envelope))
                 }
             };

@@ -125,6 +125,10 @@ impl<S: StateMachine> Lane<S> {
     pub(crate) fn deliver(&mut self, id: PartitionId, record: Record<'_>, sink: &mut Sink<'_>) {
         if let Some(pending) = self.pending.as_mut().filter(|it| it.partitions.contains(id)) {
             pending.defer(id, &record);
+            // Each recipient's backlog has a copy, so one slot may add many times its size.
+            if !matches!(record, Record::Command(..)) {
+                self.bound_backlogs();
+            }
         } else if let Some(partition) = self.partitions.get_mut(&id) {
             record.run(partition, sink);
         } else if !record.is_vote() || self.vacancies.contains_key(&id) {
@@ -132,7 +136,8 @@ impl<S: StateMachine> Lane<S> {
         }
     }
 
-    /// Drops the backlogs if they exceed their memory limit. It is called at the end of each slot.
+    /// Drops the backlogs if they exceed their memory limit. Snapshots of the present slot are
+    /// still usable, since they skip the rest of its records.
     pub(crate) fn bound_backlogs(&mut self) {
         let bytes = self.pending.as_ref().map_or(0, PendingPartitions::size_bytes);
         if !self.backlog_budget.claim(bytes as usize) {

@@ -3,6 +3,7 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use gridlog_machine::Participants;
 use gridlog_protocol::{PartitionId, PartitionSet, Position, Slot, StateMachine, codec};
@@ -18,7 +19,7 @@ use crate::transaction::votes::LoggedVotes;
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Record<'a> {
     Command(Arrival, #[serde(borrow, with = "serde_bytes")] &'a [u8]),
-    Transaction(Arrival, #[serde(borrow, with = "serde_bytes")] &'a [u8], Participants),
+    Transaction(Arrival, Arc<[u8]>, Participants),
     Vote {
         now: RecordContext,
         transaction: Position,

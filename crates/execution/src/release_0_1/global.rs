@@ -13,6 +13,7 @@ use super::transactions::Undecided;
 use super::{Replay, SessionRules};
 use crate::clock::LogClock;
 use crate::feed::Watches;
+use crate::global::Era;
 use crate::session::{Sessions, Term};
 
 /// The [`crate::GlobalState`] of release 0.1, which had no settings in the log.
@@ -77,7 +78,7 @@ impl GlobalState {
             sessions,
             watches: self.watches,
             submitter: None,
-            release_0_1: Some(Box::new(Replay {
+            era: Era::Release01(Box::new(Replay {
                 sessions: SessionRules::new(self.session_reviews),
                 undecided: self.undecided,
             })),
@@ -87,10 +88,10 @@ impl GlobalState {
 
 /// The state from which to replay a journal of that release that reaches back to the first slot.
 pub fn genesis(first: &Membership) -> crate::GlobalState {
-    crate::GlobalState { release_0_1: Some(Box::default()), ..crate::GlobalState::genesis(first) }
+    crate::GlobalState { era: Era::Release01(Box::default()), ..crate::GlobalState::genesis(first) }
 }
 
 /// How many commands the replay has refused, and might have run under a longer session TTL.
 pub fn late_commands(replayed: &crate::GlobalState) -> u64 {
-    replayed.release_0_1.as_ref().map_or(0, |replay| replay.sessions.late_commands)
+    if let Era::Release01(replay) = &replayed.era { replay.sessions.late_commands } else { 0 }
 }

@@ -114,7 +114,7 @@ impl<S: StateMachine> Lane<S> {
         let is_admitted = first != second
             && command.width > 0
             && self.global.sessions.judge(command, first, self.global.log_ms()).is_ok()
-            && self.global.release_0_1.as_mut().is_some_and(|it| it.undecided.begin(position));
+            && self.global.era.release_0_1().is_some_and(|it| it.undecided.begin(position));
         for (id, participant) in partitions.into_iter().zip(PARTICIPANTS) {
             if is_admitted
                 && self.runs(id)
@@ -137,7 +137,7 @@ impl<S: StateMachine> Lane<S> {
         vote: &[u8],
         sink: &mut Sink<'_>,
     ) {
-        let (Some(replay), Ok(vote)) = (&mut self.global.release_0_1, codec::decode(vote)) else {
+        let (Some(replay), Ok(vote)) = (self.global.era.release_0_1(), codec::decode(vote)) else {
             return;
         };
         replay.undecided.on_vote(position, voter, &vote);

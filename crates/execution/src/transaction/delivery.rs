@@ -2,6 +2,7 @@
 //! the records that its partitions are still waiting to see in the log.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use gridlog_machine::Participants;
 use gridlog_protocol::log_format::TRANSACTION_TIMEOUT_MS;
@@ -9,6 +10,7 @@ use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::value::Command;
 use gridlog_protocol::{NodeId, PartitionId, Position, Slot, StateMachine};
 
+use super::footprints::{Claim, Pair, is_large, pair_of};
 use super::outbox::Submission;
 use super::queued::{Kind, Queued, Stage};
 use crate::Output;
@@ -35,6 +37,10 @@ impl<S: StateMachine> Lane<S> {
         let (Some(&first), is_valid) = (participants.first(), participants.is_valid()) else {
             return;
         };
+        let full =
+            if is_valid { self.count_if_large(participants, command, position) } else { vec![] };
+        let has_room = |lane: &Self, id| !full.contains(&pair_of(lane.global.placement(), id));
+        let mut shared_command = None;
         for id in recipients {
             if !self.takes_records_for(id) || !participants.contains(&id) {
                 continue;
@@ -42,13 +48,53 @@ impl<S: StateMachine> Lane<S> {
             let answering = &mut sink.muted_unless(id == first && self.owns(id));
             if !is_valid {
                 answering.refuse(responder, command.reply_to, Refusal::Invalid);
+            } else if !full.is_empty() && !has_room(self, id) {
+                answering.refuse(responder, command.reply_to, Refusal::Again);
             } else if let Some(arrival) =
                 self.receive(id, first, command, position, responder, answering)
             {
-                let record = Record::Transaction(arrival, command.bytes, participants.clone());
+                let bytes = shared_command.get_or_insert_with(|| Arc::from(command.bytes));
+                let record = Record::Transaction(arrival, Arc::clone(bytes), participants.clone());
                 self.deliver(id, record, &mut sink.muted_unless(self.owns(id)));
             }
         }
+        // A refusal leaves no trace, so this is submitted only once. If it is lost, those that had
+        // room wait for their timeout.
+        if self.speaks_for_shard()
+            && !full.is_empty()
+            && participants.iter().any(|&id| has_room(self, id))
+        {
+            sink.submit(|| Submission::abort(participants, position));
+        }
+    }
+
+    /// Enters a transaction in the shard's [footprints](super::footprints), and returns the pairs
+    /// that have no room for it. One whose session refuses it takes no room.
+    fn count_if_large(
+        &mut self,
+        participants: &Participants,
+        command: &Command<'_>,
+        position: Position,
+    ) -> Vec<Pair> {
+        let (log_ms, command_bytes) = (self.global.log_ms(), command.bytes.len());
+        if !is_large(participants.len(), command_bytes)
+            || self.global.sessions.judge(command, participants[0], log_ms).is_err()
+        {
+            return Vec::new();
+        }
+        let claim =
+            Claim { position, log_ms, tenant: command.principal, participants, command_bytes };
+        self.global.admit_large(self.config.shard, &claim)
+    }
+
+    /// One lane submits the records that come from the global state.
+    fn speaks_for_shard(&self) -> bool {
+        self.config.index == 0
+    }
+
+    /// Whether this lane waits for an abort that will free room for large transactions.
+    pub(crate) fn has_footprints(&self) -> bool {
+        self.speaks_for_shard() && self.global.footprints().is_some_and(|it| !it.is_empty())
     }
 
     /// Passes a vote, an abort or a message to those of `recipients` that this lane runs.
@@ -67,7 +113,22 @@ impl<S: StateMachine> Lane<S> {
                 let record = record(RecordContext { slot, at, watched });
                 // A shard that only follows a partition leaves the talking to the one that holds it.
                 self.deliver(id, record, &mut sink.muted_unless(holder == self.config.shard));
+                self.free_if_empty(id);
             }
+        }
+    }
+
+    /// Frees a partition that was in memory only for a transaction. Until the next sweep, clients
+    /// could make tens of thousands of those, which nothing would count.
+    fn free_if_empty(&mut self, id: PartitionId) {
+        let Some(partition) = self.partitions.get_mut(&id) else { return };
+        if partition.is_unsettled() || partition.machine.digest() != 0 {
+            return;
+        }
+        partition.ledger.queue = None;
+        if let Some(vacancy) = partition.as_vacancy() {
+            self.partitions.swap_remove(&id);
+            self.vacancies.insert(id, vacancy);
         }
     }
 
@@ -91,6 +152,10 @@ impl<S: StateMachine> Lane<S> {
                 *bytes += submission.size_bytes();
                 had_room
             }));
+        }
+        if let Some(footprints) = self.global.footprints().filter(|_| self.has_footprints()) {
+            out.has_unsettled = true;
+            out.submissions.extend(footprints.late_aborts(self.global.log_ms()));
         }
     }
 }

@@ -220,9 +220,15 @@ impl LockQueue {
         self.ready.pop_first()
     }
 
-    /// The memory of each tenant's commands.
+    /// The memory of each tenant's commands. What participants share is counted once between them,
+    /// or one wide transaction would make the shard seem full, and stop other tenants' writes.
     pub fn holdings(&self) -> impl Iterator<Item = (Principal, u64)> {
-        self.shares.holdings()
+        let mut holdings = BTreeMap::from_iter(self.shares.holdings());
+        for queued in self.iter() {
+            let held = holdings.get_mut(&queued.arrival.tenant).expect("the command was added");
+            *held -= queued.saved_bytes() as u64;
+        }
+        holdings.into_iter()
     }
 
     fn find_blocker<'a>(

@@ -1,5 +1,7 @@
 //! What one partition does about transactions: it locks, votes, tallies, and commits or aborts.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use gridlog_machine::{Actions, Locks, MAX_VOTE_BYTES, Participants, Tally, Voting};
 use gridlog_protocol::log_format::MAX_TRANSACTION_VOTE_BYTES;
@@ -59,7 +61,7 @@ impl<S: StateMachine> Partition<S> {
         }
         let alone = [self.id].into();
         self.participate(arrival.context(), sink, |it| {
-            it.on_command(arrival, command, Kind::Write, &alone);
+            it.on_command(arrival, command.into(), Kind::Write, &alone);
         });
     }
 
@@ -78,14 +80,14 @@ impl<S: StateMachine> Participant<'_, '_, S> {
     pub fn on_command(
         &mut self,
         arrival: &Arrival,
-        command: &[u8],
+        command: Arc<[u8]>,
         kind: Kind,
         participants: &Participants,
     ) {
         let mut queued = Queued::new(*arrival, command, kind, participants, self.partition.id);
         let (position, mut locks) = (queued.position(), std::mem::take(&mut self.sink.out.locks));
         locks.clear();
-        S::locks(command, kind == Kind::Transaction, &mut locks);
+        S::locks(&queued.command, kind == Kind::Transaction, &mut locks);
         let is_free = self.queue.would_be_free(kind, position, &locks);
         if queued.is_first() && self.partition.answer_without_running(arrival, self.sink) {
             self.submit_abort(&queued);
@@ -253,7 +255,7 @@ impl<S: StateMachine> Participant<'_, '_, S> {
     }
 
     fn submit_abort(&mut self, queued: &Queued) {
-        if queued.participants().len() > 1 {
+        if queued.participants().len() > 1 || queued.is_large() {
             let abort = queued.abort_record();
             self.partition.ledger.outbox.add_abort(queued.position(), &abort, self.now.slot);
             self.sink.submit(|| abort);
@@ -286,6 +288,10 @@ impl<S: StateMachine> Participant<'_, '_, S> {
         let transaction = queued.as_transaction();
         self.partition.machine.commit(arrival.at, &transaction, result, &mut self.actions);
         self.finish(&queued, &arrival);
+        if queued.is_first() && queued.is_large() {
+            // This frees its footprint. If it is lost, the shards that counted it submit another.
+            self.sink.submit(|| queued.abort_record());
+        }
     }
 
     fn run_write(&mut self, position: Position) {

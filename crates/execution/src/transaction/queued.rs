@@ -1,11 +1,14 @@
 //! One command in a lock queue, and the votes that have been logged for it.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use gridlog_machine::{MAX_LATER_VOTES, Participants, Transaction};
 use gridlog_protocol::log_format::{QUEUED_COMMAND_BYTES, QUEUED_PARTICIPANT_BYTES};
 use gridlog_protocol::{PartitionId, Position, StateMachine};
 use serde::{Deserialize, Serialize};
 
+use super::footprints;
 use super::outbox::{Submission, VoteCharge};
 use super::votes::{LoggedVotes, Votes};
 use crate::partition::{Arrival, Point};
@@ -19,8 +22,8 @@ const PREPAID_VOTE_BYTES: usize = 1 << 10;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Queued {
     pub arrival: Arrival,
-    #[serde(with = "serde_bytes")]
-    pub command: Vec<u8>,
+    /// The participants on one lane share it, unless they came from snapshots.
+    pub command: Arc<[u8]>,
     pub kind: Kind,
     pub stage: Stage,
     /// This partition has voted, and has since asked for an abort for lack of memory.
@@ -56,7 +59,7 @@ impl Queued {
     /// `own` must be one of the participants.
     pub fn new(
         arrival: Arrival,
-        command: &[u8],
+        command: Arc<[u8]>,
         kind: Kind,
         participants: &Participants,
         own: PartitionId,
@@ -64,7 +67,7 @@ impl Queued {
         let own = participants.iter().position(|&it| it == own).expect("it takes part") as u16;
         Queued {
             arrival,
-            command: command.to_vec(),
+            command,
             kind,
             stage: Stage::Blocked,
             wants_abort: false,
@@ -94,6 +97,12 @@ impl Queued {
     /// Whether this partition stores the result and answers the client.
     pub fn is_first(&self) -> bool {
         self.own == 0
+    }
+
+    /// Whether its shards count it in their [`footprints`].
+    pub fn is_large(&self) -> bool {
+        self.kind == Kind::Transaction
+            && footprints::is_large(self.participants.len(), self.command.len())
     }
 
     /// Whether the command cannot commit without a vote that this partition has not cast.
@@ -176,6 +185,14 @@ impl Queued {
         let unlogged = if let Stage::Cast { vote, .. } = &self.stage { vote.len() } else { 0 };
         let fixed = QUEUED_COMMAND_BYTES + QUEUED_PARTICIPANT_BYTES * self.participants.len();
         fixed + self.command.len() + self.vote_bytes() + unlogged
+    }
+
+    /// How much of [`size_bytes`](Self::size_bytes) is not taken, because other participants share
+    /// it. This differs between replicas.
+    pub fn saved_bytes(&self) -> usize {
+        let command = self.command.len() - self.command.len() / Arc::strong_count(&self.command);
+        let list = (QUEUED_PARTICIPANT_BYTES - size_of::<PartitionId>()) * self.participants.len();
+        command + (list + self.vote_bytes()).saturating_sub(self.votes.own_bytes())
     }
 
     /// First votes are in turn 0, and each later one has a turn of its own.

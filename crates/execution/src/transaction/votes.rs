@@ -113,6 +113,12 @@ impl Votes {
         self.0.as_ref().map_or(0, |list| list.bytes)
     }
 
+    /// This participant's part of the memory that the list takes.
+    pub fn own_bytes(&self) -> usize {
+        let Some(list) = &self.0 else { return 0 };
+        (size_of_val(&list.votes[..]) + list.bytes) / Arc::strong_count(list)
+    }
+
     /// Checks the invariant of votes that have been read from a snapshot.
     pub fn are_sound(&self, participants: usize) -> bool {
         let Some(List { votes, missing, bytes, .. }) = self.0.as_deref() else { return true };

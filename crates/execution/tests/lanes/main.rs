@@ -4,6 +4,7 @@ mod budget;
 mod equivalence;
 mod feed;
 mod feed_topics;
+mod footprints;
 mod generations;
 mod harness;
 mod locks;

@@ -284,7 +284,7 @@ impl Namespace {
     #[inline]
     fn write(&mut self, at: Moment, command: &[u8]) -> Result<Reply, Refusal> {
         let Command { op, path, options } = match at.rules {
-            Rules::Current => Command::parse(command)?,
+            Rules::Current | Rules::Format2 => Command::parse(command)?,
             Rules::Release01 => self.admit_in_release_0_1(command)?,
         };
         let answer = match op {

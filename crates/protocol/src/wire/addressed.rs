@@ -33,7 +33,8 @@ pub enum Addressed<'a> {
         #[serde(borrow, with = "serde_bytes")]
         vote: &'a [u8],
     },
-    /// Ends a transaction that is still undecided, for all its participants.
+    /// Ends a transaction that is still undecided, for all its participants. One also follows the
+    /// commit point of a large transaction, to tell their shards that its memory is free.
     Abort { transaction: Position },
     /// From one state machine to others, and to itself. The sender comes first in `to`, and
     /// `number` tells it which message has arrived.

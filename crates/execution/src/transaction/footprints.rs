@@ -1,0 +1,175 @@
+//! Bounds the memory of all the large transactions that are undecided on a shard.
+//!
+//! A lock queue's limit is for one partition, and a client may name any partitions. So each shard
+//! also keeps a ledger of the *footprints* of large transactions, and refuses those that do not fit
+//! before any participant has stored them. Tenants share the room as they share a lock queue.
+//!
+//! Every lane keeps the ledger from the log alone, so all decide alike. Only participants can tell
+//! that a transaction has committed, so it stays in the ledger until an abort for it is logged. The
+//! first participant submits one after the commit point, where it has no other effect.
+//!
+//! Two shards run a moving partition, and must decide alike for it. So participants are grouped by
+//! the [`Pair`] of shards that run them. Both are sent every record that concerns their group.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gridlog_machine::Participants;
+use gridlog_protocol::log_format::{
+    FOOTPRINT_POOL_DIVISOR, LARGE_FOOTPRINT_BYTES, LEAST_FOOTPRINT_POOL_BYTES,
+    MAX_OVERSIZE_FOOTPRINT_BYTES, PARTICIPANT_PARTITION_BYTES, QUEUED_COMMAND_BYTES,
+    QUEUED_PARTICIPANT_BYTES, TRANSACTION_TIMEOUT_MS,
+};
+use gridlog_protocol::{PartitionId, Placement, Position, Principal, ShardId};
+use serde::{Deserialize, Serialize};
+
+use super::outbox::Submission;
+
+/// The shard that holds a partition, and the one that will hold it. They differ while it moves.
+pub(crate) type Pair = [ShardId; 2];
+
+/// Invariant: the pools hold exactly the `charges` of `undecided`, and all were made under the
+/// present placement.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Footprints {
+    pools: BTreeMap<Pair, Pool>,
+    undecided: BTreeMap<Position, Undecided>,
+}
+
+/// A large transaction, as it is logged.
+pub(crate) struct Claim<'a> {
+    pub position: Position,
+    pub log_ms: u64,
+    pub tenant: Principal,
+    pub participants: &'a Participants,
+    pub command_bytes: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Undecided {
+    log_ms: u64,
+    tenant: Principal,
+    participants: Participants,
+    charges: Vec<(Pair, u64)>,
+}
+
+/// The room of one pair.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Pool {
+    /// How many pairs divide one shard's room for moving partitions. It is 1 if nothing moves.
+    sharers: u64,
+    /// The sum over `tenants`, none of which holds zero.
+    total_bytes: u64,
+    tenants: BTreeMap<Principal, u64>,
+    /// One transaction that does not fit is admitted beside the pool, or it could never run.
+    oversize: Option<Position>,
+}
+
+/// Whether the ledger counts a transaction.
+#[inline]
+pub(crate) fn is_large(participants: usize, command_bytes: usize) -> bool {
+    participants * bytes_per_participant(participants, command_bytes) > LARGE_FOOTPRINT_BYTES
+}
+
+/// What a participant takes if it shares nothing, as after a restart, and is otherwise empty.
+#[inline]
+fn bytes_per_participant(participants: usize, command_bytes: usize) -> usize {
+    let queued = QUEUED_COMMAND_BYTES + QUEUED_PARTICIPANT_BYTES * participants + command_bytes;
+    PARTICIPANT_PARTITION_BYTES + queued
+}
+
+pub(crate) fn pair_of(placement: &Placement, partition: PartitionId) -> Pair {
+    let holder = placement.shard_of(partition);
+    [holder, placement.target.as_ref().map_or(holder, |target| target.shard_of(partition))]
+}
+
+impl Footprints {
+    /// Counts a transaction on `shard`, and returns the pairs whose participants must not take it.
+    pub fn admit(
+        &mut self,
+        claim: &Claim<'_>,
+        shard: ShardId,
+        placement: &Placement,
+        limit_bytes: impl Fn(ShardId) -> u64,
+    ) -> Vec<Pair> {
+        let &Claim { position, log_ms, tenant, participants, command_bytes } = claim;
+        let each = bytes_per_participant(participants.len(), command_bytes) as u64;
+        let mut footprints = BTreeMap::<Pair, u64>::new();
+        let pairs = participants.iter().map(|&it| pair_of(placement, it));
+        for pair in pairs.filter(|pair| pair.contains(&shard)) {
+            *footprints.entry(pair).or_default() += each;
+        }
+        let (charges, refused): (Vec<_>, Vec<_>) =
+            footprints.into_iter().partition(|&(pair, bytes)| {
+                let pool = self.pools.entry(pair).or_insert_with(|| Pool::new(pair, placement));
+                pool.take(claim, bytes, limit_bytes(pair[0]).min(limit_bytes(pair[1])))
+            });
+        if !charges.is_empty() {
+            let participants = participants.clone();
+            self.undecided.insert(position, Undecided { log_ms, tenant, participants, charges });
+        }
+        refused.into_iter().map(|(pair, _)| pair).collect()
+    }
+
+    pub fn on_abort(&mut self, transaction: Position) {
+        let Some(ended) = self.undecided.remove(&transaction) else { return };
+        for (pair, bytes) in ended.charges {
+            let pool = self.pools.get_mut(&pair).expect("it was charged");
+            pool.give_back(transaction, ended.tenant, bytes);
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.undecided.is_empty()
+    }
+
+    /// An abort for each transaction that has been in the ledger for longer than it may take.
+    pub fn late_aborts(&self, now_ms: u64) -> impl Iterator<Item = Submission> {
+        let all = self.undecided.iter();
+        all.take_while(move |(_, it)| now_ms.saturating_sub(it.log_ms) >= TRANSACTION_TIMEOUT_MS)
+            .map(|(&position, it)| Submission::abort(&it.participants, position))
+    }
+}
+
+impl Pool {
+    fn new(pair: Pair, placement: &Placement) -> Pool {
+        let is_moving = |[holder, destination]: Pair| holder != destination;
+        let sharers = if is_moving(pair) {
+            let all = (0..=u16::MAX).map(|it| pair_of(placement, PartitionId(it)));
+            let moving: BTreeSet<Pair> = all.filter(|&it| is_moving(it)).collect();
+            let count = |shard| moving.iter().filter(|it| it.contains(&shard)).count() as u64;
+            count(pair[0]).max(count(pair[1]))
+        } else {
+            1
+        };
+        Pool { sharers, total_bytes: 0, tenants: BTreeMap::new(), oversize: None }
+    }
+
+    /// A tenant may hold as much as is still free, which always leaves some for a newcomer.
+    fn take(&mut self, claim: &Claim<'_>, bytes: u64, limit_bytes: u64) -> bool {
+        let size = (limit_bytes / FOOTPRINT_POOL_DIVISOR).max(LEAST_FOOTPRINT_POOL_BYTES);
+        let held = self.tenants.get(&claim.tenant).copied().unwrap_or(0);
+        if (held + bytes) + (self.total_bytes + bytes) <= size / self.sharers {
+            self.tenants.insert(claim.tenant, held + bytes);
+            self.total_bytes += bytes;
+            return true;
+        }
+        let fits_beside = held == 0
+            && self.oversize.is_none()
+            && bytes <= MAX_OVERSIZE_FOOTPRINT_BYTES / self.sharers;
+        if fits_beside {
+            self.oversize = Some(claim.position);
+        }
+        fits_beside
+    }
+
+    fn give_back(&mut self, transaction: Position, tenant: Principal, bytes: u64) {
+        if self.oversize.take_if(|it| *it == transaction).is_some() {
+            return;
+        }
+        let held = self.tenants.get_mut(&tenant).expect("it was charged");
+        (*held, self.total_bytes) = (*held - bytes, self.total_bytes - bytes);
+        if *held == 0 {
+            self.tenants.remove(&tenant);
+        }
+    }
+}

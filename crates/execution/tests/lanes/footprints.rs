@@ -1,0 +1,205 @@
+//! The memory of all the transactions that are undecided on a shard.
+
+use std::sync::Arc;
+
+use gridlog_execution::{GlobalState, Lane, Snapshot};
+use gridlog_protocol::log_format::{MAX_OVERSIZE_FOOTPRINT_BYTES, TRANSACTION_TIMEOUT_MS};
+use gridlog_protocol::memory::{MemoryReport, Restriction};
+use gridlog_protocol::wire::frontend::Refusal;
+use gridlog_protocol::wire::value::{Body, Broadcast, Value};
+use gridlog_protocol::{ClientId, PartitionId, Principal, ShardId, Slot, Tag, codec};
+
+use crate::harness::{Cluster, Write, lanes, replica_of, stamp};
+use crate::scripted::{Script, Scripted, many};
+
+const LIMIT_BYTES: u64 = 64 << 20;
+const MOST_BYTES: u64 = LIMIT_BYTES / 8 + MAX_OVERSIZE_FOOTPRINT_BYTES;
+
+type Tenant = (Principal, ClientId);
+
+fn limited(shards: u16, lanes: usize) -> Cluster<Scripted> {
+    let mut cluster = Cluster::new(shards, lanes);
+    report_limits(&mut cluster);
+    cluster
+}
+
+fn report_limits(cluster: &mut Cluster<Scripted>) {
+    for shard in cluster.membership.shards() {
+        let (replica, restriction) = (replica_of(shard), Restriction::None);
+        let report =
+            MemoryReport { shard, replica, measured_ms: 0, limit_bytes: LIMIT_BYTES, restriction };
+        cluster.add_broadcast(Broadcast::Memory(&codec::encode(&report)));
+    }
+    cluster.tick(0);
+}
+
+fn tenant(cluster: &mut Cluster<Scripted>, number: u64) -> Tenant {
+    let tag = cluster.add_open_as(Principal(number));
+    cluster.tick(0);
+    (Principal(number), cluster.opened(tag))
+}
+
+/// Logs a transaction that conflicts with none of another `seq` or tenant.
+fn send(
+    cluster: &mut Cluster<Scripted>,
+    (principal, client): Tenant,
+    seq: u16,
+    partitions: impl IntoIterator<Item = u16>,
+    bytes: usize,
+) -> Tag {
+    let script = Script { padding: vec![0; bytes], ..Script::on(principal.0 as u16 * 1000 + seq) };
+    cluster.write(&Write { principal, ..script.write(client, seq.into(), many(partitions)) })
+}
+
+/// Sixteen tenants send transactions of several shapes, each to partitions of its own, and no vote is
+/// logged. Returns how many were not refused.
+fn flood(cluster: &mut Cluster<Scripted>, step: usize) -> usize {
+    let (mut partitions, mut admitted) = ((2..).step_by(step), 0);
+    for number in 0..16 {
+        let tenant = tenant(cluster, number);
+        let shapes = [(120, 255 << 10), (2, 255 << 10), (8, 8 << 10), (60, 0)].repeat(4);
+        for (seq, (count, bytes)) in (1..).zip(shapes) {
+            let tag = send(cluster, tenant, seq, partitions.by_ref().take(count), bytes);
+            admitted += usize::from(cluster.refusal(tag).is_none());
+        }
+    }
+    admitted
+}
+
+/// The size of the snapshots, which share nothing. A restart takes as much.
+fn saved_bytes(lanes: &[Lane<Scripted>]) -> u64 {
+    let size = |snapshot: Snapshot<Scripted>| {
+        let mut bytes = Vec::new();
+        snapshot.write_to(&mut bytes).unwrap();
+        bytes.len() as u64
+    };
+    let of_lane = |lane: &Lane<Scripted>| {
+        let used = lane.changed_since(Slot(0)).into_iter();
+        used.map(|id| size(lane.snapshot(id).unwrap())).sum::<u64>()
+    };
+    lanes.iter().map(of_lane).sum()
+}
+
+#[test]
+fn the_transactions_of_all_tenants_together_are_bounded_on_any_number_of_lanes() {
+    let admitted = [1, 3].map(|lanes| {
+        let mut cluster = limited(1, lanes);
+        let admitted = flood(&mut cluster, 1);
+        let saved = saved_bytes(&cluster.lanes);
+        assert!(saved <= MOST_BYTES, "the snapshots take {saved} bytes");
+        assert!(cluster.lanes.iter().all(|it| it.global() == cluster.lanes[0].global()));
+        admitted
+    });
+    assert_eq!(admitted[0], admitted[1]);
+}
+
+#[test]
+fn a_newcomer_and_small_transactions_go_on_beside_a_flood() {
+    let mut cluster = limited(1, 2);
+    flood(&mut cluster, 1);
+    cluster.votes.clear();
+    let quiet = tenant(&mut cluster, 50);
+    let mut tags = vec![send(&mut cluster, quiet, 1, 60_000..60_010, 100)];
+    tags.extend((2..200).map(|seq| send(&mut cluster, quiet, seq, [60_000, 60_001], 100)));
+    cluster.settle();
+    tags.into_iter().for_each(|tag| _ = cluster.seen(tag));
+}
+
+#[test]
+fn participants_share_a_command_and_it_is_counted_once() {
+    let mut cluster = limited(1, 1);
+    let tenant = tenant(&mut cluster, 1);
+    send(&mut cluster, tenant, 1, 1..=120, 255 << 10);
+    assert!((255 << 10..1 << 20).contains(&cluster.lanes[0].size_bytes()));
+}
+
+#[test]
+fn room_comes_back_after_a_commit_even_if_the_record_that_says_so_is_lost() {
+    let mut cluster = limited(1, 2);
+    let tenant = tenant(&mut cluster, 1);
+    let wide = |cluster: &mut Cluster<_>, seq| send(cluster, tenant, seq, 1..=120, 255 << 10);
+    let [first, refused] = [1, 2].map(|seq| wide(&mut cluster, seq));
+    assert_eq!(cluster.refusal(refused), Some(Refusal::Again));
+    cluster.settle();
+    assert_eq!(cluster.seen(first).runs, 1);
+
+    let second = wide(&mut cluster, 2);
+    cluster.trip(0);
+    assert_eq!(cluster.seen(second).runs, 2);
+    cluster.votes.clear();
+    let refused = wide(&mut cluster, 3);
+    assert_eq!(cluster.refusal(refused), Some(Refusal::Again));
+    cluster.tick(TRANSACTION_TIMEOUT_MS);
+    cluster.votes = cluster.late();
+    cluster.settle();
+    let third = wide(&mut cluster, 3);
+    cluster.settle();
+    assert_eq!(cluster.seen(third).runs, 3);
+    assert!(cluster.holds_nothing(1..=120));
+}
+
+#[test]
+fn a_transaction_that_one_shard_has_no_room_for_runs_nowhere() {
+    let mut cluster = limited(2, 2);
+    let tenant = tenant(&mut cluster, 1);
+    send(&mut cluster, tenant, 1, (2..242).step_by(2), 255 << 10);
+    cluster.votes.clear();
+    let tag =
+        send(&mut cluster, tenant, 2, [1].into_iter().chain((302..542).step_by(2)), 255 << 10);
+    cluster.settle();
+    assert_eq!(cluster.refusal(tag), Some(Refusal::Again));
+    assert_eq!(cluster.runs_of([1, 302]), [0, 0]);
+    assert!(cluster.state(1).reserved.is_empty());
+}
+
+#[test]
+fn both_shards_of_a_moving_partition_decide_alike_though_only_one_is_flooded() {
+    let (mut cluster, moving) = (limited(2, 1), (1..80).step_by(2).map(PartitionId));
+    let mut placement = cluster.membership.placement.clone();
+    let target = placement.target.insert(placement.map.clone());
+    moving.clone().for_each(|id| target.put(id, ShardId(0)));
+    (cluster.membership.epoch.0, cluster.membership.placement) = (1, placement);
+    let body = Body::Reconfigure(Arc::new(cluster.membership.clone()));
+    cluster.apply(Value { stamp: stamp(1, None), body });
+    let pending = cluster.lanes[0].pending().unwrap().0.clone();
+    cluster.lanes[0].admit_rest(&pending);
+
+    flood(&mut cluster, 2);
+    cluster.votes.clear();
+    let tenant = tenant(&mut cluster, 50);
+    let ids = || moving.clone().map(|id| id.0);
+    let [first, second] = [1, 2].map(|seq| send(&mut cluster, tenant, seq, ids(), 255 << 10));
+    cluster.settle();
+    assert_eq!((cluster.seen(first).runs, cluster.refusal(second)), (1, Some(Refusal::Again)));
+    for id in moving {
+        let [followed, held] =
+            [0, 1].map(|lane| cluster.lanes[lane].snapshot(id).unwrap().machine_mut().clone());
+        assert_eq!(followed, held);
+    }
+}
+
+#[test]
+fn a_journal_of_format_2_is_replayed_without_the_limit() {
+    let mut cluster = Cluster::new(1, 1);
+    let old = GlobalState::genesis(&cluster.membership).under_format_2();
+    cluster.lanes = lanes(ShardId(0), 1, &old);
+    report_limits(&mut cluster);
+    let tenant = tenant(&mut cluster, 1);
+    let tags = [1, 2, 3].map(|seq| send(&mut cluster, tenant, seq, 1..=120, 255 << 10));
+    cluster.settle();
+    assert_eq!(tags.map(|tag| cluster.seen(tag).runs), [1, 2, 3]);
+}
+
+#[test]
+fn partitions_that_were_made_only_for_a_transaction_are_freed_when_it_ends() {
+    let mut cluster = limited(1, 1);
+    let tenant = tenant(&mut cluster, 1);
+    send(&mut cluster, tenant, 1, 1..=500, 0);
+    cluster.votes.clear();
+    assert_eq!(cluster.lanes[0].weigh().len(), 500);
+    cluster.tick(TRANSACTION_TIMEOUT_MS);
+    cluster.votes = cluster.late();
+    cluster.settle();
+    let left = cluster.lanes[0].weigh().len();
+    assert!(left <= 1, "{left} partitions are still in memory");
+}
