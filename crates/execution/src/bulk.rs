@@ -9,6 +9,9 @@
 //! becomes its debt, each interval repays one share, and one that owes a share must wait. That takes
 //! an interval to settle, so a small reserve lets light users past a burst that has just begun.
 //!
+//! A transaction adds what its votes [bring](gridlog_machine::Payload), which its command does not
+//! show. One more limiter counts that for the whole cluster, since all participants must decide alike.
+//!
 //! Every lane counts every partition's commands, from the log alone, so all decide alike.
 
 use std::collections::BTreeMap;
@@ -85,17 +88,17 @@ impl BulkLimiter {
         held_back.map(|command| command.offset).collect()
     }
 
-    /// Counts one bulk command, and says whether it must come again.
+    /// Counts one bulk command or vote, and says whether it must come again.
     pub fn hold_back_one(
         &mut self,
         account: PartitionId,
-        command: &Command<'_>,
+        growth_bytes: u64,
         log_ms: u64,
         limit_bytes: u64,
     ) -> bool {
         let budget = budget_bytes(limit_bytes);
         self.repay(log_ms / BULK_INTERVAL_MS, budget);
-        !self.admit(account, growth_bytes(command.bytes, command.width), budget)
+        !self.admit(account, growth_bytes, budget)
     }
 
     fn admit(&mut self, id: PartitionId, growth: u64, budget: u64) -> bool {
@@ -143,7 +146,7 @@ pub(crate) fn is_bulk(command: &Command<'_>) -> bool {
 
 /// What a command is taken to add to the state.
 #[inline]
-fn growth_bytes(command: &[u8], width: u32) -> u64 {
+pub(crate) fn growth_bytes(command: &[u8], width: u32) -> u64 {
     let bytes = command.len() as u64;
     bytes + u64::from(width).min(bytes / LEAST_BYTES_PER_POSITION) * GROWTH_PER_POSITION_BYTES
 }

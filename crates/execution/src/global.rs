@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use gridlog_protocol::log_format::LARGEST_COUNTED_LIMIT_BYTES;
+use gridlog_protocol::log_format::{LARGEST_COUNTED_LIMIT_BYTES, VOTE_GROWTH_DIVISOR};
 use gridlog_protocol::memory::{MemoryReport, Restriction, ShardMemory};
 use gridlog_protocol::wire::frontend::{NO_FLOOR, Refusal};
 use gridlog_protocol::wire::value::{Body, Command, ShardRecords, Value};
@@ -15,7 +15,7 @@ use gridlog_protocol::{
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::bulk::{BulkCommand, BulkLimiter, is_bulk};
+use crate::bulk::{BulkCommand, BulkLimiter, growth_bytes, is_bulk};
 use crate::clock::LogClock;
 use crate::feed::Watches;
 use crate::release_0_1::Replay;
@@ -70,6 +70,9 @@ pub(crate) enum Era {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct TransactionLimits {
     footprints: Footprints,
+    growth: BulkLimiter,
+    /// The next position when a shard last stopped an account.
+    restricted_at: Position,
 }
 
 impl Era {
@@ -398,8 +401,26 @@ impl GlobalState {
         }
         let limit_bytes = self.memory.values().filter_map(ShardMemory::smallest_limit_bytes).min();
         limit_bytes.is_some_and(|limit_bytes| {
-            self.moving_bulk.hold_back_one(account(), command, self.clock.now_ms(), limit_bytes)
+            let bytes = growth_bytes(command.bytes, command.width);
+            self.moving_bulk.hold_back_one(account(), bytes, self.clock.now_ms(), limit_bytes)
         })
+    }
+
+    /// Whether a transaction must abort at the vote by which it would add `bytes` to an account.
+    /// Every lane of every shard must ask.
+    ///
+    /// Its participants stated their permission to grow as of its command. So it also aborts if
+    /// that may have been withdrawn since, and its next attempt finds out.
+    pub(crate) fn hold_back_vote(
+        &mut self,
+        transaction: Position,
+        account: PartitionId,
+        bytes: u64,
+    ) -> bool {
+        let Some(limits) = self.era.limits() else { return false };
+        let limit_bytes = counted_limit_bytes(self.memory.values()) / VOTE_GROWTH_DIVISOR;
+        transaction < limits.restricted_at
+            || limits.growth.hold_back_one(account, bytes, self.clock.now_ms(), limit_bytes)
     }
 
     pub(crate) fn apply_memory_report(&mut self, encoded: &[u8]) {
@@ -407,7 +428,13 @@ impl GlobalState {
         if let Ok(report) = codec::decode::<MemoryReport>(encoded)
             && let Some(memory) = self.memory.get_mut(&report.shard)
         {
+            let before = memory.in_force().clone();
             memory.apply(report, now_ms);
+            if let Some(limits) = self.era.limits()
+                && memory.in_force().stops_more_than(&before)
+            {
+                limits.restricted_at = self.next_position;
+            }
         }
     }
 

@@ -23,6 +23,6 @@ pub use state_machine::{
     Growth, MAX_COMMAND_BYTES, Moment, Participant, Reading, Rules, StateMachine,
 };
 pub use transaction::{
-    Actions, MAX_LATER_VOTES, MAX_VOTE_BYTES, Message, Tally, Transaction, Vote, Voting,
+    Actions, MAX_LATER_VOTES, MAX_VOTE_BYTES, Message, Payload, Tally, Transaction, Vote, Voting,
 };
 pub use without_log::transact_without_log;

@@ -6,7 +6,9 @@ use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Actions, Locks, Participants, PartitionId, Position, Tally, Transaction, Voting};
+use crate::{
+    Actions, Locks, Participants, PartitionId, Payload, Position, Tally, Transaction, Voting,
+};
 
 /// The largest command or query that the log accepts.
 pub const MAX_COMMAND_BYTES: usize = 256 << 10;
@@ -234,6 +236,12 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
         0
     }
 
+    /// Describes a vote that this partition has cast. Implement it if a short command can make a
+    /// transaction move or add much data, since nothing else tells the log about that.
+    fn payload_of(_vote: &[u8]) -> Payload {
+        Payload::default()
+    }
+
     /// Answers a group of queries in order. It calls `answer` with each query's index and exactly
     /// what [`read`](Self::read) would give, and stops when `answer` breaks. Override it if
     /// [`prefetch`](Self::prefetch) already does most of the work of a read.
@@ -291,7 +299,7 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
     /// A shard that is filling up stops its largest accounts first. Each partition is an account. A
     /// service that spreads one thing over many partitions should charge them all to the same one.
     ///
-    /// It is called only for bulk commands, and while some account is stopped.
+    /// It is called only for bulk commands and [payloads](Self::payload_of), and while some account is stopped.
     fn account_of(here: PartitionId, _command: &[u8]) -> PartitionId {
         here
     }

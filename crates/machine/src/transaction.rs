@@ -56,6 +56,19 @@ pub struct Vote {
     pub bytes: Bytes,
 }
 
+/// The data that a vote brings to the participants, beside the facts from which they decide. See
+/// [`payload_of`](crate::StateMachine::payload_of).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Payload {
+    /// About how much memory the participants gain if the transaction commits. The log paces such
+    /// growth, and aborts a transaction that comes too soon. It does so at this vote, which should
+    /// therefore be the last.
+    pub growth_bytes: u64,
+    /// The one participant that needs the end of the vote, and the offset at which that end begins.
+    /// The others may get the vote without it, so it must not change the tally or the result.
+    pub private: Option<(PartitionId, usize)>,
+}
+
 /// What a participant does when it is asked to vote.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Voting {

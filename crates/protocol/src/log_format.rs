@@ -77,6 +77,9 @@ pub const LEAST_FOOTPRINT_POOL_BYTES: u64 = 4 << 20;
 pub const MAX_OVERSIZE_FOOTPRINT_BYTES: u64 = 34 << 20;
 /// For transactions, a larger memory limit counts as this one. Replicas need not report such a limit.
 pub const LARGEST_COUNTED_LIMIT_BYTES: u64 = 1 << 30;
+/// The growth that votes bring is paced like bulk commands under this fraction of the limit. A vote
+/// may be logged a whole timeout after the target has stated that it has room.
+pub const VOTE_GROWTH_DIVISOR: u64 = 4;
 
 // Bulk commands, on a shard whose memory limit is in the log.
 
@@ -143,6 +146,7 @@ mod tests {
         assert_eq!(pool, (8, 4_194_304), "{ADVICE}");
         let most = (MAX_OVERSIZE_FOOTPRINT_BYTES, LARGEST_COUNTED_LIMIT_BYTES);
         assert_eq!(most, (35_651_584, 1 << 30), "{ADVICE}");
+        assert_eq!(VOTE_GROWTH_DIVISOR, 4, "{ADVICE}");
         let bulk = (GROWTH_PER_POSITION_BYTES, LEAST_BYTES_PER_POSITION, BULK_BYTES);
         assert_eq!(bulk, (64, 8, 4096), "{ADVICE}");
         let rate = (BULK_INTERVAL_MS, BULK_INTERVALS_TO_THE_LIMIT, LEAST_BULK_INTERVAL_BYTES);

@@ -141,7 +141,7 @@ impl Log {
             Packet::Request(reply_to, request, epoch) => self.log(reply_to, &request, epoch, batch),
             Packet::Submission(it, epoch) => {
                 let placement = &self.shards.membership.placement;
-                batch.push_addressed(it.recipients(), &it.record(), placement, epoch);
+                it.push_into(batch, placement, epoch);
             }
         }
     }

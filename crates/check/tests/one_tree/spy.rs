@@ -213,6 +213,10 @@ impl StateMachine for Spy {
         Namespace::lookups(query)
     }
 
+    fn payload_of(vote: &[u8]) -> gridlog_machine::Payload {
+        Namespace::payload_of(vote)
+    }
+
     fn extra_work(vote: &[u8]) -> usize {
         Namespace::extra_work(vote)
     }

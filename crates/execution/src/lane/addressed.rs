@@ -1,9 +1,10 @@
 //! Applies [addressed records](gridlog_protocol::wire::addressed) to the recipients that a lane runs.
 
 use std::borrow::Cow;
+use std::iter::once;
 use std::ops::Range;
 
-use gridlog_protocol::wire::addressed::{Addressed, Envelope, Opened};
+use gridlog_protocol::wire::addressed::{Addressed, Envelope, Opened, PartlyPrivateVote};
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::{ClientId, NodeId, PartitionId, Position, StateMachine};
 
@@ -47,6 +48,18 @@ impl<S: StateMachine> Lane<S> {
                 let votes = &LoggedVotes::first(votes);
                 self.apply_votes(recipients, position, (transaction, client), votes, sink);
             }
+            Addressed::PartlyPrivateVote(vote) => {
+                let PartlyPrivateVote { transaction, client, voter, turn, reader, .. } = vote;
+                if self.runs(reader) && recipients.clone().any(|id| id == reader) {
+                    let whole =
+                        &LoggedVotes::one(voter, turn, &[vote.public, vote.private].concat());
+                    self.apply_votes(once(reader), position, (transaction, client), whole, sink);
+                }
+                let public =
+                    &LoggedVotes::one(voter, turn, vote.public).without(vote.private_bytes);
+                let others = recipients.filter(|&id| id != reader);
+                self.apply_votes(others, position, (transaction, client), public, sink);
+            }
             Addressed::Abort { transaction } => {
                 self.global.on_abort(transaction);
                 let record = |now| Record::Abort { now, transaction };
@@ -65,7 +78,8 @@ impl<S: StateMachine> Lane<S> {
         }
     }
 
-    /// A queued command takes effect at a vote, and must not once its session has ended.
+    /// A queued command takes effect at a vote, and must not once its session has ended, or if
+    /// it would add too much for now.
     fn apply_votes(
         &mut self,
         recipients: impl Iterator<Item = PartitionId>,
@@ -74,7 +88,7 @@ impl<S: StateMachine> Lane<S> {
         votes: &LoggedVotes,
         sink: &mut Sink<'_>,
     ) {
-        if self.is_open(client) {
+        if self.is_open(client) && !self.held_back_votes.contains(&transaction) {
             let record = |now| Record::Vote { now, transaction, votes: Cow::Borrowed(votes) };
             self.apply_submitted(recipients, position, record, sink);
         } else {
@@ -101,6 +115,7 @@ impl<S: StateMachine> Lane<S> {
             Addressed::Read { partitions, reply_to, .. } => (partitions, *reply_to),
             Addressed::Vote { .. }
             | Addressed::FirstVotes { .. }
+            | Addressed::PartlyPrivateVote(_)
             | Addressed::Abort { .. }
             | Addressed::Message { .. } => return,
         };

@@ -27,7 +27,9 @@ use gridlog_protocol::client_memory::{self, Holdings};
 use gridlog_protocol::memory::Usage;
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::wire::value::Value;
-use gridlog_protocol::{Epoch, NodeId, PartitionId, PartitionSet, ShardId, Slot, StateMachine};
+use gridlog_protocol::{
+    Epoch, NodeId, PartitionId, PartitionSet, Position, ShardId, Slot, StateMachine,
+};
 use indexmap::IndexMap;
 
 pub use self::defer::ReadLimits;
@@ -97,6 +99,8 @@ pub struct Lane<S> {
     /// A cached bitmap of the partitions that this lane owns, with the epoch that it is valid for.
     /// It is built when a watcher needs it, and cleared when a partition changes lanes.
     pub(crate) partition_map: (Option<Epoch>, Vec<u8>),
+    /// The transactions whose votes in the present batch count as aborts.
+    pub(crate) held_back_votes: Vec<Position>,
     pub(crate) scratch: Vec<u8>,
 }
 
@@ -123,6 +127,7 @@ impl<S: StateMachine> Lane<S> {
             feed_page_cost: DEFAULT_FEED_PAGE_COST,
             untrimmed_bytes: 0,
             partition_map: Default::default(),
+            held_back_votes: Vec::new(),
             scratch: Vec::new(),
         }
     }

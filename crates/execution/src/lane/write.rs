@@ -31,6 +31,7 @@ impl<S: StateMachine> Lane<S> {
         let end = start + u64::from(batch.width);
         let broadcast_end = end.min(start + u64::from(batch.broadcast_width));
 
+        self.held_back_votes.clear();
         let mut next = start;
         for record in codec::decode_each::<Broadcast>(&batch.broadcast).map_while(Result::ok) {
             let after = next + u64::from(record.width());
@@ -107,6 +108,11 @@ impl<S: StateMachine> Lane<S> {
                 self.apply_moving(partition, &command, position, responder, sink);
             }
             Broadcast::Memory(report) => self.global.apply_memory_report(report),
+            Broadcast::Growth { transaction, account, bytes } => {
+                if self.global.hold_back_vote(transaction, account, bytes) {
+                    self.held_back_votes.push(transaction);
+                }
+            }
             Broadcast::MemoryInRelease01 { shard, has_free_memory } => {
                 self.global.apply_memory_of_release_0_1(shard, has_free_memory);
             }

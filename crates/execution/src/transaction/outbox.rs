@@ -6,10 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use gridlog_machine::{MAX_PARTICIPANTS, MAX_VOTE_BYTES, Message, Participants};
-use gridlog_protocol::wire::addressed::{Addressed, FirstVote};
+use gridlog_machine::{MAX_PARTICIPANTS, MAX_VOTE_BYTES, Message, Participants, Payload};
+use gridlog_protocol::wire::addressed::{Addressed, FirstVote, PartlyPrivateVote};
 use gridlog_protocol::wire::builder::{BatchBuilder, MAX_COPIES_BYTES};
-use gridlog_protocol::wire::value::Batch;
+use gridlog_protocol::wire::value::{Batch, Broadcast};
 use gridlog_protocol::{
     ClientId, Epoch, NodeId, PartitionId, Placement, Position, Principal, Slot, codec,
 };
@@ -46,6 +46,8 @@ enum Body {
         turn: u8,
         vote: Bytes,
         charge: Option<VoteCharge>,
+        /// With the account that grows.
+        payload: Option<(Payload, PartitionId)>,
     },
     Abort {
         transaction: Position,
@@ -91,8 +93,27 @@ impl Submission {
         vote: &Bytes,
         charge: Option<VoteCharge>,
     ) -> Submission {
-        let body = Body::Vote { transaction, client, voter, turn, vote: vote.clone(), charge };
+        let vote = vote.clone();
+        let body = Body::Vote { transaction, client, voter, turn, vote, charge, payload: None };
         Submission { recipients: participants.clone(), body }
+    }
+
+    pub(super) fn with_payload(
+        mut self,
+        described: Payload,
+        account: impl FnOnce() -> PartitionId,
+    ) -> Submission {
+        if let Body::Vote { payload, .. } = &mut self.body {
+            *payload = (described != Payload::default()).then(|| (described, account()));
+        }
+        self
+    }
+
+    /// The one reader of a vote's end, the rest of the vote, and that end.
+    fn private_part(&self) -> Option<(PartitionId, &[u8], &[u8])> {
+        let Body::Vote { vote, payload: Some((payload, _)), .. } = &self.body else { return None };
+        let (reader, start) = payload.private?;
+        vote.split_at_checked(start).map(|(public, private)| (reader, public, private))
     }
 
     pub(super) fn abort(participants: &Participants, transaction: Position) -> Submission {
@@ -128,7 +149,19 @@ impl Submission {
     pub fn record(&self) -> Addressed<'_> {
         match self.body {
             Body::Vote { transaction, client, voter, turn, ref vote, .. } => {
-                Addressed::Vote { transaction, client, voter, turn, vote }
+                let Some((reader, public, private)) = self.private_part() else {
+                    return Addressed::Vote { transaction, client, voter, turn, vote };
+                };
+                Addressed::PartlyPrivateVote(PartlyPrivateVote {
+                    transaction,
+                    client,
+                    voter,
+                    turn,
+                    public,
+                    reader,
+                    private_bytes: private.len() as u32,
+                    private,
+                })
             }
             Body::FirstVotes { transaction, client, ref votes } => {
                 Addressed::FirstVotes { transaction, client, votes }
@@ -138,6 +171,17 @@ impl Submission {
                 Addressed::Message { to: self.recipients.clone(), number, message }
             }
         }
+    }
+
+    /// Adds the record to a batch, with the notice that all shards need of a vote's growth.
+    /// `placement` must be that of `epoch`.
+    pub fn push_into(&self, batch: &mut BatchBuilder, placement: &Placement, epoch: Epoch) {
+        if let Body::Vote { transaction, payload: Some((payload, account)), .. } = self.body
+            && let bytes @ 1.. = payload.growth_bytes
+        {
+            batch.push_broadcast(&Broadcast::Growth { transaction, account, bytes });
+        }
+        batch.push_addressed(&self.recipients, &self.record(), placement, epoch);
     }
 
     /// Roughly how much memory it takes.
@@ -159,7 +203,7 @@ impl Submission {
         for Submission { recipients, body } in submissions {
             let is_wide = recipients.len() > FEW_PARTICIPANTS;
             match body {
-                Body::Vote { transaction, client, voter, turn: 0, vote, .. }
+                Body::Vote { transaction, client, voter, turn: 0, vote, payload: None, .. }
                     if is_wide && vote.len() <= MOST_COMBINED_VOTE_BYTES =>
                 {
                     let index = *filling.entry(transaction).or_insert_with(|| {
@@ -193,7 +237,7 @@ impl Submission {
         for submission in
             Submission::combine(submissions).into_iter().filter(|it| it.fits_in_a_batch(placement))
         {
-            builder.push_addressed(&submission.recipients, &submission.record(), placement, epoch);
+            submission.push_into(&mut builder, placement, epoch);
             if builder.size_bytes() >= MESSAGE_BYTES {
                 batches.push(builder.seal(|_| sender));
             }
@@ -203,10 +247,12 @@ impl Submission {
     }
 
     /// Each shard gets a copy, so a large vote for very many shards may be more than a link can
-    /// carry. It is left out, and its transaction times out.
+    /// carry, unless most of it is private. It is left out, and its transaction times out.
     fn fits_in_a_batch(&self, placement: &Placement) -> bool {
         let shards = || self.recipients.iter().flat_map(|&it| placement.shards_seeing(it));
-        let fits = |copies: usize| copies * self.size_bytes() as usize <= MAX_COPIES_BYTES;
+        let private = self.private_part().map_or(0, |(_, _, private)| private.len());
+        let public = self.size_bytes() as usize - private;
+        let fits = |copies: usize| copies * public + 2 * private <= MAX_COPIES_BYTES;
         fits(2 * self.recipients.len()) || fits(shards().collect::<BTreeSet<_>>().len())
     }
 }

@@ -168,7 +168,10 @@ impl Queued {
     pub fn vote_record<S: StateMachine>(&self, vote: &Bytes) -> Submission {
         let charge = self.charge_for::<S>(vote);
         let transaction = (self.position(), self.arrival.client);
-        Submission::vote(&self.participants, transaction, self.own, self.turn(), vote, charge)
+        let record =
+            Submission::vote(&self.participants, transaction, self.own, self.turn(), vote, charge);
+        let account = || S::account_of(self.participants[usize::from(self.own)], &self.command);
+        record.with_payload(S::payload_of(vote), account)
     }
 
     pub fn charge_for<S: StateMachine>(&self, vote: &[u8]) -> Option<VoteCharge> {

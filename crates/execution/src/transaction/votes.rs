@@ -25,7 +25,7 @@ pub(super) const FEW_PARTICIPANTS: usize = 2;
 pub(super) struct Votes(Option<Arc<List>>);
 
 /// Invariant: `votes` begins with one element for each participant, `missing` of which are
-/// [`NOT_LOGGED`]. `bytes` is the size of all in `votes`.
+/// [`NOT_LOGGED`]. `bytes` is the size of all in `votes`, with the parts that only others were given.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct List {
     votes: Vec<Vote>,
@@ -41,6 +41,8 @@ pub(crate) struct LoggedVotes {
     pub turn: u8,
     /// Sorted by the voter's index. A later turn has just one.
     votes: SmallVec<[(u16, Bytes); 1]>,
+    /// The size of the vote's end, if that is only for another participant.
+    withheld_bytes: u32,
     /// What one participant had before this record, and what it had afterwards.
     #[serde(skip)]
     step: RefCell<Option<(Votes, Votes)>>,
@@ -50,7 +52,7 @@ pub(crate) struct LoggedVotes {
 impl LoggedVotes {
     pub fn one(voter: u16, turn: u8, vote: &[u8]) -> LoggedVotes {
         let votes = smallvec![(voter, Bytes::copy_from_slice(vote))];
-        LoggedVotes { turn, votes, step: RefCell::default() }
+        LoggedVotes { turn, votes, withheld_bytes: 0, step: RefCell::default() }
     }
 
     /// `encoded` is a sequence of [`FirstVote`]s.
@@ -59,7 +61,12 @@ impl LoggedVotes {
         let all = codec::decode_each::<FirstVote>(&encoded).map_while(Result::ok);
         let mut votes = SmallVec::from_iter(all.map(|it| (it.voter, encoded.slice_ref(it.vote))));
         votes.sort_by_key(|&(voter, _)| voter);
-        LoggedVotes { turn: 0, votes, step: RefCell::default() }
+        LoggedVotes { turn: 0, votes, withheld_bytes: 0, step: RefCell::default() }
+    }
+
+    /// Notes that the one vote lacks an end of this size.
+    pub fn without(self, withheld_bytes: u32) -> LoggedVotes {
+        LoggedVotes { withheld_bytes, ..self }
     }
 
     pub fn includes(&self, voter: u16) -> bool {
@@ -124,7 +131,7 @@ impl Votes {
         let Some(List { votes, missing, bytes, .. }) = self.0.as_deref() else { return true };
         let Some((first, later)) = votes.split_at_checked(participants) else { return false };
         *missing == first.iter().filter(|vote| vote.position == NOT_LOGGED).count()
-            && *bytes == votes.iter().map(|vote| vote.bytes.len()).sum()
+            && *bytes >= votes.iter().map(|vote| vote.bytes.len()).sum()
             && later.len() <= MAX_LATER_VOTES
     }
 }
@@ -151,7 +158,8 @@ impl List {
                 (0, _) => continue,
                 _ => self.votes.push(vote),
             }
-            (self.bytes, has_news) = (self.bytes + bytes.len(), true);
+            (self.bytes, has_news) =
+                (self.bytes + bytes.len() + logged.withheld_bytes as usize, true);
         }
         if has_news && self.missing == 0 && participants.len() > FEW_PARTICIPANTS {
             self.summary = S::summarize(&Transaction { votes: &self.votes, ..*transaction });

@@ -173,7 +173,7 @@ impl<S: StateMachine> Cluster<S> {
     }
 
     pub fn add_vote(&mut self, vote: &Submission) {
-        self.add_addressed(vote.recipients(), &vote.record());
+        vote.push_into(&mut self.batch, &self.membership.placement, self.membership.epoch);
     }
 
     pub fn add(&mut self, write: &Write) -> Tag {

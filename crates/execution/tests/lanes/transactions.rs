@@ -312,7 +312,13 @@ fn a_wide_transaction_takes_one_record_of_votes_or_one_abort() {
             .partition(|it| matches!(it.record(), Addressed::FirstVotes { .. }));
         assert_eq!((votes.len(), aborts.len()), (1, 1 - runs as usize));
         cluster.votes = [votes, aborts].concat();
-        assert_eq!((cluster.settle(), cluster.runs_of([1, 200, 400])), (1, [runs; 3]));
+        cluster.trip(0);
+        assert_eq!(cluster.runs_of([1, 200, 400]), [runs; 3]);
+        // After a commit, one abort tells the shards that its memory is free.
+        assert!(
+            cluster.votes.len() == runs as usize && cluster.votes.iter().all(|it| it.is_abort())
+        );
+        cluster.trip(0);
         assert!(cluster.holds_nothing(1..=400));
     }
 }
@@ -333,7 +339,8 @@ fn combined_votes_may_overlap_and_reach_participants_that_no_longer_share_their_
         lane.install(Snapshot::read_from(&mut &stream[..]).unwrap());
     }
     cluster.votes = Submission::combine(first);
-    assert_eq!((cluster.settle(), cluster.seen(tag).runs), (2, 1));
+    (0..2).for_each(|_| cluster.trip(0));
+    assert_eq!((cluster.seen(tag).runs, cluster.settle()), (1, 1));
     let voters = Vec::from_iter((1..=20).chain([7]));
     assert!((1..=20).all(|id| cluster.state(id).voters == voters) && cluster.holds_nothing(1..=20));
 }

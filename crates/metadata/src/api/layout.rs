@@ -12,6 +12,9 @@ pub const MAX_SPLIT_DIRECTORIES: u32 = 32_768;
 /// The most names in the path of a split directory, which is the most that any legal path has. A
 /// rename can take what is below a directory deeper than that.
 pub const MAX_SPLIT_DEPTH: usize = super::MAX_PATH_BYTES / 2;
+/// A rename of a split directory gives each of its holders a placeholder for each directory that is
+/// above the target and not above the source. This is the most for all holders together.
+pub const MAX_ADDED_PLACEHOLDERS: usize = 16_384;
 /// The most split directories that one rename takes to another home partition.
 pub const MAX_REHOMED_DIRECTORIES: u32 = 4096;
 /// The most ranges in one volume.

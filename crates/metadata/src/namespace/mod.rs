@@ -180,6 +180,10 @@ impl StateMachine for Namespace {
         count_slashes(query)
     }
 
+    fn payload_of(vote: &[u8]) -> gridlog_machine::Payload {
+        transaction::payload_of(vote)
+    }
+
     fn extra_work(vote: &[u8]) -> usize {
         transaction::extra_work(vote)
     }

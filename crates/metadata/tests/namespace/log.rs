@@ -55,6 +55,14 @@ impl Undecided {
     }
 }
 
+/// A vote without the end that is only for another participant.
+fn as_sent_to(id: PartitionId, vote: &Vote) -> Vote {
+    match Namespace::payload_of(&vote.bytes).private {
+        Some((reader, end)) if reader != id => Vote { bytes: vote.bytes.slice(..end), ..*vote },
+        _ => vote.clone(),
+    }
+}
+
 fn locks(command: &[u8], is_transaction: bool) -> Locks {
     let mut locks = Locks::default();
     Namespace::locks(command, is_transaction, &mut locks);
@@ -217,7 +225,8 @@ impl Service {
         for (&id, summary) in undecided.participants.iter().zip([&summary[..], &[]].iter().cycle())
         {
             let (at, mut result) = (self.moment(id, transaction, now), Vec::new());
-            let view = Transaction { summary, ..undecided.view(transaction) };
+            let votes = Vec::from_iter(undecided.votes.iter().map(|vote| as_sent_to(id, vote)));
+            let view = Transaction { summary, votes: &votes, ..undecided.view(transaction) };
             self.act(id, now, |it, actions| it.commit(at, &view, &mut result, actions));
             self.log.last_write = Some(at);
             results.push(decode_exactly(&result));

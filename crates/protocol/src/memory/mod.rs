@@ -40,6 +40,11 @@ impl Restriction {
         }
     }
 
+    /// Whether it stops any account that `other` does not.
+    pub fn stops_more_than(&self, other: &Restriction) -> bool {
+        self.clone().union(other) != *other
+    }
+
     /// Stops whatever either of the two stops.
     fn union(self, other: &Restriction) -> Restriction {
         match (self, other) {

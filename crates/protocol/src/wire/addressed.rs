@@ -35,7 +35,9 @@ pub enum Addressed<'a> {
     },
     /// Ends a transaction that is still undecided, for all its participants. One also follows the
     /// commit point of a large transaction, to tell their shards that its memory is free.
-    Abort { transaction: Position },
+    Abort {
+        transaction: Position,
+    },
     /// From one state machine to others, and to itself. The sender comes first in `to`, and
     /// `number` tells it which message has arrived.
     Message {
@@ -60,6 +62,25 @@ pub enum Addressed<'a> {
         #[serde(borrow, with = "serde_bytes")]
         votes: &'a [u8],
     },
+    PartlyPrivateVote(#[serde(borrow)] PartlyPrivateVote<'a>),
+}
+
+/// An [`Addressed::Vote`] whose end is only for the participant `reader`. The copies for shards that
+/// do not run the reader have an empty `private`, so a large vote fits in a batch however many
+/// shards there are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartlyPrivateVote<'a> {
+    pub transaction: Position,
+    pub client: ClientId,
+    pub voter: u16,
+    pub turn: u8,
+    #[serde(borrow, with = "serde_bytes")]
+    pub public: &'a [u8],
+    pub reader: PartitionId,
+    /// Every participant counts it against the limits on votes, so that all decide alike.
+    pub private_bytes: u32,
+    #[serde(borrow, with = "serde_bytes")]
+    pub private: &'a [u8],
 }
 
 /// One of [`Addressed::FirstVotes`]. `voter` is an index into the participants.
@@ -77,6 +98,7 @@ impl Addressed<'_> {
             Addressed::Transaction { command, .. } => command.width.max(1),
             Addressed::Vote { .. }
             | Addressed::FirstVotes { .. }
+            | Addressed::PartlyPrivateVote(_)
             | Addressed::Abort { .. }
             | Addressed::Message { .. }
             | Addressed::Read { .. } => 1,

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use super::addressed::{Addressed, Envelope, Head};
+use super::addressed::{Addressed, Envelope, Head, PartlyPrivateVote};
 use super::message::MAX_MESSAGE_BYTES;
 use super::record::{Sender, append_envelope};
 use super::value::{Batch, Broadcast, Command, Placed, ShardRecords};
@@ -80,7 +80,20 @@ impl BatchBuilder {
         self.encoded.clear();
         codec::append(&Head { offset: self.shards_width, epoch }, &mut self.encoded);
         let head_bytes = self.encoded.len();
-        codec::append(record, &mut self.encoded);
+        if let Addressed::PartlyPrivateVote(vote) = *record {
+            codec::append(record, &mut self.encoded);
+            let (head, body) = self.encoded.split_at(head_bytes);
+            let has_reader = |shard: &mut ShardId| placement.sees(*shard, vote.reader);
+            for shard in self.addressees.extract_if(.., has_reader) {
+                self.shards_bytes +=
+                    buffer_of(&mut self.shards, shard).append_addressed(head, body);
+            }
+            self.encoded.truncate(head_bytes);
+            let public = Addressed::PartlyPrivateVote(PartlyPrivateVote { private: &[], ..vote });
+            codec::append(&public, &mut self.encoded);
+        } else {
+            codec::append(record, &mut self.encoded);
+        }
         let (head, body) = self.encoded.split_at(head_bytes);
         for shard in self.addressees.drain(..) {
             self.shards_bytes += buffer_of(&mut self.shards, shard).append_addressed(head, body);

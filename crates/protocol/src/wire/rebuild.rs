@@ -77,6 +77,7 @@ fn push_addressed(
         }
         Addressed::Vote { .. }
         | Addressed::FirstVotes { .. }
+        | Addressed::PartlyPrivateVote(_)
         | Addressed::Abort { .. }
         | Addressed::Message { .. } => return None,
     };
@@ -99,6 +100,7 @@ fn may_come_from_batcher(record: &Broadcast<'_>) -> bool {
         | Broadcast::Reserve { .. }
         | Broadcast::Watch(_) => true,
         Broadcast::Memory(_)
+        | Broadcast::Growth { .. }
         | Broadcast::SessionCapacity { .. }
         | Broadcast::TransactionInRelease01 { .. }
         | Broadcast::VoteInRelease01 { .. }

@@ -169,6 +169,13 @@ pub enum Broadcast<'a> {
         principal: Principal,
         client: ClientId,
     },
+    /// Precedes, in the same batch, a vote by which a transaction would add this much to an account.
+    /// If that is too much for now, every shard takes the vote for an abort.
+    Growth {
+        transaction: Position,
+        account: PartitionId,
+        bytes: u64,
+    },
 }
 
 impl Broadcast<'_> {
@@ -186,6 +193,7 @@ impl Broadcast<'_> {
             | Broadcast::VoteInRelease01 { .. }
             | Broadcast::MemoryInRelease01 { .. }
             | Broadcast::Memory(_)
+            | Broadcast::Growth { .. }
             | Broadcast::Watch(_) => 0,
         }
     }

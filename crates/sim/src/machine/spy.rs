@@ -142,6 +142,10 @@ impl StateMachine for Spy {
         voting
     }
 
+    fn payload_of(vote: &[u8]) -> gridlog_machine::Payload {
+        Namespace::payload_of(vote)
+    }
+
     fn extra_work(vote: &[u8]) -> usize {
         Namespace::extra_work(vote)
     }

@@ -6,15 +6,18 @@
 //!
 //! The target's parent must be split, since every ancestor of a split directory is. Between volumes
 //! with different homes, the directory's part of the routing table travels in the old home's vote.
+//!
+//! Each holder needs a placeholder for every directory above the target. So a rename can add much
+//! memory, though it moves no entry. That is limited, paced, and refused where memory has run out.
 
-use gridlog_machine::{Actions, MAX_VOTE_BYTES, Transaction, codec};
+use gridlog_machine::{Actions, Growth, MAX_VOTE_BYTES, Moment, Rules, Transaction, codec};
 
-use super::rename::RenameEffect;
+use super::rename::{RenameEffect, is_paced};
 use super::votes::{Ancestors, End, Evidence, Fact, Statement};
 use super::{Halt, Question};
 use crate::api::{
-    Error, MAX_HOLDERS_AFTER_RENAME, MAX_RANGES, MAX_REHOMED_DIRECTORIES, MAX_SPLIT_DEPTH,
-    MAX_SPLIT_DIRECTORIES, Redirect, partition_of,
+    Error, MAX_ADDED_PLACEHOLDERS, MAX_HOLDERS_AFTER_RENAME, MAX_RANGES, MAX_REHOMED_DIRECTORIES,
+    MAX_SPLIT_DEPTH, MAX_SPLIT_DIRECTORIES, Redirect, partition_of,
 };
 use crate::layout::{Row, SplitDirectory};
 use crate::namespace::Namespace;
@@ -29,11 +32,15 @@ const MOVED_ROW_WORK: usize = 400;
 /// and of visiting one split directory. Each byte of a row that is encoded in vain counts too.
 const VISIT_WORK: usize = 4;
 const ENCODED_BYTES_PER_WORK: usize = 4;
+/// About what a split directory takes in a partition that knows it, and how often its name is kept.
+const ROW_BYTES: u64 = 1024;
+const COPIES_OF_NAME: u64 = 3;
 
 pub struct SplitMove<'a> {
     /// The directories above the target, from its volume down.
     ancestors: &'a [EntryId],
-    /// The rows of the directory and those below it, if they pass to another home partition.
+    /// The rows of the directory and those below it, if they pass to another home partition. They
+    /// may be empty for all but that one.
     rows: Option<&'a [u8]>,
 }
 
@@ -41,14 +48,42 @@ fn changes_home(rename: &Rename<'_>) -> bool {
     partition_of(rename.from.as_str()) != partition_of(rename.to.as_str())
 }
 
+fn row_bytes(name: &str) -> u64 {
+    ROW_BYTES + COPIES_OF_NAME * name.len() as u64
+}
+
+/// The names of the directories that are above the target and not above the source.
+fn new_ancestors<'a>(rename: &Rename<'a>) -> impl Iterator<Item = &'a str> {
+    rename.to.parent().names().skip(rename.common_depth())
+}
+
+/// At most how much memory the rename of `top` adds, over all its participants.
+fn growth_bytes(top: &SplitDirectory, rename: &Rename<'_>, rows: Option<&[u8]>) -> u64 {
+    let longer = rename.to.name().len().saturating_sub(rename.from.name().len()) as u64;
+    let each = new_ancestors(rename).map(row_bytes).sum::<u64>() + COPIES_OF_NAME * longer;
+    let directories = u64::from(top.totals.directories);
+    let moved = rows.map_or(0, |rows| ROW_BYTES * directories + COPIES_OF_NAME * rows.len() as u64);
+    each * top.totals.holders().len() as u64 + moved
+}
+
+fn state_rows(top: &SplitDirectory, rows: &[u8], vote: &mut Statement) {
+    vote.say(Fact::Work(MOVED_ROW_WORK * top.totals.directories as usize));
+    vote.say(Fact::Rows(rows));
+}
+
 impl Namespace {
     /// States what the home partitions know, unless this one can see that the source is not split.
     pub(super) fn state_table_for_rename(
         &self,
+        at: Moment,
         rename: &Rename<'_>,
         transaction: &Transaction<'_>,
         vote: &mut Statement,
     ) {
+        let is_limited = at.rules == Rules::Current;
+        if is_limited && at.growth != Growth::Allowed && self.would_grow(rename) {
+            vote.say(Fact::WouldGrow);
+        }
         if self.layout.is_empty() {
             return;
         }
@@ -57,25 +92,75 @@ impl Namespace {
             self.state_ancestors(rename.to, rename.to.parent(), transaction, vote);
         }
         let Some(top) = source else { return };
-        if self.would_be_too_deep(top, rename, vote) {
-            vote.say(Fact::TooDeep);
-        } else if changes_home(rename) && top.totals.directories <= MAX_REHOMED_DIRECTORIES {
-            let all = [top].into_iter().chain(self.layout.below(top.row.id));
-            let mut rows = Vec::new();
-            for directory in all {
-                codec::append(&directory.row, &mut rows);
-                if rows.len() > MAX_ROWS_BYTES {
-                    break;
-                }
+        let placeholders = top.totals.holders().len() * new_ancestors(rename).count();
+        if is_limited && placeholders > MAX_ADDED_PLACEHOLDERS
+            || self.would_be_too_deep(top, rename, vote)
+        {
+            return vote.say(Fact::TooDeep);
+        }
+        if changes_home(rename) && top.totals.directories > MAX_REHOMED_DIRECTORIES {
+            return;
+        }
+        let rows = changes_home(rename).then(|| self.encode_rows(top, MAX_ROWS_BYTES));
+        match rows.as_deref() {
+            Some(rows) if rows.len() > MAX_ROWS_BYTES => {
+                vote.say(Fact::Work(rows.len() / ENCODED_BYTES_PER_WORK));
             }
-            match rows.len() {
-                ..=MAX_ROWS_BYTES => {
-                    vote.say(Fact::Work(MOVED_ROW_WORK * top.totals.directories as usize));
-                    vote.say(Fact::Rows(&rows));
-                }
-                bytes => vote.say(Fact::Work(bytes / ENCODED_BYTES_PER_WORK)),
+            rows if is_paced(at, growth_bytes(top, rename, rows)) => {
+                vote.say(Fact::Work(rows.map_or(0, <[u8]>::len) / ENCODED_BYTES_PER_WORK));
+                vote.say(Fact::HasPayload);
+            }
+            Some(rows) => state_rows(top, rows, vote),
+            None => {}
+        }
+    }
+
+    /// The old home's later vote. Only the new home is sent the rows.
+    pub(super) fn payload_of_split_directory(&self, rename: &Rename<'_>) -> Option<Statement> {
+        let (top, mut vote) = (self.layout.find(rename.from)?, Statement::default());
+        let rows = changes_home(rename).then(|| self.encode_rows(top, usize::MAX));
+        let growth_bytes = growth_bytes(top, rename, rows.as_deref());
+        let reader = rows.is_some().then(|| partition_of(rename.to.as_str()));
+        vote.say(Fact::Payload { growth_bytes, reader });
+        rows.inspect(|rows| state_rows(top, rows, &mut vote));
+        Some(vote)
+    }
+
+    /// The rows of `top` and the directories below it. It stops once they pass `most_bytes`.
+    fn encode_rows(&self, top: &SplitDirectory, most_bytes: usize) -> Vec<u8> {
+        let mut rows = Vec::new();
+        for directory in [top].into_iter().chain(self.layout.below(top.row.id)) {
+            codec::append(&directory.row, &mut rows);
+            if rows.len() > most_bytes {
+                break;
             }
         }
+        rows
+    }
+
+    /// Whether this partition would gain more rows than it could [prune](Self::prune).
+    fn would_grow(&self, rename: &Rename<'_>) -> bool {
+        if changes_home(rename) && self.partition == partition_of(rename.to.as_str()) {
+            return true;
+        }
+        let Some(top) = self.layout.find(rename.from) else { return false };
+        if !top.totals.is_held_by(self.partition) {
+            return false;
+        }
+        let parent = rename.to.parent();
+        let unknown = parent.names().skip(self.layout.along(parent).count());
+        let has_entry = |split: &SplitDirectory| {
+            let above = self.layout.get(split.row.parent);
+            above.is_some_and(|it| it.row.ranges.containing(&split.row.name).owner.is_some())
+        };
+        let is_only_for_top = |split: &&SplitDirectory| {
+            let has_range = split.row.ranges.iter().any(|range| range.owner.is_some());
+            split.children.len() == 1 && !has_range && !has_entry(split)
+        };
+        let left = rename.from.depth() - 1 - rename.common_depth();
+        let pruned = self.layout.upwards(top.row.parent).take(left).take_while(is_only_for_top);
+        let freed_bytes: u64 = pruned.map(|split| row_bytes(&split.row.name)).sum();
+        unknown.map(row_bytes).sum::<u64>() > freed_bytes
     }
 
     /// The first two conditions usually save the walk.
@@ -103,7 +188,7 @@ pub fn judge<'a>(
     if evidence.home(rename.to).is_err() {
         return Err(Redirect::NeedsHolders.into());
     }
-    let rows = evidence.rows;
+    let rows = evidence.or_payload(evidence.rows).filter(|_| changes_home(rename));
     // No waiting helps, so this is the `EXDEV` on which tools such as `mv` copy instead.
     if evidence.is_too_deep {
         return Err(Error::CrossVolume.into());
@@ -116,6 +201,9 @@ pub fn judge<'a>(
         check_table(ancestors, evidence)?;
     }
     check_room(&ancestors.ids[rename.common_depth()..], rename, moved.growth, evidence)?;
+    if evidence.would_grow_when_stopped {
+        return Err(Error::NoSpace.into());
+    }
     Ok(SplitMove { ancestors: &ancestors.ids, rows })
 }
 

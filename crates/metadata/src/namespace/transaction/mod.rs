@@ -28,7 +28,7 @@ use gridlog_machine::{Actions, Moment, PartitionId, Position, Tally, Transaction
 
 use self::transfer::Transfer;
 use self::votes::{End, Evidence, Fact, Statement};
-pub use self::votes::{extra_work, summarize};
+pub use self::votes::{extra_work, payload_of, summarize};
 use super::Namespace;
 use super::command::{Command, Refusal};
 use super::import::{FirstEntry, Import};
@@ -72,6 +72,8 @@ enum Question {
     Reserve(Usage),
     /// To the target's home partition: grant this room.
     Grant(Vec<Shortfall>),
+    /// To the source's owner or home: deliver what a rename adds.
+    Payload,
 }
 
 impl<R: Into<Refusal>> From<R> for Halt {
@@ -198,7 +200,7 @@ impl Namespace {
                 self.state_entry(request, transaction, &mut vote)
             }
             Request::Rename { rename, most_carried_bytes } => {
-                self.state_rename(rename, *most_carried_bytes, transaction, &mut vote)
+                self.state_rename(at, rename, *most_carried_bytes, transaction, &mut vote)
             }
             Request::QuotaSet(path, _) | Request::Split { path, .. } | Request::Merge(path) => {
                 self.state_directory(*path, transaction, &mut vote);
@@ -228,7 +230,12 @@ impl Namespace {
         actions: &mut Actions,
     ) -> Voting {
         let mut vote = Statement::default();
-        match judge(at, request, &Evidence::of(transaction)) {
+        let evidence = &Evidence::of(transaction);
+        match judge(at, request, evidence) {
+            Err(Halt::Ask(_, Question::Payload)) => {
+                let Request::Rename { rename, .. } = request else { return Voting::Abort };
+                return self.payload(rename, evidence).map_or(Voting::Abort, Statement::cast);
+            }
             Err(Halt::Ask(_, Question::Reserve(need))) => {
                 vote.say(Fact::Room(self.reserve_for(transaction.position, request, need)));
             }

@@ -4,19 +4,32 @@
 //! The target's owner votes at the same time, so it reserves some room without knowing the need.
 //! That is nearly always enough, and the rename then takes one vote from each.
 //!
+//! The log must pace a rename that adds more than a few kilobytes. Its entries then travel as a
+//! [payload](gridlog_machine::Payload) in one more vote, once it is known that it would succeed.
+//!
 //! A larger directory is split first. Then it is renamed where it is, [directory-wide].
 //!
 //! [directory-wide]: super::directory_wide
 
-use gridlog_machine::{Actions, Moment, PartitionId, Transaction};
+use gridlog_machine::{Actions, Moment, PartitionId, Rules, Transaction};
 
 use super::directory_wide::{self, SplitMove};
 use super::votes::{End, Evidence, Fact, Statement};
 use super::{Effect, Halt};
-use crate::api::{Error, Kind, Redirect};
+use crate::api::{Error, Kind, MAX_CARRIED_BYTES, Redirect};
 use crate::namespace::Namespace;
 use crate::namespace::rename::{Move, Rename};
 use crate::store::{DirectoryId, Names, Place, Subtrees, Usage};
+
+/// A rename may add this much memory without being paced, as any small write may.
+const MAX_UNPACED_BYTES: u64 = 4 << 10;
+/// About what an empty directory takes beside its encoding. A file takes less.
+const ENTRY_BYTES: u64 = 200;
+
+/// Whether a rename that adds this much must do so by a payload.
+pub(super) fn is_paced(at: Moment, growth_bytes: u64) -> bool {
+    growth_bytes > MAX_UNPACED_BYTES && at.rules == Rules::Current
+}
 
 pub struct RenameEffect<'a> {
     pub rename: &'a Rename<'a>,
@@ -39,6 +52,7 @@ impl Namespace {
     /// Returns whether this partition owns both ends.
     pub(super) fn state_rename(
         &mut self,
+        at: Moment,
         rename: &Rename<'_>,
         most_carried_bytes: usize,
         transaction: &Transaction<'_>,
@@ -46,9 +60,16 @@ impl Namespace {
     ) -> bool {
         let from = self.state_path(End::Source, rename.from, transaction, vote);
         let to = self.state_path(End::Target, rename.to, transaction, vote);
-        self.state_table_for_rename(rename, transaction, vote);
+        self.state_table_for_rename(at, rename, transaction, vote);
         match (from, to) {
-            (Some(from), None) => self.state_small_directory(&from, most_carried_bytes, vote),
+            (Some(from), None) => match self.export_small_directory(&from, most_carried_bytes) {
+                Some((exported, growth_bytes)) if is_paced(at, growth_bytes) => {
+                    vote.say(Fact::Work(exported.len()));
+                    vote.say(Fact::HasPayload);
+                }
+                Some((exported, _)) => vote.say(Fact::Subtrees(&exported)),
+                None => {}
+            },
             (None, Some(to)) => {
                 let common = self.ancestor_at(rename.common_depth(), rename.to, &to);
                 let room = self.reserve_in_advance(transaction.position, to.parent, common);
@@ -59,15 +80,28 @@ impl Namespace {
         from.is_some() && to.is_some()
     }
 
-    fn state_small_directory(&self, place: &Place<'_>, most_bytes: usize, vote: &mut Statement) {
+    /// An unsplit directory with all that is in it, and about how much memory that takes.
+    fn export_small_directory(&self, place: &Place, most_bytes: usize) -> Option<(Vec<u8>, u64)> {
+        let contents = place.occupant?.contents.filter(|&it| self.split(it).is_none())?;
         let names = Names::only(place.name);
-        if let Some(contents) = place.occupant.and_then(|occupant| occupant.contents)
-            && self.split(contents).is_none()
-            && let Some(exported) =
-                self.store.export_subtrees(place.parent, names, most_bytes, |_| false)
-        {
-            vote.say(Fact::Subtrees(&exported));
+        let exported = self.store.export_subtrees(place.parent, names, most_bytes, |_| false)?;
+        let entries = self.store.directory(contents).used.names;
+        let growth_bytes = exported.len() as u64 + ENTRY_BYTES * entries;
+        Some((exported, growth_bytes))
+    }
+
+    /// The vote that [`Fact::HasPayload`] has promised. The locks have kept the source as it was.
+    pub(super) fn payload(&self, rename: &Rename<'_>, evidence: &Evidence) -> Option<Statement> {
+        if evidence.entry(End::Source).ok()?.is_split {
+            return self.payload_of_split_directory(rename);
         }
+        let (place, mut vote) = (self.locate(rename.from).ok()?, Statement::default());
+        let (exported, growth_bytes) =
+            self.export_small_directory(&place, MAX_CARRIED_BYTES as usize)?;
+        let reader = Some(evidence.entry(End::Target).ok()?.owner);
+        vote.say(Fact::Payload { growth_bytes, reader });
+        vote.say(Fact::Subtrees(&exported));
+        Some(vote)
     }
 }
 
@@ -87,7 +121,7 @@ pub fn judge<'a>(
         }
         _ if source.owner == target.owner => Cargo::Nothing,
         Kind::File => Cargo::File,
-        Kind::Directory => match evidence.subtrees {
+        Kind::Directory => match evidence.or_payload(evidence.subtrees) {
             Some(subtrees) => Cargo::Directory(subtrees),
             None => return Err(Redirect::NeedsSplit.into()),
         },
@@ -98,6 +132,7 @@ pub fn judge<'a>(
     let travels = matches!(cargo, Cargo::File | Cargo::Directory(_));
     let is_arriving = travels || rename.crosses_volumes();
     rename.check_space(evidence.growth(target.owner), &moved, is_arriving)?;
+    evidence.check_payload()?;
     let (source_owner, target_owner) = (source.owner, target.owner);
     Ok(Effect::Rename(RenameEffect { rename, moved, source_owner, target_owner, cargo }))
 }

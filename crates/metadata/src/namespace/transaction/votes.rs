@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use gridlog_machine::{Growth, PartitionId, Transaction, Vote, Voting, codec};
+use gridlog_machine::{Growth, PartitionId, Payload, Transaction, Vote, Voting, codec};
 use serde::{Deserialize, Serialize};
 
 use super::{Halt, Question};
@@ -51,7 +51,7 @@ pub enum Fact<'a> {
     /// From the home partition: the source's part of the routing table, for another home. The rows
     /// stay encoded, since every participant gets them and only that home reads them.
     Rows(#[serde(with = "serde_bytes")] &'a [u8]),
-    /// From the home partition: a split directory would be deeper than it may be.
+    /// From the home partition: a split directory would be deeper than it, or its holders, may be.
     TooDeep,
     /// From the home partition: the volume does not exist.
     NoVolume,
@@ -61,6 +61,13 @@ pub enum Fact<'a> {
     Work(usize),
     /// From anybody, in place of all else: a volume is [disputed](crate::namespace::uneven).
     Disputed,
+    /// From the source's owner or home, in place of `Subtrees` or `Rows`: the rename adds much
+    /// memory, and must ask this partition for a payload once nothing else stands in its way.
+    HasPayload,
+    /// Begins that later vote. What follows it is only for the reader.
+    Payload { growth_bytes: u64, reader: Option<PartitionId> },
+    /// From a stopped partition: it would grow if the source were renamed as a split directory.
+    WouldGrow,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -219,6 +226,14 @@ pub fn extra_work(vote: &[u8]) -> usize {
     facts(vote).map(|fact| if let Fact::Work(bytes) = fact { bytes } else { 0 }).sum()
 }
 
+pub fn payload_of(vote: &[u8]) -> Payload {
+    let mut rest = vote;
+    let Ok(Fact::Payload { growth_bytes, reader }) = codec::take(&mut rest) else {
+        return Payload::default();
+    };
+    Payload { growth_bytes, private: reader.map(|reader| (reader, vote.len() - rest.len())) }
+}
+
 fn facts(vote: &[u8]) -> impl Iterator<Item = Fact<'_>> {
     codec::decode_each(vote).map_while(Result::ok)
 }
@@ -237,6 +252,9 @@ pub struct Evidence<'a> {
     pub ancestors: Option<Ancestors>,
     pub range_owner: Option<Result<PartitionId, Refusal>>,
     pub rows: Option<&'a [u8]>,
+    /// The participant that has a payload, and whether it has delivered that.
+    payload: Option<(PartitionId, bool)>,
+    pub would_grow_when_stopped: bool,
     pub is_too_deep: bool,
     pub has_no_volume: bool,
     /// A volume is disputed, a vote is malformed, or a path has two owners.
@@ -310,6 +328,9 @@ impl<'a> Evidence<'a> {
                 Fact::Disputed => self.is_unusable = true,
                 Fact::NoVolume => self.has_no_volume = true,
                 Fact::Grant(grant) => self.grant = Some(grant),
+                Fact::HasPayload => self.payload = Some((voter, false)),
+                Fact::Payload { .. } => self.payload = Some((voter, true)),
+                Fact::WouldGrow => self.would_grow_when_stopped = true,
                 Fact::Work(_) => {}
             }
         }
@@ -344,6 +365,20 @@ impl<'a> Evidence<'a> {
         }
         let stated = self.out_of_memory.iter().find(|(voter, _)| *voter == participant);
         stated.map_or(Growth::Allowed, |&(_, growth)| growth)
+    }
+
+    /// The entries or rows that a vote has `stated`, or that a payload brings. The latter are empty
+    /// until the payload is delivered, and stay so for all but its reader.
+    pub fn or_payload(&self, stated: Option<&'a [u8]>) -> Option<&'a [u8]> {
+        stated.or(self.payload.map(|_| &[][..]))
+    }
+
+    /// Checks that the payload, if there is one, has been delivered.
+    pub fn check_payload(&self) -> Result<(), Halt> {
+        match self.payload {
+            Some((voter, false)) => Err(Halt::Ask(voter, Question::Payload)),
+            _ => Ok(()),
+        }
     }
 
     pub fn includes(&self, partition: PartitionId) -> bool {

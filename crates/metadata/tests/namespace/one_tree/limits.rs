@@ -1,5 +1,6 @@
 //! Renames of large directories at the limits of the layout.
 
+use gridlog_machine::{Rules, StateMachine};
 use gridlog_metadata::check_invariants;
 
 use super::*;
@@ -101,4 +102,55 @@ fn a_rename_of_too_many_split_directories_to_another_volume_waits_for_merges() {
     assert_eq!(service.follow(op, op.route()), redirect(Redirect::TableFull));
     service.run(Op::Merge { path: "/v/d/0" }).unwrap();
     assert_eq!(service.run(op), Ok(Answer::Done));
+}
+
+/// Makes and splits the directories above `at_depth(depth)`, and returns that path.
+fn below_split_chain(service: &mut Service, depth: usize) -> String {
+    for depth in 2..depth {
+        service.follow(mkdir(&at_depth(depth)), Route::many([home()]));
+        assert_eq!(service.follow(split(&at_depth(depth)), Route::many([home()])), DONE);
+    }
+    at_depth(depth - 1) + "/d"
+}
+
+#[test]
+fn no_rename_gives_its_holders_more_placeholders_than_the_limit() {
+    let (mut service, levels) = (Service::new(), MAX_ADDED_PLACEHOLDERS / 128);
+    spread_widely(&mut service, "v", 1000, 127);
+    let size =
+        |service: &Service| service.partitions.values().map(|it| it.size_bytes()).sum::<u64>();
+    let [deepest, too_deep] = [2, 3].map(|more| below_split_chain(&mut service, levels + more));
+
+    let mut old_journal = service.clone();
+    old_journal.at.rules = Rules::Format2;
+    assert_eq!(old_journal.run(rename("/v/d", &too_deep)), Ok(Answer::Done));
+
+    let before = size(&service);
+    assert_eq!(service.run(rename("/v/d", &too_deep)), Err(Error::CrossVolume));
+    assert_eq!(service.run(rename("/v/d", &deepest)), Ok(Answer::Done));
+    assert!(size(&service) - before <= 16 << 20);
+}
+
+#[test]
+fn a_holder_that_is_out_of_memory_refuses_only_the_renames_that_would_make_it_larger() {
+    let mut service = Service::new();
+    spread_widely(&mut service, "v", 1000, 3);
+    service.run(mkdir("/v/y")).unwrap();
+    service.split("/v/y");
+    let deep = below_split_chain(&mut service, 4);
+    assert_eq!(service.run(rename("/v/d", "/v/x/d")), Ok(Answer::Done));
+
+    service.log.out_of_memory = vec![PartitionId(1001)];
+    assert_eq!(service.run(rename("/v/x/d", &deep)), Err(Error::NoSpace));
+    assert_eq!(service.run(rename("/v/x/d", "/v/y/d")), Ok(Answer::Done));
+    assert_eq!(service.run(rename("/v/y/d", "/v/d")), Ok(Answer::Done));
+    assert_eq!(service.run(rename("/v/d", "/v/y/d")), Err(Error::NoSpace));
+}
+
+#[test]
+fn a_home_that_is_out_of_memory_takes_no_routes_from_another_volume() {
+    let mut service = spread(&["/w/", "/w/d/"]);
+    ["/w", "/w/d"].iter().for_each(|path| service.split(path));
+    service.log.out_of_memory = vec![home()];
+    assert_eq!(service.run(rename("/w/d", "/v/d")), Err(Error::NoSpace));
 }

@@ -90,6 +90,16 @@ fn no_record_that_only_replicas_write_passes() {
     for record in [
         Addressed::Vote { transaction: at, client, voter: 0, turn: 0, vote },
         Addressed::FirstVotes { transaction: at, client, votes: vote },
+        Addressed::PartlyPrivateVote(crate::wire::addressed::PartlyPrivateVote {
+            transaction: at,
+            client,
+            voter: 0,
+            turn: 1,
+            public: vote,
+            reader: PartitionId(1),
+            private_bytes: 3,
+            private: vote,
+        }),
         Addressed::Abort { transaction: at },
         Addressed::Message { to: partitions([1]), number: 1, message: vote },
     ] {
@@ -99,6 +109,7 @@ fn no_record_that_only_replicas_write_passes() {
     let (responder, command) = (NodeId(1), command(1, b"x"));
     for record in [
         Broadcast::Memory(b"report"),
+        Broadcast::Growth { transaction: at, account: PartitionId(1), bytes: u64::MAX },
         Broadcast::SessionCapacity { replica: responder, sessions: 0 },
         Broadcast::MemoryInRelease01 { shard: ShardId(0), has_free_memory: false },
         Broadcast::TransactionInRelease01 { partitions, responder, command },

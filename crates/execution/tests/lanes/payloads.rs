@@ -1,0 +1,168 @@
+//! Renames of the namespace that move or add much more than their commands show.
+
+use gridlog_execution::Submission;
+use gridlog_metadata::Namespace;
+use gridlog_metadata::api::{Answer, Error, Op, Reply as Answered, decode_reply, partition_of};
+use gridlog_protocol::log_format::{BULK_INTERVAL_MS, LEAST_BULK_INTERVAL_BYTES};
+use gridlog_protocol::memory::{MemoryReport, Restriction};
+use gridlog_protocol::wire::frontend::Refusal;
+use gridlog_protocol::wire::value::{Body, Broadcast, Value};
+use gridlog_protocol::{ClientId, NodeId, PartitionId, Route, Tag, codec};
+
+use crate::harness::{Cluster, Reply, Write, replica_of, stamp};
+
+const DONE: Answered = Answered::Ok(Answer::Done);
+const CHILDREN: usize = 2000;
+
+struct Files {
+    cluster: Cluster<Namespace>,
+    client: ClientId,
+    seq: u64,
+}
+
+impl Files {
+    fn new(shards: u16, volumes: &[&str]) -> Files {
+        let mut cluster = Cluster::new(shards, 2);
+        let mut files = Files { client: cluster.open(), cluster, seq: 0 };
+        volumes.iter().for_each(|path| files.mkdir(path));
+        files
+    }
+
+    fn add(&mut self, route: Route, op: Op<'_>) -> Tag {
+        self.seq += 1;
+        let (bytes, floor) = (codec::encode(&op), self.seq.saturating_sub(1000));
+        self.cluster.add(&Write { bytes, floor, ..Write::new(self.client, self.seq, route) })
+    }
+
+    fn run(&mut self, route: Route, op: Op<'_>) -> Answered {
+        let tag = self.add(route, op);
+        self.cluster.tick(0);
+        self.cluster.settle();
+        self.answer(tag).expect("it was refused")
+    }
+
+    fn mkdir(&mut self, path: &str) {
+        let op = Op::Mkdir { path, mode: None, owner: None };
+        assert!(matches!(self.run(op.route(), op), Answered::Ok(_)));
+    }
+
+    fn split(&mut self, path: &str) {
+        let op = Op::Split { path, most_split_directories: u32::MAX };
+        assert_eq!(self.run(Route::many([partition_of(path)]), op), DONE);
+    }
+
+    /// `None` if the client is told to try again.
+    fn answer(&self, tag: Tag) -> Option<Answered> {
+        match self.cluster.replies.get(&tag) {
+            Some(Reply::Result(bytes)) => Some(decode_reply(bytes).unwrap()),
+            Some(Reply::Refused(Refusal::Again)) => None,
+            other => panic!("the answer is {other:?}"),
+        }
+    }
+
+    /// Reports on the shard of `/to`.
+    fn report(&mut self, measured_ms: u64, restriction: Restriction) {
+        let shard = self.cluster.membership.placement.shard_of(partition_of("/to"));
+        let (replica, limit_bytes) = (replica_of(shard), 256 << 20);
+        let report = MemoryReport { shard, replica, measured_ms, limit_bytes, restriction };
+        self.cluster.add_broadcast(Broadcast::Memory(&codec::encode(&report)));
+        self.cluster.tick(0);
+    }
+
+    /// `/from` has this many directories, each with [`CHILDREN`] empty ones.
+    fn with_jobs(jobs: usize) -> Files {
+        let mut files = Files::new(3, &["/from", "/to"]);
+        for job in 0..jobs {
+            files.mkdir(&format!("/from/{job}"));
+            (0..CHILDREN).for_each(|child| files.mkdir(&format!("/from/{job}/{child:x}")));
+        }
+        files.report(0, Restriction::None);
+        files
+    }
+
+    fn publish(&mut self, job: usize) -> Tag {
+        let (from, to) = (format!("/from/{job}"), format!("/to/{job}"));
+        let op = rename(&from, &to);
+        self.add(op.route(), op)
+    }
+
+    fn names_in(&mut self, path: &str) -> u64 {
+        let query = codec::encode(&Op::QuotaGet { path });
+        let tag = self.cluster.read_at(self.cluster.slot(), partition_of(path), &query);
+        let Some(Answered::Ok(Answer::Quota(quota))) = self.answer(tag) else { panic!() };
+        quota.used_names
+    }
+
+    fn size_of(&self, volume: &str) -> u64 {
+        let mut snapshots = self.cluster.lanes.iter().map(|it| it.snapshot(partition_of(volume)));
+        snapshots.find_map(|snapshot| snapshot).unwrap().size_bytes()
+    }
+}
+
+fn rename<'a>(from: &'a str, to: &'a str) -> Op<'a> {
+    Op::Rename { from, to, replace: false, token: None, to_token: None }
+}
+
+#[test]
+fn a_burst_of_renames_grows_its_target_at_a_bounded_pace_and_loses_nothing() {
+    let (mut files, mut left) = (Files::with_jobs(40), Vec::from_iter(0..40));
+    for interval in 1..=10 {
+        let tags = Vec::from_iter(left.iter().map(|&job| (job, files.publish(job))));
+        files.cluster.tick(BULK_INTERVAL_MS);
+        files.cluster.settle();
+        let is_left =
+            |&(_, tag): &(_, _)| files.answer(tag).inspect(|it| assert_eq!(*it, DONE)).is_none();
+        left = tags.into_iter().filter(is_left).map(|(job, _)| job).collect();
+        let bytes = files.size_of("/to");
+        assert!(bytes <= interval * LEAST_BULK_INTERVAL_BYTES + (1 << 20), "it has {bytes} bytes");
+        let each = 1 + CHILDREN as u64;
+        let names = ["/from", "/to"].map(|volume| files.names_in(volume));
+        assert_eq!(names, [left.len(), 40 - left.len()].map(|jobs| jobs as u64 * each));
+    }
+    assert_eq!(left, [0; 0]);
+}
+
+#[test]
+fn a_rename_that_began_before_its_target_was_stopped_does_not_add_to_it() {
+    let mut files = Files::with_jobs(1);
+    let early = files.publish(0);
+    files.cluster.tick(1);
+    files.report(1, Restriction::All);
+    files.cluster.settle();
+    assert_eq!(files.answer(early), None);
+
+    let again = files.publish(0);
+    files.cluster.tick(0);
+    while !files.cluster.votes.is_empty() {
+        let sends_entries = files.cluster.votes.iter().any(|vote| vote.size_bytes() > 1000);
+        assert!(!sends_entries, "a rename that fails needs no payload");
+        files.cluster.trip(0);
+    }
+    assert_eq!(files.answer(again), Some(Answered::Err(Error::NoSpace)));
+    assert_eq!(files.names_in("/to"), 0);
+}
+
+#[test]
+fn a_rename_with_the_most_routes_commits_on_many_shards() {
+    const SHARDS: u16 = 40;
+    let mut files = Files::new(SHARDS, &["/from", "/to"]);
+    files.mkdir("/from/d");
+    ["/from", "/from/d", "/to"].iter().for_each(|path| files.split(path));
+    for path in (0..3000).map(|it| format!("/from/d/{it:0255}")) {
+        files.mkdir(&path);
+        files.split(&path);
+    }
+    let op = rename("/from/d", "/to/d");
+    let homes = ["/from", "/to"].map(partition_of);
+    let tag = files.add(Route::many(homes.into_iter().chain((1..=SHARDS).map(PartitionId))), op);
+    files.cluster.tick(0);
+    while !files.cluster.votes.is_empty() {
+        let (votes, now) = (std::mem::take(&mut files.cluster.votes), &files.cluster.membership);
+        let batches = Submission::into_batches(votes, &now.placement, now.epoch, NodeId(0));
+        let value = Value { stamp: stamp(1, Some(0)), body: Body::Batches(batches) };
+        assert!(value.size_bytes() < 1 << 20);
+        files.cluster.apply(value);
+    }
+    assert_eq!(files.answer(tag), Some(DONE));
+    assert!(files.size_of("/to") > 1 << 20, "the new home has no routes");
+}
