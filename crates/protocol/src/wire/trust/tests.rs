@@ -35,6 +35,8 @@ fn a_sidecars_messages_are_decoded() {
         Message::AskEcho { asker: Role::Batcher, sent: Time(1) },
         Message::Log(LogInquiry::Ask { ticket }),
         Message::Hello,
+        Message::Mark { mark: Default::default(), padding: vec![0; 9].into() },
+        Message::MarkReceipt { mark: Default::default(), padding: vec![0; 9].into() },
     ];
     let all: Vec<_> = others.into_iter().chain(with_lists(MAX_LIST_ITEMS)).map(envelope).collect();
     let frame: Vec<u8> = all.iter().flat_map(codec::encode).collect();
@@ -50,7 +52,7 @@ fn a_sidecars_other_messages_and_overlong_lists_are_refused_before_they_are_deco
     let others = [
         Message::Membership(testing::two_proxies().membership),
         Message::Proxy(ToProxy::Surcharges(vec![(Principal(1), Cost::ZERO)])),
-        Message::Acceptor(ToAcceptor::Probe { ticket: Ticket(1) }),
+        Message::Acceptor(ToAcceptor::Probe { ticket: Ticket(1), name: None }),
         Message::Replica(ToReplica::Committed { slot: Slot(1) }),
     ];
     for message in others.into_iter().chain(with_lists(MAX_LIST_ITEMS + 1)) {
