@@ -41,7 +41,7 @@ fn sessions_that_lose_their_nodes_together_dial_a_few_at_a_time() {
     crowd.iter_mut().for_each(|world| world.set_all(Health::Dead));
     (0..1000).for_each(|_| crowd.iter_mut().for_each(|world| world.run_for(1)));
     for world in &mut crowd {
-        world.set_all(Health::Slow(20));
+        world.restart_all(Health::Slow(20));
         world.submit(READ);
     }
     let (took_ms, most) = serve(&mut crowd);

@@ -168,6 +168,13 @@ impl World {
         self.health = self.membership.nodes.keys().map(|&node| (node, health)).collect();
     }
 
+    /// Brings every node back from the dead. A dial that was made before that has been refused.
+    pub fn restart_all(&mut self, health: Health) {
+        self.conns.keys().for_each(|&link| self.session.on_closed(link, "connection refused"));
+        self.wake = Time(0);
+        self.set_all(health);
+    }
+
     /// Makes a node leave, and say so unasked.
     pub fn drain(&mut self, node: NodeId) {
         self.health.insert(node, Health::Leaving);
