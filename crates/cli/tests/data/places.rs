@@ -94,7 +94,7 @@ async fn a_node_that_missed_a_backup_hears_of_its_place_from_its_peers() {
     let membership = site.nodes.membership();
     let late = membership.id_of("node-2").unwrap();
     let has_heard = async || {
-        let places = admin::backup_places(&site.cluster, &membership, late, None).await;
+        let places = admin::backup_places(&site.cluster, membership, late, None).await;
         places.is_ok_and(|places| !places.is_empty())
     };
     tokio::time::timeout(LONG, async { while !has_heard().await {} }).await.unwrap();
