@@ -25,6 +25,7 @@ mod pace;
 pub mod peers;
 mod proxy;
 mod rendezvous;
+mod strikes;
 mod survey;
 mod throughput;
 mod unbatcher;

@@ -20,6 +20,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::strikes::Strikes;
 use crate::wire::message::Message;
 use crate::{Context, Membership, NodeId, Note, Ticket, Time, timeouts};
 
@@ -51,8 +52,8 @@ struct Link {
     awaited: Option<Awaited>,
     last_pong: Time,
     lag: Option<Lag>,
-    /// How often it had lately begun to lag when it last did, and when that was.
-    lapses: (usize, Time),
+    /// How often it has lately begun to lag.
+    lapses: Strikes,
 }
 
 /// The mark whose delay is being measured.
@@ -100,13 +101,6 @@ impl Marks {
     }
 }
 
-impl Link {
-    fn recent_lapses(&self, now: Time, memory: Duration) -> usize {
-        let (count, last) = self.lapses;
-        count.saturating_sub(now.since(last).div_duration_f32(memory) as usize)
-    }
-}
-
 impl Context {
     /// The point after all that has been sent so far. This sends nothing.
     pub fn mark(&mut self) -> Mark {
@@ -132,6 +126,17 @@ impl Context {
         false
     }
 
+    /// Whether repeats of a message of this size could fill the link to `peer`. If so, each must wait
+    /// until the last [has passed](Self::has_passed).
+    pub fn may_pile_up(&self, peer: NodeId, bytes: usize) -> bool {
+        bytes > self.settings.large_message_bytes() || self.lags(peer)
+    }
+
+    /// Whether the link to `peer` loses or delays large messages.
+    pub(crate) fn lags(&self, peer: NodeId) -> bool {
+        !self.lag(peer).is_zero()
+    }
+
     /// What a lagging link adds to the distance of `peer`.
     pub(crate) fn lag(&self, peer: NodeId) -> Duration {
         let lag = self.marks.links.get(&peer).and_then(|link| link.lag.as_ref());
@@ -154,7 +159,7 @@ impl Context {
         if let Some(behind) = behind.filter(|&behind| behind > limit) {
             self.on_late_mark(peer, behind);
         }
-        if self.link(peer).lag.is_some() && self.marks.next_on_trial(self) == Some(peer) {
+        if self.lags(peer) && self.marks.next_on_trial(self) == Some(peer) {
             self.begin_trial(peer, round_trip);
         } else if needs_mark {
             self.send_mark(peer, 0);
@@ -162,20 +167,18 @@ impl Context {
     }
 
     fn on_late_mark(&mut self, peer: NodeId, behind: Duration) {
-        let (now, memory) = (self.now, timeouts::lag_memory(self));
-        let link = self.link(peer);
-        if link.lag.replace(Lag { behind, since: now }).is_none() {
-            link.lapses = (TRIAL_LENGTHS.len().min(link.recent_lapses(now, memory) + 1), now);
+        let (since, lapses) = (self.now, self.link(peer).lapses);
+        if self.link(peer).lag.replace(Lag { behind, since }).is_none() {
+            self.link(peer).lapses = lapses.and_another(TRIAL_LENGTHS.len() as u32, self);
             self.note(Note::LinksLagged);
             tracing::info!(peer = self.membership.name_of(peer), "large messages are late or lost");
         }
     }
 
     fn begin_trial(&mut self, peer: NodeId, round_trip: Duration) {
-        let (now, memory) = (self.now, timeouts::lag_memory(self));
-        let link = self.link(peer);
-        link.lag = Some(Lag { behind: Duration::ZERO, since: now });
-        let length = TRIAL_LENGTHS[link.recent_lapses(now, memory).saturating_sub(1)];
+        let (now, lapses) = (self.now, self.link(peer).lapses);
+        self.link(peer).lag = Some(Lag { behind: Duration::ZERO, since: now });
+        let length = TRIAL_LENGTHS[lapses.count(self).saturating_sub(1) as usize];
         let deadline = now + timeouts::longest_mark_delay(round_trip, self) + round_trip * length;
         let mark = self.send_mark(peer, self.settings.large_message_bytes());
         self.marks.trial = Some(Trial { peer, mark, left: length - 1, deadline });

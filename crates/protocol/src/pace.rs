@@ -79,7 +79,12 @@ impl Pace {
     pub fn spend_on_network(&mut self, messages: usize, cx: &Context) {
         let cost = Duration::from_secs(messages as u64 * NETWORK_COST)
             / cx.settings.messages_per_second.max(1);
-        self.next = self.next.max(cx.now + cost.min(timeouts::longest_pause_for_network(cx)));
+        self.pause_for(cost.min(timeouts::longest_pause_for_network(cx)), cx);
+    }
+
+    /// Lengthens the pause that [`Self::spend`] has begun to at least this.
+    pub fn pause_for(&mut self, least: Duration, cx: &Context) {
+        self.next = self.next.max(cx.now + least);
     }
 }
 

@@ -338,6 +338,12 @@ impl Admission {
         }
     }
 
+    /// How long the resource expects to take over a full window. Zero while it has set none.
+    pub fn round_trip(&self, resource: Resource) -> Duration {
+        let window = self.resources.get(resource.index()).and_then(|it| it.default_window);
+        window.map_or(Duration::ZERO, |it| it.round_trip)
+    }
+
     /// Lifts every limit until the next grants, since the resources that set them may be gone.
     pub fn on_membership(&mut self) {
         self.grants.clear();

@@ -193,6 +193,7 @@ impl Batcher {
                 self.admission.on_grant(Resource::Log, from, grant);
                 let transit = self.writes.proxies.round_trip();
                 self.admission.obey(Resource::Log, self.writes.proxies_in_use(cx), transit);
+                self.writes.horizon = self.admission.round_trip(Resource::Log);
             }
             ToBatcher::Pong {
                 sent,

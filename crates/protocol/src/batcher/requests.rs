@@ -8,7 +8,7 @@ use smallvec::{SmallVec, smallvec};
 use super::Batcher;
 use super::admission::{Bill, Held, Resource, Way};
 use super::over_budget::gives_up_results;
-use crate::timeouts::{log_outage, shedding_period};
+use crate::timeouts::shedding_period;
 use crate::wire::addressed::Addressed;
 use crate::wire::frontend::{
     MAX_COMMAND_BYTES, Refusal, Request, Response, is_valid_logged_read, is_valid_write,
@@ -93,7 +93,7 @@ impl Batcher {
     fn shed(&mut self, (tenant, resource): (Principal, Resource), cx: &mut Context) {
         let late = self.admission.shed((tenant, resource), HELD_PER_ROUND, cx.now);
         let has_stopped = match resource {
-            Resource::Log => self.writes.stalled_for(cx) > log_outage(cx) / 2,
+            Resource::Log => self.writes.stalled_for(cx) > self.writes.outage(cx) / 2,
             Resource::Shard(shard) => self.shards.is_silent(shard),
         };
         refuse(&late, if has_stopped { Refusal::Unavailable } else { Refusal::Overloaded }, cx);

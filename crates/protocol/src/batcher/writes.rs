@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gridlog_flow::RetryBudget;
+use gridlog_flow::{Backoff, RetryBudget};
 
 use super::admission::{Admission, Resource};
 use super::shards::Shards;
@@ -15,7 +15,7 @@ use crate::wire::addressed::Addressed;
 use crate::wire::builder::BatchBuilder;
 use crate::wire::message::{Message, ToProxy};
 use crate::wire::value::{Batch, Broadcast, Command};
-use crate::{Context, NodeId, Note, PartitionId, Role, Route, ShardId, Stage, Ticket, Time};
+use crate::{Context, Mark, NodeId, Note, PartitionId, Role, Route, ShardId, Stage, Ticket, Time};
 
 const MAX_BATCH_BYTES: usize = 512 << 10;
 /// A slot must be chosen within its timeouts, so slow machines need smaller batches too.
@@ -23,6 +23,8 @@ const MAX_BATCH_QUANTA: usize = 8;
 const MAX_UNLOGGED_BYTES: usize = 16 << 20;
 /// A batcher deals with only a few proxies, so that links do not multiply as the cluster grows.
 const PROXIES_PER_BATCHER: usize = 3;
+/// The wait before a batch moves is doubled at most this often.
+const MAX_DOUBLINGS: u32 = 5;
 
 pub(super) struct Writes {
     pub proxies: Pool,
@@ -31,6 +33,8 @@ pub(super) struct Writes {
     /// How often it has given up on its few proxies and taken the next few.
     moves: usize,
     last_move: Time,
+    /// Those of them that were made while batches waited, since one was last logged.
+    fruitless_moves: u32,
     open: BatchBuilder,
     /// Batches are numbered in the order in which they are sealed.
     pub open_number: u64,
@@ -43,6 +47,8 @@ pub(super) struct Writes {
     /// How long the last batch took, and about the longest that any of the last few did.
     pub latency: Duration,
     longest_latency: Duration,
+    /// How long the log expects to take over a full window, which is long on slow disks.
+    pub horizon: Duration,
     /// When each proxy last logged a batch.
     last_logged_by: BTreeMap<NodeId, Time>,
     next_review: Time,
@@ -59,7 +65,19 @@ struct Unlogged {
     first_proxy: NodeId,
     proxy: NodeId,
     sent: Time,
+    /// Behind the last copy.
+    mark: Mark,
+    /// How often it has gone to the same proxy again, and how often to another.
     resends: u32,
+    moves: u32,
+}
+
+impl Unlogged {
+    fn submit(&mut self, ticket: Ticket, cx: &mut Context) {
+        let batch = self.batch.clone();
+        cx.send(self.proxy, Message::Proxy(ToProxy::Submit { ticket, batch }));
+        (self.sent, self.mark) = (cx.now, cx.mark());
+    }
 }
 
 impl Writes {
@@ -70,6 +88,8 @@ impl Writes {
 
             moves: 0,
             last_move: cx.now,
+            fruitless_moves: 0,
+            horizon: Duration::ZERO,
             open: BatchBuilder::default(),
             open_number: 0,
             pace: Pace::default(),
@@ -158,9 +178,10 @@ impl Writes {
         self.resends.on_first_attempt(batch.size_bytes());
         let (number, sealed, sent) = (self.open_number, cx.now, cx.now);
         self.open_number += 1;
+        let (first_proxy, mark, resends, moves) = (proxy, cx.mark(), 0, 0);
         self.unlogged.insert(
             ticket,
-            Unlogged { batch, number, sealed, first_proxy: proxy, proxy, sent, resends: 0 },
+            Unlogged { batch, number, sealed, first_proxy, proxy, sent, mark, resends, moves },
         );
     }
 
@@ -179,7 +200,7 @@ impl Writes {
                 self.latency = cx.now.since(logged.sealed);
                 self.longest_latency = self.latency.max(self.longest_latency * 7 / 8);
             }
-            self.last_logged = cx.now;
+            (self.last_logged, self.fruitless_moves) = (cx.now, 0);
             self.last_logged_by.insert(proxy, cx.now);
             cx.time(Stage::LogBatch, cx.now.since(logged.sealed));
         }
@@ -203,8 +224,7 @@ impl Writes {
     pub fn on_active_proxies(&mut self, active: Vec<NodeId>, cx: &Context) {
         if active != self.active {
             (self.active, self.moves) = (active, 0);
-            let earlier = std::mem::replace(&mut self.proxies, few_proxies(&self.active, 0, cx));
-            self.proxies.inherit(earlier);
+            self.take_few_proxies(cx);
         }
     }
 
@@ -216,10 +236,8 @@ impl Writes {
     /// Sends every batch that is not known to be logged, without waiting for its timeout.
     pub fn submit_again(&mut self, cx: &mut Context) {
         for (&ticket, unlogged) in &mut self.unlogged {
-            (unlogged.proxy, unlogged.sent) =
-                (self.proxies.pick_preferring(&self.active, cx), cx.now);
-            let batch = unlogged.batch.clone();
-            cx.send(unlogged.proxy, Message::Proxy(ToProxy::Submit { ticket, batch }));
+            unlogged.proxy = self.proxies.pick_preferring(&self.active, cx);
+            unlogged.submit(ticket, cx);
         }
     }
 
@@ -239,43 +257,87 @@ impl Writes {
         {
             self.resend(cx);
         }
-        self.is_stuck = self.stalled_for(cx) > log_outage(cx);
-        let has_others = || cx.membership.with_role(Role::Proxy).count() > PROXIES_PER_BATCHER;
-        if cx.now.since(self.last_move) > timeouts::proxy_move_gap(cx)
-            && self.proxies.is_down(cx)
-            && has_others()
-        {
+        self.is_stuck = self.stalled_for(cx) > self.outage(cx);
+        if self.should_move_on(cx) {
             (self.moves, self.last_move) = (self.moves + 1, cx.now);
-            self.proxies = few_proxies(&self.active, self.moves, cx);
+            self.fruitless_moves += u32::from(!self.unlogged.is_empty());
+            self.take_few_proxies(cx);
         }
+    }
+
+    /// Once a batch has waited this long while none was logged, the log is down and not just slow.
+    pub fn outage(&self, cx: &Context) -> Duration {
+        log_outage(cx).max(self.horizon * 2)
+    }
+
+    /// Whether to try the next few proxies, because none of these seems able to log a batch.
+    fn should_move_on(&self, cx: &Context) -> bool {
+        if cx.membership.with_role(Role::Proxy).count() <= PROXIES_PER_BATCHER {
+            return false;
+        }
+        let tried_for = cx.now.since(self.last_move);
+        if self.proxies.is_down(cx) {
+            return tried_for > timeouts::proxy_move_gap(cx);
+        }
+        // During a failover, or with slow disks, the others are no better, and each move costs copies.
+        match self.proxies.nearest(cx) >= timeouts::lag_penalty(cx) {
+            true if self.stalled_for(cx) > timeouts::proxy_move_gap(cx) => {
+                tried_for > timeouts::unfit_proxies_trial(cx).after(self.laps(cx))
+            }
+            true => tried_for > timeouts::unfit_proxies_trial(cx).longest,
+            false => {
+                let wait = Backoff::unbounded(self.outage(cx)).after(self.laps(cx).min(3));
+                tried_for.min(self.stalled_for(cx)) > wait
+            }
+        }
+    }
+
+    /// How often it has tried all the proxies since a batch was last logged.
+    fn laps(&self, cx: &Context) -> u32 {
+        let count = cx.membership.with_role(Role::Proxy).count().div_ceil(PROXIES_PER_BATCHER);
+        self.fruitless_moves / count as u32
+    }
+
+    fn take_few_proxies(&mut self, cx: &Context) {
+        let few = few_proxies(&self.active, self.moves, cx);
+        let earlier = std::mem::replace(&mut self.proxies, few);
+        self.proxies.inherit(earlier);
     }
 
     /// While the leader changes every proxy is equally late, and copies would only add load. So a
     /// batch moves only when its proxy has fallen behind the others and is not working off its
     /// queue. Otherwise, after long enough to have been lost, it goes again to the same proxy,
     /// which can tell a repeat. Both have a budget, unless the batch is the oldest or its proxy is down.
+    /// The batch itself may be what slows each proxy, so it waits longer before each further move.
     fn resend(&mut self, cx: &mut Context) {
         for (index, (&ticket, unlogged)) in self.unlogged.iter_mut().enumerate() {
             let waited = cx.now.since(unlogged.sent);
             let moved = self.last_logged_by.get(&unlogged.proxy).copied().unwrap_or_default();
-            let is_stalled =
-                waited.min(cx.now.since(moved)) > proxy_stall(self.longest_latency, cx);
-            let must_move = is_stalled && !self.proxies.is_fit(unlogged.proxy, cx);
-            if !must_move && waited < batch_resend(cx).after(unlogged.resends) {
+            let (proxy, bytes) = (unlogged.proxy, unlogged.batch.size_bytes());
+            let is_down = self.proxies.delay(proxy, cx) >= DOWN;
+            let stall = Backoff::unbounded(proxy_stall(self.longest_latency, cx));
+            let stall = stall.after(if is_down { 0 } else { unlogged.moves.min(MAX_DOUBLINGS) });
+            let must_move =
+                waited.min(cx.now.since(moved)) > stall && !self.proxies.is_fit(proxy, cx);
+            let may_be_lost = |cx: &mut Context| {
+                waited >= batch_resend(cx).after(unlogged.resends)
+                    && (!cx.may_pile_up(proxy, bytes) || cx.has_passed(proxy, unlogged.mark))
+            };
+            if !must_move && !may_be_lost(cx) {
                 continue;
             }
-            let is_exempt = index == 0 || self.proxies.delay(unlogged.proxy, cx) >= DOWN;
-            if !is_exempt && !self.resends.try_spend(unlogged.batch.size_bytes(), cx.now) {
+            let is_exempt = index == 0 || is_down;
+            if !is_exempt && !self.resends.try_spend(bytes, cx.now) {
                 continue;
             }
-            match must_move {
-                true => unlogged.proxy = self.proxies.pick_preferring(&self.active, cx),
-                false => unlogged.resends += 1,
+            if must_move {
+                unlogged.proxy = self.proxies.pick_preferring(&self.active, cx);
+                unlogged.moves += 1;
+            } else {
+                unlogged.resends += 1;
             }
             cx.note(Note::BatchesResent);
-            unlogged.sent = cx.now;
-            let batch = unlogged.batch.clone();
-            cx.send(unlogged.proxy, Message::Proxy(ToProxy::Submit { ticket, batch }));
+            unlogged.submit(ticket, cx);
         }
     }
 }

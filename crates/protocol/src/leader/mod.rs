@@ -7,6 +7,7 @@ mod active_proxies;
 mod change;
 mod election;
 mod full_log;
+mod holes;
 mod office;
 mod reach;
 mod term;
@@ -23,12 +24,13 @@ use self::change::{Change, Copied, Step};
 use self::office::{Election, Motive};
 use self::reach::Reaches;
 pub(crate) use self::term::WINDOW_SLOTS;
-use self::term::{Ask, Given, Term};
+use self::term::{Ask, Term};
 use self::trim::Checkpoints;
 use self::watch::{Delays, Watch};
 use crate::acceptor::FULL_DISK_DELAY;
 use crate::disk_history::DiskHistory;
 use crate::peers::{DOWN, Pool};
+use crate::strikes::Strikes;
 use crate::wire::frontend::Response;
 use crate::wire::message::{Message, Progress, ToLeader, ToProxy, ToReplica};
 use crate::wire::status::{LeaderStatus, Status};
@@ -42,6 +44,10 @@ pub(crate) struct Leader {
     ballot: Ballot,
     /// Ballots taken since the log last moved. Each makes the next one more patient.
     strikes: u32,
+    /// Slots given up while their values were crossing a link. Each doubles the wait for the next.
+    transits_given_up: Strikes,
+    /// Since when only proxies that lag the others have asked for slots.
+    passed_over_since: Option<Time>,
     /// How often the wait for a probe has been doubled, because answers came after it.
     probe_doublings: u32,
     /// When the log last moved, or a ballot was taken to move it.
@@ -80,6 +86,8 @@ impl Leader {
             election: None,
             ballot: Ballot::default(),
             strikes: 0,
+            transits_given_up: Strikes::default(),
+            passed_over_since: None,
             probe_doublings: 0,
             active_at: cx.now,
             obstacle: None,
@@ -114,11 +122,11 @@ impl Leader {
                 self.checkpoints.on_report(from, durable, dispute, self.progress.trimmed, cx);
             }
             ToLeader::DiskFull => self.checkpoints.on_disk_full(cx),
-            ToLeader::ProxyPong { sent, backlog, working_on, reach } => {
+            ToLeader::ProxyPong { sent, backlog, working_on, reach, is_in_transit } => {
                 self.proxies.on_pong(from, sent, backlog, cx);
                 self.reaches.on_pong(from, reach, &self.proxies, cx);
                 if let Some(term) = &mut self.term {
-                    term.on_pong(from, sent, working_on, cx.now);
+                    term.on_pong(from, sent, working_on, is_in_transit, cx.now);
                 }
             }
             ToLeader::Echo { sent } => self.acceptors.on_pong(from, sent, Duration::ZERO, cx),
@@ -292,9 +300,16 @@ impl Leader {
         if self.change.as_ref().is_some_and(Change::pauses_log) {
             return;
         }
-        // Every slot holds up all that follow, so a proxy that lags the others gets none.
-        for (&proxy, (ask, open)) in &mut self.asks {
-            if *open && term.has_room() && self.proxies.is_fit(proxy, cx) {
+        // Every slot holds up all that follow, so a proxy that lags the others gets none. But if no
+        // other asks, it may be the only one that the batchers reach.
+        for (&proxy, (ask, open)) in self.asks.iter_mut().filter(|(_, (_, open))| *open) {
+            let is_fit = self.proxies.is_fit(proxy, cx);
+            self.passed_over_since = self.passed_over_since.or(Some(cx.now)).filter(|_| !is_fit);
+            let is_last_resort = self.passed_over_since.is_some_and(|since| {
+                cx.now.since(since) > timeouts::last_resort_wait(cx)
+                    && self.proxies.delay(proxy, cx) < FULL_DISK_DELAY
+            });
+            if term.has_room() && (is_fit || is_last_resort) {
                 term.grant(proxy, *ask, self.progress, cx);
                 *open = false;
             }
@@ -318,38 +333,6 @@ impl Leader {
                 other.filter(|&it| self.active_proxies.is_spare(it) && self.proxies.is_fit(it, cx));
             term.tick(other.unwrap_or(quickest), self.progress, cx);
         }
-    }
-
-    /// A slot that is overdue cannot be filled in this ballot, for its value may yet be chosen.
-    fn look_for_holes(&mut self, cx: &mut Context) {
-        let Some((_, given)) = self.term.as_ref().and_then(Term::oldest) else { return };
-        let timeout = self.timeout(cx);
-        let deadline = match self.proxies.delay(given.proxy, cx) {
-            DOWN if !self.proxies.is_down(cx) => given.at,
-            DOWN => given.at + timeout * 2,
-            // Another ballot would propose the same values, and its promises would use up room.
-            _ if self.is_log_full(cx) && !self.term.as_ref().is_some_and(Term::is_open) => {
-                given.confirmed + timeout
-            }
-            _ => (given.confirmed + timeout).min(self.stuck_at(given, cx)),
-        };
-        if cx.due(deadline) && self.election.is_none() {
-            cx.note(Note::SlotsOverdue);
-            self.stand(Motive::Hole, cx);
-        }
-    }
-
-    /// When to give up on a slot that its proxy is still working on. One that is only slow is left
-    /// alone, since voting on it again would make it slower. So time in line behind earlier slots
-    /// does not count, and the wait is short only if another proxy seems to do better.
-    fn stuck_at(&self, given: Given, cx: &Context) -> Time {
-        let (first_since, timeout) = (given.at.max(self.active_at), self.timeout(cx));
-        if self.chosen.is_empty() && self.proxies.is_fit(given.proxy, cx) && !self.is_log_full(cx) {
-            return first_since + timeout * 20;
-        }
-        // Later slots may only have caught an earlier sync. But a full disk is not a slow one.
-        let voting = Some(self.proxies.best(cx).1).filter(|&delay| delay < FULL_DISK_DELAY);
-        first_since + ((timeout + voting.unwrap_or_default()) * 4).min(timeout * 20)
     }
 
     fn timeout(&self, cx: &Context) -> Duration {

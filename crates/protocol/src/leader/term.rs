@@ -54,6 +54,8 @@ pub(super) struct Given {
     pub at: Time,
     /// When word last came that the proxy has it in hand, or may have by now.
     pub confirmed: Time,
+    /// When the proxy last said that the value was still crossing a slow link.
+    pub in_transit: Option<Time>,
 }
 
 impl Term {
@@ -152,12 +154,16 @@ impl Term {
         proxy: NodeId,
         sent: Time,
         working_on: Option<(Ballot, Slot)>,
+        is_in_transit: bool,
         now: Time,
     ) {
         let first = working_on.filter(|&(ballot, _)| ballot == self.ballot()).map(|(_, slot)| slot);
         for (&slot, given) in self.in_flight.iter_mut().filter(|(_, given)| given.proxy == proxy) {
             if sent <= given.at || first.is_some_and(|first| first <= slot) {
                 given.confirmed = now;
+            }
+            if is_in_transit && first == Some(slot) {
+                given.in_transit = Some(now);
             }
         }
     }
@@ -238,7 +244,8 @@ impl Term {
     }
 
     fn give(&mut self, slot: Slot, proxy: NodeId, order: ToProxy, cx: &mut Context) {
-        let earlier = self.in_flight.insert(slot, Given { proxy, at: cx.now, confirmed: cx.now });
+        let given = Given { proxy, at: cx.now, confirmed: cx.now, in_transit: None };
+        let earlier = self.in_flight.insert(slot, given);
         assert!(earlier.is_none(), "slot {slot} was given out twice in one ballot");
         (self.last, self.last_given_at) = (self.last.max(slot), cx.now);
         cx.send(proxy, Message::Proxy(order));

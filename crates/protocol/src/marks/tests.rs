@@ -33,10 +33,6 @@ fn run_ms(cx: &mut Context, ms: u64, passes: impl Fn(bool) -> bool) -> usize {
     padded
 }
 
-fn lags(cx: &Context) -> bool {
-    !cx.lag(PEER).is_zero()
-}
-
 #[test]
 fn only_the_receipt_of_a_later_mark_counts_and_a_lost_mark_is_repeated() {
     let cx = &mut testing::two_proxies();
@@ -60,13 +56,13 @@ fn only_the_receipt_of_a_later_mark_counts_and_a_lost_mark_is_repeated() {
 fn a_link_lags_from_when_pings_overtake_its_work_until_large_messages_pass() {
     let cx = &mut testing::two_proxies();
     assert_eq!(run_ms(cx, 1000, |_| true), 0);
-    assert!(!lags(cx));
+    assert!(!cx.lags(PEER));
     run_ms(cx, 200, |_| false);
-    assert!(lags(cx));
+    assert!(cx.lags(PEER));
     let padded = run_ms(cx, 10_000, |is_padded| !is_padded);
-    assert!(lags(cx) && padded <= 10, "{padded} padded marks");
+    assert!(cx.lags(PEER) && padded <= 10, "{padded} padded marks");
     run_ms(cx, 1200, |_| true);
-    assert!(!lags(cx));
+    assert!(!cx.lags(PEER));
 }
 
 #[test]

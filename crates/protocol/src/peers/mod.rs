@@ -21,6 +21,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use self::average::Average;
+use crate::acceptor::FULL_DISK_DELAY;
 use crate::wire::message::Message;
 use crate::{Context, NodeId, Role, Time, timeouts};
 
@@ -236,6 +237,12 @@ impl Pool {
         self.peers.iter().find(|peer| peer.id == node).map_or(DOWN, |peer| peer.delay(cx))
     }
 
+    /// How long `node` last said that work waits there. Zero for a peer that refuses all work.
+    pub fn backlog(&self, node: NodeId) -> Duration {
+        let peer = self.peers.iter().find(|peer| peer.id == node);
+        peer.map(|peer| peer.samples[0]).filter(|&it| it < FULL_DISK_DELAY).unwrap_or_default()
+    }
+
     /// Each peer's distance without what it reports onwards. It is zero until it has been measured.
     pub fn links(&self, cx: &Context) -> impl Iterator<Item = (NodeId, Duration)> {
         self.peers.iter().map(|peer| (peer.id, peer.link(cx)))
@@ -424,7 +431,12 @@ impl Peer {
             return DOWN;
         }
         // The better of two samples, so that one hiccup moves no traffic.
-        self.silence(cx).max(self.samples[0].min(self.samples[1])).max(self.onward) + self.lag(cx)
+        let usual = self.silence(cx).max(self.samples[0].min(self.samples[1])).max(self.onward);
+        match self.lag(cx) {
+            Duration::ZERO => usual,
+            // Enough to be unfit beside a peer with the same backlog, however slow the disks are.
+            lag => usual + lag + usual.min(lag * 10) * 2,
+        }
     }
 
     fn lag(&self, cx: &Context) -> Duration {

@@ -102,6 +102,11 @@ impl Columns {
         (FULL_DISK_DELAY..DOWN).contains(&self.quickest(cx))
     }
 
+    /// Whether every write quorum is behind a link that loses or delays large messages.
+    pub fn are_lagging(&self, cx: &Context) -> bool {
+        !cx.membership.grid.is_write_quorum(|acceptor| !cx.lags(acceptor))
+    }
+
     /// The next column that keeps up; or, to back up a round that is late, simply the next.
     pub fn next(&mut self, late: Option<usize>, cx: &Context) -> usize {
         let count = cx.membership.grid.columns.len();

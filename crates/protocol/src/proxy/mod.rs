@@ -7,7 +7,10 @@
 
 mod activity;
 mod columns;
+mod copies;
+mod light_rounds;
 mod links;
+mod recoveries;
 mod round;
 mod short_path;
 
@@ -18,7 +21,9 @@ use gridlog_flow::Queue;
 
 use self::activity::Activity;
 use self::columns::Columns;
+use self::light_rounds::LightRounds;
 use self::links::Links;
+use self::recoveries::Recovery;
 use self::round::Round;
 use self::short_path::{Confirmations, SentAhead};
 
@@ -58,9 +63,7 @@ pub(crate) struct Proxy {
     has_transaction_votes: bool,
     rounds: BTreeMap<Slot, Round>,
     chosen: Throughput,
-    /// About the least that a [light](Round::is_light) round has lately taken. A mean would include waits
-    /// behind other proxies' rounds, and windows would then grow with the queue that they cause.
-    light_round: Duration,
+    light_rounds: LightRounds,
     allocator: Allocator,
     recoveries: BTreeMap<Slot, Recovery>,
     columns: Columns,
@@ -87,15 +90,6 @@ impl Submission {
     }
 }
 
-/// A vote that is being fetched, to be proposed again in `ballot`.
-struct Recovery {
-    ballot: Ballot,
-    voted: Ballot,
-    holder: NodeId,
-    ticket: Ticket,
-    resend: Time,
-}
-
 impl Proxy {
     pub fn new(cx: &Context) -> Proxy {
         Proxy {
@@ -108,7 +102,7 @@ impl Proxy {
             has_transaction_votes: false,
             rounds: BTreeMap::new(),
             chosen: Throughput::default(),
-            light_round: timeouts::longest_light_round(cx),
+            light_rounds: LightRounds::default(),
             allocator: Allocator::default(),
             recoveries: BTreeMap::new(),
             columns: Columns::new(cx),
@@ -136,9 +130,7 @@ impl Proxy {
             }
             ToProxy::Recover { ballot, slot, voted, holder, progress } => {
                 if self.obeys(ballot, progress, cx) {
-                    let (ticket, resend) = (cx.ticket(), cx.now);
-                    self.recoveries
-                        .insert(slot, Recovery { ballot, voted, holder, ticket, resend });
+                    self.recoveries.insert(slot, Recovery::new(ballot, voted, holder, cx));
                 }
             }
             ToProxy::Accepted { ballot, slot } => self.on_accepted(from, ballot, slot, cx),
@@ -301,11 +293,9 @@ impl Proxy {
         let Round { vote, submissions, is_relayed, is_light, .. } =
             self.rounds.remove(&slot).expect("just counted");
         cx.note(Note::SlotsChosen);
-        if is_light {
-            self.light_round = took.min(self.light_round * 65 / 64 + Duration::from_micros(10));
-        }
+        self.light_rounds.on_chosen(took, is_light, cx);
         // A slot takes half the window, so a span of under two pauses could only shrink the window.
-        let span = (timeouts::window_span(cx) + self.service(cx)).max(self.pace.pause() * 4);
+        let span = (timeouts::window_span(cx) + self.service()).max(self.pace.pause() * 4);
         // One long sync chooses many values at once, but did not get through them within the span.
         let bytes = vote.value.size_bytes() as f32 * span.div_duration_f32(took.max(span));
         self.chosen.add(bytes as usize, span, cx.now);
@@ -313,7 +303,8 @@ impl Proxy {
         if cx.log.is_none() {
             cx.begin_log(vote.value.stamp);
         }
-        if is_relayed {
+        // Replicas keep a payload for only so long, and would then have to fetch it from a slow disk.
+        if is_relayed || took > timeouts::rendezvous_lifetime(cx) / 2 {
             self.tell_replicas(&vote, cx);
         }
         cx.send(ballot.leader, Message::Leader(ToLeader::Chosen { ballot, slot }));
@@ -352,6 +343,12 @@ impl Proxy {
         for (_, round) in fenced.into_iter().rev() {
             self.requeue(round.submissions, cx);
         }
+        // Its own links have probably cost that ballot. The senders still hold these batches, and
+        // will use a better proxy if there is one. Here they would only become the next hole.
+        if highest.is_some() && self.columns.are_lagging(cx) {
+            self.queue.clear();
+            self.queued_bytes = 0;
+        }
         highest
     }
 
@@ -367,7 +364,9 @@ impl Proxy {
     fn on_leaders_ping(&mut self, leader: NodeId, sent: Time, cx: &mut Context) {
         let (backlog, working_on) = (self.columns.quickest(cx), self.working_on(cx));
         let reach = self.links.reach(cx);
-        cx.send(leader, Message::Leader(ToLeader::ProxyPong { sent, backlog, working_on, reach }));
+        let is_in_transit = working_on.is_some_and(|(_, slot)| self.is_in_transit(slot, cx));
+        let pong = ToLeader::ProxyPong { sent, backlog, working_on, reach, is_in_transit };
+        cx.send(leader, Message::Leader(pong));
     }
 
     fn on_replicas_ping(&mut self, replica: NodeId, sent: Time, cx: &mut Context) {
@@ -387,7 +386,7 @@ impl Proxy {
         // The proxy stands for the whole log, since whatever limits the log makes batches queue here.
         let in_voting = self.rounds.values().flat_map(|round| &round.submissions);
 
-        let queue = grant::queue(age(in_voting.chain(&self.queue), cx), self.service(cx), cx);
+        let queue = grant::queue(age(in_voting.chain(&self.queue), cx), self.service(), cx);
         let queue = Queue { is_uneven: true, ..queue };
         let usual = queue.service + queue.target * 2;
         let queueing = age(self.queue.iter(), cx).max(queue.age.saturating_sub(usual));
@@ -423,6 +422,7 @@ impl Proxy {
     pub fn on_link_down(&mut self, peer: NodeId) {
         self.columns.pool.on_link_down(peer);
         self.links.replicas.on_link_down(peer);
+        self.rounds.values_mut().for_each(|round| round.copies.on_link_down(peer));
     }
 
     pub fn on_membership(&mut self, cx: &mut Context) {
@@ -459,18 +459,7 @@ impl Proxy {
             cx.send(ballot.leader, Message::Leader(answer));
         }
         for (&slot, recovery) in &mut self.recoveries {
-            if cx.every(&mut recovery.resend, timeouts::request_resend(cx)) {
-                let (asker, ticket) = (Role::Proxy, recovery.ticket);
-                let fetch = ToAcceptor::Fetch { asker, ticket, slots: vec![slot], shard: None };
-                // The leader chose a holder that it can hear. Others may have the same vote.
-                let is_prompt = self.columns.pool.is_fit(recovery.holder, cx);
-                let membership = cx.membership.clone();
-                for to in
-                    membership.grid.acceptors().filter(|&it| it == recovery.holder || !is_prompt)
-                {
-                    cx.send(to, Message::Acceptor(fetch.clone()));
-                }
-            }
+            recovery.poll(slot, &self.columns.pool, cx);
         }
     }
 
@@ -483,7 +472,9 @@ impl Proxy {
     }
 
     fn has_room(&self, cx: &Context) -> bool {
-        self.rounds.len() < MAX_ROUNDS && self.voting_bytes() < self.window_bytes(cx)
+        // The leader's ticks do not count, or slow disks would leave room for nothing else.
+        let asked_for = self.rounds.values().filter(|round| !round.submissions.is_empty());
+        asked_for.count() < MAX_ROUNDS && self.voting_bytes() < self.window_bytes(cx)
     }
 
     fn voting_bytes(&self) -> usize {
@@ -492,18 +483,24 @@ impl Proxy {
 
     /// How long a batch is here when there is no queue. A disk takes longer when it is given more, so
     /// only light rounds count. A window that followed the others would grow without end.
-    fn service(&self, cx: &Context) -> Duration {
-        let round = self.light_round.min(timeouts::longest_light_round(cx));
-        self.columns.pool.round_trip() * 2 + round * 2
+    fn service(&self) -> Duration {
+        self.columns.pool.round_trip() * 2 + self.light_rounds.least() * 2
     }
 
     /// The first slot that is only waiting for acceptors that are there.
     fn working_on(&self, cx: &Context) -> Option<(Ballot, Slot)> {
         let voting = self.rounds.iter().map(|(&slot, round)| (round.vote.ballot, slot));
         let fetching = (self.recoveries.iter())
-            .filter(|(_, recovery)| self.columns.pool.is_fit(recovery.holder, cx))
+            .filter(|(_, recovery)| recovery.is_in_hand(&self.columns.pool, cx))
             .map(|(&slot, recovery)| (recovery.ballot, slot));
         voting.chain(fetching).min_by_key(|&(_, slot)| slot)
+    }
+
+    /// Whether the value of `slot` is still crossing a slow link, to an acceptor or from one.
+    fn is_in_transit(&self, slot: Slot, cx: &mut Context) -> bool {
+        let acceptors = &self.columns.pool;
+        self.rounds.get(&slot).is_some_and(|round| round.is_in_transit(acceptors, cx))
+            || self.recoveries.get(&slot).is_some_and(|it| it.is_in_transit(acceptors, cx))
     }
 
     fn ask(&mut self, cx: &mut Context) {
@@ -535,6 +532,8 @@ impl Proxy {
         );
         // Every replica gets, and acknowledges, the slots of every active proxy.
         self.pace.spend_on_network(2 * self.activity.active_count(), cx);
+        // On slow disks, the rounds that it may have would otherwise all begin at once.
+        self.pace.pause_for(self.light_rounds.least() * 2 / MAX_ROUNDS as u32, cx);
     }
 
     /// Asks batchers to go elsewhere.

@@ -7,7 +7,9 @@ use gridlog_flow::Backoff;
 
 use super::Submission;
 use super::columns::{Columns, Path};
+use super::copies::Copies;
 
+use crate::peers::Pool;
 use crate::wire::message::{Message, Progress, ToAcceptor};
 use crate::wire::vote::Vote;
 use crate::{Ballot, Context, NodeId, Note, Time, timeouts};
@@ -28,6 +30,7 @@ pub(super) struct Round {
     /// Whether an acceptor has voted because the value was relayed to it.
     has_needed_relay: bool,
     voters: BTreeSet<NodeId>,
+    pub copies: Copies,
     column: Option<usize>,
     attempts: u32,
     /// How often the timeout of its first attempt was doubled.
@@ -41,6 +44,7 @@ pub(super) struct Round {
 impl Round {
     pub fn new(vote: Vote, submissions: Vec<Submission>, columns: &Columns, began: Time) -> Round {
         Round {
+            copies: Copies::of_size(vote.value.size_bytes()),
             vote,
             submissions,
             is_relayed: true,
@@ -74,7 +78,16 @@ impl Round {
         columns.pool.touch(cx);
         if self.is_relayed {
             self.offer_to_column(column, progress, cx);
+        } else {
+            for &acceptor in &cx.membership.clone().grid.columns[column] {
+                self.copies.on_sent(acceptor, cx);
+            }
         }
+    }
+
+    /// Whether it is late because the value is still crossing a slow link.
+    pub fn is_in_transit(&self, acceptors: &Pool, cx: &mut Context) -> bool {
+        self.age(cx.now) > timeouts::voting_margin(cx) && self.copies.are_in_transit(acceptors, cx)
     }
 
     pub fn age(&self, now: Time) -> Duration {
@@ -122,13 +135,19 @@ impl Round {
 
     /// Counts a vote, and says whether the value is now chosen.
     pub fn count(&mut self, acceptor: NodeId, ballot: Ballot, cx: &Context) -> bool {
-        ballot == self.vote.ballot
-            && self.voters.insert(acceptor)
+        if ballot != self.vote.ballot {
+            return false;
+        }
+        self.copies.on_vote(acceptor);
+        self.voters.insert(acceptor)
             && cx.membership.grid.is_write_quorum(|node| self.voters.contains(&node))
     }
 
     /// Sends the value to a column, and to the next one for as long as it is not chosen.
     pub fn poll(&mut self, columns: &mut Columns, progress: Progress, cx: &mut Context) {
+        for acceptor in self.copies.due(&columns.pool, cx) {
+            self.send(acceptor, progress, cx);
+        }
         if !cx.due(self.resend) {
             return;
         }
@@ -163,7 +182,7 @@ impl Round {
             || columns.retries.try_spend(bytes, cx.now)
     }
 
-    fn offer_to_column(&self, column: usize, progress: Progress, cx: &mut Context) {
+    fn offer_to_column(&mut self, column: usize, progress: Progress, cx: &mut Context) {
         for &acceptor in &cx.membership.clone().grid.columns[column] {
             self.offer(acceptor, progress, cx);
         }
@@ -176,12 +195,17 @@ impl Round {
         self.resend = self.resend.min(cx.now + self.wait);
     }
 
-    /// Sends the value to one acceptor, unless it has voted.
-    pub fn offer(&self, acceptor: NodeId, progress: Progress, cx: &mut Context) {
-        if !self.voters.contains(&acceptor) {
-            let accept = ToAcceptor::Accept { vote: self.vote.clone(), progress };
-            cx.send(acceptor, Message::Acceptor(accept));
+    /// Sends the value to one acceptor, unless it has voted or an earlier copy may be on its way.
+    pub fn offer(&mut self, acceptor: NodeId, progress: Progress, cx: &mut Context) {
+        if !self.voters.contains(&acceptor) && !self.copies.defer(acceptor, cx) {
+            self.send(acceptor, progress, cx);
         }
+    }
+
+    fn send(&mut self, acceptor: NodeId, progress: Progress, cx: &mut Context) {
+        let accept = ToAcceptor::Accept { vote: self.vote.clone(), progress };
+        cx.send(acceptor, Message::Acceptor(accept));
+        self.copies.on_sent(acceptor, cx);
     }
 
     /// How long to wait for the present attempt.

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use gridlog_flow::Backoff;
+
 use crate::Context;
 
 /// How long after a client's hello an unbatcher that hears no replica begins to ping them.
@@ -48,4 +50,10 @@ pub(crate) fn batch_review_period(cx: &Context) -> Duration {
 /// The shortest time between two moves of a batcher to other proxy leaders.
 pub(crate) fn proxy_move_gap(cx: &Context) -> Duration {
     cx.patience()
+}
+
+/// How long a batcher stays with a few proxy leaders that all have a cut or lagging link, by how often
+/// it has tried them all in vain. It takes the longest while no batch is late.
+pub(crate) fn unfit_proxies_trial(cx: &Context) -> Backoff {
+    Backoff { first: cx.patience() * 3, longest: cx.patience() * 10 }
 }

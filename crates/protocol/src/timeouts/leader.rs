@@ -29,6 +29,16 @@ pub(crate) fn leader_step(strikes: u32, cx: &Context) -> Duration {
     cx.patience() * (1 + strikes.min(10))
 }
 
+/// The longest that the leader waits for a value which its proxy leader is still sending.
+pub(crate) fn longest_transit(cx: &Context) -> Duration {
+    cx.settings.patience * 600
+}
+
+/// A proxy leader that lags the others gets slots after all, once it alone has asked for this long.
+pub(crate) fn last_resort_wait(cx: &Context) -> Duration {
+    cx.patience() * 10
+}
+
 /// A leader takes no new ballot for a recovering acceptor until it has led for this long.
 pub(crate) fn term_settling(cx: &Context) -> Duration {
     cx.patience() * 2

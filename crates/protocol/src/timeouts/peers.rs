@@ -61,8 +61,8 @@ pub(crate) fn link_trial_pause(cx: &Context) -> Duration {
     cx.patience() * 10
 }
 
-/// How long it takes to forgive a link one of the times that it began to lag.
-pub(crate) fn lag_memory(cx: &Context) -> Duration {
+/// How long it takes for one of a count of [strikes](crate::strikes) to be forgiven.
+pub(crate) fn strike_memory(cx: &Context) -> Duration {
     cx.settings.patience * 300
 }
 

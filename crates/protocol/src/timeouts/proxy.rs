@@ -26,7 +26,12 @@ pub(crate) fn window_span(cx: &Context) -> Duration {
 
 /// The limit on how long a proxy leader takes a round of voting to be when there is no queue.
 pub(crate) fn longest_light_round(cx: &Context) -> Duration {
-    cx.patience() / 2
+    cx.settings.patience * 50
+}
+
+/// Rounds must all have been slower for this long before a proxy leader takes that for the usual time.
+pub(crate) fn light_round_memory(cx: &Context) -> Duration {
+    cx.settings.patience * 10
 }
 
 /// A round of voting that has lasted this long is tried again even if retries have used up their budget.

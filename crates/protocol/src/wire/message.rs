@@ -222,8 +222,14 @@ pub enum ToLeader {
     /// From an acceptor: trim all that is safe to trim.
     DiskFull,
     /// From a proxy. `backlog` is how long it takes to get a value chosen, and `working_on` is the
-    /// first slot that it has in hand.
-    ProxyPong { sent: Time, backlog: Duration, working_on: Option<(Ballot, Slot)>, reach: Reach },
+    /// first slot that it has in hand. That slot's value `is_in_transit` while it crosses a slow link.
+    ProxyPong {
+        sent: Time,
+        backlog: Duration,
+        working_on: Option<(Ballot, Slot)>,
+        reach: Reach,
+        is_in_transit: bool,
+    },
     /// From a proxy, in answer to [`ToProxy::ActiveProxies`]: how much it has lately been sending.
     ProxyLoad { bytes_per_second: u64 },
     /// From a standby, with how long it would take to get a value chosen: now, and usually. `reach` is

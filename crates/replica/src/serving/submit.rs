@@ -22,7 +22,7 @@ use gridlog_protocol::peers::Pool;
 use gridlog_protocol::timeouts::{proxy_stall, vote_lateness_memory, vote_repeat};
 use gridlog_protocol::wire::message::{Message, ToProxy};
 use gridlog_protocol::wire::value::{Batch, Broadcast};
-use gridlog_protocol::{Context, NodeId, Note, Role, Slot, Ticket, Time, codec, price};
+use gridlog_protocol::{Context, Mark, NodeId, Note, Role, Slot, Ticket, Time, codec, price};
 
 use super::links::Links;
 
@@ -59,6 +59,8 @@ struct Unlogged {
     batch: Batch,
     proxy: NodeId,
     sent: Time,
+    /// Behind the last copy.
+    mark: Mark,
     is_repeat: bool,
 }
 
@@ -124,7 +126,10 @@ impl Submitter {
     /// Moves the batches whose proxy has fallen far behind another. Their transactions hold locks, and
     /// repeats would take seconds to make up for all of them within their budget.
     pub fn poll(&mut self, links: &mut Links, cx: &mut Context) {
-        let is_forgotten = |it: &mut Unlogged| cx.now.since(it.sent) > vote_lateness_memory(cx);
+        // On a slow log a batch is not lost for being late, and repeats would queue behind it.
+        let is_forgotten = |it: &mut Unlogged| {
+            cx.now.since(it.sent) > vote_lateness_memory(cx) + links.proxies.backlog(it.proxy)
+        };
         while self.unlogged.pop_front_if(is_forgotten).is_some() {}
         while let Some(oldest) = self.unlogged.front()
             && cx.due(oldest.sent + proxy_stall(self.lateness.latency, cx))
@@ -201,13 +206,13 @@ impl Submitter {
     /// While an earlier repeat is unlogged at a proxy that is well, the records wait for a later one.
     /// The earlier one may have been lost, so it goes again under its ticket, which the proxy can tell.
     pub fn submit_late(&mut self, mut records: Vec<Submission>, proxies: &Pool, cx: &mut Context) {
-        let is_in_flight = |it: &&Unlogged| it.is_repeat && proxies.is_fit(it.proxy, cx);
-        if let Some(Unlogged { ticket, batch, proxy, .. }) = self.unlogged.iter().find(is_in_flight)
-        {
-            cx.send(
-                *proxy,
-                Message::Proxy(ToProxy::Submit { ticket: *ticket, batch: batch.clone() }),
-            );
+        let is_in_flight = |it: &&mut Unlogged| it.is_repeat && proxies.is_fit(it.proxy, cx);
+        if let Some(earlier) = self.unlogged.iter_mut().find(is_in_flight) {
+            let (ticket, batch, proxy) = (earlier.ticket, earlier.batch.clone(), earlier.proxy);
+            if !cx.may_pile_up(proxy, batch.size_bytes()) || cx.has_passed(proxy, earlier.mark) {
+                cx.send(proxy, Message::Proxy(ToProxy::Submit { ticket, batch }));
+                earlier.mark = cx.mark();
+            }
             return self.lateness.on_late(cx);
         }
         let oldest = records.iter().filter_map(Submission::transaction).min();
@@ -235,7 +240,8 @@ impl Submitter {
     fn send_as(&mut self, is_repeat: bool, batches: Vec<Batch>, proxy: NodeId, cx: &mut Context) {
         for batch in batches {
             let ticket = submit(batch.clone(), proxy, cx);
-            self.unlogged.push_back(Unlogged { ticket, batch, proxy, sent: cx.now, is_repeat });
+            let (sent, mark) = (cx.now, cx.mark());
+            self.unlogged.push_back(Unlogged { ticket, batch, proxy, sent, mark, is_repeat });
         }
     }
 
