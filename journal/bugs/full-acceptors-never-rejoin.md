@@ -9,7 +9,7 @@ and nothing was trimmed.
 **Fix.** A full acceptor copies, one fetch at a time. The vote log now also reports when it is *exhausted*: when it has reached
 the room that it leaves for a replica, or has only its reserve. Copies and recovered values then share 3 MiB of the reserve, with
 a page of padding counted for each write. A copy that does not fit is dropped whole, and is fetched again once the trim point or
-the room has changed. The acceptor still becomes a voter only when it holds everything.
+the room has changed. Only votes that are still wanted count against that room, so a repeated answer takes none. The acceptor still becomes a voter only when it holds everything.
 
 A leader that finds too few voters sends a new trim point straight to the acceptors, since no slot would carry it. A full acceptor
 records the committed slot as soon as that covers more of its votes, so that a power cut does not have them all cast again.

@@ -89,7 +89,7 @@ pub(crate) fn standby_wait(leader: NodeId, rank: u32, cx: &Context) -> Duration 
 /// A replica saves its journal at least this often, whatever its settings.
 pub const LONGEST_SAVE_INTERVAL: Duration = Duration::from_millis(100);
 
-/// How long a change of membership pauses the log for the last votes to be chosen and copied.
+/// How long a change of membership at first pauses the log for the last votes to be chosen and copied.
 pub(crate) fn change_pause(cx: &Context) -> Duration {
     patience_with_disks(cx) * 2
 }
@@ -99,7 +99,12 @@ pub(crate) fn change_save_wait(cx: &Context) -> Duration {
     patience_with_disks(cx) * 4
 }
 
-/// How often it asks them whether they have.
+/// The longest that it waits for the slots of one pause to reach slow disks, paused or not.
+pub(crate) fn longest_change_pause(cx: &Context) -> Duration {
+    patience_with_disks(cx) * 300
+}
+
+/// How often it asks the replicas how much they have saved.
 pub(crate) fn change_save_poll(cx: &Context) -> Duration {
     patience_with_disks(cx) / 10
 }
@@ -152,14 +157,25 @@ pub(crate) fn listing_retry(cx: &Context) -> Duration {
     cx.patience() / 2
 }
 
-/// How long an acceptor that is catching up waits for any such page before it gives up.
-pub(crate) fn listing_silence(cx: &Context) -> Duration {
-    cx.patience() * 5
+/// How long an acceptor that is catching up waits for any such page before it gives up. It doubles
+/// with each failure, since the link may be too thin for a page in that time.
+pub(crate) fn listing_silence(failures: u32, cx: &Context) -> Duration {
+    cx.patience() * (5 << failures.min(3))
 }
 
 /// How long a node waits for votes from an acceptor that has already missed this many timeouts.
 pub(crate) fn fetch_retry(timeouts: u32, cx: &Context) -> Duration {
-    cx.patience() / 2 * (timeouts + 1)
+    cx.patience() / 2 * (timeouts + 1).min(4)
+}
+
+/// An acceptor answers a fetch that is this old with what it has loaded so far.
+pub(crate) fn partial_answer(cx: &Context) -> Duration {
+    cx.settings.patience * 5
+}
+
+/// How long work that waits for other nodes' disks may make no progress at all before it is begun anew.
+pub(crate) fn stalled_work(cx: &Context) -> Duration {
+    patience_with_disks(cx) * 100
 }
 
 /// How long a replica waits for a peer's answer when that peer has already missed this many timeouts.

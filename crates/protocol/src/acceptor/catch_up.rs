@@ -27,18 +27,24 @@ pub(super) enum Outcome {
 pub(super) struct CatchUp {
     goal: Goal,
     stage: Stage,
+    download: Download,
+    /// How many attempts in a row have failed before this one.
+    failures: u32,
 }
 
 enum Stage {
     Surveying(Survey),
-    Downloading(Download),
+    Downloading,
     Syncing(Option<Ticket>),
 }
 
 impl CatchUp {
-    pub fn new(goal: Goal, from: Slot, cx: &mut Context) -> CatchUp {
-        let survey = goal.survey(from, cx);
-        CatchUp { goal, stage: Stage::Surveying(survey) }
+    /// `failed` is the last attempt, if that failed. This one then waits longer.
+    pub fn new(goal: Goal, from: Slot, failed: Option<CatchUp>, cx: &mut Context) -> CatchUp {
+        let failures = failed.as_ref().map_or(0, |it| it.failures.saturating_add(1));
+        let mut download = failed.map_or(Download::new(Role::Acceptor, None), |it| it.download);
+        download.clear();
+        CatchUp { stage: Stage::Surveying(goal.survey(from, cx)), goal, download, failures }
     }
 
     pub fn on_found(
@@ -51,11 +57,10 @@ impl CatchUp {
     ) {
         match (&mut self.stage, found) {
             (Stage::Surveying(survey), Found::Listing(page)) => survey.on_listing(from, page, cx),
-            (Stage::Downloading(download), Found::Votes { ticket, votes }) => {
-                if !space.admits_copies(&votes, ledger.progress().trimmed) {
-                    return;
-                }
-                for vote in download.on_votes(from, ticket, votes, cx) {
+            (Stage::Downloading, Found::Votes { ticket, votes }) => {
+                let trimmed = ledger.progress().trimmed;
+                let has_room = |votes: &[_]| space.admits_copies(votes, trimmed);
+                for vote in self.download.on_votes(from, ticket, votes, has_room, cx) {
                     cx.note(Note::VotesCopied);
                     ledger.vote(vote);
                 }
@@ -75,7 +80,8 @@ impl CatchUp {
         if let Stage::Surveying(survey) = &mut self.stage {
             survey.poll(cx);
             if !self.goal.has_heard_enough(survey, voter_in, cx) {
-                return cx.due(survey.heard + listing_silence(cx)).then_some(Outcome::Failed);
+                let deadline = survey.heard + listing_silence(self.failures, cx);
+                return cx.due(deadline).then_some(Outcome::Failed);
             }
             // An acceptor that inherits no column has heard from nobody, and so proves nothing.
             if !matches!(&self.goal, Goal::Inherit { columns, .. } if columns.is_empty()) {
@@ -84,11 +90,11 @@ impl CatchUp {
             ledger.advance(Progress { committed: survey.trimmed, trimmed: survey.trimmed }, cx);
             let sighted = std::mem::take(&mut survey.highest).into_values();
             let wanted = sighted.filter(|seen| ledger.lacks(seen.vote.slot, seen.vote.ballot));
-            let mut download = Download::new(Role::Acceptor, None);
-            download.extend(wanted);
-            self.stage = Stage::Downloading(download);
+            self.download.extend(wanted);
+            self.stage = Stage::Downloading;
         }
-        if let Stage::Downloading(download) = &mut self.stage {
+        if let Stage::Downloading = self.stage {
+            let download = &mut self.download;
             // What has been trimmed since the survey is safe on the replicas.
             download.skip_through(ledger.progress().trimmed);
             if !download.is_complete() {

@@ -2,22 +2,27 @@
 //!
 //! A replica that is catching up keeps many fetches open, and wants only its own shard's records.
 //! The thread that reads them also writes the votes. So replicas' fetches wait here, and the disk
-//! gets one load at a time, from each replica in turn: a vote never waits behind more than one.
+//! gets one load at a time, from each replica in turn: a vote waits behind no more than one. But each
+//! load also waits for a sync. So a disk whose syncs are slow gets several loads together, which delays
+//! a vote by only a small part of a sync.
 //!
 //! A fetch of whole votes, for an election or for another acceptor, goes to the disk at once.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use crate::disk::{DiskJob, LOAD_LIMIT_BYTES};
 use crate::survey::MAX_OPEN_FETCHES;
 use crate::wire::message::{Found, Message};
 use crate::wire::vote::Vote;
-use crate::{Context, Effect, NodeId, Role, ShardId, Slot, Ticket};
+use crate::{Context, Effect, NodeId, Role, ShardId, Slot, Ticket, Time, timeouts};
 
 const MAX_WHOLE_LOADS: usize = 16;
-/// A fetch is answered after this many loads, even if its shard has few records in them. The
-/// replica would take a longer silence for a failure.
+/// A fetch is answered after this many loads, even if its shard has few records in them.
 const MAX_LOADS_PER_FETCH: usize = 8;
+/// The disk gets one more load at a time for each such part of a sync, up to the limit.
+const SYNC_DELAY_PER_LOAD: Duration = Duration::from_millis(25);
+const MAX_LOADS_TOGETHER: usize = 8;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) struct Requester {
@@ -26,14 +31,17 @@ pub(super) struct Requester {
     pub ticket: Ticket,
 }
 
-/// Invariant: if a replica's fetch is waiting, then one is `loading`. No queue is empty.
+/// Invariant: if a replica's fetch is waiting, then some are `loading`. No queue is empty.
 #[derive(Default)]
 pub(super) struct Fetches {
     /// The fetches of whole votes that the disk is working on, by the ticket of their job.
     whole: BTreeMap<Ticket, Requester>,
     /// The replicas' fetches. The replica at the front has the next turn.
     waiting: VecDeque<VecDeque<ShardFetch>>,
-    loading: Option<(Ticket, ShardFetch)>,
+    /// By the ticket of their job. They began together, so that no write lies between their loads.
+    loading: BTreeMap<Ticket, ShardFetch>,
+    /// How long a vote has lately waited for the disk.
+    pub sync_delay: Duration,
 }
 
 struct ShardFetch {
@@ -45,6 +53,7 @@ struct ShardFetch {
     votes: Vec<Vote>,
     bytes: usize,
     loads: usize,
+    arrived: Time,
 }
 
 impl Fetches {
@@ -66,31 +75,35 @@ impl Fetches {
             }
             return;
         };
-        let fetch = ShardFetch { requester, shard, slots, votes: Vec::new(), bytes: 0, loads: 0 };
+        let (votes, arrived) = (Vec::new(), cx.now);
+        let fetch = ShardFetch { requester, shard, slots, votes, bytes: 0, loads: 0, arrived };
         let queue = self.queue_of(requester.node);
         queue.push_back(fetch);
         // A replica that has more open than it may has given up on the oldest.
         if queue.len() > MAX_OPEN_FETCHES {
             queue.pop_front();
         }
-        self.start_next_load(cx);
+        self.start_next_loads(cx);
     }
 
     pub fn on_loaded(&mut self, job: Ticket, votes: Vec<Vote>, cx: &mut Context) {
         if let Some(requester) = self.whole.remove(&job) {
             requester.answer(votes, cx);
-        } else if let Some((_, mut fetch)) = self.loading.take_if(|(loading, _)| *loading == job) {
+        } else if let Some(mut fetch) = self.loading.remove(&job) {
             fetch.add(votes);
-            match fetch.is_finished() {
-                true => fetch.requester.answer(fetch.votes, cx),
-                false => self.queue_of(fetch.requester.node).push_front(fetch),
+            if fetch.is_finished(cx) {
+                fetch.requester.answer(fetch.votes, cx);
+            } else {
+                let queue = self.queue_of(fetch.requester.node);
+                let is_older = |it: &&ShardFetch| it.requester.ticket < fetch.requester.ticket;
+                queue.insert(queue.iter().take_while(is_older).count(), fetch);
             }
-            self.start_next_load(cx);
+            self.start_next_loads(cx);
         }
     }
 
     fn requesters(&self) -> impl Iterator<Item = Requester> {
-        let of_shards = self.waiting.iter().flatten().chain(self.loading.iter().map(|(_, it)| it));
+        let of_shards = self.waiting.iter().flatten().chain(self.loading.values());
         of_shards.map(|fetch| fetch.requester).chain(self.whole.values().copied())
     }
 
@@ -104,11 +117,16 @@ impl Fetches {
         &mut self.waiting[index]
     }
 
-    fn start_next_load(&mut self, cx: &mut Context) {
-        if self.loading.is_none()
+    fn start_next_loads(&mut self, cx: &mut Context) {
+        if !self.loading.is_empty() {
+            return;
+        }
+        let count = 1 + self.sync_delay.div_duration_f32(SYNC_DELAY_PER_LOAD) as usize;
+        while self.loading.len() < count.min(MAX_LOADS_TOGETHER)
             && let Some(mut queue) = self.waiting.pop_front()
         {
-            self.loading = queue.pop_front().map(|fetch| (load(fetch.slots.clone(), cx), fetch));
+            let fetch = queue.pop_front().expect("no queue is empty");
+            self.loading.insert(load(fetch.slots.clone(), cx), fetch);
             if !queue.is_empty() {
                 self.waiting.push_back(queue);
             }
@@ -131,13 +149,16 @@ impl ShardFetch {
         }
     }
 
-    fn is_finished(&self) -> bool {
-        self.slots.is_empty() || self.bytes > LOAD_LIMIT_BYTES || self.loads == MAX_LOADS_PER_FETCH
+    fn is_finished(&self, cx: &Context) -> bool {
+        self.slots.is_empty()
+            || self.bytes > LOAD_LIMIT_BYTES
+            || self.loads == MAX_LOADS_PER_FETCH
+            || cx.now.since(self.arrived) >= timeouts::partial_answer(cx)
     }
 }
 
 impl Requester {
-    fn answer(self, votes: Vec<Vote>, cx: &mut Context) {
+    pub fn answer(self, votes: Vec<Vote>, cx: &mut Context) {
         cx.send(self.node, Message::Found(self.role, Found::Votes { ticket: self.ticket, votes }));
     }
 }

@@ -34,7 +34,9 @@ use crate::wire::message::{
 };
 use crate::wire::status::{AcceptorStatus, Status};
 use crate::wire::vote::Vote;
-use crate::{Ballot, Context, Epoch, FormatId, Incarnation, NodeId, Note, Slot, Ticket, Time};
+use crate::{
+    Ballot, Context, Epoch, FormatId, Incarnation, NodeId, Note, ShardId, Slot, Ticket, Time,
+};
 
 const HEADERS_PER_PAGE: usize = 4096;
 /// Long enough that any other column is preferred. But a full acceptor must not pass for dead: it
@@ -62,12 +64,16 @@ pub(crate) struct Acceptor {
     next_full_report: Time,
     fetches: Fetches,
     catch_up: Option<CatchUp>,
+    /// The last attempt to catch up, if it failed and no other has begun.
+    failed_catch_up: Option<CatchUp>,
     /// How far it has copied for the change of grid with this ticket.
     inherited: (Ticket, Slot),
     /// The earlier run in whose name votes were last copied onto this disk for a seat.
     heir: Option<Incarnation>,
     /// The write that says that the disk is whole, if taking a seat has made it so.
     made_whole: Option<Ticket>,
+    /// The write that its answer to the last `Prepare` waits for.
+    promise_write: Option<Ticket>,
     next_plea: Time,
     /// Payloads and assignments of this log and epoch that wait for each other.
     early: Rendezvous,
@@ -87,12 +93,14 @@ impl Acceptor {
             history: disk.history.clone(),
             heir: disk.heir,
             made_whole: None,
+            promise_write: None,
             ledger: Ledger::new(disk),
             last_heard: None,
             space: Space::default(),
             next_full_report: Time::default(),
             fetches: Fetches::default(),
             catch_up: None,
+            failed_catch_up: None,
             inherited: Default::default(),
             next_plea: Time::default(),
             early: Rendezvous::default(),
@@ -152,16 +160,25 @@ impl Acceptor {
                 cx.send(from, Message::Found(asker, Found::Listing(listing)));
             }
             ToAcceptor::Fetch { asker, ticket, slots, shard } => {
-                // The disk takes jobs in order, so the load sees every vote that has been listed.
-                self.ledger.flush(cx);
-                self.fetches.on_fetch(
-                    Requester { node: from, role: asker, ticket },
-                    slots,
-                    shard,
-                    cx,
-                );
+                self.on_fetch(Requester { node: from, role: asker, ticket }, slots, shard, cx);
             }
         }
+    }
+
+    fn on_fetch(
+        &mut self,
+        requester: Requester,
+        slots: Vec<Slot>,
+        shard: Option<ShardId>,
+        cx: &mut Context,
+    ) {
+        // Even if the disk hangs, the asker learns that it needs a new survey.
+        if slots.iter().all(|&slot| slot <= self.ledger.progress().trimmed) {
+            return requester.answer(Vec::new(), cx);
+        }
+        // The disk takes jobs in order, so the load sees every vote that has been listed.
+        self.ledger.flush(cx);
+        self.fetches.on_fetch(requester, slots, shard, cx);
     }
 
     /// The reply leaves once the vote is on disk.
@@ -199,6 +216,10 @@ impl Acceptor {
         self.made_whole.is_some_and(|write| !self.ledger.is_synced(write))
     }
 
+    fn is_syncing_promise(&self) -> bool {
+        self.promise_write.is_some_and(|write| !self.ledger.is_synced(write))
+    }
+
     fn on_watermark(&self, from: NodeId, ticket: Ticket, cx: &mut Context) {
         if let Some(ballot) = self.voter_in().filter(|_| !self.is_becoming_whole()) {
             let slot = self.ledger.watermark();
@@ -230,6 +251,7 @@ impl Acceptor {
             promised: self.ledger.promised(),
             progress: self.ledger.progress(),
             last_heard: self.last_heard.map(|at| cx.now.since(at)),
+            is_syncing_promise: self.is_syncing_promise(),
         };
         let (history, roster) = (self.history.clone(), self.roster.clone());
         let reply = Message::Leader(ToLeader::Report { ticket, report, history, roster });
@@ -261,6 +283,7 @@ impl Acceptor {
         self.join_election(ballot, roster, cx);
         let promise = ToLeader::Promise { ballot, incarnation: cx.incarnation };
         self.ledger.reply_once_synced(from, Message::Leader(promise));
+        self.promise_write = self.ledger.flush(cx);
     }
 
     fn on_admit(
@@ -276,8 +299,12 @@ impl Acceptor {
         if meant_for_me && knows_name && self.standing != Standing::Voter && self.catch_up.is_none()
         {
             let from = self.ledger.progress().trimmed.next();
-            self.catch_up = Some(CatchUp::new(Goal::Rejoin { sources }, from, cx));
+            self.begin_catch_up(Goal::Rejoin { sources }, from, cx);
         }
+    }
+
+    fn begin_catch_up(&mut self, goal: Goal, from: Slot, cx: &mut Context) {
+        self.catch_up = Some(CatchUp::new(goal, from, self.failed_catch_up.take(), cx));
     }
 
     /// Says how far it has copied, and sets about the rest. The leader keeps asking.
@@ -298,7 +325,7 @@ impl Acceptor {
         cx.send(leader, self.report_inherited(cx));
         if self.inherited.1 < through && self.catch_up.is_none() {
             let goal = Goal::Inherit { leader, columns, through, copier: self.copier(cx) };
-            self.catch_up = Some(CatchUp::new(goal, self.inherited.1.next(), cx));
+            self.begin_catch_up(goal, self.inherited.1.next(), cx);
         }
     }
 
@@ -348,7 +375,14 @@ impl Acceptor {
 
     pub fn on_disk(&mut self, event: DiskEvent, cx: &mut Context) {
         match event {
-            DiskEvent::Synced(ticket) => self.ledger.on_synced(ticket, cx),
+            DiskEvent::Synced(ticket) => {
+                if self.is_syncing_promise() {
+                    // The ballot that it has promised will admit it, unless a message is lost.
+                    self.next_plea = cx.now + timeouts::rejoin_request_period(cx);
+                }
+                self.ledger.on_synced(ticket, cx);
+                self.fetches.sync_delay = self.ledger.sync_delay(cx);
+            }
             DiskEvent::Loaded(ticket, votes) => self.fetches.on_loaded(ticket, votes, cx),
             DiskEvent::Full(is_full) => self.space.is_full = is_full,
             DiskEvent::Exhausted(is_exhausted) => self.space.on_exhausted(is_exhausted),
@@ -403,7 +437,8 @@ impl Acceptor {
 
     pub fn poll(&mut self, cx: &mut Context) {
         self.poll_catch_up(cx);
-        let asking = self.must_rejoin(cx) && self.catch_up.is_none();
+        // Another ballot would need another sync.
+        let asking = self.must_rejoin(cx) && self.catch_up.is_none() && !self.is_syncing_promise();
         if asking && cx.every(&mut self.next_plea, timeouts::rejoin_request_period(cx)) {
             cx.tell_leaders(ToLeader::Rejoin);
         }
@@ -423,9 +458,9 @@ impl Acceptor {
         let (voter_in, space) = (self.voter_in(), &self.space);
         let Some(catch_up) = &mut self.catch_up else { return };
         let Some(outcome) = catch_up.poll(&mut self.ledger, voter_in, space, cx) else { return };
-        self.catch_up = None;
+        let ended = self.catch_up.take();
         match outcome {
-            Outcome::Failed => {}
+            Outcome::Failed => self.failed_catch_up = ended,
             Outcome::Rejoined => {
                 cx.note(Note::Rejoins);
                 tracing::info!(was = %self.standing, "caught up, and voting again");

@@ -9,9 +9,14 @@
 //! the log on the strength of the one that leaves. The same goes for a shard that is about to be
 //! given its first partitions, which such a leader does not wait for at all, and for every shard if
 //! the write quorum rises, since such a leader waits for fewer copies than the new grid promises.
+//!
+//! The first pause is short, so that a node which has failed holds up no writes. If it runs out, the
+//! log runs on while the leader times how long the others take to hold that pause's last slot. The
+//! next pause may last twice as long as that.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::election::Probe;
 use super::term::Term;
@@ -21,11 +26,11 @@ use crate::grid::Standing;
 use crate::wire::frontend::Response;
 use crate::wire::message::{Message, ToAcceptor, ToReplica};
 use crate::{
-    Ballot, ConnId, Context, Grid, Incarnation, Membership, NodeId, Slot, Tag, Ticket, Time,
-    timeouts,
+    Ballot, ConnId, Context, Grid, Incarnation, Membership, NodeId, ShardId, Slot, Tag, Ticket,
+    Time, timeouts,
 };
 
-/// The log pauses only once the copies are within this many slots of it.
+/// The log pauses once the copies are within this many slots of it, or have stopped gaining on it.
 const CLOSE_ENOUGH_SLOTS: u64 = 128;
 
 pub(super) struct Change {
@@ -36,20 +41,39 @@ pub(super) struct Change {
     ticket: Ticket,
     heirs: BTreeMap<NodeId, Heir>,
     copies: Copies,
-    /// When to ask the replicas that stay how far they are, and when to stop asking.
-    roll_call: Option<(Time, Time)>,
     /// How far the heirs have been asked to copy.
     target: Slot,
-    paused_at: Option<Time>,
+    phase: Phase,
+    /// How long the next pause may last.
+    pause: Duration,
     resend: Time,
+    /// When to ask the replicas that stay how far they are.
+    next_roll_call: Time,
     /// When the heirs last reached a target.
     advanced: Time,
+    /// Since when the next grid has lacked an election quorum.
+    unelectable_since: Option<Time>,
+}
+
+#[derive(Clone, Copy)]
+enum Phase {
+    /// The log runs. It was `gap_slots` ahead when the heirs last reached their target.
+    Copying { gap_slots: u64 },
+    /// No slot is given out. The heirs had them all at `copied`, and the replicas are awaited.
+    Paused { since: Time, copied: Option<Time> },
+    /// The log runs again after a pause that began at `since`, and had `last` as its last slot.
+    Timing { since: Time, last: Slot },
+}
+
+impl Phase {
+    const FIRST: Phase = Phase::Copying { gap_slots: u64::MAX };
 }
 
 struct Heir {
     columns: Vec<usize>,
     copied: Option<Copied>,
-    heard: Time,
+    /// For how long it has been asked without answering. Nobody is asked during an election.
+    silence: Duration,
 }
 
 /// An heir's report. See [`ToLeader::Inherited`](crate::wire::message::ToLeader::Inherited).
@@ -77,7 +101,7 @@ impl Change {
         let heirs = new.acceptors().filter_map(|node| {
             let columns = old.inheritance(new, node);
             let moves = old.column_of(node) != new.column_of(node) || !columns.is_empty();
-            moves.then_some((node, Heir { columns, copied: None, heard: cx.now }))
+            moves.then_some((node, Heir { columns, copied: None, silence: Duration::ZERO }))
         });
         let heirs = heirs.collect();
         let (ticket, target, now) = (cx.ticket(), Slot::default(), cx.now);
@@ -88,21 +112,23 @@ impl Change {
             ticket,
             heirs,
             copies,
-            roll_call: None,
             target,
-            paused_at: None,
+            phase: Phase::FIRST,
+            pause: timeouts::change_pause(cx),
             resend: now,
+            next_roll_call: now,
             advanced: now,
+            unelectable_since: None,
         }
     }
 
     pub fn pauses_log(&self) -> bool {
-        self.paused_at.is_some()
+        matches!(self.phase, Phase::Paused { .. })
     }
 
-    pub fn on_inherited(&mut self, from: NodeId, ticket: Ticket, copied: Copied, cx: &Context) {
+    pub fn on_inherited(&mut self, from: NodeId, ticket: Ticket, copied: Copied) {
         if let Some(heir) = self.heirs.get_mut(&from).filter(|_| ticket == self.ticket) {
-            (heir.copied, heir.heard) = (Some(copied), cx.now);
+            (heir.copied, heir.silence) = (Some(copied), Duration::ZERO);
         }
     }
 
@@ -113,32 +139,139 @@ impl Change {
         if !(self.probe.poll(cx) && self.could_elect(cx)) {
             return self.wait_for_quorum(cx);
         }
-        let committed = term.committed();
-        let reached = |heir: &Heir| heir.copied.is_some_and(|it| it.through >= self.target);
-        if self.heirs.values().all(reached) {
+        self.unelectable_since = None;
+        if self.slow_heir(self.target).is_none() {
             self.advanced = cx.now;
-            let close = self.heirs.is_empty() || committed.since(self.target) < CLOSE_ENOUGH_SLOTS;
-            if close {
-                self.paused_at.get_or_insert(cx.now);
-            }
-            let quiet = self.pauses_log() && committed == term.last();
-            if quiet && (self.heirs.is_empty() || committed == self.target) {
-                return self.commit(term, checkpoints, cx);
-            }
-            if quiet || !close {
-                (self.target, self.resend) = (committed, cx.now);
-            }
+            self.set_next_target(term, cx);
         }
-        if self.paused_at.is_some_and(|at| cx.due(at + timeouts::change_pause(cx))) {
-            (self.paused_at, self.target) = (None, committed);
+        let step = match self.phase {
+            Phase::Copying { .. } => Step::Wait,
+            Phase::Paused { since, copied } => {
+                self.poll_pause(since, copied, term, checkpoints, cx)
+            }
+            Phase::Timing { since, last } => self.poll_timing(since, last, term, checkpoints, cx),
+        };
+        if matches!(step, Step::Wait) {
+            self.ask_heirs(cx);
         }
-        if cx.every(&mut self.resend, timeouts::request_resend(cx)) {
-            for (&node, Heir { columns, .. }) in &self.heirs {
+        step
+    }
+
+    /// The heirs have reached their target. This pauses the log if they are close to it.
+    fn set_next_target(&mut self, term: &Term, cx: &Context) {
+        let committed = term.committed();
+        if let Phase::Copying { gap_slots: before } = self.phase {
+            let gap_slots = committed.since(self.target);
+            let is_close = gap_slots < CLOSE_ENOUGH_SLOTS || gap_slots > before - before / 8;
+            self.phase = match is_close || self.heirs.is_empty() {
+                true => Phase::Paused { since: cx.now, copied: None },
+                false => Phase::Copying { gap_slots },
+            };
+        }
+        let target = match self.phase {
+            Phase::Copying { .. } => committed,
+            // Each round of copying costs syncs, so the heirs wait for all the slots that matter.
+            Phase::Paused { .. } if committed == term.last() => committed,
+            Phase::Timing { last, .. } if committed >= last => last,
+            Phase::Paused { .. } | Phase::Timing { .. } => return,
+        };
+        if target > self.target {
+            (self.target, self.resend) = (target, cx.now);
+        }
+    }
+
+    /// Proposes the entry, once the heirs and the replicas that stay hold every slot before it.
+    fn poll_pause(
+        &mut self,
+        since: Time,
+        mut copied: Option<Time>,
+        term: &Term,
+        checkpoints: &Checkpoints,
+        cx: &mut Context,
+    ) -> Step {
+        let last = term.last();
+        if term.committed() == last && self.slow_heir(last).is_none() {
+            if self.slow_shard(last, checkpoints, cx).is_none() {
+                return Step::Propose(Box::new(self.entry(term, cx)));
+            }
+            copied.get_or_insert(cx.now);
+            self.call_roll(term, cx);
+        }
+        let saved_by = copied.map(|at| at + timeouts::change_save_wait(cx)).unwrap_or_default();
+        if !cx.due(saved_by.max(since + self.pause)) {
+            self.phase = Phase::Paused { since, copied };
+            return Step::Wait;
+        }
+        self.phase = Phase::Timing { since, last };
+        self.poll_timing(since, last, term, checkpoints, cx)
+    }
+
+    /// Sets the length of the next pause, once the last one's slots are where they had to be.
+    fn poll_timing(
+        &mut self,
+        since: Time,
+        last: Slot,
+        term: &Term,
+        checkpoints: &Checkpoints,
+        cx: &mut Context,
+    ) -> Step {
+        let longest = timeouts::longest_change_pause(cx);
+        // A replica that does not report at all is down, and not slow.
+        let silent_shard = self.slow_shard(Slot::default(), checkpoints, cx);
+        let trouble = if let Some(shard) = silent_shard.or(self.slow_shard(last, checkpoints, cx)) {
+            self.call_roll(term, cx);
+            format!("the replicas of shard {shard} lag too far; check their disks, and retry")
+        } else if let Some(heir) = self.slow_heir(last) {
+            let name = self.next.name_of(heir);
+            format!("{name} copies votes too slowly; check the acceptors' disks, and retry")
+        } else if term.committed() < last || self.pause >= longest {
+            "the last slots took too long to reach the disks; check those, and retry".into()
+        } else {
+            self.pause = (cx.now.since(since).max(self.pause) * 2).min(longest);
+            self.phase = Phase::FIRST;
+            cx.wake_soon();
+            return Step::Wait;
+        };
+        if silent_shard.is_some() || cx.due(since + longest) {
+            Step::Fail(trouble)
+        } else {
+            Step::Wait
+        }
+    }
+
+    /// An heir that has not copied all the votes up to `slot`.
+    fn slow_heir(&self, slot: Slot) -> Option<NodeId> {
+        let lacks = |heir: &Heir| heir.copied.is_none_or(|it| it.through < slot);
+        self.heirs.iter().find(|(_, heir)| lacks(heir)).map(|(&node, _)| node)
+    }
+
+    /// A shard of which too few of the replicas that stay have lately reported `slot` as durable.
+    fn slow_shard(&self, slot: Slot, checkpoints: &Checkpoints, cx: &Context) -> Option<ShardId> {
+        let holds = |node: &NodeId| checkpoints.durable_under(*node, &self.next, cx) >= Some(slot);
+        let is_short =
+            |&(shard, needed): &_| self.next.replicas_of(shard).filter(holds).count() < needed;
+        self.copies.iter().copied().find(is_short).map(|(shard, _)| shard)
+    }
+
+    fn ask_heirs(&mut self, cx: &mut Context) {
+        let period = timeouts::request_resend(cx);
+        if cx.every(&mut self.resend, period) {
+            for (&node, Heir { columns, silence, .. }) in &mut self.heirs {
                 let (ticket, columns, through) = (self.ticket, columns.clone(), self.target);
                 cx.send(node, Message::Acceptor(ToAcceptor::Inherit { ticket, columns, through }));
+                *silence += period;
             }
         }
-        Step::Wait
+    }
+
+    /// Has the replicas that stay report at once.
+    fn call_roll(&mut self, term: &Term, cx: &mut Context) {
+        if cx.every(&mut self.next_roll_call, timeouts::change_save_poll(cx)) {
+            for replica in self.copies.iter().flat_map(|&(shard, _)| self.next.replicas_of(shard)) {
+                let slot = term.committed();
+                cx.send(replica, Message::Replica(ToReplica::Committed { slot }));
+            }
+        }
     }
 
     /// Whether the next grid has an election quorum, once the heirs are seated. An acceptor whose
@@ -151,43 +284,20 @@ impl Change {
     }
 
     fn wait_for_quorum(&mut self, cx: &mut Context) -> Step {
-        self.paused_at = None;
-        if !cx.due(self.probe.began + timeouts::change_quorum_wait(cx)) {
+        if self.pauses_log() {
+            self.phase = Phase::FIRST;
+        }
+        let since = *self.unelectable_since.get_or_insert(cx.now);
+        if !cx.due(since + timeouts::change_quorum_wait(cx)) {
             return Step::Wait;
         }
         let why = self.probe.obstacle(cx).unwrap_or("too few of its acceptors are voting".into());
         Step::Fail(format!("the new membership could elect no leader: {why}"))
     }
 
-    /// Proposes the entry, once the replicas that stay hold every slot before it.
-    fn commit(&mut self, term: &Term, checkpoints: &Checkpoints, cx: &mut Context) -> Step {
-        let holds = |node: &NodeId| {
-            checkpoints.durable_under(*node, &self.next, cx) >= Some(term.committed())
-        };
-        let is_short =
-            |&(shard, needed): &_| self.next.replicas_of(shard).filter(holds).count() < needed;
-        let Some((shard, _)) = self.copies.iter().copied().find(is_short) else {
-            return Step::Propose(Box::new(self.entry(term, cx)));
-        };
-        let (ask, deadline) =
-            self.roll_call.get_or_insert((cx.now, cx.now + timeouts::change_save_wait(cx)));
-        if cx.due(*deadline) {
-            return Step::Fail(format!("the replicas of shard {shard} lag too far; retry"));
-        }
-        if cx.every(ask, timeouts::change_save_poll(cx)) {
-            for replica in self.copies.iter().flat_map(|&(shard, _)| self.next.replicas_of(shard)) {
-                let slot = term.committed();
-                cx.send(replica, Message::Replica(ToReplica::Committed { slot }));
-            }
-        }
-        Step::Wait
-    }
-
     fn obstacle(&self, cx: &Context) -> Option<String> {
-        let silent = self
-            .heirs
-            .iter()
-            .find(|(_, h)| cx.now.since(h.heard) > timeouts::vote_transfer_silence(cx));
+        let silent =
+            self.heirs.iter().find(|(_, h)| h.silence > timeouts::vote_transfer_silence(cx));
         if let Some((&node, _)) = silent {
             let name = self.next.name_of(node);
             return Some(format!("{name} must be running and caught up to take its new seat"));

@@ -257,6 +257,18 @@ pub(super) struct Campaign {
     pub roll: Roll,
     pub survey: Survey,
     resend: Time,
+    /// Asks the acceptors why the campaign has stalled.
+    pub inquiry: Option<Probe>,
+}
+
+/// What an inquiry shows of a campaign that has stalled.
+pub(super) enum Outlook {
+    /// It needs promises that have been made, and that are waiting for their disks.
+    SlowDisks,
+    /// It does, but another campaign would not, since more acceptors answer by now.
+    QuickerQuorum,
+    /// Too many acceptors are silent, or have refused.
+    Hopeless,
 }
 
 impl Campaign {
@@ -284,6 +296,27 @@ impl Campaign {
             roll: Roll { ballot, roster, reports, promised: BTreeMap::new() },
             survey,
             resend: cx.now,
+            inquiry: None,
+        }
+    }
+
+    /// This only decides how long to wait. An election is won by promises alone.
+    pub fn outlook(&self, inquiry: &Probe, cx: &Context) -> Outlook {
+        let (Roll { ballot, reports, promised, .. }, grid) = (&self.roll, &cx.membership.grid);
+        let is_syncing = |node| {
+            reports.get(&node).zip(inquiry.reports.get(&node)).is_some_and(|(first, now)| {
+                (now.incarnation, now.promised) == (first.incarnation, *ballot)
+                    && now.is_syncing_promise
+                    && !promised.contains_key(&node)
+            })
+        };
+        let will_count = |node| self.survey.has_finished(node) || is_syncing(node);
+        if !grid.is_election_quorum(|node| will_count(node).then(|| reports[&node].standing)) {
+            Outlook::Hopeless
+        } else if grid.is_election_quorum(|it| inquiry.standing(it).filter(|_| !is_syncing(it))) {
+            Outlook::QuickerQuorum
+        } else {
+            Outlook::SlowDisks
         }
     }
 

@@ -135,12 +135,7 @@ impl Leader {
             }
             ToLeader::Inherited { ticket, incarnation, copier, through } => {
                 if let Some(change) = &mut self.change {
-                    change.on_inherited(
-                        from,
-                        ticket,
-                        Copied { run: incarnation, copier, through },
-                        cx,
-                    );
+                    change.on_inherited(from, ticket, Copied { run: incarnation, copier, through });
                 }
             }
             ToLeader::Report { ticket, report, history, roster } => {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Leader;
-use super::election::{Campaign, Probe};
+use super::election::{Campaign, Outlook, Probe};
 use super::term::Term;
 use super::watch::Delays;
 use crate::grid::Standing;
@@ -64,7 +64,8 @@ impl Leader {
     ) {
         let for_election = match &mut self.election {
             Some(Election::Probing(_, probe)) => Some(probe),
-            Some(Election::Campaigning(_)) | None => None,
+            Some(Election::Campaigning(campaign)) => campaign.inquiry.as_mut(),
+            None => None,
         };
         let for_change = self.change.as_mut().map(|change| &mut change.probe);
         for probe in for_election.into_iter().chain(for_change) {
@@ -220,12 +221,43 @@ impl Leader {
         {
             self.poll_probe(motive, probe, cx);
         }
-        let limit = self.timeout(cx) * 2;
-        if let Some(Election::Campaigning(campaign)) = &mut self.election {
-            if campaign.poll(&self.disk_history, cx) {
-                self.take_office(cx);
-            } else if cx.due(campaign.survey.heard + limit) {
-                self.step_down(timeouts::hold_off_after_silent_campaign(cx), cx);
+        self.poll_campaign(cx);
+    }
+
+    /// A campaign that hears nothing for one timeout asks the acceptors why, for another. It goes on
+    /// if it waits only for their disks, since a new ballot would have to wait for new syncs.
+    fn poll_campaign(&mut self, cx: &mut Context) {
+        let timeout = self.timeout(cx);
+        let Some(Election::Campaigning(campaign)) = &mut self.election else { return };
+        if campaign.poll(&self.disk_history, cx) {
+            return self.take_office(cx);
+        }
+        if !cx.due(campaign.survey.heard + timeout) {
+            return campaign.inquiry = None;
+        }
+        let mut inquiry = campaign.inquiry.take().unwrap_or_else(|| Probe::new(cx));
+        let could_campaign = inquiry.poll(cx);
+        if !cx.due(inquiry.began + timeout) {
+            return campaign.inquiry = Some(inquiry);
+        }
+        let is_overdue = cx.now.since(campaign.survey.heard) >= timeouts::stalled_work(cx);
+        let pause = timeouts::hold_off_after_silent_campaign(cx);
+        match campaign.outlook(&inquiry, cx) {
+            Outlook::Hopeless => self.step_down(pause, cx),
+            // A new probe might again not wait for the acceptors that this campaign left out.
+            Outlook::QuickerQuorum if could_campaign => {
+                self.step_down(pause, cx);
+                self.poll_probe(Motive::Silence, inquiry, cx);
+            }
+            // A disk may hang, and a standby may reach acceptors that this node does not.
+            _ if is_overdue => {
+                self.invite_next_standby(cx);
+                self.step_down(timeouts::hold_off_after_handover(cx), cx);
+            }
+            _ => {
+                self.active_at = cx.now;
+                self.obstacle = Some("waiting for acceptors' disks to sync their promises".into());
+                cx.wake_soon();
             }
         }
     }
@@ -303,6 +335,7 @@ impl Leader {
         if won.survey.highest.values().any(|seen| seen.vote.ballot > self.ballot) {
             return self.step_down(timeouts::hold_off_after_losing(cx), cx);
         }
+        self.obstacle = None;
         cx.note(Note::ElectionsWon);
         cx.note_many(Note::ElectionsWonFromDisks, u64::from(won.roll.needed_disks(cx)));
         self.progress.committed = self.progress.committed.max(won.known_committed(cx));

@@ -77,7 +77,7 @@ impl Repair {
                 Vec::new()
             }
             Found::Votes { ticket, votes } => {
-                let votes = self.download.on_votes(from, ticket, votes, cx);
+                let votes = self.download.on_votes(from, ticket, votes, |_| true, cx);
                 let bytes: usize = votes.iter().map(|vote| vote.value.size_bytes()).sum();
                 self.slot_bytes = bytes.checked_div(votes.len()).or(self.slot_bytes);
                 votes

@@ -130,7 +130,8 @@ impl Message {
             Message::Acceptor(message) => {
                 matches!(message, ToAcceptor::Accept { .. } | ToAcceptor::Payload { .. })
             }
-            Message::Found(_, found) => matches!(found, Found::Votes { .. }),
+            Message::Found(_, Found::Votes { .. }) => true,
+            Message::Found(asker, Found::Listing(_)) => asker.gets_bulky_listings(),
             Message::Batcher(message) => {
                 // A confirmation shares a packet with the answers that it confirms.
                 matches!(message, ToBatcher::Returned { .. } | ToBatcher::Answered { .. })
@@ -283,6 +284,8 @@ pub struct Report {
     pub progress: Progress,
     /// How long ago it last made or voted in the promised ballot, if it has in this run.
     pub last_heard: Option<Duration>,
+    /// Whether its answer to a `Prepare` is waiting for its disk.
+    pub is_syncing_promise: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, EnumDiscriminants)]

@@ -20,6 +20,7 @@ mod retired;
 mod routes;
 mod session_limits;
 mod short_path;
+mod slow_disks;
 mod slow_machines;
 mod slow_pace;
 mod slow_parts;

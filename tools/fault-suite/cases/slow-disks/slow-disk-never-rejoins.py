@@ -1,16 +1,17 @@
 """An acceptor whose syncs take 400 ms is restarted, and must become a voter again within a minute.
 
 It is a voter with the same slow disk before the restart. A preloaded library delays its syncs.
-CONTROL=1 has no delay.
+SYNC_MS sets another time, and CONTROL=1 has no delay.
 """
 
+import os
 import time
 
 from harness.case import CONTROL, main, need, within
 from harness.cluster import Hosts
 from harness.disks import SlowSyncs
 
-SLOW, SYNC_MS, WAIT = "acceptor-0-0", 0 if CONTROL else 400, 60
+SLOW, SYNC_MS, WAIT = "acceptor-0-0", 0 if CONTROL else int(os.environ.get("SYNC_MS", 400)), 60
 
 
 def scenario():

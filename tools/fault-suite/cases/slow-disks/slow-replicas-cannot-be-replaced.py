@@ -1,15 +1,16 @@
 """A dead replica must be replaceable within six attempts, even if the replicas' disks are slow.
 
-Their syncs take 450 ms. CONTROL=1 makes it 100 ms.
+Their syncs take 450 ms. DELAY_MS sets another time, and CONTROL=1 makes it 100 ms.
 """
 
+import os
 import time
 
 from harness.case import CONTROL, main, need, short, wait_for
 from harness.cluster import Hosts
 from harness.disks import SlowSyncs
 
-DELAY_MS = 100 if CONTROL else 450
+DELAY_MS = 100 if CONTROL else int(os.environ.get("DELAY_MS", 450))
 
 
 def scenario():

@@ -70,3 +70,21 @@ fn a_fetch_for_an_election_does_not_wait_for_replicas() {
     fetches.on_fetch(proxy, vec![Slot(7)], None, cx);
     assert!(matches!(&cx.effects[1], Effect::Disk(DiskJob::Load(_, slots)) if slots == &[Slot(7)]));
 }
+
+#[test]
+fn a_disk_whose_syncs_are_slow_gets_several_loads_together() {
+    let (mut fetches, cx) = (Fetches::default(), &mut two_proxies());
+    fetches.sync_delay = Duration::from_millis(60);
+    (1..10).for_each(|ticket| ask(&mut fetches, 10, ticket, 1, cx));
+    let Effect::Disk(DiskJob::Load(job, _)) = cx.effects.remove(0) else { panic!() };
+    fetches.on_loaded(job, vec![vote(Slot(1))], cx);
+    assert_eq!(cx.effects.iter().filter(|it| matches!(it, Effect::Disk(_))).count(), 3);
+}
+
+#[test]
+fn a_fetch_that_has_waited_long_is_answered_with_one_load() {
+    let (mut fetches, cx) = (Fetches::default(), &mut two_proxies());
+    ask(&mut fetches, 10, 1, 30, cx);
+    cx.now = cx.now + Duration::from_millis(500);
+    assert_eq!(run(&mut fetches, cx), [(10, 8)]);
+}

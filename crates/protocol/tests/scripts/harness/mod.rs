@@ -33,13 +33,12 @@ pub use self::register::writes;
 pub use self::shape::{GRID, MAJORITY, Shape, member};
 pub use self::wire::Sent;
 
-/// How long a script waits, in simulated time, for something that should happen.
-const LIMIT_MS: u64 = 10_000;
-
 pub struct Cluster {
     first: Arc<Membership>,
     /// For the nodes that start from now on.
     pub settings: Settings,
+    /// How long the script waits, in simulated time, for something that should happen.
+    pub limit_ms: u64,
     nodes: BTreeMap<String, Node>,
     now: Time,
     starts: u64,
@@ -62,9 +61,39 @@ pub struct Node {
     pub disk: Disk,
     /// While this is set, the disk finishes nothing.
     pub disk_stalled: bool,
+    /// How long each sync takes. A replica with such a disk saves all that it has applied, over and over.
+    pub sync_ms: u64,
     disk_jobs: VecDeque<DiskJob>,
+    /// When the disk will have done this many of those jobs.
+    disk_busy: Option<(Time, usize)>,
+    /// When the replica will have saved this slot.
+    saving: Option<(Time, Slot)>,
     register: Register,
     saves_at_once: bool,
+}
+
+impl Node {
+    /// As the real disk does, this takes all the jobs that wait, with one sync for each run of writes.
+    fn run_disk(&mut self, now: Time) {
+        let Some(host) = self.host.as_mut().filter(|_| !self.disk_stalled) else { return };
+        let sync = Duration::from_millis(self.sync_ms);
+        if self.disk_busy.is_none() && !self.disk_jobs.is_empty() {
+            let mut writes =
+                Vec::from_iter(self.disk_jobs.iter().map(|it| matches!(it, DiskJob::Write(..))));
+            writes.dedup();
+            let syncs = writes.into_iter().filter(|&is_write| is_write).count() as u32;
+            self.disk_busy = Some((now + sync * syncs, self.disk_jobs.len()));
+        }
+        if let Some((_, count)) = self.disk_busy.take_if(|(end, _)| *end <= now) {
+            self.disk_jobs.drain(..count).for_each(|job| host.on_disk(self.disk.run(job)));
+        }
+        if let Some((_, durable)) = self.saving.take_if(|(end, _)| *end <= now) {
+            host.on_replica(Event::Saved(Saved { durable, ..Saved::default() }));
+        }
+        if self.sync_ms > 0 && !self.register.log.is_empty() {
+            self.saving.get_or_insert((now + sync, Slot(self.register.log.len() as u64)));
+        }
+    }
 }
 
 /// Starting and stopping.
@@ -85,6 +114,7 @@ impl Cluster {
         let mut cluster = Cluster {
             first: Arc::new(shape.membership()),
             settings: Settings { short_path: shape.short_path, ..Settings::default() },
+            limit_ms: 10_000,
             nodes: BTreeMap::new(),
             now: Time::default(),
             starts: 0,
@@ -108,6 +138,7 @@ impl Cluster {
     pub fn crash(&mut self, name: &str) {
         let node = self.node(name);
         (node.host, node.disk_stalled) = (None, false);
+        (node.disk_busy, node.saving) = (None, None);
         node.disk_jobs.clear();
     }
 
@@ -216,7 +247,7 @@ impl Cluster {
 
     #[track_caller]
     pub fn run_until(&mut self, what: &str, done: impl Fn(&mut Cluster) -> bool) {
-        for _ in 0..LIMIT_MS {
+        for _ in 0..self.limit_ms {
             if done(self) {
                 return;
             }
@@ -274,9 +305,8 @@ impl Cluster {
         let node = self.node(name);
         let Some(host) = &mut node.host else { return false };
         host.cx.now = now;
-        while let Some(job) = node.disk_jobs.pop_front_if(|_| !node.disk_stalled) {
-            host.on_disk(node.disk.run(job));
-        }
+        node.run_disk(now);
+        let host = self.host(name);
         let wake = host.poll(|| now);
         let effects = std::mem::take(&mut host.cx.effects);
         let busy = wake <= now || !effects.is_empty();
