@@ -207,6 +207,8 @@ impl<R: ReplicaRole> Host<R> {
             Message::AskEcho { asker, sent } => cx.send(from, echo(asker, sent)?),
             Message::Mark { mark, padding } => cx.on_mark(from, mark, padding),
             Message::MarkReceipt { mark, .. } => cx.on_mark_receipt(from, mark),
+            Message::Relay(relay) if !relay.ahead.is_empty() => cx.relay(relay),
+            Message::Relay(relay) => self.leader.as_mut()?.on_relay(relay, cx),
             Message::Found(asker, found) => self.on_found(from, asker, found)?,
             Message::Membership(_) | Message::Hello | Message::Log(_) => {}
         }

@@ -10,6 +10,7 @@ mod full_log;
 mod holes;
 mod office;
 mod reach;
+mod relay;
 mod term;
 mod trim;
 mod vet;
