@@ -82,10 +82,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     } else {
         (None, None)
     };
-    let mut settings = config.settings();
-    if config.tuning.memory_limit_mib.is_none() {
-        settings.state_limit_bytes = Share::of(me, &membership).state_bytes;
-    }
+    let mut settings = settings(config, me, &membership);
     settings.trust_disks |= options.trust_disk;
     (options.fit_allocator)(member.shard.map(|_| settings.memory_budget()))?;
     let tuning = tuning(config, &settings);
@@ -134,6 +131,15 @@ pub fn load_certificate(config: &Config, name: &str) -> Result<Option<Tls>, Node
     Ok(Some(tls))
 }
 
+/// Without a configured limit on memory, the node takes its share of the machine's.
+fn settings(config: &Config, me: NodeId, membership: &Membership) -> Settings {
+    let mut settings = config.settings();
+    if config.tuning.memory_limit_mib.is_none() {
+        settings.state_limit_bytes = Share::of(me, membership).state_bytes;
+    }
+    settings
+}
+
 fn listen(
     config: &Config,
     options: &Options,
@@ -158,6 +164,11 @@ fn listen(
         all_clients_bytes: clients.all_bytes,
         // Elsewhere clients have only the membership and the status to ask for.
         client_rest_factor: if is_edge { 0 } else { 19 },
+        // A replica has a window of answers on its way to each unbatcher.
+        bulky_queue_bytes: match member.roles.contains(&Role::Replica) {
+            true => settings(config, me, membership).buffer_limit_bytes() * 2,
+            false => usual.bulky_queue_bytes,
+        },
         ..usual
     };
     let identity = Identity {

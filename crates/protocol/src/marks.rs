@@ -51,7 +51,8 @@ struct Link {
     is_unmarked: bool,
     awaited: Option<Awaited>,
     last_pong: Time,
-    lag: Option<Lag>,
+    /// Set while the link lags: when a mark was last late, or a trial began.
+    lagged: Option<Time>,
     /// How often it has lately begun to lag.
     lapses: Strikes,
 }
@@ -62,13 +63,6 @@ struct Awaited {
     sent: Time,
     /// When a ping that left after it was first answered.
     overtaken: Option<Time>,
-}
-
-struct Lag {
-    /// By how much pings have overtaken the awaited mark.
-    behind: Duration,
-    /// When a mark was last late, or a trial began.
-    since: Time,
 }
 
 struct Trial {
@@ -95,8 +89,7 @@ impl Marks {
         let pause = timeouts::link_trial_pause(cx);
         let idle = (self.links.iter())
             .filter(|(_, link)| link.awaited.is_none() && cx.now.since(link.last_pong) < pause);
-        let (since, peer) =
-            idle.filter_map(|(&peer, link)| Some((link.lag.as_ref()?.since, peer))).min()?;
+        let (since, peer) = idle.filter_map(|(&peer, link)| Some((link.lagged?, peer))).min()?;
         (cx.now >= self.next_trial.max(since + pause)).then_some(peer)
     }
 }
@@ -134,13 +127,7 @@ impl Context {
 
     /// Whether the link to `peer` loses or delays large messages.
     pub(crate) fn lags(&self, peer: NodeId) -> bool {
-        !self.lag(peer).is_zero()
-    }
-
-    /// What a lagging link adds to the distance of `peer`.
-    pub(crate) fn lag(&self, peer: NodeId) -> Duration {
-        let lag = self.marks.links.get(&peer).and_then(|link| link.lag.as_ref());
-        lag.map_or(Duration::ZERO, |lag| timeouts::lag_penalty(self) + lag.behind)
+        self.marks.links.get(&peer).is_some_and(|link| link.lagged.is_some())
     }
 
     /// Compares the bulky connection with a ping that was `sent` then, and has now been answered.
@@ -156,8 +143,8 @@ impl Context {
         let overtaken = link.awaited.as_mut().filter(|awaited| awaited.sent <= sent);
         let behind = overtaken.map(|awaited| sent.since(*awaited.overtaken.get_or_insert(now)));
         let needs_mark = (link.is_unmarked || link.awaited.is_some()) && link.next_at <= now;
-        if let Some(behind) = behind.filter(|&behind| behind > limit) {
-            self.on_late_mark(peer, behind);
+        if behind > Some(limit) {
+            self.on_late_mark(peer);
         }
         if self.lags(peer) && self.marks.next_on_trial(self) == Some(peer) {
             self.begin_trial(peer, round_trip);
@@ -166,9 +153,9 @@ impl Context {
         }
     }
 
-    fn on_late_mark(&mut self, peer: NodeId, behind: Duration) {
-        let (since, lapses) = (self.now, self.link(peer).lapses);
-        if self.link(peer).lag.replace(Lag { behind, since }).is_none() {
+    fn on_late_mark(&mut self, peer: NodeId) {
+        let (now, lapses) = (self.now, self.link(peer).lapses);
+        if self.link(peer).lagged.replace(now).is_none() {
             self.link(peer).lapses = lapses.and_another(TRIAL_LENGTHS.len() as u32, self);
             self.note(Note::LinksLagged);
             tracing::info!(peer = self.membership.name_of(peer), "large messages are late or lost");
@@ -177,7 +164,7 @@ impl Context {
 
     fn begin_trial(&mut self, peer: NodeId, round_trip: Duration) {
         let (now, lapses) = (self.now, self.link(peer).lapses);
-        self.link(peer).lag = Some(Lag { behind: Duration::ZERO, since: now });
+        self.link(peer).lagged = Some(now);
         let length = TRIAL_LENGTHS[lapses.count(self).saturating_sub(1) as usize];
         let deadline = now + timeouts::longest_mark_delay(round_trip, self) + round_trip * length;
         let mark = self.send_mark(peer, self.settings.large_message_bytes());
@@ -199,11 +186,10 @@ impl Context {
         link.passed = link.passed.max(mark);
         if link.awaited.take_if(|awaited| awaited.mark <= mark).is_some() {
             link.is_unmarked |= mark < link.last;
-            link.lag.iter_mut().for_each(|lag| lag.behind = Duration::ZERO);
         }
         let trial = self.marks.trial.take_if(|trial| (trial.peer, trial.mark) == (from, mark));
         match trial.filter(|trial| self.now <= trial.deadline) {
-            Some(Trial { left: 0, .. }) => (link.lag, self.marks.next_trial) = (None, self.now),
+            Some(Trial { left: 0, .. }) => (link.lagged, self.marks.next_trial) = (None, self.now),
             Some(trial) => {
                 let mark = self.send_mark(from, self.settings.large_message_bytes());
                 self.marks.trial = Some(Trial { mark, left: trial.left - 1, ..trial });

@@ -11,7 +11,7 @@ use crate::wire::vote::Vote;
 use crate::{Context, Role};
 
 /// For payloads that wait for their slots. A proxy has one of them, unless its asks go unanswered.
-const MAX_WAITING_BYTES: usize = 32 << 20;
+const MAX_WAITING_BYTES: usize = 16 << 20;
 
 impl Acceptor {
     pub(super) fn on_payload(&mut self, id: PayloadId, batches: Vec<Batch>, cx: &mut Context) {

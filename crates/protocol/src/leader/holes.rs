@@ -51,7 +51,7 @@ impl Leader {
         let crossed = match is_fit {
             true => last_seen + wait,
             // A proxy may look better only because it is idle, and its link be just as thin.
-            false => first_since + wait * (1 << self.transits_given_up.count(cx)),
+            false => first_since + wait * (1 << self.transits_given_up.count(cx).saturating_sub(1)),
         };
         crossed.min(first_since + timeouts::longest_transit(cx)).max(first_since + wait)
     }

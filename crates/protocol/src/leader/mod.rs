@@ -44,7 +44,7 @@ pub(crate) struct Leader {
     ballot: Ballot,
     /// Ballots taken since the log last moved. Each makes the next one more patient.
     strikes: u32,
-    /// Slots given up while their values were crossing a link. Each doubles the wait for the next.
+    /// Slots given up while their values were crossing a link. From the second on, each doubles the wait.
     transits_given_up: Strikes,
     /// Since when only proxies that lag the others have asked for slots.
     passed_over_since: Option<Time>,

@@ -440,7 +440,7 @@ impl Peer {
     }
 
     fn lag(&self, cx: &Context) -> Duration {
-        if self.gets_bulk { cx.lag(self.id) } else { Duration::ZERO }
+        if self.gets_bulk && cx.lags(self.id) { timeouts::lag_penalty(cx) } else { Duration::ZERO }
     }
 
     fn distance(&self, cx: &Context) -> Duration {

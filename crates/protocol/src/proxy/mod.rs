@@ -41,7 +41,7 @@ use crate::wire::value::{Batch, Body, Stamp, Value};
 use crate::wire::vote::Vote;
 use crate::{Ballot, Context, Member, NodeId, Note, Role, ShardId, Slot, Ticket, Time, timeouts};
 
-const MAX_QUEUED_BYTES: usize = 64 << 20;
+const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// No new slot is asked for while this many are being voted on.
 const MAX_ROUNDS: usize = 16;
 /// The window is between one quantum of work and this many.

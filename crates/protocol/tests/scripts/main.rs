@@ -1,6 +1,7 @@
 //! Real hosts, driven message by message through the places where Paxos systems go wrong.
 
 mod admission;
+mod bad_links;
 mod cut_links;
 mod disks;
 mod fencing;
@@ -23,6 +24,7 @@ mod short_path;
 mod slow_machines;
 mod slow_pace;
 mod slow_parts;
+mod slow_syncs;
 mod stamps;
 mod tenants;
 mod thin_leader;

@@ -18,6 +18,8 @@ use crate::handshake::{Class, Greeting, Rejection, Reply, Speaker, WireError};
 use crate::tls::{Kind, Tls};
 
 const FIRST_REDIAL: Duration = Duration::from_millis(2);
+/// A link with no more than this waiting takes a message of any size, whatever the others hold.
+const ALWAYS_QUEUED_BYTES: usize = 64 << 10;
 
 /// A link has two connections only when both nodes called at once.
 #[derive(Default)]
@@ -44,16 +46,15 @@ impl Endpoint {
         // Any node's key completes the TLS handshake, so messages wait until the name is checked.
         let dialled = link.dialled.filter(|key| self.tls.is_none() || answered(key));
         let key = preferred.or(link.accepted).or(dialled);
-        let outbox = match key {
-            Some(key) => &mut self.connections[key].outbox,
-            None => &mut link.waiting,
-        };
-        if outbox.len() >= self.limits.queue_bytes(class) {
+        let waiting = self.outbox(id, key).len();
+        if waiting > ALWAYS_QUEUED_BYTES && waiting >= self.free_queue_bytes(class) {
             self.traffic.messages_dropped += 1;
             return;
         }
-        let is_first = outbox.is_empty();
+        let outbox = self.outbox(id, key);
         outbox.record(|bytes| codec::append(envelope, bytes));
+        let (is_first, added) = (waiting == 0, outbox.len() - waiting);
+        self.queued_bytes[class as usize].iter_mut().for_each(|queued| *queued += added);
         self.traffic.messages_out += 1;
         match key {
             Some(key) => self.mark_dirty(key),
@@ -63,6 +64,27 @@ impl Endpoint {
             }
             None => {}
         }
+    }
+
+    fn outbox(&mut self, id: LinkId, key: Option<Key>) -> &mut Outbox {
+        match key {
+            Some(key) => &mut self.connections[key].outbox,
+            None => &mut self.links.entry(id).or_default().waiting,
+        }
+    }
+
+    /// Adding up the links takes a while, so it is done at most once in a round.
+    fn free_queue_bytes(&mut self, class: Class) -> usize {
+        let queued = self.queued_bytes[class as usize].get_or_insert_with(|| {
+            let links = self.links.iter().filter(|(id, _)| id.class == class);
+            let queued = |(_, link): (_, &Link)| {
+                let keys = [link.dialled, link.accepted].into_iter().flatten();
+                let outboxes = keys.map(|key| &self.connections[key].outbox).chain([&link.waiting]);
+                outboxes.map(Outbox::filled_bytes).sum::<usize>()
+            };
+            links.map(queued).sum()
+        });
+        self.limits.queue_bytes(class).saturating_sub(*queued)
     }
 
     /// Dials the links that are wanted, and gives up on calls that have taken too long.

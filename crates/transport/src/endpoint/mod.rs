@@ -124,6 +124,8 @@ pub struct Endpoint {
     tenants: Tenants,
     serve_clients_at: Instant,
     links: HashMap<LinkId, Link>,
+    /// What the links of each class have waiting, if that has been added up in this round.
+    queued_bytes: [Option<usize>; 2],
     /// Links that wait to be dialled, or for a reply.
     unsettled: HashSet<LinkId>,
 
@@ -172,6 +174,7 @@ impl Endpoint {
             tenants: Tenants::default(),
             serve_clients_at: now,
             links: HashMap::default(),
+            queued_bytes: [None; 2],
             unsettled: HashSet::default(),
             readable: Readable::default(),
             dirty: Vec::new(),
@@ -273,6 +276,7 @@ impl Endpoint {
             self.sweep_links();
             self.write_round();
         }
+        self.queued_bytes = [None; 2];
         self.cut_off_hoarders();
         self.io_threads.flush();
     }

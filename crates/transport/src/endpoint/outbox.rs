@@ -2,6 +2,9 @@
 
 use crate::frame;
 
+/// A buffer of up to four times this size is not worth shrinking.
+const LEAST_SHRUNK_BYTES: usize = 1 << 20;
+
 #[derive(Default)]
 pub struct Outbox {
     bytes: Vec<u8>,
@@ -17,6 +20,11 @@ impl Outbox {
 
     pub fn is_empty(&self) -> bool {
         self.len() == 0
+    }
+
+    /// Includes what has been written, and is still in the buffer.
+    pub fn filled_bytes(&self) -> usize {
+        self.bytes.len()
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -50,6 +58,10 @@ impl Outbox {
         if self.written >= self.len() {
             self.bytes.drain(..self.written);
             self.written = 0;
+            // A link that has been stalled may never be quite empty again.
+            if self.bytes.len().max(LEAST_SHRUNK_BYTES) * 4 < self.bytes.capacity() {
+                self.bytes.shrink_to(self.bytes.len() * 2);
+            }
         }
     }
 

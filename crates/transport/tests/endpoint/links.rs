@@ -184,3 +184,21 @@ fn a_wait_without_a_deadline_ends_when_another_thread_says_so() {
         assert!(Instant::now() < long);
     }
 }
+
+#[test]
+fn stalled_links_share_one_budget_and_leave_room_for_the_largest_message() {
+    const BUDGET: usize = 4 << 20;
+    const MESSAGE_BYTES: usize = 50_000;
+    let mut a = Node::with(1, Limits { bulky_queue_bytes: BUDGET, ..limits() }, None);
+    let mut b = Node::new(2);
+    a.knows(b.id, b.address);
+    // Nothing leaves before the flush, so until then every link is stalled.
+    for stalled in (0..100).flat_map(|_| 10..20) {
+        a.endpoint.send(NodeId(stalled), &bulky(1, MESSAGE_BYTES));
+    }
+    let queued_bytes = a.endpoint.traffic().messages_out as usize * MESSAGE_BYTES;
+    assert!((BUDGET / 2..BUDGET).contains(&queued_bytes), "{queued_bytes} bytes are queued");
+
+    a.endpoint.send(b.id, &bulky(2, MAX_MESSAGE_BYTES - 100));
+    both_until(&mut a, &mut b, |_, b| b.heard.messages.len() == 1);
+}

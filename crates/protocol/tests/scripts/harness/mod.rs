@@ -6,6 +6,7 @@
 
 mod clients;
 mod disk;
+mod links;
 mod register;
 mod shape;
 mod wire;
@@ -28,6 +29,7 @@ use gridlog_replica::{Event, Host, Saved};
 
 pub use self::clients::{Client, Reply};
 pub use self::disk::Disk;
+use self::links::BadLink;
 use self::register::Register;
 pub use self::register::writes;
 pub use self::shape::{GRID, MAJORITY, Shape, member};
@@ -45,6 +47,7 @@ pub struct Cluster {
     starts: u64,
     holding: Vec<String>,
     losing: Vec<String>,
+    bad_links: Vec<BadLink>,
     in_flight: VecDeque<Sent>,
     held: Vec<Sent>,
     /// Everything that was sent, whether it arrived or not.
@@ -90,6 +93,7 @@ impl Cluster {
             starts: 0,
             holding: Vec::new(),
             losing: Vec::new(),
+            bad_links: Vec::new(),
             in_flight: VecDeque::new(),
             held: Vec::new(),
             history: Vec::new(),
@@ -210,6 +214,7 @@ impl Cluster {
     pub fn run_ms(&mut self, ms: u64) {
         for _ in 0..ms {
             self.now = self.now + Duration::from_millis(1);
+            self.advance_links();
             self.settle();
         }
     }
@@ -321,7 +326,7 @@ impl Cluster {
         if self.holding.iter().any(|pattern| sent.matches(pattern)) {
             self.held.push(sent);
         } else if !self.losing.iter().any(|pattern| sent.matches(pattern)) {
-            self.in_flight.push_back(sent);
+            self.transmit(sent);
         }
     }
 

@@ -1,0 +1,47 @@
+//! Disks whose syncs are slow, but take any amount at once.
+
+use gridlog_protocol::Note;
+
+use crate::harness::{Cluster, MAJORITY, Reply, Shape};
+
+const ACCEPTORS: [&str; 3] = ["a1", "a2", "a3"];
+
+/// Makes a write of `bytes` every 5 ms, while each acceptor syncs once in `sync_ms`, at its own moment.
+/// Returns the percentage that was answered, of those from the middle third of the time.
+fn answered_percent(c: &mut Cluster, sync_ms: u64, bytes: usize, ms: u64) -> usize {
+    let (client, text) = (c.connect("b1", 0), "x".repeat(bytes));
+    let mut writes = Vec::new();
+    for now in 0..ms {
+        for (name, offset) in ACCEPTORS.into_iter().zip(0..) {
+            c.node(name).disk_stalled = (now + offset * sync_ms / 3) % sync_ms != 0;
+        }
+        if now % 5 == 0 {
+            writes.push(c.write_as(client, &text));
+        }
+        c.forget_sent();
+        c.run_ms(1);
+    }
+    let judged = &writes[writes.len() / 3..writes.len() * 2 / 3];
+    let answered = judged.iter().filter(|&&it| matches!(c.reply(it), Some(Reply::Result(_))));
+    answered.count() * 100 / judged.len()
+}
+
+#[test]
+fn a_heavy_load_of_writes_is_served_though_syncs_take_200_ms() {
+    let mut c = Cluster::new(Shape { short_path: true, proxies_share_a_host: false, ..MAJORITY });
+    assert_eq!(answered_percent(&mut c, 200, 6000, 12_000), 100);
+}
+
+#[test]
+fn syncs_of_seconds_on_every_acceptor_cost_no_writes_and_no_elections() {
+    for short_path in [false, true] {
+        let mut c = Cluster::new(Shape { short_path, proxies_share_a_host: false, ..MAJORITY });
+        assert_eq!(answered_percent(&mut c, 2500, 10, 36_000), 100);
+        assert_eq!(c.count("l1", Note::ElectionsWon) + c.count("l2", Note::ElectionsWon), 1);
+        ACCEPTORS.into_iter().for_each(|name| c.node(name).disk_stalled = false);
+        c.run_ms(1000);
+        let write = c.write("y");
+        c.run_ms(10);
+        assert_eq!(c.reply(write), Some(Reply::Result("y".into())));
+    }
+}
