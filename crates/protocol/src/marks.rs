@@ -26,7 +26,7 @@ use crate::{Context, Membership, NodeId, Note, Ticket, Time, timeouts};
 
 /// How many padded marks a trial has, by how often the link has lately begun to lag. They all share
 /// one time limit, so a link that passes a trial and then fails its work must next show more speed.
-const TRIAL_LENGTHS: [u32; 3] = [2, 8, 32];
+const TRIAL_LENGTHS: [u32; 4] = [1, 2, 8, 32];
 
 /// A point in the order of all that a node sends.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -156,7 +156,7 @@ impl Context {
     fn on_late_mark(&mut self, peer: NodeId) {
         let (now, lapses) = (self.now, self.link(peer).lapses);
         if self.link(peer).lagged.replace(now).is_none() {
-            self.link(peer).lapses = lapses.and_another(TRIAL_LENGTHS.len() as u32, self);
+            self.link(peer).lapses = lapses.and_another(TRIAL_LENGTHS.len() as u32 - 1, self);
             self.note(Note::LinksLagged);
             tracing::info!(peer = self.membership.name_of(peer), "large messages are late or lost");
         }
@@ -165,7 +165,7 @@ impl Context {
     fn begin_trial(&mut self, peer: NodeId, round_trip: Duration) {
         let (now, lapses) = (self.now, self.link(peer).lapses);
         self.link(peer).lagged = Some(now);
-        let length = TRIAL_LENGTHS[lapses.count(self).saturating_sub(1) as usize];
+        let length = TRIAL_LENGTHS[lapses.count(self) as usize];
         let deadline = now + timeouts::longest_mark_delay(round_trip, self) + round_trip * length;
         let mark = self.send_mark(peer, self.settings.large_message_bytes());
         self.marks.trial = Some(Trial { peer, mark, left: length - 1, deadline });

@@ -80,7 +80,9 @@ impl Proxy {
             return None;
         }
         let SentAhead { batches, orders, .. } = self.payload_for(ticket, cx);
-        if batches.iter().map(Batch::size_bytes).sum::<usize>() > MAX_PAYLOAD_BYTES {
+        // On a link that has not shown that it is quick enough, the assignment could expire first.
+        let bytes: usize = batches.iter().map(Batch::size_bytes).sum();
+        if bytes > MAX_PAYLOAD_BYTES.min(self.window_bytes(cx)) || self.columns.are_lagging(cx) {
             return None;
         }
         let column = self.columns.next(None, cx);

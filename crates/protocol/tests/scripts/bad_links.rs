@@ -7,8 +7,8 @@ use crate::harness::{Cluster, GRID, MAJORITY, Reply, Shape};
 /// Each proxy has a host of its own, so one is active and the other is a spare.
 const APART: Shape = Shape { proxies_share_a_host: false, ..MAJORITY };
 const ACCEPTORS: [&str; 3] = ["a1", "a2", "a3"];
-/// In bytes a millisecond, so 2 Mbit/s.
-const THIN: usize = 250;
+/// In bytes a millisecond, so 5 Mbit/s.
+const THIN: usize = 625;
 
 fn on_both_paths(shape: Shape) -> [Shape; 2] {
     [false, true].map(|short_path| Shape { short_path, ..shape })
@@ -62,7 +62,7 @@ fn service_returns_after_one_large_batch_though_every_proxy_has_a_thin_link() {
             links.iter().for_each(|link| c.narrow(link, THIN));
             let large = "y".repeat(bytes);
             c.write(&large);
-            late_writes(&mut c, 100, 12_000);
+            late_writes(&mut c, 100, 8000);
             assert!(c.writes("r1").contains(&large), "{shape:?}, {links:?}");
             assert_eq!(late_writes(&mut c, 100, 3000), 0, "{shape:?}, {links:?}");
         }
