@@ -145,7 +145,8 @@ impl<R: ReplicaRole> Host<R> {
         let is_sidecar = sender.is_some();
         if envelope.epoch > own_epoch {
             self.gossip.on_unconfirmed_epoch(envelope.epoch, cx);
-            // The epochs of another log say nothing of this one's.
+            // The epochs of another log say nothing of this one's. Nor do those of a removed
+            // node's key, whose messages [`Trust::take`] has left with no log.
             if envelope.log.is_some() && envelope.log == cx.log {
                 cx.dispute_epoch();
             }
@@ -206,6 +207,8 @@ impl<R: ReplicaRole> Host<R> {
             Message::AskEcho { asker, sent } => cx.send(from, echo(asker, sent)?),
             Message::Mark { mark, padding } => cx.on_mark(from, mark, padding),
             Message::MarkReceipt { mark, .. } => cx.on_mark_receipt(from, mark),
+            Message::Relay(relay) if !relay.ahead.is_empty() => cx.relay(relay),
+            Message::Relay(relay) => self.leader.as_mut()?.on_relay(relay, cx),
             Message::Found(asker, found) => self.on_found(from, asker, found)?,
             Message::Membership(_) | Message::Hello | Message::Log(_) => {}
         }
