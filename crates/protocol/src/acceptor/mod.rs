@@ -239,7 +239,7 @@ impl Acceptor {
     /// A report that gives up the format ID waits until the disk has given it up too. Otherwise a
     /// power cut would bring the ID back, and the other acceptors would take it for a second format.
     fn on_probe(&mut self, from: NodeId, ticket: Ticket, cx: &mut Context) {
-        let report = Report {
+        let report = Box::new(Report {
             incarnation: cx.incarnation,
             name: self.name(),
             standing: self.standing,
@@ -252,7 +252,7 @@ impl Acceptor {
             progress: self.ledger.progress(),
             last_heard: self.last_heard.map(|at| cx.now.since(at)),
             is_syncing_promise: self.is_syncing_promise(),
-        };
+        });
         let (history, roster) = (self.history.clone(), self.roster.clone());
         let reply = Message::Leader(ToLeader::Report { ticket, report, history, roster });
         match self.is_becoming_whole() {

@@ -141,7 +141,7 @@ impl Leader {
             }
             ToLeader::Report { ticket, report, history, roster } => {
                 self.disk_history.merge(&history);
-                self.on_report(from, ticket, report, &roster, cx);
+                self.on_report(from, ticket, *report, &roster, cx);
             }
             ToLeader::Promise { ballot, incarnation } => {
                 self.on_promise(from, ballot, incarnation, cx)

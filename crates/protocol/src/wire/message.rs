@@ -218,7 +218,7 @@ pub enum ToLeader {
     /// From a proxy or an acceptor: a higher ballot has been promised.
     Fenced { promised: Ballot },
     /// From an acceptor.
-    Report { ticket: Ticket, report: Report, history: DiskHistory, roster: Roster },
+    Report { ticket: Ticket, report: Box<Report>, history: DiskHistory, roster: Roster },
     /// From an acceptor, once the promise is on disk.
     Promise { ballot: Ballot, incarnation: Incarnation },
     /// From an acceptor that is not a voter, and would like to be.
