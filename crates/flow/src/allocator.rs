@@ -27,7 +27,8 @@ use crate::{Cost, Time};
 const FLOOD: f64 = 3.0;
 /// A tenant is being held back if this share of its work finds no room.
 const NOTICEABLE: f64 = 0.05;
-/// Rates and costs are averaged over about this time.
+/// Rates and costs are averaged over about this time, or over [`Queue::service`] if that is longer.
+/// A slow disk finishes its work in bursts, and windows must not close between them.
 const MEMORY: Duration = Duration::from_millis(200);
 /// A tenant's window is at most this many times what its own work needs, so a flood starts slowly.
 const SLOW_START: f64 = 2.0;
@@ -128,7 +129,9 @@ pub struct Allocator<B, K> {
     tenants: BTreeMap<K, Account>,
     horizon: Horizon,
     sharing: Sharing,
-    /// The most work that has lately been done within [`MEMORY`], at true costs. It does not fade during a
+    /// What the sums fade over. See [`MEMORY`].
+    memory: Duration,
+    /// The most work that has lately been done within `memory`, at true costs. It does not fade during a
     /// flood. Otherwise a tenant that was held back for flooding might seem to flood at any rate.
     capacity_secs: f64,
     flood: Flood,
@@ -141,7 +144,7 @@ pub struct Allocator<B, K> {
     has_progressed: bool,
 }
 
-/// One tenant's recent work, in seconds. The sums fade over [`MEMORY`].
+/// One tenant's recent work, in seconds. The sums fade over the allocator's `memory`.
 #[derive(Debug, Default)]
 struct Account {
     priced_secs: f64,
@@ -163,6 +166,7 @@ impl<B, K> Default for Allocator<B, K> {
             tenants,
             horizon,
             sharing,
+            memory: MEMORY,
             capacity_secs,
             flood,
             busiest_secs,
@@ -232,7 +236,7 @@ impl<B: Ord + Copy, K: Tenant> Allocator<B, K> {
             !std::mem::take(&mut self.has_progressed) && queue.excess(self.sharing) > 1.0;
         let before = if is_stalled { now } else { std::mem::replace(&mut self.reviewed, now) };
         let elapsed = now.since(before).min(MEMORY);
-        self.fade(elapsed, now);
+        self.fade(elapsed, MEMORY.max(queue.service), now);
         let done_secs = self.tenants.values().map(Account::true_secs).sum::<f64>();
         self.capacity_secs = self.capacity_secs.max(done_secs);
         let mut tenants = self.tenants.iter().filter(|(it, _)| !it.is_background());
@@ -253,14 +257,17 @@ impl<B: Ord + Copy, K: Tenant> Allocator<B, K> {
         self.level_secs = fair_level(total_secs, demands);
     }
 
-    fn fade(&mut self, elapsed: Duration, now: Time) {
+    /// The sums are also scaled to the new `memory`, so that they stand for the same rates.
+    fn fade(&mut self, elapsed: Duration, memory: Duration, now: Time) {
+        let scale = memory.div_duration_f64(std::mem::replace(&mut self.memory, memory));
+        self.capacity_secs *= scale;
         let is_silent = |(_, (at, _)): &(&B, &(Time, _))| now.since(*at) > BATCHER_MEMORY;
         let silent: Vec<B> = self.reports.iter().filter(is_silent).map(|(&it, _)| it).collect();
         silent.into_iter().for_each(|batcher| self.forget(batcher));
         if self.sharing != Sharing::Flooded {
             self.capacity_secs *= kept_after(elapsed, TENANT_MEMORY);
         }
-        let kept = kept_after(elapsed, MEMORY);
+        let kept = kept_after(elapsed, memory) * scale;
         self.tenants.retain(|_, account| {
             account.priced_secs *= kept;
             account.surcharge_secs *= kept;
@@ -273,9 +280,9 @@ impl<B: Ord + Copy, K: Tenant> Allocator<B, K> {
         account.offered_secs * account.markup() > self.capacity_secs * FLOOD
     }
 
-    /// How much must be in flight for this much to get done in each [`MEMORY`].
+    /// How much must be in flight for this much to get done in each `memory`.
     fn in_flight_for(&self, done_secs: f64) -> f64 {
-        done_secs * self.horizon.usual().div_duration_f64(MEMORY)
+        done_secs * self.horizon.usual().div_duration_f64(self.memory)
     }
 
     /// A tenant that wants more than its share has that share divided between its batchers, in proportion
@@ -294,17 +301,15 @@ impl<B: Ord + Copy, K: Tenant> Allocator<B, K> {
     /// What a tenant may have in flight through all batchers, at true costs.
     fn share_of(&self, account: &Account, weight: f64, least_secs: f64) -> f64 {
         let (fair, used) = (self.level_secs * weight, self.in_flight_for(account.true_secs()));
-        let share = match self.is_flooding(account) {
-            // A cut below what another tenant uses would only hand that one the flood's share.
-            true => (fair * self.horizon.part_for_a_flood()).max(
-                fair.min(
-                    least_secs
-                        .max(self.busiest_secs * self.horizon.unforced().div_duration_f64(MEMORY)),
-                ),
-            ),
-            // Shares are fair over time, so a tenant that has been using less may have a burst.
-            false => fair + (fair - used).max(0.0) * BURST,
-        };
+        let share =
+            match self.is_flooding(account) {
+                // A cut below what another tenant uses would only hand that one the flood's share.
+                true => (fair * self.horizon.part_for_a_flood()).max(fair.min(least_secs.max(
+                    self.busiest_secs * self.horizon.unforced().div_duration_f64(self.memory),
+                ))),
+                // Shares are fair over time, so a tenant that has been using less may have a burst.
+                false => fair + (fair - used).max(0.0) * BURST,
+            };
         share.min(least_secs + used * SLOW_START)
     }
 }

@@ -119,6 +119,13 @@ impl Context {
         false
     }
 
+    /// Whether `mark` has not passed, and the link has kept a mark waiting for some time.
+    pub(crate) fn is_held_up(&mut self, peer: NodeId, mark: Mark) -> bool {
+        let long_ago = self.now.before(timeouts::request_resend(self));
+        !self.has_passed(peer, mark)
+            && self.link(peer).awaited.as_ref().is_some_and(|awaited| awaited.sent <= long_ago)
+    }
+
     /// Whether repeats of a message of this size could fill the link to `peer`. If so, each must wait
     /// until the last [has passed](Self::has_passed).
     pub fn may_pile_up(&self, peer: NodeId, bytes: usize) -> bool {

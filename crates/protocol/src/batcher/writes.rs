@@ -320,7 +320,7 @@ impl Writes {
             let must_move =
                 waited.min(cx.now.since(moved)) > stall && !self.proxies.is_fit(proxy, cx);
             let may_be_lost = |cx: &mut Context| {
-                waited >= batch_resend(cx).after(unlogged.resends)
+                waited >= batch_resend(cx).after(unlogged.resends).max(self.horizon * 2)
                     && (!cx.may_pile_up(proxy, bytes) || cx.has_passed(proxy, unlogged.mark))
             };
             if !must_move && !may_be_lost(cx) {

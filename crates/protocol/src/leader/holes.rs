@@ -2,38 +2,75 @@
 //!
 //! A slot that is overdue cannot be filled in its ballot, for its value may yet be chosen. The remedy
 //! is a new ballot, which votes on everything in flight again, and so makes a slow slot slower.
+//!
+//! A value that is still crossing one proxy's link may mean that the link is bad, or that the value is
+//! too large for any proxy to send in time. So the leader first turns to another proxy, and waits
+//! longer with each ballot in which the same happens.
+
+use std::time::Duration;
 
 use super::Leader;
 use super::office::Motive;
 use super::term::{Given, Term};
 use crate::acceptor::FULL_DISK_DELAY;
 use crate::peers::DOWN;
-use crate::{Context, Note, Time, timeouts};
+use crate::strikes::Strikes;
+use crate::{Ballot, Context, Note, Time, timeouts};
 
-/// The wait for a value that is crossing a link is doubled at most this often.
-const MAX_TRANSIT_DOUBLINGS: u32 = 8;
+/// Enough for the waits to grow to their limits.
+const MAX_SLOW_BALLOTS: u32 = 9;
+
+/// Counts the recent ballots, of any leader, in which a value was slow to cross a proxy's link.
+#[derive(Default)]
+pub(super) struct SlowBallots {
+    latest: Ballot,
+    strikes: Strikes,
+}
+
+impl SlowBallots {
+    pub fn on_transit(&mut self, ballot: Ballot, cx: &Context) {
+        if ballot > self.latest {
+            (self.latest, self.strikes) = (ballot, self.strikes.and_another(MAX_SLOW_BALLOTS, cx));
+        }
+    }
+
+    /// How often a new ballot has not helped.
+    fn in_vain(&self, cx: &Context) -> u32 {
+        self.strikes.count(cx).saturating_sub(1)
+    }
+}
 
 impl Leader {
     pub(super) fn look_for_holes(&mut self, cx: &mut Context) {
         let Some((_, given)) = self.term.as_ref().and_then(Term::oldest) else { return };
-        let timeout = self.timeout(cx);
+        let (timeout, grace) = (self.timeout(cx), self.silence_grace(cx));
+        let is_silence_excused = !grace.is_zero() && !self.proxies.is_link_down(given.proxy);
         let deadline = match self.proxies.delay(given.proxy, cx) {
-            DOWN if !self.proxies.is_down(cx) => given.at,
-            DOWN => given.at + timeout * 2,
+            DOWN if !is_silence_excused && !self.proxies.is_down(cx) => given.at,
+            DOWN if !is_silence_excused => given.at + timeout * 2,
             // Another ballot would propose the same values, and its promises would use up room.
             _ if self.is_log_full(cx) && !self.term.as_ref().is_some_and(Term::is_open) => {
                 given.confirmed + timeout
             }
-            _ => (given.confirmed + timeout).min(self.stuck_at(given, cx)),
+            _ => (given.confirmed + timeout + grace).min(self.stuck_at(given, cx)),
         };
         if cx.due(deadline) && self.election.is_none() {
             cx.note(Note::SlotsOverdue);
-            if given.in_transit.is_some() {
-                self.transits_given_up =
-                    self.transits_given_up.and_another(MAX_TRANSIT_DOUBLINGS, cx);
-            }
             self.stand(Motive::Hole, cx);
         }
+    }
+
+    /// How much longer than usual a proxy may be silent. On some links pongs queue behind values.
+    pub(super) fn silence_grace(&self, cx: &Context) -> Duration {
+        let doublings = self.slow_ballots.in_vain(cx).checked_sub(1);
+        doublings.map_or(Duration::ZERO, |it| timeouts::silence_in_transit(cx).after(it))
+    }
+
+    /// Whether the log waits for a value that is crossing a link. No other leader would be quicker.
+    pub(super) fn awaits_transit(&self, cx: &Context) -> bool {
+        let oldest = self.term.as_ref().and_then(Term::oldest);
+        let last_seen = oldest.and_then(|(_, given)| given.in_transit);
+        last_seen.is_some_and(|at| cx.now.since(at) < self.timeout(cx) + self.silence_grace(cx))
     }
 
     /// When to give up on a slot that its proxy is still working on. Time in line behind earlier
@@ -47,11 +84,10 @@ impl Leader {
         if self.chosen.is_empty() && is_fit && !self.is_log_full(cx) {
             wait = wait.max(timeout * 20);
         }
-        let Some(last_seen) = given.in_transit else { return first_since + wait };
-        let crossed = match is_fit {
-            true => last_seen + wait,
-            // A proxy may look better only because it is idle, and its link be just as thin.
-            false => first_since + wait * (1 << self.transits_given_up.count(cx).saturating_sub(1)),
+        let crossed = match given.in_transit {
+            None => first_since + self.silence_grace(cx),
+            Some(last_seen) if is_fit => last_seen + wait,
+            Some(_) => first_since + wait * (1 << self.slow_ballots.in_vain(cx).saturating_sub(1)),
         };
         crossed.min(first_since + timeouts::longest_transit(cx)).max(first_since + wait)
     }

@@ -22,6 +22,7 @@ use std::time::Duration;
 
 use self::active_proxies::ActiveProxies;
 use self::change::{Change, Copied, Step};
+use self::holes::SlowBallots;
 use self::office::{Election, Motive};
 use self::reach::Reaches;
 pub(crate) use self::term::WINDOW_SLOTS;
@@ -31,7 +32,6 @@ use self::watch::{Delays, Watch};
 use crate::acceptor::FULL_DISK_DELAY;
 use crate::disk_history::DiskHistory;
 use crate::peers::{DOWN, Pool};
-use crate::strikes::Strikes;
 use crate::wire::frontend::Response;
 use crate::wire::message::{Message, Progress, ToLeader, ToProxy, ToReplica};
 use crate::wire::status::{LeaderStatus, Status};
@@ -45,8 +45,7 @@ pub(crate) struct Leader {
     ballot: Ballot,
     /// Ballots taken since the log last moved. Each makes the next one more patient.
     strikes: u32,
-    /// Slots given up while their values were crossing a link. From the second on, each doubles the wait.
-    transits_given_up: Strikes,
+    slow_ballots: SlowBallots,
     /// Since when only proxies that lag the others have asked for slots.
     passed_over_since: Option<Time>,
     /// How often the wait for a probe has been doubled, because answers came after it.
@@ -87,7 +86,7 @@ impl Leader {
             election: None,
             ballot: Ballot::default(),
             strikes: 0,
-            transits_given_up: Strikes::default(),
+            slow_ballots: SlowBallots::default(),
             passed_over_since: None,
             probe_doublings: 0,
             active_at: cx.now,
@@ -126,6 +125,9 @@ impl Leader {
             ToLeader::ProxyPong { sent, backlog, working_on, reach, is_in_transit } => {
                 self.proxies.on_pong(from, sent, backlog, cx);
                 self.reaches.on_pong(from, reach, &self.proxies, cx);
+                if let Some((ballot, _)) = working_on.filter(|_| is_in_transit) {
+                    self.slow_ballots.on_transit(ballot, cx);
+                }
                 if let Some(term) = &mut self.term {
                     term.on_pong(from, sent, working_on, is_in_transit, cx.now);
                 }

@@ -119,10 +119,10 @@ impl Leader {
     pub(super) fn on_ping(&mut self, standby: NodeId, delays: Delays, cx: &mut Context) {
         let own = self.delays(cx);
         self.watch.on_ping(standby, delays, own, cx);
-        if self.term.is_some() && self.watch.is_outdone_by(standby, cx) {
+        let may_hand_over = self.term.is_some() && !self.awaits_transit(cx);
+        if may_hand_over && self.watch.is_outdone_by(standby, cx) {
             self.invite(standby, cx);
-        } else if self.term.is_some() && self.change.is_none() && self.watch.is_calmer(standby, cx)
-        {
+        } else if may_hand_over && self.change.is_none() && self.watch.is_calmer(standby, cx) {
             cx.note(Note::HandoversForSpeed);
             self.watch.remember_as_leader(own, cx);
             self.invite(standby, cx);
@@ -153,7 +153,8 @@ impl Leader {
         let confirmed = oldest.filter(|(_, given)| given.confirmed > given.at);
         let active_at =
             confirmed.map_or(self.active_at, |(_, given)| given.confirmed.max(self.active_at));
-        cx.now.since(active_at) < self.timeout(cx) * 3 || self.has_paused_log()
+        cx.now.since(active_at) < self.timeout(cx) * 3 + self.silence_grace(cx)
+            || self.has_paused_log()
     }
 
     /// Whether the log stands still only because a change of membership waits for other nodes'

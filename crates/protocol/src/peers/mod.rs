@@ -239,6 +239,11 @@ impl Pool {
         }
     }
 
+    /// Whether a connection to `node` has failed since it last answered.
+    pub(crate) fn is_link_down(&self, node: NodeId) -> bool {
+        self.peers.iter().any(|peer| peer.id == node && peer.link_down)
+    }
+
     /// Keeps the pings frequent for a while.
     pub fn touch(&mut self, cx: &Context) {
         self.last_used = Some(cx.now);

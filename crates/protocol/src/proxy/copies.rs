@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::peers::{DOWN, Pool};
+use crate::peers::Pool;
 use crate::{Context, Mark, NodeId, Time, timeouts};
 
 pub(super) struct Copies {
@@ -70,12 +70,11 @@ impl Copies {
     }
 
     /// Whether a copy is still crossing a link that is slow, and has not broken.
-    pub fn are_in_transit(&self, acceptors: &Pool, cx: &mut Context) -> bool {
+    pub fn are_in_transit(&self, cx: &mut Context) -> bool {
         self.latest.iter().any(|(&acceptor, copy)| {
             !copy.has_broken
                 && cx.may_pile_up(acceptor, self.bytes)
-                && acceptors.delay(acceptor, cx) < DOWN
-                && matches!(copy.place, Place::OnLink(mark) if !cx.has_passed(acceptor, mark))
+                && matches!(copy.place, Place::OnLink(mark) if cx.is_held_up(acceptor, mark))
         })
     }
 }

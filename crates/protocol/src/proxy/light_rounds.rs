@@ -8,27 +8,28 @@ use crate::{Context, Time, timeouts};
 /// waits behind other proxies' rounds, and windows would then grow with the queue that they cause.
 #[derive(Default)]
 pub(super) struct LightRounds {
-    least: Option<Duration>,
-    /// The least since this time. It replaces the other once it covers a whole period.
-    recent: Option<(Time, Duration)>,
+    /// The least of the last period that had a light round, and of the one before if it adjoins.
+    least: Duration,
+    /// When that last period began, and its own least.
+    period: Option<(Time, Duration)>,
 }
 
 impl LightRounds {
     pub fn least(&self) -> Duration {
-        self.least.unwrap_or_default()
+        self.least
     }
 
     /// A round that is not light shows only that the least is no longer than it `took`.
     pub fn on_chosen(&mut self, took: Duration, is_light: bool, cx: &Context) {
         let took = took.min(timeouts::longest_light_round(cx));
-        self.least = Some(self.least.map_or(took, |least| least.min(took)));
-        if is_light {
-            self.recent.get_or_insert((cx.now, took));
+        let length = timeouts::light_round_period(cx);
+        let has_ended = |&(began, _): &(Time, _)| cx.now.since(began) >= length;
+        if is_light && self.period.as_ref().is_none_or(has_ended) {
+            let before = self.period.replace((cx.now, took));
+            let adjoining = before.filter(|&(began, _)| cx.now.since(began) < length * 2);
+            self.least = adjoining.map_or(took, |(_, least)| least);
         }
-        let Some((since, least)) = &mut self.recent else { return };
-        *least = took.min(*least);
-        if is_light && cx.now.since(*since) >= timeouts::light_round_memory(cx) {
-            (self.least, self.recent) = (Some(*least), Some((cx.now, took)));
-        }
+        self.least = self.least.min(took);
+        self.period.iter_mut().for_each(|(_, least)| *least = took.min(*least));
     }
 }

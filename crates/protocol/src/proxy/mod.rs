@@ -295,7 +295,8 @@ impl Proxy {
         cx.note(Note::SlotsChosen);
         self.light_rounds.on_chosen(took, is_light, cx);
         // A slot takes half the window, so a span of under two pauses could only shrink the window.
-        let span = (timeouts::window_span(cx) + self.service()).max(self.pace.pause() * 4);
+        // Nor could one of two syncs, since a slot that has waited for room just misses a sync.
+        let span = (timeouts::window_span(cx) + self.service(cx) * 2).max(self.pace.pause() * 4);
         // One long sync chooses many values at once, but did not get through them within the span.
         let bytes = vote.value.size_bytes() as f32 * span.div_duration_f32(took.max(span));
         self.chosen.add(bytes as usize, span, cx.now);
@@ -387,7 +388,7 @@ impl Proxy {
         // The proxy stands for the whole log, since whatever limits the log makes batches queue here.
         let in_voting = self.rounds.values().flat_map(|round| &round.submissions);
 
-        let queue = grant::queue(age(in_voting.chain(&self.queue), cx), self.service(), cx);
+        let queue = grant::queue(age(in_voting.chain(&self.queue), cx), self.service(cx), cx);
         let queue = Queue { is_uneven: true, ..queue };
         let usual = queue.service + queue.target * 2;
         let queueing = age(self.queue.iter(), cx).max(queue.age.saturating_sub(usual));
@@ -468,8 +469,10 @@ impl Proxy {
     /// no harm here, but once it has slots it holds up everyone, the leader may take it for a hole,
     /// and a change of ballot has to vote on it all again.
     fn window_bytes(&self, cx: &Context) -> usize {
-        let least = cx.settings.quantum_bytes();
-        self.chosen.bytes().clamp(least, least * MAX_WINDOW_QUANTA)
+        let quantum = cx.settings.quantum_bytes();
+        // The window grows once in a round, which on very slow disks would take minutes.
+        let spans = self.light_round(cx).div_duration_f32(timeouts::window_span(cx)) as usize;
+        self.chosen.bytes().max(quantum * spans).clamp(quantum, quantum * MAX_WINDOW_QUANTA)
     }
 
     fn has_room(&self, cx: &Context) -> bool {
@@ -484,8 +487,14 @@ impl Proxy {
 
     /// How long a batch is here when there is no queue. A disk takes longer when it is given more, so
     /// only light rounds count. A window that followed the others would grow without end.
-    fn service(&self) -> Duration {
-        self.columns.pool.round_trip() * 2 + self.light_rounds.least() * 2
+    fn service(&self, cx: &Context) -> Duration {
+        self.columns.pool.round_trip() * 2 + self.light_round(cx) * 2
+    }
+
+    /// Even a light round may queue on a link. So it counts as long only if the disks explain that.
+    fn light_round(&self, cx: &Context) -> Duration {
+        let disks = Some(self.columns.quickest(cx)).filter(|_| !self.columns.are_lagging(cx));
+        self.light_rounds.least().min(timeouts::window_span(cx) + disks.unwrap_or_default())
     }
 
     /// The first slot that is only waiting for acceptors that are there.
@@ -500,7 +509,7 @@ impl Proxy {
     /// Whether the value of `slot` is still crossing a slow link, to an acceptor or from one.
     fn is_in_transit(&self, slot: Slot, cx: &mut Context) -> bool {
         let acceptors = &self.columns.pool;
-        self.rounds.get(&slot).is_some_and(|round| round.is_in_transit(acceptors, cx))
+        self.rounds.get(&slot).is_some_and(|round| round.is_in_transit(cx))
             || self.recoveries.get(&slot).is_some_and(|it| it.is_in_transit(acceptors, cx))
     }
 
@@ -534,7 +543,7 @@ impl Proxy {
         // Every replica gets, and acknowledges, the slots of every active proxy.
         self.pace.spend_on_network(2 * self.activity.active_count(), cx);
         // On slow disks, the rounds that it may have would otherwise all begin at once.
-        self.pace.pause_for(self.light_rounds.least() * 2 / MAX_ROUNDS as u32, cx);
+        self.pace.pause_for(self.light_round(cx) * 2 / MAX_ROUNDS as u32, cx);
     }
 
     /// Asks batchers to go elsewhere.

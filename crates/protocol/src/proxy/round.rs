@@ -9,7 +9,6 @@ use super::Submission;
 use super::columns::{Columns, Path};
 use super::copies::Copies;
 
-use crate::peers::Pool;
 use crate::wire::message::{Message, Progress, ToAcceptor};
 use crate::wire::vote::Vote;
 use crate::{Ballot, Context, NodeId, Note, Time, timeouts};
@@ -86,8 +85,8 @@ impl Round {
     }
 
     /// Whether it is late because the value is still crossing a slow link.
-    pub fn is_in_transit(&self, acceptors: &Pool, cx: &mut Context) -> bool {
-        self.age(cx.now) > timeouts::voting_margin(cx) && self.copies.are_in_transit(acceptors, cx)
+    pub fn is_in_transit(&self, cx: &mut Context) -> bool {
+        self.age(cx.now) > timeouts::voting_margin(cx) && self.copies.are_in_transit(cx)
     }
 
     pub fn age(&self, now: Time) -> Duration {

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use gridlog_flow::Backoff;
+
 use crate::Context;
 
 /// How long a probe that has a quorum still waits for the other acceptors.
@@ -32,6 +34,11 @@ pub(crate) fn leader_step(strikes: u32, cx: &Context) -> Duration {
 /// The longest that the leader waits for a value which its proxy leader is still sending.
 pub(crate) fn longest_transit(cx: &Context) -> Duration {
     cx.settings.patience * 600
+}
+
+/// How much longer a proxy leader may be silent, once new ballots have not helped values to cross.
+pub(crate) fn silence_in_transit(cx: &Context) -> Backoff {
+    Backoff { first: cx.patience() * 5, longest: cx.patience() * 20 }
 }
 
 /// A proxy leader that lags the others gets slots after all, once it alone has asked for this long.

@@ -56,9 +56,10 @@ pub(crate) fn lag_penalty(cx: &Context) -> Duration {
     cx.patience() * 10
 }
 
-/// How long a node waits for a trial of a link after a late mark, or after a trial that failed.
+/// How long a node waits for a trial of a link after a late mark, or after a trial that failed. It
+/// grows with the cluster, or the trials of many nodes could keep one node's thin link full.
 pub(crate) fn link_trial_pause(cx: &Context) -> Duration {
-    cx.patience() * 10
+    cx.patience() * 10 * (1 + cx.membership.nodes.len() as u32 / 32)
 }
 
 /// How long it takes for one of a count of [strikes](crate::strikes) to be forgiven.

@@ -29,9 +29,9 @@ pub(crate) fn longest_light_round(cx: &Context) -> Duration {
     cx.settings.patience * 50
 }
 
-/// Rounds must all have been slower for this long before a proxy leader takes that for the usual time.
-pub(crate) fn light_round_memory(cx: &Context) -> Duration {
-    cx.settings.patience * 10
+/// A proxy leader remembers a quick round of voting for one or two of these periods.
+pub(crate) fn light_round_period(cx: &Context) -> Duration {
+    cx.settings.patience * 5
 }
 
 /// A round of voting that has lasted this long is tried again even if retries have used up their budget.
