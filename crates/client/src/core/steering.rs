@@ -269,7 +269,8 @@ impl Steering {
         if let Some(since) = demand.overdue_since {
             // Longer than a failover takes.
             let first = demand.resend_after.mul_f64(1.0 + 3.0 * self.jitter);
-            let limit = Backoff::unbounded(first).after(self.starvations);
+            let log_delay = pair.batcher.welcome.map(|it| it.log_delay).unwrap_or_default();
+            let limit = Backoff::unbounded(first).after(self.starvations) + log_delay * 3;
             let loyalty = if self.is_at_sidecar() { SIDECAR_LOYALTY } else { 1 };
             // While the batcher knows why results do not come, only a nearer one would do better.
             if alarm.due(since.max(self.adopted).max(pair.batcher.last_cut_off) + limit * loyalty) {

@@ -75,6 +75,8 @@ pub struct World {
     pub stuck: Option<(ClientId, Seq)>,
     /// How long a batcher takes to read each request from a connection.
     pub reading_us: u64,
+    /// What the batchers say that a write takes to be logged.
+    pub log_delay_ms: u64,
     pub now_ms: u64,
     pub attempts: Vec<Attempt>,
     pub outcomes: BTreeMap<Token, Result<Vec<u8>, Failure>>,
@@ -131,6 +133,7 @@ impl World {
             otherwise: Fate::Answered(1),
             stuck: None,
             reading_us: 0,
+            log_delay_ms: 0,
             now_ms: 0,
             attempts: Vec::new(),
             outcomes: BTreeMap::new(),
@@ -374,6 +377,7 @@ impl World {
             leave: self.health_of(node) == Health::Leaving,
             distance: distance(node),
             distance_with_unbatcher: distance(node).max(distance(unbatcher.unwrap_or(node))),
+            log_delay: Duration::from_millis(self.log_delay_ms),
         };
         self.respond(link, &Response::Welcome { tag, welcome }, 1 + self.unread_ms(link));
     }

@@ -270,6 +270,10 @@ impl Batcher {
         log.max(self.shards.distance(unbatcher, cx))
     }
 
+    pub fn log_delay(&self, cx: &Context) -> Duration {
+        self.writes.proxies.backlog(self.writes.proxies.best(cx).0)
+    }
+
     /// Whether its clients would be better off at another batcher.
     pub fn is_cut_off(&self, cx: &Context) -> bool {
         self.writes.proxies.is_down(cx) || self.shards.are_all_down(cx) || self.reads.is_cut_off(cx)

@@ -157,6 +157,7 @@ impl<R: ReplicaRole> Host<R> {
             leave: cut_off || self.draining_since.is_some(),
             distance: distance(None),
             distance_with_unbatcher: distance(unbatcher),
+            log_delay: self.batcher.as_ref().map(|it| it.log_delay(cx)).unwrap_or_default(),
         };
         cx.answer(conn, &Response::Welcome { tag, welcome });
     }

@@ -239,6 +239,9 @@ pub struct Welcome {
     pub distance: Duration,
     /// The same if the results go to the unbatcher that the client named.
     pub distance_with_unbatcher: Duration,
+    /// How long a batcher's quickest proxy leader says that a write takes to be logged. Results are
+    /// that late at any batcher, and a client that moved would only lose them.
+    pub log_delay: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -152,3 +152,21 @@ fn restarts_that_outrun_catching_up_stop_the_log_only_until_the_disks_are_back()
     assert_eq!(c.reply(write), Some(Reply::Result("y".into())));
     assert_eq!(c.writes("r1"), ["x", "y"]);
 }
+
+#[test]
+fn an_acceptor_whose_disk_has_stalled_holds_a_small_part_of_its_memory_in_votes() {
+    const WRITE_BYTES: usize = 250_000;
+    let mut c = Cluster::new(MAJORITY);
+    let before = c.node("a1").disk.votes.len();
+    c.node("a1").disk_stalled = true;
+    for _ in 0..200 {
+        c.commit(&"x".repeat(WRITE_BYTES));
+        c.forget_sent();
+    }
+    c.isolate("a1");
+    c.node("a1").disk_stalled = false;
+    c.run_ms(1);
+    let votes = c.node("a1").disk.votes.values().skip(before);
+    let held_bytes: usize = votes.map(|vote| vote.value.size_bytes()).sum();
+    assert!((WRITE_BYTES..32 << 20).contains(&held_bytes), "it held {held_bytes} bytes");
+}

@@ -1,5 +1,7 @@
 //! Disks whose syncs are slow, but take any amount at once.
 
+use std::time::Duration;
+
 use gridlog_protocol::Note;
 
 use crate::harness::{Cluster, MAJORITY, Reply, Shape};
@@ -38,6 +40,7 @@ fn syncs_of_seconds_on_every_acceptor_cost_no_writes_and_no_elections() {
         let mut c = Cluster::new(Shape { short_path, proxies_share_a_host: false, ..MAJORITY });
         assert_eq!(answered_percent(&mut c, 2500, 10, 36_000), 100);
         assert_eq!(c.count("l1", Note::ElectionsWon) + c.count("l2", Note::ElectionsWon), 1);
+        assert!(c.welcome("b1").log_delay > Duration::from_secs(1));
         ACCEPTORS.into_iter().for_each(|name| c.node(name).disk_stalled = false);
         c.run_ms(1000);
         let write = c.write("y");

@@ -174,3 +174,21 @@ fn only_one_repeat_is_in_flight_until_it_is_logged_or_its_proxy_or_epoch_has_gon
         assert_eq!(it.submitted_by(late), None);
     }
 }
+
+#[test]
+fn large_votes_are_not_repeated_while_a_copy_may_be_on_the_link_or_in_a_long_queue() {
+    let mut it = Fixture::new(1);
+    let large = Batch { broadcast: vec![0; 100_000].into(), ..Batch::default() };
+    it.submitter.repeat(vec![large], &it.links.proxies, &mut it.cx);
+    it.cx.effects.clear();
+    for _ in 0..50 {
+        let (now, backlog) = (it.cx.now, it.cx.now.since(Default::default()));
+        it.links.proxies.on_pong(NodeId(1), now, backlog, &mut it.cx);
+        WAIT(&mut it);
+        it.submitter.submit_late(Vec::new(), &it.links.proxies, &mut it.cx);
+    }
+    let is_submit = |effect: &Effect| {
+        matches!(effect, Effect::Send(_, Envelope { message: Message::Proxy(_), .. }))
+    };
+    assert!(!it.cx.effects.iter().any(is_submit) && it.submitter.unlogged.len() == 1);
+}
