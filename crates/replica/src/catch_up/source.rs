@@ -5,7 +5,7 @@
 //! waits for the disk or is on its way. Peers also report how far their disks reach, and the journal is kept from
 //! there in case one goes away.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use gridlog_protocol::timeouts::{STATE_TRANSFER_HOLD, backup_answer_transit};
@@ -20,10 +20,15 @@ use crate::role::JobContext;
 
 /// Questions beyond this many are dropped, and will be asked again.
 const MAX_UNANSWERED: usize = 64;
+/// The disk is given at most this many at a time that ask for data, which is one peer's window. Each
+/// answer may take over a megabyte, and waits in memory until the role has sent it.
+const MAX_READING: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct CatchUpSource {
-    unanswered: usize,
+    /// For each question that the disk has, whether it asks for data. The disk answers in order.
+    reading: VecDeque<bool>,
+    waiting: VecDeque<(NodeId, Ticket, Question)>,
     /// Operators' questions that the disk has not answered yet, each with where to send the answer
     /// and what it holds.
     orders: BTreeMap<Ticket, ((ConnId, Tag), Hold)>,
@@ -44,8 +49,21 @@ impl CatchUpSource {
         cx: &mut JobContext,
     ) {
         self.hold(hold_for(&question), cx);
-        if self.unanswered < MAX_UNANSWERED {
-            self.unanswered += 1;
+        if self.has_room() {
+            self.waiting.push_back((to, ticket, question));
+            self.read_next(cx);
+        }
+    }
+
+    fn has_room(&self) -> bool {
+        self.reading.len() + self.waiting.len() < MAX_UNANSWERED
+    }
+
+    fn read_next(&mut self, cx: &mut JobContext) {
+        while self.reading.iter().filter(|&&is_for_data| is_for_data).count() < MAX_READING
+            && let Some((to, ticket, question)) = self.waiting.pop_front()
+        {
+            self.reading.push_back(!matches!(question, Question::Hold { .. }));
             cx.assign(Job::Answer { to, ticket, question });
         }
     }
@@ -57,7 +75,7 @@ impl CatchUpSource {
         question: Option<Question>,
         cx: &mut JobContext,
     ) {
-        let Some(question) = question.filter(|_| self.unanswered < MAX_UNANSWERED) else {
+        let Some(question) = question.filter(|_| self.has_room()) else {
             return cx
                 .answer(from.0, &Response::ReplicaAnswer { tag: from.1, answer: Answer::Unable });
         };
@@ -67,7 +85,8 @@ impl CatchUpSource {
     }
 
     pub fn on_answered(&mut self, to: NodeId, ticket: Ticket, answer: Answer, cx: &mut JobContext) {
-        self.unanswered -= 1;
+        self.reading.pop_front();
+        self.read_next(cx);
         if matches!(answer, Answer::Files { .. }) {
             self.hold(Hold::Everything, cx);
         }

@@ -228,3 +228,26 @@ fn a_chunk_that_is_slow_to_build_is_used_though_another_source_has_been_asked_me
         assert_eq!(shard.count(slow, Note::MigrationChunksExported), 1);
     }
 }
+
+#[test]
+fn a_source_holds_only_a_few_answers_at_a_time_and_gives_all_in_order() {
+    let (mut shard, mut answered) = (with_journals(2), Vec::new());
+    (shard.nodes[0].disk_free_at, shard.nodes[0].sync_time) = (shard.now() + SECOND, SECOND);
+    for ticket in (0..60).map(Ticket) {
+        let question = ToReplica::Question { ticket, question: Question::After(Slot(0)) };
+        shard.network.push_back((NodeId(1), NodeId(0), Message::Replica(question)));
+    }
+    let end = shard.now() + 6 * SECOND;
+    while shard.now() < end {
+        shard.tick();
+        let before = answered.len();
+        for (.., message) in &shard.network {
+            if let Message::Replica(ToReplica::Answer { ticket, answer }) = message {
+                assert!(matches!(answer, Answer::Slots { .. }));
+                answered.push(ticket.0);
+            }
+        }
+        assert!(answered.len() - before <= 16, "{} were read at once", answered.len() - before);
+    }
+    assert_eq!(answered, Vec::from_iter(0..60));
+}

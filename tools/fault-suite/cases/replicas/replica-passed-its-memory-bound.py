@@ -1,8 +1,8 @@
 """No replica of a full shard may be resident in more memory than docs/operating.md states.
 
 The test `a_full_shard_refuses_to_grow_stays_within_its_memory_and_grows_again_after_deletes` once
-saw 409 MiB against 384, on a machine that was short of processor time. The cause is not known, and
-no way to bring it about has been found, so this case nearly always passes. It takes the same steps
+saw 409 MiB against 384, on a machine that was short of processor time. The case
+`stalled-peer-passes-its-memory-bound` aims at the cause. This one takes the test's own steps
 on a single core: many writers fill the shard while one replica is down, that replica catches up, and
 all are restarted. It has no control.
 """
