@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use gridlog_client::admin::Survey;
-use gridlog_cluster::balance::Census;
+use gridlog_cluster::balance::{Census, Overflow};
 use gridlog_protocol::wire::status::ReplicaStatus;
 use gridlog_protocol::{Membership, PartitionId, ShardId, ShardMap};
 use indicatif::HumanBytes;
@@ -33,11 +33,15 @@ impl Operator {
             let is_fresh =
                 |&node| serial(&survey, node).is_none_or(|now| Some(now) != serial(&first, node));
             if survey.nodes.keys().all(is_fresh) {
-                let census = census_of(&survey);
+                let census = self.census_for_plan(&survey);
                 return Ok((survey, census));
             }
             ensure!(Instant::now() < deadline, "the replicas did not weigh their volumes in time");
         }
+    }
+
+    pub fn census_for_plan(&self, survey: &Survey) -> Census {
+        Census { has_room_for_copies: self.is_forced(), ..census_of(survey) }
     }
 
     /// A survey whose sizes are recent enough to [`check`] the move of one partition by.
@@ -119,8 +123,9 @@ impl Operator {
 pub fn census_of(survey: &Survey) -> Census {
     let mut census = Census::default();
     for shard in survey.membership.shards() {
-        let serving = replicas(survey, shard).filter(|it| it.serving);
-        census.add(shard, &serving.map(|it| &it.weights).collect::<Vec<_>>());
+        let serving = || replicas(survey, shard).filter(|it| it.serving);
+        census.add(shard, &serving().map(|it| &it.weights).collect::<Vec<_>>());
+        census.limits.extend(serving().map(|it| (shard, it.state_limit_bytes)).min());
     }
     census
 }
@@ -133,36 +138,30 @@ pub fn replicas(survey: &Survey, shard: ShardId) -> impl Iterator<Item = &Replic
 
 /// Refuses a plan that could not finish, or that would leave a shard with no room to grow.
 pub fn check(survey: &Survey, census: &Census, steps: &[ShardMap]) -> anyhow::Result<()> {
-    let Membership { placement, .. } = &*survey.membership;
-    let now = &placement.map;
-    for (previous, step) in std::iter::once(now).chain(steps).zip(steps) {
+    let now = &survey.membership.placement.map;
+    for step in steps {
         for shard in now.shards().chain(step.shards()).collect::<BTreeSet<_>>() {
-            if now.held_by(shard) == step.held_by(shard) {
-                continue;
-            }
-            let serving = replicas(survey, shard).filter(|it| it.serving);
-            let Some(limit) = serving.map(|it| it.state_limit_bytes).min() else {
-                bail!("no replica of shard {shard} is serving; `gridlog status` says why");
-            };
-            let [before, after] = [now, step].map(|map| census.weight_of(shard, map, now).bytes);
             ensure!(
-                after <= before || after < limit,
-                "shard {shard} would hold {}, and has room for {}; add a shard first",
-                HumanBytes(after),
-                HumanBytes(limit)
-            );
-            // Either end holds a copy of what it is moving. The limit leaves some room for that.
-            let peak = before.max(after) + census.largest_move(shard, previous, step);
-            ensure!(
-                peak < limit.saturating_add(limit / 4),
-                "shard {shard} would need {} during the move, and its limit is {}; \
-                 move smaller volumes off it first",
-                HumanBytes(peak),
-                HumanBytes(limit)
+                now.held_by(shard) == step.held_by(shard)
+                    || replicas(survey, shard).any(|it| it.serving),
+                "no replica of shard {shard} is serving; `gridlog status` says why"
             );
         }
     }
-    Ok(())
+    match census.check(now, steps) {
+        Ok(()) => Ok(()),
+        Err(Overflow::Afterwards { shard, bytes, limit }) => bail!(
+            "shard {shard} would hold {}, and has room for {}; add a shard first",
+            HumanBytes(bytes),
+            HumanBytes(limit)
+        ),
+        Err(Overflow::InTransit { shard, bytes, limit }) => bail!(
+            "shard {shard} would need {} during the move, and its limit is {}; move smaller \
+             volumes off it first, or add --force if its machines have that much memory",
+            HumanBytes(bytes),
+            HumanBytes(limit)
+        ),
+    }
 }
 
 /// The present map, provided that nothing is moving.

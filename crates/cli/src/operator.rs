@@ -37,7 +37,7 @@ pub struct Patience {
 #[derive(clap::Args)]
 pub struct Force {
     /// Allow a change that leaves a shard with one copy, a node that the cluster cannot lose, or a
-    /// role with no running node
+    /// role with no running node, and a move whose copy takes a shard far past its memory limit
     #[arg(long, global = true)]
     force: bool,
 }
@@ -64,6 +64,10 @@ impl Operator {
 
     pub fn with_force(self, Force { force }: Force) -> Operator {
         Operator { may_weaken: force, ..self }
+    }
+
+    pub fn is_forced(&self) -> bool {
+        self.may_weaken
     }
 
     /// For a wait that starts now.

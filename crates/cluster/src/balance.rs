@@ -20,6 +20,19 @@ const MIN_OPS: u64 = 1000;
 pub struct Census {
     pub heavy: BTreeMap<PartitionId, Weight>,
     pub rest: BTreeMap<ShardId, Weight>,
+    /// The memory limits that plans must respect. A shard that is not here has none.
+    pub limits: BTreeMap<ShardId, u64>,
+    /// The operator says that the machines have memory for the copy of any partition that moves.
+    pub has_room_for_copies: bool,
+}
+
+/// Why a shard has too little memory for a plan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Overflow {
+    /// It would be left with no room to grow.
+    Afterwards { shard: ShardId, bytes: u64, limit: u64 },
+    /// It has no room for the copy that it makes of a partition while that moves.
+    InTransit { shard: ShardId, bytes: u64, limit: u64 },
 }
 
 impl Census {
@@ -50,8 +63,34 @@ impl Census {
         heavy.map(|(_, &weight)| weight).chain(rest).sum()
     }
 
+    /// Whether every shard has the memory for the `steps` that lead from `now`.
+    pub fn check(&self, now: &ShardMap, steps: &[ShardMap]) -> Result<(), Overflow> {
+        for (previous, step) in std::iter::once(now).chain(steps).zip(steps) {
+            for (&shard, &limit) in &self.limits {
+                let [first, before, after] =
+                    [now, previous, step].map(|map| self.weight_of(shard, map, now).bytes);
+                if after > first && after >= limit {
+                    return Err(Overflow::Afterwards { shard, bytes: after, limit });
+                }
+                let (held, moving) = (before.max(after), self.largest_move(shard, previous, step));
+                if !self.can_copy(shard, held, moving) {
+                    return Err(Overflow::InTransit { shard, bytes: held + moving, limit });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Either end of a move holds a copy of the partition, and may pass its limit by a quarter for
+    /// that. A shard that is over its limit has that quarter too, or nothing could ever leave it.
+    fn can_copy(&self, shard: ShardId, held: u64, moving: u64) -> bool {
+        let has_room =
+            |&limit: &u64| moving.saturating_sub(limit / 4) <= limit.saturating_sub(held);
+        self.has_room_for_copies || self.limits.get(&shard).is_none_or(has_room)
+    }
+
     /// The size of the largest partition that enters or leaves `shard` between two maps.
-    pub fn largest_move(&self, shard: ShardId, from: &ShardMap, to: &ShardMap) -> u64 {
+    fn largest_move(&self, shard: ShardId, from: &ShardMap, to: &ShardMap) -> u64 {
         let moves = |id| (from.shard_of(id) == shard) != (to.shard_of(id) == shard);
         let moving = self.heavy.iter().filter(|&(&partition, _)| moves(partition));
         moving.map(|(_, weight)| weight.bytes).max().unwrap_or(0)
@@ -61,7 +100,8 @@ impl Census {
 /// The maps that lead from `now` to one that uses exactly `shards`, and uses them evenly.
 ///
 /// Each moves about `step_bytes`, or one partition. With `even_out` off, only what is on other
-/// shards is moved.
+/// shards is moved. Evening out adds nothing to a shard that is over its limit, and leaves in place
+/// a partition that either end has no memory to copy.
 pub fn plan(
     now: &ShardMap,
     census: &Census,
@@ -115,6 +155,8 @@ struct Planner<'a> {
     loads: BTreeMap<ShardId, Shares>,
     /// What goes with each turn of the spread.
     turns: Vec<Weight>,
+    /// What each shard held when the census was taken.
+    held_bytes: BTreeMap<ShardId, u64>,
     steps: Vec<ShardMap>,
     step_bytes: u64,
     unstepped_bytes: u64,
@@ -140,6 +182,10 @@ impl<'a> Planner<'a> {
             turns: map.spread.iter().map(turn).collect(),
             map,
             loads: BTreeMap::new(),
+            held_bytes: shards
+                .iter()
+                .map(|&it| (it, census.weight_of(it, now, now).bytes))
+                .collect(),
             steps: Vec::new(),
             step_bytes,
             unstepped_bytes: 0,
@@ -200,8 +246,18 @@ impl<'a> Planner<'a> {
                 (dot(shares, gap), partition, shard)
             })
         });
-        let (gain, partition, shard) = moves.max_by(|a, b| a.0.total_cmp(&b.0))?;
-        (gain > 0.0).then_some((partition, shard))
+        let moves =
+            moves.filter(|&(gain, partition, to)| gain > 0.0 && self.can_move(partition, to));
+        moves.max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, partition, shard)| (partition, shard))
+    }
+
+    /// One move that would be refused must not keep the rest of a plan from being carried out.
+    fn can_move(&self, partition: PartitionId, to: ShardId) -> bool {
+        let (from, bytes) = (self.map.shard_of(partition), self.weight(partition).bytes);
+        let filled = (self.loads[&to][0] * self.total.bytes as f64) as u64 + bytes;
+        self.census.limits.get(&to).is_none_or(|&limit| self.held_bytes[&to] < limit)
+            && self.census.can_copy(to, filled, bytes)
+            && self.census.can_copy(from, self.held_bytes[&from], bytes)
     }
 
     fn put(&mut self, partition: PartitionId, shard: ShardId) {

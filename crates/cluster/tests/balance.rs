@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use gridlog_cluster::balance::{Census, plan};
+use gridlog_cluster::balance::{Census, Overflow, gather, plan};
 use gridlog_protocol::wire::status::Weight;
 use gridlog_protocol::{PartitionId, Placement, ShardId, ShardMap};
 
@@ -62,4 +62,48 @@ fn a_drain_empties_its_shard_and_moves_nothing_else() {
         assert!(now.held_by(shard).without(&last.held_by(shard)).is_empty());
         assert!((88_000..95_000).contains(&census.weight_of(shard, last, &now).bytes));
     }
+}
+
+/// Partitions of these sizes on shard 0, and an empty shard 1. Each has a limit of 1,000 bytes.
+fn beside_an_empty_shard(sizes: &[u64]) -> (ShardMap, Census) {
+    let mut census = census((1..).zip(sizes).map(|(partition, &bytes)| (partition, bytes, 0)));
+    census.limits = [(ShardId(0), 1000), (ShardId(1), 1000)].into();
+    (Placement::even(1).map, census)
+}
+
+#[test]
+fn a_shard_that_is_far_over_its_limit_can_be_relieved() {
+    let (now, census) = beside_an_empty_shard(&[150; 10]);
+    let one_volume = gather(&now, &census, &[PartitionId(1)].into(), ShardId(1), u64::MAX);
+    assert_eq!(census.check(&now, &one_volume), Ok(()));
+    for step_bytes in [1, u64::MAX] {
+        let steps = plan(&now, &census, &shards(&[0, 1]), true, step_bytes);
+        assert_eq!(census.check(&now, &steps), Ok(()));
+        assert_eq!(census.weight_of(ShardId(0), steps.last().unwrap(), &now).bytes, 750);
+    }
+}
+
+#[test]
+fn a_partition_that_is_too_large_to_copy_stays_unless_forced_and_holds_back_no_other() {
+    let (now, mut census) = beside_an_empty_shard(&[600, 500, 100, 100]);
+    let large = gather(&now, &census, &[PartitionId(1)].into(), ShardId(1), u64::MAX);
+    let (shard, limit) = (ShardId(0), 1000);
+    assert_eq!(census.check(&now, &large), Err(Overflow::InTransit { shard, bytes: 1900, limit }));
+
+    let steps = plan(&now, &census, &shards(&[0, 1]), true, u64::MAX);
+    assert_eq!(census.check(&now, &steps), Ok(()));
+    assert_eq!(census.weight_of(shard, &steps[0], &now).bytes, 1100);
+    assert!(steps[0].spread.contains(&ShardId(1)), "the planner can send pieces there");
+
+    census.has_room_for_copies = true;
+    assert_eq!(census.check(&now, &large), Ok(()));
+}
+
+#[test]
+fn not_even_a_forced_plan_may_fill_a_shard() {
+    let (now, mut census) = beside_an_empty_shard(&[600, 500]);
+    census.has_room_for_copies = true;
+    let steps = plan(&now, &census, &shards(&[1]), false, u64::MAX);
+    let full = Overflow::Afterwards { shard: ShardId(1), bytes: 1100, limit: 1000 };
+    assert_eq!(census.check(&now, &steps), Err(full));
 }

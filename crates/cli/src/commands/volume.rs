@@ -13,7 +13,7 @@ use indicatif::HumanBytes;
 use super::shard::STEP_BYTES;
 use crate::common::{ConfigPath, block_on, say};
 use crate::mover::{self, at_rest, census_of, existing, replicas};
-use crate::operator::{Operator, Patience};
+use crate::operator::{Force, Operator, Patience};
 use crate::{escape, table};
 
 const READS_AT_ONCE: usize = 64;
@@ -27,6 +27,8 @@ pub struct Args {
     order: Order,
     #[command(flatten)]
     patience: Patience,
+    #[command(flatten)]
+    force: Force,
 }
 
 #[derive(clap::Subcommand)]
@@ -47,7 +49,7 @@ enum Order {
 
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     config.cluster_of(stock::METADATA)?;
-    let operator = Operator::new(config, args.patience)?;
+    let operator = Operator::new(config, args.patience)?.with_force(args.force);
     block_on(async {
         let client = operator.cluster.client();
         let volumes = volumes(&client.clone().into()).await?;
@@ -184,7 +186,7 @@ async fn gather(
     if !sharers.is_empty() {
         eprintln!("moving with it, in the same partition: {}", table::some_of(&sharers));
     }
-    let census = census_of(&survey);
+    let census = operator.census_for_plan(&survey);
     let steps = balance::gather(now, &census, &elsewhere, shard, STEP_BYTES);
     mover::check(&survey, &census, &steps)?;
     for (from, to) in std::iter::once(now).chain(&steps).zip(&steps) {
