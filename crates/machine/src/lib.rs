@@ -25,4 +25,4 @@ pub use state_machine::{
 pub use transaction::{
     Actions, MAX_LATER_VOTES, MAX_VOTE_BYTES, Message, Tally, Transaction, Vote, Voting,
 };
-pub use without_log::transact_without_log;
+pub use without_log::{transact_with_growth, transact_without_log};

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use crate::{
-    Actions, MAX_LATER_VOTES, Moment, PartitionId, StateMachine, Tally, Transaction, Vote, Voting,
+    Actions, Growth, MAX_LATER_VOTES, Moment, PartitionId, StateMachine, Tally, Transaction, Vote,
+    Voting,
 };
 
 /// Takes a transaction from its votes to its commit, all at the moment `at`. Partitions that are
@@ -16,12 +17,24 @@ pub fn transact_without_log<S: StateMachine>(
     participants: &[PartitionId],
     command: &[u8],
 ) -> Option<Vec<u8>> {
+    transact_with_growth(partitions, at, participants, command, |_| at.growth)
+}
+
+/// The same, where each participant votes with the `growth` of its own shard.
+pub fn transact_with_growth<S: StateMachine>(
+    partitions: &mut BTreeMap<PartitionId, S>,
+    at: Moment,
+    participants: &[PartitionId],
+    command: &[u8],
+    growth: impl Fn(PartitionId) -> Growth,
+) -> Option<Vec<u8>> {
     let start = Transaction::begin(at.position, command, participants);
     let (mut votes, actions) = (Vec::new(), &mut Actions::default());
     let (mut voter, mut asked) = (participants[0], 0);
     while votes.len() < participants.len() + MAX_LATER_VOTES {
         let so_far = if votes.len() < participants.len() { &[] } else { &votes[..] };
         let machine = partitions.entry(voter).or_insert_with(|| S::new(voter));
+        let at = Moment { growth: growth(voter), ..at };
         asked += 1;
         match machine.vote(at, &Transaction { votes: so_far, ..start }, actions) {
             Voting::Cast(bytes) => {

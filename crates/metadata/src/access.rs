@@ -37,8 +37,9 @@ pub fn stays_within(volumes: &BTreeSet<String>, route: &Route, request: &[u8]) -
         let Ok(path) = str::from_utf8(filter) else { return false };
         return Path::parse(path).is_ok() && granted(path) && asks_only_about(path, scope, route);
     }
-    let Ok((op, _)) = decode_command(request) else { return false };
+    let Ok((op, options)) = decode_command(request) else { return false };
     let is_allowed = match op {
+        _ if options.makes_room => false,
         Op::Rename { to, .. } => granted(to),
         // The client library needs these. Where data goes is up to operators and the planner.
         Op::Split { .. } | Op::Routes { .. } | Op::Holders { .. } | Op::ListPart { .. } => true,

@@ -121,11 +121,12 @@ impl Boundaries {
         let mut plans = Vec::new();
         for (Division { volume, table, intervals, .. }, source, piece_bytes) in divisions {
             let shards = shards.place_new(source, intervals.len(), piece_bytes);
-            let partitions = unused_partitions(env, &view.placement, &table, &shards).await?;
-            let directories = intervals.iter().flat_map(Interval::boundary_directories);
-            let ahead = directories.map(String::from).collect();
+            let partitions = unused_partitions(env, &view.placement, &table, &shards).await;
             let moves = intervals.into_iter().zip(partitions);
-            let moves = moves.map(|(interval, to)| Move { interval, from: None, to }).collect();
+            let moves = moves.map(|(interval, to)| Ok(Move { interval, from: None, to: to? }));
+            let moves = moves.collect::<Result<Vec<_>, Error>>()?;
+            let directories = moves.iter().flat_map(|it| it.interval.boundary_directories());
+            let ahead = directories.map(String::from).collect();
             plans.push(Boundaries { volume, moves, ahead });
         }
         Ok(plans)

@@ -74,6 +74,17 @@ impl Profile {
         Some(Interval { start, ..Interval::below(directory) })
     }
 
+    /// A piece that ends where `directory` does and has nearly `most` of the weight, with its share.
+    pub fn tail_within(&self, directory: &str, most: f64) -> Option<(Interval, f64)> {
+        let share_after = |gap: usize| 1.0 - self.before[gap] / self.total();
+        let too_early = (1..self.paths.len()).take_while(|&gap| share_after(gap) > most).count();
+        let weight = self.total() * most;
+        let tolerance = weight * TOLERANCE;
+        let gap = self.best_gap(too_early, self.total() - weight + tolerance, tolerance)?;
+        let start = self.cut_at(gap).into();
+        Some((Interval { start, ..Interval::below(directory) }, share_after(gap)))
+    }
+
     fn total(&self) -> f64 {
         self.before[self.paths.len()]
     }

@@ -36,4 +36,4 @@ pub use self::limits::Limits;
 pub use self::live::Live;
 pub use self::manual::{holders, split_at};
 pub use self::requests::Error;
-pub use self::run::run;
+pub use self::run::{run, run_within};

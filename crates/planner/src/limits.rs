@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use gridlog_metadata::api::MAX_SPLIT_DIRECTORIES;
+use gridlog_metadata::api::{
+    MAX_RANGES_PER_DIRECTORY, MAX_REHOMED_DIRECTORIES, MAX_SPLIT_DIRECTORIES,
+};
 
 /// The planner splits no directory that has more names than this in its path. Only a rename does.
 pub const MAX_CUT_DEPTH: usize = 128;
@@ -13,7 +15,7 @@ pub const MAX_CUT_DEPTH: usize = 128;
 pub struct Limits {
     /// How often the planner looks at the cluster.
     pub round: Duration,
-    /// How long a volume is left alone after a job on it has failed.
+    /// How long a volume gets no job for the same reason, after one has failed.
     pub rest_after_failure: Duration,
 
     /// A partition is split once it is larger than this.
@@ -24,9 +26,9 @@ pub struct Limits {
     pub least_piece: f32,
     /// The most pieces that one partition is cut into at a time.
     pub most_pieces: usize,
-    /// The most partitions that one volume is spread over.
+    /// Once a volume is spread over this many partitions, further pieces go to those.
     pub most_holders: usize,
-    /// The planner leaves the rest of a routing table to renames.
+    /// No cut is made for load once a routing table has this many rows. The rest is left to renames.
     pub most_split_directories: u32,
 
     /// Two parts are merged only if together they have less than this share of `partition_bytes`,
@@ -34,6 +36,11 @@ pub struct Limits {
     pub merged_share: f32,
     /// A split directory is gathered in one partition if that moves no more than this.
     pub gathered_bytes: u64,
+    /// If more split directories than this would stay, larger ones are gathered too. It leaves a
+    /// directory few enough to be renamed to another volume.
+    pub kept_directories: usize,
+    /// A directory with more ranges than this loses those that are nearly empty.
+    pub kept_ranges: usize,
     /// How long a split directory is left alone once it has appeared, so that the rename or the
     /// move that split it can finish.
     pub settle: Duration,
@@ -62,6 +69,8 @@ impl Limits {
         most_split_directories: MAX_SPLIT_DIRECTORIES / 4 * 3,
         merged_share: 0.5,
         gathered_bytes: 16 << 20,
+        kept_directories: MAX_REHOMED_DIRECTORIES as usize / 2,
+        kept_ranges: MAX_RANGES_PER_DIRECTORY / 2,
         settle: Duration::from_secs(5),
         keep_own_boundary: MINUTE.saturating_mul(5),
         keep_other_boundary: MINUTE.saturating_mul(60),
@@ -81,6 +90,7 @@ impl Limits {
         most_holders: 6,
         merged_share: f32::INFINITY,
         gathered_bytes: u64::MAX,
+        kept_ranges: 6,
         settle: Duration::from_millis(200),
         keep_own_boundary: Duration::from_millis(300),
         keep_other_boundary: Duration::from_millis(500),

@@ -7,7 +7,7 @@ use gridlog_metadata::Path;
 use gridlog_metadata::api::{self, Answer, Kind, Op};
 use gridlog_protocol::PartitionId;
 
-use crate::decide::{Purpose, Shards};
+use crate::decide::Shards;
 use crate::interval::{Interval, join, volume_path};
 use crate::moves::{Move, Mover, Shared, unused_partitions};
 use crate::requests::{self, Error};
@@ -40,10 +40,9 @@ pub async fn split_at(
     }
 
     let view = View::of(&env.statistics().await.ok_or(Error::NoDestination)?);
-    let (source, mut shards) = (view.placement.shard_of(table.owner_of(&start)), Shards::of(&view));
-    shards.avoid(source);
-    let shard = shards.place(source, 1, 0, 0.0, Purpose::Room);
-    let to = unused_partitions(env, &view.placement, &table, &shard).await?[0];
+    let source = view.placement.shard_of(table.owner_of(&start));
+    let shard = Shards::of(&view).beside(source).ok_or(Error::NoDestination)?;
+    let to = unused_partitions(env, &view.placement, &table, &[shard]).await[0]?;
     let end = next.map(|range| join(directory, &range.start));
     let interval = Interval { directory: directory.into(), start, end };
     Mover::new(env, Limits::USUAL, volume, &Shared::default())

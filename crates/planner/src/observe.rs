@@ -9,12 +9,12 @@ use gridlog_metadata::api::{Holding, Sizes};
 use gridlog_protocol::PartitionId;
 
 use crate::cuts::Point;
-use crate::interval::{Interval, Names, ancestors, join, volume_path};
+use crate::interval::{Interval, Names, ancestors, join, split_last, tree_order, volume_path};
 use crate::limits::MAX_CUT_DEPTH;
 use crate::requests::{self, Error};
 use crate::table::Span;
 use crate::view::{Part, Request, View, Volume};
-use crate::{Limits, Observer};
+use crate::{Limits, Observer, decide};
 
 const READS_AT_ONCE: usize = 16;
 /// About how many points describe the contents of a partition.
@@ -32,7 +32,7 @@ pub async fn add_volumes(
     let most_bytes = view.partition_bytes(limits);
     let large = view.sizes.iter().filter(|&(_, &bytes)| bytes > most_bytes).map(|(&id, _)| id);
     let busy = view.loads.iter().filter(|&(_, &load)| load > limits.busy).map(|(&id, _)| id);
-    let notable: BTreeSet<_> = large.chain(busy).collect();
+    let notable: BTreeSet<_> = large.chain(busy).chain(decide::on_full_shards(view)).collect();
     let mut holdings = read_holdings(env, view, notable.union(&view.homes).copied()).await;
 
     let all = holdings.iter().flat_map(|(id, (all, _))| all.iter().map(move |it| (id, it)));
@@ -91,9 +91,37 @@ pub async fn add_contents(env: &impl Reader, view: &mut View, partitions: Vec<Pa
             spans.push(Span { directory: path.clone(), names: Names::ALL, owner: table.home });
         }
         spans.retain(|span| span.owner == id);
-        measure(env, spans, (parts[&id].entries / POINTS).max(1)).await.ok()
+        let stride = (parts[&id].entries / POINTS).max(1);
+        let mut points = take_small(&mut spans, &parts[&id], stride);
+        points.append(&mut measure(env, spans, stride).await.ok()?);
+        Some(points)
     });
     view.contents = measured.await;
+}
+
+/// Takes out the spans of the split directories that have few entries of their own, and makes points
+/// of them. A table can have tens of thousands, and to ask about each would hold up the round.
+fn take_small(spans: &mut Vec<Span>, part: &Part, stride: u64) -> Vec<Point> {
+    let bytes_per_entry = (part.bytes / part.entries.max(1)).max(1);
+    let entries = |bytes: &u64| (bytes / bytes_per_entry) as i64;
+    let mut own = BTreeMap::<&str, i64>::new();
+    for (directory, bytes) in &part.bytes_below {
+        *own.entry(directory).or_default() += entries(bytes);
+        *own.entry(split_last(directory).0).or_default() -= entries(bytes);
+    }
+    let is_small = |it: &mut Span| own.get(&*it.directory).is_some_and(|&it| it < stride as i64);
+    let mut small: Vec<_> = spans.extract_if(.., is_small).collect();
+    small.dedup_by(|later, first| later.directory == first.directory);
+    small.sort_by(|left, right| tree_order(&left.directory, &right.directory));
+    let mut points = Vec::<Point>::new();
+    for Span { directory, names, .. } in small.iter().filter(|it| own[&*it.directory] > 0) {
+        let weight = own[&**directory] as f64;
+        match points.last_mut().filter(|last| last.weight < stride as f64) {
+            Some(last) => last.weight += weight,
+            None => points.push(Point { path: join(directory, &names.start), weight }),
+        }
+    }
+    points
 }
 
 /// Points that each stand for about `stride` entries.

@@ -11,6 +11,7 @@ use gridlog_protocol::wire::planner::{
     FailingVolume, HotDirectory, Place, PlannerCounts, PlannerStatus, SpreadVolume,
 };
 
+use crate::decide::{Job, Reason};
 use crate::interval::split_last;
 use crate::requests::Error;
 use crate::view::{View, Volume};
@@ -32,8 +33,8 @@ pub struct Reporter {
     status: PlannerStatus,
     /// A volume is not read while it has a job, so its last summary is kept.
     volumes: BTreeMap<String, SpreadVolume>,
-    /// The volumes whose latest move failed, and when it did.
-    failing: BTreeMap<String, (Instant, FailingVolume)>,
+    /// The volumes whose latest move for some reason failed, and when it did.
+    failing: BTreeMap<(String, Reason), (Instant, FailingVolume)>,
     last_sampled: Option<Instant>,
     /// The partitions that are being sampled in this round, if any are.
     sampled: Option<BTreeSet<PartitionId>>,
@@ -52,18 +53,19 @@ impl Reporter {
         self.sampled.insert(wanted.collect()).clone()
     }
 
-    pub fn on_job_ended(&mut self, volume: &str, outcome: Result<(), Error>, now: Instant) {
-        let earlier = self.failing.remove(volume).map_or(0, |(_, it)| it.failures);
+    pub fn on_job_ended(&mut self, job: &Job, outcome: Result<(), Error>, now: Instant) {
+        let key = (job.volume.clone(), job.reason);
+        let earlier = self.failing.remove(&key).map_or(0, |(_, it)| it.failures);
         if let Err(error) = outcome {
-            let (path, failures, error) = (volume.to_owned(), earlier + 1, error.to_string());
-            self.failing.insert(path.clone(), (now, FailingVolume { path, failures, error }));
+            let (path, failures, error) = (job.volume.clone(), earlier + 1, error.to_string());
+            self.failing.insert(key, (now, FailingVolume { path, failures, error }));
         }
     }
 
     pub fn status(
         &mut self,
         view: &View,
-        moving: &BTreeSet<String>,
+        moving: &BTreeMap<String, Reason>,
         is_paused: bool,
         counts: PlannerCounts,
         now: Instant,
@@ -74,7 +76,7 @@ impl Reporter {
         self.volumes
             .extend(view.volumes.iter().map(|(path, it)| (path.clone(), summary(view, path, it))));
         self.volumes.retain(|path, volume| {
-            volume.is_moving = moving.contains(path);
+            volume.is_moving = moving.contains_key(path);
             let is_split =
                 view.volumes.contains_key(path) || view.homes.contains(&partition_of(path));
             volume.is_moving || is_split && volume.split_directories > 0
@@ -97,10 +99,18 @@ impl Reporter {
         &self.status
     }
 
-    fn still_failing(&mut self, moving: &BTreeSet<String>, now: Instant) -> Vec<FailingVolume> {
-        self.failing.retain(|path, (at, _)| moving.contains(path) || now - *at < FAILURE_LIFETIME);
+    fn still_failing(
+        &mut self,
+        moving: &BTreeMap<String, Reason>,
+        now: Instant,
+    ) -> Vec<FailingVolume> {
+        self.failing.retain(|(path, reason), (at, _)| {
+            moving.get(path) == Some(reason) || now - *at < FAILURE_LIFETIME
+        });
         let mut failing: Vec<_> = self.failing.values().map(|(_, it)| it.clone()).collect();
         failing.sort_by_key(|it| Reverse(it.failures));
+        let mut listed = BTreeSet::new();
+        failing.retain(|it| listed.insert(it.path.clone()));
         failing.truncate(MAX_LISTED_VOLUMES);
         failing
     }

@@ -1,7 +1,9 @@
 //! The namespace's operations on layout, each sent once to the partitions that the caller names.
 
 use gridlog_client::{Failure, Reader};
-use gridlog_metadata::api::{self, Answer, Holding, Op, Redirect, Reply, Sizes, decode_reply};
+use gridlog_metadata::api::{
+    self, Answer, Holding, Op, Options, Redirect, Reply, Sizes, decode_reply,
+};
 use gridlog_protocol::{PartitionId, Route, codec};
 
 use crate::Writer;
@@ -28,11 +30,18 @@ pub async fn read(env: &impl Reader, partition: PartitionId, op: Op<'_>) -> Resu
     answer_in(&env.read(partition, &codec::encode(&op)).await?)
 }
 
-/// Runs a transaction of the volume's home partition and `others`.
-pub async fn write(env: &impl Writer, others: &[PartitionId], op: Op<'_>) -> Result<(), Error> {
+/// Runs a transaction of the volume's home partition and `others`. See [`Options::makes_room`].
+pub async fn write(
+    env: &impl Writer,
+    others: &[PartitionId],
+    op: Op<'_>,
+    makes_room: bool,
+) -> Result<(), Error> {
     let home = api::partition_of(op.path());
     let route = Route::many(std::iter::once(home).chain(others.iter().copied()));
-    answer_in(&env.write(route, &codec::encode(&op)).await?).map(drop)
+    let mut command = codec::encode(&op);
+    Options { makes_room, ..Options::default() }.append_to(&mut command);
+    answer_in(&env.write(route, &command).await?).map(drop)
 }
 
 fn answer_in(result: &[u8]) -> Result<Answer, Error> {

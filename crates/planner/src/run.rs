@@ -1,29 +1,33 @@
 //! The planner's loop. It is one future that spawns nothing, so any executor can run it.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::pin::pin;
+use std::rc::Rc;
 
 use futures_util::StreamExt;
 use futures_util::future::{Either, select};
 use futures_util::stream::FuturesUnordered;
 use gridlog_protocol::wire::planner::PlannerCounts;
-use gridlog_protocol::{AutoSplit, Placement};
+use gridlog_protocol::{AutoSplit, Placement, ShardId};
 
-use crate::decide::{self, Destination, Facts, History, Job, Reason};
-use crate::moves::{Move, Mover, Shared, unused_partitions};
+use crate::decide::{self, Destination, Facts, Flow, History, Job, Reason, Shards};
+use crate::moves::{Move, Mover, Progress, Shared, unused_partitions};
 use crate::report::Reporter;
 use crate::requests::Error;
 use crate::view::{View, Volume};
 use crate::{Limits, Observer, Writer, observe};
 
-/// How many volumes may have a job at a time.
-const MAX_JOBS: usize = 16;
-
 /// Plans for ever, within the limits that the cluster's `auto-split` setting selects. It may be
 /// dropped at any time.
 pub async fn run(env: &impl Observer) {
-    let shared = Shared::default();
-    let (mut planner, mut running) = (Planner::default(), FuturesUnordered::new());
+    run_within(env, Limits::USUAL).await
+}
+
+/// The same with other limits in place of the usual ones, so that a test can reach them quickly.
+pub async fn run_within(env: &impl Observer, usual: Limits) {
+    let (shared, mut running) = (Shared::default(), FuturesUnordered::new());
+    let (mode, history, reporter, moving) = Default::default();
+    let mut planner = Planner { usual, mode, history, reporter, moving };
     loop {
         let (round, ended) = alongside(&mut running, planner.round(env, &shared)).await;
         ended.into_iter().for_each(|ended| planner.on_ended(env, ended, &shared));
@@ -54,13 +58,21 @@ async fn alongside<T>(
     }
 }
 
-#[derive(Default)]
 struct Planner {
+    usual: Limits,
     mode: Option<AutoSplit>,
     history: History,
     reporter: Reporter,
     /// The volumes that have a job.
-    moving: BTreeSet<String>,
+    moving: BTreeMap<String, Running>,
+}
+
+/// A job that is under way, as far as other decisions must allow for it.
+struct Running {
+    reason: Reason,
+    flows: Vec<Flow>,
+    bytes_per_entry: f64,
+    progress: Rc<Progress>,
 }
 
 enum Round {
@@ -73,8 +85,10 @@ struct Order {
     job: Job,
     volume: Volume,
     placement: Placement,
+    full_shards: Vec<ShardId>,
     limits: Limits,
     can_wait: bool,
+    progress: Rc<Progress>,
 }
 
 struct Ended {
@@ -86,7 +100,7 @@ struct Ended {
 
 impl Planner {
     fn limits(&self) -> Limits {
-        if self.mode == Some(AutoSplit::Stress) { Limits::TINY } else { Limits::USUAL }
+        if self.mode == Some(AutoSplit::Stress) { Limits::TINY } else { self.usual }
     }
 
     async fn round(&mut self, env: &impl Observer, shared: &Shared) -> Round {
@@ -96,91 +110,117 @@ impl Planner {
         self.mode = Some(statistics.membership.settings.auto_split());
         let (limits, mut view) = (self.limits(), View::of(&statistics));
         let is_paused = self.mode == Some(AutoSplit::Paused);
+        let mut shards = Shards::of(&view);
+        self.moving.values().for_each(|running| running.expect_the_rest(&mut shards));
 
-        let is_skipped = |path: &str| self.moving.contains(path) || self.history.is_resting(path);
-        observe::add_volumes(env, &mut view, &limits, is_skipped).await;
-        let large = if is_paused { Vec::new() } else { decide::too_large(&view, &limits) };
+        observe::add_volumes(env, &mut view, &limits, |path| self.moving.contains_key(path)).await;
+        let facts = Facts { view: &view, history: &self.history, limits: &limits, now: env.now() };
+        let to_cut = if is_paused { Vec::new() } else { decide::to_cut(facts, &shards) };
         let mut sampled = self.reporter.wanted_samples(&view, env.now());
         let busy = decide::too_busy(&view, &limits).into_iter();
-        sampled.extend(busy.filter(|&id| view.largest_in(id).is_some()).chain(large.clone()));
+        sampled.extend(busy.filter(|&id| view.largest_in(id).is_some()).chain(to_cut.clone()));
         observe::add_requests(env, &mut view, sampled.into_iter().collect()).await;
-        observe::add_contents(env, &mut view, large).await;
+        observe::add_contents(env, &mut view, to_cut).await;
 
         let now = env.now();
         self.history.observe(&view, &limits, now);
         let facts = Facts { view: &view, history: &self.history, limits: &limits, now };
-        let jobs = if is_paused { Vec::new() } else { decide::jobs(facts, self.moving.is_empty()) };
-        let orders = self.start(jobs, &view);
-        env.report(self.reporter.status(&view, &self.moving, is_paused, shared.counts.get(), now));
-        self.history.keep_requests(&mut view);
+        let running = self.moving.values().map(|it| it.reason).collect();
+        let jobs = if is_paused { Vec::new() } else { decide::jobs(facts, shards, running) };
+        let orders = jobs.into_iter().map(|job| self.start(job, &view)).collect();
+        let moving = self.moving.iter().map(|(path, it)| (path.clone(), it.reason)).collect();
+        env.report(self.reporter.status(&view, &moving, is_paused, shared.counts.get(), now));
+        self.history.keep_requests(&mut view, &limits);
         if is_paused { Round::Paused } else { Round::Planned(orders) }
     }
 
-    fn start(&mut self, mut jobs: Vec<Job>, view: &View) -> Vec<Order> {
-        jobs.sort_by_key(|job| job.reason == Reason::SmallAndCold);
-        jobs.truncate(MAX_JOBS.saturating_sub(self.moving.len()));
-        self.moving.extend(jobs.iter().map(|job| job.volume.clone()));
+    fn start(&mut self, job: Job, view: &View) -> Order {
+        let (volume, placement) = (view.volumes[&job.volume].clone(), view.placement.clone());
+        let (reason, flows, progress) = (job.reason, job.flows.clone(), Rc::<Progress>::default());
+        if !reason.is_tidying() && self.mode != Some(AutoSplit::Stress) {
+            let pieces = job.pieces.len();
+            tracing::info!(volume = ?job.volume, ?reason, pieces, "moving parts of a volume");
+        }
+        let bytes: u64 = volume.parts.values().map(|part| part.bytes).sum();
+        let bytes_per_entry = bytes as f64 / volume.entries().max(1) as f64;
+        let running = Running { reason, flows, bytes_per_entry, progress: progress.clone() };
+        self.moving.insert(job.volume.clone(), running);
         let has_room = view.shards.values().all(|shard| shard.fill() <= decide::MOST_FILL);
-        let order = |job: Job| {
-            if job.reason != Reason::SmallAndCold && self.mode != Some(AutoSplit::Stress) {
-                let (volume, reason, pieces) = (&job.volume, job.reason, job.pieces.len());
-                tracing::info!(?volume, ?reason, pieces, "moving parts of a volume");
-            }
-            let (volume, placement) = (view.volumes[&job.volume].clone(), view.placement.clone());
-            let can_wait = job.reason != Reason::Busy && has_room;
-            Order { job, volume, placement, limits: self.limits(), can_wait }
-        };
-        jobs.into_iter().map(order).collect()
+        let can_wait = reason != Reason::Busy && has_room;
+        let full_shards =
+            view.shards.iter().filter(|(_, it)| it.is_full).map(|(&id, _)| id).collect();
+        Order { job, volume, placement, full_shards, limits: self.limits(), can_wait, progress }
     }
 
     fn on_ended(&mut self, env: &impl Observer, ended: Ended, shared: &Shared) {
         let (Ended { job, moved, outcome }, limits, now) = (ended, self.limits(), env.now());
         self.moving.remove(&job.volume);
         self.history.on_job_ended(&job, moved, &limits, now);
-        self.reporter.on_job_ended(&job.volume, outcome, now);
+        self.reporter.on_job_ended(&job, outcome, now);
         if let Err(error) = outcome {
             tracing::debug!(volume = ?job.volume, "a move was left unfinished: {error}");
             shared
                 .counts
                 .update(|it| PlannerCounts { unfinished_moves: it.unfinished_moves + 1, ..it });
-            self.history.rest(&job.volume, now + limits.rest_after_failure);
+            self.history.on_job_failed(&job, &limits, now);
+        }
+    }
+}
+
+impl Running {
+    /// Counts what is still to move, so that no other job takes its room or does its work.
+    fn expect_the_rest(&self, shards: &mut Shards) {
+        let all: u64 = self.flows.iter().map(|flow| flow.bytes).sum();
+        let moved = self.progress.moved_entries.get() as f64 * self.bytes_per_entry;
+        let left = (1.0 - moved / all.max(1) as f64).max(0.0);
+        for &flow in &self.flows {
+            let (bytes, load) = ((flow.bytes as f64 * left) as u64, flow.load * left as f32);
+            shards.shift(Flow { bytes, load, ..flow });
         }
     }
 }
 
 impl Order {
     async fn carry_out(self, env: &impl Writer, shared: &Shared) -> Ended {
-        let mut mover = Mover::new(env, self.limits, &self.job.volume, shared);
-        mover.can_wait = self.can_wait;
+        let (job, mut mover) = (&self.job, Mover::new(env, self.limits, &self.job.volume, shared));
+        (mover.can_wait, mover.progress) = (self.can_wait, self.progress.clone());
+        mover.placement = job.reason.is_tidying().then_some(&self.placement);
         let outcome = async {
-            let made = mover.make(&self.moves(env).await?).await;
-            if !self.job.merges.is_empty() {
-                mover.merge_below(&self.job.merges).await?;
+            if job.reason == Reason::ManyRanges {
+                let may_take = |to, from| {
+                    let [to, from] = [to, from].map(|it| self.placement.shard_of(it));
+                    to == from || !self.full_shards.contains(&to)
+                };
+                return mover.join_small_ranges(&job.merges, may_take).await;
             }
-            made
+            let moves = self.moves(env).await;
+            let made = mover.make(&Vec::from_iter(moves.iter().flatten().cloned())).await;
+            if !job.merges.is_empty() {
+                mover.merge_below(&job.merges).await?;
+            }
+            moves.into_iter().find_map(Result::err).map_or(made, Err)
         };
-        let (outcome, parts) = (outcome.await, self.volume.parts.values());
-        let entries = parts.map(|part| part.entries).sum::<u64>().max(1);
-        let moved = mover.moved_entries.get() as f32 / entries as f32;
+        let outcome = outcome.await;
+        let moved = self.progress.moved_entries.get() as f32 / self.volume.entries().max(1) as f32;
         Ended { job: self.job, moved, outcome }
     }
 
-    /// The job's pieces, each with a partition to go to.
-    async fn moves(&self, env: &impl Writer) -> Result<Vec<Move>, Error> {
+    /// The job's pieces, each with a partition to go to if one can be found.
+    async fn moves(&self, env: &impl Writer) -> Vec<Result<Move, Error>> {
         let shards = self.job.pieces.iter().filter_map(|piece| match piece.to {
             Destination::UnusedOn(shard) => Some(shard),
             Destination::Partition(_) => None,
         });
         let shards: Vec<_> = shards.collect();
-        let unused = unused_partitions(env, &self.placement, &self.volume.table, &shards).await?;
+        let unused = unused_partitions(env, &self.placement, &self.volume.table, &shards).await;
         let mut unused = unused.into_iter();
         let moves = self.job.pieces.iter().map(|piece| {
             let to = match piece.to {
                 Destination::Partition(to) => to,
-                Destination::UnusedOn(_) => unused.next().expect("one was found for each"),
+                Destination::UnusedOn(_) => unused.next().expect("there is one for each")?,
             };
-            Move { interval: piece.interval.clone(), from: piece.from, to }
+            Ok(Move { interval: piece.interval.clone(), from: piece.from, to })
         });
-        Ok(moves.collect())
+        moves.collect()
     }
 }

@@ -27,11 +27,12 @@ pub struct View {
     pub sizes: BTreeMap<PartitionId, u64>,
     /// The home partitions of the volumes that are split.
     pub homes: BTreeSet<PartitionId>,
-    /// The volumes that are split, or are in a partition that is too large or too busy.
+    /// The volumes that are split, or are in a partition that is too large or too busy, or on a
+    /// shard that is too full.
     pub volumes: BTreeMap<String, Volume>,
     /// The latest requests of the busy partitions.
     pub requests: BTreeMap<PartitionId, Vec<Request>>,
-    /// Where the entries lie in the partitions that are too large.
+    /// Where the entries lie in the partitions that are to be cut for room.
     pub contents: BTreeMap<PartitionId, Vec<Point>>,
 }
 
@@ -44,6 +45,10 @@ pub struct Shard {
     pub load: f32,
     pub state_bytes: u64,
     pub limit_bytes: u64,
+    /// Some of its volumes are stopped.
+    pub is_full: bool,
+    /// Whether it has unused partitions. One that only has volumes pinned to it has none.
+    pub is_open: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -97,7 +102,18 @@ impl View {
         let Some(&(replica, first)) = replicas.first() else { return };
         let (serial, count) = (first.loads.serial, replicas.len() as f32);
         let (lanes, limit_bytes) = (u32::MAX, u64::MAX);
-        let mut shard = Shard { replica, serial, lanes, load: 0.0, state_bytes: 0, limit_bytes };
+        let is_full = replicas.iter().any(|(_, replica)| replica.is_shard_full);
+        let is_open = self.placement.maps().all(|map| map.spread.contains(&id));
+        let mut shard = Shard {
+            replica,
+            serial,
+            lanes,
+            load: 0.0,
+            state_bytes: 0,
+            limit_bytes,
+            is_full,
+            is_open,
+        };
         for (_, ReplicaStatus { loads, weights, state_bytes, state_limit_bytes, .. }) in replicas {
             shard.lanes = shard.lanes.min(loads.lanes);
             shard.load += loads.total.sum() / count;
@@ -150,10 +166,34 @@ impl View {
     }
 }
 
+impl Volume {
+    pub fn entries(&self) -> u64 {
+        self.parts.values().map(|part| part.entries).sum()
+    }
+}
+
 impl Shard {
     /// The share of its memory limit that it has used.
     pub fn fill(&self) -> f32 {
         self.state_bytes as f32 / self.limit_bytes.max(1) as f32
+    }
+
+    /// How many more bytes it can take before it is filled to `share`.
+    pub fn bytes_below(&self, share: f32) -> u64 {
+        ((self.limit_bytes as f64 * f64::from(share)) as u64).saturating_sub(self.state_bytes)
+    }
+
+    /// The shard as it would be with this much more, or less.
+    pub fn with(&self, bytes: u64, load: f32) -> Shard {
+        Shard { state_bytes: self.state_bytes + bytes, load: self.load + load, ..*self }
+    }
+
+    pub fn without(&self, bytes: u64, load: f32) -> Shard {
+        Shard {
+            state_bytes: self.state_bytes.saturating_sub(bytes),
+            load: self.load - load,
+            ..*self
+        }
     }
 
     pub fn load_per_lane(&self) -> f32 {

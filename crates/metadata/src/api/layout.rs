@@ -7,8 +7,11 @@
 use gridlog_machine::PartitionId;
 use serde::{Deserialize, Serialize};
 
-/// The most split directories in one volume.
+/// The most split directories that renames and tenants give one volume.
 pub const MAX_SPLIT_DIRECTORIES: u32 = 32_768;
+/// How many more a split that [makes room](super::Options::makes_room) may add. Entries cannot be moved
+/// without splits, so a full table could otherwise be neither merged nor spread.
+pub const RESERVED_SPLIT_DIRECTORIES: u32 = MAX_SPLIT_DIRECTORIES / 4;
 /// The most names in the path of a split directory, which is the most that any legal path has. A
 /// rename can take what is below a directory deeper than that.
 pub const MAX_SPLIT_DEPTH: usize = super::MAX_PATH_BYTES / 2;

@@ -117,7 +117,7 @@ pub enum Op<'a> {
     },
     /// Makes a directory, whose parent is split already, a split directory with one range. No data
     /// moves, and a repeat is harmless. It is refused once the volume has `most_split_directories`,
-    /// or [`MAX_SPLIT_DIRECTORIES`].
+    /// or [`MAX_SPLIT_DIRECTORIES`] unless it [makes room](Options::makes_room).
     Split { path: &'a str, most_split_directories: u32 },
     /// Moves the names `start..end` of a split directory, which must lie in one range, to the
     /// partition `to`. All that is below them moves too, but of a split child only its entry.

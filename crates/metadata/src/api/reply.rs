@@ -18,6 +18,12 @@ pub struct Options {
     /// number sent this. See [`Reply::Unfinished`]. It is encoded after the other fields, if at all.
     #[serde(skip)]
     pub call: Option<CallId>,
+    /// On a split or a transfer that makes room, and so must go on where a tenant's writes stop. The
+    /// split may use the [reserve](super::RESERVED_SPLIT_DIRECTORIES) of the routing table, and needs
+    /// no free memory. The transfer needs none if its source has none either, so the sender must
+    /// know that both are on one shard. It is encoded after the other fields, if it is set.
+    #[serde(skip)]
+    pub makes_room: bool,
 }
 
 /// Tells one call of a numbered import from its repeats. Each call draws one at random.
@@ -26,7 +32,12 @@ pub struct CallId(pub u64);
 
 impl Default for Options {
     fn default() -> Self {
-        Options { is_anchored: false, most_carried_bytes: MAX_CARRIED_BYTES, call: None }
+        Options {
+            is_anchored: false,
+            most_carried_bytes: MAX_CARRIED_BYTES,
+            call: None,
+            makes_room: false,
+        }
     }
 }
 
@@ -36,6 +47,9 @@ impl Options {
         if *self != Options::default() {
             codec::append(self, command);
             self.call.iter().for_each(|call| codec::append(call, command));
+            if self.makes_room {
+                codec::append(&true, command);
+            }
         }
     }
 }
@@ -47,12 +61,15 @@ pub fn decode_command(mut command: &[u8]) -> Result<(Op<'_>, Options), Malformed
     if command.is_empty() {
         return Ok((op, Options::default()));
     }
-    if !matches!(op, Op::Import { .. }) {
-        return Ok((op, codec::decode(command)?));
+    let mut options: Options = codec::take(&mut command)?;
+    match op {
+        Op::Import { .. } if !command.is_empty() => options.call = Some(codec::decode(command)?),
+        Op::Split { .. } | Op::Transfer { .. } if !command.is_empty() => {
+            options.makes_room = codec::decode(command)?;
+        }
+        _ => codec::decode::<()>(command)?,
     }
-    let options = codec::take(&mut command)?;
-    let call = if command.is_empty() { None } else { Some(codec::decode(command)?) };
-    Ok((op, Options { call, ..options }))
+    Ok((op, options))
 }
 
 /// A partition's result for a command or a query. The first two variants are encoded as an

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use gridlog_protocol::PartitionId;
 
-use super::{Job, Reason};
+use super::{Destination, Job, Reason, too_busy};
 use crate::Limits;
 use crate::interval::{ancestors, name_in};
 use crate::view::{Request, View};
@@ -16,14 +16,21 @@ use crate::view::{Request, View};
 const MOVE_ALLOWANCE: f32 = 2.0;
 /// A peak below this is forgotten.
 const NEGLIGIBLE_LOAD: f32 = 1e-4;
+/// Long enough to try a hundred other moves before one that has failed.
+const FAILURE_MEMORY: Duration = Duration::from_secs(600);
+
+pub type Suspicion = [Option<Instant>; 3];
 
 #[derive(Default)]
 pub struct History {
     last_round: Option<Instant>,
     /// Each partition's highest recent load, which fades over `keep_own_boundary`.
     peaks: BTreeMap<PartitionId, f32>,
-    /// The samples of the partitions that were busy in the last round, with their serial numbers.
+    /// The samples of the partitions that have stayed busy since they were taken, with their serial numbers.
     requests: BTreeMap<PartitionId, (u64, Vec<Request>)>,
+    /// When each move last failed, and when any move to or from each end did.
+    failures: BTreeMap<(PartitionId, Destination), Instant>,
+    failed_ends: BTreeMap<Destination, Instant>,
     volumes: BTreeMap<String, VolumeHistory>,
 }
 
@@ -31,9 +38,13 @@ pub struct History {
 struct VolumeHistory {
     /// Until when each range's start is kept, by directory. The empty name stands for the split.
     kept_until: BTreeMap<String, BTreeMap<String, Instant>>,
+    /// When a job last tried to merge each directory that is still split.
+    last_merges: BTreeMap<String, Instant>,
     /// The share of the volume that has been moved for load, less what time has forgiven.
     moved: f32,
-    rests_until: Option<Instant>,
+    /// When its last job for each reason ended, and until when it gets no other for that reason.
+    turns: BTreeMap<Reason, Instant>,
+    rests_until: BTreeMap<Reason, Instant>,
 }
 
 impl History {
@@ -46,9 +57,13 @@ impl History {
             self.peaks.entry(partition).and_modify(|peak| *peak = peak.max(load)).or_insert(load);
         }
         self.peaks.retain(|_, peak| *peak > NEGLIGIBLE_LOAD);
+        self.failures.retain(|_, at| now - *at < FAILURE_MEMORY);
+        self.failed_ends.retain(|_, at| now - *at < FAILURE_MEMORY);
 
         for (path, volume) in &view.volumes {
-            let known = &mut self.volumes.entry(path.clone()).or_default().kept_until;
+            let VolumeHistory { kept_until: known, last_merges, .. } =
+                self.volumes.entry(path.clone()).or_default();
+            last_merges.retain(|directory, _| volume.table.directories.contains_key(directory));
             known.retain(|directory, _| volume.table.directories.contains_key(directory));
             for (directory, ranges) in &volume.table.directories {
                 let old = known.remove(directory).unwrap_or_default();
@@ -63,20 +78,23 @@ impl History {
         let forgiven = elapsed.div_duration_f32(limits.move_allowance_period);
         self.volumes.retain(|path, volume| {
             volume.moved = (volume.moved - forgiven).max(0.0);
-            volume.rests_until.take_if(|until| *until <= now);
+            volume.rests_until.retain(|_, until| now < *until);
             let may_be_split = view.homes.contains(&gridlog_metadata::api::partition_of(path));
             may_be_split
                 || view.volumes.contains_key(path)
                 || volume.moved > 0.0
-                || volume.rests_until.is_some()
+                || !volume.rests_until.is_empty()
         });
     }
 
-    /// Keeps a view's samples, once decisions have been made from it.
-    pub fn keep_requests(&mut self, view: &mut View) {
+    /// Keeps a view's samples, once decisions have been made from it. A volume is not sampled while
+    /// it has a job, so its earlier samples stay, or frequent merges would keep it from being cut.
+    pub fn keep_requests(&mut self, view: &mut View, limits: &Limits) {
+        let busy = too_busy(view, limits);
+        self.requests.retain(|id, _| busy.contains(id));
         let requests = std::mem::take(&mut view.requests).into_iter();
         let numbered = |(id, requests)| Some((id, (view.shard_of(id)?.1.serial, requests)));
-        self.requests = requests.filter_map(numbered).collect();
+        self.requests.extend(requests.filter_map(numbered));
     }
 
     /// `moved` is the share of the volume's entries that the job moved.
@@ -91,6 +109,17 @@ impl History {
                 });
             }
         }
+        volume.turns.insert(job.reason, now);
+        match job.reason {
+            Reason::SpareDirectories => {
+                volume.last_merges.extend(job.merges.iter().map(|it| (it.clone(), now)));
+            }
+            // The view does not show whether another look would find more.
+            Reason::ManyRanges => {
+                volume.rests_until.insert(job.reason, now + limits.keep_own_boundary);
+            }
+            _ => {}
+        }
         if matches!(job.reason, Reason::Busy | Reason::UnevenShards) {
             volume.moved += moved;
         }
@@ -102,12 +131,36 @@ impl History {
         }
     }
 
-    pub fn rest(&mut self, volume: &str, until: Instant) {
-        self.volumes.entry(volume.into()).or_default().rests_until = Some(until);
+    /// Only what has failed is put off. The volume's other needs are seen to meanwhile.
+    pub fn on_job_failed(&mut self, job: &Job, limits: &Limits, now: Instant) {
+        if job.reason != Reason::SpareDirectories {
+            let volume = self.volumes.entry(job.volume.clone()).or_default();
+            volume.rests_until.insert(job.reason, now + limits.rest_after_failure);
+            for (from, to) in job.pieces.iter().filter_map(|piece| Some((piece.from?, piece.to))) {
+                self.failures.insert((from, to), now);
+                self.failed_ends.extend([(Destination::Partition(from), now), (to, now)]);
+            }
+        }
     }
 
-    pub fn is_resting(&self, volume: &str) -> bool {
-        self.volumes.get(volume).is_some_and(|it| it.rests_until.is_some())
+    pub fn is_resting(&self, volume: &str, reason: Reason) -> bool {
+        self.volumes.get(volume).is_some_and(|it| it.rests_until.contains_key(&reason))
+    }
+
+    /// When a move last failed, and then when one from its source did, and one to its destination.
+    /// Choices are ordered by this first. So each is tried before any is tried again, and those that
+    /// share no end with a failure are tried soonest.
+    pub fn suspicion(&self, from: PartitionId, to: Destination) -> Suspicion {
+        let source = self.last_failure(Destination::Partition(from));
+        [self.failures.get(&(from, to)).copied(), source, self.last_failure(to)]
+    }
+
+    pub fn last_failure(&self, end: Destination) -> Option<Instant> {
+        self.failed_ends.get(&end).copied()
+    }
+
+    pub fn last_turn(&self, volume: &str, reason: Reason) -> Option<Instant> {
+        self.volumes.get(volume)?.turns.get(&reason).copied()
     }
 
     pub fn may_move_for_load(&self, volume: &str) -> bool {
@@ -127,5 +180,9 @@ impl History {
     pub fn is_ripe(&self, volume: &str, directory: &str, start: &str, now: Instant) -> bool {
         let until = || self.volumes.get(volume)?.kept_until.get(directory)?.get(start);
         until().is_some_and(|&until| until <= now)
+    }
+
+    pub fn last_merge(&self, volume: &str, directory: &str) -> Option<Instant> {
+        self.volumes.get(volume)?.last_merges.get(directory).copied()
     }
 }

@@ -1,11 +1,15 @@
 //! The planner's decisions, as pure functions of a [`View`] and of the [`History`] before it.
 //!
 //! - [`split`] cuts partitions that are too large or too busy.
-//! - [`shards`] chooses the shards for new pieces, and moves pieces off a shard that has too much.
+//! - [`even`] moves pieces off a shard that has too much.
 //! - [`merge`] undoes splits that are no longer of use.
+//! - [`shards`] says where a piece can go, and counts what is on its way.
 //!
-//! A volume has at most one job at a time.
+//! A volume has at most one job at a time. Nothing waits for anything else to succeed or to cease:
+//! the volume and reason that have waited longest come first, and a move that has failed is tried
+//! again only after its alternatives. Only the relief of a shard that is nearly full takes no turns.
 
+mod even;
 mod history;
 mod merge;
 mod shards;
@@ -13,32 +17,68 @@ mod split;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::time::Instant;
 
 use gridlog_protocol::{PartitionId, ShardId};
 
+pub use self::even::on_full_shards;
 pub use self::history::History;
-pub use self::shards::{MOST_FILL, Purpose, Shards};
-pub use self::split::{too_busy, too_large};
+pub use self::shards::{Flow, MOST_FILL, Shards};
+pub use self::split::too_busy;
 use crate::Limits;
 use crate::interval::Interval;
-use crate::view::View;
+use crate::view::{View, Volume};
+
+/// How many volumes may have a job that tidies, and how many may have another kind.
+const MAX_JOBS: usize = 16;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Job {
     pub volume: String,
     pub reason: Reason,
     pub pieces: Vec<Piece>,
-    /// Once the pieces have moved, the split directories at and below these are merged.
+    /// What the pieces take from shard to shard, by estimate.
+    pub flows: Vec<Flow>,
+    /// Once the pieces have moved, the split directories at and below these are merged. For
+    /// [`Reason::ManyRanges`], only the small ranges of these are.
     pub merges: Vec<String>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Reason {
-    Large,
+    FullShard,
     Busy,
+    Large,
     UnevenShards,
+    SpareDirectories,
     SmallAndCold,
+    ManyRanges,
+}
+
+impl Reason {
+    pub fn is_tidying(self) -> bool {
+        matches!(self, Reason::SpareDirectories | Reason::SmallAndCold | Reason::ManyRanges)
+    }
+}
+
+impl Job {
+    fn new(volume: &str, reason: Reason) -> Job {
+        let (pieces, flows, merges) = Default::default();
+        Job { volume: volume.into(), reason, pieces, flows, merges }
+    }
+
+    /// A job that moves what the source of `flow` has of one interval.
+    fn single(
+        volume: &str,
+        reason: Reason,
+        interval: Interval,
+        to: Destination,
+        flow: Flow,
+    ) -> Job {
+        let pieces = vec![Piece { interval, from: Some(flow.source), to }];
+        Job { pieces, flows: vec![flow], ..Job::new(volume, reason) }
+    }
 }
 
 /// An interval that is to move, or the part of it that `from` owns.
@@ -49,7 +89,7 @@ pub struct Piece {
     pub to: Destination,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Destination {
     Partition(PartitionId),
     UnusedOn(ShardId),
@@ -64,21 +104,69 @@ pub struct Facts<'a> {
     pub now: Instant,
 }
 
-/// `is_quiet` says that no job is under way, so that the shards' totals can be trusted.
-pub fn jobs(facts: Facts<'_>, is_quiet: bool) -> Vec<Job> {
-    let mut shards = Shards::of(facts.view);
-    let mut jobs = Vec::new();
-    for (path, volume) in &facts.view.volumes {
-        let job = split::for_load(facts, path, volume, &mut shards)
-            .or_else(|| split::for_size(facts, path, volume, &mut shards))
-            .or_else(|| merge::directories(facts, path, volume))
-            .or_else(|| merge::parts(facts, path, volume));
-        jobs.extend(job);
+/// The partitions whose contents a decision may need.
+pub fn to_cut(facts: Facts<'_>, shards: &Shards) -> Vec<PartitionId> {
+    let all = split::too_large(facts, shards).chain(even::to_cut(facts, shards));
+    BTreeSet::from_iter(all).into_iter().collect()
+}
+
+/// The jobs to start. `running` has the reason of each that is under way, and `shards` allows for them.
+pub fn jobs(facts: Facts<'_>, shards: Shards, running: Vec<Reason>) -> Vec<Job> {
+    let mut plan = Plan { facts, shards, running, jobs: Vec::new() };
+    for relief in even::reliefs(facts, &plan.shards) {
+        plan.consider(relief.volume, Reason::FullShard, |shards| relief.job(facts, shards));
     }
-    if is_quiet && jobs.iter().all(|job| job.reason == Reason::SmallAndCold) {
-        let job = shards::even_out(facts);
-        jobs.retain(|other| job.as_ref().is_none_or(|job| job.volume != other.volume));
-        jobs.extend(job);
+    use Reason::*;
+    let reasons = [Busy, Large, UnevenShards, SpareDirectories, SmallAndCold, ManyRanges];
+    let volumes = |reason| facts.view.volumes.iter().map(move |(path, it)| (reason, path, it));
+    let mut turns = Vec::from_iter(reasons.into_iter().flat_map(volumes));
+    turns.sort_by_cached_key(|&(reason, path, _)| facts.history.last_turn(path, reason));
+    turns.into_iter().for_each(|(reason, path, volume)| plan.give_turn(path, volume, reason));
+    plan.jobs
+}
+
+/// One round's jobs so far.
+struct Plan<'a> {
+    facts: Facts<'a>,
+    /// Both of these include `jobs`.
+    shards: Shards,
+    running: Vec<Reason>,
+    jobs: Vec<Job>,
+}
+
+impl Plan<'_> {
+    fn give_turn(&mut self, path: &str, volume: &Volume, reason: Reason) {
+        use Reason::*;
+        let facts = self.facts;
+        // Loads are measured late, and say little while load is being moved.
+        let trusts_loads = !self.running.iter().any(|it| matches!(it, Busy | UnevenShards));
+        self.consider(path, reason, |shards| match reason {
+            Busy => split::for_load(facts, path, volume, shards),
+            Large => split::for_size(facts, path, volume, shards),
+            UnevenShards => even::for_room(facts, path, volume, shards)
+                .or_else(|| trusts_loads.then(|| even::for_rate(facts, path, volume, shards))?),
+            SpareDirectories => merge::directories(facts, path, volume, shards),
+            SmallAndCold => merge::parts(facts, path, volume, shards),
+            ManyRanges => merge::ranges(facts, path, volume),
+            FullShard => unreachable!("it takes no turns"),
+        });
     }
-    jobs
+
+    /// Adds the job that `decide` finds, if the volume may have one for this reason now.
+    fn consider(
+        &mut self,
+        path: &str,
+        reason: Reason,
+        decide: impl FnOnce(&Shards) -> Option<Job>,
+    ) {
+        let alike = self.running.iter().filter(|it| it.is_tidying() == reason.is_tidying());
+        let is_due = alike.count() < MAX_JOBS
+            && self.jobs.iter().all(|job| job.volume != path)
+            && !self.facts.history.is_resting(path, reason);
+        if is_due && let Some(job) = decide(&self.shards) {
+            job.flows.iter().for_each(|&flow| self.shards.shift(flow));
+            self.running.push(reason);
+            self.jobs.push(job);
+        }
+    }
 }

@@ -1,20 +1,25 @@
-//! Chooses shards for new pieces, and evens out the shards that a spread volume is on.
+//! Says where a piece can go, and keeps count of what the shards will hold.
+//!
+//! The shares of a shard's memory limit below are in rising order, and each rule that adds to a
+//! shard stops short of the rule that would take the same bytes away again. So moves come to an end.
 
 use std::collections::BTreeMap;
+use std::ops::Index;
 
+use gridlog_metadata::api::MAX_HOLDERS;
 use gridlog_protocol::{PartitionId, ShardId};
 
-use super::{Destination, Facts, Job, Piece, Reason};
-use crate::interval::Interval;
+use super::{Destination, Facts};
 use crate::view::{Shard, View, Volume};
 
-/// No piece is sent to a shard that it would fill beyond this share of its memory limit.
-pub const MOST_FILL: f32 = 0.8;
-/// Pieces leave a shard that is fuller than this, for one that is emptier by this much.
+/// Parts of spread volumes leave a shard that is fuller than this, so none is merged into it.
 pub(super) const CROWDED_FILL: f32 = 0.6;
-const FILL_GAP: f32 = 0.2;
-/// Pieces leave a busy shard for one whose lanes have less than this share of its lanes' load.
-const LOAD_RATIO: f32 = 0.75;
+/// What is too small to even out shards with is merged into a shard up to this.
+pub(super) const TIDY_FILL: f32 = 0.75;
+/// A shard below this has room. Pieces of any volume leave one that is fuller.
+pub const MOST_FILL: f32 = 0.8;
+/// Those pieces may fill a shard that has room up to this. No volume stays stopped below it.
+pub(super) const RELIEF_FILL: f32 = 0.845;
 
 /// What a piece is moved for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,74 +28,95 @@ pub enum Purpose {
     Room,
 }
 
-/// The shards as they will be once the pieces that have been placed so far have moved.
-pub struct Shards(BTreeMap<ShardId, Shard>);
+/// What a piece takes from the shard of its source partition to another, or to the same.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Flow {
+    pub source: PartitionId,
+    pub from: ShardId,
+    pub to: ShardId,
+    pub bytes: u64,
+    pub load: f32,
+}
+
+/// The shards, allowing for the pieces that have been placed so far and have not moved yet.
+///
+/// Those may never move. So a shard's room counts what is coming and not what is leaving, and its
+/// need to give counts what is leaving and not what is coming. Indexing gives the first.
+#[derive(Clone)]
+pub struct Shards {
+    takers: BTreeMap<ShardId, Shard>,
+    givers: BTreeMap<ShardId, Shard>,
+}
 
 impl Shards {
     pub fn of(view: &View) -> Shards {
-        Shards(view.shards.clone())
+        Shards { takers: view.shards.clone(), givers: view.shards.clone() }
     }
 
-    /// Takes `count` pieces, each of this size and load, off `source`, and gives each to the shard
-    /// that then has least. Neighbouring pieces go to different shards where those are level.
-    pub fn place(
-        &mut self,
-        source: ShardId,
-        count: usize,
-        bytes: u64,
-        load: f32,
-        purpose: Purpose,
-    ) -> Vec<ShardId> {
-        self.0.entry(source).and_modify(|shard| {
-            shard.state_bytes = shard.state_bytes.saturating_sub(bytes * count as u64);
-            shard.load -= load * count as f32;
-        });
-        self.add(source, count, bytes, load, purpose)
+    pub fn iter(&self) -> impl Iterator<Item = (ShardId, &Shard)> {
+        self.takers.iter().map(|(&id, shard)| (id, shard))
+    }
+
+    pub(super) fn giver(&self, id: ShardId) -> &Shard {
+        &self.givers[&id]
+    }
+
+    pub fn shift(&mut self, Flow { from, to, bytes, load, .. }: Flow) {
+        if from != to {
+            self.givers.entry(from).and_modify(|shard| *shard = shard.without(bytes, load));
+            self.add(to, bytes, load);
+        }
+    }
+
+    pub(super) fn add(&mut self, shard: ShardId, bytes: u64, load: f32) {
+        self.takers.entry(shard).and_modify(|shard| *shard = shard.with(bytes, load));
+    }
+
+    pub(super) fn remove(&mut self, shard: ShardId, bytes: u64, load: f32) {
+        self.takers.entry(shard).and_modify(|shard| *shard = shard.without(bytes, load));
     }
 
     /// Counts entries that are about to be added to a shard, and will stay there.
     pub fn expect(&mut self, shard: ShardId, bytes: u64) {
-        self.0.entry(shard).and_modify(|shard| shard.state_bytes += bytes);
+        self.add(shard, bytes, 0.0);
     }
 
-    /// Places `count` pieces that are yet to be filled. Those that fit nowhere stay on `source`.
+    /// Places up to `count` pieces that are yet to be filled, each on the shard that then has least.
+    /// Those that fit nowhere stay on `source`, and are left out if that has no partition for them.
     pub fn place_new(&mut self, source: ShardId, count: usize, bytes: u64) -> Vec<ShardId> {
-        self.add(source, count, bytes, 0.0, Purpose::Room)
-    }
-
-    fn add(
-        &mut self,
-        source: ShardId,
-        count: usize,
-        bytes: u64,
-        load: f32,
-        purpose: Purpose,
-    ) -> Vec<ShardId> {
-        let grown = |shard: &Shard| Shard {
-            state_bytes: shard.state_bytes + bytes,
-            load: shard.load + load,
-            ..*shard
-        };
         let place_one = |_| {
-            let all = self.0.iter().map(|(&id, shard)| (id, grown(shard)));
-            let open = all.filter(|(id, shard)| *id == source || shard.fill() <= MOST_FILL);
-            let best = open.min_by(|(_, a), (_, b)| purpose.of(a).total_cmp(&purpose.of(b)));
-            self.0.extend(best);
-            best.map_or(source, |(id, _)| id)
+            let best = self.emptiest(bytes, |id, fill| id == source || fill <= MOST_FILL);
+            self.expect(best.unwrap_or(source), bytes);
+            best
         };
-        (0..count).map(place_one).collect()
+        (0..count).filter_map(place_one).collect()
     }
 
-    /// Leaves out a shard, unless it is the only one.
-    pub fn avoid(&mut self, shard: ShardId) {
-        if self.0.len() > 1 {
-            self.0.remove(&shard);
-        }
+    /// The emptiest other shard that has room and an unused partition, or else `source` itself.
+    pub fn beside(&self, source: ShardId) -> Option<ShardId> {
+        self.emptiest(0, |id, fill| id != source && fill <= MOST_FILL)
+            .or_else(|| self.emptiest(0, |id, _| id == source))
+    }
+
+    fn emptiest(&self, bytes: u64, may_take: impl Fn(ShardId, f32) -> bool) -> Option<ShardId> {
+        let open = self.iter().filter(|(_, shard)| shard.is_open);
+        let fills = open.map(|(id, shard)| (id, shard.with(bytes, 0.0).fill()));
+        let best =
+            fills.filter(|&(id, fill)| may_take(id, fill)).min_by(|a, b| a.1.total_cmp(&b.1));
+        best.map(|(id, _)| id)
+    }
+}
+
+impl Index<ShardId> for Shards {
+    type Output = Shard;
+
+    fn index(&self, id: ShardId) -> &Shard {
+        &self.takers[&id]
     }
 }
 
 impl Purpose {
-    fn of(self, shard: &Shard) -> f32 {
+    pub(super) fn of(self, shard: &Shard) -> f32 {
         match self {
             Purpose::Rate => shard.load_per_lane(),
             Purpose::Room => shard.fill(),
@@ -98,44 +124,92 @@ impl Purpose {
     }
 }
 
-/// Moves one partition's part of a spread volume from the shard that has most to the one that has
-/// least. Volumes that are not spread stay where operators have put them.
-pub fn even_out(facts: Facts<'_>) -> Option<Job> {
-    even_out_for(facts, Purpose::Room).or_else(|| even_out_for(facts, Purpose::Rate))
+/// The partitions of one volume, as they will be once the pieces placed so far have moved.
+pub(super) struct Holders<'a> {
+    facts: Facts<'a>,
+    volume: &'a Volume,
+    partition_bytes: u64,
+    count: usize,
+    /// The size of each that can take part in a move.
+    by_shard: BTreeMap<ShardId, BTreeMap<PartitionId, u64>>,
 }
 
-fn even_out_for(Facts { view, history, limits, .. }: Facts<'_>, purpose: Purpose) -> Option<Job> {
-    let by_purpose = |a: &(_, &Shard), b: &(_, &Shard)| purpose.of(a.1).total_cmp(&purpose.of(b.1));
-    let (&from, most) = view.shards.iter().max_by(by_purpose)?;
-    let (&to, least) = view.shards.iter().min_by(by_purpose)?;
-    let (high, low) = (purpose.of(most), purpose.of(least));
-    let is_uneven = match purpose {
-        Purpose::Room => high > CROWDED_FILL && high - low > FILL_GAP,
-        Purpose::Rate => high > limits.busy && low < high * LOAD_RATIO,
-    };
-    // What the worse of the two shards would have after a move, if the move is allowed.
-    let after = |path: &str, volume: &Volume, id: PartitionId| {
-        let (bytes, load) = (volume.parts[&id].bytes, view.load_of(id));
-        let (state_bytes, left) = (most.state_bytes.saturating_sub(bytes), most.load - load);
-        let giver = Shard { state_bytes, load: left, ..*most };
-        let taker =
-            Shard { state_bytes: least.state_bytes + bytes, load: least.load + load, ..*least };
-        let is_allowed = view.shard_of(id)?.0 == from
-            && view.largest_in(id)?.0 == path
-            && (2..limits.most_holders).contains(&volume.parts.len())
-            && match purpose {
-                Purpose::Room => taker.fill() <= MOST_FILL,
-                Purpose::Rate => taker.fill() <= CROWDED_FILL && history.may_move_for_load(path),
-            };
-        is_allowed.then(|| purpose.of(&giver).max(purpose.of(&taker)))
-    };
-    let volumes = view.volumes.iter().filter(|_| is_uneven);
-    let parts = volumes.flat_map(|(path, it)| it.parts.keys().map(move |&id| (path, it, id)));
-    let moves = parts.filter_map(|(path, volume, id)| Some((after(path, volume, id)?, path, id)));
-    // A move must close a fair part of the gap, or many small ones would follow each other.
-    let useful = moves.filter(|&(worse, ..)| worse < high - (high - low) / 16.0);
-    let (_, path, partition) = useful.min_by(|a, b| a.0.total_cmp(&b.0))?;
-    let (interval, from) = (Interval::below(path), Some(partition));
-    let pieces = vec![Piece { interval, from, to: Destination::UnusedOn(to) }];
-    Some(Job { volume: path.clone(), reason: Reason::UnevenShards, pieces, merges: Vec::new() })
+impl<'a> Holders<'a> {
+    pub fn of(facts: Facts<'a>, volume: &'a Volume) -> Holders<'a> {
+        let Facts { view, limits, .. } = facts;
+        let mut by_shard = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for &id in volume.parts.keys() {
+            if let Some((shard, _)) = view.shard_of(id) {
+                by_shard.entry(shard).or_default().insert(id, view.size_of(id));
+            }
+        }
+        let partition_bytes = view.partition_bytes(limits);
+        Holders { facts, volume, partition_bytes, count: volume.parts.len(), by_shard }
+    }
+
+    /// How many more partitions the volume should get.
+    pub fn spare(&self) -> usize {
+        self.facts.limits.most_holders.saturating_sub(self.count)
+    }
+
+    /// Where on `shard` a piece of `source` can go. That is an unused partition if the shard has one
+    /// and the volume may have more. Otherwise a piece that is moved for room joins the volume's
+    /// smallest partition there, unless that would be too large.
+    pub fn place_for(
+        &self,
+        source: PartitionId,
+        shard: ShardId,
+        bytes: u64,
+        purpose: Purpose,
+    ) -> Option<Destination> {
+        let is_open = self.facts.view.shards[&shard].is_open;
+        // The namespace allows a few more, which give each new shard its first.
+        let is_first = !self.by_shard.contains_key(&shard) && self.count < MAX_HOLDERS;
+        match purpose {
+            _ if is_open && self.spare() > 0 => Some(Destination::UnusedOn(shard)),
+            Purpose::Rate => None,
+            Purpose::Room if is_open && is_first => Some(Destination::UnusedOn(shard)),
+            Purpose::Room => {
+                // The size of a cut piece is only a guess from its entries, and can be far out. It
+                // joins no part that has more entries than it leaves, so that it is not sent back.
+                let part = |id| &self.volume.parts[&id];
+                let left = 1.0 - bytes as f64 / part(source).bytes.max(1) as f64;
+                let fits = |id, size| {
+                    size + bytes <= self.partition_bytes
+                        && (left <= 0.0
+                            || (part(id).entries as f64) < part(source).entries as f64 * left)
+                };
+                self.smallest_on(shard, source, fits).map(Destination::Partition)
+            }
+        }
+    }
+
+    /// The same for a piece that must leave its shard, however large a partition that makes.
+    pub fn any_place_for(&self, source: PartitionId, shard: ShardId) -> Option<Destination> {
+        match self.place_for(source, shard, 0, Purpose::Room) {
+            unused @ Some(Destination::UnusedOn(_)) => unused,
+            _ => self.smallest_on(shard, source, |_, _| true).map(Destination::Partition),
+        }
+    }
+
+    /// The smallest that `fits` with its size, but those with which a move has failed come last.
+    pub fn smallest_on(
+        &self,
+        shard: ShardId,
+        beside: PartitionId,
+        fits: impl Fn(PartitionId, u64) -> bool,
+    ) -> Option<PartitionId> {
+        let all = self.by_shard.get(&shard)?.iter();
+        let others = all.filter(|&(&id, &size)| id != beside && fits(id, size));
+        let failure = |id| self.facts.history.last_failure(Destination::Partition(id));
+        others.min_by_key(|&(&id, &size)| (failure(id), size)).map(|(&id, _)| id)
+    }
+
+    pub fn add(&mut self, shard: ShardId, to: Destination, bytes: u64) {
+        let there = self.by_shard.entry(shard).or_default();
+        match to {
+            Destination::Partition(id) => *there.entry(id).or_default() += bytes,
+            Destination::UnusedOn(_) => self.count += 1,
+        }
+    }
 }

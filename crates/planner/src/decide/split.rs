@@ -1,8 +1,8 @@
 //! Cuts partitions that are too busy or too large.
 
-use gridlog_protocol::PartitionId;
+use gridlog_protocol::{PartitionId, ShardId};
 
-use super::shards::{Purpose, Shards};
+use super::shards::{CROWDED_FILL, Flow, Holders, MOST_FILL, Purpose, Shards};
 use super::{Destination, Facts, Job, Piece, Reason};
 use crate::Limits;
 use crate::cuts::{Point, Profile};
@@ -22,7 +22,7 @@ const WORTHWHILE: f32 = 0.8;
 /// What a rename between two partitions costs each of them, in local renames.
 const TRANSACTION_COST: f32 = 2.5;
 /// A partition that is too large is cut into pieces of at most this share of the limit.
-const PIECE_SHARE: f64 = 0.6;
+pub(super) const PIECE_SHARE: f64 = 0.6;
 /// If this share of a large partition's requests are beyond this share of its entries, names are
 /// rising. Only that tail is then moved, and the new partition fills by itself.
 const RISING_SHARE: f64 = 0.9;
@@ -34,59 +34,111 @@ pub fn too_busy(view: &View, limits: &Limits) -> Vec<PartitionId> {
     busy.map(|(&partition, _)| partition).collect()
 }
 
-/// The partitions whose contents a decision may need.
-pub fn too_large(view: &View, limits: &Limits) -> Vec<PartitionId> {
+/// The partitions that are too large, and that a piece could leave.
+pub fn too_large(facts: Facts<'_>, shards: &Shards) -> impl Iterator<Item = PartitionId> {
+    let Facts { view, limits, .. } = facts;
+    let can_shed = move |id| {
+        let mut holders = Holders::of(facts, view.largest_in(id)?.1);
+        let (from, _) = view.shard_of(id)?;
+        let bytes = view.size_of(id) / pieces_for_size(view, limits, id) as u64;
+        let piece = Flow { source: id, from, to: from, bytes, load: 0.0 };
+        deal(facts, piece, 1, Purpose::Room, &mut holders, &mut shards.clone())[0]
+    };
     let most_bytes = view.partition_bytes(limits);
-    let has_room = |volume: &Volume| volume.parts.len() < limits.most_holders;
-    let large = view.sizes.iter().filter(|&(_, &bytes)| bytes > most_bytes).map(|(&id, _)| id);
-    large.filter(|&id| view.largest_in(id).is_some_and(|(_, volume)| has_room(volume))).collect()
+    let large = view.sizes.iter().filter(move |&(_, &bytes)| bytes > most_bytes);
+    large.map(|(&id, _)| id).filter(move |&id| can_shed(id).is_some())
 }
 
-pub fn for_load(facts: Facts<'_>, path: &str, volume: &Volume, shards: &mut Shards) -> Option<Job> {
+pub fn for_load(facts: Facts<'_>, path: &str, volume: &Volume, shards: &Shards) -> Option<Job> {
     let Facts { view, history, limits, .. } = facts;
     let threshold = if volume.parts.len() > 1 { FURTHER_SPLITS_AT } else { FIRST_SPLIT_AT };
     let is_busy = |id: &PartitionId| {
         volume.parts.contains_key(id) && view.load_of(*id) > view.fair_load() * threshold
     };
+    let has_rows = volume.table.directories.len() < limits.most_split_directories as usize;
     let busy = too_busy(view, limits).into_iter().filter(is_busy);
-    let busy = busy.filter(|_| history.may_move_for_load(path));
-    let cut = |partition, most| cut_by_load(facts, path, partition, most);
-    job(facts, path, Reason::Busy, busy, cut, shards)
+    let busy = busy.filter(|_| has_rows && history.may_move_for_load(path));
+    let cut = |partition, spare: usize| {
+        (spare > 0)
+            .then(|| cut_by_load(facts, path, partition, limits.most_pieces.min(spare + 1)))?
+    };
+    job(facts, path, Reason::Busy, busy, cut, shards.clone())
 }
 
-pub fn for_size(facts: Facts<'_>, path: &str, volume: &Volume, shards: &mut Shards) -> Option<Job> {
-    let view = facts.view;
+pub fn for_size(facts: Facts<'_>, path: &str, volume: &Volume, shards: &Shards) -> Option<Job> {
+    let Facts { view, limits, .. } = facts;
     let is_ours = |id: &PartitionId| view.largest_in(*id).is_some_and(|(its, _)| its == path);
     let large = view.contents.keys().copied().filter(|id| volume.parts.contains_key(id));
-    let cut = |partition, most| Some(cut_by_size(facts, path, partition, most));
-    job(facts, path, Reason::Large, large.filter(is_ours), cut, shards)
+    let large = large.filter(|&id| view.size_of(id) > view.partition_bytes(limits));
+    let cut = |partition, _| Some(cut_by_size(facts, path, partition));
+    job(facts, path, Reason::Large, large.filter(is_ours), cut, shards.clone())
 }
 
-/// Cuts each of `partitions` into at most as many pieces as the volume has holders to spare.
+/// Cuts each of `partitions`, and moves those of the pieces that have somewhere to go. `cut` is told
+/// how many holders the volume has to spare.
 fn job(
-    Facts { view, limits, .. }: Facts<'_>,
+    facts @ Facts { view, history, .. }: Facts<'_>,
     path: &str,
     reason: Reason,
     partitions: impl Iterator<Item = PartitionId>,
     cut: impl Fn(PartitionId, usize) -> Option<Vec<Interval>>,
-    shards: &mut Shards,
+    mut shards: Shards,
 ) -> Option<Job> {
-    let (parts, mut pieces) = (&view.volumes[path].parts, Vec::new());
+    let (volume, mut job) = (&view.volumes[path], Job::new(path, reason));
+    let mut holders = Holders::of(facts, volume);
     let purpose = if reason == Reason::Busy { Purpose::Rate } else { Purpose::Room };
-    for partition in partitions {
-        let spare = limits.most_holders.saturating_sub(parts.len() + pieces.len());
-        let Some((source, _)) = view.shard_of(partition).filter(|_| spare > 0) else { continue };
-        let intervals = cut(partition, limits.most_pieces.min(spare + 1)).unwrap_or_default();
+    // The first may use up all the holders, or all the room.
+    let mut partitions = Vec::from_iter(partitions);
+    partitions.sort_by_key(|&id| history.last_failure(Destination::Partition(id)));
+    for source in partitions {
+        let Some((from, _)) = view.shard_of(source) else { continue };
+        let intervals = cut(source, holders.spare()).unwrap_or_default();
         let count = intervals.len() + 1;
-        let (bytes, load) = (parts[&partition].bytes / count as u64, view.load_of(partition));
-        let placed = shards.place(source, count - 1, bytes, load / count as f32, purpose);
-        pieces.extend(intervals.into_iter().zip(placed).map(|(interval, shard)| Piece {
-            interval,
-            from: Some(partition),
-            to: Destination::UnusedOn(shard),
-        }));
+        let (bytes, load) = (volume.parts[&source].bytes, view.load_of(source));
+        let (bytes, load) = (bytes / count as u64, load / count as f32);
+        let piece = Flow { source, from, to: from, bytes, load };
+        let places = deal(facts, piece, count - 1, purpose, &mut holders, &mut shards);
+        for (interval, place) in intervals.into_iter().zip(places) {
+            let Some((shard, to)) = place else { continue };
+            job.pieces.push(Piece { interval, from: Some(source), to });
+            job.flows.push(Flow { to: shard, ..piece });
+        }
     }
-    (!pieces.is_empty()).then(|| Job { volume: path.into(), reason, pieces, merges: Vec::new() })
+    (!job.pieces.is_empty()).then_some(job)
+}
+
+/// Takes `count` pieces like `piece` off their shard, and gives each to the shard that then has
+/// least. Neighbouring pieces go to different shards where those are level.
+fn deal(
+    facts: Facts<'_>,
+    Flow { source, from, bytes, load, .. }: Flow,
+    count: usize,
+    purpose: Purpose,
+    holders: &mut Holders<'_>,
+    shards: &mut Shards,
+) -> Vec<Option<(ShardId, Destination)>> {
+    // A piece that cannot stay on its shard must not crowd another, which would only send it back.
+    let most_fill = match purpose {
+        Purpose::Rate => MOST_FILL,
+        Purpose::Room => shards.giver(from).fill().clamp(CROWDED_FILL, MOST_FILL),
+    };
+    shards.remove(from, bytes * count as u64, load * count as f32);
+    let place_one = |_| {
+        let places = shards.iter().filter_map(|(id, shard)| {
+            let grown = shard.with(bytes, load);
+            let is_stopped = shard.is_full && purpose == Purpose::Room;
+            let to = holders.place_for(source, id, bytes, purpose);
+            let to = to.filter(|_| !is_stopped && (id == from || grown.fill() <= most_fill))?;
+            // A cut for load often fails for the load itself, which says nothing about a shard.
+            let suspicion =
+                (purpose == Purpose::Room).then(|| facts.history.suspicion(source, to)[0]);
+            Some((suspicion, purpose.of(&grown), (id, to)))
+        });
+        let best = places.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|it| it.2);
+        shards.add(best.map_or(from, |(id, _)| id), bytes, load);
+        best.inspect(|&(id, to)| holders.add(id, to, bytes))
+    };
+    (0..count).map(place_one).collect()
 }
 
 /// Chooses cuts from the last round's samples, and judges them by this round's. So a load that
@@ -132,16 +184,15 @@ fn share_after(pieces: &[Interval], requests: &[Request], lanes: u32) -> f32 {
     busiest.max(after / lanes as f32) / before
 }
 
-fn cut_by_size(
-    facts: Facts<'_>,
-    volume: &str,
-    partition: PartitionId,
-    most: usize,
-) -> Vec<Interval> {
+fn pieces_for_size(view: &View, limits: &Limits, partition: PartitionId) -> usize {
+    let piece_bytes = view.partition_bytes(limits) as f64 * PIECE_SHARE;
+    ((view.size_of(partition) as f64 / piece_bytes).ceil() as usize).clamp(2, limits.most_pieces)
+}
+
+fn cut_by_size(facts: Facts<'_>, volume: &str, partition: PartitionId) -> Vec<Interval> {
     let Facts { view, limits, .. } = facts;
     let profile = Profile::new(view.contents[&partition].clone());
-    let piece_bytes = view.partition_bytes(limits) as f64 * PIECE_SHARE;
-    let count = (view.size_of(partition) as f64 / piece_bytes).ceil() as usize;
+    let count = pieces_for_size(view, limits, partition);
 
     let requests = view.requests.get(&partition).map_or(&[][..], |it| it);
     let paths: Vec<_> = requests.iter().filter_map(|request| request.path_in(volume)).collect();
@@ -149,9 +200,5 @@ fn cut_by_size(
     let is_in_tail = |path: &&&str| tail.iter().any(|it| it.contains(path));
     let is_rising =
         paths.iter().filter(is_in_tail).count() as f64 > paths.len() as f64 * RISING_SHARE;
-    if is_rising && count <= 2 {
-        tail
-    } else {
-        profile.pieces_to_the_end_of(volume, count.clamp(2, most))
-    }
+    if is_rising && count <= 2 { tail } else { profile.pieces_to_the_end_of(volume, count) }
 }

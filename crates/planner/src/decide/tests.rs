@@ -35,7 +35,16 @@ fn beside_home(step: u16) -> PartitionId {
 impl Scene {
     fn new() -> Scene {
         let (replica, limit_bytes) = (NodeId(1), 16 << 30);
-        let shard = Shard { replica, serial: 0, lanes: 4, load: 0.0, state_bytes: 0, limit_bytes };
+        let shard = Shard {
+            replica,
+            serial: 0,
+            lanes: 4,
+            load: 0.0,
+            state_bytes: 0,
+            limit_bytes,
+            is_full: false,
+            is_open: true,
+        };
         let volume = Volume { table: Table::unsplit(VOLUME), parts: BTreeMap::new() };
         let view = View {
             shards: [(ShardId(0), shard), (ShardId(1), shard)].into(),
@@ -82,8 +91,12 @@ impl Scene {
         self.view.shards.values_mut().for_each(|shard| shard.serial += 1);
         let (limits, now) = (&Limits::USUAL, self.now);
         self.history.observe(&self.view, limits, now);
-        let mut jobs = jobs(Facts { view: &self.view, history: &self.history, limits, now }, true);
-        self.history.keep_requests(&mut self.view);
+        let mut jobs = jobs(
+            Facts { view: &self.view, history: &self.history, limits, now },
+            Shards::of(&self.view),
+            Vec::new(),
+        );
+        self.history.keep_requests(&mut self.view, limits);
         jobs.pop()
     }
 
@@ -216,7 +229,7 @@ fn the_planners_own_cut_is_merged_only_once_its_load_has_been_gone_for_a_while()
     let interval = Interval { start: "/v/m".into(), ..Interval::below("/v") };
     let pieces =
         vec![Piece { interval, from: Some(home()), to: Destination::UnusedOn(ShardId(0)) }];
-    let job = Job { volume: VOLUME.into(), reason: Reason::Busy, pieces, merges: Vec::new() };
+    let job = Job { pieces, ..Job::new(VOLUME, Reason::Busy) };
     scene.history.on_job_ended(&job, 0.5, &Limits::USUAL, scene.now);
     scene.split("/v", &[("", home()), ("m", beside_home(1))]);
     scene.hold(beside_home(1), 100 * MIB, &["/v"]);
@@ -259,4 +272,28 @@ fn a_part_leaves_a_crowded_shard_for_an_empty_one() {
     let job = scene.after(SECOND).unwrap();
     let empty = Destination::UnusedOn(scene.view.placement.shard_of(beside_home(1)));
     assert_eq!((job.pieces[0].from, job.pieces[0].to), (Some(beside_home(2)), empty));
+}
+
+#[test]
+fn a_busy_volume_is_cut_though_merges_hide_it_in_every_other_round() {
+    let mut scene = Scene::new();
+    scene.load(home(), 0.9);
+    scene.sample(|number| on(scattered(number)));
+    assert_eq!(scene.after(SECOND), None);
+    let volumes = std::mem::take(&mut scene.view.volumes);
+    assert_eq!(scene.after(SECOND), None);
+    scene.view.volumes = volumes;
+    scene.sample(|number| on(scattered(2000 + number)));
+    assert_eq!(scene.after(SECOND).map(|job| job.reason), Some(Reason::Busy));
+}
+
+#[test]
+fn a_busy_part_leaves_a_shard_whose_lanes_have_more_load() {
+    let mut scene = Scene::new();
+    scene.split("/v", &[("", home()), ("m", beside_home(2))]);
+    scene.hold(beside_home(2), MIB, &["/v"]);
+    (0..8).for_each(|step| scene.load(beside_home(2 * step), 0.2));
+    let job = scene.after(SECOND).unwrap();
+    let idle = Destination::UnusedOn(scene.view.placement.shard_of(beside_home(1)));
+    assert_eq!((job.reason, job.pieces[0].to), (Reason::UnevenShards, idle));
 }

@@ -10,11 +10,12 @@ mod destinations;
 mod transfers;
 
 use std::cell::Cell;
+use std::rc::Rc;
 
 use futures_util::{StreamExt, stream};
 use gridlog_metadata::api::{self, Op};
-use gridlog_protocol::PartitionId;
 use gridlog_protocol::wire::planner::PlannerCounts;
+use gridlog_protocol::{PartitionId, Placement};
 
 pub use self::destinations::unused_partitions;
 
@@ -50,8 +51,15 @@ pub struct Mover<'a, W> {
     shared: &'a Shared,
     /// Whether nobody suffers while its moves are unfinished.
     pub can_wait: bool,
-    /// What this mover has done.
-    transfers: Cell<u64>,
+    /// If this is given, entries that stay on their shard move even while that is full.
+    pub placement: Option<&'a Placement>,
+    pub progress: Rc<Progress>,
+}
+
+/// What one mover has done.
+#[derive(Default)]
+pub struct Progress {
+    pub transfers: Cell<u64>,
     pub moved_entries: Cell<u64>,
 }
 
@@ -63,8 +71,8 @@ impl<'a, W: Writer> Mover<'a, W> {
             volume,
             shared,
             can_wait: false,
-            transfers: Cell::new(0),
-            moved_entries: Cell::new(0),
+            placement: None,
+            progress: Rc::default(),
         }
     }
 
@@ -72,13 +80,13 @@ impl<'a, W: Writer> Mover<'a, W> {
     pub async fn make(&self, moves: &[Move]) -> Result<(), Error> {
         let (mut fruitless, mut failure) = (0, Error::Changed);
         for _ in 0..MAX_PASSES {
-            let before = self.transfers.get();
+            let before = self.progress.transfers.get();
             match self.pass(moves).await {
                 Ok(Pass::NothingLeft) => return Ok(()),
                 Ok(Pass::Moved) => {}
                 Err(error) => failure = error,
             }
-            fruitless = if self.transfers.get() == before { fruitless + 1 } else { 0 };
+            fruitless = if self.progress.transfers.get() == before { fruitless + 1 } else { 0 };
             if fruitless == MAX_FRUITLESS_PASSES {
                 break;
             }
@@ -86,20 +94,25 @@ impl<'a, W: Writer> Mover<'a, W> {
         Err(failure)
     }
 
+    /// A move whose splits are refused is left out, and the others go on.
     async fn pass(&self, moves: &[Move]) -> Result<Pass, Error> {
         let mut table = requests::table(self.env, self.volume).await?;
-        let mut misplaced: Vec<(Span, PartitionId)> = Vec::new();
-        for Move { interval, .. } in moves {
-            self.split_along(&mut table, interval).await?;
+        let (mut ready, mut outcome) = (Vec::new(), Ok(()));
+        for it in moves {
+            match self.split_along(&mut table, &it.interval).await {
+                Ok(()) => ready.push(it),
+                Err(error) => outcome = Err(error),
+            }
         }
-        for Move { interval, from, to } in moves {
+        let mut misplaced: Vec<(Span, PartitionId)> = Vec::new();
+        for Move { interval, from, to } in ready {
             let is_due = |span: &Span| span.owner != *to && from.is_none_or(|it| it == span.owner);
             misplaced.extend(table.spans(interval).into_iter().filter(is_due).map(|it| (it, *to)));
         }
         if misplaced.is_empty() {
-            return Ok(Pass::NothingLeft);
+            return outcome.map(|()| Pass::NothingLeft);
         }
-        self.transfer_all(misplaced).await.map(|()| Pass::Moved)
+        self.transfer_all(misplaced).await.and(outcome).map(|()| Pass::Moved)
     }
 
     /// A bound may pass through a name that is no directory, which then needs no split.
@@ -139,15 +152,15 @@ impl<'a, W: Writer> Mover<'a, W> {
     }
 
     async fn split(&self, path: &str, owner: PartitionId) -> Result<(), Error> {
-        let most_split_directories = self.limits.most_split_directories;
-        requests::write(self.env, &[owner], Op::Split { path, most_split_directories }).await?;
+        let op = Op::Split { path, most_split_directories: u32::MAX };
+        requests::write(self.env, &[owner], op, true).await?;
         self.count(|counts| counts.splits += 1);
         Ok(())
     }
 
     /// A merge that fails is tried again once the planner sees that the directory is still split.
     async fn merge(&self, path: &str, owner: PartitionId) {
-        if requests::write(self.env, &[owner], Op::Merge { path }).await.is_ok() {
+        if requests::write(self.env, &[owner], Op::Merge { path }, false).await.is_ok() {
             self.count(|counts| counts.merges += 1);
         }
     }

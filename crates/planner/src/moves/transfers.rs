@@ -17,7 +17,7 @@ use gridlog_protocol::PartitionId;
 use super::Mover;
 
 use crate::Writer;
-use crate::interval::{Names, ancestors, join};
+use crate::interval::{Interval, Names, ancestors, join};
 use crate::limits::MAX_CUT_DEPTH;
 use crate::requests::{self, Error};
 use crate::table::Span;
@@ -30,6 +30,8 @@ const WINDOW_TRANSFERS: u64 = 3;
 const STEPS_PER_TRANSFER: u64 = 8;
 /// A range is divided into parts that should fill this share of a transfer, so that most do fit.
 const PART_SHARE: f64 = 0.9;
+/// A range is nearly empty if this many like it would fit in one transfer.
+const SMALL_RANGES_PER_TRANSFER: u32 = 32;
 
 enum Step {
     Survey(Span),
@@ -140,14 +142,44 @@ impl<W: Writer> Mover<'_, W> {
         }
     }
 
-    async fn survey(&self, span: Span) -> Result<Vec<Step>, Error> {
-        let (path, Names { start, end }) = (&span.directory, &span.names);
-        let most_bytes = self.limits.transfer_bytes;
+    /// Gives each range of these directories that is nearly empty to the owner of the one before,
+    /// if that `may_take` it from its owner.
+    pub async fn join_small_ranges(
+        &self,
+        directories: &[String],
+        may_take: impl Fn(PartitionId, PartitionId) -> bool,
+    ) -> Result<(), Error> {
+        let (table, mut outcome) = (requests::table(self.env, self.volume).await?, Ok(()));
+        let most_bytes = self.limits.transfer_bytes / SMALL_RANGES_PER_TRANSFER;
+        for directory in directories {
+            let mut spans = table.spans(&Interval::below(directory)).into_iter();
+            let Some(mut before) = spans.next().map(|first| first.owner) else { continue };
+            for span in spans.take_while(|span| span.directory == *directory) {
+                let joined = match self.fitting(&span, most_bytes).await {
+                    Ok(survey) if survey.end.is_none() && may_take(before, span.owner) => {
+                        self.transfer(&span, &survey, before).await.map(|()| true)
+                    }
+                    other => other.map(|_| false),
+                };
+                before = if joined == Ok(true) { before } else { span.owner };
+                outcome = joined.and(outcome);
+            }
+        }
+        outcome
+    }
 
+    async fn fitting(&self, span: &Span, most_bytes: u32) -> Result<Survey, Error> {
+        let (path, Names { start, end }) = (&span.directory, &span.names);
         let op = Op::Survey { path, start, end: end.as_deref(), most_bytes };
-        let Answer::Survey(survey) = requests::read(self.env, span.owner, op).await? else {
-            return Err(Error::Unreadable);
-        };
+        match requests::read(self.env, span.owner, op).await? {
+            Answer::Survey(survey) => Ok(survey),
+            _ => Err(Error::Unreadable),
+        }
+    }
+
+    async fn survey(&self, span: Span) -> Result<Vec<Step>, Error> {
+        let most_bytes = self.limits.transfer_bytes;
+        let survey = self.fitting(&span, most_bytes).await?;
         let Some(name) = &survey.end else { return Ok(vec![Step::Transfer(span, survey)]) };
         let (fitting, rest) = cut(&span, name);
         let entries_per_byte = survey.entries as f64 / survey.bytes as f64;
@@ -198,9 +230,11 @@ impl<W: Writer> Mover<'_, W> {
     async fn transfer(&self, span: &Span, survey: &Survey, to: PartitionId) -> Result<(), Error> {
         let (path, Names { start, end }) = (&span.directory, &span.names);
         let op = Op::Transfer { path, start, end: end.as_deref(), to };
-        requests::write(self.env, &[span.owner, to], op).await?;
-        self.transfers.update(|count| count + 1);
-        self.moved_entries.update(|count| count + survey.entries);
+        let on_one_shard =
+            self.placement.is_some_and(|it| it.count_shards_seeing(&[span.owner, to]) == 1);
+        requests::write(self.env, &[span.owner, to], op, on_one_shard).await?;
+        self.progress.transfers.update(|count| count + 1);
+        self.progress.moved_entries.update(|count| count + survey.entries);
         self.count(|counts| {
             counts.transfers += 1;
             counts.moved_bytes += survey.bytes;

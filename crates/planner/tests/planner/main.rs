@@ -1,5 +1,8 @@
 //! The planner and its moves, against real partitions of the namespace.
 
+mod at_rest;
+mod layouts;
+mod progress;
 mod world;
 
 use std::time::Duration;

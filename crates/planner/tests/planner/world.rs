@@ -4,23 +4,24 @@
 //! interleave in every order, but no transaction is ever seen half done.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use gridlog_client::{Failure, Reader};
 use gridlog_machine::{
-    Moment, PartitionId, Position, Route, StateMachine, codec, transact_without_log,
+    Growth, Moment, PartitionId, Position, Route, StateMachine, codec, transact_with_growth,
 };
 use gridlog_metadata::api::{
-    Answer, Op, ROOT_PARTITION, Range, Redirect, Reply, decode_reply, partition_of,
+    Answer, Op, ROOT_PARTITION, Range, Redirect, Reply, decode_command, decode_reply, partition_of,
 };
 use gridlog_metadata::{Namespace, check_invariants};
 use gridlog_planner::{Observer, Statistics, Writer};
+use gridlog_protocol::memory::{Restriction, Usage};
 use gridlog_protocol::wire::load::{Loads, Sample};
 use gridlog_protocol::wire::planner::PlannerStatus;
 use gridlog_protocol::wire::status::{ReplicaStatus, Weight, Weights};
-use gridlog_protocol::{AutoSplit, Membership, NodeId};
+use gridlog_protocol::{AutoSplit, Membership, NodeId, ShardId};
 use rand::prelude::*;
 
 pub const VOLUME: &str = "/v";
@@ -36,11 +37,35 @@ pub struct World {
     /// The share of writes whose answer is lost, half of them before they take effect.
     pub loss: Cell<f64>,
     pub status: RefCell<PlannerStatus>,
+    pub shards: RefCell<BTreeMap<ShardId, Memory>>,
+    /// No transfer from or to these partitions ever succeeds.
+    pub broken: RefCell<BTreeSet<PartitionId>>,
+    /// When the planner last tried to change each volume, by its home.
+    pub last_tried: RefCell<BTreeMap<PartitionId, Instant>>,
+}
+
+/// A shard's memory, as of when it was last [weighed](World::weigh).
+#[derive(Clone, Debug, Default)]
+pub struct Memory {
+    pub limit_bytes: u64,
+    pub state_bytes: u64,
+    pub stopped: Restriction,
+}
+
+impl Memory {
+    pub fn fill(&self) -> f64 {
+        self.state_bytes as f64 / self.limit_bytes as f64
+    }
 }
 
 impl World {
     pub fn new(seed: u64) -> World {
-        let layout = gridlog_cluster::Layout { shards: Some(2), ..Default::default() };
+        World::with_shards(seed, 2)
+    }
+
+    pub fn with_shards(seed: u64, shards: u16) -> World {
+        let layout = gridlog_cluster::Layout { shards: Some(shards), ..Default::default() };
+        let memory = |id| (ShardId(id), Memory { limit_bytes: 16 << 30, ..Memory::default() });
         let world = World {
             partitions: RefCell::default(),
             unsplit: RefCell::new(Namespace::new(partition_of(VOLUME))),
@@ -49,6 +74,9 @@ impl World {
             rng: RefCell::new(StdRng::seed_from_u64(seed)),
             loss: Cell::new(0.0),
             status: RefCell::default(),
+            shards: RefCell::new((0..shards).map(memory).collect()),
+            broken: RefCell::default(),
+            last_tried: RefCell::default(),
         };
         let mkdir = codec::encode(&Op::Mkdir { path: VOLUME, mode: None, owner: None });
         world.transact(&[partition_of(VOLUME), ROOT_PARTITION], &mkdir);
@@ -95,18 +123,43 @@ impl World {
     }
 
     pub fn assert_holds_the_true_tree(&self) {
+        assert_eq!(self.checked_digest(), self.unsplit.borrow().logical_digest());
+    }
+
+    /// A hash of all the volumes' contents, wherever they are.
+    pub fn checked_digest(&self) -> u64 {
         let partitions = self.partitions.borrow();
         check_invariants(partitions.values()).unwrap();
         let parts = partitions.iter().filter(|(id, _)| **id != ROOT_PARTITION);
-        let digest = parts.fold(0u64, |sum, (_, it)| sum.wrapping_add(it.logical_digest()));
-        assert_eq!(digest, self.unsplit.borrow().logical_digest());
+        parts.fold(0, |sum, (_, it)| sum.wrapping_add(it.logical_digest()))
+    }
+
+    pub fn shard_of(&self, partition: PartitionId) -> ShardId {
+        self.membership.borrow().placement.shard_of(partition)
+    }
+
+    /// Measures the shards, and stops the volumes that replicas would stop.
+    pub fn weigh(&self) {
+        let mut usages = BTreeMap::<ShardId, Usage>::new();
+        for (&id, partition) in self.partitions.borrow().iter() {
+            let (usage, guests) =
+                (usages.entry(self.shard_of(id)).or_default(), partition.bytes_of_other_accounts());
+            let own = partition.size_bytes() - guests.iter().map(|it| it.1).sum::<u64>();
+            usage.state_bytes += partition.size_bytes();
+            usage.accounts.extend(guests.into_iter().chain([(id, own)]));
+        }
+        for (id, memory) in self.shards.borrow_mut().iter_mut() {
+            let usage = usages.remove(id).unwrap_or_default();
+            memory.stopped = usage.restriction(memory.limit_bytes, &memory.stopped);
+            memory.state_bytes = usage.state_bytes;
+        }
     }
 
     fn moment(&self) -> Moment {
         Moment::new(Position(self.position.get()), 1, 0, 0)
     }
 
-    fn query(&self, id: PartitionId, query: &[u8]) -> Vec<u8> {
+    pub fn query(&self, id: PartitionId, query: &[u8]) -> Vec<u8> {
         let (mut result, partitions) = (Vec::new(), self.partitions.borrow());
         partitions.get(&id).unwrap_or(&Namespace::new(id)).read(0, query, &mut result);
         result
@@ -121,10 +174,18 @@ impl World {
     }
 
     /// With no quotas set, no vote waits for a message.
-    fn transact(&self, participants: &[PartitionId], command: &[u8]) -> Vec<u8> {
+    pub fn transact(&self, participants: &[PartitionId], command: &[u8]) -> Vec<u8> {
         self.position.update(|position| position + 1);
+        let growth = |id| {
+            let stopped = &self.shards.borrow()[&self.shard_of(id)].stopped;
+            if stopped.stops(Namespace::account_of(id, command)) {
+                Growth::Stopped
+            } else {
+                Growth::Allowed
+            }
+        };
         let partitions = &mut self.partitions.borrow_mut();
-        transact_without_log(partitions, self.moment(), participants, command).unwrap()
+        transact_with_growth(partitions, self.moment(), participants, command, growth).unwrap()
     }
 
     async fn delay(&self) {
@@ -159,6 +220,14 @@ impl Reader for World {
 impl Writer for World {
     async fn write(&self, route: Route, command: &[u8]) -> Result<Vec<u8>, Failure> {
         self.delay().await;
+        let (op, broken) = (decode_command(command).unwrap().0, self.broken.borrow().clone());
+        let home = partition_of(op.path());
+        self.last_tried.borrow_mut().insert(home, self.now());
+        if matches!(op, Op::Transfer { .. })
+            && route.partitions().iter().any(|it| broken.contains(it))
+        {
+            return Err(Failure::Overloaded);
+        }
         let result = (!self.is_lost()).then(|| self.transact(route.partitions(), command));
         self.delay().await;
         result.filter(|_| !self.is_lost()).ok_or(Failure::Unknown)
@@ -167,6 +236,7 @@ impl Writer for World {
 
 impl Observer for World {
     async fn statistics(&self) -> Option<Statistics> {
+        self.weigh();
         let (membership, partitions) =
             (Arc::new(self.membership.borrow().clone()), self.partitions.borrow());
         let status = |shard| {
@@ -179,8 +249,16 @@ impl Observer for World {
                 with_routes: held().filter(|(_, it)| it.has_routes()).map(|(&id, _)| id).collect(),
                 ..Weights::default()
             };
-            let (loads, state_limit_bytes) = (Loads { lanes: 2, ..Loads::default() }, 16 << 30);
-            ReplicaStatus { serving: true, state_limit_bytes, weights, loads, ..Default::default() }
+            let Memory { limit_bytes, state_bytes, stopped } = self.shards.borrow()[&shard].clone();
+            ReplicaStatus {
+                serving: true,
+                state_bytes,
+                state_limit_bytes: limit_bytes,
+                is_shard_full: stopped != Restriction::None,
+                weights,
+                loads: Loads { lanes: 2, ..Loads::default() },
+                ..Default::default()
+            }
         };
         let replicas =
             membership.nodes.iter().filter_map(|(&id, it)| Some((id, status(it.shard?))));

@@ -136,7 +136,8 @@ impl Operation {
             api::Options { call, ..Default::default() }.append_to(&mut command);
         } else if !op.is_read() {
             let most_carried_bytes = limits.most_carried_bytes;
-            api::Options { is_anchored, most_carried_bytes, call: None }.append_to(&mut command);
+            api::Options { is_anchored, most_carried_bytes, ..Default::default() }
+                .append_to(&mut command);
         }
         let needs = Needs { is_anchored, ..Needs::default() };
         Operation { number, limits, needs, ..Operation::encoded(command, deadline) }

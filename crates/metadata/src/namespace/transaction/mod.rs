@@ -45,7 +45,7 @@ enum Request<'a> {
     Rename { rename: Rename<'a>, most_carried_bytes: usize },
     QuotaSet(Path<'a>, Usage),
     QuotaGet(Path<'a>),
-    Split { path: Path<'a>, most_split_directories: u32 },
+    Split { path: Path<'a>, most_split_directories: u32, makes_room: bool },
     Merge(Path<'a>),
     Transfer(Transfer<'a>),
 }
@@ -97,11 +97,12 @@ impl<'a> Request<'a> {
             }
             Op::QuotaGet { .. } => Request::QuotaGet(path),
             Op::Split { most_split_directories, .. } => {
-                Request::Split { path, most_split_directories }
+                Request::Split { path, most_split_directories, makes_room: options.makes_room }
             }
             Op::Merge { .. } => Request::Merge(path),
             Op::Transfer { start, end, to, .. } => {
-                Request::Transfer(Transfer { directory: path, start, end, to })
+                let makes_room = options.makes_room;
+                Request::Transfer(Transfer { directory: path, start, end, to, makes_room })
             }
             _ if op.is_read() || matches!(op, Op::Import { .. }) => return Err(Error::Invalid),
             _ => Request::Entry(op, path),
@@ -141,8 +142,8 @@ fn judge<'a>(
         Request::QuotaSet(path, limits) => limits::judge(path, limits, evidence)?,
         // Only a sole participant is asked this, and it answers without a vote.
         Request::QuotaGet(_) => return Err(Error::Invalid.into()),
-        Request::Split { path, most_split_directories: most } => {
-            split::judge_split(path, most, evidence)?
+        Request::Split { path, most_split_directories: most, makes_room } => {
+            split::judge_split(path, most, makes_room, evidence)?
         }
         Request::Merge(path) => split::judge_merge(path, evidence)?,
         Request::Transfer(ref transfer) => transfer::judge(transfer, evidence)?,

@@ -6,15 +6,17 @@
 //! brought everything back.
 //!
 //! Both lock the directory's subtree, so the usage that the owner states is still true at the
-//! commit point. Splitting is how a full partition sheds data, so it goes on without memory, but only
-//! for about as many directories as the volume's boundaries need.
+//! commit point. Splitting is how a full partition sheds data, so it goes on without memory. A tenant's
+//! splits then stop at about as many directories as the volume's boundaries need.
 
 use gridlog_machine::{Actions, Growth, PartitionId};
 
 use super::limits::directory;
 use super::votes::{End, Evidence};
 use super::{Effect, Halt};
-use crate::api::{Error, MAX_RANGES, MAX_SPLIT_DIRECTORIES, Redirect, partition_of};
+use crate::api::{
+    Error, MAX_RANGES, MAX_SPLIT_DIRECTORIES, RESERVED_SPLIT_DIRECTORIES, Redirect, partition_of,
+};
 use crate::layout::{Ledger, Ranges, Row};
 use crate::namespace::Namespace;
 use crate::namespace::quota::first_share;
@@ -44,6 +46,7 @@ pub struct MergeEffect<'a> {
 pub fn judge_split<'a>(
     path: Path<'a>,
     most_directories: u32,
+    makes_room: bool,
     evidence: &Evidence<'_>,
 ) -> Result<Effect<'a>, Halt> {
     let (target, found) = directory(evidence)?;
@@ -51,11 +54,12 @@ pub fn judge_split<'a>(
     let home = evidence.home(path)?;
     let table = evidence.ancestors.as_ref().ok_or(Redirect::NeedsSplit)?.size;
     let affordable = match [home, target.owner].map(|it| evidence.growth(it)) {
+        _ if makes_room => MAX_SPLIT_DIRECTORIES + RESERVED_SPLIT_DIRECTORIES,
         [Growth::Allowed, Growth::Allowed] => MAX_SPLIT_DIRECTORIES,
-        _ => SPARE_DIRECTORIES + DIRECTORIES_PER_BOUNDARY * (table.ranges - table.directories),
+        _ => MAX_SPLIT_DIRECTORIES
+            .min(SPARE_DIRECTORIES + DIRECTORIES_PER_BOUNDARY * (table.ranges - table.directories)),
     };
-    let most_directories = most_directories.min(MAX_SPLIT_DIRECTORIES).min(affordable);
-    if table.directories >= most_directories || table.ranges >= MAX_RANGES {
+    if table.directories >= most_directories.min(affordable) || table.ranges >= MAX_RANGES {
         return Err(Redirect::TableFull.into());
     }
     let (id, used) = (EntryId(found.record.id), found.weight()? - found.record.weight());

@@ -23,6 +23,8 @@ pub struct Transfer<'a> {
     pub start: &'a str,
     pub end: Option<&'a str>,
     pub to: PartitionId,
+    /// See [`Options::makes_room`](crate::api::Options::makes_room).
+    pub makes_room: bool,
 }
 
 pub struct TransferEffect<'a> {
@@ -46,7 +48,7 @@ impl Namespace {
         transaction: &Transaction<'_>,
         vote: &mut Statement,
     ) {
-        let &Transfer { directory: path, start, end, to } = transfer;
+        let &Transfer { directory: path, start, end, to, .. } = transfer;
         let Some(split) = self.layout.find(path) else { return };
         let Some(owner) = split.row.ranges.owner_of_all(start, end) else { return };
         if split.row.ledger.is_some() {
@@ -88,7 +90,8 @@ pub fn judge<'a>(
         return Err(Redirect::Misrouted.into());
     }
     let subtrees = evidence.subtrees.ok_or(Redirect::TooLarge)?;
-    if evidence.growth(transfer.to) != Growth::Allowed {
+    let is_stopped = |partition| evidence.growth(partition) != Growth::Allowed;
+    if is_stopped(transfer.to) && !(transfer.makes_room && is_stopped(from)) {
         return Err(Error::NoSpace.into());
     }
     let ids = &evidence.ancestors.as_ref().expect("the home partition stated both").ids;

@@ -170,3 +170,30 @@ fn a_checkpoint_with_a_layout_is_refused_if_it_is_damaged() {
         assert!(Namespace::restore(A, &mut &damaged[..]).is_err(), "byte {at}");
     }
 }
+
+fn making_room(op: Op<'_>) -> Vec<u8> {
+    let mut command = codec::encode(&op);
+    Options { makes_room: true, ..Options::default() }.append_to(&mut command);
+    command
+}
+
+#[test]
+fn splits_and_transfers_that_make_room_go_on_without_memory_and_no_tenant_may_send_one() {
+    let mut service = spread(&[]);
+    service.log.is_checked = false;
+    let paths = Vec::from_iter((0..400).map(|number| format!("/v/d{number}")));
+    paths.iter().for_each(|path| _ = service.run(mkdir(path)).unwrap());
+    service.at.growth = gridlog_machine::Growth::Stopped;
+    let mut attempt = |command: &[u8]| {
+        let transaction = service.begin_bytes(&[home(), A, B], command);
+        service.finish(transaction)
+    };
+    paths.iter().for_each(|path| assert_eq!(attempt(&making_room(split(path))), DONE));
+    let transfer = Op::Transfer { path: "/v", start: "d", end: Some("m"), to: B };
+    assert_eq!(attempt(&codec::encode(&transfer)), Reply::Err(Error::NoSpace));
+    assert_eq!(attempt(&making_room(transfer)), DONE);
+
+    let (granted, route) = (["v".to_owned()].into(), Route::two(home(), A));
+    let may = |command: &[u8]| gridlog_metadata::stays_within(&granted, &route, command);
+    assert!(may(&codec::encode(&split("/v"))) && !may(&making_room(split("/v"))));
+}
