@@ -9,6 +9,7 @@ mod election;
 mod full_log;
 mod office;
 mod reach;
+mod relay;
 mod term;
 mod trim;
 mod vet;
@@ -371,5 +372,5 @@ impl Leader {
 }
 
 fn all_proxies(cx: &Context) -> Pool {
-    Pool::new(cx.membership.with_role(Role::Proxy), 1, cx).setting_patience()
+    Pool::new(cx.membership.with_role(Role::Proxy), 1, cx).setting_patience().for_small_messages()
 }

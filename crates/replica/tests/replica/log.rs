@@ -44,12 +44,14 @@ pub fn membership(replicas: u32) -> Membership {
         placement: Placement::even(1),
         plain: false,
         settings: ClusterSettings { session_ttl_ms: 24 * 3_600_000, ..ClusterSettings::INITIAL },
+        former_names: Default::default(),
     }
 }
 
 pub fn setup(me: NodeId, first: &Arc<Membership>, tuning: Tuning) -> Setup {
     let lanes = 2 + me.0 as usize;
-    Setup { cluster: ClusterId(1), me, shard: SHARD, first: first.clone(), lanes, tuning }
+    let shard = first.nodes.get(&me).and_then(|member| member.shard).unwrap_or(SHARD);
+    Setup { cluster: ClusterId(1), me, shard, first: first.clone(), lanes, tuning }
 }
 
 pub fn reply_to(tag: u64) -> ReplyTo {
