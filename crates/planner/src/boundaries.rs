@@ -11,7 +11,7 @@ use crate::decide::Shards;
 use crate::interval::{Interval, ancestors, name_in, split_last, volume_path};
 use crate::moves::{Move, Mover, Shared, unused_partitions};
 use crate::requests::{self, Error};
-use crate::table::Table;
+use crate::table::{Scope, Table};
 use crate::view::View;
 use crate::{Limits, Observer, Writer};
 
@@ -59,7 +59,7 @@ impl Division {
         partitions: f64,
     ) -> Result<Option<Division>, Error> {
         let volume = volume_path(&directory);
-        let table = match requests::table(env, volume).await {
+        let table = match requests::table(env, volume, Scope::WHOLE).await {
             Err(Error::Rejected(_)) => Table::unsplit(volume),
             table => table?,
         };

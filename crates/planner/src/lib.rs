@@ -7,7 +7,7 @@
 //!
 //! [`run`] repeats three steps:
 //!
-//! 1. `observe` reads the replicas' statistics, their samples and the routing tables into a `View`.
+//! 1. `scan` and `observe` read the replicas' statistics, their samples and the routing tables into a `View`.
 //! 2. `decide` turns the view into jobs. It is pure, and `cuts` chooses where to cut.
 //! 3. `moves` carries out each job, as many small transfers.
 //!
@@ -27,6 +27,7 @@ mod observe;
 mod report;
 mod requests;
 mod run;
+mod scan;
 mod table;
 mod view;
 

@@ -18,6 +18,13 @@ pub struct Limits {
     /// How long a volume gets no job for the same reason, after one has failed.
     pub rest_after_failure: Duration,
 
+    /// The planner's memory for routing tables: for one volume's, and for all together.
+    pub window_bytes: usize,
+    pub tables_bytes: usize,
+    /// Its memory for what each holder has below each split directory. As much again is
+    /// divided equally between the volumes.
+    pub shares_bytes: usize,
+
     /// A partition is split once it is larger than this.
     pub partition_bytes: u64,
     /// A partition with less load than this is never split for its load.
@@ -61,6 +68,9 @@ impl Limits {
     pub const USUAL: Limits = Limits {
         round: Duration::from_secs(1),
         rest_after_failure: Duration::from_secs(5),
+        window_bytes: 28 << 20,
+        tables_bytes: 48 << 20,
+        shares_bytes: 8 << 20,
         partition_bytes: 1 << 30,
         busy: 0.25,
         least_piece: 0.04,

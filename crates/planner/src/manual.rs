@@ -11,6 +11,7 @@ use crate::decide::Shards;
 use crate::interval::{Interval, join, volume_path};
 use crate::moves::{Move, Mover, Shared, unused_partitions};
 use crate::requests::{self, Error};
+use crate::table::Scope;
 use crate::view::View;
 use crate::{Limits, Observer};
 
@@ -27,7 +28,7 @@ pub async fn split_at(
         return Err(api::Error::Invalid.into());
     }
     Path::parse(&start)?;
-    let table = requests::table(env, volume).await?;
+    let table = requests::table(env, volume, Scope::WHOLE).await?;
     let op = Op::Stat { path: directory };
     match requests::read(env, table.owner_of(directory), op).await? {
         Answer::Stat(attributes) if attributes.kind == Kind::Directory => {}

@@ -1,5 +1,7 @@
 //! The namespace's operations on layout, each sent once to the partitions that the caller names.
 
+use std::cell::Cell;
+
 use gridlog_client::{Failure, Reader};
 use gridlog_metadata::api::{
     self, Answer, Holding, Op, Options, Redirect, Reply, Sizes, decode_reply,
@@ -7,8 +9,9 @@ use gridlog_metadata::api::{
 use gridlog_protocol::{PartitionId, Route, codec};
 
 use crate::Writer;
-use crate::interval::Names;
-use crate::table::{Span, Table};
+use crate::interval::{Names, tree_order, volume_path};
+use crate::scan::take;
+use crate::table::{Scope, Span, Table, just_beyond};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -54,19 +57,37 @@ fn answer_in(result: &[u8]) -> Result<Answer, Error> {
     }
 }
 
-pub async fn table(env: &impl Reader, volume: &str) -> Result<Table, Error> {
-    let (mut table, mut after) = (Table::unsplit(volume), None);
-    loop {
+pub async fn table(env: &impl Reader, volume: &str, scope: Scope) -> Result<Table, Error> {
+    let table = table_within(env, volume, scope, &Cell::new(usize::MAX)).await?;
+    Ok(table.expect("there is room for any table"))
+}
+
+/// Takes the table's size from `room` as it is read. Gives `None`, and takes nothing, if that runs out.
+pub async fn table_within(
+    env: &impl Reader,
+    volume: &str,
+    scope: Scope,
+    room: &Cell<usize>,
+) -> Result<Option<Table>, Error> {
+    let (mut table, mut after, mut taken) = (Table { scope, ..Table::unsplit(volume) }, None, 0);
+    let failure = loop {
         let op = Op::Table { path: volume, after: after.as_deref() };
-        let Answer::Table { directories, more } = read(env, table.home, op).await? else {
-            return Err(Error::Unreadable);
+        let (directories, more) = match read(env, table.home, op).await {
+            Ok(Answer::Table { directories, more }) => (directories, more),
+            other => break other.and(Err(Error::Unreadable)),
         };
-        after = directories.last().map(|last| last.path.clone());
+        after = directories.last().map(|last| table.scope.resume_after(&last.path));
         table.extend(directories);
-        if !more || after.is_none() {
-            return Ok(table);
+        if !take(room, table.size_bytes - taken) {
+            break Ok(None);
         }
-    }
+        taken = table.size_bytes;
+        if !more || after.is_none() || table.next.is_some() {
+            return Ok(Some(table));
+        }
+    };
+    room.set(room.get() + taken);
+    failure
 }
 
 pub async fn sizes(env: &impl Reader, span: &Span, stride: u64) -> Result<Sizes, Error> {
@@ -77,22 +98,52 @@ pub async fn sizes(env: &impl Reader, span: &Span, stride: u64) -> Result<Sizes,
     }
 }
 
-/// All that a partition holds, and the memory that it takes.
-pub async fn holdings(
+/// The volumes of which a partition has a part, without their ranges, and the memory that it takes.
+pub async fn volumes_in(
     env: &impl Reader,
     partition: PartitionId,
 ) -> Result<(Vec<Holding>, u64), Error> {
-    let mut all: Vec<Holding> = Vec::new();
+    let (mut volumes, mut after) = (Vec::new(), None);
     loop {
-        let op = Op::Holdings { after: all.last().map(|last| &*last.path) };
-        let Answer::Holdings { holdings, size_bytes, more } = read(env, partition, op).await?
-        else {
-            return Err(Error::Unreadable);
-        };
-        let is_last = !more || holdings.is_empty();
-        all.extend(holdings);
-        if is_last {
-            return Ok((all, size_bytes));
+        let (page, size_bytes, more) = holdings(env, partition, after.as_deref()).await?;
+        after = page.last().map(|last| just_beyond(volume_path(&last.path)));
+        let page = page.into_iter().filter(|it| volume_path(&it.path) == it.path);
+        volumes.extend(page.map(|it| Holding { ranges: it.ranges.map(|_| Vec::new()), ..it }));
+        if !more || after.is_none() {
+            return Ok((volumes, size_bytes));
         }
+    }
+}
+
+/// Visits what a partition holds below a volume, at least of all the directories in `table`.
+pub async fn for_each_holding(
+    env: &impl Reader,
+    partition: PartitionId,
+    volume: &str,
+    table: &Table,
+    mut visit: impl FnMut(Holding),
+) -> Result<(), Error> {
+    let is_past = |path: &str| {
+        volume_path(path) != volume
+            || table.next.as_ref().is_some_and(|next| tree_order(next, path).is_le())
+    };
+    let mut after = Some(table.scope.resume_after(volume));
+    while let Some(last) = after {
+        let (page, _, more) = holdings(env, partition, Some(&last)).await?;
+        let last = page.last().filter(|last| more && !is_past(&last.path));
+        after = last.map(|last| table.scope.resume_after(&last.path));
+        page.into_iter().for_each(&mut visit);
+    }
+    Ok(())
+}
+
+async fn holdings(
+    env: &impl Reader,
+    partition: PartitionId,
+    after: Option<&str>,
+) -> Result<(Vec<Holding>, u64, bool), Error> {
+    match read(env, partition, Op::Holdings { after }).await? {
+        Answer::Holdings { holdings, size_bytes, more } => Ok((holdings, size_bytes, more)),
+        _ => Err(Error::Unreadable),
     }
 }

@@ -14,6 +14,7 @@ use crate::decide::{self, Destination, Facts, Flow, History, Job, Reason, Shards
 use crate::moves::{Move, Mover, Progress, Shared, unused_partitions};
 use crate::report::Reporter;
 use crate::requests::Error;
+use crate::scan::Scanner;
 use crate::view::{View, Volume};
 use crate::{Limits, Observer, Writer, observe};
 
@@ -26,8 +27,8 @@ pub async fn run(env: &impl Observer) {
 /// The same with other limits in place of the usual ones, so that a test can reach them quickly.
 pub async fn run_within(env: &impl Observer, usual: Limits) {
     let (shared, mut running) = (Shared::default(), FuturesUnordered::new());
-    let (mode, history, reporter, moving) = Default::default();
-    let mut planner = Planner { usual, mode, history, reporter, moving };
+    let (mode, scanner, history, reporter, moving) = Default::default();
+    let mut planner = Planner { usual, mode, scanner, history, reporter, moving };
     loop {
         let (round, ended) = alongside(&mut running, planner.round(env, &shared)).await;
         ended.into_iter().for_each(|ended| planner.on_ended(env, ended, &shared));
@@ -61,6 +62,7 @@ async fn alongside<T>(
 struct Planner {
     usual: Limits,
     mode: Option<AutoSplit>,
+    scanner: Scanner,
     history: History,
     reporter: Reporter,
     /// The volumes that have a job.
@@ -113,7 +115,8 @@ impl Planner {
         let mut shards = Shards::of(&view);
         self.moving.values().for_each(|running| running.expect_the_rest(&mut shards));
 
-        observe::add_volumes(env, &mut view, &limits, |path| self.moving.contains_key(path)).await;
+        let has_job = |path: &str| self.moving.contains_key(path);
+        self.scanner.add_volumes(env, &mut view, &limits, has_job).await;
         let facts = Facts { view: &view, history: &self.history, limits: &limits, now: env.now() };
         let to_cut = if is_paused { Vec::new() } else { decide::to_cut(facts, &shards) };
         let mut sampled = self.reporter.wanted_samples(&view, env.now());
@@ -184,6 +187,7 @@ impl Order {
     async fn carry_out(self, env: &impl Writer, shared: &Shared) -> Ended {
         let (job, mut mover) = (&self.job, Mover::new(env, self.limits, &self.job.volume, shared));
         (mover.can_wait, mover.progress) = (self.can_wait, self.progress.clone());
+        mover.scope = self.volume.table.scope.clone();
         mover.placement = job.reason.is_tidying().then_some(&self.placement);
         let outcome = async {
             if job.reason == Reason::ManyRanges {

@@ -2,6 +2,7 @@
 //! apart from the [`History`](crate::decide::History) of earlier views.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use gridlog_metadata::api::{Op, decode_command};
 use gridlog_protocol::wire::load::Sample;
@@ -62,8 +63,8 @@ pub struct Volume {
 pub struct Part {
     pub bytes: u64,
     pub entries: u64,
-    /// The bytes below each split directory.
-    pub bytes_below: BTreeMap<String, u64>,
+    /// The bytes below each split directory. A volume's parts share the paths.
+    pub bytes_below: BTreeMap<Arc<str>, u64>,
 }
 
 /// A sampled request, as far as it bears on where to cut.

@@ -3,13 +3,17 @@
 //! A new planner starts with none of it, and that only makes it wait longer before it merges.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::mem::take;
 use std::time::{Duration, Instant};
 
+use gridlog_metadata::api::Range;
 use gridlog_protocol::PartitionId;
 
 use super::{Destination, Job, Reason, too_busy};
 use crate::Limits;
 use crate::interval::{ancestors, name_in};
+use crate::table::Table;
 use crate::view::{Request, View};
 
 /// How many times over a volume may be moved for its load without a pause.
@@ -18,6 +22,8 @@ const MOVE_ALLOWANCE: f32 = 2.0;
 const NEGLIGIBLE_LOAD: f32 = 1e-4;
 /// Long enough to try a hundred other moves before one that has failed.
 const FAILURE_MEMORY: Duration = Duration::from_secs(600);
+/// The most times that are kept for the split directories of all volumes. Each takes about 50 bytes.
+const MAX_REMEMBERED: usize = 1 << 17;
 
 pub type Suspicion = [Option<Instant>; 3];
 
@@ -36,15 +42,62 @@ pub struct History {
 
 #[derive(Default)]
 struct VolumeHistory {
-    /// Until when each range's start is kept, by directory. The empty name stands for the split.
-    kept_until: BTreeMap<String, BTreeMap<String, Instant>>,
+    /// Until when each range's start is kept. The empty name stands for the split.
+    kept_until: BTreeMap<Key, Instant>,
+    /// There was no room for some of its splits, which may then be merged at once.
+    lacks_splits: bool,
     /// When a job last tried to merge each directory that is still split.
-    last_merges: BTreeMap<String, Instant>,
+    last_merges: BTreeMap<Key, Instant>,
     /// The share of the volume that has been moved for load, less what time has forgiven.
     moved: f32,
     /// When its last job for each reason ended, and until when it gets no other for that reason.
     turns: BTreeMap<Reason, Instant>,
     rests_until: BTreeMap<Reason, Instant>,
+}
+
+/// Stands for a name in a directory, whose path may take 4 KiB. A collision can only make a merge
+/// come early or late.
+type Key = u64;
+
+fn key(directory: &str, start: &str) -> Key {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one((directory, start))
+}
+
+impl VolumeHistory {
+    fn remembered(&self) -> usize {
+        self.kept_until.len() + self.last_merges.len()
+    }
+
+    /// Forgets what is no longer in the table, and notes what is new. New splits take from `room`.
+    /// Boundaries need none, since no tenant can make one.
+    fn observe(&mut self, table: &Table, room: &mut usize, limits: &Limits, now: Instant) {
+        let (mut old, mut tried) = (take(&mut self.kept_until), take(&mut self.last_merges));
+        self.lacks_splits = false;
+        for (directory, ranges) in &table.directories {
+            self.last_merges.extend(tried.remove_entry(&key(directory, "")));
+            for Range { start, .. } in ranges {
+                let key = key(directory, start);
+                let until = match old.remove(&key) {
+                    Some(until) => until,
+                    None if !start.is_empty() => now + limits.keep_other_boundary,
+                    None if *room == 0 => {
+                        self.lacks_splits = true;
+                        continue;
+                    }
+                    None => {
+                        *room -= 1;
+                        now + limits.settle
+                    }
+                };
+                self.kept_until.insert(key, until);
+            }
+        }
+        // The rest may be in other windows of the table.
+        let may_matter =
+            |&(_, at): &(Key, Instant)| table.is_partial() && now < at + FAILURE_MEMORY;
+        self.kept_until.extend(old.into_iter().filter(may_matter));
+        self.last_merges.extend(tried.into_iter().filter(may_matter));
+    }
 }
 
 impl History {
@@ -60,20 +113,11 @@ impl History {
         self.failures.retain(|_, at| now - *at < FAILURE_MEMORY);
         self.failed_ends.retain(|_, at| now - *at < FAILURE_MEMORY);
 
+        let remembered = self.volumes.values().map(VolumeHistory::remembered).sum();
+        let mut room = MAX_REMEMBERED.saturating_sub(remembered);
         for (path, volume) in &view.volumes {
-            let VolumeHistory { kept_until: known, last_merges, .. } =
-                self.volumes.entry(path.clone()).or_default();
-            last_merges.retain(|directory, _| volume.table.directories.contains_key(directory));
-            known.retain(|directory, _| volume.table.directories.contains_key(directory));
-            for (directory, ranges) in &volume.table.directories {
-                let old = known.remove(directory).unwrap_or_default();
-                let until = |start: &String| {
-                    let keep =
-                        if start.is_empty() { limits.settle } else { limits.keep_other_boundary };
-                    (start.clone(), old.get(start).copied().unwrap_or(now + keep))
-                };
-                known.insert(directory.clone(), ranges.iter().map(|it| until(&it.start)).collect());
-            }
+            let known = self.volumes.entry(path.clone()).or_default();
+            known.observe(&volume.table, &mut room, limits, now);
         }
         let forgiven = elapsed.div_duration_f32(limits.move_allowance_period);
         self.volumes.retain(|path, volume| {
@@ -100,19 +144,21 @@ impl History {
     /// `moved` is the share of the volume's entries that the job moved.
     pub fn on_job_ended(&mut self, job: &Job, moved: f32, limits: &Limits, now: Instant) {
         let volume = self.volumes.entry(job.volume.clone()).or_default();
-        for bound in job.pieces.iter().flat_map(|piece| piece.interval.bounds()) {
+        let cuts = job.pieces.iter().filter(|_| job.reason != Reason::SpareDirectories);
+        for bound in cuts.flat_map(|piece| piece.interval.bounds()) {
             for directory in ancestors(bound) {
-                let name = name_in(directory, bound).filter(|name| !name.is_empty());
-                let starts = volume.kept_until.entry(directory.into()).or_default();
-                name.map(|name| {
-                    starts.entry(name.into()).or_insert(now + limits.keep_own_boundary)
-                });
+                if let Some(name) = name_in(directory, bound).filter(|name| !name.is_empty()) {
+                    let until = now + limits.keep_own_boundary;
+                    volume.kept_until.entry(key(directory, name)).or_insert(until);
+                }
             }
         }
         volume.turns.insert(job.reason, now);
         match job.reason {
             Reason::SpareDirectories => {
-                volume.last_merges.extend(job.merges.iter().map(|it| (it.clone(), now)));
+                let splits = job.merges.iter().map(|directory| key(directory, ""));
+                let known = splits.filter(|split| volume.kept_until.contains_key(split));
+                volume.last_merges.extend(known.map(|split| (split, now)));
             }
             // The view does not show whether another look would find more.
             Reason::ManyRanges => {
@@ -178,11 +224,12 @@ impl History {
 
     /// Whether the range that starts at `start` has stood for long enough to be merged away.
     pub fn is_ripe(&self, volume: &str, directory: &str, start: &str, now: Instant) -> bool {
-        let until = || self.volumes.get(volume)?.kept_until.get(directory)?.get(start);
-        until().is_some_and(|&until| until <= now)
+        let Some(volume) = self.volumes.get(volume) else { return false };
+        let until = volume.kept_until.get(&key(directory, start));
+        until.map_or(volume.lacks_splits && start.is_empty(), |&until| until <= now)
     }
 
     pub fn last_merge(&self, volume: &str, directory: &str) -> Option<Instant> {
-        self.volumes.get(volume)?.last_merges.get(directory).copied()
+        self.volumes.get(volume)?.last_merges.get(&key(directory, "")).copied()
     }
 }

@@ -129,6 +129,7 @@ fn mergeable<'a, 'b>(
         let owners = BTreeSet::from_iter(ranges.iter().map(|range| range.owner).chain([it.to]));
         let with_parent = || upwards(directory).take(1).chain([directory]);
         if refused.contains(directory)
+            || volume.table.incomplete.contains(directory)
             || !it.fits(facts, shards, need, 0)
             || ranges.len() > 1 && !are_cold(facts, owners)
         {

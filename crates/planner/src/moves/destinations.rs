@@ -46,7 +46,7 @@ async fn first_unused(
     let mut last = Err(Error::NoDestination);
     for candidate in candidates.take(MAX_PROBES) {
         last = Ok(candidate);
-        if requests::holdings(env, candidate).await?.0.is_empty() {
+        if requests::volumes_in(env, candidate).await?.0.is_empty() {
             break;
         }
     }

@@ -21,7 +21,7 @@ pub use self::destinations::unused_partitions;
 
 use crate::interval::{Interval, ancestors};
 use crate::requests::{self, Error};
-use crate::table::{Span, Table};
+use crate::table::{Scope, Span, Table};
 use crate::{Limits, Writer};
 
 /// A move is given up after this many passes, or after this many in a row that move nothing.
@@ -53,6 +53,8 @@ pub struct Mover<'a, W> {
     pub can_wait: bool,
     /// If this is given, entries that stay on their shard move even while that is full.
     pub placement: Option<&'a Placement>,
+    /// The part of the routing table in which it works.
+    pub scope: Scope,
     pub progress: Rc<Progress>,
 }
 
@@ -72,6 +74,7 @@ impl<'a, W: Writer> Mover<'a, W> {
             shared,
             can_wait: false,
             placement: None,
+            scope: Scope::WHOLE,
             progress: Rc::default(),
         }
     }
@@ -94,9 +97,13 @@ impl<'a, W: Writer> Mover<'a, W> {
         Err(failure)
     }
 
+    async fn table(&self) -> Result<Table, Error> {
+        requests::table(self.env, self.volume, self.scope.clone()).await
+    }
+
     /// A move whose splits are refused is left out, and the others go on.
     async fn pass(&self, moves: &[Move]) -> Result<Pass, Error> {
-        let mut table = requests::table(self.env, self.volume).await?;
+        let mut table = self.table().await?;
         let (mut ready, mut outcome) = (Vec::new(), Ok(()));
         for it in moves {
             match self.split_along(&mut table, &it.interval).await {
@@ -135,7 +142,7 @@ impl<'a, W: Writer> Mover<'a, W> {
     /// Merges those of the split directories at and below `tops` that have one owner, deepest
     /// first. Those that cannot be merged stay as they are.
     pub async fn merge_below(&self, tops: &[String]) -> Result<(), Error> {
-        let table = requests::table(self.env, self.volume).await?;
+        let table = self.table().await?;
         let all = tops.iter().flat_map(|top| table.subtree(top));
         let whole = all.filter_map(|(path, ranges)| match ranges[..] {
             [ref only] if only.owner == table.owner_of(path) => Some((path, only.owner)),

@@ -149,7 +149,7 @@ impl<W: Writer> Mover<'_, W> {
         directories: &[String],
         may_take: impl Fn(PartitionId, PartitionId) -> bool,
     ) -> Result<(), Error> {
-        let (table, mut outcome) = (requests::table(self.env, self.volume).await?, Ok(()));
+        let (table, mut outcome) = (self.table().await?, Ok(()));
         let most_bytes = self.limits.transfer_bytes / SMALL_RANGES_PER_TRANSFER;
         for directory in directories {
             let mut spans = table.spans(&Interval::below(directory)).into_iter();

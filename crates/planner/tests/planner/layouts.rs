@@ -40,6 +40,12 @@ impl World {
         }
     }
 
+    /// The parent must be split.
+    pub fn mkdir_and_split(&self, path: &str) {
+        assert!(self.attempt(Op::Mkdir { path, mode: None, owner: None }));
+        assert!(self.attempt(Op::Split { path, most_split_directories: u32::MAX }));
+    }
+
     pub fn try_create(&self, path: &str) -> bool {
         self.attempt(Op::Create { path, size: None, mode: None, owner: None })
     }

@@ -2,6 +2,7 @@
 
 mod at_rest;
 mod layouts;
+mod memory;
 mod progress;
 mod world;
 
