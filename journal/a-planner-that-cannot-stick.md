@@ -36,3 +36,7 @@ It found these faults in the first version of the new rules.
 - A merge that always failed kept the parts beside it from being merged.
 - The home partition, which knows every split directory, counted as a source of each, so merges within another shard seemed to need room.
 - Small ranges were offered to a stopped shard for ever.
+
+One more was found by reading. A job that succeeded without moving anything was planned again at once, and counted as the relief of
+its shard. Entries that a rename has taken beyond the reach of any path have that effect, so one tenant could keep a shard full. Such a
+job is now put off as a failure is. `entries_that_no_path_reaches_keep_no_other_volume_on_a_full_shard` tests it.

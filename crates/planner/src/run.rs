@@ -157,7 +157,7 @@ impl Planner {
 
     fn on_ended(&mut self, env: &impl Observer, ended: Ended, shared: &Shared) {
         let (Ended { job, moved, outcome }, limits, now) = (ended, self.limits(), env.now());
-        self.moving.remove(&job.volume);
+        let running = self.moving.remove(&job.volume).expect("the job was started");
         self.history.on_job_ended(&job, moved, &limits, now);
         self.reporter.on_job_ended(&job, outcome, now);
         if let Err(error) = outcome {
@@ -165,17 +165,30 @@ impl Planner {
             shared
                 .counts
                 .update(|it| PlannerCounts { unfinished_moves: it.unfinished_moves + 1, ..it });
+        }
+        if outcome.is_err() || !job.pieces.is_empty() && running.fell_short() {
             self.history.on_job_failed(&job, &limits, now);
         }
     }
 }
 
 impl Running {
-    /// Counts what is still to move, so that no other job takes its room or does its work.
-    fn expect_the_rest(&self, shards: &mut Shards) {
+    /// The share of its bytes that has not moved.
+    fn left(&self) -> f64 {
         let all: u64 = self.flows.iter().map(|flow| flow.bytes).sum();
         let moved = self.progress.moved_entries.get() as f64 * self.bytes_per_entry;
-        let left = (1.0 - moved / all.max(1) as f64).max(0.0);
+        (1.0 - moved / all.max(1) as f64).max(0.0)
+    }
+
+    /// Whether it found little or nothing to move, as when a rename has taken the entries beyond the
+    /// reach of any path. The same job would be planned again, in place of one that helps.
+    fn fell_short(&self) -> bool {
+        self.progress.transfers.get() == 0 || self.reason == Reason::FullShard && self.left() > 0.75
+    }
+
+    /// Counts what is still to move, so that no other job takes its room or does its work.
+    fn expect_the_rest(&self, shards: &mut Shards) {
+        let left = self.left();
         for &flow in &self.flows {
             let (bytes, load) = ((flow.bytes as f64 * left) as u64, flow.load * left as f32);
             shards.shift(Flow { bytes, load, ..flow });

@@ -202,3 +202,19 @@ async fn a_volume_is_merged_however_many_with_earlier_names_are_busy() {
     let merged = gets_there(&world, &busy, || has_split.get() && world.routes("/zoo").is_empty());
     assert!(tokio::select! { biased; it = split_later => it, it = merged => it });
 }
+
+#[tokio::test(start_paused = true)]
+async fn entries_that_no_path_reaches_keep_no_other_volume_on_a_full_shard() {
+    let world = World::with_shards(0, 2);
+    let deep = |top: &str| top.to_owned() + &format!("/{}", "n".repeat(255)).repeat(10);
+    world.fill(&deep("/v/a"), 4000);
+    world.mkdirs(&deep("/v/b"));
+    assert!(world.split_path(&deep("/v/a")) && world.publish("/v/a", &(deep("/v/b") + "/a")));
+    world.pin("/v", 0);
+    for volume in (0..20).map(|number| format!("/small{number}")) {
+        world.fill(&volume, 750);
+        world.pin(&volume, 0);
+    }
+    world.limit_to(0, 0.96);
+    assert!(gets_there(&world, &[], || world.shards.borrow()[&ShardId(0)].fill() <= 0.8).await);
+}
