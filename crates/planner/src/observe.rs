@@ -1,78 +1,24 @@
-//! Fills in a [`View`] with routing tables, holdings and samples. A cluster in which nothing is
-//! split, large or busy is asked for none of them. Whatever cannot be read is left out.
+//! Fills in a [`View`] with samples, and with where the entries lie. A cluster in which nothing is
+//! large or busy is asked for neither. Whatever cannot be read is left out.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use futures_util::{StreamExt, stream};
 use gridlog_client::Reader;
-use gridlog_metadata::api::{Holding, Sizes};
+use gridlog_metadata::api::Sizes;
 use gridlog_protocol::PartitionId;
 
+use crate::Observer;
 use crate::cuts::Point;
-use crate::interval::{Interval, Names, ancestors, join, volume_path};
+use crate::interval::{Interval, Names, ancestors, join, split_last, tree_order};
 use crate::limits::MAX_CUT_DEPTH;
 use crate::requests::{self, Error};
 use crate::table::Span;
 use crate::view::{Part, Request, View, Volume};
-use crate::{Limits, Observer};
 
 const READS_AT_ONCE: usize = 16;
 /// About how many points describe the contents of a partition.
 const POINTS: u64 = 256;
-
-type Holdings = BTreeMap<PartitionId, (Vec<Holding>, u64)>;
-
-/// Adds the volumes that may need a job, except those for which `is_skipped` holds.
-pub async fn add_volumes(
-    env: &impl Reader,
-    view: &mut View,
-    limits: &Limits,
-    is_skipped: impl Fn(&str) -> bool,
-) {
-    let most_bytes = view.partition_bytes(limits);
-    let large = view.sizes.iter().filter(|&(_, &bytes)| bytes > most_bytes).map(|(&id, _)| id);
-    let busy = view.loads.iter().filter(|&(_, &load)| load > limits.busy).map(|(&id, _)| id);
-    let notable: BTreeSet<_> = large.chain(busy).collect();
-    let mut holdings = read_holdings(env, view, notable.union(&view.homes).copied()).await;
-
-    let all = holdings.iter().flat_map(|(id, (all, _))| all.iter().map(move |it| (id, it)));
-    let wanted = all.filter(|(id, holding)| holding.ranges.is_some() || notable.contains(id));
-    let mut paths: BTreeSet<_> = wanted.map(|(_, it)| volume_path(&it.path).to_owned()).collect();
-    paths.retain(|path| path.len() > 1 && !is_skipped(path));
-    let tables = each(paths, async |path| requests::table(env, path).await.ok()).await;
-
-    let holders: BTreeSet<_> = tables.values().flat_map(|table| table.holders()).collect();
-    let unread: Vec<_> = holders.into_iter().filter(|id| !holdings.contains_key(id)).collect();
-    holdings.append(&mut read_holdings(env, view, unread).await);
-    view.sizes.extend(holdings.iter().map(|(&id, &(_, bytes))| (id, bytes)));
-    for (path, table) in tables {
-        let part = |id| Some((id, part_of(&path, holdings.get(&id)?)));
-        if let Some(parts) = table.holders().into_iter().map(part).collect() {
-            view.volumes.insert(path, Volume { table, parts });
-        }
-    }
-}
-
-async fn read_holdings(
-    env: &impl Reader,
-    view: &View,
-    partitions: impl IntoIterator<Item = PartitionId>,
-) -> Holdings {
-    // Asking a shard that is down would only hold up the round.
-    let is_up = |id: &PartitionId| view.shards.contains_key(&view.placement.shard_of(*id));
-    let partitions = partitions.into_iter().filter(is_up);
-    each(partitions, async |&id| requests::holdings(env, id).await.ok()).await
-}
-
-/// A partition's memory is shared out between its volumes and directories by their entries.
-fn part_of(volume: &str, (holdings, size_bytes): &(Vec<Holding>, u64)) -> Part {
-    let volumes = || holdings.iter().filter(|it| volume_path(&it.path) == it.path);
-    let bytes_per_entry = size_bytes / volumes().map(|it| it.entries).sum::<u64>().max(1);
-    let entries = volumes().find(|it| it.path == volume).map_or(0, |it| it.entries);
-    let ours = holdings.iter().filter(|it| volume_path(&it.path) == volume);
-    let bytes_below = ours.map(|it| (it.path.clone(), it.entries * bytes_per_entry)).collect();
-    Part { bytes: entries * bytes_per_entry, entries, bytes_below }
-}
 
 pub async fn add_requests(env: &impl Observer, view: &mut View, partitions: Vec<PartitionId>) {
     let sampled = each(partitions, async |&id| {
@@ -91,9 +37,37 @@ pub async fn add_contents(env: &impl Reader, view: &mut View, partitions: Vec<Pa
             spans.push(Span { directory: path.clone(), names: Names::ALL, owner: table.home });
         }
         spans.retain(|span| span.owner == id);
-        measure(env, spans, (parts[&id].entries / POINTS).max(1)).await.ok()
+        let stride = (parts[&id].entries / POINTS).max(1);
+        let mut points = take_small(&mut spans, &parts[&id], stride);
+        points.append(&mut measure(env, spans, stride).await.ok()?);
+        Some(points)
     });
     view.contents = measured.await;
+}
+
+/// Takes out the spans of the split directories that have few entries of their own, and makes points
+/// of them. A table can have tens of thousands, and to ask about each would hold up the round.
+fn take_small(spans: &mut Vec<Span>, part: &Part, stride: u64) -> Vec<Point> {
+    let bytes_per_entry = (part.bytes / part.entries.max(1)).max(1);
+    let entries = |bytes: &u64| (bytes / bytes_per_entry) as i64;
+    let mut own = BTreeMap::<&str, i64>::new();
+    for (directory, bytes) in &part.bytes_below {
+        *own.entry(directory).or_default() += entries(bytes);
+        *own.entry(split_last(directory).0).or_default() -= entries(bytes);
+    }
+    let is_small = |it: &mut Span| own.get(&*it.directory).is_some_and(|&it| it < stride as i64);
+    let mut small: Vec<_> = spans.extract_if(.., is_small).collect();
+    small.dedup_by(|later, first| later.directory == first.directory);
+    small.sort_by(|left, right| tree_order(&left.directory, &right.directory));
+    let mut points = Vec::<Point>::new();
+    for Span { directory, names, .. } in small.iter().filter(|it| own[&*it.directory] > 0) {
+        let weight = own[&**directory] as f64;
+        match points.last_mut().filter(|last| last.weight < stride as f64) {
+            Some(last) => last.weight += weight,
+            None => points.push(Point { path: join(directory, &names.start), weight }),
+        }
+    }
+    points
 }
 
 /// Points that each stand for about `stride` entries.
@@ -126,7 +100,7 @@ async fn measure(
 }
 
 /// Reads a value for each key, several at once, and leaves out those that have none.
-async fn each<K: Ord, V>(
+pub async fn each<K: Ord, V>(
     keys: impl IntoIterator<Item = K>,
     read: impl AsyncFn(&K) -> Option<V>,
 ) -> BTreeMap<K, V> {

@@ -1,5 +1,9 @@
 //! The planner and its moves, against real partitions of the namespace.
 
+mod at_rest;
+mod layouts;
+mod memory;
+mod progress;
 mod world;
 
 use std::time::Duration;
