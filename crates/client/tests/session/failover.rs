@@ -53,7 +53,7 @@ fn it_leaves_a_node_that_answers_pings_but_brings_no_results_within_a_second() {
 fn it_waits_where_it_is_for_the_results_of_a_log_that_is_known_to_be_slow() {
     let mut world = World::new();
     let dials = world.dials;
-    (world.log_delay_ms, world.otherwise) = (2500, Fate::Answered(5000));
+    (world.log_delay_ms, world.otherwise) = (2500, Answered(5000));
     world.read_for(20_000);
     assert_eq!(world.dials, dials);
 }
