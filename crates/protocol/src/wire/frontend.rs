@@ -246,6 +246,9 @@ pub struct Welcome {
     pub distance: Duration,
     /// The same if the results go to the unbatcher that the client named.
     pub distance_with_unbatcher: Duration,
+    /// How long a batcher's quickest proxy leader says that a write takes to be logged. Results are
+    /// that late at any batcher, and a client that moved would only lose them.
+    pub log_delay: Duration,
     /// The log that all later results on this connection are of. A node that joins another log first
     /// sends a new welcome.
     pub log: Option<LogId>,

@@ -1,6 +1,7 @@
 //! Real hosts, driven message by message through the places where Paxos systems go wrong.
 
 mod admission;
+mod bad_links;
 mod cut_links;
 mod disks;
 mod fencing;
@@ -20,9 +21,11 @@ mod retired;
 mod routes;
 mod session_limits;
 mod short_path;
+mod slow_disks;
 mod slow_machines;
 mod slow_pace;
 mod slow_parts;
+mod slow_syncs;
 mod stamps;
 mod tenants;
 mod thin_leader;
