@@ -16,7 +16,8 @@ handshakes shared one thread, so most timed out half done and began again.
   many sessions are slow the cause is their own process, and their frequent pings kept it slow.
 
 With only that, a process that was short of CPU sometimes stayed slow after all its sessions had connected. Every session found its answers late, and so
-pinged its nodes ten times as often. The sessions of a process now share a budget of 2,000 such early pings a second.
+pinged its nodes ten times as often. The sessions of a process now share a budget of 2,000 pings a second. Beyond it, a session
+pings every 10 s, or when an answer is late and it has heard nothing for a second.
 
 The gateway's sessions share one set of permits. The Go and Python clients have one connection for each gateway, and give a dial
 gRPC's own 20 s.
@@ -24,4 +25,4 @@ gRPC's own 20 s.
 **Tests.** `crates/client/tests/session/crowds.rs`, and the case of this name.
 
 **Cost.** In a process with over 128 busy sessions, some wait for a permit before they move, by 25 to 500 ms at a time. Far from the
-cluster, at most 128 sessions connect in each three round trips. With thousands of busy sessions, some notice a frozen node up to a second later.
+cluster, at most 128 sessions connect in each three round trips. With thousands of busy sessions, some notice a frozen node up to a second later, and a slow one later still.

@@ -12,9 +12,10 @@ use rand::rngs::SmallRng;
 
 use super::dials::Dials;
 
-/// How many pings a process may send early in each `patience`, because its sessions suspect their nodes.
-/// When the process itself is short of CPU, all its sessions do, and their pings would keep it so.
-const EARLY_PINGS: f64 = 200.0;
+/// How many pings a process's busy sessions may send in each `patience`, apart from those to nodes that
+/// have fallen silent. When the process itself is short of CPU, all its sessions suspect their nodes,
+/// and their pings would keep it so.
+const SPARE_PINGS: f64 = 200.0;
 
 /// How often a process may look for the sidecars on its host, in multiples of the cluster's patience.
 const SIDECAR_SEARCH: u32 = 5;
@@ -34,7 +35,7 @@ pub struct Directory {
     find_sidecar: Option<FindSidecar>,
     state: Mutex<State>,
     pub(super) dials: Dials,
-    early_pings: Mutex<Bucket>,
+    spare_pings: Mutex<Bucket>,
 }
 
 #[derive(Debug, Default)]
@@ -71,9 +72,9 @@ impl Directory {
     /// Without a `cluster`, it belongs for good to that of the first seed that answers.
     pub fn new(cluster: Option<ClusterId>, seeds: Vec<String>, settings: Settings) -> Directory {
         let (state, dials) = (Mutex::new(State { cluster, ..State::default() }), Dials::default());
-        let rate = EARLY_PINGS / settings.patience.as_secs_f64();
-        let early_pings = Mutex::new(Bucket::full(rate, EARLY_PINGS, Time(0)));
-        Directory { machine: None, seeds, settings, find_sidecar: None, state, dials, early_pings }
+        let rate = SPARE_PINGS / settings.patience.as_secs_f64();
+        let spare_pings = Mutex::new(Bucket::full(rate, SPARE_PINGS, Time(0)));
+        Directory { machine: None, seeds, settings, find_sidecar: None, state, dials, spare_pings }
     }
 
     /// Without this, its sessions use no sidecar.
@@ -199,9 +200,9 @@ impl Directory {
         self.lock().view.clone()
     }
 
-    /// Whether the caller may send a ping before its usual time.
-    pub(super) fn claim_early_ping(&self, now: Time) -> bool {
-        let mut pings = self.early_pings.lock().unwrap_or_else(PoisonError::into_inner);
+    /// Whether the caller may send a ping that it could do without.
+    pub(super) fn claim_spare_ping(&self, now: Time) -> bool {
+        let mut pings = self.spare_pings.lock().unwrap_or_else(PoisonError::into_inner);
         let has_credit = pings.has_credit(now);
         if has_credit {
             pings.spend(1.0, now);

@@ -265,9 +265,13 @@ impl Steering {
             let is_suspicious = link.is_local
                 && demand.is_busy
                 && alarm.due(link.heard.max(demand.busy_since) + silence / 2);
-            let is_due = alarm.due(link.pinged + self.patience * period)
-                && (alarm.due(link.pinged + self.patience * BUSY_PING)
-                    || self.scout.directory.claim_early_ping(alarm.now));
+            let is_due = alarm.due(link.pinged + self.patience * period) && {
+                let latest = match demand.overdue_since {
+                    Some(_) => link.pinged.max(link.heard) + self.patience * BUSY_PING,
+                    None => link.pinged + self.patience * IDLE_PING,
+                };
+                alarm.due(latest) || self.scout.directory.claim_spare_ping(alarm.now)
+            };
             if is_suspicious || is_due {
                 link.ping(alarm.now);
                 alarm.due(alarm.now + silence);
