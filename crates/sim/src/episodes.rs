@@ -25,6 +25,10 @@ const WARM_UP: Duration = Duration::from_secs(4);
 const LENGTH: Duration = Duration::from_secs(14);
 /// Longer than a session lives here, and than a replica keeps its files for a silent borrower.
 const ABSENCE: Duration = Duration::from_secs(6);
+/// Flow control promises that service is normal this long after an overload.
+const RECOVERY: Duration = Duration::from_secs(2);
+/// Where nodes may send few messages, a trip through the log takes as long as sending this many.
+const MESSAGE_TIMES_PER_TRIP: u64 = 11;
 pub const FEW_CLIENTS: usize = 4;
 /// Their sessions and results make a checkpoint too large to be asked for all at once.
 const MANY_CLIENTS: usize = 64;
@@ -104,6 +108,39 @@ pub fn simulate_transaction_overload(
     load: TransactionOverload,
     seed: u64,
 ) -> Result<Run, Violation> {
+    overloaded(load, seed).run_to_end()
+}
+
+/// The same, for a seed that may leave more transactions than the locks can pass in the usual time.
+/// They must then finish no later than if they ran one after another, with two trips for each.
+pub fn simulate_transaction_backlog(
+    load: TransactionOverload,
+    seed: u64,
+) -> Result<Run, Violation> {
+    let mut world = overloaded(load, seed);
+    let trip = Duration::from_secs(MESSAGE_TIMES_PER_TRIP) / load.messages_per_second;
+    world.time_per_transaction = 2 * trip;
+    world.run_to_end()
+}
+
+/// The clients fall silent at the height of the overload. No transaction may be left 2 s later.
+pub fn simulate_end_of_transaction_overload(
+    load: TransactionOverload,
+    seed: u64,
+) -> Result<(), Violation> {
+    let mut world = overloaded(load, seed);
+    world.run_until(Time::default() + WARM_UP)?;
+    let env = &mut world.env;
+    let from = (0..env.scenario.clients).map(endpoint).collect();
+    let (to, until) = (env.scenario.first.nodes.keys().copied().collect(), env.now + RECOVERY);
+    env.network.cut(Cut { from, to, topic: None, until, effect: CutEffect::Drop }, env.now);
+    world.run_until(until)?;
+    let left = world.env.oracle.unfinished();
+    require!(Progress, left.is_none(), "the lock queues have not drained: {left:?}");
+    Ok(())
+}
+
+fn overloaded(load: TransactionOverload, seed: u64) -> World {
     let TransactionOverload { messages_per_second, clients, partitions, has_one_tenant } = load;
     let mut scenario = Scenario {
         calm_at: Time::default() + WARM_UP / 2,
@@ -116,7 +153,7 @@ pub fn simulate_transaction_overload(
         ..Scenario::large(14, true)
     };
     scenario.settings.messages_per_second = messages_per_second;
-    World::new(Env::new(scenario, SmallRng::seed_from_u64(seed), false)).run_to_end()
+    World::new(Env::new(scenario, SmallRng::seed_from_u64(seed), false))
 }
 
 /// A past grid is sent back to before its end, with no other fault to get in the way.

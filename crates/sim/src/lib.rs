@@ -38,10 +38,10 @@ pub use beginning_again::simulate_late_new_log;
 pub use campaign::{Campaign, Failed, Reach, Simulation, current_seed, run_seeds};
 pub use census::{Busiest, Census, census};
 pub use episodes::{
-    TransactionOverload, simulate_full_session_table, simulate_lapsed_sessions,
-    simulate_overtaken_backup, simulate_overtaken_copy, simulate_overtaken_half_copy,
-    simulate_replacements, simulate_revival, simulate_runaway_changes,
-    simulate_transaction_overload,
+    TransactionOverload, simulate_end_of_transaction_overload, simulate_full_session_table,
+    simulate_lapsed_sessions, simulate_overtaken_backup, simulate_overtaken_copy,
+    simulate_overtaken_half_copy, simulate_replacements, simulate_revival,
+    simulate_runaway_changes, simulate_transaction_backlog, simulate_transaction_overload,
 };
 pub use oracle::{Promise, Violation};
 pub use service::{simulate_collapse, simulate_service};
