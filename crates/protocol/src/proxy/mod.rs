@@ -37,6 +37,9 @@ use crate::wire::vote::Vote;
 use crate::{Ballot, Context, Member, NodeId, Note, Role, ShardId, Slot, Ticket, Time, timeouts};
 
 const MAX_QUEUED_BYTES: usize = 64 << 20;
+/// A sidecar's batch is dropped, and so sent again, while the proxy holds this many. The limit in bytes
+/// would let in millions of tiny ones, and each batch that arrives is compared with all that are held.
+const MAX_HELD_BATCHES: usize = 8192;
 /// No new slot is asked for while this many are being voted on.
 const MAX_ROUNDS: usize = 16;
 /// The window is between one quantum of work and this many.
@@ -167,11 +170,15 @@ impl Proxy {
     }
 
     fn on_submit(&mut self, from: NodeId, ticket: Ticket, batch: Batch, cx: &mut Context) {
+        let is_trusted = cx.membership.nodes.get(&from).is_some_and(Member::is_trusted);
+        let in_rounds = self.rounds.values().map(|round| round.submissions.len());
+        if !is_trusted && self.queue.len() + in_rounds.sum::<usize>() >= MAX_HELD_BATCHES {
+            return;
+        }
         let voting = self.rounds.values().flat_map(|round| &round.submissions);
         let mut held = voting.chain(&self.queue);
         let is_repeat = held.any(|other| (other.from, other.ticket) == (from, ticket));
         if !is_repeat && self.queued_bytes < MAX_QUEUED_BYTES {
-            let is_trusted = cx.membership.nodes.get(&from).is_some_and(Member::is_trusted);
             let batch = if is_trusted { Some(batch) } else { rebuild(&batch, &cx.membership) };
             let Some(batch) = batch else { return cx.note(Note::MessagesDenied) };
             self.queued_bytes += batch.size_bytes();

@@ -33,7 +33,7 @@ pub fn rebuild(batch: &Batch, membership: &Membership) -> Option<Batch> {
 
     let mut builder = BatchBuilder::default();
     for record in codec::decode_each(&batch.broadcast) {
-        builder.push_broadcast(&record.ok().filter(may_come_from_batcher)?);
+        builder.push_broadcast(&record.ok().filter(|it| may_come_from_batcher(it, membership))?);
     }
     let (mut decoder, mut last_offset) = (CommandDecoder::default(), None);
     for (shard, offset, entry) in InOrder::of(batch) {
@@ -44,7 +44,7 @@ pub fn rebuild(batch: &Batch, membership: &Membership) -> Option<Batch> {
         match entry {
             Entry::Command(record) => {
                 let Placed { partition, command, .. } = decoder.decode(record)?;
-                require(is_within_limits(&command))?;
+                require(is_within_limits(&command, membership))?;
                 builder.push_command(shard, partition, command);
             }
             Entry::Addressed(envelope) => {
@@ -68,11 +68,11 @@ fn push_addressed(
 ) -> Option<()> {
     let (participants, bytes) = match &record {
         Addressed::Transaction { participants, command } => {
-            require(participants.is_valid() && is_within_limits(command))?;
+            require(participants.is_valid() && is_within_limits(command, membership))?;
             (participants, command.bytes.len())
         }
-        Addressed::Read { partitions, query, .. } => {
-            require(is_valid_logged_read(partitions, query))?;
+        Addressed::Read { partitions, reply_to, query, .. } => {
+            require(is_valid_logged_read(partitions, query) && reply_to.is_known_in(membership))?;
             (partitions, query.len())
         }
         Addressed::Vote { .. }
@@ -88,16 +88,14 @@ fn push_addressed(
     Some(())
 }
 
-fn may_come_from_batcher(record: &Broadcast<'_>) -> bool {
+fn may_come_from_batcher(record: &Broadcast<'_>, membership: &Membership) -> bool {
     match record {
-        Broadcast::Moving { command, .. } => is_within_limits(command),
-        Broadcast::OpenSession { .. }
-        | Broadcast::OpenProvisionalSession { .. }
-        | Broadcast::ConfirmSession { .. }
-        | Broadcast::CloseSession { .. }
-        | Broadcast::Renew { .. }
-        | Broadcast::Reserve { .. }
-        | Broadcast::Watch(_) => true,
+        Broadcast::Moving { command, .. } => is_within_limits(command, membership),
+        Broadcast::OpenSession { reply_to, .. }
+        | Broadcast::OpenProvisionalSession { reply_to, .. }
+        | Broadcast::ConfirmSession { reply_to, .. }
+        | Broadcast::CloseSession { reply_to, .. } => reply_to.is_known_in(membership),
+        Broadcast::Renew { .. } | Broadcast::Reserve { .. } | Broadcast::Watch(_) => true,
         Broadcast::Memory(_)
         | Broadcast::SessionCapacity { .. }
         | Broadcast::TransactionInRelease01 { .. }
@@ -106,8 +104,9 @@ fn may_come_from_batcher(record: &Broadcast<'_>) -> bool {
     }
 }
 
-fn is_within_limits(command: &Command<'_>) -> bool {
+fn is_within_limits(command: &Command<'_>, membership: &Membership) -> bool {
     is_valid_write(command.seq, command.floor, command.width, command.bytes)
+        && command.reply_to.is_known_in(membership)
 }
 
 fn require(holds: bool) -> Option<()> {

@@ -91,6 +91,15 @@ pub struct ReplyTo {
     pub tag: Tag,
 }
 
+impl ReplyTo {
+    /// Whether its unbatcher is or was a member. A replica builds a message for each unbatcher that
+    /// it answers, so a sidecar must not be able to invent them.
+    #[inline]
+    pub fn is_known_in(&self, membership: &Membership) -> bool {
+        self.unbatcher < membership.next_id
+    }
+}
+
 /// A record that every shard sees, and that therefore cannot be misrouted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Broadcast<'a> {

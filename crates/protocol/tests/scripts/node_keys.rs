@@ -83,6 +83,24 @@ fn a_sidecars_batch_is_logged_only_as_the_proxy_has_built_it_again() {
 }
 
 #[test]
+fn a_sidecars_batches_wait_at_a_proxy_in_bounded_numbers() {
+    let mut c = with_sidecar();
+    let (principal, client, floor) = (Principal(1), ClientId(1), NO_FLOOR);
+    let mut builder = BatchBuilder::default();
+    builder.push_broadcast(&Broadcast::Renew { principal, client, floor });
+    let (batch, sidecar) = (builder.seal(|_| NodeId(0)), c.id("b2"));
+    let proxy = c.host("p1");
+    let (log, epoch) = (proxy.cx.log, proxy.cx.membership.epoch);
+    for ticket in (0..20_000).map(Ticket) {
+        let message = Message::Proxy(ToProxy::Submit { ticket, batch: batch.clone() });
+        proxy.on_message(sidecar, Envelope { log, epoch, message });
+    }
+    c.run_ms(2000);
+    let logged = c.log("r1").iter().flat_map(|value| value.batches()).filter(|&it| *it == batch);
+    assert_eq!(logged.count(), 8192);
+}
+
+#[test]
 fn a_watermark_that_a_sidecar_makes_up_does_not_fill_the_log_for_ever() {
     let mut c = with_sidecar();
     let reply_to = ReplyTo { unbatcher: c.id("b2"), conn: ConnId(1), tag: Tag(1) };

@@ -112,7 +112,7 @@ impl Replica {
     }
 
     pub(crate) fn on_read(&mut self, read: Read, cx: &mut Context) {
-        if self.is_outdated(&read, cx) {
+        if self.is_outdated(&read, cx) || read.may_invent_unbatchers(cx) {
             read.send_back(cx);
         } else if !self.is_serving(cx) {
             read.refuse(Refusal::Again, cx);

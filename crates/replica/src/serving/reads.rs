@@ -9,7 +9,7 @@ use gridlog_protocol::wire::frontend::{Refusal, Response};
 use gridlog_protocol::wire::message::{Hedging, Message, Replies, ToBatcher};
 use gridlog_protocol::wire::record::Record;
 use gridlog_protocol::wire::value::Query;
-use gridlog_protocol::{Context, Epoch, NodeId, Note, Principal, Slot, Time, codec};
+use gridlog_protocol::{Context, Epoch, NodeId, Note, Principal, Role, Slot, Time, codec};
 
 /// The waiting reads may take this fraction of the replica's buffer limit.
 const QUEUES_PER_BUFFER: usize = 2;
@@ -109,6 +109,14 @@ impl Reads {
 impl Read {
     fn size_bytes(&self) -> usize {
         OVERHEAD_BYTES + self.queries.len()
+    }
+
+    /// Whether it comes from a sidecar and names an unbatcher that this node has never heard of. An
+    /// honest sidecar is then in a later epoch, and sends the read again once it is returned.
+    pub fn may_invent_unbatchers(&self, cx: &Context) -> bool {
+        let mut queries = Record::each(&self.queries).filter_map(Record::query);
+        cx.membership.has_role(self.batcher, Role::Sidecar)
+            && queries.any(|query| !query.reply_to.is_known_in(&cx.membership))
     }
 
     /// Returns the read to its batcher for a new watermark. One from the acceptors of a past epoch

@@ -8,6 +8,7 @@ use gridlog_protocol::{Cost, price};
 use super::connection::{Key, Party};
 use super::hangup::Hangup;
 use super::{Endpoint, Handler};
+use crate::frame::FULL_BYTES;
 use crate::handshake::{Class, Rejection};
 
 const LARGEST_READ_BYTES: usize = 256 << 10;
@@ -200,11 +201,18 @@ impl Endpoint {
                 Ok(())
             }
             Party::Node(id) => connection.frames.feed(bytes, |mut frame| {
+                let frame_bytes = frame.len();
                 while !frame.is_empty() {
                     // Any message may change the membership, and the address book learns that later.
                     let trust = handler.trust_in(id.node, connection.name.as_deref());
                     if trust == Trust::Impostor {
                         return Err(Hangup::Refused(Rejection::WrongCertificate));
+                    }
+                    // No node adds a message to a full frame. A frame is served in one go, and a
+                    // million messages in it would take the node's memory and its time.
+                    if trust == Trust::Sidecar && frame_bytes - frame.len() >= FULL_BYTES {
+                        handler.on_message_denied();
+                        break;
                     }
                     match trust.take(&mut frame)? {
                         Some(envelope) => handler.on_message(id.node, envelope),

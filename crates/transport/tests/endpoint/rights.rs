@@ -7,6 +7,7 @@ use std::thread;
 
 use gridlog_protocol::wire::message::{Envelope, MAX_MESSAGE_BYTES, Message};
 use gridlog_protocol::{NodeId, Role};
+use gridlog_transport::frame::FULL_BYTES;
 use gridlog_transport::handshake::Greeting;
 use gridlog_transport::tls::{self, Authority, Holder, Kind, Tls, TlsError, TlsFiles};
 use rustls::{ClientConnection, ServerConnection, StreamOwned};
@@ -91,6 +92,20 @@ fn a_sidecars_link_delivers_only_a_sidecars_messages() {
         host.heard.messages.len() + host.heard.denied == 2
     });
     assert_eq!(host.heard.messages, [(sidecar.id, urgent(2))]);
+}
+
+#[test]
+fn a_sidecars_frames_are_never_fuller_than_a_node_accepts() {
+    let dir = tempdir().unwrap();
+    let (mut sidecar, mut host) = caller_and_host(dir.path(), "node-1", 1);
+    let (_, membership) = host.heard.host.as_mut().unwrap();
+    membership.nodes.get_mut(&sidecar.id).unwrap().roles = Role::OF_SIDECAR.into();
+    let count = FULL_BYTES;
+    (0..count as u32).for_each(|number| sidecar.endpoint.send(host.id, &urgent(number)));
+    both_until(&mut sidecar, &mut host, |_, host| {
+        host.heard.messages.len() == count || host.heard.denied > 0
+    });
+    assert_eq!(host.heard.denied, 0);
 }
 
 #[test]

@@ -185,3 +185,30 @@ fn a_batch_of_a_later_epoch_passes_once_the_proxy_has_caught_up() {
         assert_eq!(rebuild(&early, &later), Some(early));
     }
 }
+
+#[test]
+fn a_batch_that_names_an_unbatcher_passes_only_once_that_has_been_a_member() {
+    let (early, principal, client) = (membership(3), Principal(4), ClientId(5));
+    let later = Membership { next_id: NodeId(early.next_id.0 + 1), ..early.clone() };
+    let (reply_to, responder) = (ReplyTo { unbatcher: early.next_id, ..REPLY_TO }, NodeId(1));
+    let (command, to) = (Command { reply_to, ..command(1, b"x") }, partitions([1, 2]));
+    let broadcasts = [
+        Broadcast::OpenSession { reply_to, responder, principal },
+        Broadcast::OpenProvisionalSession { reply_to, responder, principal },
+        Broadcast::ConfirmSession { reply_to, responder, principal, client },
+        Broadcast::CloseSession { reply_to, responder, principal, client },
+        Broadcast::Moving { partition: PartitionId(1), responder, command },
+    ];
+    let read = Addressed::Read { partitions: to.clone(), principal, reply_to, query: b"q" };
+    let others = [
+        batch(|it| it.push_command(ShardId(0), PartitionId(0), command)),
+        addressed([1, 2], &read, EPOCH),
+        addressed([1, 2], &Addressed::Transaction { participants: to, command }, EPOCH),
+    ];
+    for batch in
+        broadcasts.map(|record| batch(|it| it.push_broadcast(&record))).into_iter().chain(others)
+    {
+        assert_eq!(rebuild(&batch, &early), None);
+        assert_eq!(rebuild(&batch, &later), Some(batch));
+    }
+}
