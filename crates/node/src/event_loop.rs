@@ -67,12 +67,14 @@ impl EventLoop {
     pub fn run(mut self) -> Result<(), NodeError> {
         let mut wake = Some(self.started);
         let mut stopwatch = Stopwatch::new(Instant::now());
+        let mut revoked_count = 0;
         loop {
             self.endpoint.wait(wake)?;
             let now = self.set_clocks();
             stopwatch.on_woken(wake, now, &mut self.edge.host.cx);
             self.tick_if_due(now);
             let has_more_news = self.read_inbox(now)?;
+            self.pass_on_revocations(&mut revoked_count);
             self.endpoint.receive(&mut self.edge);
             let next = self.edge.host.poll(|| Time::default() + self.started.elapsed());
             self.carry_out_effects(now)?;
@@ -117,6 +119,15 @@ impl EventLoop {
             self.tls.as_ref().map(|tls| since_1970(tls.expiry()).as_secs());
         cx.process.revoked =
             self.tls.as_ref().map(|tls| tls.revoked().in_file()).unwrap_or_default();
+    }
+
+    /// `told` is how many revoked names the host knows of.
+    fn pass_on_revocations(&mut self, told: &mut usize) {
+        let Some(revoked) = self.tls.as_ref().map(Tls::revoked) else { return };
+        let count = revoked.count();
+        if std::mem::replace(told, count) != count {
+            self.edge.host.on_revoked(revoked.tenants());
+        }
     }
 
     /// Says whether there may be more.

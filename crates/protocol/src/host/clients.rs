@@ -30,6 +30,11 @@ impl<R: ReplicaRole> Host<R> {
         self.batcher.iter_mut().for_each(|batcher| batcher.detach(conn));
     }
 
+    /// From now on, denies what a gateway asks on behalf of these tenants. The gateway may not know yet.
+    pub fn on_revoked(&mut self, tenants: impl IntoIterator<Item = Principal>) {
+        self.revoked.extend(tenants);
+    }
+
     /// Serves requests from the front of `requests`, which are a frame from an open connection or
     /// the rest of one, until they have cost `budget`. `measure` brings the figures about the
     /// process up to date, and is called before an operator's order is carried out.
@@ -50,7 +55,7 @@ impl<R: ReplicaRole> Host<R> {
             outcome = self.take_request(conn, &rights, requests).map(|request| {
                 let Some(request) = request else { return };
                 cost += price::NAMED_PARTITION * listed_partitions(&request);
-                if !self.authorize(conn, &rights, &request) {
+                if !self.authorize(&sender, &rights, &request) {
                     return;
                 }
                 if let Request::Admin { .. } = request {
@@ -107,11 +112,13 @@ impl<R: ReplicaRole> Host<R> {
 
     /// Whether the request is permitted. If it is not, the client is told so.
     #[inline]
-    fn authorize(&mut self, conn: ConnId, rights: &Rights, request: &Request<'_>) -> bool {
-        let is_permitted = rights.permit(request, self.gate);
+    fn authorize(&mut self, sender: &Sender, rights: &Rights, request: &Request<'_>) -> bool {
+        let is_revoked = self.revoked.contains(&sender.principal);
+        let is_permitted =
+            if is_revoked { request.needs_no_rights() } else { rights.permit(request, self.gate) };
         if !is_permitted {
             self.cx.note(Note::RequestsDenied);
-            self.refuse(conn, request, Refusal::Denied);
+            self.refuse(sender.conn, request, Refusal::Denied);
         }
         is_permitted
     }

@@ -5,7 +5,7 @@ mod gossip;
 mod log_identity;
 mod replica;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub use self::clients::Served;
@@ -25,8 +25,8 @@ use crate::wire::message::{Envelope, Found, Message, ToBatcher, ToLeader, ToProx
 use crate::wire::status::Status;
 use crate::wire::trust::Trust;
 use crate::{
-    Ballot, ConnId, Context, Effect, Epoch, Member, Membership, NodeId, Note, Role, Tag, Time,
-    timeouts,
+    Ballot, ConnId, Context, Effect, Epoch, Member, Membership, NodeId, Note, Principal, Role, Tag,
+    Time, timeouts,
 };
 
 /// A driver sets the clocks in [`cx`](Self::cx), reports a round of events, calls
@@ -48,6 +48,8 @@ pub struct Host<R: ReplicaRole> {
     duplicates: Option<Duplicates>,
     clients: BTreeMap<ConnId, Credentials>,
     gate: Gate,
+    /// The tenants whose names have been revoked. They could still come through a gateway.
+    revoked: BTreeSet<Principal>,
 
     gossip: Gossip,
     discovery: LogDiscovery,
@@ -87,6 +89,7 @@ impl<R: ReplicaRole> Host<R> {
             duplicates: Duplicates::new(&cx),
             clients: BTreeMap::new(),
             gate: NO_VOLUMES,
+            revoked: BTreeSet::new(),
             gossip: Gossip::default(),
             discovery: LogDiscovery::default(),
             draining_since: None,

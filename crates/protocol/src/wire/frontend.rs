@@ -133,6 +133,11 @@ impl Request<'_> {
         is_order.then(|| codec::take(&mut bytes).ok())?
     }
 
+    /// Whether it only sets up a connection, so that the requests that follow can be answered.
+    pub(crate) fn needs_no_rights(&self) -> bool {
+        matches!(self, Request::Hello { .. } | Request::Attach { .. } | Request::Membership { .. })
+    }
+
     /// `None` if the request has no response.
     pub fn tag(&self) -> Option<Tag> {
         match *self {

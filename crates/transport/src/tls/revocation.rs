@@ -10,8 +10,8 @@ use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use gridlog_protocol::codec;
 use gridlog_protocol::wire::status::RevokedNames;
+use gridlog_protocol::{Principal, codec};
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
@@ -20,7 +20,7 @@ use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, 
 use twox_hash::XxHash3_64;
 
 use super::authority::replace;
-use super::{Holder, TlsError, read, roots};
+use super::{Grant, Holder, Kind, TlsError, read, roots};
 
 const PREFIX: &str = "revoked:";
 
@@ -84,6 +84,13 @@ impl Revoked {
 
     pub fn contains(&self, name: &str) -> bool {
         self.lists().ever_read.contains(name)
+    }
+
+    /// Every tenant that a gateway could take one of the names for.
+    pub fn tenants(&self) -> Vec<Principal> {
+        let kinds = [Kind::Admin, Kind::Gateway, Kind::Client(Grant::All)];
+        let of = |name: &String| kinds.clone().map(|kind| Holder { name: name.clone(), kind });
+        self.lists().ever_read.iter().flat_map(of).map(|holder| holder.principal()).collect()
     }
 
     /// The list as the file last had it, which is all that the process would know after a restart.

@@ -9,7 +9,7 @@ mod translation;
 
 use std::fmt::Debug;
 use std::io::{BufRead, BufReader};
-use std::process::{Child, Stdio};
+use std::process::{Child, Command, Stdio};
 
 use gridlog_gateway::pb::namespace_client::NamespaceClient;
 use gridlog_gateway::{ERROR_TRAILER, pb};
@@ -29,7 +29,10 @@ struct Gateway {
 
 impl Gateway {
     fn start(site: &Site) -> Gateway {
-        let mut command = site.command("gateway --listen 127.0.0.1:0");
+        Gateway::spawn(&mut site.command("gateway --listen 127.0.0.1:0"))
+    }
+
+    fn spawn(command: &mut Command) -> Gateway {
         let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
         let line = BufReader::new(process.stdout.take().unwrap()).lines().next().unwrap().unwrap();
         Gateway { process, address: line.strip_prefix("ready ").unwrap().into() }

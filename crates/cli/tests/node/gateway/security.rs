@@ -154,11 +154,42 @@ async fn a_revoked_caller_loses_its_open_connection_and_gets_no_new_one() {
 
     site.run("certs revoke shop");
     let deadline = std::time::Instant::now() + LONG;
-    while shop.stat(request!(StatRequest, "/acme")).await.is_ok() {
-        assert!(std::time::Instant::now() < deadline, "it is still served");
+    loop {
+        // The nodes may deny it a moment before the gateway has read the list and hangs up.
+        let outcome = shop.stat(request!(StatRequest, "/acme")).await;
+        if outcome.is_err() && error(outcome).is_empty() {
+            break;
+        }
+        assert!(std::time::Instant::now() < deadline, "it is still answered");
     }
     let mut again = gateway.files_as(&site, Some("certs/shop"));
     assert_eq!(error(again.stat(request!(StatRequest, "/acme")).await), "");
+    let mut admin = gateway.files_as(&site, Some("certs/admin"));
+    admin.stat(request!(StatRequest, "/acme")).await.unwrap();
+}
+
+#[tokio::test]
+async fn nodes_deny_a_revoked_caller_although_its_gateway_lacks_the_list() {
+    let site = Site::serving(&Layout { tls: true, ..small() }).await;
+    for words in ["certs gateway", "certs client shop --volume acme", "certs admin boss"] {
+        site.run(words);
+    }
+    site.run("mkdir /acme");
+    let (mut config, path) = (site.nodes.config().clone(), site.dir.path().join("gateway.toml"));
+    config.tls.as_mut().unwrap().dir = site.copy_key("gateway");
+    config.save(&path).unwrap();
+    let gateway =
+        Gateway::spawn(site.command("gateway --listen 127.0.0.1:0").env("GRIDLOG_CONFIG", path));
+
+    for name in ["shop", "boss"] {
+        let mut files = gateway.files_as(&site, Some(&format!("certs/{name}")));
+        let write = request!(SetAttrRequest, "/acme");
+        files.set_attr(write.clone()).await.unwrap();
+        site.run(&format!("certs revoke {name}"));
+        eventually(|| site.command("health").output().unwrap().status.success());
+        assert_eq!(error(files.stat(request!(StatRequest, "/acme")).await), "denied");
+        assert_eq!(error(files.set_attr(write).await), "denied");
+    }
     let mut admin = gateway.files_as(&site, Some("certs/admin"));
     admin.stat(request!(StatRequest, "/acme")).await.unwrap();
 }
