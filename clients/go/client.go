@@ -7,10 +7,8 @@ package gridlog
 import (
 	"cmp"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
-	"os"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -96,30 +94,4 @@ func (c *Client) Close() (err error) {
 		err = errors.Join(err, g.close())
 	}
 	return err
-}
-
-// LoadTLS reads the ca.pem and NAME.pem that `gridlog certs` makes. The second is read afresh for
-// each connection, so it can be renewed in place.
-func LoadTLS(authorityFile, identityFile string) (*tls.Config, error) {
-	authorities, err := os.ReadFile(authorityFile)
-	if err != nil {
-		return nil, err
-	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(authorities) {
-		return nil, fmt.Errorf("gridlog: %s holds no certificate", authorityFile)
-	}
-	identity := func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-		certificate, err := tls.LoadX509KeyPair(identityFile, identityFile)
-		return &certificate, err
-	}
-	if _, err := identity(nil); err != nil {
-		return nil, err
-	}
-	return &tls.Config{
-		MinVersion:           tls.VersionTLS13,
-		ServerName:           "gateway.gridlog",
-		RootCAs:              roots,
-		GetClientCertificate: identity,
-	}, nil
 }

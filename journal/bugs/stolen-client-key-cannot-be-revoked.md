@@ -22,3 +22,16 @@ and took a whole backup. They would have done so for a year. The only remedy was
 The Go and Python clients were run by hand against a gateway, with a `ca.pem` that had such lines.
 
 **The cost.** A node's status has one more field, in wire version 6. A client's or a gateway's read or write loads one more atomic number.
+
+## What an independent review added
+
+**A revoked client was still served through a gateway that lacked the list,** and `health` cannot see gateways. A gateway tells each node whom it acts for,
+so a node now denies those requests itself (`protocol/src/host/clients.rs`). The test is `nodes_deny_a_revoked_caller_although_its_gateway_lacks_the_list`.
+Since nodes may now deny a caller just before its gateway hangs up, `a_revoked_caller_loses_its_open_connection_and_gets_no_new_one` waits for the hang-up, and no longer for any failure.
+
+**A revoked gateway's key could pose as a gateway to the Go and Python clients.** Go now checks the name in each handshake. Python's gRPC has no such hook.
+So once `ca.pem` revokes a name, the client fetches the gateway's certificate itself, checks the name, and lets gRPC trust only that certificate (`clients/python/gridlog/_tls.py`).
+The tests are `TestARevokedGatewayGetsNoConnection` and `clients/python/tests/test_revocation.py`.
+
+**The cost.** A node looks each request's tenant up in a set, which is empty until a name is revoked. From then on Python makes one more handshake when it checks a gateway,
+and needs a direct route to it. Behind a load balancer, it may need several attempts until it has seen each gateway's certificate. None of this was measured.

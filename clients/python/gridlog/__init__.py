@@ -1,7 +1,7 @@
 """A client of the gridlog file-metadata service, by way of its gateways."""
 
 from . import errors
-from ._gateways import Tls
+from ._tls import Tls
 from .client import Client
 from .lease import Lease
 from .watch import Watch

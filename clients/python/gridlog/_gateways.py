@@ -5,14 +5,13 @@ import random
 import re
 import time
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
-from pathlib import Path
 
 import grpc
 from grpc_health.v1 import health_pb2, health_pb2_grpc
 
 from . import errors
 from ._process import Process, this_process
+from ._tls import GATEWAY_DNS_NAME, Tls, Trust
 from .v1.namespace_pb2_grpc import NamespaceStub
 
 # An attempt gets this long at first, and twice as long after each that used it up.
@@ -31,18 +30,6 @@ UNNAMED = "unnamed"
 
 class Closed(errors.Unavailable):
     """The client has been closed, so there is no point in another attempt."""
-
-
-@dataclass(frozen=True)
-class Tls:
-    """The ca.pem and NAME.pem that `gridlog certs` makes. Both can be renewed in place."""
-
-    authority: str | Path
-    identity: str | Path
-
-    def credentials(self) -> grpc.ChannelCredentials:
-        identity = Path(self.identity).read_bytes()
-        return grpc.ssl_channel_credentials(Path(self.authority).read_bytes(), identity, identity)
 
 
 class Cluster:
@@ -64,7 +51,8 @@ class Cluster:
 
 class Gateway:
     def __init__(self, address: str, tls: Tls | None, cluster: Cluster):
-        self.address, self._tls, self._cluster = address, tls, cluster
+        self.address, self._cluster = address, cluster
+        self._trust = tls and Trust(tls, address)
         # A write to a dead gateway would be in doubt, so one that has failed is checked first.
         self.answering = False
         self.is_closed = False
@@ -89,10 +77,10 @@ class Gateway:
             ("grpc.use_local_subchannel_pool", 1),
             ("grpc.max_receive_message_length", MAX_ANSWER_BYTES),
         ]
-        if self._tls:
-            options.append(("grpc.ssl_target_name_override", "gateway.gridlog"))
+        if self._trust:
+            options.append(("grpc.ssl_target_name_override", GATEWAY_DNS_NAME))
             try:
-                credentials = self._tls.credentials()
+                credentials = self._trust.credentials()
             except OSError as unreadable:
                 if not self._links:
                     raise
@@ -107,8 +95,14 @@ class Gateway:
         """Every gateway is checked before its first call, so that call can name the cluster."""
         if self.is_closed:
             raise Closed("the client is closed")
+        if self._trust and self._trust.has_changed():
+            self.answering = False
         if self.answering:
             return
+        if self._trust:
+            self._trust.examine_gateway(deadline)
+            if self._trust.needs_new_channel():
+                self._dial()
         try:
             timeout = deadline - time.monotonic()
             health = health_pb2_grpc.HealthStub(self._link()[0])

@@ -4,9 +4,10 @@ import time
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Self
 
-from ._gateways import Gateways, Tls
+from ._gateways import Gateways
 from ._requests import build
 from ._sessions import Sessions
+from ._tls import Tls
 from .lease import Lease
 from .v1 import namespace_pb2 as pb
 from .watch import Watch
