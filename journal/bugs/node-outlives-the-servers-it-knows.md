@@ -19,3 +19,9 @@ A survey that finds no leader now also asks the seeds that are not in its member
 `a_node_says_so_while_only_unknown_nodes_show_it_a_later_epoch`. The simulator has no seeds, so a wiped node there can still be left in this state.
 
 **The cost.** With `seeds`, one connection to each acceptor after a start. A survey without a leader can take a second longer if a retired seed does not answer.
+
+## What an independent review added
+
+A removed key that is not revoked can answer at a seed's address, and nothing told an operator of such a seed. `gridlog up` even added each new server to `seeds`, and never took one out.
+It now does, and with TLS `health` reports `stray_seed` for a seed in the asker's file that is no server's address under any name.
+The test is `health_warns_of_a_seed_that_is_no_server_and_a_local_cluster_keeps_none`. The cost is a lookup of names in a survey, only if some seed is not written as a server's address.

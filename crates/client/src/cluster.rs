@@ -22,6 +22,8 @@ pub struct Cluster {
     directory: Arc<Directory>,
     tls: Option<Tls>,
     routes: RouteCache,
+    /// The `seeds` in the file of an operator, who is told of those that have left.
+    pub(crate) listed_seeds: Arc<[String]>,
     pub(crate) acting_for: Option<Principal>,
 }
 
@@ -29,7 +31,8 @@ impl Cluster {
     /// If the cluster uses TLS, this shows the certificate that the configuration names.
     pub fn new(config: &Config) -> Result<Cluster, ConfigError> {
         let files = config.tls.as_ref().map(|tls| TlsFiles::in_folder(&tls.dir, tls.client()));
-        Ok(Cluster::with_tls(config, files.map(Tls::load).transpose()?))
+        let cluster = Cluster::with_tls(config, files.map(Tls::load).transpose()?);
+        Ok(Cluster { listed_seeds: config.extra_seeds.clone().into(), ..cluster })
     }
 
     /// With a certificate of the caller's choosing.
@@ -43,6 +46,7 @@ impl Cluster {
             directory: Arc::new(directory),
             tls,
             routes: RouteCache::default(),
+            listed_seeds: Arc::default(),
             acting_for: None,
         }
     }
@@ -73,6 +77,7 @@ impl Cluster {
             directory: Arc::new(directory),
             tls: None,
             routes: RouteCache::default(),
+            listed_seeds: Arc::default(),
             acting_for: None,
         }
     }

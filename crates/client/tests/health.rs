@@ -35,7 +35,12 @@ impl Reports {
     fn of(membership: Membership) -> Reports {
         let report = |it: &Member| NodeReport { member: it.clone(), status: Ok(at_work(it)) };
         let nodes = membership.nodes.iter().map(|(&id, member)| (id, report(member))).collect();
-        Reports(Survey { nodes, membership: membership.into(), revoked: Default::default() })
+        Reports(Survey {
+            nodes,
+            membership: membership.into(),
+            revoked: Default::default(),
+            stray_seeds: Vec::new(),
+        })
     }
 
     fn report(&mut self, name: &str) -> &mut Result<Status, Error> {

@@ -41,7 +41,12 @@ fn survey(replicas: [Option<&[(u64, u64)]>; 3], serving: bool) -> Survey {
             },
         )
     });
-    Survey { nodes: nodes.collect(), membership: membership.into(), revoked: Default::default() }
+    Survey {
+        nodes: nodes.collect(),
+        membership: membership.into(),
+        revoked: Default::default(),
+        stray_seeds: Vec::new(),
+    }
 }
 
 #[test]

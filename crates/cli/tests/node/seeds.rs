@@ -2,10 +2,11 @@
 
 use std::net::TcpListener;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use gridlog_client::admin;
-use gridlog_cluster::Layout;
+use gridlog_client::admin::health::{Health, Kind};
+use gridlog_client::{Cluster, admin};
+use gridlog_cluster::{Config, Layout};
 
 use crate::site::*;
 
@@ -79,4 +80,23 @@ async fn a_node_whose_servers_have_all_been_replaced_finds_the_cluster_through_i
     std::fs::write(&config, with_seeds).unwrap();
     site.nodes.restart(&last).unwrap();
     wait_until_well(&site);
+}
+
+#[tokio::test]
+async fn health_warns_of_a_seed_that_is_no_server_and_a_local_cluster_keeps_none() {
+    let mut site = Site::serving(&Layout { tls: true, ..small() }).await;
+    wait_until_well(&site);
+    change(&mut site, "member add proxy --name extra").await;
+    let [retired] = site.nodes.config().extra_seeds.clone().try_into().unwrap();
+    change(&mut site, "member remove extra").await;
+    assert!(Config::load(site.nodes.config_path()).unwrap().extra_seeds.is_empty());
+    wait_until_well(&site);
+
+    let alias = site.member(0).address.replace("127.0.0.1", "localhost");
+    let config =
+        Config { extra_seeds: vec![alias, retired.clone()], ..site.nodes.config().clone() };
+    let survey = admin::status(&Cluster::new(&config).unwrap()).await.unwrap();
+    let troubles = Health::of(&survey, SystemTime::now()).troubles;
+    let stray = troubles.into_iter().find(|it| it.kind == Kind::StraySeed).unwrap();
+    assert_eq!(stray.subjects, [retired]);
 }

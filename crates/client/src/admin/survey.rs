@@ -1,13 +1,18 @@
 //! Every node's status at once.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt};
 use gridlog_protocol::wire::planner::PlannerStatus;
 use gridlog_protocol::wire::status::{RevokedNames, Status};
 use gridlog_protocol::{Member, Membership, NodeId};
 use gridlog_transport::tls::Revoked;
+use tokio::net::lookup_host;
+use tokio::time::timeout;
 
 use super::{Error, membership, membership_at, memberships_at, node_status};
 use crate::Cluster;
@@ -16,6 +21,7 @@ use crate::Cluster;
 const NODES_AT_ONCE: usize = 512;
 /// A node that has just given its status may still fail to give its membership.
 const NODES_TO_TRY: usize = 4;
+const LOOKUP_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub struct Survey {
@@ -24,6 +30,8 @@ pub struct Survey {
     pub nodes: BTreeMap<NodeId, NodeReport>,
     /// The names that the asker's own `ca.pem` revokes.
     pub revoked: RevokedNames,
+    /// The `seeds` in the asker's file at which no server of this membership listens, if it uses TLS.
+    pub stray_seeds: Vec<String>,
 }
 
 #[derive(Debug)]
@@ -87,6 +95,30 @@ pub async fn status_in_turns(cluster: &Cluster, at_once: usize) -> Result<Survey
     }
 }
 
+/// Any node's key can answer at a seed's address. Without TLS there are no keys to fear.
+async fn stray_seeds(cluster: &Cluster, membership: &Membership) -> Vec<String> {
+    let servers = || membership.nodes.values().filter(|it| it.is_trusted()).map(|it| &it.address);
+    let listed = cluster.listed_seeds.iter().filter(|_| cluster.is_secured());
+    let others: Vec<_> = listed.filter(|&seed| servers().all(|it| it != seed)).cloned().collect();
+    if others.is_empty() {
+        return Vec::new();
+    }
+    // A seed may be another name for a server.
+    let present = resolve_all(servers().cloned().collect()).await.concat();
+    let resolved = resolve_all(others.clone()).await;
+    let is_stray = |found: &Vec<_>| !found.iter().any(|address| present.contains(address));
+    others.into_iter().zip(resolved).filter(|(_, it)| is_stray(it)).map(|(seed, _)| seed).collect()
+}
+
+/// What each of these stands for. It is nothing if the name cannot be looked up.
+async fn resolve_all(addresses: Vec<String>) -> Vec<Vec<SocketAddr>> {
+    let resolve = async |address: String| match timeout(LOOKUP_TIME, lookup_host(address)).await {
+        Ok(Ok(found)) => found.collect(),
+        _ => Vec::new(),
+    };
+    join_all(addresses.into_iter().map(resolve)).await
+}
+
 impl Survey {
     async fn take(cluster: &Cluster, membership: Arc<Membership>, at_once: usize) -> Survey {
         let of = &*membership;
@@ -98,7 +130,8 @@ impl Survey {
             .collect()
             .await;
         let revoked = cluster.revoked().map(Revoked::in_file).unwrap_or_default();
-        Survey { membership, nodes, revoked }
+        let stray_seeds = stray_seeds(cluster, of).await;
+        Survey { membership, nodes, revoked, stray_seeds }
     }
 
     /// The nodes that answered.

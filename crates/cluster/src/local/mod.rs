@@ -293,7 +293,7 @@ impl LocalCluster {
             started: only_in(next, &self.membership),
         };
         self.folder.save_members(next)?;
-        self.add_seeds(next)?;
+        self.update_seeds(next)?;
         self.membership = next.clone();
         self.claim_ports();
         terminate(changes.stopped.iter().filter_map(|name| self.running.remove(name)).collect());
@@ -302,12 +302,15 @@ impl LocalCluster {
     }
 
     /// Keeps the cluster findable from its file, even once every first member has been replaced.
-    fn add_seeds(&mut self, next: &Membership) -> Result<(), LocalError> {
+    /// A server that has left is no seed any more, since its key could answer at its address.
+    fn update_seeds(&mut self, next: &Membership) -> Result<(), LocalError> {
         let known = self.config.seeds();
         let servers = next.nodes.values().filter(|member| member.is_trusted());
         let addresses = servers.map(|member| &member.address);
         let new: Vec<_> = addresses.filter(|&address| !known.contains(address)).cloned().collect();
-        if new.is_empty() {
+        let has = |it: &Membership, seed: &String| it.nodes.values().any(|it| it.address == *seed);
+        let stays = |seed: &String| has(next, seed) || !has(&self.membership, seed);
+        if new.is_empty() && self.config.extra_seeds.iter().all(stays) {
             return Ok(());
         }
         // Read as written, so that relative paths stay relative.
@@ -315,8 +318,10 @@ impl LocalCluster {
         let text = std::fs::read_to_string(&path).map_err(at(&path))?;
         let invalid = |fault| ConfigError::Invalid { path: path.clone(), fault };
         let mut on_disk = Config::from_toml(&text).map_err(invalid)?;
-        on_disk.extra_seeds.extend(new.iter().cloned());
-        self.config.extra_seeds.extend(new);
+        for seeds in [&mut on_disk.extra_seeds, &mut self.config.extra_seeds] {
+            seeds.retain(stays);
+            seeds.extend(new.iter().cloned());
+        }
         Ok(on_disk.save(&path)?)
     }
 

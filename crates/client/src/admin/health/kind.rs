@@ -59,6 +59,7 @@ pub enum Kind {
     PlannerFailing,
     CertificateExpiring,
     RevocationMissing,
+    StraySeed,
 }
 
 impl Kind {
@@ -73,7 +74,7 @@ impl Kind {
             | ShardNearlyFull | GenerationEnding | PlannerFailing | CertificateExpiring => {
                 Severity::Warning
             }
-            RevocationMissing => Severity::Warning,
+            RevocationMissing | StraySeed => Severity::Warning,
         }
     }
 
@@ -150,6 +151,10 @@ impl Kind {
             Kind::CertificateExpiring => {
                 "Run `gridlog certs renew`, and copy the new files to the nodes and clients. None \
                  needs a restart."
+            }
+            Kind::StraySeed => {
+                "Take it out of `seeds` in every copy of cluster.toml. A node that starts may \
+                 believe any node's key that answers there."
             }
             Kind::RevocationMissing => {
                 "Put every `revoked:` line in one ca.pem, and copy it to all nodes, gateways and \

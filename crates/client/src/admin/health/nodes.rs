@@ -19,7 +19,9 @@ pub fn findings(survey: &Survey, now: SystemTime) -> impl Iterator<Item = Findin
         all.into_iter().flatten().map(|(kind, detail)| Finding::new(kind, &member.name, detail))
     });
     let compared = unnoticed_divergence(survey).chain(missing_revocations(survey));
-    survey.nodes.values().filter_map(down).chain(of_those_up).chain(compared)
+    let stray = |seed| Finding::new(Kind::StraySeed, seed, "it is in `seeds`, and is no server");
+    let seeds = survey.stray_seeds.iter().map(stray);
+    survey.nodes.values().filter_map(down).chain(of_those_up).chain(compared).chain(seeds)
 }
 
 /// Replicas that cannot hear each other do not find out for themselves that they differ.
