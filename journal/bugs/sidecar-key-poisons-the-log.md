@@ -19,11 +19,10 @@ For a log that is poisoned already:
 - Setting limits and splitting check their preconditions, as writes to entries and renames did. The second also covers a snapshot that has two directories with one ID.
 - Panics are not caught, since half a command would stay applied.
 
-Forged votes on a transfer, a merge or the rename of a split directory have no such checks, and would still crash a replica if a log held them. No sidecar can
-log one now. Nor can one come from before the fix: those folders are refused, and a replica that crashes on its journal gives no backup.
+Forged votes on a transfer, a merge or the rename of a split directory got their checks [later](forged-layout-votes-crash-replicas.md).
 
 **The tests.** `a_sidecars_batch_is_logged_only_as_the_proxy_has_built_it_again` in `protocol/tests/scripts/node_keys.rs`. It replaces the test of the width,
-which expected a batch of garbage to be logged, and it keeps that test's three widths. `protocol/src/wire/rebuild/tests.rs` has each rule.
+which expected a batch of garbage to be logged, and it keeps that test's three widths. An independent review found it as strict. `protocol/src/wire/rebuild/tests.rs` has each rule.
 The fuzz target `sidecar` follows a sidecar's bytes from its link to the namespace, and `cargo test` runs its seeds and 200 fixed mutations.
 Under libFuzzer, 115,622 inputs found no crash.
 For poisoned logs: `of_records_that_claim_the_same_position_only_the_first_runs` in `execution`, and `a_forged_vote_for_a_directory_that_is_not_there_is_refused` and

@@ -18,6 +18,13 @@ pub struct NameRange<'a> {
     pub owner: Option<PartitionId>,
 }
 
+impl NameRange<'_> {
+    /// Whether it ends no earlier than `end`.
+    pub fn reaches(&self, end: Option<&str>) -> bool {
+        self.end.is_none_or(|limit| end.is_some_and(|end| end <= limit))
+    }
+}
+
 impl Ranges {
     /// One range of all names.
     pub fn whole(owner: Option<PartitionId>) -> Ranges {
@@ -48,8 +55,14 @@ impl Ranges {
     /// The owner of all the names `start..end`, if they lie in one range.
     pub fn owner_of_all(&self, start: &str, end: Option<&str>) -> Option<PartitionId> {
         let range = self.containing(start);
-        let fits = range.end.is_none_or(|limit| end.is_some_and(|end| end <= limit));
-        range.owner.filter(|_| fits)
+        range.owner.filter(|_| range.reaches(end))
+    }
+
+    /// Whether ranges that came from outside keep the invariant, and all have owners.
+    pub fn are_complete(&self) -> bool {
+        self.0.first().is_some_and(|(start, _)| start.is_empty())
+            && self.0.is_sorted_by(|one, next| one.0 < next.0 && one.1 != next.1)
+            && self.0.iter().all(|(_, owner)| owner.is_some())
     }
 
     pub fn iter(&self) -> impl Iterator<Item = NameRange<'_>> {

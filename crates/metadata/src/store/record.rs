@@ -47,6 +47,10 @@ impl Record {
         Record { kind, id, size: 0, mode: 0, owner: 0, mtime_ms: 0, version: 0, grant: None }
     }
 
+    pub fn is_directory(&self) -> bool {
+        self.kind == Kind::Directory
+    }
+
     pub fn is_placeholder(&self) -> bool {
         self.version == 0
     }

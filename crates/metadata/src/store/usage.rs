@@ -28,6 +28,12 @@ impl Usage {
         (limit(self.names), limit(self.bytes))
     }
 
+    /// Whether a directory may have these limits.
+    pub fn is_limit(self) -> bool {
+        let (names, bytes) = self.limits();
+        names.max(bytes) <= Some(MAX_NUMBER)
+    }
+
     pub fn min(self, other: Usage) -> Usage {
         Usage { names: self.names.min(other.names), bytes: self.bytes.min(other.bytes) }
     }

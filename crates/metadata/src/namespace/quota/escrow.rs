@@ -125,7 +125,8 @@ impl Namespace {
         for &(id, amount) in grant {
             let id = directories[&id];
             let (share, used) = (self.store.directory(id).limits(), self.store.directory(id).used);
-            self.store.set_limits(id, share.max(used.where_nonzero(amount)) + amount);
+            let share = share.max(used.where_nonzero(amount)) + amount;
+            self.store.set_limits(id, share.min(Usage::MOST));
         }
     }
 
@@ -141,7 +142,8 @@ impl Namespace {
     ) {
         while id != stop {
             let share = self.store.directory(id).limits();
-            self.store.set_limits(id, (share + gained - lost).where_nonzero(share));
+            self.store
+                .set_limits(id, (share + gained - lost).min(Usage::MOST).where_nonzero(share));
             id = self.store.ancestor(id, 1);
         }
     }

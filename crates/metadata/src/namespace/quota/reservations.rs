@@ -56,24 +56,23 @@ impl Reservations {
         self.totals.get(&directory).copied().unwrap_or_default()
     }
 
-    /// The transaction must have no amounts here yet.
+    /// They replace any amounts that the transaction has here.
     pub fn add(&mut self, transaction: Position, mut amounts: Amounts) {
+        self.release(transaction);
         amounts.retain(|&(_, amount)| amount != Usage::ZERO);
         for &(directory, amount) in &amounts {
             let total = self.totals.entry(directory).or_default();
             *total = *total + amount;
         }
         if !amounts.is_empty() {
-            let old = self.amounts.insert(transaction, amounts);
-            assert!(old.is_none(), "a transaction releases its room before it reserves again");
+            self.amounts.insert(transaction, amounts);
         }
     }
 
     pub fn release(&mut self, transaction: Position) {
         for (directory, amount) in self.amounts.remove(&transaction).into_iter().flatten() {
-            let Entry::Occupied(mut total) = self.totals.entry(directory) else {
-                unreachable!("every amount is in a total");
-            };
+            // Forged votes can ask for so much that a total stops at the greatest number.
+            let Entry::Occupied(mut total) = self.totals.entry(directory) else { continue };
             match *total.get() - amount {
                 Usage::ZERO => drop(total.remove()),
                 left => *total.get_mut() = left,

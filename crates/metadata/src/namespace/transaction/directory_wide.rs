@@ -9,6 +9,7 @@
 
 use gridlog_machine::{Actions, MAX_VOTE_BYTES, Transaction, codec};
 
+use super::preconditions::require;
 use super::rename::RenameEffect;
 use super::votes::{Ancestors, End, Evidence, Fact, Statement};
 use super::{Halt, Question};
@@ -32,9 +33,9 @@ const ENCODED_BYTES_PER_WORK: usize = 4;
 
 pub struct SplitMove<'a> {
     /// The directories above the target, from its volume down.
-    ancestors: &'a [EntryId],
+    pub ancestors: &'a [EntryId],
     /// The rows of the directory and those below it, if they pass to another home partition.
-    rows: Option<&'a [u8]>,
+    pub rows: Option<&'a [u8]>,
 }
 
 fn changes_home(rename: &Rename<'_>) -> bool {
@@ -112,6 +113,7 @@ pub fn judge<'a>(
         return Err(Redirect::TableFull.into());
     }
     let ancestors = evidence.ancestors.as_ref().ok_or(Redirect::NeedsSplit)?;
+    require(ancestors.ids.len() == rename.to.parent().depth())?;
     if rename.crosses_volumes() {
         check_table(ancestors, evidence)?;
     }
@@ -150,11 +152,13 @@ fn check_table(ancestors: &Ancestors, evidence: &Evidence<'_>) -> Result<(), Hal
 }
 
 impl Namespace {
-    /// Applies this participant's share. Whatever was at the target has been removed.
+    /// Applies this participant's share. Whatever was at the target has been removed. `adopted` has
+    /// the rows of which it becomes the home.
     pub(super) fn move_split_directory(
         &mut self,
         effect: &RenameEffect<'_>,
-        &SplitMove { ancestors, rows }: &SplitMove<'_>,
+        &SplitMove { ancestors, .. }: &SplitMove<'_>,
+        adopted: Option<Vec<Row>>,
         actions: &mut Actions,
     ) {
         let RenameEffect { rename, moved, target_owner, .. } = effect;
@@ -174,10 +178,10 @@ impl Namespace {
         };
         self.set_split_entry(id, (self.partition == *target_owner).then_some(record));
         self.shift_shares_to_target(effect, old_entry_weight);
-        match rows {
-            Some(rows) if is_new_home => self.adopt_rows(rows),
-            Some(_) if self.layout[id].row.ledger.is_some() => self.give_up_rows(id),
-            _ => {}
+        match adopted {
+            Some(rows) => self.adopt_rows(rows),
+            None if !is_new_home && self.has_ledger(id) => self.give_up_rows(id),
+            None => {}
         }
         self.prune([id].into_iter().chain(old_parent));
     }
@@ -205,9 +209,7 @@ impl Namespace {
     }
 
     /// Becomes the home of these directories. The first is known here already.
-    fn adopt_rows(&mut self, rows: &[u8]) {
-        let rows: Result<Vec<Row>, _> = codec::decode_each(rows).collect();
-        let rows = rows.expect("a replica encoded them");
+    fn adopt_rows(&mut self, rows: Vec<Row>) {
         let mut directories = self.directories_of(rows.iter().map(|row| row.id));
         self.layout.begin_batch();
         for row in rows {

@@ -5,9 +5,10 @@
 
 use gridlog_machine::{PartitionId, Transaction};
 
+use super::preconditions::require;
 use super::votes::{End, Evidence, Fact, Owned, Statement};
 use super::{Effect, Halt};
-use crate::api::{Error, Kind, Redirect};
+use crate::api::{Error, Kind, ROOT_PARTITION, Redirect};
 use crate::layout::Ledger;
 use crate::namespace::Namespace;
 use crate::namespace::command::Refusal;
@@ -89,6 +90,7 @@ impl Namespace {
         match (scope, split) {
             (Scope::Owner(owner), _) if *owner == self.partition => {
                 self.check_has_directory(path)?;
+                require(split.is_none() && self.partition != ROOT_PARTITION)?;
                 self.store.set_limits(self.known_directory(path), limits);
             }
             (Scope::Home, Some((id, Some(ledger)))) => {

@@ -17,6 +17,7 @@
 
 mod directory_wide;
 mod entry;
+mod layout_preconditions;
 mod limits;
 mod preconditions;
 mod rename;
@@ -287,7 +288,8 @@ impl Namespace {
         if evidence.is_unusable || grant.iter().any(|&(id, _)| self.layout.get(id).is_none()) {
             return;
         }
-        if self.partition == partition_of(target.as_str()) {
+        let is_home = self.partition == partition_of(target.as_str());
+        if is_home && grant.iter().all(|&(id, _)| self.has_ledger(id)) {
             self.record_grant(grant);
         }
         let is_owner = evidence.entry(End::Target).is_ok_and(|it| it.owner == self.partition);
@@ -303,8 +305,8 @@ impl Namespace {
             Effect::Rename(effect) => self.apply_rename(&effect, actions)?,
             Effect::Limits(effect) => self.apply_limits(&effect)?,
             Effect::Split(effect) => self.apply_split(&effect)?,
-            Effect::Merge(effect) => self.apply_merge(&effect, actions),
-            Effect::Transfer(effect) => self.apply_transfer(&effect),
+            Effect::Merge(effect) => self.apply_merge(&effect, actions)?,
+            Effect::Transfer(effect) => self.apply_transfer(&effect)?,
         }
         Ok(())
     }

@@ -2,17 +2,18 @@
 //!
 //! Genuine votes always pass, since the locks keep their facts true. Only replicas can log a vote, so
 //! this is a second line of defence: a panic at a commit point would stop every replica of the
-//! shard, at every restart. It covers writes to entries, limits, splits, and renames of what is not
-//! split.
+//! shard, at every restart. Each replica of a partition decides alike, from that partition alone.
+//! The checks of changes to the layout are [beside these](super::layout_preconditions).
 
 use super::rename::RenameEffect;
-use crate::api::{Error, Kind};
+use crate::api::{Error, Kind, ROOT_PARTITION};
 use crate::layout::SplitDirectory;
 use crate::namespace::Namespace;
+use crate::namespace::rename::Rename;
 use crate::path::Path;
 use crate::store::{DirectoryId, EntryId, Record, Usage};
 
-fn require(holds: bool) -> Result<(), Error> {
+pub fn require(holds: bool) -> Result<(), Error> {
     holds.then_some(()).ok_or(Error::Invalid)
 }
 
@@ -20,17 +21,19 @@ impl Namespace {
     /// Checks that the entry at `path` can be given this record, or be deleted.
     pub(super) fn check_can_set(&self, path: Path<'_>, new: Option<&Record>) -> Result<(), Error> {
         let place = self.store.locate(path).map_err(|_| Error::Invalid)?;
-        let is_volume = place.parent == DirectoryId::ROOT;
+        let (is_volume, is_copy) = (path.depth() == 1, self.partition == ROOT_PARTITION);
+        require(if is_copy { is_volume } else { self.locate(path).is_ok() })?;
         require(new.is_none_or(|new| {
             new.is_sound() && !new.is_placeholder() && (new.kind == Kind::Directory || !is_volume)
         }))?;
         if let Some(old) = place.occupant.and_then(|old| old.contents) {
             let old = self.store.directory(old);
             let stays = new.is_some_and(|new| new.kind == Kind::Directory && new.id == old.id().0);
-            require(stays || old.entries.is_empty())?;
+            let may_go = old.entries.is_empty() && (new.is_none() || is_copy);
+            require(stays || may_go)?;
         }
         let freed = place.occupant.map_or(Usage::ZERO, |old| old.record.weight());
-        self.check_can_count(place.parent, new.map_or(Usage::ZERO, Record::weight) - freed)
+        self.check_can_count(path, new.map_or(Usage::ZERO, Record::weight) - freed)
     }
 
     pub(super) fn check_can_remove(&self, split: &SplitDirectory) -> Result<(), Error> {
@@ -43,21 +46,10 @@ impl Namespace {
         Ok(self.store.directory(directory).id())
     }
 
-    /// Checks that the directory at `path` can become the split directory `id` here. Its owner has
-    /// its entry, and the home partition gets a placeholder.
-    pub(super) fn check_can_split(
-        &self,
-        path: Path<'_>,
-        id: EntryId,
-        is_owner: bool,
-    ) -> Result<(), Error> {
-        let parent = self.check_has_directory(path.parent())?;
-        require(path.depth() == 1 || self.layout.get(parent).is_some())?;
-        require(self.layout.get(id).is_none())?;
-        match is_owner {
-            true => require(self.check_has_directory(path)? == id),
-            false => require(self.known_place(path).occupant.is_none()),
-        }
+    /// Checks that the directories above both ends of a rename between partitions are split.
+    pub(super) fn check_can_shift_shares(&self, rename: &Rename<'_>) -> Result<(), Error> {
+        let depth = rename.common_depth();
+        require(self.layout.along(rename.to).take(depth).count() == depth)
     }
 
     /// Checks that the source is as the votes say.
@@ -78,8 +70,9 @@ impl Namespace {
         let (old, record) = (place.occupant, moved.source.record);
         require(old.map(|old| old.record) == moved.replaced.map(|old| old.record))?;
         require(old.is_none_or(|old| !old.has_entries()))?;
+        require(old.is_none_or(|old| old.record.kind == record.kind))?;
         require(record.is_sound() && !record.is_placeholder())?;
-        self.check_can_count(place.parent, arriving - old.map_or(Usage::ZERO, |old| old.weight))
+        self.check_can_count(rename.to, arriving - old.map_or(Usage::ZERO, |old| old.weight))
     }
 
     /// Whether this is the home partition of a split directory with that ID.
@@ -88,8 +81,9 @@ impl Namespace {
     }
 
     /// No volume may hold more than [`Usage::MOST`].
-    fn check_can_count(&self, parent: DirectoryId, growth: Usage) -> Result<(), Error> {
-        let volume = self.store.upwards(parent, DirectoryId::ROOT).last();
-        require(volume.is_none_or(|volume| growth.fits(Usage::MOST - volume.used)))
+    pub(super) fn check_can_count(&self, path: Path<'_>, growth: Usage) -> Result<(), Error> {
+        let volume = path.volume().and_then(|it| self.store.get(DirectoryId::ROOT, it)?.contents());
+        let used = volume.map_or(Usage::ZERO, |volume| self.store.directory(volume).used);
+        require(growth.fits(Usage::MOST - used))
     }
 }

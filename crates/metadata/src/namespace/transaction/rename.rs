@@ -109,16 +109,27 @@ impl Namespace {
         actions: &mut Actions,
     ) -> Result<(), Error> {
         let RenameEffect { rename, moved, source_owner, target_owner, cargo } = effect;
-        let subtrees = self.check_rename(effect)?;
-        if moved.replaced.is_some_and(|replaced| replaced.record.kind == Kind::Directory) {
+        let (subtrees, rows) = match cargo {
+            Cargo::SplitDirectory(it) => {
+                (None, self.check_can_move_split(effect, it.ancestors, it.rows)?)
+            }
+            _ => (self.check_rename(effect)?, None),
+        };
+        if moved.replaced.is_some_and(|replaced| replaced.record.is_directory()) {
             match self.layout.find(rename.to) {
-                Some(split) => self.remove_split(split.row.id, actions),
-                None if self.partition == *target_owner => self.set_entry(rename.to, None),
+                Some(split) => {
+                    self.check_can_remove(split)?;
+                    self.remove_split(split.row.id, actions);
+                }
+                None if self.partition == *target_owner => {
+                    self.check_can_set(rename.to, None)?;
+                    self.set_entry(rename.to, None);
+                }
                 None => {}
             }
         }
         match cargo {
-            Cargo::SplitDirectory(split) => self.move_split_directory(effect, split, actions),
+            Cargo::SplitDirectory(split) => self.move_split_directory(effect, split, rows, actions),
             Cargo::Nothing if self.partition == *source_owner => {
                 let (from, to) = (self.known_place(rename.from), self.known_place(rename.to));
                 self.store.rename(&from, &to, self.common_ancestor(rename, &from, &to));
@@ -133,8 +144,8 @@ impl Namespace {
     /// Checks the [preconditions](super::preconditions). Returns the directory that arrives here.
     fn check_rename<'a>(&self, effect: &RenameEffect<'a>) -> Result<Option<Subtrees<'a>>, Error> {
         let RenameEffect { rename, moved, source_owner, target_owner, cargo } = effect;
-        if matches!(cargo, Cargo::SplitDirectory(_)) {
-            return Ok(None);
+        if source_owner != target_owner && [source_owner, target_owner].contains(&&self.partition) {
+            self.check_can_shift_shares(rename)?;
         }
         if self.partition == *source_owner {
             self.check_can_send(effect)?;
@@ -145,11 +156,13 @@ impl Namespace {
         let (subtrees, arriving) = match *cargo {
             Cargo::Directory(bytes) => {
                 let parsed = Subtrees::parse(bytes).and_then(|it| it.renamed(rename.to.name()));
-                let subtrees = parsed.ok_or(Error::Invalid)?;
+                let subtrees = parsed.filter(|it| it.split_children().is_empty());
+                let subtrees = subtrees.ok_or(Error::Invalid)?;
                 let weight = subtrees.weight();
                 (Some(subtrees), weight)
             }
             Cargo::File => (None, moved.source.record.weight()),
+            _ if rename.crosses_volumes() => (None, moved.weight),
             _ => (None, Usage::ZERO),
         };
         self.check_can_receive(effect, arriving).map(|()| subtrees)

@@ -84,12 +84,12 @@ impl Namespace {
         let is_home = self.partition == partition_of(path.as_str());
         let ledger = is_home.then_some(Ledger { limits, granted: share.max(used) });
         if self.partition == owner {
-            self.check_can_split(path, id, true)?;
+            self.check_can_split(path, id, owner)?;
             let parent = self.store.directory(self.known_directory(path.parent())).id();
             self.store.set_limits(self.known_directory(path), share);
             self.layout.insert(Row { id, parent, name: path.name().into(), ranges, ledger });
         } else if is_home {
-            self.check_can_split(path, id, false)?;
+            self.check_can_split(path, id, owner)?;
             self.add_placeholder(self.known_directory(path.parent()), path.name(), id);
             self.layout.set_ranges(id, ranges);
             self.layout.set_ledger(id, ledger);
@@ -97,8 +97,13 @@ impl Namespace {
         Ok(())
     }
 
-    pub(super) fn apply_merge(&mut self, merge: &MergeEffect<'_>, actions: &mut Actions) {
+    pub(super) fn apply_merge(
+        &mut self,
+        merge: &MergeEffect<'_>,
+        actions: &mut Actions,
+    ) -> Result<(), Error> {
         let &MergeEffect { path, id, owner, limits } = merge;
+        self.check_can_merge(path, id, owner)?;
         if self.partition == owner {
             self.forget_counts(id, actions);
             self.remove_row(id);
@@ -106,5 +111,6 @@ impl Namespace {
         } else if self.layout.get(id).is_some() {
             self.remove_split(id, actions);
         }
+        Ok(())
     }
 }

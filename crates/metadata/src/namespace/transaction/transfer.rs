@@ -34,7 +34,7 @@ pub struct TransferEffect<'a> {
 }
 
 impl Transfer<'_> {
-    fn names(&self) -> Names<'_> {
+    pub fn names(&self) -> Names<'_> {
         Names::range(self.start, self.end)
     }
 }
@@ -91,37 +91,34 @@ pub fn judge<'a>(
     if evidence.growth(transfer.to) != Growth::Allowed {
         return Err(Error::NoSpace.into());
     }
-    let ids = &evidence.ancestors.as_ref().expect("the home partition stated both").ids;
+    let ids = &evidence.ancestors.as_ref().ok_or(Error::Invalid)?.ids;
     Ok(Effect::Transfer(TransferEffect { transfer, from, ids, subtrees }))
 }
 
 impl Namespace {
-    pub(super) fn apply_transfer(&mut self, effect: &TransferEffect<'_>) {
-        let &TransferEffect { transfer, from, ids, .. } = effect;
-        let id = *ids.last().expect("a directory that is split is not the root");
-        if self.partition == transfer.to {
-            self.receive_range(effect);
+    pub(super) fn apply_transfer(&mut self, effect: &TransferEffect<'_>) -> Result<(), Error> {
+        let &TransferEffect { transfer, from, ids, subtrees } = effect;
+        let arriving = self.check_can_transfer(transfer, from, ids, subtrees)?;
+        let id = *ids.last().expect("it has been checked");
+        if let Some(subtrees) = arriving {
+            self.receive_range(transfer, ids, &subtrees);
         } else if self.partition == from {
             self.send_range(transfer, id);
         }
-        let Some(split) = self.layout.get(id) else { return };
+        let Some(split) = self.layout.get(id) else { return Ok(()) };
         let knows_owner = self.partition == transfer.to || split.row.ledger.is_some();
         let owner = knows_owner.then_some(transfer.to);
         self.layout.set_ranges(id, split.row.ranges.with(transfer.start, transfer.end, owner));
         if self.partition == from {
             self.prune([id]);
         }
+        Ok(())
     }
 
-    fn receive_range(
-        &mut self,
-        &TransferEffect { transfer, ids, subtrees, .. }: &TransferEffect<'_>,
-    ) {
-        let subtrees = Subtrees::parse(subtrees).filter(|it| it.is_within(transfer.names()));
-        let subtrees = subtrees.expect("a replica exported them");
+    fn receive_range(&mut self, transfer: &Transfer<'_>, ids: &[EntryId], subtrees: &Subtrees<'_>) {
         let directory = self.add_placeholders(transfer.directory, ids);
         self.shift_shares(directory, DirectoryId::ROOT, Usage::ZERO, subtrees.weight());
-        self.store.insert_subtrees(directory, &subtrees);
+        self.store.insert_subtrees(directory, subtrees);
         for &(name, record) in subtrees.split_children() {
             let id = EntryId(record.id);
             self.add_placeholder(self.known_directory(transfer.directory), name, id);

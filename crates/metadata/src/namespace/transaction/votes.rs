@@ -63,6 +63,18 @@ pub enum Fact<'a> {
     Disputed,
 }
 
+impl Fact<'_> {
+    /// Whether its numbers are such as a partition can have, so that sums and checkpoints take them.
+    fn is_possible(&self) -> bool {
+        match self {
+            Fact::Limits(limits) => limits.is_limit(),
+            Fact::Split(_, state) => state.ledger.limits.is_limit() && state.size.is_possible(),
+            Fact::Ancestors(ancestors) => ancestors.size.is_possible(),
+            _ => true,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct SplitState {
     pub ledger: Ledger,
@@ -93,6 +105,11 @@ pub struct TableSize {
 impl TableSize {
     pub fn of(SplitDirectory { totals, .. }: &SplitDirectory) -> TableSize {
         TableSize { directories: totals.directories, ranges: totals.ranges() }
+    }
+
+    /// Undecided transactions may take a table past its limits, but never so far that sums overflow.
+    fn is_possible(self) -> bool {
+        self.directories <= self.ranges && self.ranges <= u32::MAX / 8
     }
 }
 
@@ -216,7 +233,8 @@ pub fn summarize(transaction: &Transaction<'_>) -> Vec<u8> {
 }
 
 pub fn extra_work(vote: &[u8]) -> usize {
-    facts(vote).map(|fact| if let Fact::Work(bytes) = fact { bytes } else { 0 }).sum()
+    let work = facts(vote).map(|fact| if let Fact::Work(bytes) = fact { bytes } else { 0 });
+    work.fold(0, usize::saturating_add).min(u32::MAX as usize)
 }
 
 fn facts(vote: &[u8]) -> impl Iterator<Item = Fact<'_>> {
@@ -285,7 +303,9 @@ impl<'a> Evidence<'a> {
 
     fn add(&mut self, voter: PartitionId, vote: &'a [u8]) {
         for fact in codec::decode_each(vote) {
-            let Ok(fact) = fact else { return self.is_unusable = true };
+            let Some(fact) = fact.ok().filter(Fact::is_possible) else {
+                return self.is_unusable = true;
+            };
             match fact {
                 Fact::Growth(growth) => self.out_of_memory.push((voter, growth)),
                 Fact::Entry(end, entry) => {

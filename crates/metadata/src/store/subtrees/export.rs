@@ -74,7 +74,7 @@ impl Store {
     }
 
     #[inline]
-    pub(super) fn scan_children<B>(
+    pub fn scan_children<B>(
         &self,
         directory: DirectoryId,
         names: Names<'_>,

@@ -49,6 +49,10 @@ impl<'a> Names<'a> {
         Names { start: name, end: Bound::Included(name) }
     }
 
+    pub fn bounds(self) -> (Bound<&'a str>, Bound<&'a str>) {
+        (Bound::Included(self.start), self.end)
+    }
+
     #[inline]
     fn ends_before(self, name: &[u8]) -> bool {
         match self.end {

@@ -8,6 +8,7 @@ mod counts;
 mod directory_wide;
 mod escrow;
 mod feed;
+mod forged;
 mod limits;
 mod misuse;
 mod pages;
