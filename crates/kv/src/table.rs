@@ -3,7 +3,7 @@
 use std::hash::BuildHasher;
 use std::num::NonZeroU64;
 
-use foldhash::quality::FixedState;
+use foldhash::quality::RandomState;
 use gridlog_machine::cache::fetch_span;
 use smallvec::SmallVec;
 use triomphe::Arc;
@@ -18,6 +18,9 @@ const PAGES: usize = 64;
 #[derive(Clone)]
 pub(crate) struct Table {
     pages: [Page; PAGES],
+    /// Its seed is secret, so that a client cannot choose keys that collide. It differs between
+    /// replicas, so nothing that they share may depend on the order of the cells.
+    hasher: RandomState,
 }
 
 /// An entry lies at or after its home, with no free cell between. The cells are a power of two in
@@ -38,24 +41,24 @@ struct Entry {
 impl Table {
     pub fn new() -> Table {
         let empty = Page::with_cells(1);
-        Table { pages: std::array::from_fn(|_| empty.clone()) }
+        Table { pages: std::array::from_fn(|_| empty.clone()), hasher: RandomState::default() }
     }
 
     pub fn get(&self, key: &[u8]) -> Option<&Blob> {
-        let (page, hash) = locate(key);
+        let (page, hash) = self.locate(key);
         let page = &self.pages[page];
         page.cells[page.find(hash, key)].as_ref().map(|entry| &entry.value)
     }
 
     pub fn prefetch(&self, key: &[u8]) {
-        let (page, hash) = locate(key);
+        let (page, hash) = self.locate(key);
         let page = &self.pages[page];
         fetch_span(&page.cells[page.wrap(hash.get() as usize)], 2 * size_of::<Entry>());
     }
 
     /// Stores or removes a value, and returns the old one.
     pub fn replace(&mut self, key: &[u8], value: Option<&[u8]>) -> Option<Blob> {
-        let (page, hash) = locate(key);
+        let (page, hash) = self.locate(key);
         let page = &mut self.pages[page];
         let at = page.find(hash, key);
         match (&mut page.cells_mut()[at], value.map(Blob::from_slice)) {
@@ -71,9 +74,18 @@ impl Table {
         self.pages.iter().map(|page| page.len).sum()
     }
 
+    /// In the order of the keys.
     pub fn iter(&self) -> impl Iterator<Item = (&Blob, &Blob)> {
-        let entries = self.pages.iter().flat_map(|page| page.cells.iter().flatten());
-        entries.map(|entry| (&entry.key, &entry.value))
+        let mut entries = Vec::with_capacity(self.len());
+        entries.extend(self.pages.iter().flat_map(|page| page.cells.iter().flatten()));
+        entries.sort_unstable_by_key(|&entry: &&Entry| &entry.key);
+        entries.into_iter().map(|entry| (&entry.key, &entry.value))
+    }
+
+    /// The key's page, and its hash within it.
+    fn locate(&self, key: &[u8]) -> (usize, NonZeroU64) {
+        let hash = self.hasher.hash_one(key);
+        ((hash >> 48) as usize % PAGES, NonZeroU64::new(hash).unwrap_or(NonZeroU64::MIN))
     }
 }
 
@@ -134,17 +146,26 @@ impl Page {
     }
 }
 
-/// The key's page, and its hash within it.
-fn locate(key: &[u8]) -> (usize, NonZeroU64) {
-    let hash = FixedState::default().hash_one(key);
-    ((hash >> 48) as usize % PAGES, NonZeroU64::new(hash).unwrap_or(NonZeroU64::MIN))
-}
-
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;
 
+    use foldhash::quality::FixedState;
+
     use super::*;
+
+    #[test]
+    fn keys_that_collide_in_one_table_do_not_in_another_and_both_list_them_alike() {
+        let (mut known, mut other) = (Table::new(), Table::new());
+        let collides =
+            |key: &[u8; 4]| matches!(known.locate(key), (0, hash) if hash.get() % 256 == 0);
+        let keys: Vec<_> = (0u32..).map(u32::to_le_bytes).filter(collides).take(200).collect();
+        for key in &keys {
+            [&mut known, &mut other].into_iter().for_each(|it| _ = it.replace(key, Some(b"")));
+        }
+        assert!(other.pages.iter().all(|page| page.len < keys.len() / 2));
+        assert!(known.iter().eq(other.iter()));
+    }
 
     #[test]
     fn it_agrees_with_a_plain_map_and_leaves_its_clones_alone() {
