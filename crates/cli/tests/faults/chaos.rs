@@ -48,8 +48,18 @@ fn a_recorded_history_passes_its_check_until_it_is_falsified() {
 #[test]
 fn every_attack_at_once_fails_no_other_tenant_and_keeps_each_node_within_its_memory() {
     let _turn = Turn::wait();
-    let ran = Command::new(GRIDLOG).args(["drill", "hostile-tenant", "--together"]).output();
+    let ran =
+        Command::new(GRIDLOG).args(["drill", "hostile-tenant", "--together", "--noisy"]).output();
     let ran = ran.unwrap();
     assert!(ran.status.success(), "{}", String::from_utf8_lossy(&ran.stderr));
     assert!(String::from_utf8_lossy(&ran.stdout).contains("| all at once |"));
+}
+
+#[test]
+fn the_drill_of_a_hostile_tenant_fails_if_the_quiet_one_waits_too_long() {
+    let _turn = Turn::wait();
+    let flags = "drill hostile-tenant --attack hello --attackers 1 --within-ms 0";
+    let ran = Command::new(GRIDLOG).args(flags.split(' ')).output().unwrap();
+    let said = String::from_utf8_lossy(&ran.stderr);
+    assert!(!ran.status.success() && said.contains("the quiet tenant's p99 was"), "{said}");
 }

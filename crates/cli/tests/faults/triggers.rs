@@ -1,4 +1,4 @@
-//! `gridlog drill triggers`. Nothing here depends on whether the machine is fast enough to recover.
+//! `gridlog drill triggers`. A recovery gets so much time that a slow machine makes no difference.
 
 use std::process::{Command, Output};
 
@@ -6,7 +6,9 @@ use serde_json::Value;
 
 use crate::trial::{GRIDLOG, Turn};
 
-const SMALL: &str = "--highest-rate 1000 --files 2000 --connections 4 --within 0 --watch 0 --json";
+const SMALL: &str = "--highest-rate 1000 --files 2000 --connections 4 --watch 0 --json";
+/// A cluster has failed to recover only if it goes on refusing requests, or holding them for seconds.
+const PATIENT: &str = "--within 15 --tolerate-ms 5000";
 
 fn drill(flags: &str) -> Output {
     let flags = SMALL.split_whitespace().chain(flags.split_whitespace());
@@ -31,9 +33,10 @@ fn felt_a_stall(row: &Value) -> bool {
 }
 
 #[test]
-fn clients_feel_a_pause_and_a_frozen_role_and_a_range_moves() {
-    let flags = "--trigger pause,freeze-role,move --role acceptor";
+fn clients_feel_a_pause_and_a_frozen_role_and_recover_from_those_and_from_a_move() {
+    let flags = &format!("{PATIENT} --trigger pause,freeze-role,move --role acceptor");
     let rows = rows(flags, &["pause", "freeze-role", "move"]);
+    assert!(rows.iter().all(|row| row["recovered"] == true), "{rows:#?}");
     assert!(rows[..2].iter().all(felt_a_stall), "{rows:#?}");
     assert_eq!(rows[0]["offered"], 600.0);
 }
@@ -41,7 +44,7 @@ fn clients_feel_a_pause_and_a_frozen_role_and_a_range_moves() {
 #[test]
 fn the_drill_fails_if_the_only_link_to_the_log_stays_cut() {
     let flags = "--trigger cut-one-way --link batcher:proxy --keep-cut --batchers 1 --proxies 1";
-    let row = &rows(flags, &["cut-one-way"])[0];
+    let row = &rows(&format!("{PATIENT} {flags}"), &["cut-one-way"])[0];
     assert_eq!(row["recovered"], false);
     assert!(row["recovered_after_s"].is_null() && felt_a_stall(row), "{row:#}");
 }

@@ -55,8 +55,8 @@ const REACTION_TIME: Duration = Duration::from_millis(500);
 ///
 /// The cluster uses TLS. The hostile tenant has a certificate for five volumes, and sends raw frames.
 /// The drill reports the quiet tenant's refusals, and its p99 from 500 ms into each attack. It fails
-/// if a request of the quiet tenant fails in spite of the library's retries,
-/// or if a node uses more memory than its documented bound.
+/// if the quiet tenant is refused or its p99 is too long, if one of its requests fails in spite of the
+/// library's retries, or if a node uses more memory than its documented bound.
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// Run only this attack; or several, by repeating this [default: each in turn, then all at once]
@@ -71,6 +71,12 @@ pub struct Args {
     /// How many clients the hostile tenant runs
     #[arg(long, value_name = "N", default_value_t = 32, value_parser = clap::value_parser!(u16).range(1..))]
     attackers: u16,
+    /// Fail if an attack keeps the quiet tenant's p99 above this
+    #[arg(long, value_name = "MS", default_value_t = 250)]
+    within_ms: u32,
+    /// Only report the quiet tenant's refusals and p99, for a machine that other work makes noisy
+    #[arg(long, conflicts_with = "within_ms")]
+    noisy: bool,
     /// The replicas' memory limit
     #[arg(long, value_name = "MIB", default_value_t = 64, value_parser = clap::value_parser!(u64).range(1..))]
     memory_limit_mib: u64,
@@ -95,7 +101,8 @@ impl Args {
             for (number, attacks) in phases.iter().enumerate() {
                 measured.push(drill.run_phase(rig, number, attacks)?);
             }
-            report(&measured, &probes.stop(rig), &unretried.stop(rig))
+            let within_ms = (!self.noisy).then_some(self.within_ms.into());
+            report(&measured, &probes.stop(rig), &unretried.stop(rig), within_ms)
         })
     }
 
@@ -257,7 +264,13 @@ async fn keep_attacking(attack: Attack, attacker: Attacker) {
     }
 }
 
-fn report(phases: &[Phase], quiet: &Timings, unretried: &Timings) -> Result<()> {
+/// Without `within_ms`, neither a refusal nor a long p99 is a fault.
+fn report(
+    phases: &[Phase],
+    quiet: &Timings,
+    unretried: &Timings,
+    within_ms: Option<f64>,
+) -> Result<()> {
     println!(
         "| Attack | Sent | Answered | Refused | Quiet write p99, calm | attacked \
          | Quiet read p99, calm | attacked | Quiet: refused | Nearest to its memory bound |"
@@ -272,7 +285,17 @@ fn report(phases: &[Phase], quiet: &Timings, unretried: &Timings) -> Result<()> 
         phases.len()
     );
     phases.iter().for_each(Phase::print_bystanders);
-    let faults: Vec<_> = phases.iter().flat_map(|phase| phase.faults(quiet)).collect();
+    let mut faults: Vec<_> = phases.iter().flat_map(|phase| phase.faults(quiet)).collect();
+    for (phase, within_ms) in phases.iter().zip(within_ms.into_iter().cycle()) {
+        let (name, refusals, p99) =
+            (&phase.name, phase.refusals(unretried), phase.attacked_p99(quiet));
+        faults.extend(
+            (refusals > 0).then(|| format!("{name}: {refusals} quiet requests were refused")),
+        );
+        faults.extend(
+            (p99 > within_ms).then(|| format!("{name}: the quiet tenant's p99 was {p99:.1} ms")),
+        );
+    }
     ensure!(faults.is_empty(), "the hostile tenant did harm:\n  {}", faults.join("\n  "));
     Ok(())
 }
