@@ -44,7 +44,7 @@ We chose 2^48. Running out of positions stops writes, while running out of gener
 
 - A cluster now has a last write. Going on takes a backup and a restore, which is an outage. A setting in the log could
   move a serving cluster to a generation that the operator has reserved. It was not built, since no cluster is within years of needing it.
-- Writes at the end are dropped and time out, and are not refused. Replicas say why in their status.
+- Writes at the end were dropped and timed out. They are [now refused](bugs/generation-ends-in-timeouts.md).
 - A restore writes beside the backup, and needs `--generation` where it may not.
 - A record that was deleted or left behind cannot be detected. Only the guarantee about other restores depends on it.
 

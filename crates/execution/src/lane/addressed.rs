@@ -64,6 +64,28 @@ impl<S: StateMachine> Lane<S> {
         }
     }
 
+    /// Answers a logged read once the generation has no position left. No partition changes any more,
+    /// but log time goes on, so the slot tells the parts of one answer from those of a repeat.
+    pub(super) fn answer_without_position(
+        &mut self,
+        envelope: Envelope<'_>,
+        responder: NodeId,
+        sink: &mut Sink<'_>,
+    ) {
+        let Some(Opened { epoch, record, .. }) = envelope.open() else { return };
+        let Addressed::Read { ref partitions, principal, reply_to, query } = record else { return };
+        if epoch != self.global.epoch() || self.global.positions_left() > 0 {
+            self.refuse_misaddressed(envelope, &record, responder, sink);
+        } else if sink.speaks_for(responder) {
+            let at = Position(self.global.last_position().0 + self.global.slot().0);
+            self.answer_logged_read(
+                &LoggedRead { partitions, principal, reply_to, query },
+                at,
+                sink,
+            );
+        }
+    }
+
     /// A queued command takes effect at a vote, and must not once its session has ended.
     fn apply_votes(
         &mut self,

@@ -23,8 +23,12 @@ impl<S: StateMachine> Lane<S> {
         sink: &mut Sink<'_>,
     ) {
         let Some(Position(start)) = self.global.take_positions(batch.width) else {
-            for _ in batch.records_for(self.config.shard) {
-                while upcoming.next_for_shard(self).is_some() {}
+            for records in batch.records_for(self.config.shard) {
+                while let Some(step) = upcoming.next_for_shard(self) {
+                    if let Step::Addressed(envelope) = step {
+                        self.answer_without_position(envelope, records.responder, sink);
+                    }
+                }
             }
             return;
         };

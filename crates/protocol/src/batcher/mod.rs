@@ -54,6 +54,8 @@ pub(crate) struct Batcher {
     next_shedding: Time,
     over_budget: OverBudget,
     wide_transactions: WideTransactions,
+    /// How many positions a log has left, if a replica has said that they are few.
+    positions_left: Option<(LogId, u32)>,
 
     watches: Watches,
 }
@@ -123,6 +125,7 @@ impl Batcher {
             writes: Writes::new(cx),
             reads: Reads::new(cx),
             shards: Shards::new(cx),
+            positions_left: None,
             admission: Admission::default(),
             next_shedding: cx.now,
             over_budget: OverBudget::default(),
@@ -183,6 +186,7 @@ impl Batcher {
                 self.reads.acceptors.on_pong(from, sent, Duration::ZERO, cx)
             }
             ToBatcher::Answered { ticket } => self.reads.hedges.on_answered(from, ticket, cx),
+            ToBatcher::PositionsLeft(left) => self.positions_left = cx.log.map(|log| (log, left)),
             ToBatcher::Returned { queries } => {
                 cx.note(Note::ReadsReturned);
                 self.reads.start_over(&queries, &mut self.shards, cx);

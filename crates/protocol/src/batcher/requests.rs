@@ -138,16 +138,29 @@ impl Batcher {
             }
             Request::Write { seq, floor, ref route, width, command, .. } => {
                 check(route.is_valid() && is_valid_write(seq, floor, width, command))?;
+                self.check_positions(width, cx)?;
                 self.bill_for_write(route, price::POSITION * width as usize, command.len(), cx)?
             }
-            Request::OpenSession { .. }
-            | Request::OpenProvisionalSession { .. }
-            | Request::ConfirmSession { .. }
+            Request::OpenSession { .. } | Request::OpenProvisionalSession { .. } => {
+                self.check_positions(1, cx)?;
+                self.bill_for_broadcasts(1)
+            }
+            Request::ConfirmSession { .. }
             | Request::CloseSession { .. }
             | Request::Renew { .. } => self.bill_for_broadcasts(1),
             _ => return Err(Refusal::Invalid),
         };
         if self.is_stuck(bill.way) { Err(Refusal::Unavailable) } else { Ok(bill) }
+    }
+
+    /// Replicas pass over a batch that the generation has no room for. They cannot refuse its writes,
+    /// since the same batch may have been logged before.
+    #[inline]
+    fn check_positions(&self, width: u32, cx: &Context) -> Result<(), Refusal> {
+        match self.positions_left {
+            Some((log, left)) if Some(log) == cx.log && width > left => Err(Refusal::Unavailable),
+            _ => Ok(()),
+        }
     }
 
     #[inline]

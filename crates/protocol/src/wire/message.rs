@@ -179,6 +179,8 @@ pub enum ToBatcher {
         unfinished: Unfinished,
         grant: Grant,
     },
+    /// From a replica, with each pong near the end of the generation: it has only this many positions.
+    PositionsLeft(u32),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
