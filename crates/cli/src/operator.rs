@@ -3,7 +3,7 @@
 //! Each step is an edit, which [`Change`] derives from the latest membership and makes at most once.
 
 use std::cell::OnceCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -13,9 +13,11 @@ use anstream::eprintln;
 use anyhow::{Context, bail, ensure};
 use gridlog_client::Cluster;
 use gridlog_client::admin::{self, Survey};
+use gridlog_cluster::Config;
 use gridlog_cluster::change::{Change, Step};
 use gridlog_cluster::edit::{self, Purpose, Stale};
 use gridlog_cluster::{LocalCluster, Ports, Tolerance, Weakening, is_local, outage};
+use gridlog_protocol::readdressing::Addresses;
 use gridlog_protocol::{Member, Membership, NodeId, Role, ShardId};
 use tokio::time::{Instant, sleep};
 
@@ -52,14 +54,25 @@ pub struct Operator {
     /// Held until the nodes that were given them have started.
     ports: Ports,
     base_port: Option<u16>,
+    /// The `[addresses]` of the configuration.
+    listed: BTreeMap<String, Addresses>,
 }
 
 impl Operator {
     pub fn new(config: &ConfigPath, Patience { timeout }: Patience) -> anyhow::Result<Operator> {
         let (cluster, config_path) = (config.cluster()?, config.path());
         let (initial, ports) = Default::default();
-        let base_port = config.load()?.base_port;
-        Ok(Operator { cluster, config_path, timeout, initial, may_weaken: false, ports, base_port })
+        let Config { base_port, addresses: listed, .. } = config.load()?;
+        Ok(Operator {
+            cluster,
+            config_path,
+            timeout,
+            initial,
+            may_weaken: false,
+            ports,
+            base_port,
+            listed,
+        })
     }
 
     pub fn with_force(self, Force { force }: Force) -> Operator {
@@ -117,6 +130,7 @@ impl Operator {
                 Step::Propose(next) => *next,
             };
             self.check_redundancy(&present, &next)?;
+            self.check_addresses(&present, &next)?;
             if let Some(what) = self.outage(&survey, &next).filter(|_| change == Change::NotMade) {
                 // A node that is only slow to answer gets the same time as the leader gives it.
                 ensure!(
@@ -157,6 +171,19 @@ impl Operator {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Refuses a new address that nodes would replace by the one in their configuration.
+    fn check_addresses(&self, present: &Membership, next: &Membership) -> anyhow::Result<()> {
+        let changed = next.nodes.iter().filter(|&(id, it)| present.nodes.get(id) != Some(it));
+        for (_, Member { name, address, http, .. }) in changed {
+            ensure!(
+                self.listed.get(name).is_none_or(|listed| listed.each_ref() == [address, http]),
+                "{name} is listed under [addresses] in the configuration, which overrules the log; \
+                 take it out of every copy, and restart the nodes one at a time"
+            );
+        }
+        Ok(())
     }
 
     /// What `next` would leave with no running node, unless the operator has accepted that.

@@ -1,10 +1,12 @@
 //! What every node and client is told at its start.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
+use gridlog_protocol::readdressing::{Addresses, Readdressing};
 use gridlog_protocol::{
     ClusterId, ClusterSettings, Cost, Generation, GenesisHash, MachineId, Membership, Role,
     Settings, Slot,
@@ -23,6 +25,8 @@ pub struct Config {
     pub first: Arc<Membership>,
     /// More addresses at which to find the cluster, for when its first members have gone.
     pub extra_seeds: Vec<String>,
+    /// Where these members are, by name, whatever the log says.
+    pub addresses: BTreeMap<String, Addresses>,
     /// Set for a cluster on one machine whose ports were chosen. New nodes take theirs from here up.
     pub base_port: Option<u16>,
     pub tuning: Tuning,
@@ -121,6 +125,7 @@ impl Config {
             machine,
             first: Arc::new(first),
             extra_seeds: Vec::new(),
+            addresses: BTreeMap::new(),
             base_port: None,
             tuning: Tuning::default(),
             tls: None,
@@ -158,7 +163,12 @@ impl Config {
     }
 
     pub fn membership(&self) -> Arc<Membership> {
-        self.first.clone()
+        self.readdressing(&self.first).apply(self.first.clone())
+    }
+
+    /// The corrections for a node that last ran with `first` as the file's first membership.
+    pub fn readdressing(&self, first: &Membership) -> Readdressing {
+        Readdressing::new(first, &self.first, self.addresses.clone())
     }
 
     /// The slot of the backup that the log continues from, or else zero.
@@ -207,7 +217,8 @@ impl Config {
         let mut members: Vec<_> = self.first.nodes.values().filter(|it| it.is_trusted()).collect();
         members.sort_by_key(|member| !member.roles.contains(&Role::Batcher));
         let first = members.into_iter().map(|member| member.address.clone());
-        self.extra_seeds.iter().cloned().chain(first).collect()
+        let listed = self.addresses.values().map(|[address, _]| address);
+        self.extra_seeds.iter().chain(listed).cloned().chain(first).collect()
     }
 }
 

@@ -17,9 +17,9 @@ const VERSION: u32 = 1;
 const PREAMBLE: &str = "\
 # A gridlog cluster. Give every node and client the same file.
 #
-# `seeds`, `base_port`, [settings] and [tls] may be edited. The rest is the state that the log begins
-# with: once the cluster is formatted, nodes refuse a file in which more of it than addresses and
-# zones differs.
+# `seeds`, `base_port`, [addresses], [settings] and [tls] may be edited. The rest is the state that the
+# log begins with: once the cluster is formatted, nodes refuse a file in which more of it than
+# addresses and zones differs.
 # Use `gridlog member`, `gridlog grid`, `gridlog shard` and `gridlog settings` instead.
 ";
 
@@ -43,6 +43,8 @@ pub struct File {
     #[serde(default)]
     seeds: Vec<String>,
     base_port: Option<u16>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    addresses: BTreeMap<String, Listed>,
     #[serde(default)]
     settings: Tuning,
     /// The logged settings at the start of the log. A restored cluster has those of its backup.
@@ -75,6 +77,14 @@ struct Node {
     http: String,
     #[serde(default, skip_serializing_if = "String::is_empty")]
     zone: String,
+}
+
+/// Where a member is, whatever the log says.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Listed {
+    address: String,
+    http: String,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -141,6 +151,9 @@ impl File {
             spread: if is_even { Vec::new() } else { spread.clone() },
             seeds: config.extra_seeds.clone(),
             base_port: config.base_port,
+            addresses: (config.addresses.clone().into_iter())
+                .map(|(name, [address, http])| (name, Listed { address, http }))
+                .collect(),
             settings: config.tuning.clone(),
             first_settings: first.settings,
             tls: config.tls.clone(),
@@ -162,6 +175,9 @@ impl File {
             .map_err(|bad| format!("machine = {:?}: {bad}", self.machine))?;
         self.settings.check()?;
         self.seeds.iter().try_for_each(|seed| check_address(seed))?;
+        let listed = self.addresses.into_iter().map(|(name, it)| (name, [it.address, it.http]));
+        let addresses: BTreeMap<_, _> = listed.collect();
+        addresses.values().flatten().try_for_each(|address| check_address(address))?;
         let nodes = members(self.node)?;
         let mut placement = Placement::even(self.shards);
         if !self.spread.is_empty() {
@@ -184,16 +200,19 @@ impl File {
             nodes,
         };
         first.check().map_err(|unsound| unsound.to_string())?;
-        Ok(Config {
+        let config = Config {
             cluster: ClusterId(cluster),
             machine,
             first: Arc::new(first),
             extra_seeds: self.seeds,
+            addresses,
             base_port: self.base_port,
             tuning: self.settings,
             tls: self.tls,
             restored: self.restored,
-        })
+        };
+        config.membership().check().map_err(|unsound| format!("with [addresses], {unsound}"))?;
+        Ok(config)
     }
 }
 

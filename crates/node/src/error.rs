@@ -53,9 +53,11 @@ pub enum NodeError {
     Removed(String),
     #[error("the membership has moved this node to {0}; start it again there")]
     Moved(String),
+    #[error("the addresses in the configuration do not fit the present membership: {0}")]
+    Readdressed(gridlog_protocol::membership::Unsound),
     #[error(
         "cannot listen on {address}: {cause}; stop what is using that port, \
-         or check that the address is this machine's"
+         or check that the address is this machine's (see 'New addresses' in docs/operating.md)"
     )]
     Listen { address: String, cause: io::Error },
     #[error(

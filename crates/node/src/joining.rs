@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use gridlog_client::{Cluster, admin};
 use gridlog_cluster::Config;
-use gridlog_protocol::{Membership, NodeId};
+use gridlog_protocol::{Membership, NodeId, Readdressing};
 use gridlog_storage::DataDir;
 use gridlog_transport::tls::Tls;
 use tokio::runtime::Runtime;
@@ -37,6 +37,31 @@ pub fn join(
     dir.pin_genesis(config.genesis())?;
     let me = membership.id_of(name).ok_or_else(|| NodeError::Removed(name.into()))?;
     Ok((me, membership))
+}
+
+/// Corrects `membership` by the addresses that have been changed in the configuration, and caches that.
+/// The result also has the corrections, for later memberships that the log already holds.
+pub fn readdress(
+    config: &Config,
+    membership: Arc<Membership>,
+    dir: &DataDir,
+) -> Result<(Arc<Membership>, Readdressing), NodeError> {
+    let before = dir.first_membership().map_err(NodeError::Cache)?;
+    let mut readdressing = config.readdressing(before.as_ref().unwrap_or(&config.first));
+    // The first membership has the edits already, and must not make them lapse.
+    let corrected = match membership.epoch > config.first.epoch {
+        true => readdressing.apply(membership.clone()),
+        false => membership.clone(),
+    };
+    if corrected != membership {
+        corrected.check().map_err(NodeError::Readdressed)?;
+        tracing::warn!("using addresses from the configuration in place of those in the log");
+        dir.cache_membership(&corrected).map_err(NodeError::Cache)?;
+    }
+    if before.as_ref() != Some(&config.first) {
+        dir.keep_first_membership(&config.first).map_err(NodeError::Cache)?;
+    }
+    Ok((corrected, readdressing))
 }
 
 async fn ask_around(

@@ -38,6 +38,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     let tls = load_certificate(config, &options.name)?;
     let dir = DataDir::open(&options.data, &options.identity(config))?;
     let (me, membership) = joining::join(config, &options.name, &dir, tls.as_ref(), &runtime)?;
+    let (membership, readdressing) = joining::readdress(config, membership, &dir)?;
     let member = &membership.nodes[&me];
     if let Some(warning) = config.ignored_setting(&membership.settings) {
         tracing::warn!("{warning}");
@@ -90,7 +91,9 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     (options.fit_allocator)(member.shard.map(|_| settings.memory_budget()))?;
     let tuning = tuning(config, &settings);
     let executor = executor::<S>(config, tuning, &membership, me, &dir, post.clone());
-    let host = Host::new(Context::new(me, membership.clone(), settings, rand::random()), recovered);
+    let mut cx = Context::new(me, membership.clone(), settings, rand::random());
+    cx.readdressing = readdressing;
+    let host = Host::new(cx, recovered);
 
     let (address, roles) = (endpoint.local_address()?, &member.roles);
     tracing::info!(node = member.name, id = %me, ?roles, %address, epoch = %membership.epoch, "started");

@@ -17,8 +17,8 @@ use crate::wire::planner::PlannerStatus;
 use crate::wire::status::ProcessStatus;
 use crate::wire::value::Stamp;
 use crate::{
-    ConnId, Epoch, Incarnation, LogId, Member, Membership, NodeId, Note, Role, Settings, Ticket,
-    Time, codec, timeouts,
+    ConnId, Epoch, Incarnation, LogId, Member, Membership, NodeId, Note, Readdressing, Role,
+    Settings, Ticket, Time, codec, timeouts,
 };
 
 const PATIENCE_IN_ROUND_TRIPS: u32 = 3;
@@ -49,6 +49,8 @@ pub struct Context {
     pub(crate) stamp_time: Time,
     /// The latest that this node knows of.
     pub membership: Arc<Membership>,
+    /// Applied to every membership that the node takes. The driver has applied it to the first.
+    pub readdressing: Readdressing,
     /// The log that this node is in. Every message that a role sends or sees is of this log.
     pub log: Option<LogId>,
     /// The log that the acceptors were last found to be in.
@@ -92,6 +94,7 @@ impl Context {
             wall_ms: 0,
             stamp_time: Time::default(),
             membership,
+            readdressing: Readdressing::default(),
             log: None,
             acceptors_log: None,
             settings,
@@ -128,6 +131,15 @@ impl Context {
             true => self.to_self.push_back(envelope),
             false => self.effects.push(Effect::Send(to, envelope)),
         }
+    }
+
+    /// Makes a later membership this node's own. Corrections that would give two nodes one address are
+    /// left out, since no peer would take such a membership.
+    pub(crate) fn take_membership(&mut self, logged: Arc<Membership>) {
+        let corrected = self.readdressing.apply(logged.clone());
+        let is_sound = Arc::ptr_eq(&corrected, &logged) || corrected.check().is_ok();
+        self.membership = if is_sound { corrected } else { logged };
+        self.effects.push(Effect::Membership(self.membership.clone()));
     }
 
     /// Whether its peers [trust](Member::is_trusted) this node. Those that have not yet heard of a

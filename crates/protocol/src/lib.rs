@@ -46,6 +46,7 @@ pub mod memory;
 pub mod note;
 pub mod placement;
 pub mod price;
+pub mod readdressing;
 pub mod roster;
 pub mod settings;
 
@@ -74,4 +75,5 @@ pub use log_id::LogId;
 pub use membership::{Member, Membership, Role};
 pub use note::Note;
 pub use placement::{PartitionSet, Placement, ShardMap};
+pub use readdressing::Readdressing;
 pub use settings::Settings;

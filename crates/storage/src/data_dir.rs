@@ -15,6 +15,7 @@ const IDENTITY: Format = Format { kind: *b"identity", version: 3 };
 const GENESIS_FILE: &str = "genesis";
 const GENESIS: Format = Format { kind: *b"genesis ", version: 1 };
 const MEMBERSHIP_FILE: &str = "membership";
+const FIRST_MEMBERSHIP_FILE: &str = "first-membership";
 const MEMBERSHIP: Format = Format { kind: *b"members ", version: 3 };
 /// What a new file system holds, and what a crash while claiming a folder leaves.
 const DEBRIS: [&str; 2] = ["lost+found", "identity.draft"];
@@ -134,17 +135,36 @@ impl DataDir {
 
     /// The last membership that was cached, unless it has been damaged: peers will tell it again.
     pub fn cached_membership(&self) -> io::Result<Option<Membership>> {
-        let Some(file) = self.read(MEMBERSHIP_FILE)? else { return Ok(None) };
-        let warn = |error: &BadFrame| tracing::warn!(%error, "ignoring the cached membership");
+        self.read_membership(MEMBERSHIP_FILE)
+    }
+
+    /// Keeps a copy for the next start. On a full disk the older copy stays.
+    pub fn cache_membership(&self, membership: &Membership) -> io::Result<()> {
+        self.write_membership(MEMBERSHIP_FILE, membership)
+    }
+
+    /// The first membership as the configuration had it at the last start, which shows what has been
+    /// edited since.
+    pub fn first_membership(&self) -> io::Result<Option<Membership>> {
+        self.read_membership(FIRST_MEMBERSHIP_FILE)
+    }
+
+    pub fn keep_first_membership(&self, first: &Membership) -> io::Result<()> {
+        self.write_membership(FIRST_MEMBERSHIP_FILE, first)
+    }
+
+    fn read_membership(&self, name: &str) -> io::Result<Option<Membership>> {
+        let Some(file) = self.read(name)? else { return Ok(None) };
+        let warn =
+            |error: &BadFrame| tracing::warn!(%error, name, "ignoring the cached membership");
         match MEMBERSHIP.decode(&file) {
             Err(later @ BadFrame::UnknownVersion { .. }) => Err(later.into()),
             decoded => Ok(decoded.inspect_err(warn).ok()),
         }
     }
 
-    /// Keeps a copy for the next start. On a full disk the older copy stays.
-    pub fn cache_membership(&self, membership: &Membership) -> io::Result<()> {
-        match self.fs.replace_file(MEMBERSHIP_FILE, &MEMBERSHIP.encode(membership)) {
+    fn write_membership(&self, name: &str, membership: &Membership) -> io::Result<()> {
+        match self.fs.replace_file(name, &MEMBERSHIP.encode(membership)) {
             Err(error) if is_out_of_space(&error) => {
                 tracing::warn!(%error, "could not cache the membership");
                 Ok(())

@@ -25,8 +25,8 @@ use crate::wire::message::{Envelope, Found, Message, ToBatcher, ToLeader, ToProx
 use crate::wire::status::Status;
 use crate::wire::trust::Trust;
 use crate::{
-    Ballot, ConnId, Context, Effect, Epoch, Member, Membership, NodeId, Note, Principal, Role, Tag,
-    Time, timeouts,
+    Ballot, ConnId, Context, Epoch, Member, Membership, NodeId, Note, Principal, Role, Tag, Time,
+    timeouts,
 };
 
 /// A driver sets the clocks in [`cx`](Self::cx), reports a round of events, calls
@@ -65,8 +65,7 @@ impl<R: ReplicaRole> Host<R> {
         let on_disk = votes.as_ref().and_then(|disk| disk.membership.clone());
         let recorded = on_disk.as_ref().map(|membership| membership.epoch).unwrap_or_default();
         if let Some(later) = on_disk.filter(|known| known.epoch > cx.membership.epoch) {
-            cx.membership = later.clone();
-            cx.effects.push(Effect::Membership(later));
+            cx.take_membership(later);
         }
         let held = votes.as_ref().and_then(|disk| disk.log);
         cx.log = held.or(cx.membership.log);
@@ -234,8 +233,7 @@ impl<R: ReplicaRole> Host<R> {
         }
         tracing::info!(epoch = %membership.epoch, "the membership has changed");
         cx.note(Note::MembershipsLearned);
-        cx.membership = membership.clone();
-        cx.effects.push(Effect::Membership(membership));
+        cx.take_membership(membership);
         self.gossip.on_membership();
         self.duplicates = Duplicates::new(cx);
         self.batcher.iter_mut().for_each(|batcher| batcher.on_membership(cx));
@@ -335,6 +333,7 @@ impl<R: ReplicaRole> Host<R> {
         if status.is_cut_off {
             status.waiting.push("it cannot reach the rest of the cluster".into());
         }
+        status.waiting.extend(self.draining_since.map(|_| "it is stopping".into()));
         status
     }
 
