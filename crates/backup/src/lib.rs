@@ -142,7 +142,10 @@ pub enum Error {
     Cluster(#[from] Failure),
     #[error("could not copy shard {shard}: {why}; see `gridlog status`")]
     Stalled { shard: ShardId, why: String },
-    #[error("volumes were moving between shards; take the backup again when they have stopped")]
+    #[error(
+        "volumes were moving between shards; take the backup again when they have stopped. If no \
+         command is moving them, run `gridlog shard finish` or `gridlog shard cancel`"
+    )]
     Moving,
     #[error(
         "some nodes are still in the earlier log {0}; stop them to back up the new log, or back \

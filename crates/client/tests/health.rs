@@ -10,9 +10,10 @@ use gridlog_protocol::wire::planner::{FailingVolume, PlannerStatus};
 use gridlog_protocol::wire::status::{
     AcceptorStatus, LeaderStatus, ReplicaStatus, RequestCounts, RevokedNames, StateHash, Status,
 };
-use gridlog_protocol::{Grid, Member, Membership, Placement, Role, Slot};
+use gridlog_protocol::{Grid, Member, Membership, Placement, Role, ShardId, Slot};
 use strum::VariantArray;
 
+const LONG: Duration = Duration::from_secs(10);
 const DAY_S: u64 = 24 * 3600;
 const NOW_S: u64 = 1000 * DAY_S;
 
@@ -105,6 +106,7 @@ fn at_work(member: &Member) -> Status {
         votes: 0,
         is_disk_full: false,
         acceptors_seen: Vec::new(),
+        disk_delay: Duration::ZERO,
     });
     let replica = ReplicaStatus { serving: true, state_limit_bytes: 1000, ..Default::default() };
     status.replica = has(Role::Replica).then_some(replica);
@@ -212,6 +214,64 @@ fn a_shard_without_a_serving_replica_stops_requests_unless_it_is_empty() {
     fail(Reports::new()).expect(Severity::Critical, &troubles);
     let with_empty_shard = Reports::with(|it| it.placement = Placement::even(1));
     fail(with_empty_shard).expect(Severity::Warning, &troubles[1..]);
+}
+
+#[test]
+fn an_acceptor_whose_disk_hangs_counts_for_no_write_quorum() {
+    let mut reports = Reports::new();
+    reports.acceptor("acceptor-0-0").disk_delay = Duration::from_secs(1);
+    reports.expect_all_well();
+    reports.acceptor("acceptor-0-0").disk_delay = LONG;
+    reports
+        .expect(Severity::Warning, &["disk_stalled acceptor-0-0", "redundancy_lost the acceptors"]);
+    reports.acceptor("acceptor-0-1").disk_delay = LONG;
+    let troubles = ["no_quorum the acceptors", "disk_stalled acceptor-0-0 acceptor-0-1"];
+    reports.expect(Severity::Critical, &troubles);
+}
+
+#[test]
+fn a_replica_whose_disk_hangs_is_no_copy() {
+    let mut reports = Reports::new();
+    reports.replica("replica-1-0").disk_delay = LONG;
+    reports.expect(Severity::Warning, &["disk_stalled replica-1-0", "redundancy_lost shard 1"]);
+}
+
+#[test]
+fn replicas_without_new_slots_are_cut_off_if_the_log_goes_on_and_otherwise_show_it_stalled() {
+    let mut reports = Reports::new();
+    reports.status("leader-0").leader.as_mut().unwrap().progress.committed = Slot(100);
+    ["replica-0-0", "replica-0-1"]
+        .into_iter()
+        .for_each(|it| reports.replica(it).applied = Slot(100));
+    reports.replica("replica-1-0").starved_for = LONG;
+    reports.expect(Severity::Warning, &["replica_lagging replica-1-0", "redundancy_lost shard 1"]);
+    reports.replica("replica-1-1").starved_for = LONG;
+    let cut_off = ["shard_down shard 1", "replica_lagging replica-1-0 replica-1-1"];
+    reports.expect(Severity::Critical, &cut_off);
+
+    reports.replica("replica-0-0").starved_for = LONG;
+    reports.expect(Severity::Critical, &cut_off);
+    reports.replica("replica-0-1").starved_for = LONG;
+    reports.expect(Severity::Critical, &["log_stalled the log", cut_off[0], cut_off[1]]);
+}
+
+#[test]
+fn a_shard_that_no_batcher_or_no_unbatcher_hears_is_down() {
+    for role in ["batcher", "unbatcher"] {
+        let mut reports = Reports::new();
+        let shard = Vec::from_iter(reports.0.membership.replicas_of(ShardId(1)));
+        reports.status(&format!("{role}-0")).process.silent_peers = shard.clone();
+        reports.expect(Severity::Warning, &[&format!("link_cut {role}-0")]);
+        reports.status(&format!("{role}-1")).process.silent_peers = shard;
+        let links = format!("link_cut {role}-0 {role}-1");
+        reports.expect(Severity::Critical, &["shard_down shard 1", &links]);
+    }
+}
+
+#[test]
+fn a_move_is_a_trouble_until_it_has_ended() {
+    let reports = Reports::with(|it| it.placement.target = Some(it.placement.map.clone()));
+    reports.expect(Severity::Warning, &["move_unfinished the shards"]);
 }
 
 #[test]

@@ -5,6 +5,7 @@
 //! dispatches its inputs to the feature modules.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use gridlog_protocol::timeouts::DURABILITY_REPORT;
 use gridlog_protocol::wire::assignment::PayloadId;
@@ -64,6 +65,9 @@ pub struct Replica {
     /// See [`Loaded::once_reached`].
     once_reached: Slot,
     pub(crate) saved: Saved,
+    /// When the last save ended, and when the last slot was applied. A load counts as both.
+    saved_at: Time,
+    pub(crate) applied_at: Time,
     pub(crate) doubts: Doubts,
     pub(crate) state_bytes: u64,
     /// See [`ReplicaStatus::positions_left`].
@@ -131,6 +135,8 @@ impl ReplicaRole for Replica {
             whole_at: Slot::default(),
             once_reached: Slot::default(),
             saved: Saved::default(),
+            saved_at: cx.now,
+            applied_at: cx.now,
             doubts: Doubts::default(),
             state_bytes: 0,
             positions_left: None,
@@ -362,6 +368,11 @@ impl ReplicaRole for Replica {
             weights: self.statistics.weights.clone(),
             loads: self.load.loads.clone(),
             tenants: self.tenants.usage.clone(),
+            disk_delay: match self.state {
+                State::Loaded if self.catch_up.is_none() => cx.now.since(self.saved_at),
+                _ => Duration::ZERO,
+            },
+            starved_for: cx.now.since(self.applied_at).saturating_sub(cx.settings.patience),
         });
     }
 }
@@ -511,6 +522,7 @@ impl Replica {
         self.whole_at = loaded.whole_at;
         self.once_reached = loaded.once_reached;
         self.progress = Progress::at(loaded.slot);
+        (self.saved_at, self.applied_at) = (cx.now, cx.now);
         self.saved = Saved {
             durable: loaded.durable,
             manifest_slot: loaded.manifest_slot,
@@ -548,7 +560,7 @@ impl Replica {
             {
                 self.next_report = cx.now;
             }
-            self.saved = saved;
+            (self.saved, self.saved_at) = (saved, cx.now);
         }
     }
 }

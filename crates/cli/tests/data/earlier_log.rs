@@ -11,6 +11,7 @@ use gridlog_protocol::wire::status::ReplicaStatus;
 use gridlog_protocol::{PartitionId, Role};
 
 use crate::backup::{fill_bulk, wait_for_checkpoints};
+use crate::health::expect;
 use crate::moves::begin_move;
 use crate::site::{LONG, Site, eventually, sharded};
 
@@ -79,6 +80,7 @@ async fn replicas_that_have_stopped_as_of_another_log_give_a_backup_of_theirs() 
         logs.first().and_then(|it| it.log).filter(|_| logs.len() == kept.len())
     });
     let earlier = stopped.await;
+    expect(&site, 2, &[("log_began_again", &kept[0])]).await;
     let client = Cluster::new(site.nodes.config()).unwrap().client().with_timeout(LONG);
     Namespace::from(client).mkdir("/new").await.unwrap();
 

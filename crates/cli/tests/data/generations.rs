@@ -3,9 +3,9 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use gridlog_client::{Namespace, admin};
+use gridlog_client::{Failure, Namespace, admin};
 use gridlog_cluster::{Config, Layout};
 use gridlog_execution::GlobalState;
 use gridlog_protocol::{Generation, Position};
@@ -13,6 +13,7 @@ use gridlog_storage::RealFs;
 use gridlog_storage::checkpoint::{Files, Owner};
 
 use crate::bucket::Bucket;
+use crate::health::{expect, expect_gone};
 use crate::site::{LONG, Site, small, succeed};
 
 const PATH: &str = "/acme/file";
@@ -293,6 +294,8 @@ fn skip_to(dir: &Path, position: Position) {
 #[tokio::test]
 async fn writes_stop_at_the_end_of_a_generation_and_go_on_after_a_restore() {
     let first = with_a_file().await;
+    first.run("split --pause");
+    first.run("split /acme --at 2");
     first.run("backup --to young");
     let (dir, end) = (tempfile::tempdir().unwrap(), Generation(1).last_position());
     let folder = dir.path().join("cluster");
@@ -312,6 +315,13 @@ async fn writes_stop_at_the_end_of_a_generation_and_go_on_after_a_restore() {
         }
     }
     assert!(brief.lease_acquire(PATH, LONG).await.is_err());
+    // A write that reached its batcher before the news did is in doubt.
+    let deadline = Instant::now() + LONG;
+    while brief.lease_acquire(PATH, LONG).await != Err(Failure::Unavailable.into()) {
+        assert!(Instant::now() < deadline, "writes time out, and are not refused");
+    }
+    assert!(old.files.list("/acme", None).await.unwrap().0.len() > ids.len());
+    expect(&old, 2, &[("generation_ended", "the log")]).await;
     assert_eq!(old.files.stat(PATH).await.unwrap().lease, None);
     old.check_replicas_agree().await;
 
@@ -320,4 +330,5 @@ async fn writes_stop_at_the_end_of_a_generation_and_go_on_after_a_restore() {
     let new = restored(&first, "aged").await;
     assert!(new.files.list("/acme", None).await.unwrap().0.len() > ids.len());
     assert!(new_token(&new).await > end.0);
+    expect_gone(&new, "generation_ended").await;
 }

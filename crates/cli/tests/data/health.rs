@@ -1,15 +1,17 @@
 //! `gridlog health`, on clusters with TLS and a volume that is split over two shards.
 
-use std::process::Output;
+use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
-use gridlog_client::Namespace;
+use gridlog_client::{Namespace, admin};
 use gridlog_cluster::Layout;
 use gridlog_protocol::Role;
 use serde_json::Value;
+use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
-use crate::site::{LONG, Site, sharded};
+use crate::moves::{begin_move, wait_until_all_know};
+use crate::site::{LONG, Site, eventually, sharded, succeed};
 
 async fn site_with_split_volume(memory_limit_mib: u64) -> Site {
     let layout = Layout { tls: true, replicas: Some(2), lanes: Some(1), ..sharded(2) };
@@ -24,7 +26,7 @@ async fn site_with_split_volume(memory_limit_mib: u64) -> Site {
 
 /// Waits until `gridlog health` exits with `code` and names these troubles, among any others. Each is
 /// a kind and one of its subjects.
-async fn expect(site: &Site, code: i32, troubles: &[(&str, &str)]) {
+pub async fn expect(site: &Site, code: i32, troubles: &[(&str, &str)]) {
     let deadline = Instant::now() + LONG;
     loop {
         let Output { status, stdout, .. } = site.command("health --json").output().unwrap();
@@ -40,6 +42,108 @@ async fn expect(site: &Site, code: i32, troubles: &[(&str, &str)]) {
         assert!(Instant::now() < deadline, "waited in vain for {troubles:?}: {status}: {health:#}");
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
+}
+
+/// Waits until the cluster serves, and `gridlog health` no longer names this kind of trouble.
+pub async fn expect_gone(site: &Site, kind: &str) {
+    eventually(&format!("{kind} to end"), || {
+        let Output { status, stdout, .. } = site.command("health --json").output().unwrap();
+        status.code() < Some(2) && !String::from_utf8_lossy(&stdout).contains(&format!("{kind:?}"))
+    })
+    .await;
+}
+
+/// Runs a command that adds or removes nodes, and starts and stops them as `gridlog up` would.
+pub async fn change(site: &mut Site, words: &str) {
+    let mut command =
+        site.command(&format!("{words} --timeout {}", LONG.as_secs())).spawn().unwrap();
+    loop {
+        let outcome = command.try_wait().unwrap();
+        let membership = admin::status(&site.cluster).await.unwrap().membership;
+        let started = site.nodes.follow(&membership).unwrap().started;
+        started.iter().for_each(|name| site.nodes.start(name).unwrap());
+        if let Some(status) = outcome {
+            return assert!(status.success(), "{words}");
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+#[tokio::test]
+async fn starting_what_is_down_mends_each_outage() {
+    let mut site = site_with_split_volume(256).await;
+    for (role, kind, subject) in [
+        (Role::Leader, "no_leader", "the leaders"),
+        (Role::Proxy, "role_down", "the proxy leaders"),
+        (Role::Batcher, "role_down", "the batchers"),
+        (Role::Acceptor, "no_quorum", "the acceptors"),
+    ] {
+        site.nodes.names_with(role).iter().for_each(|name| site.nodes.kill(name));
+        expect(&site, 2, &[(kind, subject)]).await;
+        site.nodes.start_all().unwrap();
+        expect(&site, 0, &[]).await;
+        site.files.create(&format!("/v/after-{role}"), 0).await.unwrap();
+    }
+    site.nodes.kill_all();
+    expect(&site, 2, &[("no_answer", "the cluster")]).await;
+    site.nodes.start_all().unwrap();
+    expect(&site, 0, &[]).await;
+}
+
+#[tokio::test]
+async fn a_lost_machine_is_mended_by_adding_a_member_and_replacing_its_own() {
+    let mut site = site_with_split_volume(256).await;
+    let lost = site.replicas(1).remove(0);
+    site.nodes.kill(&lost);
+    expect(&site, 1, &[("node_down", &lost), ("redundancy_lost", "shard 1")]).await;
+    change(&mut site, "member add replica --shard 1").await;
+    expect_gone(&site, "redundancy_lost").await;
+    change(&mut site, &format!("member replace {lost}")).await;
+    expect(&site, 0, &[]).await;
+}
+
+#[tokio::test]
+async fn an_abandoned_move_needs_attention_until_it_is_cancelled_or_finished() {
+    let site = site_with_split_volume(256).await;
+    for ending in ["cancel", "finish"] {
+        begin_move(&site).await;
+        site.wait_for("the copies", |it| {
+            it.up().all(|(.., status)| status.waiting.is_empty()).then_some(())
+        })
+        .await;
+        expect(&site, 1, &[("move_unfinished", "the shards")]).await;
+        site.refuses(&format!("backup --to refused-{ending}"), "gridlog shard finish");
+        site.run(&format!("shard {ending}"));
+        expect(&site, 0, &[]).await;
+        wait_until_all_know(&site).await;
+        site.run(&format!("backup --to after-{ending}"));
+    }
+}
+
+/// Each node is restarted as soon as `health` allows it, while a client keeps writing and reading.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_rolling_restart_that_waits_only_for_health_loses_no_request() {
+    let mut site = site_with_split_volume(256).await;
+    let (files, (stop, mut stopped)) = (site.files.clone(), oneshot::channel());
+    let load = tokio::spawn(async move {
+        for size in (0..).take_while(|_| stopped.try_recv().is_err()) {
+            let path = format!("/v/{}{size}", ["a", "z"][size as usize % 2]);
+            files.create(&path, size).await.unwrap();
+            assert_eq!(files.stat(&path).await.unwrap().size, size);
+        }
+    });
+    for name in site.nodes.names() {
+        site.nodes.stop(&name);
+        // If the last node had not been ready to stand in, this would never be answered.
+        for path in ["a", "z"].map(|side| format!("/v/{side}-without-{name}")) {
+            site.files.create(&path, 0).await.unwrap();
+            site.files.stat(&path).await.unwrap();
+        }
+        site.nodes.start(&name).unwrap();
+        expect(&site, 0, &[]).await;
+    }
+    stop.send(()).unwrap();
+    load.await.unwrap();
 }
 
 #[tokio::test]
@@ -98,6 +202,69 @@ async fn a_full_shard_is_critical_until_files_are_deleted() {
         assert!(all_succeed((first..first + 500).map(&delete)).await);
     }
     expect(&site, 0, &[]).await;
+}
+
+#[tokio::test]
+async fn a_full_shard_is_mended_by_a_higher_limit() {
+    let mut site = site_with_split_volume(2).await;
+    fill(&site, "/v/z").await;
+    expect(&site, 2, &[("shard_full", "shard 1")]).await;
+    let mut config = site.nodes.config().clone();
+    config.tuning.memory_limit_mib = Some(64);
+    config.save(site.nodes.config_path()).unwrap();
+    for name in site.replicas(1) {
+        site.nodes.stop(&name);
+        site.recover().await;
+    }
+    expect(&site, 0, &[]).await;
+    site.files.create("/v/zz", 0).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_full_shard_is_mended_by_adding_a_shard_and_rebalancing() {
+    let layout = Layout { replicas: Some(2), lanes: Some(1), ..sharded(1) };
+    let mut site = Site::with_memory_limit(&layout, 16).await;
+    site.run("split --pause");
+    let volumes = Vec::from_iter('a'..='z');
+    volumes.iter().for_each(|volume| _ = site.run(&format!("mkdir /{volume}")));
+    for first in (0..).step_by(500) {
+        let path = |number: usize| format!("/{}/{number:0200}", volumes[number % volumes.len()]);
+        let create = async |number| site.files.create(&path(number), 0).await;
+        if !all_succeed((first..first + 500).map(&create)).await {
+            break;
+        }
+    }
+    expect(&site, 2, &[("shard_full", "shard 0")]).await;
+    change(&mut site, "shard add").await;
+    change(&mut site, "shard rebalance").await;
+    expect(&site, 0, &[]).await;
+}
+
+/// Creates files whose paths begin with `prefix` until one is refused.
+async fn fill(site: &Site, prefix: &str) {
+    let create = async |number| site.files.create(&format!("{prefix}{number:0200}"), 0).await;
+    let mut files = 0;
+    while all_succeed((files..files + 500).map(&create)).await {
+        files += 500;
+    }
+}
+
+#[tokio::test]
+async fn a_revocation_is_missing_until_the_nodes_have_the_operators_list() {
+    let site = site_with_split_volume(256).await;
+    let mut config = site.nodes.config().clone();
+    let own = site.dir.path().join("own");
+    let shared = std::mem::replace(&mut config.tls.as_mut().unwrap().dir, own.clone());
+    succeed(Command::new("cp").arg("-a").args([&shared, &own]));
+    config.save(site.dir.path().join("own.toml")).unwrap();
+    site.run("certs --dir own revoke --force stolen");
+    let health = || site.command("--config own.toml health --json").output().unwrap();
+    eventually("the trouble", || {
+        String::from_utf8_lossy(&health().stdout).contains("revocation_missing")
+    })
+    .await;
+    std::fs::copy(own.join("ca.pem"), shared.join("ca.pem")).unwrap();
+    eventually("all to be well", || health().status.success()).await;
 }
 
 async fn all_succeed<T, E>(requests: impl Iterator<Item: Future<Output = Result<T, E>>>) -> bool {

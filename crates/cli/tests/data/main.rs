@@ -11,6 +11,7 @@ mod health;
 mod ledger;
 mod machines;
 mod moves;
+mod readdressing;
 mod refusals;
 mod routing;
 mod salvage;

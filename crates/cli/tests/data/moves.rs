@@ -34,7 +34,7 @@ pub async fn begin_move(site: &Site) {
 }
 
 /// A backup may ask any node for the membership.
-async fn wait_until_all_know(site: &Site) {
+pub async fn wait_until_all_know(site: &Site) {
     site.wait_for("every node to reach the epoch", |survey| {
         let current = survey.up().filter(|(.., status)| status.epoch == survey.membership.epoch);
         (current.count() == survey.nodes.len()).then_some(())

@@ -3,6 +3,7 @@
 use gridlog_check::rig::Rig;
 use gridlog_check::rig::network::End;
 use gridlog_cluster::Layout;
+use gridlog_protocol::Role;
 
 use crate::trial::{gridlog, relayed_trial};
 
@@ -20,6 +21,31 @@ fn a_link_that_is_cut_one_way_is_named_until_it_heals() {
                 && String::from_utf8_lossy(&output.stdout).contains(line)
         })?;
         rig.heal()?;
+        rig.wait_until("all to be well", |rig| health(rig).status.success())
+    });
+}
+
+#[test]
+fn replicas_that_are_cut_from_any_roles_that_they_need_are_an_outage_until_that_heals() {
+    relayed_trial(Layout::default(), |rig| {
+        let (membership, health) =
+            (rig.nodes.membership().clone(), |rig: &Rig| gridlog(rig, &["health"]).unwrap());
+        let log = [Role::Leader, Role::Proxy, Role::Acceptor];
+        for roles in [&log[..], &[Role::Batcher], &[Role::Unbatcher]] {
+            rig.wait_until("all to be well", |rig| health(rig).status.success())?;
+            for peer in roles.iter().flat_map(|&role| membership.with_role(role)).map(End::Node) {
+                for replica in membership.with_role(Role::Replica).map(End::Node) {
+                    rig.network.cut(peer, replica);
+                    rig.network.cut(replica, peer);
+                }
+            }
+            rig.wait_until(&format!("the shard to be down without {roles:?}"), |rig| {
+                let output = health(rig);
+                output.status.code() == Some(2)
+                    && String::from_utf8_lossy(&output.stdout).contains("critical: shard 0")
+            })?;
+            rig.heal()?;
+        }
         rig.wait_until("all to be well", |rig| health(rig).status.success())
     });
 }

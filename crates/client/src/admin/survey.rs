@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt};
 use gridlog_protocol::wire::planner::PlannerStatus;
 use gridlog_protocol::wire::status::{RevokedNames, Status};
-use gridlog_protocol::{Member, Membership, NodeId};
+use gridlog_protocol::{Member, Membership, NodeId, Slot};
 use gridlog_transport::tls::Revoked;
 use tokio::net::lookup_host;
 use tokio::time::timeout;
@@ -147,6 +147,12 @@ impl Survey {
         let leaders = servers.filter_map(|(id, _, status)| Some((id, status.leader.as_ref()?)));
         let active = leaders.filter(|(_, leader)| leader.leading);
         active.max_by_key(|(_, leader)| leader.ballot).map(|(id, _)| id)
+    }
+
+    /// The last slot that the active leader knows to be committed.
+    pub fn committed(&self) -> Option<Slot> {
+        let status = self.nodes[&self.leader()?].status.as_ref().ok()?;
+        Some(status.leader.as_ref()?.progress.committed)
     }
 
     /// The leader's planner. A node that has just been deposed may still have one too.

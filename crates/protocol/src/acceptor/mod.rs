@@ -436,6 +436,7 @@ impl Acceptor {
             votes: self.ledger.vote_count() as u64,
             is_disk_full: self.space.is_full,
             acceptors_seen: self.history.acceptors().collect(),
+            disk_delay: self.ledger.sync_delay(cx),
         });
         if self.space.is_full {
             status.waiting.push("its disk is full, so it is not voting until there is room".into());

@@ -94,6 +94,8 @@ pub struct AcceptorStatus {
     pub is_disk_full: bool,
     /// The acceptors that it knows to have taken part in an election. None of them may be formatted.
     pub acceptors_seen: Vec<NodeId>,
+    /// How long its last sync took, or the present one has taken so far if that is longer.
+    pub disk_delay: Duration,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -135,6 +137,10 @@ pub struct ReplicaStatus {
     pub weights: Weights,
     pub loads: Loads,
     pub tenants: TenantUsage,
+    /// How long ago it last finished saving its journal, which it does several times a second.
+    pub disk_delay: Duration,
+    /// For how long its next slot has been overdue. Even an idle leader keeps filling slots.
+    pub starved_for: Duration,
 }
 
 /// What a replica holds on behalf of clients. See [`crate::client_memory`].

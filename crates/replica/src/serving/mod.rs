@@ -108,6 +108,9 @@ impl Replica {
                 grant,
             };
             cx.send(batcher, Message::Batcher(pong));
+            if let Some(left) = self.positions_left.and_then(|left| left.try_into().ok()) {
+                cx.send(batcher, Message::Batcher(ToBatcher::PositionsLeft(left)));
+            }
         }
     }
 
@@ -168,6 +171,9 @@ impl Replica {
         let took = cx.now.since(round.since);
         cx.time(Stage::LaneRound, took);
         cx.note_many(Note::SlotsApplied, self.progress.applied.since(before));
+        if self.progress.applied > before {
+            self.applied_at = cx.now;
+        }
         self.pending_imports = outcome.pending_imports;
         self.load.on_samples(outcome.samples, cx.now);
         for state_hash in

@@ -45,15 +45,18 @@ pub enum Kind {
     NoQuorum,
     NoLeader,
     RoleDown,
+    LogStalled,
     ShardDown,
     ShardFull,
     GenerationEnded,
     RequestsRefused,
     NodeDown,
+    DiskStalled,
     LinkCut,
     NodeWaiting,
     ReplicaLagging,
     RedundancyLost,
+    MoveUnfinished,
     ShardNearlyFull,
     GenerationEnding,
     PlannerFailing,
@@ -67,14 +70,14 @@ impl Kind {
         use Kind::*;
         match self {
             NoAnswer | LogBeganAgain | ReplicaDiverged | AcceptorDiskFull | NoQuorum | NoLeader
-            | RoleDown | ShardDown | ShardFull | GenerationEnded | RequestsRefused => {
+            | RoleDown | LogStalled | ShardDown | ShardFull | GenerationEnded | RequestsRefused => {
                 Severity::Critical
             }
             NodeDown | LinkCut | NodeWaiting | ReplicaLagging | RedundancyLost
             | ShardNearlyFull | GenerationEnding | PlannerFailing | CertificateExpiring => {
                 Severity::Warning
             }
-            RevocationMissing | StraySeed => Severity::Warning,
+            DiskStalled | MoveUnfinished | RevocationMissing | StraySeed => Severity::Warning,
         }
     }
 
@@ -105,8 +108,19 @@ impl Kind {
                 "Start a node of this role, or mend its links to the rest of the cluster."
             }
             Kind::ShardDown => {
-                "Start one of its replicas, or let one catch up. Keep their disks, which may hold \
-                 the only copies."
+                "Start one of its replicas, let one catch up, or mend their links. Keep their \
+                 disks, which may hold the only copies."
+            }
+            Kind::LogStalled => {
+                "Mend any other trouble first. Then look at the links between the leader, the proxy \
+                 leaders and the acceptors."
+            }
+            Kind::DiskStalled => {
+                "Mend its disk, or use `gridlog member replace`. Until then, restart no other node."
+            }
+            Kind::MoveUnfinished => {
+                "Let the command that began it end. If that was cut short, run `gridlog shard \
+                 finish` or `gridlog shard cancel`."
             }
             Kind::ShardFull | Kind::ShardNearlyFull => {
                 "Delete files, or spread the data with `gridlog shard add` and `gridlog shard \

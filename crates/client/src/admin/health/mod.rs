@@ -10,7 +10,7 @@ mod service;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use serde::Serialize;
 
@@ -18,6 +18,8 @@ pub use self::kind::{Kind, Severity};
 use super::Survey;
 
 const MAX_NAMES_LISTED: usize = 6;
+/// A disk or a replica that has got nowhere for this long is stalled, and not just slow or in a failover.
+const STALL: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Health {

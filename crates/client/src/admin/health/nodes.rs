@@ -2,10 +2,10 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use gridlog_protocol::Slot;
-use gridlog_protocol::wire::status::{SILENT_SECONDS, Status};
+use gridlog_protocol::wire::status::{ReplicaStatus, SILENT_SECONDS, Status};
+use gridlog_protocol::{NodeId, Slot};
 
-use super::{Finding, Kind, some_of};
+use super::{Finding, Kind, STALL, some_of};
 use crate::admin::{NodeReport, Survey, Verdict};
 
 /// A replica's reads wait for as long as its backlog.
@@ -15,7 +15,8 @@ const SECONDS_PER_DAY: u64 = 24 * 3600;
 
 pub fn findings(survey: &Survey, now: SystemTime) -> impl Iterator<Item = Finding> {
     let of_those_up = survey.up().flat_map(move |(_, member, status)| {
-        let all = [waiting(status), backlog(status), links(survey, status), expiry(status, now)];
+        let lag = backlog(status).or_else(|| starvation(survey, status));
+        let all = [waiting(status), disk(status), lag, links(survey, status), expiry(status, now)];
         all.into_iter().flatten().map(|(kind, detail)| Finding::new(kind, &member.name, detail))
     });
     let compared = unnoticed_divergence(survey).chain(missing_revocations(survey));
@@ -66,12 +67,39 @@ fn backlog(status: &Status) -> Option<(Kind, String)> {
     Some((Kind::ReplicaLagging, format!("{} ms behind its work", replica.backlog.as_millis())))
 }
 
+fn starvation(survey: &Survey, status: &Status) -> Option<(Kind, String)> {
+    let replica = status.replica.as_ref().filter(|it| it.serving && is_left_behind(survey, it))?;
+    let seconds = replica.starved_for.as_secs();
+    Some((Kind::ReplicaLagging, format!("the log goes on, but it has got no slot for {seconds} s")))
+}
+
+/// A replica that hears nothing of the log cannot tell that it is behind. One slot may be on its way.
+pub fn is_left_behind(survey: &Survey, replica: &ReplicaStatus) -> bool {
+    replica.starved_for > STALL && survey.committed().is_some_and(|it| it > replica.applied.next())
+}
+
+fn disk(status: &Status) -> Option<(Kind, String)> {
+    let delay = disk_delay(status);
+    let detail = || format!("a write to its disk has taken {} s", delay.as_secs());
+    (delay > STALL).then(|| (Kind::DiskStalled, detail()))
+}
+
+/// A node's roles share its folder, so what one finds holds for both.
+pub fn disk_delay(status: &Status) -> Duration {
+    let acceptor = status.acceptor.as_ref().map(|it| it.disk_delay);
+    acceptor.max(status.replica.as_ref().map(|it| it.disk_delay)).unwrap_or_default()
+}
+
 /// A peer's silence shows a cut link only if that peer has been running for all of the silence.
-fn links(survey: &Survey, status: &Status) -> Option<(Kind, String)> {
-    let peers = status.process.silent_peers.iter().filter_map(|id| survey.nodes.get(id));
+pub fn is_cut_from(survey: &Survey, status: &Status, peer: NodeId) -> bool {
     let has_run = |it: &Status| it.process.uptime_ms / 1000 > SILENT_SECONDS.into();
-    let running = peers.filter(|peer| peer.status.as_ref().is_ok_and(has_run));
-    let names: Vec<_> = running.map(|peer| &peer.member.name).collect();
+    status.process.silent_peers.contains(&peer)
+        && survey.nodes.get(&peer).is_some_and(|peer| peer.status.as_ref().is_ok_and(has_run))
+}
+
+fn links(survey: &Survey, status: &Status) -> Option<(Kind, String)> {
+    let peers = status.process.silent_peers.iter().filter(|&&it| is_cut_from(survey, status, it));
+    let names: Vec<_> = peers.map(|peer| &survey.nodes[peer].member.name).collect();
     let detail = || format!("a link is cut: nothing arrives from {}", some_of(&names));
     (!names.is_empty()).then(|| (Kind::LinkCut, detail()))
 }

@@ -4,7 +4,8 @@ use gridlog_protocol::grid::Standing;
 use gridlog_protocol::wire::status::Status;
 use gridlog_protocol::{Grid, NodeId, Role};
 
-use super::{Finding, Kind};
+use super::nodes::{disk_delay, is_cut_from, is_left_behind};
+use super::{Finding, Kind, STALL};
 use crate::admin::Survey;
 
 pub fn findings(survey: &Survey) -> impl Iterator<Item = Finding> {
@@ -21,6 +22,10 @@ pub fn findings(survey: &Survey) -> impl Iterator<Item = Finding> {
 /// Whether the node has answered, and passes `test`.
 fn is(survey: &Survey, node: NodeId, test: impl Fn(&Status) -> bool) -> bool {
     survey.nodes.get(&node).is_some_and(|report| report.status.as_ref().is_ok_and(test))
+}
+
+fn is_saving(status: &Status) -> bool {
+    disk_delay(status) <= STALL
 }
 
 /// A role of which any one node can do all the work. A layout that has only one has lost nothing.
@@ -43,7 +48,8 @@ fn acceptors(survey: &Survey) -> Option<Finding> {
     let grid = &survey.membership.grid;
     let acceptor = |node| survey.nodes.get(&node)?.status.as_ref().ok()?.acceptor.as_ref();
     let reads = |node| acceptor(node).is_some_and(|it| it.standing == Standing::Voter);
-    let writes = |node| reads(node) && acceptor(node).is_some_and(|it| !it.is_disk_full);
+    let has_room = |node| acceptor(node).is_some_and(|it| !it.is_disk_full);
+    let writes = |node| reads(node) && has_room(node) && is(survey, node, is_saving);
     let as_laid_out = failures_to_stop(grid, |_| true, |_| true);
     let (kind, consequence) = match failures_to_stop(grid, reads, writes) {
         0 if grid.is_read_quorum(reads) => (Kind::NoQuorum, "which is no write quorum"),
@@ -75,15 +81,36 @@ fn failures_to_stop(
 /// One copy of data is a trouble even if the layout never had more. An empty shard needs no copy.
 fn shards(survey: &Survey) -> impl Iterator<Item = Finding> {
     let in_use = survey.membership.placement.shards();
-    let serves = |status: &Status| status.replica.as_ref().is_some_and(|it| it.serving);
     let all = survey.membership.replicas_by_shard().into_iter();
     all.filter(move |(shard, _)| in_use.contains(shard)).filter_map(move |(shard, replicas)| {
-        let serving = replicas.iter().filter(|&&node| is(survey, node, serves)).count();
-        let (kind, detail) = match serving {
-            0 => (Kind::ShardDown, "no replica is serving"),
-            1 => (Kind::RedundancyLost, "only one replica is serving"),
+        let count = |test: &dyn Fn(NodeId, &Status) -> bool| {
+            let serves = |it: &Status| it.replica.as_ref().is_some_and(|it| it.serving);
+            replicas.iter().filter(|&&id| is(survey, id, |it| serves(it) && test(id, it))).count()
+        };
+        let in_touch = count(&|id, status| is_in_touch(survey, id, status));
+        let (kind, detail) = match (count(&|_, _| true), in_touch, count(&|_, it| is_saving(it))) {
+            (0, ..) => (Kind::ShardDown, "no replica is serving"),
+            (_, 0, _) => (Kind::ShardDown, "its replicas are cut off from the log or the clients"),
+            (_, 1, _) => (Kind::RedundancyLost, "only one replica is serving"),
+            (.., 0) => (Kind::RedundancyLost, "no replica is saving, so the log is not trimmed"),
+            (.., 1) => (Kind::RedundancyLost, "only one replica is saving"),
             _ => return None,
         };
         Some(Finding::new(kind, format!("shard {shard}"), detail))
     })
+}
+
+/// Whether the log reaches this replica, some batcher can use it, and its answers reach some unbatcher.
+/// If a whole role is down, that is not the replica's trouble.
+fn is_in_touch(survey: &Survey, id: NodeId, replica: &Status) -> bool {
+    let has_link = |role, is_cut: &dyn Fn(NodeId, &Status) -> bool| {
+        let members = survey.membership.servers_with_role(role);
+        let mut up = members.filter(|&node| is(survey, node, |_| true)).peekable();
+        up.peek().is_none() || up.any(|node| is(survey, node, |status| !is_cut(node, status)))
+    };
+    let is_unheard = |_, peer: &Status| is_cut_from(survey, peer, id);
+    let is_cut = |node, peer: &Status| is_unheard(node, peer) || is_cut_from(survey, replica, node);
+    replica.replica.as_ref().is_some_and(|it| !is_left_behind(survey, it))
+        && has_link(Role::Batcher, &is_cut)
+        && has_link(Role::Unbatcher, &is_unheard)
 }

@@ -4,7 +4,8 @@ use gridlog_protocol::wire::planner::FailingVolume;
 use gridlog_protocol::wire::status::{RECENT_SECONDS, ReplicaStatus};
 use gridlog_protocol::{NodeId, ShardId};
 
-use super::{Finding, Kind};
+use super::nodes::is_left_behind;
+use super::{Finding, Kind, STALL};
 use crate::admin::Survey;
 
 /// A volume that is alone on its shard stops growing at 94%.
@@ -20,7 +21,26 @@ const FEW_POSITIONS: u64 = 1 << 43;
 pub fn findings(survey: &Survey) -> impl Iterator<Item = Finding> {
     let shards = survey.membership.replicas_by_shard().into_iter();
     let memory = shards.filter_map(|(shard, replicas)| memory(survey, shard, &replicas));
-    memory.chain(generation(survey)).chain(refusals(survey)).chain(planner(survey))
+    let others = [stall(survey), unfinished_move(survey), generation(survey), refusals(survey)];
+    memory.chain(others.into_iter().flatten()).chain(planner(survey))
+}
+
+/// Whatever keeps a leader from filling slots shows at the replicas that have all it has committed.
+fn stall(survey: &Survey) -> Option<Finding> {
+    survey.leader()?;
+    let replicas = survey.up().filter_map(|(.., status)| status.replica.as_ref());
+    let current = replicas.filter(|it| it.serving && !is_left_behind(survey, it));
+    let stalled = current.map(|it| it.starved_for).min().filter(|&it| it > STALL)?;
+    let detail =
+        format!("no slot has been chosen for {} s, so no write succeeds", stalled.as_secs());
+    Some(Finding::new(Kind::LogStalled, "the log", detail))
+}
+
+/// Only a command ends a move, and no node can tell whether that is still running.
+fn unfinished_move(survey: &Survey) -> Option<Finding> {
+    let detail = "a move is under way, so backups and other moves are refused";
+    let finding = |_| Finding::new(Kind::MoveUnfinished, "the shards", detail);
+    survey.membership.placement.target.as_ref().map(finding)
 }
 
 /// Only a serving replica knows its shard's present size.
