@@ -11,8 +11,9 @@ use strum::{EnumCount, VariantArray};
 
 use crate::disk::DiskJob;
 use crate::latency::{Histogram, STALL, Stage, Stalls};
+use crate::marks::Marks;
 use crate::wire::frontend::Response;
-use crate::wire::message::{Envelope, Message, ToLeader};
+use crate::wire::message::{Envelope, Message, Relay, ToLeader};
 use crate::wire::planner::PlannerStatus;
 use crate::wire::status::ProcessStatus;
 use crate::wire::value::Stamp;
@@ -76,6 +77,7 @@ pub struct Context {
     pub(crate) answered_bytes: usize,
     /// A moving average.
     pub(crate) round_trip: Duration,
+    pub(crate) marks: Marks,
     wake: Time,
     tickets: u64,
     counts: [u64; Note::COUNT],
@@ -110,6 +112,7 @@ impl Context {
             disputed_epoch: None,
             answered_bytes: 0,
             round_trip: Duration::ZERO,
+            marks: Marks::default(),
             wake: Time::NEVER,
             counts: [0; Note::COUNT],
             latencies: Default::default(),
@@ -123,6 +126,9 @@ impl Context {
             "no node would take this from a sidecar: {message:?}"
         );
         self.note(Note::MessagesSent);
+        if message.is_bulky() && !matches!(message, Message::MarkReceipt { .. }) {
+            self.marks.on_work_sent(to);
+        }
         // A replica may speak in another log than its node's, where the node's epoch means nothing.
         let is_foreign = self.membership.log.is_some_and(|log| Some(log) != self.log);
         let epoch = if is_foreign { Epoch::default() } else { self.membership.epoch };
@@ -140,6 +146,14 @@ impl Context {
         let is_sound = Arc::ptr_eq(&corrected, &logged) || corrected.check().is_ok();
         self.membership = if is_sound { corrected } else { logged };
         self.effects.push(Effect::Membership(self.membership.clone()));
+    }
+
+    /// Sends `relay` to the next node on its path.
+    pub(crate) fn relay(&mut self, mut relay: Relay) {
+        if let Some(next) = relay.ahead.pop().filter(|it| self.membership.nodes.contains_key(it)) {
+            relay.behind.push(self.me);
+            self.send(next, Message::Relay(relay));
+        }
     }
 
     /// Whether its peers [trust](Member::is_trusted) this node. Those that have not yet heard of a
