@@ -178,6 +178,13 @@ pub enum Broadcast<'a> {
         principal: Principal,
         client: ClientId,
     },
+    /// Precedes, in the same batch, a vote by which a transaction would add this much to an account.
+    /// If that is too much for now, every shard takes the vote for an abort.
+    Growth {
+        transaction: Position,
+        account: PartitionId,
+        bytes: u64,
+    },
 }
 
 impl Broadcast<'_> {
@@ -195,6 +202,7 @@ impl Broadcast<'_> {
             | Broadcast::VoteInRelease01 { .. }
             | Broadcast::MemoryInRelease01 { .. }
             | Broadcast::Memory(_)
+            | Broadcast::Growth { .. }
             | Broadcast::Watch(_) => 0,
         }
     }
