@@ -102,6 +102,8 @@ impl BulkLimiter {
     }
 
     fn admit(&mut self, id: PartitionId, growth: u64, budget: u64) -> bool {
+        // No transaction adds this much, and a vote that says so must not overflow the sums.
+        let growth = growth.min(u32::MAX.into());
         let sharers = self.accounts.len() + usize::from(!self.accounts.contains_key(&id));
         let account = self.accounts.entry(id).or_default();
         account.asked_in_interval = self.interval;

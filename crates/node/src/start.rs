@@ -38,7 +38,6 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     let tls = load_certificate(config, &options.name)?;
     let dir = DataDir::open(&options.data, &options.identity(config))?;
     let (me, membership) = joining::join(config, &options.name, &dir, tls.as_ref(), &runtime)?;
-    let (membership, readdressing) = joining::readdress(config, membership, &dir)?;
     let member = &membership.nodes[&me];
     if let Some(warning) = config.ignored_setting(&membership.settings) {
         tracing::warn!("{warning}");
@@ -49,6 +48,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
         checkpoint::claim_for(config.machine, &folder).map_err(NodeError::Replica)?;
     }
 
+    let (membership, readdressing) = joining::readdress(config, membership, &dir)?;
     let cluster = Cluster::with_tls(config, tls.clone());
     let (mut endpoint, membership) = match listen(config, options, me, &membership, tls.clone()) {
         // A node that was moved while it was down cannot hear of that at its old address.
