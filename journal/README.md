@@ -12,6 +12,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Log time](log-time.md), and three ways in which a lease could have been shortened
 - [Where the payload, the slot and the watermark go](trade-offs.md): each built both ways
 - [A shorter write path](short-write-path.md): four paths and two layouts, calm and under failures
+- [Which test carries out each remedy](remedies-of-health.md) that `gridlog health` names
 - [Cut links](cut-links.md): falling back from the short path, and a leader that gives way
 - [Lasting faults](lasting-faults.md): routing by the state of the links behind each peer
 - [A slow slot is not a hole](slow-is-not-lost.md): two storms of elections

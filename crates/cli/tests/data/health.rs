@@ -223,9 +223,9 @@ async fn a_full_shard_is_mended_by_a_higher_limit() {
 #[tokio::test]
 async fn a_full_shard_is_mended_by_adding_a_shard_and_rebalancing() {
     let layout = Layout { replicas: Some(2), lanes: Some(1), ..sharded(1) };
-    let mut site = Site::with_memory_limit(&layout, 16).await;
+    let mut site = Site::with_memory_limit(&layout, 64).await;
     site.run("split --pause");
-    let volumes = Vec::from_iter('a'..='z');
+    let volumes = Vec::from_iter('a'..='h');
     volumes.iter().for_each(|volume| _ = site.run(&format!("mkdir /{volume}")));
     for first in (0..).step_by(500) {
         let path = |number: usize| format!("/{}/{number:0200}", volumes[number % volumes.len()]);

@@ -102,7 +102,7 @@ impl Kind {
             }
             Kind::NoLeader => {
                 "If this lasts more than a moment, start a leader, or the acceptors that the \
-                 leaders are waiting for."
+                 leaders are waiting for, and mend any link that is cut."
             }
             Kind::RoleDown => {
                 "Start a node of this role, or mend its links to the rest of the cluster."
