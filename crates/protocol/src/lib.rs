@@ -25,13 +25,15 @@ mod pace;
 pub mod peers;
 mod proxy;
 mod rendezvous;
+mod strikes;
 mod survey;
 mod throughput;
 mod unbatcher;
 
 pub mod access;
+pub mod backup_places;
 pub mod client_memory;
-pub mod cluster_settings;
+mod cluster_settings;
 pub mod context;
 pub mod disk;
 pub mod disk_history;
@@ -57,6 +59,7 @@ pub mod testing;
 pub mod timeouts;
 pub mod wire;
 
+pub use backup_places::BackupPlaces;
 pub use cluster_settings::{AutoSplit, ClusterSettings, Setting};
 pub use context::{Context, Effect};
 pub use generation::Generation;

@@ -25,8 +25,8 @@ use crate::wire::message::{Envelope, Found, Message, ToBatcher, ToLeader, ToProx
 use crate::wire::status::Status;
 use crate::wire::trust::Trust;
 use crate::{
-    Ballot, ConnId, Context, Epoch, Member, Membership, NodeId, Note, Principal, Role, Tag, Time,
-    timeouts,
+    BackupPlaces, Ballot, ConnId, Context, Epoch, Member, Membership, NodeId, Note, Principal,
+    Role, Tag, Time, timeouts,
 };
 
 /// A driver sets the clocks in [`cx`](Self::cx), reports a round of events, calls
@@ -38,6 +38,10 @@ use crate::{
 /// the earlier reading, so that no peer counts as silent while its messages wait in a socket.
 pub struct Host<R: ReplicaRole> {
     pub cx: Context,
+    /// The places that are on this node's disk. The driver keeps this up to date.
+    pub saved_places: BackupPlaces,
+    /// The places that backups have named, for the driver to take and save.
+    pub offered_places: BackupPlaces,
     batcher: Option<Batcher>,
     leader: Option<Leader>,
     proxy: Option<Proxy>,
@@ -47,6 +51,8 @@ pub struct Host<R: ReplicaRole> {
 
     duplicates: Option<Duplicates>,
     clients: BTreeMap<ConnId, Credentials>,
+    /// The clients that have been sent a welcome, each with the unbatcher that it named.
+    welcomed: BTreeMap<ConnId, Option<NodeId>>,
     gate: Gate,
     /// The tenants whose names have been revoked. They could still come through a gateway.
     revoked: BTreeSet<Principal>,
@@ -87,11 +93,14 @@ impl<R: ReplicaRole> Host<R> {
 
             duplicates: Duplicates::new(&cx),
             clients: BTreeMap::new(),
+            welcomed: BTreeMap::new(),
             gate: NO_VOLUMES,
             revoked: BTreeSet::new(),
             gossip: Gossip::default(),
             discovery: LogDiscovery::default(),
             draining_since: None,
+            saved_places: BackupPlaces::default(),
+            offered_places: BackupPlaces::default(),
             cx,
         }
     }

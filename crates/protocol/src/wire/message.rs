@@ -141,7 +141,8 @@ impl Message {
             Message::Acceptor(message) => {
                 matches!(message, ToAcceptor::Accept { .. } | ToAcceptor::Payload { .. })
             }
-            Message::Found(_, found) => matches!(found, Found::Votes { .. }),
+            Message::Found(_, Found::Votes { .. }) => true,
+            Message::Found(asker, Found::Listing(_)) => asker.gets_bulky_listings(),
             Message::Batcher(message) => {
                 // A confirmation shares a packet with the answers that it confirms.
                 matches!(message, ToBatcher::Returned { .. } | ToBatcher::Answered { .. })
@@ -219,7 +220,7 @@ pub enum ToLeader {
     /// From a proxy or an acceptor: a higher ballot has been promised.
     Fenced { promised: Ballot },
     /// From an acceptor.
-    Report { ticket: Ticket, report: Report, history: DiskHistory, roster: Roster },
+    Report { ticket: Ticket, report: Box<Report>, history: DiskHistory, roster: Roster },
     /// From an acceptor, once the promise is on disk.
     Promise { ballot: Ballot, incarnation: Incarnation },
     /// From an acceptor that is not a voter, and would like to be.
@@ -235,8 +236,14 @@ pub enum ToLeader {
     /// From an acceptor: trim all that is safe to trim.
     DiskFull,
     /// From a proxy. `backlog` is how long it takes to get a value chosen, and `working_on` is the
-    /// first slot that it has in hand.
-    ProxyPong { sent: Time, backlog: Duration, working_on: Option<(Ballot, Slot)>, reach: Reach },
+    /// first slot that it has in hand. That slot's value `is_in_transit` while it crosses a slow link.
+    ProxyPong {
+        sent: Time,
+        backlog: Duration,
+        working_on: Option<(Ballot, Slot)>,
+        reach: Reach,
+        is_in_transit: bool,
+    },
     /// From a proxy, in answer to [`ToProxy::ActiveProxies`]: how much it has lately been sending.
     ProxyLoad { bytes_per_second: u64 },
     /// From a standby, with how long it would take to get a value chosen: now, and usually.
@@ -304,6 +311,8 @@ pub struct Report {
     pub progress: Progress,
     /// How long ago it last made or voted in the promised ballot, if it has in this run.
     pub last_heard: Option<Duration>,
+    /// Whether its answer to a `Prepare` is waiting for its disk.
+    pub is_syncing_promise: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, EnumDiscriminants)]

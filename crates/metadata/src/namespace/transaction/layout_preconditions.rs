@@ -63,7 +63,7 @@ impl Namespace {
         ids: &[EntryId],
         subtrees: &'a [u8],
     ) -> Result<Option<Subtrees<'a>>, Error> {
-        let &Transfer { directory: path, start, end, to } = transfer;
+        let &Transfer { directory: path, start, end, to, .. } = transfer;
         let id = *ids.last().ok_or(Error::Invalid)?;
         if from == self.partition || self.layout.get(id).is_some() {
             let range = self.check_is_split(path, id)?.row.ranges.containing(start);
