@@ -49,6 +49,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
         checkpoint::claim_for(config.machine, &folder).map_err(NodeError::Replica)?;
     }
 
+    let (membership, readdressing) = joining::readdress(config, membership, &dir)?;
     let cluster = Cluster::with_tls(config, tls.clone());
     cluster.directory().follow_any_log();
     let (mut endpoint, membership) = match listen(config, options, me, &membership, tls.clone()) {
@@ -93,8 +94,9 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     (options.fit_allocator)(member.shard.map(|_| settings.memory_budget()))?;
     let tuning = tuning(config, &settings);
     let executor = executor::<S>(config, tuning, &membership, me, &dir, post.clone());
-    let mut host =
-        Host::new(Context::new(me, membership.clone(), settings, rand::random()), recovered);
+    let mut cx = Context::new(me, membership.clone(), settings, rand::random());
+    cx.readdressing = readdressing;
+    let mut host = Host::new(cx, recovered);
     host.saved_places = places.clone();
 
     let (address, roles) = (endpoint.local_address()?, &member.roles);
