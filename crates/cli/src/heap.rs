@@ -35,6 +35,8 @@ const SURGE_TICKS: u32 = 10;
 /// returns of free memory.
 const SMALL_GLANCE: Duration = Duration::from_millis(10);
 const SMALL_GROWTH_BYTES: u64 = 4 << 20;
+/// The threads that free memory also return it after this long, in case the one that looks is starved.
+const SMALL_KEPT_MS: c_long = 10;
 
 /// Suits the allocator to a node, given the budget of its replica if it has one.
 ///
@@ -57,7 +59,10 @@ pub fn avoid_huge_pages() {
 }
 
 /// Makes a replica with a small limit hold on to little more than it uses.
+#[allow(unsafe_code)]
 fn fit_within(budget: Budget) -> io::Result<()> {
+    // SAFETY: it writes one aligned word. A thread that reads it meanwhile may use either delay.
+    unsafe { mi_option_set_default(PURGE_DELAY, SMALL_KEPT_MS) };
     // One live byte keeps a whole huge page resident.
     avoid_huge_pages();
     let tend = move || {
