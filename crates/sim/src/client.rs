@@ -3,7 +3,7 @@
 use gridlog_client::core::LinkId;
 use gridlog_client::{Call, Failure, Options, Token};
 use gridlog_protocol::access::{Credentials, Rights};
-use gridlog_protocol::{Route, Time, codec};
+use gridlog_protocol::{Time, codec};
 use rand::Rng;
 
 use crate::agenda::Event;
@@ -105,16 +105,13 @@ impl Client {
             env.count(name_of(outcome), 1);
             let is_logged_read = matches!(env.oracle.history.request(id), Request::ReadMany(_));
             env.count("logged_reads_answered", (is_logged_read && outcome.is_ok()).into());
-            let request = env.oracle.history.request(id);
-            let is_transaction = matches!(request, Request::Write(Route::Many(_)));
-            env.count("transactions_answered", (is_transaction && outcome.is_ok()).into());
             judge(id, outcome, env)?;
             let has_outlived_log = self.knew_first_log && env.earlier.is_some();
             let could_end = could_expire(env) || Some(id) <= self.closed_after || has_outlived_log;
             let is_cut_short = outcome == Err(Failure::SessionExpired) && !could_end;
             require!(Authorization, !is_cut_short, "another has ended the session of {id}");
             if outcome.is_err() {
-                self.workload.on_failed(request);
+                self.workload.on_failed(env.oracle.history.request(id));
             }
         }
         env.sessions.extend(self.driver.session.client().map(|session| (index, session)));

@@ -27,8 +27,6 @@ const LENGTH: Duration = Duration::from_secs(14);
 const ABSENCE: Duration = Duration::from_secs(6);
 /// Flow control promises that service is normal this long after an overload.
 const RECOVERY: Duration = Duration::from_secs(2);
-/// Where nodes may send few messages, a trip through the log takes as long as sending this many.
-const MESSAGE_TIMES_PER_TRIP: u64 = 11;
 pub const FEW_CLIENTS: usize = 4;
 /// Their sessions and results make a checkpoint too large to be asked for all at once.
 const MANY_CLIENTS: usize = 64;
@@ -109,18 +107,6 @@ pub fn simulate_transaction_overload(
     seed: u64,
 ) -> Result<Run, Violation> {
     overloaded(load, seed).run_to_end()
-}
-
-/// The same, for a seed that may leave more transactions than the locks can pass in the usual time.
-/// They must then finish no later than if they ran one after another, with two trips for each.
-pub fn simulate_transaction_backlog(
-    load: TransactionOverload,
-    seed: u64,
-) -> Result<Run, Violation> {
-    let mut world = overloaded(load, seed);
-    let trip = Duration::from_secs(MESSAGE_TIMES_PER_TRIP) / load.messages_per_second;
-    world.time_per_transaction = 2 * trip;
-    world.run_to_end()
 }
 
 /// The clients fall silent at the height of the overload. No transaction may be left 2 s later.

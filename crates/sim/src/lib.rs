@@ -41,7 +41,7 @@ pub use episodes::{
     TransactionOverload, simulate_end_of_transaction_overload, simulate_full_session_table,
     simulate_lapsed_sessions, simulate_overtaken_backup, simulate_overtaken_copy,
     simulate_overtaken_half_copy, simulate_replacements, simulate_revival,
-    simulate_runaway_changes, simulate_transaction_backlog, simulate_transaction_overload,
+    simulate_runaway_changes, simulate_transaction_overload,
 };
 pub use oracle::{Promise, Violation};
 pub use service::{simulate_collapse, simulate_service};

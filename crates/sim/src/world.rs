@@ -86,9 +86,6 @@ pub struct World {
     pub env: Env,
     pub nodes: Nodes,
     pub actors: Vec<Box<dyn Actor>>,
-    /// The calm may last this long for each transaction that has been answered, if that is longer
-    /// than usual.
-    pub time_per_transaction: Duration,
     nemesis: Nemesis,
     /// The end of the log when the last client finished. Every replica must get there.
     final_slot: Option<Slot>,
@@ -116,7 +113,6 @@ impl World {
             env,
             nodes,
             actors,
-            time_per_transaction: Duration::ZERO,
             nemesis,
             final_slot: None,
             upkeep: Upkeep::Done,
@@ -256,9 +252,7 @@ impl World {
                 self.is_over = matches!(self.upkeep, Upkeep::Done);
             }
         }
-        let answered = self.env.counts.get("transactions_answered").copied().unwrap_or(0);
-        let longest = (PATIENCE * CALM_PATIENCES).max(self.time_per_transaction * answered as u32);
-        let in_time = self.env.now < self.env.scenario.calm_at + longest;
+        let in_time = self.env.now < self.env.scenario.calm_at + PATIENCE * CALM_PATIENCES;
         require!(Progress, in_time, "{}", self.describe());
         Ok(())
     }
