@@ -567,7 +567,12 @@ impl Requests {
         let is_passing = is_busy || why == Refusal::Unavailable;
         let persists =
             pending.kind == Kind::OpenOwnSession || (is_passing && pending.is_in_doubt());
-        if is_final && !persists {
+        // A later attempt is on its way to the same refusal, which will leave no doubt.
+        let is_early = !is_latest
+            && matches!(why, Refusal::Invalid | Refusal::Denied)
+            && matches!(pending.stage, Stage::Sent { .. })
+            && pending.is_in_doubt();
+        if is_final && !persists && !is_early {
             return self.finish(tag, Err(failure), now, on_done);
         }
         pending.excuse = failure;

@@ -74,6 +74,21 @@ fn again_is_retried_soon_and_leaves_the_write_in_doubt() {
 }
 
 #[test]
+fn a_write_whose_refusal_comes_after_it_was_sent_again_is_not_left_in_doubt() {
+    for (why, failure) in [(Refusal::Denied, Failure::Denied), (Refusal::Invalid, Failure::Invalid)]
+    {
+        let mut world = World::new();
+        world.call(WRITE).0.unwrap();
+        world.otherwise = Refused(why, 700);
+        assert_eq!(world.call(WRITE).0, Err(failure));
+        assert!(world.attempts.len() > 2, "the write was sent only once");
+
+        world.script = [Lost].into();
+        assert_eq!(world.call(WRITE).0, Err(Failure::Unknown));
+    }
+}
+
+#[test]
 fn a_write_that_was_never_sent_did_not_happen() {
     let mut world = World::new();
     world.call(WRITE).0.unwrap();
