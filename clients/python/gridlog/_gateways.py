@@ -5,14 +5,13 @@ import random
 import re
 import time
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
-from pathlib import Path
 
 import grpc
 from grpc_health.v1 import health_pb2, health_pb2_grpc
 
 from . import errors
 from ._process import Process, this_process
+from ._tls import GATEWAY_DNS_NAME, Tls, Trust
 from .v1.namespace_pb2_grpc import NamespaceStub
 
 # An attempt gets this long at first, and twice as long after each that used it up.
@@ -25,24 +24,13 @@ MAX_ANSWER_BYTES = 64 << 20
 NO_CONNECTION = "failed to connect to all addresses"
 PASSING = (errors.Overloaded, errors.Unavailable, errors.Unknown, errors.OtherCluster)
 CLUSTER_HEADER = "gridlog-cluster"
+LOG_HEADER = "gridlog-log"
 # Stands for the ID of a cluster whose gateways are too old to give one.
 UNNAMED = "unnamed"
 
 
 class Closed(errors.Unavailable):
     """The client has been closed, so there is no point in another attempt."""
-
-
-@dataclass(frozen=True)
-class Tls:
-    """The ca.pem and NAME.pem that `gridlog certs` makes. Both can be renewed in place."""
-
-    authority: str | Path
-    identity: str | Path
-
-    def credentials(self) -> grpc.ChannelCredentials:
-        identity = Path(self.identity).read_bytes()
-        return grpc.ssl_channel_credentials(Path(self.authority).read_bytes(), identity, identity)
 
 
 class Cluster:
@@ -61,10 +49,16 @@ class Cluster:
         """The first that it is asked about is its own for good, unless it was given one."""
         return self._header.setdefault(CLUSTER_HEADER, name) == name
 
+    def note_log(self, log: str | None) -> None:
+        """Every later call names the first log that answers, so one that begins again refuses it."""
+        if log:
+            self._header.setdefault(LOG_HEADER, log)
+
 
 class Gateway:
     def __init__(self, address: str, tls: Tls | None, cluster: Cluster):
-        self.address, self._tls, self._cluster = address, tls, cluster
+        self.address, self._cluster = address, cluster
+        self._trust = tls and Trust(tls, address)
         # A write to a dead gateway would be in doubt, so one that has failed is checked first.
         self.answering = False
         self.is_closed = False
@@ -89,10 +83,10 @@ class Gateway:
             ("grpc.use_local_subchannel_pool", 1),
             ("grpc.max_receive_message_length", MAX_ANSWER_BYTES),
         ]
-        if self._tls:
-            options.append(("grpc.ssl_target_name_override", "gateway.gridlog"))
+        if self._trust:
+            options.append(("grpc.ssl_target_name_override", GATEWAY_DNS_NAME))
             try:
-                credentials = self._tls.credentials()
+                credentials = self._trust.credentials()
             except OSError as unreadable:
                 if not self._links:
                     raise
@@ -107,8 +101,14 @@ class Gateway:
         """Every gateway is checked before its first call, so that call can name the cluster."""
         if self.is_closed:
             raise Closed("the client is closed")
+        if self._trust and self._trust.has_changed():
+            self.answering = False
         if self.answering:
             return
+        if self._trust:
+            self._trust.examine_gateway(deadline)
+            if self._trust.needs_new_channel():
+                self._dial()
         try:
             timeout = deadline - time.monotonic()
             health = health_pb2_grpc.HealthStub(self._link()[0])
@@ -163,6 +163,7 @@ class Gateway:
             answer, call = self._ask(method, request, timeout)
             if stranger := self._as_stranger(call.initial_metadata()):
                 raise stranger
+            self._cluster.note_log(dict(call.initial_metadata()).get(LOG_HEADER))
             return answer
         except grpc.RpcError as error:
             raise self.verdict(error) from error
@@ -175,9 +176,12 @@ class Gateway:
     def verdict(self, error: grpc.RpcError) -> errors.Error:
         trailers = dict(error.trailing_metadata() or ())
         if name := trailers.get("gridlog-error"):
-            if stranger := self._as_stranger(dict(error.initial_metadata() or ()) | trailers):
+            headers = dict(error.initial_metadata() or ()) | trailers
+            if stranger := self._as_stranger(headers):
                 return stranger
             kind = errors.BY_NAME.get(name, errors.NoEffect)
+            if not issubclass(kind, PASSING):
+                self._cluster.note_log(headers.get(LOG_HEADER))
             if kind is not errors.OtherCluster:
                 self._cluster.refused_at = time.monotonic()
             return kind(error.details().removeprefix(f"{name}: "))

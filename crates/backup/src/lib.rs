@@ -89,6 +89,15 @@ pub enum Error {
     )]
     RecordsInDoubt { place: String, latest: Generation },
     #[error(
+        "cannot tell which generations earlier restores have used. The cluster was also backed up \
+         beside {places}, and those records are gone, have been replaced, or cannot be read from \
+         here. Give --generation a number above {latest} and above that of every earlier restore \
+         (see \"Generations\" in docs/backup.md)"
+    )]
+    RecordsOutOfReach { places: String, latest: Generation },
+    #[error("no acceptor or replica could save the place of this backup")]
+    Unregistered,
+    #[error(
         "this configuration is of generation {own}, and a later restore has taken {latest}, so IDs \
          and fencing tokens could fall. Make a new configuration with `gridlog init --restore`. If \
          this is a rehearsal, or the later restore was one, give --unrecorded"
@@ -142,7 +151,10 @@ pub enum Error {
     Cluster(#[from] Failure),
     #[error("could not copy shard {shard}: {why}; see `gridlog status`")]
     Stalled { shard: ShardId, why: String },
-    #[error("volumes were moving between shards; take the backup again when they have stopped")]
+    #[error(
+        "volumes were moving between shards; take the backup again when they have stopped. If no \
+         command is moving them, run `gridlog shard finish` or `gridlog shard cancel`"
+    )]
     Moving,
     #[error(
         "some nodes are still in the earlier log {0}; stop them to back up the new log, or back \

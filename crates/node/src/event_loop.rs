@@ -15,7 +15,7 @@ use gridlog_transport::Endpoint;
 use gridlog_transport::tls::Tls;
 
 use crate::NodeError;
-use crate::cache::MembershipCache;
+use crate::cache::Cache;
 use crate::edge::Edge;
 use crate::heartbeats::TICK;
 use crate::inbox::News;
@@ -60,19 +60,21 @@ pub struct EventLoop {
     pub votes: Option<VoteWriter>,
     pub executor: Option<Threaded>,
     /// Last, so that the folder stays locked while anything else may write to it.
-    pub cache: MembershipCache,
+    pub cache: Cache,
 }
 
 impl EventLoop {
     pub fn run(mut self) -> Result<(), NodeError> {
         let mut wake = Some(self.started);
         let mut stopwatch = Stopwatch::new(Instant::now());
+        let mut revoked_count = 0;
         loop {
             self.endpoint.wait(wake)?;
             let now = self.set_clocks();
             stopwatch.on_woken(wake, now, &mut self.edge.host.cx);
             self.tick_if_due(now);
             let has_more_news = self.read_inbox(now)?;
+            self.pass_on_revocations(&mut revoked_count);
             self.endpoint.receive(&mut self.edge);
             let next = self.edge.host.poll(|| Time::default() + self.started.elapsed());
             self.carry_out_effects(now)?;
@@ -119,6 +121,15 @@ impl EventLoop {
             self.tls.as_ref().map(|tls| tls.revoked().in_file()).unwrap_or_default();
     }
 
+    /// `told` is how many revoked names the host knows of.
+    fn pass_on_revocations(&mut self, told: &mut usize) {
+        let Some(revoked) = self.tls.as_ref().map(Tls::revoked) else { return };
+        let count = revoked.count();
+        if std::mem::replace(told, count) != count {
+            self.edge.host.on_revoked(revoked.tenants());
+        }
+    }
+
     /// Says whether there may be more.
     fn read_inbox(&mut self, now: Instant) -> Result<bool, NodeError> {
         for _ in 0..NEWS_PER_ROUND {
@@ -130,6 +141,8 @@ impl EventLoop {
                 News::Planned(status) => self.edge.host.cx.planner = status,
                 News::ShowMembership(asker) => _ = asker.send(self.edge.host.cx.membership.clone()),
                 News::MembershipFound(later) => self.edge.host.on_membership_found(later),
+                News::PlacesFound(places) => self.edge.host.offered_places.extend(places),
+                News::PlacesSaved(places) => self.edge.host.saved_places = places,
                 News::Stop if self.phase == Phase::Serving => {
                     tracing::info!("stopping: handing over work and sending clients elsewhere");
                     self.phase = Phase::Draining { until: now + DRAIN_LIMIT };
@@ -168,7 +181,14 @@ impl EventLoop {
         }
         self.edge.host.cx.effects = effects;
         self.votes.iter_mut().for_each(VoteWriter::flush);
+        self.save_new_places();
         Ok(())
+    }
+
+    fn save_new_places(&mut self) {
+        let host = &mut self.edge.host;
+        let offered = std::mem::take(&mut host.offered_places).into_iter();
+        self.cache.add_places(offered.filter(|place| !host.saved_places.covers(place)).collect());
     }
 
     fn adopt(&mut self, membership: Arc<Membership>, now: Instant) -> Result<(), NodeError> {

@@ -20,12 +20,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::strikes::Strikes;
 use crate::wire::message::Message;
 use crate::{Context, Membership, NodeId, Note, Ticket, Time, timeouts};
 
 /// How many padded marks a trial has, by how often the link has lately begun to lag. They all share
 /// one time limit, so a link that passes a trial and then fails its work must next show more speed.
-const TRIAL_LENGTHS: [u32; 3] = [2, 8, 32];
+const TRIAL_LENGTHS: [u32; 4] = [1, 2, 8, 32];
 
 /// A point in the order of all that a node sends.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -50,9 +51,10 @@ struct Link {
     is_unmarked: bool,
     awaited: Option<Awaited>,
     last_pong: Time,
-    lag: Option<Lag>,
-    /// How often it had lately begun to lag when it last did, and when that was.
-    lapses: (usize, Time),
+    /// Set while the link lags: when a mark was last late, or a trial began.
+    lagged: Option<Time>,
+    /// How often it has lately begun to lag.
+    lapses: Strikes,
 }
 
 /// The mark whose delay is being measured.
@@ -61,13 +63,6 @@ struct Awaited {
     sent: Time,
     /// When a ping that left after it was first answered.
     overtaken: Option<Time>,
-}
-
-struct Lag {
-    /// By how much pings have overtaken the awaited mark.
-    behind: Duration,
-    /// When a mark was last late, or a trial began.
-    since: Time,
 }
 
 struct Trial {
@@ -94,16 +89,8 @@ impl Marks {
         let pause = timeouts::link_trial_pause(cx);
         let idle = (self.links.iter())
             .filter(|(_, link)| link.awaited.is_none() && cx.now.since(link.last_pong) < pause);
-        let (since, peer) =
-            idle.filter_map(|(&peer, link)| Some((link.lag.as_ref()?.since, peer))).min()?;
+        let (since, peer) = idle.filter_map(|(&peer, link)| Some((link.lagged?, peer))).min()?;
         (cx.now >= self.next_trial.max(since + pause)).then_some(peer)
-    }
-}
-
-impl Link {
-    fn recent_lapses(&self, now: Time, memory: Duration) -> usize {
-        let (count, last) = self.lapses;
-        count.saturating_sub(now.since(last).div_duration_f32(memory) as usize)
     }
 }
 
@@ -132,10 +119,22 @@ impl Context {
         false
     }
 
-    /// What a lagging link adds to the distance of `peer`.
-    pub(crate) fn lag(&self, peer: NodeId) -> Duration {
-        let lag = self.marks.links.get(&peer).and_then(|link| link.lag.as_ref());
-        lag.map_or(Duration::ZERO, |lag| timeouts::lag_penalty(self) + lag.behind)
+    /// Whether `mark` has not passed, and the link has kept a mark waiting for some time.
+    pub(crate) fn is_held_up(&mut self, peer: NodeId, mark: Mark) -> bool {
+        let long_ago = self.now.before(timeouts::request_resend(self));
+        !self.has_passed(peer, mark)
+            && self.link(peer).awaited.as_ref().is_some_and(|awaited| awaited.sent <= long_ago)
+    }
+
+    /// Whether repeats of a message of this size could fill the link to `peer`. If so, each must wait
+    /// until the last [has passed](Self::has_passed).
+    pub fn may_pile_up(&self, peer: NodeId, bytes: usize) -> bool {
+        bytes > self.settings.large_message_bytes() || self.lags(peer)
+    }
+
+    /// Whether the link to `peer` loses or delays large messages.
+    pub(crate) fn lags(&self, peer: NodeId) -> bool {
+        self.marks.links.get(&peer).is_some_and(|link| link.lagged.is_some())
     }
 
     /// Compares the bulky connection with a ping that was `sent` then, and has now been answered.
@@ -151,31 +150,29 @@ impl Context {
         let overtaken = link.awaited.as_mut().filter(|awaited| awaited.sent <= sent);
         let behind = overtaken.map(|awaited| sent.since(*awaited.overtaken.get_or_insert(now)));
         let needs_mark = (link.is_unmarked || link.awaited.is_some()) && link.next_at <= now;
-        if let Some(behind) = behind.filter(|&behind| behind > limit) {
-            self.on_late_mark(peer, behind);
+        if behind > Some(limit) {
+            self.on_late_mark(peer);
         }
-        if self.link(peer).lag.is_some() && self.marks.next_on_trial(self) == Some(peer) {
+        if self.lags(peer) && self.marks.next_on_trial(self) == Some(peer) {
             self.begin_trial(peer, round_trip);
         } else if needs_mark {
             self.send_mark(peer, 0);
         }
     }
 
-    fn on_late_mark(&mut self, peer: NodeId, behind: Duration) {
-        let (now, memory) = (self.now, timeouts::lag_memory(self));
-        let link = self.link(peer);
-        if link.lag.replace(Lag { behind, since: now }).is_none() {
-            link.lapses = (TRIAL_LENGTHS.len().min(link.recent_lapses(now, memory) + 1), now);
+    fn on_late_mark(&mut self, peer: NodeId) {
+        let (now, lapses) = (self.now, self.link(peer).lapses);
+        if self.link(peer).lagged.replace(now).is_none() {
+            self.link(peer).lapses = lapses.and_another(TRIAL_LENGTHS.len() as u32 - 1, self);
             self.note(Note::LinksLagged);
             tracing::info!(peer = self.membership.name_of(peer), "large messages are late or lost");
         }
     }
 
     fn begin_trial(&mut self, peer: NodeId, round_trip: Duration) {
-        let (now, memory) = (self.now, timeouts::lag_memory(self));
-        let link = self.link(peer);
-        link.lag = Some(Lag { behind: Duration::ZERO, since: now });
-        let length = TRIAL_LENGTHS[link.recent_lapses(now, memory).saturating_sub(1)];
+        let (now, lapses) = (self.now, self.link(peer).lapses);
+        self.link(peer).lagged = Some(now);
+        let length = TRIAL_LENGTHS[lapses.count(self) as usize];
         let deadline = now + timeouts::longest_mark_delay(round_trip, self) + round_trip * length;
         let mark = self.send_mark(peer, self.settings.large_message_bytes());
         self.marks.trial = Some(Trial { peer, mark, left: length - 1, deadline });
@@ -196,11 +193,10 @@ impl Context {
         link.passed = link.passed.max(mark);
         if link.awaited.take_if(|awaited| awaited.mark <= mark).is_some() {
             link.is_unmarked |= mark < link.last;
-            link.lag.iter_mut().for_each(|lag| lag.behind = Duration::ZERO);
         }
         let trial = self.marks.trial.take_if(|trial| (trial.peer, trial.mark) == (from, mark));
         match trial.filter(|trial| self.now <= trial.deadline) {
-            Some(Trial { left: 0, .. }) => (link.lag, self.marks.next_trial) = (None, self.now),
+            Some(Trial { left: 0, .. }) => (link.lagged, self.marks.next_trial) = (None, self.now),
             Some(trial) => {
                 let mark = self.send_mark(from, self.settings.large_message_bytes());
                 self.marks.trial = Some(Trial { mark, left: trial.left - 1, ..trial });

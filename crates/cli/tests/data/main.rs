@@ -11,6 +11,8 @@ mod health;
 mod ledger;
 mod machines;
 mod moves;
+mod places;
+mod readdressing;
 mod refusals;
 mod routing;
 mod salvage;

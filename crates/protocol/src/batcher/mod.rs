@@ -54,6 +54,8 @@ pub(crate) struct Batcher {
     next_shedding: Time,
     over_budget: OverBudget,
     wide_transactions: WideTransactions,
+    /// How many positions a log has left, if a replica has said that they are few.
+    positions_left: Option<(LogId, u32)>,
 
     watches: Watches,
 }
@@ -123,6 +125,7 @@ impl Batcher {
             writes: Writes::new(cx),
             reads: Reads::new(cx),
             shards: Shards::new(cx),
+            positions_left: None,
             admission: Admission::default(),
             next_shedding: cx.now,
             over_budget: OverBudget::default(),
@@ -183,6 +186,7 @@ impl Batcher {
                 self.reads.acceptors.on_pong(from, sent, Duration::ZERO, cx)
             }
             ToBatcher::Answered { ticket } => self.reads.hedges.on_answered(from, ticket, cx),
+            ToBatcher::PositionsLeft(left) => self.positions_left = cx.log.map(|log| (log, left)),
             ToBatcher::Returned { queries } => {
                 cx.note(Note::ReadsReturned);
                 self.reads.start_over(&queries, &mut self.shards, cx);
@@ -193,6 +197,7 @@ impl Batcher {
                 self.admission.on_grant(Resource::Log, from, grant);
                 let transit = self.writes.proxies.round_trip();
                 self.admission.obey(Resource::Log, self.writes.proxies_in_use(cx), transit);
+                self.writes.horizon = self.admission.round_trip(Resource::Log);
             }
             ToBatcher::Pong {
                 sent,
@@ -267,6 +272,10 @@ impl Batcher {
     pub fn distance(&self, unbatcher: Option<NodeId>, cx: &Context) -> Duration {
         let log = self.writes.proxies.nearest(cx).max(self.reads.acceptors.to_read_quorum(cx));
         log.max(self.shards.distance(unbatcher, cx))
+    }
+
+    pub fn log_delay(&self, cx: &Context) -> Duration {
+        self.writes.proxies.backlog(self.writes.proxies.best(cx).0)
     }
 
     /// Whether its clients would be better off at another batcher.

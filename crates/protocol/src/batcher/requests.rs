@@ -8,7 +8,7 @@ use smallvec::{SmallVec, smallvec};
 use super::Batcher;
 use super::admission::{Bill, Held, Resource, Way};
 use super::over_budget::gives_up_results;
-use crate::timeouts::{log_outage, shedding_period};
+use crate::timeouts::shedding_period;
 use crate::wire::addressed::Addressed;
 use crate::wire::frontend::{
     MAX_COMMAND_BYTES, Refusal, Request, Response, is_valid_logged_read, is_valid_write,
@@ -93,7 +93,7 @@ impl Batcher {
     fn shed(&mut self, (tenant, resource): (Principal, Resource), cx: &mut Context) {
         let late = self.admission.shed((tenant, resource), HELD_PER_ROUND, cx.now);
         let has_stopped = match resource {
-            Resource::Log => self.writes.stalled_for(cx) > log_outage(cx) / 2,
+            Resource::Log => self.writes.stalled_for(cx) > self.writes.outage(cx) / 2,
             Resource::Shard(shard) => self.shards.is_silent(shard),
         };
         refuse(&late, if has_stopped { Refusal::Unavailable } else { Refusal::Overloaded }, cx);
@@ -138,16 +138,29 @@ impl Batcher {
             }
             Request::Write { seq, floor, ref route, width, command, .. } => {
                 check(route.is_valid() && is_valid_write(seq, floor, width, command))?;
+                self.check_positions(width, cx)?;
                 self.bill_for_write(route, price::POSITION * width as usize, command.len(), cx)?
             }
-            Request::OpenSession { .. }
-            | Request::OpenProvisionalSession { .. }
-            | Request::ConfirmSession { .. }
+            Request::OpenSession { .. } | Request::OpenProvisionalSession { .. } => {
+                self.check_positions(1, cx)?;
+                self.bill_for_broadcasts(1)
+            }
+            Request::ConfirmSession { .. }
             | Request::CloseSession { .. }
             | Request::Renew { .. } => self.bill_for_broadcasts(1),
             _ => return Err(Refusal::Invalid),
         };
         if self.is_stuck(bill.way) { Err(Refusal::Unavailable) } else { Ok(bill) }
+    }
+
+    /// Replicas pass over a batch that the generation has no room for. They cannot refuse its writes,
+    /// since the same batch may have been logged before.
+    #[inline]
+    fn check_positions(&self, width: u32, cx: &Context) -> Result<(), Refusal> {
+        match self.positions_left {
+            Some((log, left)) if Some(log) == cx.log && width > left => Err(Refusal::Unavailable),
+            _ => Ok(()),
+        }
     }
 
     #[inline]

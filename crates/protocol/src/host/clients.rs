@@ -27,7 +27,13 @@ impl<R: ReplicaRole> Host<R> {
 
     pub fn on_client_close(&mut self, conn: ConnId) {
         self.clients.remove(&conn);
+        self.welcomed.remove(&conn);
         self.batcher.iter_mut().for_each(|batcher| batcher.detach(conn));
+    }
+
+    /// From now on, denies what a gateway asks on behalf of these tenants. The gateway may not know yet.
+    pub fn on_revoked(&mut self, tenants: impl IntoIterator<Item = Principal>) {
+        self.revoked.extend(tenants);
     }
 
     /// Serves requests from the front of `requests`, which are a frame from an open connection or
@@ -50,7 +56,7 @@ impl<R: ReplicaRole> Host<R> {
             outcome = self.take_request(conn, &rights, requests).map(|request| {
                 let Some(request) = request else { return };
                 cost += price::NAMED_PARTITION * listed_partitions(&request);
-                if !self.authorize(conn, &rights, &request) {
+                if !self.authorize(&sender, &rights, &request) {
                     return;
                 }
                 if let Request::Admin { .. } = request {
@@ -107,11 +113,13 @@ impl<R: ReplicaRole> Host<R> {
 
     /// Whether the request is permitted. If it is not, the client is told so.
     #[inline]
-    fn authorize(&mut self, conn: ConnId, rights: &Rights, request: &Request<'_>) -> bool {
-        let is_permitted = rights.permit(request, self.gate);
+    fn authorize(&mut self, sender: &Sender, rights: &Rights, request: &Request<'_>) -> bool {
+        let is_revoked = self.revoked.contains(&sender.principal);
+        let is_permitted =
+            if is_revoked { request.needs_no_rights() } else { rights.permit(request, self.gate) };
         if !is_permitted {
             self.cx.note(Note::RequestsDenied);
-            self.refuse(conn, request, Refusal::Denied);
+            self.refuse(sender.conn, request, Refusal::Denied);
         }
         is_permitted
     }
@@ -157,8 +165,18 @@ impl<R: ReplicaRole> Host<R> {
             leave: cut_off || self.draining_since.is_some(),
             distance: distance(None),
             distance_with_unbatcher: distance(unbatcher),
+            log_delay: self.batcher.as_ref().map(|it| it.log_delay(cx)).unwrap_or_default(),
+            log: cx.log,
         };
         cx.answer(conn, &Response::Welcome { tag, welcome });
+        self.welcomed.insert(conn, unbatcher);
+    }
+
+    /// Tells each client that has had a welcome of the node's new log, ahead of any result from it.
+    pub(super) fn announce_log(&mut self) {
+        for (conn, unbatcher) in self.welcomed.clone() {
+            self.welcome(conn, Tag::UNASKED, unbatcher);
+        }
     }
 
     fn on_admin(&mut self, conn: ConnId, tag: Tag, order: Admin) {
@@ -185,6 +203,11 @@ impl<R: ReplicaRole> Host<R> {
                 }
                 None => Err("this node is not a replica".into()),
             },
+            (Admin::BackupPlaces(offered), ..) => {
+                self.offered_places.extend(offered);
+                let places = self.saved_places.clone();
+                return self.cx.answer(conn, &Response::BackupPlaces { tag, places });
+            }
             (Admin::Reconfigure(next), Some(leader), _) => {
                 return leader.reconfigure(next, (conn, tag), &mut self.cx);
             }

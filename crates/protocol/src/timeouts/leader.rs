@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use gridlog_flow::Backoff;
+
 use crate::Context;
 
 /// How long a probe that has a quorum still waits for the other acceptors.
@@ -27,6 +29,21 @@ pub(crate) fn tick_period(cx: &Context) -> Duration {
 /// The leader's unit for waiting on a slot or a campaign. It grows with the `strikes` that it has had.
 pub(crate) fn leader_step(strikes: u32, cx: &Context) -> Duration {
     cx.patience() * (1 + strikes.min(10))
+}
+
+/// The longest that the leader waits for a value which its proxy leader is still sending.
+pub(crate) fn longest_transit(cx: &Context) -> Duration {
+    cx.settings.patience * 600
+}
+
+/// How much longer a proxy leader may be silent, once new ballots have not helped values to cross.
+pub(crate) fn silence_in_transit(cx: &Context) -> Backoff {
+    Backoff { first: cx.patience() * 5, longest: cx.patience() * 20 }
+}
+
+/// A proxy leader that lags the others gets slots after all, once it alone has asked for this long.
+pub(crate) fn last_resort_wait(cx: &Context) -> Duration {
+    cx.patience() * 10
 }
 
 /// A leader takes no new ballot for a recovering acceptor until it has led for this long.
