@@ -173,14 +173,17 @@ impl Pool {
     }
 
     /// Those that are down, or are far behind a peer that has hardly any backlog. One that is behind only
-    /// with some tenant's dear reads is busy, and not stuck.
+    /// with some tenant's dear reads is busy, and not stuck. One whose answers wait for a thin link is
+    /// stuck, though it has no backlog.
     pub fn stuck(&self, cx: &Context) -> impl Iterator<Item = NodeId> {
         let has_room = self.best(cx).1 <= self.round_trip() + timeouts::keeping_up_margin(cx);
         let long_ago = self
             .last_ping
             .before(timeouts::ping_period(cx) * self.period + timeouts::fitness_margin(cx));
-        let is_behind =
-            move |peer: &Peer| peer.finished_before < long_ago && !self.is_fit(peer.id, cx);
+        let is_behind = move |peer: &Peer| {
+            let is_far = peer.onward + peer.lag(cx) > timeouts::fitness_margin(cx);
+            (peer.finished_before < long_ago || is_far) && !self.is_fit(peer.id, cx)
+        };
         let is_stuck = move |peer: &&Peer| peer.delay(cx) >= DOWN || has_room && is_behind(peer);
         self.peers.iter().filter(is_stuck).map(|peer| peer.id)
     }
