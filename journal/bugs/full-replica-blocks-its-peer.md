@@ -13,5 +13,5 @@ a long copy or backup still finishes.
 **Test.** Replica `a_peer_that_copies_for_ever_does_not_hold_up_the_checkpoint_after_a_move`, and the fault suite's case of this
 name.
 
-**Cost.** A copy or a backup that is under way during a move may have to fetch files again. The full replica still retries each
-second.
+**Cost.** A copy or a backup that is under way during a move may have to fetch files again. The full replica
+[tries again](shrunk-bundle-frees-nothing.md) every eight seconds.

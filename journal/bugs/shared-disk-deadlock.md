@@ -18,5 +18,5 @@ that holds an untrimmed vote, since a late vote for an early slot hid the rest. 
 `spare_segments_are_freed_when_the_disk_is_short_of_space`. The fault suite's case of this name.
 
 **Cost.** The log gets a third of the free disk, even if no replica shares it, so writes stop three times as soon when trimming
-does. Spares that are freed may be taken by another program. A snapshot that is larger than the room which is left still needs a
-larger disk.
+does. Spares that are freed may be taken by another program. A snapshot that is larger than the room which is left was
+[a bug of its own](log-takes-a-large-snapshots-room.md).

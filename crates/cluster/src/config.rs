@@ -71,7 +71,8 @@ pub struct Tuning {
     /// A shard refuses to grow once a replica's state is this large. Unset, it is 70% of the
     /// machine's memory, split between the replicas on it, or what leaves each 256 MiB if that is less.
     pub memory_limit_mib: Option<u64>,
-    /// A replica leaves a journal smaller than this uncompacted. Unset, it is 512 MiB.
+    /// A replica leaves a journal smaller than this uncompacted. Unset, it is 512 MiB, or as
+    /// little as 32 MiB if the shard is small, so that a restart is quick.
     pub journal_floor_kib: Option<u64>,
     /// How much memory a replica gives to changes that are watched. Unset, it is 256 MiB, or a
     /// sixteenth of the memory limit if that is less.

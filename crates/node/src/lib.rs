@@ -19,6 +19,7 @@ mod heartbeats;
 mod inbox;
 mod joining;
 mod monitor;
+mod neighbours;
 mod planning;
 mod recent;
 mod resident;

@@ -78,7 +78,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
         let (log, recovered) = votes::open(dir.fs(), owner)?;
         check_same_log(recovered.log, &membership)?;
         let post = post.clone();
-        (Some(VoteWriter::spawn(log, move |news| post.send(news))?), Some(recovered))
+        (Some(VoteWriter::spawn(log, dir.fs(), move |news| post.send(news))?), Some(recovered))
     } else {
         (None, None)
     };
@@ -235,5 +235,5 @@ fn tuning(config: &Config, settings: &Settings) -> Tuning {
 fn with_journal_floor(kib: u64) -> Tuning {
     let (usual, journal_floor_bytes) = (Tuning::default(), kib.saturating_mul(1 << 10));
     let segment_bytes = usual.segment_bytes.min(journal_floor_bytes / 4);
-    Tuning { journal_floor_bytes, segment_bytes, ..usual }
+    Tuning { journal_floor_bytes, quick_replay_bytes: journal_floor_bytes, segment_bytes, ..usual }
 }

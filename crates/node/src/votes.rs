@@ -9,6 +9,7 @@ use gridlog_protocol::disk::{DiskEvent, DiskJob, Recovered};
 use gridlog_storage::{RealFs, VoteLog, VoteLogError, VoteLogOptions, VoteLogOwner};
 
 use crate::inbox::News;
+use crate::neighbours::Neighbours;
 
 const TEND_PERIOD: Duration = Duration::from_millis(100);
 const ROOM_PERIOD: Duration = Duration::from_secs(1);
@@ -40,12 +41,14 @@ pub fn open(
 impl VoteWriter {
     pub fn spawn(
         log: VoteLog<RealFs>,
+        data: &RealFs,
         post: impl Fn(News) + Send + 'static,
     ) -> io::Result<VoteWriter> {
         let (rounds, queue) = mpsc::channel();
+        let neighbours = Neighbours::watch(data.path().into())?;
         let thread = thread::Builder::new().name("votes".into()).spawn(move || {
             // After a failed sync nobody knows what the disk holds, so there is no second try.
-            if let Err(error) = write(log, &queue, &post) {
+            if let Err(error) = write(log, &neighbours, &queue, &post) {
                 post(News::Failed(error.into()));
             }
         })?;
@@ -74,6 +77,7 @@ impl Drop for VoteWriter {
 
 fn write(
     mut log: VoteLog<RealFs>,
+    neighbours: &Neighbours,
     queue: &Receiver<Vec<DiskJob>>,
     post: &impl Fn(News),
 ) -> Result<(), VoteLogError> {
@@ -92,6 +96,7 @@ fn write(
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => return log.close(),
         }
+        log.leave_room_for_file(neighbours.needed_bytes());
         report(Instant::now(), log.tend()?);
     }
 }
@@ -108,9 +113,10 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let (data, owner) = (RealFs::new(root.path()).unwrap(), VoteLogOwner::default());
         let (post, inbox) = mpsc::channel();
-        let mut writer =
-            VoteWriter::spawn(open(&data, owner).unwrap().0, move |news| _ = post.send(news))
-                .unwrap();
+        let mut writer = VoteWriter::spawn(open(&data, owner).unwrap().0, &data, move |news| {
+            _ = post.send(news)
+        })
+        .unwrap();
         let ballot = Ballot { round: 7, ..Ballot::default() };
         writer.push(DiskJob::Write(Ticket(1), vec![Record::Promise(ballot)]));
         writer.flush();

@@ -57,9 +57,9 @@ pub enum Job {
         question: Question,
     },
     Hold(Hold),
-    /// Gives the slot that each peer last had on its disk. The journal after those is kept, within
-    /// a limit, so that a peer which has been away can read it.
-    KeepJournalAfter(Vec<Slot>),
+    /// Gives the slot that each peer last had on its disk, if it has said so. The journal after those
+    /// is kept, within a limit, so that a peer which has been away can read it.
+    KeepJournalAfter(Vec<Option<Slot>>),
     Migration(Task),
     /// Reads the verdict of an earlier run. Reports `Verdict`, ahead of any later job's event.
     ReadVerdict,

@@ -122,6 +122,7 @@ impl ReplicaRole for Replica {
     fn new(cx: &mut JobContext) -> Replica {
         let shard = cx.membership.nodes[&cx.me].shard.expect("a replica has a shard");
         cx.assign(Job::ReadVerdict);
+        let catch_up_source = CatchUpSource::new(peers(shard, cx), cx);
         cx.assign(Job::Load);
         Replica {
             shard,
@@ -147,7 +148,7 @@ impl ReplicaRole for Replica {
             links: Links::new(cx),
             second_answers: SecondAnswers::default(),
             tenants: TenantMemory::default(),
-            catch_up_source: CatchUpSource::default(),
+            catch_up_source,
             pending_imports: PendingImports::default(),
             importer: Importer::default(),
             exporter: Exporter::default(),

@@ -28,8 +28,12 @@ impl Setup {
 /// Sizes and rates. They affect performance but not safety, and may differ between replicas.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
-    /// A journal smaller than this never triggers a checkpoint merely for being slow to replay.
+    /// A journal smaller than this triggers no checkpoint for being slow to replay, except by the next
+    /// figure. It is also the unit for how much journal is kept for an absent peer.
     pub journal_floor_bytes: u64,
+    /// So that a small shard restarts quickly, a checkpoint is also due once the journal has this much
+    /// and is larger than the snapshots, or once one thread would have to replay twice this much.
+    pub quick_replay_bytes: u64,
     pub segment_bytes: u64,
     /// How many bytes of slots may wait for a slow disk before further slots are left out of the
     /// journal.
@@ -76,6 +80,7 @@ impl Default for Tuning {
     fn default() -> Tuning {
         Tuning {
             journal_floor_bytes: 512 << 20,
+            quick_replay_bytes: 32 << 20,
             segment_bytes: 32 << 20,
             backlog_bytes: 128 << 20,
             reserve_bytes: 64 << 20,

@@ -66,6 +66,7 @@ pub fn draw_tuning(env: &mut Env) -> Tuning {
     let mut any = || pick(rng, [usual, usual, usual, tiny, large]);
     Tuning {
         journal_floor_bytes: any().journal_floor_bytes,
+        quick_replay_bytes: large.quick_replay_bytes,
         segment_bytes: any().segment_bytes,
         backlog_bytes: any().backlog_bytes,
         reserve_bytes: any().reserve_bytes,

@@ -273,6 +273,8 @@ impl Replica {
             (_, Answer::Replaced, _) => {
                 cx.note(Note::CopiesRestarted);
                 self.catch_up = self.catch_up.take().and_then(|old| old.restart(cx));
+                // A peer whose disk is nearly full replaces its files all the time.
+                self.sources_tried += usize::from(self.catch_up.is_none());
             }
             _ => self.give_up_on_source(cx),
         }

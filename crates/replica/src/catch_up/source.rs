@@ -30,12 +30,19 @@ pub(crate) struct CatchUpSource {
     /// When the hold on the journal expires, and when the hold on the snapshots does.
     journal_until: Option<Time>,
     snapshots_until: Option<Time>,
-    /// What each peer last said was durable. An absent peer's entry stays until it is removed from
-    /// the membership.
-    peers_durable: BTreeMap<NodeId, Slot>,
+    /// What each peer last said was durable, if it has since this process started. An absent peer's
+    /// entry stays until it is removed from the membership.
+    peers_durable: BTreeMap<NodeId, Option<Slot>>,
 }
 
 impl CatchUpSource {
+    pub fn new(peers: Vec<NodeId>, cx: &mut JobContext) -> CatchUpSource {
+        let peers_durable = peers.into_iter().map(|peer| (peer, None)).collect();
+        let source = CatchUpSource { peers_durable, ..CatchUpSource::default() };
+        source.tell_disk_of_peers(cx);
+        source
+    }
+
     pub fn on_question(
         &mut self,
         to: NodeId,
@@ -86,7 +93,7 @@ impl CatchUpSource {
     }
 
     pub fn on_peer_durable(&mut self, peer: NodeId, slot: Slot, cx: &mut JobContext) {
-        if self.peers_durable.insert(peer, slot) != Some(slot) {
+        if self.peers_durable.insert(peer, Some(slot)) != Some(Some(slot)) {
             self.tell_disk_of_peers(cx);
         }
     }

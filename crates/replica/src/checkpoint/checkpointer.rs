@@ -315,7 +315,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         if !journal_writer.spoiled.load(Relaxed) {
             return Some(Checkpoint::plan(lanes, journal_writer, survey, self.outdated.clone()));
         }
-        Some(Checkpoint::repair(lanes, journal_writer, survey))
+        Some(Checkpoint::repair(lanes, journal_writer, survey, self.outdated.clone()))
     }
 
     fn stop(&mut self) {

@@ -47,7 +47,7 @@ pub(crate) struct JournalWriter<F: Fs> {
     pub copy_guard: CopyGuard,
     pub hold: Mutex<Hold>,
     /// See [`Job::KeepJournalAfter`](crate::Job::KeepJournalAfter).
-    pub peers_durable: Mutex<Vec<Slot>>,
+    pub peers_durable: Mutex<Vec<Option<Slot>>>,
     /// A snapshot or the manifest is damaged. Until a checkpoint has rewritten every file, nothing
     /// is durable and no file is offered to a peer.
     pub spoiled: AtomicBool,
@@ -85,6 +85,8 @@ struct Open<F: Fs> {
     through: Slot,
     /// What the file [`high_water`] has.
     high_water: Slot,
+    /// The last slot that the load replayed.
+    loaded: Slot,
 }
 
 /// How urgently a checkpoint is needed.
@@ -121,7 +123,7 @@ impl<F: Fs> JournalWriter<F> {
     /// Takes the journal of a load, which has read every file and replayed `log` up to `through`.
     pub fn open(&self, journal: Journal<F>, log: Option<LogId>, through: Slot, high_water: Slot) {
         self.spoiled.store(false, Relaxed);
-        *self.open.lock() = Some(Open { journal, log, through, high_water });
+        *self.open.lock() = Some(Open { journal, log, through, high_water, loaded: through });
     }
 
     pub fn close(&self) {
@@ -156,6 +158,7 @@ impl<F: Fs> JournalWriter<F> {
         if backlog.through > open.through {
             open.journal.remove_set_aside()?;
         }
+        self.keep_for_peers(open)?;
         self.make_room(&mut open.journal, backlog.bytes as u64)?;
         if !backlog.slots.is_empty() && self.room_bytes()? >= backlog.bytes as u64 {
             open.journal.append(open.log, &backlog.slots)?;
@@ -188,7 +191,6 @@ impl<F: Fs> JournalWriter<F> {
     /// Frees spent segments before the space that they take could make the disk seem to be filling.
     /// There may be gigabytes of them, so this starts early and frees a little at a time.
     fn make_room(&self, journal: &mut Journal<F>, coming_bytes: u64) -> io::Result<()> {
-        self.keep_for_peers(journal)?;
         let wanted = 2 * (journal.bytes() + journal.spent_bytes() + coming_bytes);
         let room = self.room_bytes()?;
         let has_plenty = room > wanted + self.snapshot_bytes();
@@ -205,14 +207,16 @@ impl<F: Fs> JournalWriter<F> {
     ///
     /// While the journal is held, somebody is reading it, and all that fits is kept. Otherwise it is
     /// kept from where the peers would restart, up to a lower limit. Nothing is kept for a peer
-    /// whose next slot has already gone.
-    fn keep_for_peers(&self, journal: &mut Journal<F>) -> io::Result<()> {
+    /// whose next slot has already gone. One that has not been heard from may need any slot that the
+    /// load found.
+    fn keep_for_peers(&self, Open { journal, loaded, .. }: &mut Open<F>) -> io::Result<()> {
         if *self.hold.lock() != Hold::Nothing {
             journal.keep_past(Slot::default(), self.room_bytes()?);
             return Ok(());
         }
         let peers = self.peers_durable.lock().clone();
-        let slowest = peers.into_iter().filter(|&slot| journal.reaches_back_to(slot)).min();
+        let peers = peers.into_iter().filter(|it| journal.reaches_back_to(it.unwrap_or(*loaded)));
+        let slowest = peers.map(Option::unwrap_or_default).min();
         let unit = self.snapshot_bytes().max(self.tuning.journal_floor_bytes);
         let useful_bytes = unit.saturating_mul(ABSENT_PEER_JOURNAL_FACTOR);
         journal.keep_past(slowest.unwrap_or(Slot::MAX), useful_bytes.min(self.room_bytes()?));
@@ -257,12 +261,14 @@ impl<F: Fs> JournalWriter<F> {
         // Before a checkpoint ends, the snapshots may grow by as much as the journal holds, and the
         // journal keeps growing too.
         let filling = |margin: u64| journal > self.tuning.segment_bytes && journal * margin > room;
-        let is_slow =
-            slots >= snapshots || replay_bytes >= snapshots / SNAPSHOT_BYTES_PER_REPLAY_BYTE;
-        let floor = self.tuning.journal_floor_bytes;
-        let large =
-            is_slow && slots >= floor || journal >= snapshots.max(floor).max(PADDED_FLOOR_BYTES);
-        Ok(if lapsed || filling(1) || self.manifest_slot() < reshuffled_at {
+        let slow_bytes = snapshots / SNAPSHOT_BYTES_PER_REPLAY_BYTE;
+        let Tuning { journal_floor_bytes: floor, quick_replay_bytes: quick, .. } = self.tuning;
+        let large = slots >= snapshots.max(floor.min(quick))
+            || replay_bytes >= slow_bytes && (slots >= floor || replay_bytes / 2 >= quick)
+            || journal >= snapshots.max(floor).max(PADDED_FLOOR_BYTES);
+        // An acceptor beside this replica stops the log on such a disk, so no lapse may ever come.
+        let is_out_of_room = room == 0 && journal > 0;
+        Ok(if lapsed || is_out_of_room || filling(1) || self.manifest_slot() < reshuffled_at {
             Need::Urgent
         } else if self.spoiled.load(Relaxed) || !held && (large || filling(2)) {
             Need::Due
@@ -298,9 +304,9 @@ impl<F: Fs> JournalWriter<F> {
     pub fn on_checkpointed(&self, manifest_slot: Slot, pace: Pace) -> io::Result<()> {
         self.checkpoints.fetch_add(1, Relaxed);
         let remove = match &mut *self.open.lock() {
-            Some(Open { journal, .. }) => {
-                self.keep_for_peers(journal)?;
-                journal.advance_manifest_slot(manifest_slot)
+            Some(open) => {
+                self.keep_for_peers(open)?;
+                open.journal.advance_manifest_slot(manifest_slot)
             }
             None => return Ok(()),
         };

@@ -1,7 +1,7 @@
 //! One checkpoint: rewrites the snapshots of the partitions that changed, a file at a time, and
 //! then the manifest, so that the older journal can be deleted.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, Write};
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -10,6 +10,7 @@ use gridlog_protocol::wire::catch_up::FileId;
 use gridlog_protocol::{PartitionId, Slot, StateMachine};
 use gridlog_storage::Fs;
 use gridlog_storage::checkpoint::{Floors, Manifest, Pace, bundle_of};
+use gridlog_storage::fs::is_out_of_space;
 
 use super::copy_guard::CopyGuard;
 use super::journal_writer::JournalWriter;
@@ -44,6 +45,11 @@ pub(crate) struct Checkpoint {
     is_repair: bool,
     /// It was already due when the replica loaded, so a restart has probably interrupted one.
     is_late: bool,
+    /// A file did not fit, so this checkpoint cannot end. It only writes what makes room for the next.
+    is_stuck: bool,
+    /// The bundles that may hold the newest snapshot of a partition which is to leave them. Such a
+    /// bundle must wait for that partition's own file.
+    holding_newest: BTreeSet<FileId>,
 }
 
 impl Checkpoint {
@@ -59,6 +65,7 @@ impl Checkpoint {
         // A later change is in the journal, so the manifest does not depend on a snapshot of it.
         all.values_mut().for_each(|changed| *changed = global.slot().min(*changed));
         let mut files = BTreeMap::from([(FileId::Manifest, 0)]);
+        let mut holding_newest: BTreeSet<_> = also.iter().copied().map(bundle_of).collect();
         for partition in changed.into_iter().chain(also) {
             let (own, bytes) =
                 (FileId::Snapshot(partition), lanes.snapshot(partition).size_bytes());
@@ -69,6 +76,7 @@ impl Checkpoint {
             // A bundle that the partition leaves is rewritten, or every load would read the old copy.
             if is_large && !has_own_file && journal_writer.files.get(bundle).is_some() {
                 files.entry(bundle).or_default();
+                holding_newest.insert(bundle);
             }
         }
         let journal_bytes = journal_writer.journal_bytes();
@@ -81,6 +89,8 @@ impl Checkpoint {
             journal_bytes,
             is_repair: false,
             is_late: false,
+            is_stuck: false,
+            holding_newest,
         }
     }
 
@@ -89,12 +99,13 @@ impl Checkpoint {
         lanes: &Lanes<S>,
         journal_writer: &JournalWriter<F>,
         survey: Survey,
+        outdated: Vec<PartitionId>,
     ) -> Checkpoint {
         let checkpoint = Checkpoint::plan(
             lanes,
             journal_writer,
             Survey { changed: survey.all.keys().copied().collect(), ..survey },
-            Vec::new(),
+            outdated,
         );
         // A bundle is read on a load even if all its partitions have left it, so it is rewritten
         // too.
@@ -143,41 +154,72 @@ impl Checkpoint {
         self.files.is_empty()
     }
 
-    /// Writes the next file.
+    /// Writes the next file, or passes over it for lack of room. After that the manifest gives the error of
+    /// a full disk.
     pub fn step<S: StateMachine, F: Fs>(
         &mut self,
         lanes: &Lanes<S>,
         journal_writer: &JournalWriter<F>,
         pace: Pace,
     ) -> io::Result<()> {
-        let Some(&(id, _)) = self.files.front() else { return Ok(()) };
-        let JournalWriter { files, copy_guard, .. } = journal_writer;
-        let (slot, log) = (self.global.slot(), self.global.log());
-        match id {
-            FileId::Snapshot(only) => {
-                files.write(id, log, pace, |to| write_snapshots(lanes, copy_guard, [only], to))?
-            }
-            FileId::Bundle(_) => {
+        match self.files.pop_front() {
+            None => Ok(()),
+            Some((FileId::Manifest, _)) if self.is_stuck => Err(io::ErrorKind::StorageFull.into()),
+            Some((FileId::Manifest, _)) => self.write_manifest(journal_writer, pace),
+            Some(file) => match self.write_if_it_fits(file, lanes, journal_writer, pace) {
+                Err(error) if is_out_of_space(&error) => {
+                    self.is_stuck = true;
+                    Ok(())
+                }
+                written => written,
+            },
+        }
+    }
+
+    /// A file that cannot fit is not begun, since each try would take the room of an acceptor on the same
+    /// disk. A file is seldom larger than its contents in memory, so few need to be measured.
+    fn write_if_it_fits<S: StateMachine, F: Fs>(
+        &self,
+        (id, memory_bytes): (FileId, u64),
+        lanes: &Lanes<S>,
+        JournalWriter { fs, files, copy_guard, .. }: &JournalWriter<F>,
+        pace: Pace,
+    ) -> io::Result<()> {
+        let fill = |to: &mut dyn Write| match id {
+            FileId::Snapshot(only) => write_snapshots(lanes, copy_guard, [only], to),
+            _ => {
                 let in_range = self.floors.keys().copied().filter(|&it| bundle_of(it) == id);
                 let (members, outgrown): (Vec<_>, Vec<_>) =
                     in_range.partition(|&it| files.get(FileId::Snapshot(it)).is_none());
-                files.write(id, log, pace, |to| {
-                    write_outgrown(&outgrown, to)?;
-                    write_snapshots(lanes, copy_guard, members, to)
-                })?;
+                write_outgrown(&outgrown, to)?;
+                write_snapshots(lanes, copy_guard, members, to)
             }
-            FileId::Manifest => {
-                let floors = self.floors.clone();
-                files.write_manifest(Manifest { slot, log, floors, global: &self.global }, pace)?;
-                tracing::debug!(manifest_slot = %slot, "compacted");
-                if self.is_repair {
-                    journal_writer.spoiled.store(false, Relaxed);
-                }
-                journal_writer.on_checkpointed(slot, pace)?;
-            }
+        };
+        let (log, old_bytes) = (self.global.log(), files.get(id).map_or(0, |old| old.bytes));
+        let free_bytes = fs.free_bytes()?.saturating_add(files.spare_bytes());
+        let fits = if self.is_stuck {
+            old_bytes > 0
+                && !self.holding_newest.contains(&id)
+                && files.measure(id, log, fill)? <= free_bytes.min(old_bytes - 1)
+        } else {
+            memory_bytes + old_bytes <= free_bytes || files.measure(id, log, fill)? <= free_bytes
+        };
+        if fits { files.write(id, log, pace, fill) } else { Err(io::ErrorKind::StorageFull.into()) }
+    }
+
+    fn write_manifest<F: Fs>(
+        &self,
+        journal_writer: &JournalWriter<F>,
+        pace: Pace,
+    ) -> io::Result<()> {
+        let (slot, log, floors) = (self.global.slot(), self.global.log(), self.floors.clone());
+        let manifest = Manifest { slot, log, floors, global: &self.global };
+        journal_writer.files.write_manifest(manifest, pace)?;
+        tracing::debug!(manifest_slot = %slot, "compacted");
+        if self.is_repair {
+            journal_writer.spoiled.store(false, Relaxed);
         }
-        self.files.pop_front();
-        Ok(())
+        journal_writer.on_checkpointed(slot, pace)
     }
 }
 

@@ -52,6 +52,45 @@ fn a_peer_keeps_its_journal_through_checkpoints_for_a_replica_that_is_away() {
 }
 
 #[test]
+fn a_peer_still_has_that_journal_after_it_has_restarted() {
+    for seed in 0..10 {
+        let mut shard = first_is_down(2);
+        shard.reseed(seed);
+        for _ in 0..2 {
+            let before = shard.count(1, Note::Checkpoints);
+            // A checkpoint that overtook the journal would leave a gap in it.
+            let save_more = |shard: &mut Shard, slots| {
+                shard.nodes[1].checkpoints = false;
+                shard.churn(slots);
+                shard.run_until(|shard| shard.replica(1).durable == shard.log.end());
+            };
+            save_more(&mut shard, 30);
+            shard.nodes[1].checkpoints = true;
+            shard.run_until(|shard| shard.count(1, Note::Checkpoints) > before);
+            save_more(&mut shard, 3);
+            shard.restart(1);
+            shard.assert_catches_up(1);
+        }
+        shard.trimmed = shard.replica(1).durable;
+        shard.start(0);
+        shard.assert_catches_up(0);
+        assert_eq!(shard.count(0, Note::ChunksCopied), 0);
+        assert_eq!(shard.count(1, Note::DamagedFilesFound), 0);
+    }
+}
+
+#[test]
+fn the_journal_for_a_replica_that_is_never_heard_from_is_given_up_too() {
+    let mut shard = first_is_down(2);
+    shard.restart(1);
+    let counts = Vec::from_iter((0..1500).map(|_| {
+        shard.churn(1);
+        journal_files(&shard, 1)
+    }));
+    assert!(counts[1000..].iter().max() < counts[..500].iter().max());
+}
+
+#[test]
 fn the_journal_for_a_replica_that_stays_away_is_limited_and_then_given_up() {
     let mut shard = first_is_down(2);
     let counts = Vec::from_iter((0..1500).map(|_| {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use gridlog_kv::Op;
 use gridlog_protocol::{Note, PartitionId, Slot};
+use gridlog_replica::Tuning;
 use gridlog_storage::Fs;
 use gridlog_storage::checkpoint::bundle_of;
 
@@ -251,4 +252,18 @@ fn checkpoints_that_restarts_keep_cutting_short_still_reach_every_snapshot() {
         shard.assert_catches_up(0);
     }
     assert!((0..12).all(|key| snapshot(&shard, key) != before[usize::from(key)]));
+}
+
+#[test]
+fn a_small_shard_with_the_default_settings_never_has_much_journal_to_replay() {
+    let mut shard = Shard::new(1);
+    shard.nodes[0].tuning = Tuning { scrub_bytes: 1, ..Tuning::default() };
+    shard.restart(0);
+    let value = vec![1; 100 << 10];
+    for _ in 0..400 {
+        shard.log.write(Op::Put { key: b"small", value: &value });
+        shard.tick();
+    }
+    shard.run_for(Duration::from_secs(1));
+    assert_eq!(shard.count(0, Note::Checkpoints), 1);
 }

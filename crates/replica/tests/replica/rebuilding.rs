@@ -347,6 +347,19 @@ fn a_damaged_replica_keeps_its_journal_and_so_needs_only_the_snapshots_of_its_pe
 }
 
 #[test]
+fn a_damaged_replica_keeps_its_journal_through_a_restart_during_the_copy() {
+    let mut shard = damaged_with_a_journal();
+    shard.start(0);
+    shard.run_until(is_copying);
+    shard.restart(0);
+    shard.run_until(|shard| {
+        shard.count(0, Note::Rebuilds) + shard.count(0, Note::SlotsFromPeers) > 0
+    });
+    shard.crash(1);
+    shard.assert_catches_up(0);
+}
+
+#[test]
 fn power_may_fail_at_any_step_of_mending_a_damaged_replica() {
     for steps in 0.. {
         let mut shard = damaged_with_a_journal();

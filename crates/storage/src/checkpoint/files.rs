@@ -9,7 +9,7 @@ use std::sync::{Mutex, MutexGuard};
 use gridlog_protocol::wire::catch_up::{FileId, FileInfo};
 use gridlog_protocol::{LogId, PartitionId, Slot};
 
-use super::stream::{Draft, FileReader, FileWriter, Header, Pace, Stride, shrink};
+use super::stream::{Draft, FileMeter, FileReader, FileWriter, Header, Pace, Stride, shrink};
 use super::{
     Floors, Origin, Owner, Unreadable, Verdict, fatal, is_damage, journal, label, never_damage,
 };
@@ -20,11 +20,11 @@ use crate::{File, Fs};
 const PARTITIONS_PER_BUNDLE: u16 = 512;
 /// The name prefix of a *spare*: a file's previous version, kept so that the next version can
 /// overwrite it and no blocks need to be freed.
-const SPARE: &str = "spare-";
+pub(super) const SPARE: &str = "spare-";
 /// The temporary name of the file being written, unless a spare is being overwritten.
-const DRAFT: &str = "draft";
+pub(super) const DRAFT: &str = "draft";
 /// The temporary name of the file being received. It outlasts the writing of a manifest.
-const INCOMING: &str = "incoming";
+pub(super) const INCOMING: &str = "incoming";
 
 /// The bundle that holds a partition, unless the partition has a file of its own.
 pub fn bundle_of(partition: PartitionId) -> FileId {
@@ -174,6 +174,17 @@ impl<F: Fs> Files<F> {
         let written = self.try_write(header, pace, fill).map_err(never_damage);
         self.surplus_bytes.store(0, Relaxed);
         written
+    }
+
+    /// The size of the file that [`write`](Self::write) would make.
+    pub fn measure(
+        &self,
+        id: FileId,
+        log: Option<LogId>,
+        fill: impl FnOnce(&mut dyn Write) -> io::Result<Slot>,
+    ) -> io::Result<u64> {
+        let mut meter = FileMeter::new(Header { origin: Origin { owner: self.owner, log }, id });
+        fill(&mut meter).map(|_| meter.file_bytes())
     }
 
     /// The extra disk space that a [`write`](Self::write) in progress is using: first for its

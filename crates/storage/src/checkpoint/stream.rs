@@ -123,6 +123,35 @@ pub(super) fn shrink(
     if size > to_bytes { file.truncate(to_bytes) } else { Ok(()) }
 }
 
+/// Counts the size that a [`FileWriter`] would give a file, and writes nothing.
+pub(super) struct FileMeter {
+    head_bytes: usize,
+    content_bytes: u64,
+}
+
+impl FileMeter {
+    pub fn new(header: Header) -> FileMeter {
+        let head_bytes = PREAMBLE_BYTES + frame::HEADER_BYTES + codec::encode(&header).len();
+        FileMeter { head_bytes, content_bytes: 0 }
+    }
+
+    pub fn file_bytes(&self) -> u64 {
+        let frames = self.content_bytes.div_ceil(BLOCK_BYTES as u64) + 1;
+        self.head_bytes as u64 + self.content_bytes + frames * frame::HEADER_BYTES as u64
+    }
+}
+
+impl Write for FileMeter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.content_bytes += bytes.len() as u64;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 pub(super) struct FileWriter<'a, D> {
     draft: Draft<D>,
     pace: Pace<'a>,

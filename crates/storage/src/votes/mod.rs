@@ -105,6 +105,8 @@ pub struct VoteLog<F: Fs> {
     /// The last write that awaits a sync.
     staged: Option<Ticket>,
     written_since_tending: bool,
+    /// See [`leave_room_for_file`](Self::leave_room_for_file).
+    neighbours_file_bytes: u64,
     reported_full: bool,
     reported_exhausted: bool,
 }
@@ -171,6 +173,7 @@ impl<F: Fs> VoteLog<F> {
             backlog: VecDeque::new(),
             staged: None,
             written_since_tending: false,
+            neighbours_file_bytes: 0,
             reported_full: false,
             reported_exhausted: false,
         };

@@ -1,7 +1,8 @@
 //! When the log must stop growing.
 //!
 //! The log is trimmed only once replicas have saved it, and one of them may share this disk. So the
-//! log leaves twice its own untrimmed size free: once for a journal, and once for a checkpoint.
+//! log leaves twice its own untrimmed size free: once for a journal, and once for a checkpoint. A
+//! checkpoint may also have to rewrite a file that is far larger than the log, and gets room for that.
 
 use std::io;
 
@@ -16,8 +17,25 @@ use crate::Fs;
 const MAX_UNTRIMMED_SLOTS: usize = 300_000;
 /// A full log stays so until about one part in this many has been trimmed.
 const RELIEF_PARTS: u8 = 16;
+/// A log is short while it would fill no more than this fraction of the largest segment.
+const SHORT_LOG_DIVISOR: u64 = 4;
 
 impl<F: Fs> VoteLog<F> {
+    /// Says how much room a replica on this disk needs to rewrite its largest file.
+    pub fn leave_room_for_file(&mut self, bytes: u64) {
+        self.neighbours_file_bytes = bytes;
+    }
+
+    /// How much must stay free for that file, and for what the log adds to it. A short log leaves
+    /// nothing, so that a file which can never fit, and may never change, does not stop all writes.
+    fn bytes_for_file(&self, untrimmed_bytes: u64) -> u64 {
+        let is_short = untrimmed_bytes <= self.options.max_segment_bytes / SHORT_LOG_DIVISOR;
+        match self.neighbours_file_bytes {
+            bytes if bytes <= untrimmed_bytes || is_short => 0,
+            bytes => bytes + untrimmed_bytes,
+        }
+    }
+
     pub(super) fn report_space(&mut self, events: &mut Vec<DiskEvent>) -> io::Result<()> {
         let (is_full, is_exhausted) = self.fullness(self.fs.free_bytes()?);
         if std::mem::replace(&mut self.reported_full, is_full) != is_full {
@@ -39,9 +57,9 @@ impl<F: Fs> VoteLog<F> {
         // Without the rest of the newest segment, the room would drop by a whole segment at once.
         let unused_bytes = self.segments.get(&self.newest).map_or(0, Segment::unused_bytes);
         let usable_bytes = free_bytes + self.spares.surplus_bytes() + unused_bytes;
-        let room_bytes = usable_bytes.saturating_sub(2 * untrimmed_bytes);
-        let is_exhausted =
-            room_bytes == 0 || !self.spares.has_reserve() || !self.backlog.is_empty();
+        let is_exhausted = usable_bytes <= 2 * untrimmed_bytes
+            || !self.spares.has_reserve()
+            || !self.backlog.is_empty();
 
         let (mut wanted_bytes, mut most_slots) =
             (self.options.low_space_bytes, MAX_UNTRIMMED_SLOTS);
@@ -50,13 +68,19 @@ impl<F: Fs> VoteLog<F> {
             wanted_bytes += 3 * untrimmed_bytes / u64::from(RELIEF_PARTS);
             most_slots -= most_slots / usize::from(RELIEF_PARTS);
         }
-        let is_full = room_bytes < wanted_bytes || self.ledger.vote_count() > most_slots;
+        // The replica cannot use the log's own spare space.
+        let file_bytes = self.bytes_for_file(untrimmed_bytes);
+        let is_full = usable_bytes < wanted_bytes + 2 * untrimmed_bytes
+            || file_bytes > 0 && free_bytes < wanted_bytes + file_bytes
+            || self.ledger.vote_count() > most_slots;
         (is_full || is_exhausted, is_exhausted)
     }
 
     /// Whether the spare segments hold space that a replica on this disk may need.
     pub(super) fn is_short_of_space(&self) -> io::Result<bool> {
-        let wanted_bytes = self.options.low_space_bytes + 2 * self.untrimmed_bytes();
+        let untrimmed_bytes = self.untrimmed_bytes();
+        let for_replica = untrimmed_bytes + untrimmed_bytes.max(self.neighbours_file_bytes);
+        let wanted_bytes = self.options.low_space_bytes + for_replica;
         Ok(self.spares.has_idle_files() && self.fs.free_bytes()? < wanted_bytes)
     }
 

@@ -80,3 +80,21 @@ fn the_log_is_full_at_300_000_slots_however_large_the_disk_is() {
     assert!(!says_full(&write(&mut log, &[trim(1000)]), false));
     assert!(says_full(&write(&mut log, &[trim(20_000)]), false));
 }
+
+#[test]
+fn the_log_leaves_room_for_a_replicas_file_that_is_larger_than_itself() {
+    let fill = |file_bytes| {
+        let fs = formatted();
+        fs.set_capacity(Some(10 * CAPACITY_BYTES));
+        let options = VoteLogOptions { low_space_bytes: LOW_SPACE_BYTES, ..TINY };
+        let (mut log, _) = VoteLog::open(&fs, OWNER, options, 0).unwrap();
+        log.leave_room_for_file(file_bytes);
+        let last = (1..).find(|&slot| says_full(&write(&mut log, &[vote(slot, 1, 500)]), true));
+        let free_bytes = fs.free_bytes().unwrap();
+        assert!(says_full(&write(&mut log, &[trim(last.unwrap())]), false));
+        free_bytes
+    };
+    assert!(fill(8 * CAPACITY_BYTES) > 8 * CAPACITY_BYTES);
+    // One that can never fit does not keep the log full.
+    fill(20 * CAPACITY_BYTES);
+}

@@ -20,7 +20,6 @@ def scenario():
         for volume, shard in ("/acme", 0), ("/small", 1):
             cluster.run("mkdir", volume)
             cluster.put(volume, shard)
-        cluster.kill(FULL)
         cluster.fill("/acme", 200_000)
         time.sleep(4)
         # Otherwise the replica would read the log or a journal, and not a checkpoint.
@@ -29,6 +28,10 @@ def scenario():
         wait_for(60, lambda: trimmed() >= filled, "the log is not trimmed")
         compactions = lambda: min(cluster.node(f"replica-0-{n}")["counts"]["compactions"] for n in range(2))
         wait_for(60, compactions, "the peers make no checkpoint")
+        # The peers keep their journals from the slot that it last told them of.
+        wait_for(60, lambda: cluster.part(FULL, "replica")["durable"] >= filled, "the replica saves nothing")
+        time.sleep(2)
+        cluster.kill(FULL)
         cluster.empty(FULL)
         cluster.small_disk(cluster.folders[FULL], 3)
         cluster.start(FULL)

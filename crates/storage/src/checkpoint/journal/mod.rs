@@ -7,7 +7,7 @@
 //!
 //! A segment is *spent* once the manifest covers all its slots. Freeing a large file can stall a
 //! disk for all its users, so while there is room, new segments overwrite spent ones. Until then
-//! spent segments keep their names, and a restart removes them.
+//! spent segments keep their names. A restart takes them over unread, since a peer may need them.
 //!
 //! `segment` has the layout of a file, and `recovery` opens a journal.
 
@@ -289,8 +289,7 @@ impl<F: Fs> Journal<F> {
     }
 
     /// Keeps the slots after `after` readable even once the manifest covers them. If the whole
-    /// journal would then take more than `most_bytes`, the oldest of those go. A restart drops them
-    /// all.
+    /// journal would then take more than `most_bytes`, the oldest of those go.
     pub fn keep_past(&mut self, after: Slot, most_bytes: u64) {
         let mut bytes = 0;
         let mut newest_first = self.segments.iter().rev();
@@ -376,6 +375,10 @@ impl<F: Fs> Journal<F> {
         let wants_more = |next, bytes| next <= through && (bytes == 0 || bytes < max_bytes);
         // A page that ended with its segment would cost the reader a round trip for the rest.
         while let Some(index) = self.index_of(next).filter(|_| wants_more(next, bytes)) {
+            if self.segments[index].is_unread {
+                self.build_index(index)?;
+                continue;
+            }
             self.read_segment(index, next, false, |value, _| {
                 bytes += value.size_bytes() as u64;
                 values.push(value);
@@ -408,6 +411,26 @@ impl<F: Fs> Journal<F> {
             })?;
         }
         Ok(Some(after))
+    }
+
+    /// Finds out what an unread segment holds. An early end is no damage: the journal may have had a gap
+    /// there, or have begun to free the file.
+    fn build_index(&mut self, index: usize) -> io::Result<()> {
+        let segment = &mut self.segments[index];
+        let most = std::mem::replace(&mut segment.last, segment.header.name.first.previous());
+        segment.is_unread = false;
+        let read = self.fs.open(&segment.name()).and_then(|file| {
+            let mut records = segment.records(&file, segment.first(), segment.bytes);
+            while records.slot <= most {
+                records.next()?;
+                segment.extend(records.frame(), self.segment_bytes);
+            }
+            Ok(())
+        });
+        match read {
+            Err(error) if is_damage(&error) || error.kind() == io::ErrorKind::NotFound => Ok(()),
+            other => other,
+        }
     }
 
     /// Gives `each` a segment's slots from `from` on, with how many bytes have been read, for as

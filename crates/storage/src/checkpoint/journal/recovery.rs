@@ -55,7 +55,7 @@ impl<F: Fs> Journal<F> {
 
     fn recover(&mut self, names: &[Name], mut replay: impl FnMut(Slot, Value)) -> io::Result<()> {
         let (covered, rest) = names.split_at(self.count_covered(names)?);
-        let mut through = self.manifest_slot;
+        let (mut covered, mut through) = (covered.to_vec(), self.manifest_slot);
         // The segments that no other goes on from, each with its end unless it has no header.
         let mut last_read = Vec::new();
         for &name in rest {
@@ -78,6 +78,7 @@ impl<F: Fs> Journal<F> {
                     self.partly_read.retain(|&other| segment.header.is_copy || other == name);
                     self.push(segment);
                 }
+                _ if self.has_proved_covered(name, end) => covered.push(name),
                 _ => self.set_aside.push(name),
             }
             last_read.push((name, end));
@@ -91,8 +92,35 @@ impl<F: Fs> Journal<F> {
         if self.set_aside.iter().any(|it| it.first == through.next() && Some(it.serial) > newest) {
             self.uncopied.clear();
         }
-        covered.iter().try_for_each(|name| self.fs.remove(&name.to_string()))?;
-        self.finish_copy().map(drop)
+        // Nothing can be freed later while the last save is in doubt.
+        if !self.finish_copy()? {
+            covered.iter().try_for_each(|name| self.fs.remove(&name.to_string()))?;
+            return self.finish_copy().map(drop);
+        }
+        covered.into_iter().rev().try_for_each(|name| self.take_over(name))
+    }
+
+    /// Whether a segment has been read to the end of its file, and has only slots that the manifest covers.
+    fn has_proved_covered(&self, name: Name, end: Option<End>) -> bool {
+        end.is_some_and(|end| (name.first..=self.manifest_slot).contains(&end.last()))
+            && !self.partly_read.contains(&name)
+    }
+
+    /// Puts a segment that the manifest covers before the others, where peers can read it. It is taken
+    /// to reach as far as the next.
+    fn take_over(&mut self, name: Name) -> io::Result<()> {
+        let next = self.segments.front().map_or(Slot::MAX, Segment::first);
+        let (file, last) =
+            (self.fs.open(&name.to_string())?, self.manifest_slot.min(next.previous()));
+        match Segment::open(&file, self.owner, name) {
+            Ok(mut segment) if name.first <= last => {
+                (segment.last, segment.bytes, segment.is_unread) = (last, file.size()?, true);
+                self.segments.push_front(segment);
+                Ok(())
+            }
+            Err(error) if !is_damage(&error) => Err(error),
+            _ => self.fs.remove(&name.to_string()),
+        }
     }
 
     /// Whether a segment that has been read as far as `end` shows signs of having gone further.

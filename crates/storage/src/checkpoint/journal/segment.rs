@@ -61,6 +61,8 @@ pub struct Segment {
     pub bytes: u64,
     /// The first slot and the offset of the last save that a load read.
     pub last_loaded_save: Option<(Slot, u64)>,
+    /// It was taken over at a load without being read, so it may end before `last`.
+    pub is_unread: bool,
     /// The size of the slots' frames alone, without padding.
     pub slot_bytes: u64,
     /// The end of the last slot's frame.
@@ -140,6 +142,7 @@ impl Segment {
             damaged_at: None,
             bytes: offset,
             last_loaded_save: None,
+            is_unread: false,
             slot_bytes: 0,
             frames_end: offset,
             landmarks: vec![Landmark { slot: first, offset, slot_bytes: 0 }],
@@ -257,6 +260,11 @@ impl End {
     /// bound that work, at the price of missing a save that is very far from the damage.
     const MOST_CANDIDATES: usize = 256;
     const MOST_SLOTS: u64 = 1 << 14;
+
+    /// The last slot that could be read.
+    pub fn last(self) -> Slot {
+        self.slot.previous()
+    }
 
     /// Whether a later page begins a save of this segment. A save is begun only once the one before
     /// it has been synced, so the bad frame is then damage, and not a torn tail.

@@ -1,0 +1,74 @@
+//! Watches the replicas that share a disk with an acceptor.
+//!
+//! The log is trimmed only once they have saved it, so it must not take the room that their checkpoints
+//! need. They may be down just when the log grows, so their folders are read, and they are not asked.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+use std::{fs, io, thread};
+
+use gridlog_storage::checkpoint::room_to_rewrite;
+
+use crate::REPLICA_FOLDER;
+
+const PERIOD: Duration = Duration::from_secs(2);
+
+/// The replicas in a node's data folder, and in the folders beside it. A thread of its own looks at them
+/// until this is dropped, so that no vote waits for that.
+pub struct Neighbours(Arc<AtomicU64>);
+
+impl Neighbours {
+    pub fn watch(data: PathBuf) -> io::Result<Neighbours> {
+        let needed = Arc::new(AtomicU64::new(0));
+        let weak = Arc::downgrade(&needed);
+        thread::Builder::new().name("neighbours".into()).spawn(move || {
+            while weak.upgrade().map(|it| it.store(most_needed(&data), Relaxed)).is_some() {
+                thread::sleep(PERIOD);
+            }
+        })?;
+        Ok(Neighbours(needed))
+    }
+
+    /// The most room that any of them needs to rewrite a file. They can take turns.
+    pub fn needed_bytes(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+}
+
+/// A folder that cannot be read needs nothing.
+fn most_needed(data: &Path) -> u64 {
+    let device = |path: &Path| fs::metadata(path).ok().map(|it| it.dev());
+    let beside = data.parent().and_then(|parent| fs::read_dir(parent).ok());
+    let nodes = beside.into_iter().flatten().flatten().map(|entry| entry.path());
+    let replicas = nodes.chain([data.to_owned()]).map(|node| node.join(REPLICA_FOLDER));
+    let on_this_disk = replicas.filter(|folder| device(folder) == device(data));
+    on_this_disk.filter_map(|folder| room_to_rewrite(&folder).ok()).max().unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_largest_file_beside_an_acceptor_counts_less_what_its_rewrite_has_taken() {
+        let host = tempfile::tempdir().unwrap();
+        let put = |node: &str, name: &str, bytes: usize| {
+            let folder = host.path().join(node).join(REPLICA_FOLDER);
+            fs::create_dir_all(&folder).unwrap();
+            fs::write(folder.join(name), vec![0; bytes]).unwrap();
+        };
+        let acceptor = host.path().join("acceptor");
+        fs::create_dir(&acceptor).unwrap();
+        assert_eq!(most_needed(&acceptor), 0);
+        put("one", "image-00001", 500);
+        put("one", "journal-1", 9000);
+        put("other", "pack-000", 700);
+        assert_eq!(most_needed(&acceptor), 700);
+        put("other", "draft", 100);
+        assert_eq!(most_needed(&acceptor), 600);
+    }
+}
