@@ -229,6 +229,7 @@ impl<F: Fs> VoteLog<F> {
             self.sync_mark()?;
         }
         self.spares.shed(is_idle, self.is_short_of_space()?)?;
+        self.yield_next_segment()?;
         self.spares.prepare(self.next_segment_due_bytes())?;
         self.report_space(&mut events)?;
         Ok(events)

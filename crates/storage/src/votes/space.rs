@@ -84,6 +84,16 @@ impl<F: Fs> VoteLog<F> {
         Ok(self.spares.has_idle_files() && self.fs.free_bytes()? < wanted_bytes)
     }
 
+    /// A full log has no use for a large next segment, whose space a replica's file may lack.
+    pub(super) fn yield_next_segment(&mut self) -> io::Result<()> {
+        let wanted_bytes = self.bytes_for_file(self.untrimmed_bytes());
+        if self.reported_full && wanted_bytes > 0 && self.fs.free_bytes()? < wanted_bytes {
+            self.spares
+                .cut_next(self.next_segment_due_bytes().max(self.options.min_segment_bytes))?;
+        }
+        Ok(())
+    }
+
     /// A full log takes too few writes to reach the end of its newest segment. Once all the votes
     /// in that segment are trimmed, it begins another, so that the space can be recycled.
     pub(super) fn leave_trimmed_segment(&mut self) -> io::Result<()> {

@@ -109,6 +109,19 @@ impl<F: Fs> Spares<F> {
         Ok(())
     }
 
+    /// Cuts the next segment down to `bytes`, if it was made for a larger log.
+    pub fn cut_next(&mut self, bytes: u64) -> io::Result<()> {
+        let bytes = bytes.next_multiple_of(self.fs.page_bytes());
+        let Some(next) = self.files.get_mut(NEXT).filter(|next| next.size_bytes > 2 * bytes) else {
+            return Ok(());
+        };
+        next.size_bytes = bytes;
+        next.file.truncate(bytes)?;
+        next.file.sync()?;
+        self.arrange();
+        Ok(())
+    }
+
     /// Has the next [`shed`](Self::shed) free something, however few batches came before it.
     pub fn on_lull(&mut self) {
         self.sheds = SHED_EVERY - 1;

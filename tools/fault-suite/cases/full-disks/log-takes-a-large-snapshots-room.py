@@ -1,5 +1,5 @@
 """Each host has one disk for its acceptor and its replica. The replicas have one snapshot of about
-300 MB, and the disks have room for a second copy of it and about 120 MB more.
+300 MB, and the disks have room for a second copy of it and about 100 MB more.
 
 Two replicas are down while the log fills the disks. The load ends and the replicas return. They must
 save the log, so that writes resume. With CONTROL=1 the disks have room for two more copies.
@@ -19,7 +19,7 @@ def scenario():
     with Hosts("--lanes", 1, settings=dict(trim_slack_s=1, memory_limit_mib=2048)) as cluster:
         disks = [f"{cluster.dir}/{host}" for host in THREE_HOSTS]
         for disk in disks:
-            cluster.small_disk(disk, 1100 if CONTROL else 730)
+            cluster.small_disk(disk, 1100 if CONTROL else 710)
         cluster.start_all()
         cluster.run("split", "--pause")
         largest = lambda name: max(map(os.path.getsize, glob.glob(f"{cluster.checkpoints(name)}/image-*")), default=0)

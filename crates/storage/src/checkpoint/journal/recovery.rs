@@ -56,6 +56,7 @@ impl<F: Fs> Journal<F> {
     fn recover(&mut self, names: &[Name], mut replay: impl FnMut(Slot, Value)) -> io::Result<()> {
         let (covered, rest) = names.split_at(self.count_covered(names)?);
         let (mut covered, mut through) = (covered.to_vec(), self.manifest_slot);
+        let mut proved_covered = Vec::new();
         // The segments that no other goes on from, each with its end unless it has no header.
         let mut last_read = Vec::new();
         for &name in rest {
@@ -78,7 +79,7 @@ impl<F: Fs> Journal<F> {
                     self.partly_read.retain(|&other| segment.header.is_copy || other == name);
                     self.push(segment);
                 }
-                _ if self.has_proved_covered(name, end) => covered.push(name),
+                _ if self.has_proved_covered(name, end) => proved_covered.push(name),
                 _ => self.set_aside.push(name),
             }
             last_read.push((name, end));
@@ -91,6 +92,11 @@ impl<F: Fs> Journal<F> {
         let newest = self.segments.back().map(|it| it.header.name.serial);
         if self.set_aside.iter().any(|it| it.first == through.next() && Some(it.serial) > newest) {
             self.uncopied.clear();
+        }
+        // The journal's very last save may be in doubt, and must not outlast the load unless it is copied.
+        match self.segments.is_empty() {
+            true => self.set_aside.extend(proved_covered),
+            false => covered.extend(proved_covered),
         }
         // Nothing can be freed later while the last save is in doubt.
         if !self.finish_copy()? {
