@@ -139,9 +139,9 @@ fn a_bundle_is_not_written_ahead_of_a_partition_whose_newest_snapshot_it_holds()
 
     leave_free(&mut shard, 4000);
     shard.nodes[0].checkpoints = true;
-    small_keys().iter().for_each(|key| shard.log.write(Op::Put { key, value: &[] }));
-    shard.log.write(Op::Put { key: b"visitor", value: &[2; 8000] });
+    shard.log.write(Op::Put { key: &small_keys()[0], value: &[] });
     shard.run_for(Duration::from_secs(2));
+    assert!(shard.nodes[0].reported < shard.log.end(), "the partition's own file must not fit");
     shard.nodes[0].fs.set_capacity(None);
     shard.restart(0);
     shard.assert_catches_up(0);
