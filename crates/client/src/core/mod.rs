@@ -10,9 +10,11 @@ mod alarm;
 mod backoff;
 mod call;
 mod chooser;
+mod dials;
 mod directory;
 mod link;
 mod numbering;
+mod outages;
 mod pair;
 mod parts;
 mod requests;
@@ -29,7 +31,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_protocol::wire::frontend::{Refusal, Response};
-use gridlog_protocol::{ClientId, NodeId, Principal, Time, codec};
+use gridlog_protocol::{ClientId, LogId, NodeId, Principal, Tag, Time, codec};
 use gridlog_transport::handshake::{Rejection, WireError};
 
 use self::alarm::Alarm;
@@ -53,6 +55,8 @@ impl<F: FnMut(Token, Result<&[u8], Failure>)> OnDone for F {}
 pub struct Session {
     requests: Requests,
     steering: Steering,
+    /// The log of its latest result, which the directory has admitted.
+    log: Option<LogId>,
 }
 
 impl Session {
@@ -61,6 +65,7 @@ impl Session {
         Session {
             steering: Steering::new(directory.clone(), options.home, seed),
             requests: Requests::new(options, directory.settings.clone(), !seed),
+            log: None,
         }
     }
 
@@ -98,6 +103,11 @@ impl Session {
         self.requests.submit(call, timeout, token).map(|()| self.requests.make_tentative())
     }
 
+    /// Marks the request that has just been taken. See [`Client::impatient`](crate::Client::impatient).
+    pub fn make_last_impatient(&mut self) {
+        self.requests.make_impatient();
+    }
+
     /// Opens the replicated session now, rather than with the first write.
     pub fn prepare_to_write(&mut self) {
         self.requests.open_own_session();
@@ -131,6 +141,11 @@ impl Session {
 
     pub fn has_room(&self) -> bool {
         self.requests.has_room()
+    }
+
+    /// How many requests may be unfinished now. See [`Options::window`].
+    pub(crate) fn limit(&self) -> usize {
+        self.requests.limit()
     }
 
     pub fn in_flight(&self) -> usize {
@@ -167,6 +182,7 @@ impl Session {
         let Some(link) = self.steering.link(id).filter(|link| !link.is_broken) else { return };
         link.heard = now;
         let mut reader = std::mem::take(&mut link.reader);
+        let (mut log, mut is_of_other_log) = (link.welcome.and_then(|welcome| welcome.log), false);
         let in_flight = self.requests.in_flight();
         // Only a new link needs it, and all the sessions of a process share its reference count.
         let directory = reader.listener().is_none().then(|| self.steering.scout.directory.clone());
@@ -174,12 +190,20 @@ impl Session {
         let fed = reader.feed_checked(bytes, check, |frame| {
             self.requests.prefetch(frame);
             for response in codec::decode_each(frame) {
-                self.on_response(now, id, response?, &mut on_done);
+                let response = response?;
+                is_of_other_log = is_of_other_log || !self.is_of_own_log(&response, &mut log);
+                if !is_of_other_log {
+                    self.on_response(now, id, response, &mut on_done);
+                }
             }
             Ok(())
         });
         if self.requests.in_flight() < in_flight {
             self.steering.on_outcomes(id, now);
+        }
+        if is_of_other_log {
+            self.steering.scout.directory.note_other_cluster();
+            return self.on_closed(id, "its log has begun again, without this client's data");
         }
         if let Err(WireError::Rejected(Rejection::OtherCluster(_))) = fed {
             self.steering.scout.directory.note_other_cluster();
@@ -189,6 +213,28 @@ impl Session {
             (Ok(()), None) => {}
             (Err(error), _) => self.on_closed(id, error),
         }
+    }
+
+    /// `log` is that of the connection's latest welcome.
+    #[inline]
+    fn is_of_own_log(&mut self, response: &Response<'_>, log: &mut Option<LogId>) -> bool {
+        let has_result = match response {
+            Response::Welcome { welcome, .. } => {
+                *log = welcome.log;
+                false
+            }
+            Response::Result { .. }
+            | Response::Part { .. }
+            | Response::SessionOpened { .. }
+            | Response::Refused { why: Refusal::SessionExpired, .. } => true,
+            _ => false,
+        };
+        let Some(log) = log.filter(|&log| Some(log) != self.log) else { return true };
+        let is_admitted = self.steering.scout.directory.admits(log, has_result);
+        if is_admitted && has_result {
+            self.log = Some(log);
+        }
+        is_admitted
     }
 
     /// The connection has ended, or could not be made.
@@ -211,6 +257,9 @@ impl Session {
         if now >= self.requests.next_sweep() {
             let oldest_attempt = self.requests.sweep(now, self.outage(), &mut on_done);
             self.steering.release_retired(oldest_attempt);
+            if let Some(placement) = self.steering.placement() {
+                self.requests.set_stranded_aside(placement, now, &mut on_done);
+            }
         }
         let demand = self.requests.demand();
         let moved = self.steering.poll(demand, &mut alarm);
@@ -239,6 +288,13 @@ impl Session {
     }
 
     #[inline]
+    fn watch_shards(&mut self, tag: Tag, is_result: bool, now: Time) {
+        if let Some(placement) = self.steering.placement() {
+            self.requests.watch_shards(tag, is_result, placement, now);
+        }
+    }
+
+    #[inline]
     fn on_response(
         &mut self,
         now: Time,
@@ -248,13 +304,20 @@ impl Session {
     ) {
         match response {
             Response::Result { tag: NO_TAG, .. } | Response::Refused { tag: NO_TAG, .. } => {}
-            Response::Result { tag, result } => self.requests.on_result(tag, result, now, on_done),
+            Response::Result { tag, result } => {
+                self.watch_shards(tag, true, now);
+                self.requests.on_result(tag, result, now, on_done);
+            }
             Response::Part { tag, log, position, index, part: bytes } => {
+                self.watch_shards(tag, true, now);
                 self.requests.on_part(tag, Part { log, position, index, bytes }, now, on_done);
             }
             Response::Refused { tag, why } => {
                 if let (Refusal::Overloaded, Some(placement)) = (why, self.steering.placement()) {
                     self.requests.slow_down(tag, placement, now);
+                }
+                if why == Refusal::Unavailable {
+                    self.watch_shards(tag, false, now);
                 }
                 self.requests.on_refusal(tag, why, now, on_done)
             }
@@ -270,6 +333,7 @@ impl Session {
             | Response::Done { .. }
             | Response::InDoubt { .. }
             | Response::Samples { .. }
+            | Response::BackupPlaces { .. }
             | Response::ReplicaAnswer { .. } => {}
         }
     }

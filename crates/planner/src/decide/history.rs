@@ -3,37 +3,101 @@
 //! A new planner starts with none of it, and that only makes it wait longer before it merges.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::mem::take;
 use std::time::{Duration, Instant};
 
+use gridlog_metadata::api::Range;
 use gridlog_protocol::PartitionId;
 
-use super::{Job, Reason};
+use super::{Destination, Job, Reason, too_busy};
 use crate::Limits;
 use crate::interval::{ancestors, name_in};
+use crate::table::Table;
 use crate::view::{Request, View};
 
 /// How many times over a volume may be moved for its load without a pause.
 const MOVE_ALLOWANCE: f32 = 2.0;
 /// A peak below this is forgotten.
 const NEGLIGIBLE_LOAD: f32 = 1e-4;
+/// Long enough to try a hundred other moves before one that has failed.
+const FAILURE_MEMORY: Duration = Duration::from_secs(600);
+/// The most times that are kept for the split directories of all volumes. Each takes about 50 bytes.
+const MAX_REMEMBERED: usize = 1 << 17;
+
+pub type Suspicion = [Option<Instant>; 3];
 
 #[derive(Default)]
 pub struct History {
     last_round: Option<Instant>,
     /// Each partition's highest recent load, which fades over `keep_own_boundary`.
     peaks: BTreeMap<PartitionId, f32>,
-    /// The samples of the partitions that were busy in the last round, with their serial numbers.
+    /// The samples of the partitions that have stayed busy since they were taken, with their serial numbers.
     requests: BTreeMap<PartitionId, (u64, Vec<Request>)>,
+    /// When each move last failed, and when any move to or from each end did.
+    failures: BTreeMap<(PartitionId, Destination), Instant>,
+    failed_ends: BTreeMap<Destination, Instant>,
     volumes: BTreeMap<String, VolumeHistory>,
 }
 
 #[derive(Default)]
 struct VolumeHistory {
-    /// Until when each range's start is kept, by directory. The empty name stands for the split.
-    kept_until: BTreeMap<String, BTreeMap<String, Instant>>,
+    /// Until when each range's start is kept. The empty name stands for the split.
+    kept_until: BTreeMap<Key, Instant>,
+    /// There was no room for some of its splits, which may then be merged at once.
+    lacks_splits: bool,
+    /// When a job last tried to merge each directory that is still split.
+    last_merges: BTreeMap<Key, Instant>,
     /// The share of the volume that has been moved for load, less what time has forgiven.
     moved: f32,
-    rests_until: Option<Instant>,
+    /// When its last job for each reason ended, and until when it gets no other for that reason.
+    turns: BTreeMap<Reason, Instant>,
+    rests_until: BTreeMap<Reason, Instant>,
+}
+
+/// Stands for a name in a directory, whose path may take 4 KiB. A collision can only make a merge
+/// come early or late.
+type Key = u64;
+
+fn key(directory: &str, start: &str) -> Key {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one((directory, start))
+}
+
+impl VolumeHistory {
+    fn remembered(&self) -> usize {
+        self.kept_until.len() + self.last_merges.len()
+    }
+
+    /// Forgets what is no longer in the table, and notes what is new. New splits take from `room`.
+    /// Boundaries need none, since no tenant can make one.
+    fn observe(&mut self, table: &Table, room: &mut usize, limits: &Limits, now: Instant) {
+        let (mut old, mut tried) = (take(&mut self.kept_until), take(&mut self.last_merges));
+        self.lacks_splits = false;
+        for (directory, ranges) in &table.directories {
+            self.last_merges.extend(tried.remove_entry(&key(directory, "")));
+            for Range { start, .. } in ranges {
+                let key = key(directory, start);
+                let until = match old.remove(&key) {
+                    Some(until) => until,
+                    None if !start.is_empty() => now + limits.keep_other_boundary,
+                    None if *room == 0 => {
+                        self.lacks_splits = true;
+                        continue;
+                    }
+                    None => {
+                        *room -= 1;
+                        now + limits.settle
+                    }
+                };
+                self.kept_until.insert(key, until);
+            }
+        }
+        // The rest may be in other windows of the table.
+        let may_matter =
+            |&(_, at): &(Key, Instant)| table.is_partial() && now < at + FAILURE_MEMORY;
+        self.kept_until.extend(old.into_iter().filter(may_matter));
+        self.last_merges.extend(tried.into_iter().filter(may_matter));
+    }
 }
 
 impl History {
@@ -46,50 +110,61 @@ impl History {
             self.peaks.entry(partition).and_modify(|peak| *peak = peak.max(load)).or_insert(load);
         }
         self.peaks.retain(|_, peak| *peak > NEGLIGIBLE_LOAD);
+        self.failures.retain(|_, at| now - *at < FAILURE_MEMORY);
+        self.failed_ends.retain(|_, at| now - *at < FAILURE_MEMORY);
 
+        let remembered = self.volumes.values().map(VolumeHistory::remembered).sum();
+        let mut room = MAX_REMEMBERED.saturating_sub(remembered);
         for (path, volume) in &view.volumes {
-            let known = &mut self.volumes.entry(path.clone()).or_default().kept_until;
-            known.retain(|directory, _| volume.table.directories.contains_key(directory));
-            for (directory, ranges) in &volume.table.directories {
-                let old = known.remove(directory).unwrap_or_default();
-                let until = |start: &String| {
-                    let keep =
-                        if start.is_empty() { limits.settle } else { limits.keep_other_boundary };
-                    (start.clone(), old.get(start).copied().unwrap_or(now + keep))
-                };
-                known.insert(directory.clone(), ranges.iter().map(|it| until(&it.start)).collect());
-            }
+            let known = self.volumes.entry(path.clone()).or_default();
+            known.observe(&volume.table, &mut room, limits, now);
         }
         let forgiven = elapsed.div_duration_f32(limits.move_allowance_period);
         self.volumes.retain(|path, volume| {
             volume.moved = (volume.moved - forgiven).max(0.0);
-            volume.rests_until.take_if(|until| *until <= now);
+            volume.rests_until.retain(|_, until| now < *until);
             let may_be_split = view.homes.contains(&gridlog_metadata::api::partition_of(path));
             may_be_split
                 || view.volumes.contains_key(path)
                 || volume.moved > 0.0
-                || volume.rests_until.is_some()
+                || !volume.rests_until.is_empty()
         });
     }
 
-    /// Keeps a view's samples, once decisions have been made from it.
-    pub fn keep_requests(&mut self, view: &mut View) {
+    /// Keeps a view's samples, once decisions have been made from it. A volume is not sampled while
+    /// it has a job, so its earlier samples stay, or frequent merges would keep it from being cut.
+    pub fn keep_requests(&mut self, view: &mut View, limits: &Limits) {
+        let busy = too_busy(view, limits);
+        self.requests.retain(|id, _| busy.contains(id));
         let requests = std::mem::take(&mut view.requests).into_iter();
         let numbered = |(id, requests)| Some((id, (view.shard_of(id)?.1.serial, requests)));
-        self.requests = requests.filter_map(numbered).collect();
+        self.requests.extend(requests.filter_map(numbered));
     }
 
     /// `moved` is the share of the volume's entries that the job moved.
     pub fn on_job_ended(&mut self, job: &Job, moved: f32, limits: &Limits, now: Instant) {
         let volume = self.volumes.entry(job.volume.clone()).or_default();
-        for bound in job.pieces.iter().flat_map(|piece| piece.interval.bounds()) {
+        let cuts = job.pieces.iter().filter(|_| job.reason != Reason::SpareDirectories);
+        for bound in cuts.flat_map(|piece| piece.interval.bounds()) {
             for directory in ancestors(bound) {
-                let name = name_in(directory, bound).filter(|name| !name.is_empty());
-                let starts = volume.kept_until.entry(directory.into()).or_default();
-                name.map(|name| {
-                    starts.entry(name.into()).or_insert(now + limits.keep_own_boundary)
-                });
+                if let Some(name) = name_in(directory, bound).filter(|name| !name.is_empty()) {
+                    let until = now + limits.keep_own_boundary;
+                    volume.kept_until.entry(key(directory, name)).or_insert(until);
+                }
             }
+        }
+        volume.turns.insert(job.reason, now);
+        match job.reason {
+            Reason::SpareDirectories => {
+                let splits = job.merges.iter().map(|directory| key(directory, ""));
+                let known = splits.filter(|split| volume.kept_until.contains_key(split));
+                volume.last_merges.extend(known.map(|split| (split, now)));
+            }
+            // The view does not show whether another look would find more.
+            Reason::ManyRanges => {
+                volume.rests_until.insert(job.reason, now + limits.keep_own_boundary);
+            }
+            _ => {}
         }
         if matches!(job.reason, Reason::Busy | Reason::UnevenShards) {
             volume.moved += moved;
@@ -102,12 +177,36 @@ impl History {
         }
     }
 
-    pub fn rest(&mut self, volume: &str, until: Instant) {
-        self.volumes.entry(volume.into()).or_default().rests_until = Some(until);
+    /// Only what has failed is put off. The volume's other needs are seen to meanwhile.
+    pub fn on_job_failed(&mut self, job: &Job, limits: &Limits, now: Instant) {
+        if job.reason != Reason::SpareDirectories {
+            let volume = self.volumes.entry(job.volume.clone()).or_default();
+            volume.rests_until.insert(job.reason, now + limits.rest_after_failure);
+            for (from, to) in job.pieces.iter().filter_map(|piece| Some((piece.from?, piece.to))) {
+                self.failures.insert((from, to), now);
+                self.failed_ends.extend([(Destination::Partition(from), now), (to, now)]);
+            }
+        }
     }
 
-    pub fn is_resting(&self, volume: &str) -> bool {
-        self.volumes.get(volume).is_some_and(|it| it.rests_until.is_some())
+    pub fn is_resting(&self, volume: &str, reason: Reason) -> bool {
+        self.volumes.get(volume).is_some_and(|it| it.rests_until.contains_key(&reason))
+    }
+
+    /// When a move last failed, and then when one from its source did, and one to its destination.
+    /// Choices are ordered by this first. So each is tried before any is tried again, and those that
+    /// share no end with a failure are tried soonest.
+    pub fn suspicion(&self, from: PartitionId, to: Destination) -> Suspicion {
+        let source = self.last_failure(Destination::Partition(from));
+        [self.failures.get(&(from, to)).copied(), source, self.last_failure(to)]
+    }
+
+    pub fn last_failure(&self, end: Destination) -> Option<Instant> {
+        self.failed_ends.get(&end).copied()
+    }
+
+    pub fn last_turn(&self, volume: &str, reason: Reason) -> Option<Instant> {
+        self.volumes.get(volume)?.turns.get(&reason).copied()
     }
 
     pub fn may_move_for_load(&self, volume: &str) -> bool {
@@ -125,7 +224,12 @@ impl History {
 
     /// Whether the range that starts at `start` has stood for long enough to be merged away.
     pub fn is_ripe(&self, volume: &str, directory: &str, start: &str, now: Instant) -> bool {
-        let until = || self.volumes.get(volume)?.kept_until.get(directory)?.get(start);
-        until().is_some_and(|&until| until <= now)
+        let Some(volume) = self.volumes.get(volume) else { return false };
+        let until = volume.kept_until.get(&key(directory, start));
+        until.map_or(volume.lacks_splits && start.is_empty(), |&until| until <= now)
+    }
+
+    pub fn last_merge(&self, volume: &str, directory: &str) -> Option<Instant> {
+        self.volumes.get(volume)?.last_merges.get(&key(directory, "")).copied()
     }
 }

@@ -193,6 +193,7 @@ impl Batcher {
                 self.admission.on_grant(Resource::Log, from, grant);
                 let transit = self.writes.proxies.round_trip();
                 self.admission.obey(Resource::Log, self.writes.proxies_in_use(cx), transit);
+                self.writes.horizon = self.admission.round_trip(Resource::Log);
             }
             ToBatcher::Pong {
                 sent,
@@ -267,6 +268,10 @@ impl Batcher {
     pub fn distance(&self, unbatcher: Option<NodeId>, cx: &Context) -> Duration {
         let log = self.writes.proxies.nearest(cx).max(self.reads.acceptors.to_read_quorum(cx));
         log.max(self.shards.distance(unbatcher, cx))
+    }
+
+    pub fn log_delay(&self, cx: &Context) -> Duration {
+        self.writes.proxies.backlog(self.writes.proxies.best(cx).0)
     }
 
     /// Whether its clients would be better off at another batcher.

@@ -27,6 +27,7 @@ impl<R: ReplicaRole> Host<R> {
 
     pub fn on_client_close(&mut self, conn: ConnId) {
         self.clients.remove(&conn);
+        self.welcomed.remove(&conn);
         self.batcher.iter_mut().for_each(|batcher| batcher.detach(conn));
     }
 
@@ -157,8 +158,18 @@ impl<R: ReplicaRole> Host<R> {
             leave: cut_off || self.draining_since.is_some(),
             distance: distance(None),
             distance_with_unbatcher: distance(unbatcher),
+            log_delay: self.batcher.as_ref().map(|it| it.log_delay(cx)).unwrap_or_default(),
+            log: cx.log,
         };
         cx.answer(conn, &Response::Welcome { tag, welcome });
+        self.welcomed.insert(conn, unbatcher);
+    }
+
+    /// Tells each client that has had a welcome of the node's new log, ahead of any result from it.
+    pub(super) fn announce_log(&mut self) {
+        for (conn, unbatcher) in self.welcomed.clone() {
+            self.welcome(conn, Tag::UNASKED, unbatcher);
+        }
     }
 
     fn on_admin(&mut self, conn: ConnId, tag: Tag, order: Admin) {
@@ -185,6 +196,11 @@ impl<R: ReplicaRole> Host<R> {
                 }
                 None => Err("this node is not a replica".into()),
             },
+            (Admin::BackupPlaces(offered), ..) => {
+                self.offered_places.extend(offered);
+                let places = self.saved_places.clone();
+                return self.cx.answer(conn, &Response::BackupPlaces { tag, places });
+            }
             (Admin::Reconfigure(next), Some(leader), _) => {
                 return leader.reconfigure(next, (conn, tag), &mut self.cx);
             }

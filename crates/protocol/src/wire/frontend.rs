@@ -11,8 +11,8 @@ use super::load::Sample;
 use super::status::Status;
 pub use crate::log_format::{PROVISIONAL_TTL_MS, REMEMBERED_WRITES};
 use crate::{
-    ClientId, ConnId, Epoch, LogId, Membership, NodeId, Participants, PartitionId, Position,
-    Principal, Route, Seq, Tag, codec,
+    BackupPlaces, ClientId, ConnId, Epoch, LogId, Membership, NodeId, Participants, PartitionId,
+    Position, Principal, Route, Seq, Tag, codec,
 };
 
 pub use gridlog_machine::MAX_COMMAND_BYTES;
@@ -163,6 +163,9 @@ pub enum Admin {
     AskReplica(Question),
     /// To a replica: show the requests that you have lately sampled for this partition.
     Samples(PartitionId),
+    /// To an acceptor or a replica: begin to save this place, if one is given, and show the places
+    /// that you have saved so far.
+    BackupPlaces(Option<String>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -223,6 +226,10 @@ pub enum Response<'a> {
         #[serde(borrow, with = "serde_bytes")]
         part: &'a [u8],
     },
+    BackupPlaces {
+        tag: Tag,
+        places: BackupPlaces,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -239,6 +246,12 @@ pub struct Welcome {
     pub distance: Duration,
     /// The same if the results go to the unbatcher that the client named.
     pub distance_with_unbatcher: Duration,
+    /// How long a batcher's quickest proxy leader says that a write takes to be logged. Results are
+    /// that late at any batcher, and a client that moved would only lose them.
+    pub log_delay: Duration,
+    /// The log that all later results on this connection are of. A node that joins another log first
+    /// sends a new welcome.
+    pub log: Option<LogId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
