@@ -12,6 +12,7 @@ mod ledger;
 mod machines;
 mod moves;
 mod places;
+mod readdressing;
 mod refusals;
 mod routing;
 mod salvage;
