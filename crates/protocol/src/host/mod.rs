@@ -5,7 +5,7 @@ mod gossip;
 mod log_identity;
 mod replica;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub use self::clients::Served;
@@ -25,8 +25,8 @@ use crate::wire::message::{Envelope, Found, Message, ToBatcher, ToLeader, ToProx
 use crate::wire::status::Status;
 use crate::wire::trust::Trust;
 use crate::{
-    BackupPlaces, Ballot, ConnId, Context, Effect, Epoch, Member, Membership, NodeId, Note, Role,
-    Tag, Time, timeouts,
+    BackupPlaces, Ballot, ConnId, Context, Epoch, Member, Membership, NodeId, Note, Principal,
+    Role, Tag, Time, timeouts,
 };
 
 /// A driver sets the clocks in [`cx`](Self::cx), reports a round of events, calls
@@ -54,6 +54,8 @@ pub struct Host<R: ReplicaRole> {
     /// The clients that have been sent a welcome, each with the unbatcher that it named.
     welcomed: BTreeMap<ConnId, Option<NodeId>>,
     gate: Gate,
+    /// The tenants whose names have been revoked. They could still come through a gateway.
+    revoked: BTreeSet<Principal>,
 
     gossip: Gossip,
     discovery: LogDiscovery,
@@ -69,8 +71,7 @@ impl<R: ReplicaRole> Host<R> {
         let on_disk = votes.as_ref().and_then(|disk| disk.membership.clone());
         let recorded = on_disk.as_ref().map(|membership| membership.epoch).unwrap_or_default();
         if let Some(later) = on_disk.filter(|known| known.epoch > cx.membership.epoch) {
-            cx.membership = later.clone();
-            cx.effects.push(Effect::Membership(later));
+            cx.take_membership(later);
         }
         let held = votes.as_ref().and_then(|disk| disk.log);
         cx.log = held.or(cx.membership.log);
@@ -94,6 +95,7 @@ impl<R: ReplicaRole> Host<R> {
             clients: BTreeMap::new(),
             welcomed: BTreeMap::new(),
             gate: NO_VOLUMES,
+            revoked: BTreeSet::new(),
             gossip: Gossip::default(),
             discovery: LogDiscovery::default(),
             draining_since: None,
@@ -245,9 +247,8 @@ impl<R: ReplicaRole> Host<R> {
         }
         tracing::info!(epoch = %membership.epoch, "the membership has changed");
         cx.note(Note::MembershipsLearned);
-        cx.membership = membership.clone();
         cx.marks.on_membership(&membership);
-        cx.effects.push(Effect::Membership(membership));
+        cx.take_membership(membership);
         self.gossip.on_membership();
         self.duplicates = Duplicates::new(cx);
         self.batcher.iter_mut().for_each(|batcher| batcher.on_membership(cx));
@@ -347,6 +348,7 @@ impl<R: ReplicaRole> Host<R> {
         if status.is_cut_off {
             status.waiting.push("it cannot reach the rest of the cluster".into());
         }
+        status.waiting.extend(self.draining_since.map(|_| "it is stopping".into()));
         status
     }
 
