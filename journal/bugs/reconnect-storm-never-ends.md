@@ -22,6 +22,10 @@ pings every 10 s, or when an answer is late and it has heard nothing for a secon
 The gateway's sessions share one set of permits. The Go and Python clients have one connection for each gateway, and give a dial
 gRPC's own 20 s.
 
+**What is left.** The case passed 7 of 9 runs on a machine whose load average was about ten times its number of cores. In the other two, 62% and
+73% of the requests were answered, where the case demands 80%. Without the fix a run on that machine answered none. It is not known whether those two
+were only short of CPU, so the bug stays open until the case has passed ten times in a row on a quiet machine.
+
 **Tests.** `crates/client/tests/session/crowds.rs`, and the case of this name.
 
 **Cost.** In a process with over 128 busy sessions, some wait for a permit before they move, by 25 to 500 ms at a time. Far from the
