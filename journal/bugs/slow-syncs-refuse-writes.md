@@ -21,4 +21,5 @@ another unbatcher, which lost the results that were on their way.
 `slow-syncs-refuse-writes` and `slowest-syncs-stop-all-service`.
 
 **Cost.** One more field in a batcher's welcome. On slow disks a real outage is reported later, after about four rounds. A write takes two syncs, and when an acceptor begins a new
-segment of its vote log, five more. With syncs of 2.5 s that is past a client's default timeout, so writes fail for those 12 s. For the first few syncs after the disks slow down, writes are refused.
+segment of its vote log, five more. With syncs of 2.5 s that is past a client's default timeout, so writes fail for those 12 s, and under 230 writes a second segments fill
+so fast that only 10 to 25% were answered in time. For the first few syncs after the disks slow down, writes are refused.

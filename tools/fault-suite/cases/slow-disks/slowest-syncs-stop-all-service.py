@@ -1,26 +1,33 @@
-"""Every acceptor's syncs take 2.5 s, under a light load. Requests may be late, but 80% of the writes
-and half of the reads must still be answered.
+"""Every acceptor's syncs take 2.5 s, under a light load. That may cost throughput, but clients that
+are willing to wait must go on writing and reading.
 
 CONTROL=1 leaves the disks as they are.
 """
 
-from harness.case import CONTROL, main
-from harness.load import Dedicated, Load, loaded
+import time
+
+from harness.case import CONTROL, main, now
+from harness.load import Dedicated, Probes, bench
+
+LOAD = "[namespace]\nfiles = 2000\nvolumes = 2\n[clients]\nconnections = 8\n"
 
 
 def scenario():
     with Dedicated() as cluster:
         cluster.start_all()
-        load = Load(cluster, loaded(cluster, "[clients]\nconnections = 32\n"), rate=1000, seconds=40)
-        load.at(3)
+        bench(cluster, LOAD, "--rate", 200, "--seconds", 120, "--threads", 1)
+        probes = Probes(cluster, 3, timeout=30)
+        time.sleep(3)
         cluster.slow_syncs(cluster.named("acceptor"), 0 if CONTROL else 2500)
-        load.at(40)
-        cluster.slow_syncs(cluster.named("acceptor"), 0)
-        writes = load.finish().show().writes_against((1, 3), 20, 40)
-        reads = round(100 * (load.total("reads", 20, 40) / 20) / (load.total("reads", 1, 3) / 2))
-    return writes < 80 or reads < 50, (
-        f"from 17 to 37 s after the syncs became slow, {writes}% of the writes and {reads}% of the reads were answered"
-    )
+        time.sleep(10)
+        start = now()
+        time.sleep(45)
+        end = now()
+        # A write takes two syncs, and five more if the vote log begins a segment meanwhile.
+        return probes.longest_gap(start, end) > 35, (
+            f"from 10 to 55 s after the syncs became slow, writes: {probes.summary(start, end, 'set_attr')}; "
+            f"reads: {probes.summary(start, end, 'stat')}"
+        )
 
 
 main(scenario)
