@@ -138,17 +138,12 @@ impl Leader {
             }
             ToLeader::Inherited { ticket, incarnation, copier, through } => {
                 if let Some(change) = &mut self.change {
-                    change.on_inherited(
-                        from,
-                        ticket,
-                        Copied { run: incarnation, copier, through },
-                        cx,
-                    );
+                    change.on_inherited(from, ticket, Copied { run: incarnation, copier, through });
                 }
             }
             ToLeader::Report { ticket, report, history, roster } => {
                 self.disk_history.merge(&history);
-                self.on_report(from, ticket, report, &roster, cx);
+                self.on_report(from, ticket, *report, &roster, cx);
             }
             ToLeader::Promise { ballot, incarnation } => {
                 self.on_promise(from, ballot, incarnation, cx)

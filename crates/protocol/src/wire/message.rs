@@ -141,7 +141,8 @@ impl Message {
             Message::Acceptor(message) => {
                 matches!(message, ToAcceptor::Accept { .. } | ToAcceptor::Payload { .. })
             }
-            Message::Found(_, found) => matches!(found, Found::Votes { .. }),
+            Message::Found(_, Found::Votes { .. }) => true,
+            Message::Found(asker, Found::Listing(_)) => asker.gets_bulky_listings(),
             Message::Batcher(message) => {
                 // A confirmation shares a packet with the answers that it confirms.
                 matches!(message, ToBatcher::Returned { .. } | ToBatcher::Answered { .. })
@@ -217,7 +218,7 @@ pub enum ToLeader {
     /// From a proxy or an acceptor: a higher ballot has been promised.
     Fenced { promised: Ballot },
     /// From an acceptor.
-    Report { ticket: Ticket, report: Report, history: DiskHistory, roster: Roster },
+    Report { ticket: Ticket, report: Box<Report>, history: DiskHistory, roster: Roster },
     /// From an acceptor, once the promise is on disk.
     Promise { ballot: Ballot, incarnation: Incarnation },
     /// From an acceptor that is not a voter, and would like to be.
@@ -308,6 +309,8 @@ pub struct Report {
     pub progress: Progress,
     /// How long ago it last made or voted in the promised ballot, if it has in this run.
     pub last_heard: Option<Duration>,
+    /// Whether its answer to a `Prepare` is waiting for its disk.
+    pub is_syncing_promise: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, EnumDiscriminants)]
