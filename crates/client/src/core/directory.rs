@@ -2,19 +2,19 @@
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use gridlog_flow::Bucket;
 use gridlog_protocol::{
-    ClusterId, GenesisHash, MachineId, Membership, NodeId, Role, Settings, Time,
+    ClusterId, GenesisHash, LogId, MachineId, Membership, NodeId, Role, Settings, Time,
 };
 use gridlog_transport::handshake::{Greeting, Identity, Rejection};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-/// Dialling costs far more than a request. If thousands of sessions did it at once, their process
-/// would stall, and every other session in it would take its own nodes for silent.
-const MOVES_AT_ONCE: usize = 32;
-/// A call to a frozen sidecar lasts until it times out. Sessions that try to return to it must
-/// leave most of the turns to those that have yet to get away.
-const RETURNS_AT_ONCE: usize = MOVES_AT_ONCE / 4;
+use super::dials::Dials;
+
+/// How many pings a process may send early in each `patience`, because its sessions suspect their nodes.
+/// When the process itself is short of CPU, all its sessions do, and their pings would keep it so.
+const EARLY_PINGS: f64 = 200.0;
 
 /// How often a process may look for the sidecars on its host, in multiples of the cluster's patience.
 const SIDECAR_SEARCH: u32 = 5;
@@ -33,12 +33,9 @@ pub struct Directory {
     pub settings: Settings,
     find_sidecar: Option<FindSidecar>,
     state: Mutex<State>,
-    /// Counted by its clones.
-    moves: Permit,
+    pub(super) dials: Dials,
+    early_pings: Mutex<Bucket>,
 }
-
-/// Held by a session that has a pair, while it dials another.
-pub(super) type Permit = Arc<()>;
 
 #[derive(Debug, Default)]
 struct State {
@@ -46,6 +43,9 @@ struct State {
     cluster: Option<ClusterId>,
     /// Likewise. Nodes refuse a configuration file that has been edited.
     genesis: Option<GenesisHash>,
+    /// The log that gave the first result, if its sessions stay with one.
+    log: Option<LogId>,
+    stays_with_one_log: bool,
     /// Whether a node of another cluster has answered since one of this cluster last did.
     has_met_other_cluster: bool,
     view: Option<Arc<View>>,
@@ -70,8 +70,10 @@ pub(super) struct View {
 impl Directory {
     /// Without a `cluster`, it belongs for good to that of the first seed that answers.
     pub fn new(cluster: Option<ClusterId>, seeds: Vec<String>, settings: Settings) -> Directory {
-        let (state, moves) = (Mutex::new(State { cluster, ..State::default() }), Permit::default());
-        Directory { machine: None, seeds, settings, find_sidecar: None, state, moves }
+        let (state, dials) = (Mutex::new(State { cluster, ..State::default() }), Dials::default());
+        let rate = EARLY_PINGS / settings.patience.as_secs_f64();
+        let early_pings = Mutex::new(Bucket::full(rate, EARLY_PINGS, Time(0)));
+        Directory { machine: None, seeds, settings, find_sidecar: None, state, dials, early_pings }
     }
 
     /// Without this, its sessions use no sidecar.
@@ -86,6 +88,34 @@ impl Directory {
     pub fn with_genesis(self, genesis: GenesisHash) -> Directory {
         self.lock().genesis = Some(genesis);
         self
+    }
+
+    /// Makes its sessions take a log that has begun again for another cluster. That log has the same
+    /// cluster ID and none of the data.
+    pub fn staying_with_one_log(self) -> Directory {
+        self.lock().stays_with_one_log = true;
+        self
+    }
+
+    /// Undoes that, for a node's own clients. They must be in whatever log the node is in.
+    pub fn follow_any_log(&self) {
+        let mut state = self.lock();
+        (state.stays_with_one_log, state.log) = (false, None);
+    }
+
+    /// The log that its sessions stay with, once they have had a result.
+    pub fn log(&self) -> Option<LogId> {
+        self.lock().log
+    }
+
+    /// Whether results from `log` may be used. A welcome alone does not settle which log is this
+    /// process's own, because it may come from a node that was left behind in an earlier one.
+    pub(super) fn admits(&self, log: LogId, has_result: bool) -> bool {
+        let mut state = self.lock();
+        if has_result && state.stays_with_one_log {
+            state.log.get_or_insert(log);
+        }
+        state.log.is_none_or(|own| own == log)
     }
 
     /// The first bytes to send on a connection.
@@ -169,9 +199,14 @@ impl Directory {
         self.lock().view.clone()
     }
 
-    pub(super) fn permit_to_move(&self, is_returning_to_sidecar: bool) -> Option<Permit> {
-        let limit = if is_returning_to_sidecar { RETURNS_AT_ONCE } else { MOVES_AT_ONCE };
-        (Arc::strong_count(&self.moves) <= limit).then(|| self.moves.clone())
+    /// Whether the caller may send a ping before its usual time.
+    pub(super) fn claim_early_ping(&self, now: Time) -> bool {
+        let mut pings = self.early_pings.lock().unwrap_or_else(PoisonError::into_inner);
+        let has_credit = pings.has_credit(now);
+        if has_credit {
+            pings.spend(1.0, now);
+        }
+        has_credit
     }
 
     /// Whether it is the caller's turn to fetch the membership.
