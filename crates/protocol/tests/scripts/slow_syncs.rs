@@ -8,15 +8,13 @@ use crate::harness::{Cluster, MAJORITY, Reply, Shape};
 
 const ACCEPTORS: [&str; 3] = ["a1", "a2", "a3"];
 
-/// Makes a write of `bytes` every 5 ms, while each acceptor syncs once in `sync_ms`, at its own moment.
+/// Makes a write of `bytes` every 5 ms, while every acceptor's syncs take `sync_ms`.
 /// Returns the percentage that was answered, of those from the middle third of the time.
 fn answered_percent(c: &mut Cluster, sync_ms: u64, bytes: usize, ms: u64) -> usize {
     let (client, text) = (c.connect("b1", 0), "x".repeat(bytes));
     let mut writes = Vec::new();
+    ACCEPTORS.into_iter().for_each(|name| c.node(name).sync_ms = sync_ms);
     for now in 0..ms {
-        for (name, offset) in ACCEPTORS.into_iter().zip(0..) {
-            c.node(name).disk_stalled = (now + offset * sync_ms / 3) % sync_ms != 0;
-        }
         if now % 5 == 0 {
             writes.push(c.write_as(client, &text));
         }
@@ -38,11 +36,11 @@ fn a_heavy_load_of_writes_is_served_though_syncs_take_200_ms() {
 fn syncs_of_seconds_on_every_acceptor_cost_no_writes_and_no_elections() {
     for short_path in [false, true] {
         let mut c = Cluster::new(Shape { short_path, proxies_share_a_host: false, ..MAJORITY });
-        assert_eq!(answered_percent(&mut c, 2500, 10, 36_000), 100);
+        assert_eq!(answered_percent(&mut c, 2500, 10, 60_000), 100);
         assert_eq!(c.count("l1", Note::ElectionsWon) + c.count("l2", Note::ElectionsWon), 1);
         assert!(c.welcome("b1").log_delay > Duration::from_secs(1));
-        ACCEPTORS.into_iter().for_each(|name| c.node(name).disk_stalled = false);
-        c.run_ms(1000);
+        ACCEPTORS.into_iter().for_each(|name| c.node(name).sync_ms = 0);
+        c.run_ms(4000);
         let write = c.write("y");
         c.run_ms(10);
         assert_eq!(c.reply(write), Some(Reply::Result("y".into())));
