@@ -12,6 +12,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Log time](log-time.md), and three ways in which a lease could have been shortened
 - [Where the payload, the slot and the watermark go](trade-offs.md): each built both ways
 - [A shorter write path](short-write-path.md): four paths and two layouts, calm and under failures
+- [Which test carries out each remedy](remedies-of-health.md) that `gridlog health` names
 - [Cut links](cut-links.md): falling back from the short path, and a leader that gives way
 - [Lasting faults](lasting-faults.md): routing by the state of the links behind each peer
 - [A slow slot is not a hole](slow-is-not-lost.md): two storms of elections
@@ -27,7 +28,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Commands for two partitions](partitions-and-halves.md), and [sharing them between tenants](sharing-transactions.md)
 - [Spreading one directory tree over many partitions](one-tree.md): the overall design
 - [How a partition holds a part of a tree](split-directories.md), and [exact quotas over many partitions](escrow-and-counts.md)
-- [Deciding where to cut a volume](planner.md), and [making one tree fast](one-tree-rates.md)
+- [Deciding where to cut a volume](planner.md), [a planner that cannot stick](a-planner-that-cannot-stick.md), and [making one tree fast](one-tree-rates.md)
 - [The shard of the home partition as a bottleneck](home-shard.md)
 - [One volume at the peak](one-tree-at-the-peak.md), and a congestion collapse of repeated votes
 - [Regrouping the replica](regrouping-the-replica.md), with a table of the old words that earlier entries use

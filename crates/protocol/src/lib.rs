@@ -49,6 +49,7 @@ pub mod memory;
 pub mod note;
 pub mod placement;
 pub mod price;
+pub mod readdressing;
 pub mod roster;
 pub mod settings;
 
@@ -79,4 +80,5 @@ pub use marks::Mark;
 pub use membership::{Member, Membership, Role};
 pub use note::Note;
 pub use placement::{PartitionSet, Placement, ShardMap};
+pub use readdressing::Readdressing;
 pub use settings::Settings;

@@ -397,8 +397,8 @@ impl World {
             leave: self.health_of(node) == Health::Leaving,
             distance: distance(node),
             distance_with_unbatcher: distance(node).max(distance(unbatcher.unwrap_or(node))),
-            log: self.log,
             log_delay: Duration::from_millis(self.log_delay_ms),
+            log: self.log,
         };
         self.respond(link, &Response::Welcome { tag, welcome }, 1 + self.unread_ms(link));
     }

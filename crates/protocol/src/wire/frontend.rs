@@ -133,6 +133,11 @@ impl Request<'_> {
         is_order.then(|| codec::take(&mut bytes).ok())?
     }
 
+    /// Whether it only sets up a connection, so that the requests that follow can be answered.
+    pub(crate) fn needs_no_rights(&self) -> bool {
+        matches!(self, Request::Hello { .. } | Request::Attach { .. } | Request::Membership { .. })
+    }
+
     /// `None` if the request has no response.
     pub fn tag(&self) -> Option<Tag> {
         match *self {
@@ -246,12 +251,12 @@ pub struct Welcome {
     pub distance: Duration,
     /// The same if the results go to the unbatcher that the client named.
     pub distance_with_unbatcher: Duration,
-    /// The log that all later results on this connection are of. A node that joins another log first
-    /// sends a new welcome.
-    pub log: Option<LogId>,
     /// How long a batcher's quickest proxy leader says that a write takes to be logged. Results are
     /// that late at any batcher, and a client that moved would only lose them.
     pub log_delay: Duration,
+    /// The log that all later results on this connection are of. A node that joins another log first
+    /// sends a new welcome.
+    pub log: Option<LogId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -108,11 +108,14 @@ impl Replica {
                 grant,
             };
             cx.send(batcher, Message::Batcher(pong));
+            if let Some(left) = self.positions_left.and_then(|left| left.try_into().ok()) {
+                cx.send(batcher, Message::Batcher(ToBatcher::PositionsLeft(left)));
+            }
         }
     }
 
     pub(crate) fn on_read(&mut self, read: Read, cx: &mut Context) {
-        if self.is_outdated(&read, cx) {
+        if self.is_outdated(&read, cx) || read.may_invent_unbatchers(cx) {
             read.send_back(cx);
         } else if !self.is_serving(cx) {
             read.refuse(Refusal::Again, cx);
@@ -168,6 +171,9 @@ impl Replica {
         let took = cx.now.since(round.since);
         cx.time(Stage::LaneRound, took);
         cx.note_many(Note::SlotsApplied, self.progress.applied.since(before));
+        if self.progress.applied > before {
+            self.applied_at = cx.now;
+        }
         self.pending_imports = outcome.pending_imports;
         self.load.on_samples(outcome.samples, cx.now);
         for state_hash in

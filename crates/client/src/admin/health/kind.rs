@@ -45,20 +45,24 @@ pub enum Kind {
     NoQuorum,
     NoLeader,
     RoleDown,
+    LogStalled,
     ShardDown,
     ShardFull,
     GenerationEnded,
     RequestsRefused,
     NodeDown,
+    DiskStalled,
     LinkCut,
     NodeWaiting,
     ReplicaLagging,
     RedundancyLost,
+    MoveUnfinished,
     ShardNearlyFull,
     GenerationEnding,
     PlannerFailing,
     CertificateExpiring,
     RevocationMissing,
+    StraySeed,
 }
 
 impl Kind {
@@ -66,14 +70,14 @@ impl Kind {
         use Kind::*;
         match self {
             NoAnswer | LogBeganAgain | ReplicaDiverged | AcceptorDiskFull | NoQuorum | NoLeader
-            | RoleDown | ShardDown | ShardFull | GenerationEnded | RequestsRefused => {
+            | RoleDown | LogStalled | ShardDown | ShardFull | GenerationEnded | RequestsRefused => {
                 Severity::Critical
             }
             NodeDown | LinkCut | NodeWaiting | ReplicaLagging | RedundancyLost
             | ShardNearlyFull | GenerationEnding | PlannerFailing | CertificateExpiring => {
                 Severity::Warning
             }
-            RevocationMissing => Severity::Warning,
+            DiskStalled | MoveUnfinished | RevocationMissing | StraySeed => Severity::Warning,
         }
     }
 
@@ -98,14 +102,25 @@ impl Kind {
             }
             Kind::NoLeader => {
                 "If this lasts more than a moment, start a leader, or the acceptors that the \
-                 leaders are waiting for."
+                 leaders are waiting for, and mend any link that is cut."
             }
             Kind::RoleDown => {
                 "Start a node of this role, or mend its links to the rest of the cluster."
             }
             Kind::ShardDown => {
-                "Start one of its replicas, or let one catch up. Keep their disks, which may hold \
-                 the only copies."
+                "Start one of its replicas, let one catch up, or mend their links. Keep their \
+                 disks, which may hold the only copies."
+            }
+            Kind::LogStalled => {
+                "Mend any other trouble first. Then look at the links between the leader, the proxy \
+                 leaders and the acceptors."
+            }
+            Kind::DiskStalled => {
+                "Mend its disk, or use `gridlog member replace`. Until then, restart no other node."
+            }
+            Kind::MoveUnfinished => {
+                "Let the command that began it end. If that was cut short, run `gridlog shard \
+                 finish` or `gridlog shard cancel`."
             }
             Kind::ShardFull | Kind::ShardNearlyFull => {
                 "Delete files, or spread the data with `gridlog shard add` and `gridlog shard \
@@ -150,6 +165,10 @@ impl Kind {
             Kind::CertificateExpiring => {
                 "Run `gridlog certs renew`, and copy the new files to the nodes and clients. None \
                  needs a restart."
+            }
+            Kind::StraySeed => {
+                "Take it out of `seeds` in every copy of cluster.toml. A node that starts may \
+                 believe any node's key that answers there."
             }
             Kind::RevocationMissing => {
                 "Put every `revoked:` line in one ca.pem, and copy it to all nodes, gateways and \

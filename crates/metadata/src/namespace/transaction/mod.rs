@@ -17,6 +17,7 @@
 
 mod directory_wide;
 mod entry;
+mod layout_preconditions;
 mod limits;
 mod preconditions;
 mod rename;
@@ -45,7 +46,7 @@ enum Request<'a> {
     Rename { rename: Rename<'a>, most_carried_bytes: usize },
     QuotaSet(Path<'a>, Usage),
     QuotaGet(Path<'a>),
-    Split { path: Path<'a>, most_split_directories: u32 },
+    Split { path: Path<'a>, most_split_directories: u32, makes_room: bool },
     Merge(Path<'a>),
     Transfer(Transfer<'a>),
 }
@@ -99,11 +100,12 @@ impl<'a> Request<'a> {
             }
             Op::QuotaGet { .. } => Request::QuotaGet(path),
             Op::Split { most_split_directories, .. } => {
-                Request::Split { path, most_split_directories }
+                Request::Split { path, most_split_directories, makes_room: options.makes_room }
             }
             Op::Merge { .. } => Request::Merge(path),
             Op::Transfer { start, end, to, .. } => {
-                Request::Transfer(Transfer { directory: path, start, end, to })
+                let makes_room = options.makes_room;
+                Request::Transfer(Transfer { directory: path, start, end, to, makes_room })
             }
             _ if op.is_read() || matches!(op, Op::Import { .. }) => return Err(Error::Invalid),
             _ => Request::Entry(op, path),
@@ -143,8 +145,8 @@ fn judge<'a>(
         Request::QuotaSet(path, limits) => limits::judge(path, limits, evidence)?,
         // Only a sole participant is asked this, and it answers without a vote.
         Request::QuotaGet(_) => return Err(Error::Invalid.into()),
-        Request::Split { path, most_split_directories: most } => {
-            split::judge_split(path, most, evidence)?
+        Request::Split { path, most_split_directories: most, makes_room } => {
+            split::judge_split(path, most, makes_room, evidence)?
         }
         Request::Merge(path) => split::judge_merge(path, evidence)?,
         Request::Transfer(ref transfer) => transfer::judge(transfer, evidence)?,
@@ -294,7 +296,8 @@ impl Namespace {
         if evidence.is_unusable || grant.iter().any(|&(id, _)| self.layout.get(id).is_none()) {
             return;
         }
-        if self.partition == partition_of(target.as_str()) {
+        let is_home = self.partition == partition_of(target.as_str());
+        if is_home && grant.iter().all(|&(id, _)| self.has_ledger(id)) {
             self.record_grant(grant);
         }
         let is_owner = evidence.entry(End::Target).is_ok_and(|it| it.owner == self.partition);
@@ -310,8 +313,8 @@ impl Namespace {
             Effect::Rename(effect) => self.apply_rename(&effect, actions)?,
             Effect::Limits(effect) => self.apply_limits(&effect)?,
             Effect::Split(effect) => self.apply_split(&effect)?,
-            Effect::Merge(effect) => self.apply_merge(&effect, actions),
-            Effect::Transfer(effect) => self.apply_transfer(&effect),
+            Effect::Merge(effect) => self.apply_merge(&effect, actions)?,
+            Effect::Transfer(effect) => self.apply_transfer(&effect)?,
         }
         Ok(())
     }

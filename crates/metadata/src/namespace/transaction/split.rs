@@ -6,15 +6,17 @@
 //! brought everything back.
 //!
 //! Both lock the directory's subtree, so the usage that the owner states is still true at the
-//! commit point. Splitting is how a full partition sheds data, so it goes on without memory, but only
-//! for about as many directories as the volume's boundaries need.
+//! commit point. Splitting is how a full partition sheds data, so it goes on without memory. A tenant's
+//! splits then stop at about as many directories as the volume's boundaries need.
 
 use gridlog_machine::{Actions, Growth, PartitionId};
 
 use super::limits::directory;
 use super::votes::{End, Evidence};
 use super::{Effect, Halt};
-use crate::api::{Error, MAX_RANGES, MAX_SPLIT_DIRECTORIES, Redirect, partition_of};
+use crate::api::{
+    Error, MAX_RANGES, MAX_SPLIT_DIRECTORIES, RESERVED_SPLIT_DIRECTORIES, Redirect, partition_of,
+};
 use crate::layout::{Ledger, Ranges, Row};
 use crate::namespace::Namespace;
 use crate::namespace::quota::first_share;
@@ -44,6 +46,7 @@ pub struct MergeEffect<'a> {
 pub fn judge_split<'a>(
     path: Path<'a>,
     most_directories: u32,
+    makes_room: bool,
     evidence: &Evidence<'_>,
 ) -> Result<Effect<'a>, Halt> {
     let (target, found) = directory(evidence)?;
@@ -51,11 +54,12 @@ pub fn judge_split<'a>(
     let home = evidence.home(path)?;
     let table = evidence.ancestors.as_ref().ok_or(Redirect::NeedsSplit)?.size;
     let affordable = match [home, target.owner].map(|it| evidence.growth(it)) {
+        _ if makes_room => MAX_SPLIT_DIRECTORIES + RESERVED_SPLIT_DIRECTORIES,
         [Growth::Allowed, Growth::Allowed] => MAX_SPLIT_DIRECTORIES,
-        _ => SPARE_DIRECTORIES + DIRECTORIES_PER_BOUNDARY * (table.ranges - table.directories),
+        _ => MAX_SPLIT_DIRECTORIES
+            .min(SPARE_DIRECTORIES + DIRECTORIES_PER_BOUNDARY * (table.ranges - table.directories)),
     };
-    let most_directories = most_directories.min(MAX_SPLIT_DIRECTORIES).min(affordable);
-    if table.directories >= most_directories || table.ranges >= MAX_RANGES {
+    if table.directories >= most_directories.min(affordable) || table.ranges >= MAX_RANGES {
         return Err(Redirect::TableFull.into());
     }
     let (id, used) = (EntryId(found.record.id), found.weight()? - found.record.weight());
@@ -84,12 +88,12 @@ impl Namespace {
         let is_home = self.partition == partition_of(path.as_str());
         let ledger = is_home.then_some(Ledger { limits, granted: share.max(used) });
         if self.partition == owner {
-            self.check_can_split(path, id, true)?;
+            self.check_can_split(path, id, owner)?;
             let parent = self.store.directory(self.known_directory(path.parent())).id();
             self.store.set_limits(self.known_directory(path), share);
             self.layout.insert(Row { id, parent, name: path.name().into(), ranges, ledger });
         } else if is_home {
-            self.check_can_split(path, id, false)?;
+            self.check_can_split(path, id, owner)?;
             self.add_placeholder(self.known_directory(path.parent()), path.name(), id);
             self.layout.set_ranges(id, ranges);
             self.layout.set_ledger(id, ledger);
@@ -97,8 +101,13 @@ impl Namespace {
         Ok(())
     }
 
-    pub(super) fn apply_merge(&mut self, merge: &MergeEffect<'_>, actions: &mut Actions) {
+    pub(super) fn apply_merge(
+        &mut self,
+        merge: &MergeEffect<'_>,
+        actions: &mut Actions,
+    ) -> Result<(), Error> {
         let &MergeEffect { path, id, owner, limits } = merge;
+        self.check_can_merge(path, id, owner)?;
         if self.partition == owner {
             self.forget_counts(id, actions);
             self.remove_row(id);
@@ -106,5 +115,6 @@ impl Namespace {
         } else if self.layout.get(id).is_some() {
             self.remove_split(id, actions);
         }
+        Ok(())
     }
 }
