@@ -10,7 +10,7 @@ use crate::wire::vote::{Vote, VoteHeader};
 use crate::{Ballot, Context, Effect, LogId, NodeId, Note, Slot, Ticket, Time};
 
 /// When a stalled disk resumes, the vote log copies all of these while they are still held.
-const MAX_UNSYNCED_BYTES: usize = 24 << 20;
+const MAX_UNSYNCED_BYTES: usize = 16 << 20;
 /// How far the committed slot on disk may trail. After a power cut, Phase 1 starts from there.
 const PROGRESS_STEP_SLOTS: u64 = 256;
 

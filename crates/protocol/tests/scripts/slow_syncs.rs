@@ -15,7 +15,7 @@ fn answered_percent(c: &mut Cluster, sync_ms: u64, bytes: usize, ms: u64) -> usi
     let mut writes = Vec::new();
     ACCEPTORS.into_iter().for_each(|name| c.node(name).sync_ms = sync_ms);
     for now in 0..ms {
-        if now % 5 == 0 {
+        if now.is_multiple_of(5) {
             writes.push(c.write_as(client, &text));
         }
         c.forget_sent();

@@ -25,7 +25,7 @@ pub struct Limits {
     /// The longest pause between two calls to a node that is down.
     pub redial: Duration,
     /// What all links of a class may have waiting together. A link takes no more messages while it
-    /// has as much waiting as is free, so one can take half, and stalled links leave room for the rest.
+    /// has three times as much as is free. So one can take three quarters, and leaves room for others.
     pub urgent_queue_bytes: usize,
     pub bulky_queue_bytes: usize,
     /// A client with this many bytes of answers unread is cut off.
@@ -58,7 +58,7 @@ impl Limits {
             // Long enough for TCP to have sent a lost segment again twice.
             stall: (7 * patience).max(Duration::from_millis(700)),
             redial: patience / 2,
-            urgent_queue_bytes: 8 << 20,
+            urgent_queue_bytes: 6 << 20,
             bulky_queue_bytes: 32 << 20,
             client_queue_bytes: 64 << 20,
             tenant_bytes: 64 << 20,

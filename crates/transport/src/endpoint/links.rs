@@ -47,7 +47,7 @@ impl Endpoint {
         let dialled = link.dialled.filter(|key| self.tls.is_none() || answered(key));
         let key = preferred.or(link.accepted).or(dialled);
         let waiting = self.outbox(id, key).len();
-        if waiting > ALWAYS_QUEUED_BYTES && waiting >= self.free_queue_bytes(class) {
+        if waiting > ALWAYS_QUEUED_BYTES && waiting >= self.free_queue_bytes(class) * 3 {
             self.traffic.messages_dropped += 1;
             return;
         }
@@ -251,7 +251,10 @@ impl Endpoint {
 
     fn send_waiting(&mut self, id: LinkId, key: Key) {
         let mut waiting = std::mem::take(&mut self.links.entry(id).or_default().waiting);
-        self.connections[key].outbox.raw().extend_from_slice(waiting.unwritten());
+        match &mut self.connections[key].outbox {
+            outbox if outbox.is_empty() => *outbox = waiting,
+            outbox => outbox.raw().extend_from_slice(waiting.unwritten()),
+        }
         self.mark_dirty(key);
     }
 
