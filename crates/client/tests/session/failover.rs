@@ -7,8 +7,8 @@ use gridlog_client::Options;
 use gridlog_cluster::{Layout, edit};
 use gridlog_protocol::{Member, Membership, NodeId, Role};
 
-use crate::world::{Fate, Health, READ, WRITE, World, directory};
-use Fate::{Answered, Lost};
+use crate::world::Fate::{Answered, Lost};
+use crate::world::{Health, READ, WRITE, World, directory};
 
 const SEEDS: u64 = 20;
 
