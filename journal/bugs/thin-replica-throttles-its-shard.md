@@ -12,4 +12,7 @@ leave the window, unless every replica of the shard is as far away.
 
 **Test.** `a_peer_whose_answers_cannot_leave_is_stuck_beside_one_whose_can` in `protocol/src/peers/tests.rs`, and the fault suite's case of this name.
 
+The case needs four cores to itself. Its throttle sets the MTU of the whole loopback device to 1,500, so on an overloaded machine it fails even with the thin
+replica killed. Its control does not set that MTU, and so does not show this.
+
 **Cost.** The reads that were already at the thin replica wait there until they are refused, and are then sent again.

@@ -59,13 +59,13 @@ impl Replica {
                 (importer.stalls, importer.unfilled) = (0, None);
             }
             Stage::Idle | Stage::Working => {}
-            // If the move has ended meanwhile, the partitions are now to be had from a peer.
-            Stage::Fetching(fetch) if fetch.epoch < cx.membership.epoch && !fetch.has_begun() => {
-                importer.give_up(cx);
-            }
             Stage::Fetching(fetch) => {
                 let rounds = importer.stalls / fetch.sources.len() as u32;
-                if !fetch.poll(timeouts::source_start(rounds, cx), cx) {
+                let has_stalled = !fetch.poll(timeouts::source_start(rounds, cx), cx);
+                // The sources may have left, and the partitions may now be had from a peer.
+                if fetch.epoch < cx.membership.epoch && (has_stalled || !fetch.has_begun()) {
+                    importer.give_up(cx);
+                } else if has_stalled {
                     importer.stalls += 1;
                     importer.sources_tried += 1;
                     fetch.turn_to(cx.me.0 as usize + importer.sources_tried, cx);

@@ -63,9 +63,16 @@ fn with_checkpoints(replicas: usize) -> Shard {
 
 /// Shard 0 has `sources` replicas, and all its partitions begin to move to the last replica's shard.
 fn moving(sources: usize) -> Shard {
-    let mut shard = Shard::new(sources as u32 + 1);
+    moving_to_several(sources, 1)
+}
+
+/// Only the first of the `destinations` has been started.
+fn moving_to_several(sources: usize, destinations: usize) -> Shard {
+    let mut shard = Shard::new((sources + destinations) as u32);
     let first = Arc::make_mut(&mut shard.first);
-    first.nodes.get_mut(&NodeId(sources as u32)).unwrap().shard = Some(ShardId(1));
+    for index in sources..sources + destinations {
+        first.nodes.get_mut(&NodeId(index as u32)).unwrap().shard = Some(ShardId(1));
+    }
     first.next_shard = ShardId(2);
     fill(&mut shard, sources, |_| {});
     shard.start(sources);
@@ -250,4 +257,24 @@ fn a_source_holds_only_a_few_answers_at_a_time_and_gives_all_in_order() {
         assert!(answered.len() - before <= 16, "{} were read at once", answered.len() - before);
     }
     assert_eq!(answered, Vec::from_iter(0..60));
+}
+
+#[test]
+fn a_replica_whose_only_source_dies_in_a_chunk_turns_to_its_peer_once_the_move_has_ended() {
+    let mut shard = moving_to_several(1, 2);
+    let moving = shard.log.value(shard.log.end()).membership().unwrap().clone();
+    shard.run_until(|shard| shard.count(1, Note::MigrationChunksImported) > 0);
+    shard.link_rate = Some(MEGABYTE);
+    shard.start(2);
+    shard.run_until(|shard| shard.carried_bytes > 3 * MEGABYTE);
+    shard.crash(0);
+    let (since, placement) = (shard.log.end().plus(2), moving.placement.finished());
+    let ended = Membership { epoch: Epoch(2), since, placement, ..Membership::clone(&moving) };
+    shard.log.push(Body::Reconfigure(Arc::new(ended)));
+    let (epoch, slot) = (Epoch(1), shard.log.end());
+    for index in 1..3 {
+        let value = shard.log.value(slot);
+        shard.tell(index, ToReplica::Chosen { epoch, slot, value, committed: slot });
+    }
+    assert_within(&mut shard, 20, has_imported);
 }
