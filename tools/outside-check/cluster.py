@@ -242,6 +242,12 @@ class Cluster:
         for name in names:
             self.processes.pop(name).wait()
 
+    def forget(self, names):
+        """Removes what these nodes' processes have left in the machine's memory, as a reboot does."""
+        cluster = int(re.search(r'^cluster = "(\w+)"', (self.folder / "cluster.toml").read_text(), re.M)[1], 16)
+        for name in names:
+            Path(f"/dev/shm/gridlog-{cluster}-{self.nodes[name]['id']}").unlink(missing_ok=True)
+
     def close(self):
         self.kill(list(self.processes))
 

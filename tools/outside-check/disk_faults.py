@@ -53,6 +53,7 @@ class DiskFaults(Faults):
             for disk in disks:
                 disk.lose_power()
         cluster.kill(names, signal.SIGKILL if loses_power else signal.SIGTERM)
+        cluster.forget(names)
         for disk in disks:
             disk.remount()
         for name in random.sample(names, len(names)):

@@ -97,8 +97,9 @@ def folders_are_guarded(t, cluster):
 def restarts_wait_for_all_or_a_word(t, cluster):
     *back, late = acceptors = cluster.named("acceptor")
     cluster.kill(acceptors)
+    cluster.forget(acceptors)
     restart(cluster, back)
-    is_silent(t, cluster, f"all acceptors had restarted and {late} was still down")
+    is_silent(t, cluster, f"all acceptors had rebooted and {late} was still down")
     says = lambda: any(late in json.dumps(node["waiting"]) for node in cluster.look().values())
     t.holds(wait_for(says, RECOVERY_SECONDS), f"status does not say that it waits for {late}")
     t.holds(cluster.program.run("vouch", *back).returncode == 0, "vouch failed")

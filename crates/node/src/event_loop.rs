@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant, SystemTime};
 
-use gridlog_protocol::disk::DiskEvent;
+use gridlog_protocol::disk::{DiskEvent, ResumeRecord};
 use gridlog_protocol::wire::message::Message;
 use gridlog_protocol::{Effect, Member, Membership, Stage, Time};
 use gridlog_replica::Threaded;
@@ -20,6 +20,7 @@ use crate::edge::Edge;
 use crate::heartbeats::TICK;
 use crate::inbox::News;
 use crate::recent::RecentRequests;
+use crate::resume::ResumeFile;
 use crate::snapshot::Snapshot;
 use crate::stopwatch::Stopwatch;
 use crate::votes::VoteWriter;
@@ -58,6 +59,7 @@ pub struct EventLoop {
     pub tls: Option<Tls>,
     pub inbox: Receiver<News>,
     pub votes: Option<VoteWriter>,
+    pub resume: Option<ResumeFile>,
     pub executor: Option<Threaded>,
     /// Last, so that the folder stays locked while anything else may write to it.
     pub cache: Cache,
@@ -149,7 +151,11 @@ impl EventLoop {
                     self.edge.host.drain();
                 }
                 News::Stop => {}
-                News::Failed(error) => return Err(error),
+                News::Failed(error) => {
+                    // A disk that has failed once is not taken at its word.
+                    self.keep_resume_record(None)?;
+                    return Err(error);
+                }
             }
         }
         Ok(true)
@@ -172,6 +178,7 @@ impl EventLoop {
                 }
                 Effect::Answer(conn, responses) => self.endpoint.answer(conn, &responses),
                 Effect::Disk(job) => self.votes.as_mut().expect("only acceptors vote").push(job),
+                Effect::Resume(record) => self.keep_resume_record(record)?,
                 Effect::Replica => {
                     let job = self.edge.host.take_job();
                     self.executor.as_ref().expect("only replicas execute").submit(job);
@@ -183,6 +190,10 @@ impl EventLoop {
         self.votes.iter_mut().for_each(VoteWriter::flush);
         self.save_new_places();
         Ok(())
+    }
+
+    fn keep_resume_record(&self, record: Option<ResumeRecord>) -> Result<(), NodeError> {
+        Ok(self.resume.as_ref().map_or(Ok(()), |file| file.keep(record))?)
     }
 
     fn save_new_places(&mut self) {

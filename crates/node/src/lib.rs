@@ -24,6 +24,7 @@ mod neighbours;
 mod planning;
 mod recent;
 mod resident;
+mod resume;
 mod seeds;
 mod share;
 mod snapshot;

@@ -23,6 +23,7 @@ use crate::edge::Edge;
 use crate::event_loop::{EventLoop, Phase};
 use crate::gauges::Gauges;
 use crate::inbox::{News, Post, inbox};
+use crate::resume::ResumeFile;
 use crate::share::Share;
 use crate::votes::{self, VoteWriter};
 use crate::{NodeError, Options, backup_places, joining, monitor, planning, seeds};
@@ -80,14 +81,17 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     }
     monitor::spawn(runtime, http, cluster, tls.clone(), post.clone())?;
 
-    let (votes, recovered) = if member.roles.contains(&Role::Acceptor) {
+    let (votes, resume, recovered) = if member.roles.contains(&Role::Acceptor) {
         let owner = VoteLogOwner { cluster: config.cluster, node: me };
-        let (log, recovered) = votes::open(dir.fs(), owner)?;
+        let (log, mut recovered) = votes::open(dir.fs(), owner)?;
         check_same_log(recovered.log, &membership)?;
+        let (resume, record) = ResumeFile::claim(owner);
+        recovered.resume = record;
         let post = post.clone();
-        (Some(VoteWriter::spawn(log, dir.fs(), move |news| post.send(news))?), Some(recovered))
+        let writer = VoteWriter::spawn(log, dir.fs(), move |news| post.send(news))?;
+        (Some(writer), resume, Some(recovered))
     } else {
-        (None, None)
+        (None, None, None)
     };
     let mut settings = settings(config, me, &membership);
     settings.trust_disks |= options.trust_disk;
@@ -117,6 +121,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
         tls,
         inbox,
         votes,
+        resume,
         executor: executor.map_err(NodeError::Replica)?,
         cache: Cache::spawn(dir, places, post)?,
     })

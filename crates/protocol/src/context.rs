@@ -9,7 +9,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use strum::{EnumCount, VariantArray};
 
-use crate::disk::DiskJob;
+use crate::disk::{DiskJob, ResumeRecord};
 use crate::latency::{Histogram, STALL, Stage, Stalls};
 use crate::marks::Marks;
 use crate::wire::frontend::Response;
@@ -34,6 +34,8 @@ pub enum Effect {
     Answer(ConnId, Bytes),
     /// Work for the acceptor's disk.
     Disk(DiskJob),
+    /// Replaces the record that the acceptor's next process on this machine will be given.
+    Resume(Option<ResumeRecord>),
     /// Work for the replica's lanes or disk, which [`Host::take_job`](crate::Host::take_job) gives.
     Replica,
     /// The membership has changed: update the address book, and keep a copy for the next start.

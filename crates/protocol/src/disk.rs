@@ -8,7 +8,7 @@ use crate::disk_history::DiskHistory;
 use crate::roster::Roster;
 use crate::wire::message::Progress;
 use crate::wire::vote::{Vote, VoteHeader};
-use crate::{Ballot, FormatId, Incarnation, LogId, Membership, Slot, Ticket};
+use crate::{Ballot, Epoch, FormatId, Incarnation, LogId, Membership, Slot, Ticket};
 
 /// What a disk that has reported itself exhausted should still be able to take.
 pub const RESERVE_BYTES: usize = 4 << 20;
@@ -33,6 +33,28 @@ pub enum Record {
     Log(LogId),
     /// Replaces the earlier roster.
     Roster(Roster),
+    /// The last record of each [`DiskJob::Write`].
+    EndOfWrite(WriteId),
+}
+
+/// One write of one incarnation. An incarnation's later writes have higher tickets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteId {
+    pub incarnation: Incarnation,
+    pub ticket: Ticket,
+}
+
+/// What a voter keeps in its machine's memory, so that the next process there can go on in its place.
+///
+/// The driver must keep it where no copy of a disk includes it, must store it before it carries out
+/// any later effect, and must give it to at most one process, which starts after this one has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResumeRecord {
+    /// The voter's name in the [`Roster`].
+    pub name: Ballot,
+    pub epoch: Epoch,
+    /// The last write that it may have acknowledged.
+    pub synced: WriteId,
 }
 
 /// Jobs take effect in the order given. One that fails is fatal to the process.
@@ -76,4 +98,8 @@ pub struct Recovered {
     pub membership: Option<Arc<Membership>>,
     /// The last vote for each untrimmed slot.
     pub votes: Vec<VoteHeader>,
+    /// The last [`Record::EndOfWrite`].
+    pub last_write: Option<WriteId>,
+    /// This is not from the disk. The driver adds it, if the last process on this machine left one.
+    pub resume: Option<ResumeRecord>,
 }

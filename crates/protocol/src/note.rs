@@ -48,6 +48,8 @@ pub enum Note {
     PayloadsExpired,
     VotesCopied,
     Rejoins,
+    /// An acceptor has restarted as a voter, since its machine remembered its last synced write.
+    VotersResumed,
     Trims,
     // Replica
     SlotsApplied,

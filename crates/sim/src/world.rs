@@ -199,7 +199,12 @@ impl World {
                 return machine.map_or(Ok(()), |node| node.on_packet(packet, env));
             }
             Event::Task(id, run, task) => return node(nodes, id).on_task(run, task, env),
-            Event::Start(id) => return node(nodes, id).start(env),
+            Event::Start(address) => {
+                return match node_at_old_address(address) {
+                    Some(id) => node(nodes, id).start_old_process(env),
+                    None => node(nodes, address).start(env),
+                };
+            }
             Event::Stop(id, run, ending) if nodes[&id].run == run => {
                 node(nodes, id).stop(ending, env)
             }

@@ -108,6 +108,7 @@ fn old_processes_that_wake_beside_their_replacements_break_no_promise() {
     let campaign = run_seeds(simulate_replacements, 0..90, threads, |_| {});
     assert!(campaign.failed.is_empty(), "{campaign}");
     assert!(campaign.reach["old_processes_split_off"].seeds > 60, "{campaign}");
+    assert!(campaign.reach["old_processes_restarted"].seeds > 10, "{campaign}");
 }
 
 #[test]

@@ -1,5 +1,6 @@
 """Clusters of real processes: `Launched` by `gridlog up`, or laid out on `Hosts`."""
 
+import contextlib
 import glob
 import json
 import os
@@ -101,14 +102,29 @@ class Cluster(Programs):
 
     # Nodes that the case starts and stops one by one.
 
-    def start(self, *names, folder=None, flags=(), env=None):
-        """Starts nodes, and returns the last one's process."""
+    def start(self, *names, folder=None, flags=(), env=None, after_reboot=True):
+        """Starts nodes, and returns the last one's process.
+
+        After a reboot an acceptor does not find what its last process left in the machine's memory.
+        """
         for name in names:
+            if after_reboot:
+                self.forget_resume_record(name)
             data = folder or self.folders.setdefault(name, f"{self.dir}/{name}")
             command = ["node", "--name", name, "--data", data, *self.flags.get(name, []), *flags]
             with open(f"{self.dir}/{name}.log", "a") as log:
                 self.running[name] = self.spawn(*command, env=env, stdout=log, stderr=log)
         return self.started[-1]
+
+    def forget_resume_record(self, name):
+        # Some cases start nodes with a file that is missing or spoilt.
+        with contextlib.suppress(OSError, ValueError, KeyError):
+            config = tomllib.loads(open(self.config).read())
+            prefix = f"/dev/shm/gridlog-{int(config['cluster'], 16)}-"
+            first = {node["name"]: f"{prefix}{node['id']}" for node in config["node"]}
+            added = set(glob.glob(f"{prefix}*")) - set(first.values())
+            for record in [first[name]] if name in first else added:
+                os.remove(record)
 
     def send_signal(self, number, *names):
         for name in names:

@@ -157,6 +157,7 @@ fn vouching_lets_a_column_go_on_without_its_third_acceptor() {
         .into_iter()
         .for_each(|pid| kill_process(pid, Signal::KILL).unwrap());
     eventually("they are dead", || shell.read("up.log").matches("died").count() == 3);
+    shell.forget_resume_records();
     let _restarted: Vec<_> = names[..2].iter().map(|name| shell.start_node(name)).collect();
     eventually("status says for whom it waits", || {
         shell.nodes().iter().any(|node| node["waiting"].to_string().contains("acceptor-0-2"))

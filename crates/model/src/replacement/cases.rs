@@ -23,6 +23,10 @@ pub fn quick() -> Vec<(&'static str, Scenario)> {
         ("twin-row-2x2q2", grid(2, 2, 2, A_ROW)),
         ("twins-3x1q3", grid(3, 1, 3, TWO_OF_A_COLUMN)),
         ("twins-4x1q3", grid(4, 1, 3, TWO_OF_A_COLUMN)),
+        ("twin-resume-3x1q2", majority(&[Replace(0), Resume(0)])),
+        ("twin-resume-2x1q2", grid(2, 1, 2, &[Replace(0), Resume(0), Resume(1)]).ballots(3)),
+        ("twin-resume-beside-3x1q2", majority(&[ResumeBeside(0), Resume(1)])),
+        ("twin-resume-old-disk-3x1q2", majority(&[Resume(1), ResumeOnOldDisk(0)])),
         ("twin-change-3x1q2", majority(ONE).then_change(1)),
     ]
 }
@@ -34,6 +38,12 @@ pub fn large() -> Vec<(&'static str, Scenario)> {
     let two_elections = |it: Scenario| it.ballots(3).faults_first().in_turns().voting_only_in(1);
     vec![
         ("twin-restart-3x1q2", majority(&[Replace(0), Restart(1)]).ballots(3)),
+        ("twin-old-resumes-3x1q2", majority(&[Replace(0), Resume(0)]).ballots(3)),
+        ("twin-new-resumes-3x1q2", majority(&[Replace(0), Resume(3)]).ballots(3)),
+        ("twin-peer-resumes-3x1q2", majority(&[Replace(0), Resume(1)]).ballots(3)),
+        ("twin-resume-and-disk-3x1q2", majority(&[Resume(0), BadDisk(1), Resume(2)]).ballots(3)),
+        ("twin-resume-change-3x1q2", majority(&[Replace(0), Resume(1)]).then_change(1)),
+        ("twin-row-resumes-2x2q2", grid(2, 2, 2, &[Replace(0), Replace(2), Resume(0)])),
         ("twin-vouch-3x1q2", majority(&[Replace(0), VouchedRestart(1)]).ballots(3)),
         ("twin-then-disk-3x1q2", majority(&[Replace(0), Retire(0), BadDisk(1)]).ballots(3)),
         ("twin-and-disk-2x2q2", grid(2, 2, 2, &[Replace(0), BadDisk(2)])),
@@ -70,6 +80,9 @@ pub fn weakened() -> Vec<(Defence, Scenario)> {
         (ReadOnWriteQuorum, grid(2, 2, 2, A_ROW).faults_first()),
         (ChangeCarriesRoster, twin(2).then_change(0).voting_only_in(1)),
         (ChangeListsExactName, twin(2).then_change(1)),
+        (ResumeChecksDisk, majority(&[ResumeOnOldDisk(0)])),
+        (ResumeOnce, majority(&[ResumeBeside(0)])),
+        (ResumeUnenrolled, majority(&[Replace(0), Resume(0)]).ballots(3).in_turns()),
     ]
 }
 

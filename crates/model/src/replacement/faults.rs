@@ -11,7 +11,7 @@ impl Scenario {
     /// that cannot be seen from inside: a copied or old disk, or a machine that keeps its power.
     pub(super) fn strike(&self, state: &mut State, fault: Fault, is_unseen: bool) -> Option<()> {
         let earlier = self.faults[..usize::from(state.faults)].iter();
-        let second = self.seats() + earlier.filter(|it| matches!(it, Fault::Replace(_))).count();
+        let second = self.seats() + earlier.filter(|it| it.starts_second_process()).count();
         state.faults += 1;
         let standing = if is_unseen { Standing::Restarted } else { Standing::Lost };
         let from_the_start = |it: Process| Process::first_in(it.seat.into());
@@ -33,6 +33,28 @@ impl Scenario {
                 only_if(!state.processes[id].has_bad_disk)?;
                 self.restart(state, id, Standing::Vouched);
             }
+            Fault::Resume(id) => {
+                let old = state.processes[id];
+                // Only the first processes were voters at the start.
+                let is_stale = is_unseen && id < self.seats() && !old.has_bad_disk;
+                let name = if is_stale { Some(Ballot(0)) } else { old.name };
+                only_if(is_stale || old.standing == Standing::Voter)?;
+                self.resume(state, id, name);
+            }
+            Fault::ResumeOnOldDisk(id) | Fault::ResumeBeside(id) => {
+                let old = state.processes[id];
+                only_if(old.standing == Standing::Voter)?;
+                let (id, new, defence) = match fault {
+                    Fault::ResumeBeside(_) => (second, old, Defence::ResumeOnce),
+                    _ => (id, from_the_start(old), Defence::ResumeChecksDisk),
+                };
+                state.processes[id] = Process { has_bad_disk: true, ..new };
+                state.alive.insert(id);
+                match self.has(defence) {
+                    true => self.restart(state, id, Standing::Restarted),
+                    false => self.resume(state, id, old.name),
+                }
+            }
             Fault::Retire(id) => {
                 let old = state.processes[id];
                 let succeeds = |it: &Process| it.standing == Standing::Voter && it.seat == old.seat;
@@ -48,6 +70,14 @@ impl Scenario {
             }
         }
         only_if(self.is_beyond_tolerance || self.is_within_tolerance(state))
+    }
+
+    /// Starts a new incarnation that is a voter under the last one's name.
+    fn resume(&self, state: &mut State, id: usize, name: Option<Ballot>) {
+        self.restart(state, id, Standing::Restarted);
+        let process = &mut state.processes[id];
+        (process.standing, process.name) = (Standing::Voter, name);
+        process.enrolled = (!self.has(Defence::ResumeUnenrolled)).then_some(process.disk.promised);
     }
 
     fn restart(&self, state: &mut State, id: usize, standing: Standing) {

@@ -51,6 +51,12 @@ pub enum Fault {
     Restart(usize),
     /// It restarts, and an operator truthfully says that its disk is whole.
     VouchedRestart(usize),
+    /// It restarts with its machine's record of its name. That may be from before it lost its vote.
+    Resume(usize),
+    /// It restarts with that record, but on an image from the start.
+    ResumeOnOldDisk(usize),
+    /// A second process starts on its machine and a copy of its disk, and looks for that record.
+    ResumeBeside(usize),
     /// It ends for good, once its replacement is a voter.
     Retire(usize),
     /// All restart at once, except perhaps process 0, whose machine may keep its power.
@@ -91,6 +97,18 @@ pub enum Defence {
     ChangeCarriesRoster,
     /// A process with a later name than the change lists gives up its vote too.
     ChangeListsExactName,
+    /// A process resumes only on a disk that has its last process's last write.
+    ResumeChecksDisk,
+    /// A process cannot take the record of one that is alive.
+    ResumeOnce,
+    /// A process that resumes is enrolled in no ballot.
+    ResumeUnenrolled,
+}
+
+impl Fault {
+    fn starts_second_process(self) -> bool {
+        matches!(self, Fault::Replace(_) | Fault::ResumeBeside(_))
+    }
 }
 
 impl Scenario {

@@ -29,7 +29,7 @@ const RECOVERED: &str = "after every fault, all seats vote in the last ballot th
 
 impl Scenario {
     pub fn check(&self, threads: usize) -> Report<Action> {
-        let seconds = self.faults.iter().filter(|it| matches!(it, Fault::Replace(_))).count();
+        let seconds = self.faults.iter().filter(|it| it.starts_second_process()).count();
         let room = if self.opening.is_some() { HEIR } else { MAX_PROCESSES };
         assert!(self.seats() <= MAX_SEATS && self.seats() + seconds <= room);
         assert!(usize::from(self.ballots) <= MAX_BALLOTS);

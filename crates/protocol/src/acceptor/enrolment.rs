@@ -1,7 +1,7 @@
 //! The acceptor's part in keeping one incarnation in each seat. See [`Roster`].
 //!
 //! Invariant: an incarnation is enrolled in a ballot only if that ballot's roster lists its name.
-//! A voter is always enrolled, and speaks only for that one ballot.
+//! A voter speaks only for that one ballot. It is always enrolled, unless it has just resumed.
 
 use super::Acceptor;
 use crate::disk::Record;
@@ -17,7 +17,7 @@ pub(super) struct Enrolment {
     /// The ballot that first listed this incarnation.
     pub name: Ballot,
     /// The latest ballot that is known to list it.
-    pub ballot: Ballot,
+    pub ballot: Option<Ballot>,
 }
 
 impl Acceptor {
@@ -27,7 +27,7 @@ impl Acceptor {
 
     /// The one ballot for which it votes and answers, if it is a voter.
     pub fn voter_in(&self) -> Option<Ballot> {
-        self.enrolment.filter(|_| self.standing == Standing::Voter).map(|it| it.ballot)
+        self.enrolment.filter(|_| self.standing == Standing::Voter)?.ballot
     }
 
     /// Promises a ballot that has probed this incarnation, and may have given it a new name.
@@ -35,7 +35,7 @@ impl Acceptor {
         if roster.lists(cx.me, Some(ballot)) && self.name() != Some(ballot) {
             // Another incarnation may have voted in this seat since this one last caught up.
             self.demote();
-            self.enrolment = Some(Enrolment { name: ballot, ballot });
+            self.enrolment = Some(Enrolment { name: ballot, ballot: None });
         }
         self.promise(ballot, roster, cx);
         self.enrol_if_listed(ballot, roster, cx);
@@ -72,7 +72,7 @@ impl Acceptor {
     ) -> bool {
         let is_listed = roster.lists(cx.me, self.name());
         match &mut self.enrolment {
-            Some(enrolment) if is_listed => enrolment.ballot = ballot,
+            Some(enrolment) if is_listed => enrolment.ballot = Some(ballot),
             _ => self.demote(),
         }
         is_listed

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use crate::disk::{DiskJob, Record, Recovered};
+use crate::disk::{DiskJob, Record, Recovered, WriteId};
 use crate::wire::assignment::Assignment;
 use crate::wire::message::{Message, Progress};
 use crate::wire::vote::{Vote, VoteHeader};
@@ -191,6 +191,7 @@ impl Ledger {
         let write = std::mem::take(&mut self.open);
         if !self.records.is_empty() {
             let ticket = cx.ticket();
+            self.record(Record::EndOfWrite(WriteId { incarnation: cx.incarnation, ticket }));
             cx.effects
                 .push(Effect::Disk(DiskJob::Write(ticket, std::mem::take(&mut self.records))));
             self.syncing.push_back(Write { ticket, began: cx.now, ..write });

@@ -2,8 +2,9 @@
 //!
 //! It cannot tell from inside whether its disk is the one that it last wrote to. So it starts as a
 //! witness, which takes part in elections but gives no vote and no watermark, and becomes a voter
-//! when an election has admitted it and it has caught up. Nor can it tell whether another process
-//! has taken its seat since. So it speaks only for a ballot that lists it: see [`enrolment`].
+//! when an election has admitted it and it has caught up, unless its machine remembers enough: see
+//! [`resuming`]. Nor can it tell whether another process has taken its seat since. So it speaks only
+//! for a ballot that lists it: see [`enrolment`].
 
 mod catch_up;
 mod enrolment;
@@ -11,6 +12,7 @@ mod fetches;
 mod formatting;
 mod ledger;
 mod log_identity;
+mod resuming;
 mod short_path;
 mod space;
 
@@ -21,7 +23,7 @@ use self::enrolment::Enrolment;
 use self::fetches::{Fetches, Requester};
 use self::ledger::Ledger;
 use self::space::Space;
-use crate::disk::{DiskEvent, Record, Recovered};
+use crate::disk::{DiskEvent, Record, Recovered, ResumeRecord};
 use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
 use crate::peers::DOWN;
@@ -55,6 +57,10 @@ pub(crate) struct Acceptor {
     /// The highest ballot in which it has been asked to vote.
     offered: Ballot,
     ledger: Ledger,
+    /// This incarnation's last write that is known to be on disk.
+    last_synced: Option<Ticket>,
+    /// What the driver was last told to keep.
+    resume_record: Option<ResumeRecord>,
     /// Set from when the disk is formatted until it has durably caught up.
     format: Option<FormatId>,
     history: DiskHistory,
@@ -81,7 +87,8 @@ pub(crate) struct Acceptor {
 }
 
 impl Acceptor {
-    pub fn new(disk: Recovered, cx: &Context) -> Acceptor {
+    pub fn new(disk: Recovered, cx: &mut Context) -> Acceptor {
+        let resumed_name = resuming::name_to_resume(&disk, cx);
         let mut acceptor = Acceptor {
             standing: if disk.whole { standing_of_whole_disk(cx) } else { Standing::Lost },
             enrolment: None,
@@ -95,6 +102,8 @@ impl Acceptor {
             made_whole: None,
             promise_write: None,
             ledger: Ledger::new(disk),
+            last_synced: None,
+            resume_record: None,
             last_heard: None,
             space: Space::default(),
             next_full_report: Time::default(),
@@ -106,7 +115,10 @@ impl Acceptor {
             early: Rendezvous::default(),
             next_announcement: Time::default(),
         };
-        acceptor.distrust_second_format(cx);
+        match resumed_name {
+            Some(name) => acceptor.resume(name, cx),
+            None => acceptor.distrust_second_format(cx),
+        }
         acceptor
     }
 
@@ -380,6 +392,8 @@ impl Acceptor {
                     // The ballot that it has promised will admit it, unless a message is lost.
                     self.next_plea = cx.now + timeouts::rejoin_request_period(cx);
                 }
+                self.last_synced = Some(ticket);
+                self.update_resume_record(cx);
                 self.ledger.on_synced(ticket, cx);
                 self.fetches.sync_delay = self.ledger.sync_delay(cx);
             }
@@ -403,7 +417,7 @@ impl Acceptor {
         let has_copied = inherited.is_some();
         if let Some((since, _)) = inherited {
             let name = Ballot::opening(since);
-            self.enrolment = Some(Enrolment { name, ballot: name });
+            self.enrolment = Some(Enrolment { name, ballot: Some(name) });
             self.standing = Standing::Voter;
             self.ledger.hold_log(cx);
         } else if was_lost && new_seat.is_some_and(|(_, copier)| Some(copier) == self.heir) {
@@ -437,6 +451,7 @@ impl Acceptor {
 
     pub fn poll(&mut self, cx: &mut Context) {
         self.poll_catch_up(cx);
+        self.update_resume_record(cx);
         // Another ballot would need another sync.
         let asking = self.must_rejoin(cx) && self.catch_up.is_none() && !self.is_syncing_promise();
         if asking && cx.every(&mut self.next_plea, timeouts::rejoin_request_period(cx)) {
@@ -480,8 +495,15 @@ impl Acceptor {
 
     pub fn status(&self, status: &mut Status, cx: &Context) {
         let Progress { trimmed, .. } = self.ledger.progress();
+        // A voter that has resumed may have been replaced meanwhile.
+        let awaits_leader = self.standing == Standing::Voter && self.voter_in().is_none();
+        if awaits_leader {
+            status
+                .waiting
+                .push("its disk lacks nothing, and it votes once a leader reaches it".into());
+        }
         status.acceptor = Some(AcceptorStatus {
-            standing: self.standing,
+            standing: if awaits_leader { Standing::Restarted } else { self.standing },
             log: self.log(),
             promised: self.ledger.promised(),
             watermark: self.ledger.watermark(),

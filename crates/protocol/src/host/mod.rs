@@ -77,7 +77,7 @@ impl<R: ReplicaRole> Host<R> {
         cx.log = held.or(cx.membership.log);
         cx.acceptors_log = cx.log;
         assert!(cx.membership.log.is_none_or(|log| Some(log) == cx.log), "a disk is of one log");
-        let mut acceptor = votes.map(|disk| Acceptor::new(disk, &cx));
+        let mut acceptor = votes.map(|disk| Acceptor::new(disk, &mut cx));
         if let Some(acceptor) = acceptor.as_mut().filter(|_| recorded < cx.membership.epoch) {
             acceptor.on_membership(recorded, &mut cx);
         }

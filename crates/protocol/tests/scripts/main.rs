@@ -17,6 +17,7 @@ mod node_keys;
 mod over_budget;
 mod reads;
 mod replaced;
+mod resuming;
 mod retired;
 mod routes;
 mod session_limits;

@@ -74,6 +74,15 @@ impl Nemesis {
             }
             return;
         }
+        // A process that resumes brings its name along, whether or not that still holds the seat.
+        let share = pick(&mut env.rng, [0.0, 0.0, 0.3]);
+        for id in env.oracle.log.membership().clone().grid.acceptors() {
+            for is_old in [false, true] {
+                if let Some(node) = nodes.get_mut(&id).filter(|_| env.rng.random_bool(share)) {
+                    node.restart_process(is_old, env);
+                }
+            }
+        }
         let until = env.now + PATIENCE * pick(&mut env.rng, [2, 8, 8, 15]);
         let until = until.min(env.scenario.calm_at);
         if env.rng.random_bool(0.8) {

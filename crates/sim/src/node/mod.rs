@@ -9,6 +9,7 @@ mod replaced;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use gridlog_protocol::disk::ResumeRecord;
 use gridlog_protocol::wire::status::Status;
 use gridlog_protocol::{FormatId, Membership, NodeId, Note, Role, Slot, Time};
 use gridlog_storage::{Fs, MemFs, VoteLog, VoteLogError};
@@ -71,6 +72,8 @@ pub struct Disk {
     pub may_lack_mark: bool,
     /// Folders that have been given another node's files, and have not been read since.
     pub misplaced: BTreeSet<String>,
+    /// This is in the machine's memory, so no fault of the disk changes it, and no copy has it.
+    resume_record: Option<ResumeRecord>,
     audit: AcceptorAudit,
     pub replica_audit: ReplicaAudit,
 }
@@ -86,6 +89,7 @@ impl Disk {
             is_old: false,
             may_lack_mark: false,
             misplaced: BTreeSet::new(),
+            resume_record: None,
             audit: AcceptorAudit::new(node),
             replica_audit: ReplicaAudit::default(),
         }
@@ -181,6 +185,10 @@ impl Node {
         if ending == Ending::PowerCut {
             self.disk.fs.crash(&mut env.rng);
         }
+        // Only the disk may have lost power, and a process may have been killed by a reboot.
+        let keeps_memory =
+            env.rng.clone().random_ratio(1, if ending == Ending::Killed { 2 } else { 4 });
+        self.disk.resume_record.take_if(|_| !keeps_memory);
         self.disk.may_lack_mark |= ending == Ending::PowerCut || self.doom.is_some();
         self.lift_doom();
         self.last_ending = ending;

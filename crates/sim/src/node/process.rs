@@ -88,9 +88,10 @@ impl Process {
     ) -> Result<Process, Exit> {
         let member = disk.membership.nodes[&me].clone();
         let is_acceptor = member.roles.contains(&Role::Acceptor);
-        let (votes, recovered) =
+        let (votes, mut recovered) =
             is_acceptor.then(|| Votes::open(me, disk, env)).transpose()?.unzip();
-        if let Some(recovered) = &recovered {
+        if let Some(recovered) = &mut recovered {
+            recovered.resume = disk.resume_record.take();
             disk.audit.on_start(recovered, disk.is_harmed, disk.is_old, &mut env.oracle.log)?;
         }
         let executor = member.shard.map(|it| Executor::new(me, it, &disk.fs, env)).transpose()?;
@@ -417,6 +418,7 @@ impl Process {
                     self.schedule_work(Task::SyncVotes, env);
                 }
             }
+            Effect::Resume(record) => disk.resume_record = record,
             Effect::Replica => {
                 let job = self.host.take_job();
                 disk.replica_audit.on_job(self.me(), &job, env.is_earlier(self.host.cx.log))?;

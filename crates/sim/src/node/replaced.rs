@@ -6,11 +6,15 @@
 use gridlog_protocol::{Ballot, NodeId};
 
 use super::{Disk, Ending, Node};
-use crate::agenda::Event;
+use crate::agenda::{Event, RunNumber};
 use crate::env::{Env, PATIENCE};
+use crate::oracle::Verdict;
 
 /// Far above any node's ID, and far below any client's place.
 const OLD_ADDRESSES: u32 = 1 << 30;
+
+/// Far more runs than any machine has.
+const OLD_RUNS: RunNumber = 1 << 16;
 
 /// Where a node's old process sits in the network.
 pub fn old_address(node: NodeId) -> NodeId {
@@ -49,6 +53,29 @@ impl Node {
         env.oracle.log.on_second_process(self.id);
         let start = env.soon(PATIENCE);
         env.agenda.add(start, Event::Start(self.id));
+    }
+
+    /// Kills the process on this machine or on the old one, and soon starts another there, which finds
+    /// what the first has left in the machine's memory.
+    pub fn restart_process(&mut self, is_old: bool, env: &mut Env) {
+        let address = if is_old { old_address(self.id) } else { self.id };
+        let machine = if is_old { self.old.as_deref_mut() } else { Some(self) };
+        let Some(machine) = machine.filter(|it| it.is_up()) else { return };
+        let record = machine.disk.resume_record;
+        machine.stop(Ending::Killed, env);
+        machine.disk.resume_record = record;
+        let start = env.soon(PATIENCE * 2);
+        env.agenda.add(start, Event::Start(address));
+    }
+
+    pub fn start_old_process(&mut self, env: &mut Env) -> Verdict {
+        let Some(old) = self.old.as_mut().filter(|old| !old.is_up()) else { return Ok(()) };
+        // Tasks find their process by the number of its run.
+        old.run += OLD_RUNS;
+        old.start(env)?;
+        old.process.iter_mut().for_each(|process| process.address = old_address(old.id));
+        env.count("old_processes_restarted", 1);
+        Ok(())
     }
 
     /// The highest ballot that has reached this machine's disk, or is on its way there.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use gridlog_protocol::disk::Record;
+use gridlog_protocol::disk::{Record, WriteId};
 use gridlog_protocol::disk_history::DiskHistory;
 use gridlog_protocol::roster::Roster;
 use gridlog_protocol::wire::message::Progress;
@@ -22,6 +22,7 @@ pub struct Summary {
     pub promised: Ballot,
     pub progress: Progress,
     pub membership: Option<Arc<Membership>>,
+    pub last_write: Option<WriteId>,
 }
 
 /// Where a record's frame lies.
@@ -53,6 +54,7 @@ impl Ledger {
             Record::Formatted(id) => (self.summary.whole, self.summary.format) = (true, Some(*id)),
             Record::History(history) => self.summary.history.clone_from(history),
             Record::Roster(roster) => self.summary.roster.clone_from(roster),
+            Record::EndOfWrite(write) => self.summary.last_write = Some(*write),
             Record::Log(log) => self.summary.log = Some(*log),
             Record::Inherited(run) => self.summary.heir = Some(*run),
         }
@@ -65,6 +67,7 @@ impl Ledger {
         self.summary.history.clone_from(&summary.history);
         self.summary.roster.clone_from(&summary.roster);
         self.summary.membership.clone_from(&summary.membership);
+        self.summary.last_write = summary.last_write;
         self.promise(summary.promised);
         self.advance(summary.progress);
     }

@@ -177,8 +177,18 @@ impl<F: File> Replay<F> {
         if let Some(Tail { size_bytes, marks, .. }) = self.tail.filter(|_| self.is_clean) {
             self.segments.get_mut(&newest).expect("it was read").reopen(size_bytes, marks)?;
         }
-        let Summary { whole, format, history, roster, log, heir, promised, progress, membership } =
-            self.ledger.summary.clone();
+        let Summary {
+            whole,
+            format,
+            history,
+            roster,
+            log,
+            heir,
+            promised,
+            progress,
+            membership,
+            last_write,
+        } = self.ledger.summary.clone();
         let votes = self.votes.into_values().filter(|vote| vote.slot > progress.trimmed).collect();
         let recovered = Recovered {
             whole,
@@ -191,6 +201,8 @@ impl<F: File> Replay<F> {
             progress,
             membership,
             votes,
+            last_write,
+            resume: None,
         };
         let Replay { ledger, segments, unproven, tail, is_clean, .. } = self;
         let can_continue = tail.is_some() && is_clean;

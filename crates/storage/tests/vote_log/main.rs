@@ -5,7 +5,7 @@ mod space;
 
 use std::collections::BTreeMap;
 
-use gridlog_protocol::disk::{DiskEvent, DiskJob, LOAD_LIMIT_BYTES, Record, Recovered};
+use gridlog_protocol::disk::{DiskEvent, DiskJob, LOAD_LIMIT_BYTES, Record, Recovered, WriteId};
 use gridlog_protocol::disk_history::DiskHistory;
 use gridlog_protocol::roster::Roster;
 use gridlog_protocol::wire::message::Progress;
@@ -79,6 +79,7 @@ fn model(records: &[Record]) -> (Recovered, Vec<Vote>) {
             Record::Whole => state.format = None,
             Record::Formatted(id) => state.format = Some(id),
             Record::History(history) => state.history = history,
+            Record::EndOfWrite(write) => state.last_write = Some(write),
             Record::Roster(roster) => state.roster = roster,
             Record::Log(log) => state.log = Some(log),
         }
@@ -459,6 +460,8 @@ fn the_format_and_the_history_of_disks_outlive_the_segment_that_they_were_writte
     let mut roster = Roster::default();
     roster.enter(Default::default(), Ballot { round: 3, ..Ballot::default() });
     write(&mut log, &[Record::History(history.clone()), Record::Roster(roster.clone())]);
+    let last_write = WriteId { incarnation: gridlog_protocol::Incarnation(5), ticket: Ticket(6) };
+    write(&mut log, &[Record::EndOfWrite(last_write)]);
     for slot in (1..=200).map(Slot) {
         let trim = Record::Progress(Progress { committed: slot, trimmed: slot });
         write(&mut log, &[vote(slot.0, 1, 100), trim]);
@@ -467,7 +470,7 @@ fn the_format_and_the_history_of_disks_outlive_the_segment_that_they_were_writte
     assert!(!fs.folder("votes").unwrap().list().unwrap().contains(&"segment-0000000001".into()));
     let (mut log, found) = open(&fs);
     assert_eq!((found.format, found.history), (Some(FormatId::default()), history));
-    assert_eq!(found.roster, roster);
+    assert_eq!((found.roster, found.last_write), (roster, Some(last_write)));
 
     write(&mut log, &[Record::Whole]);
     assert_eq!(open(&fs).1.format, None);

@@ -22,7 +22,7 @@ def scenario():
         need(cluster.once("create", path="/v/a")["ok"], "no write with one acceptor down")
         if not CONTROL:
             cluster.stop("acceptor-0-1", how=signal.SIGKILL if os.environ.get("CRASH") == "1" else signal.SIGTERM)
-            cluster.start("acceptor-0-1")
+            cluster.start("acceptor-0-1", after_reboot=False)
         within(30, lambda: cluster.once("stat", path="/v/a")["ok"])
         read, write = cluster.once("stat", path="/v/a"), cluster.once("create", path="/v/b")
         cluster.show()

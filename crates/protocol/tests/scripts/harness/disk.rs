@@ -64,6 +64,7 @@ impl Disk {
             Record::Formatted(id) => (self.rest.whole, self.rest.format) = (true, Some(id)),
             Record::Log(log) => self.rest.log = Some(log),
             Record::History(history) => self.rest.history = history,
+            Record::EndOfWrite(write) => self.rest.last_write = Some(write),
             Record::Roster(roster) => self.rest.roster = roster,
         }
     }

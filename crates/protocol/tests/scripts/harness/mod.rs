@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use gridlog_protocol::disk::{DiskJob, Record};
+use gridlog_protocol::disk::{DiskJob, Record, Recovered, ResumeRecord};
 use gridlog_protocol::grid::Standing;
 use gridlog_protocol::wire::message::{Envelope, MAX_MESSAGE_BYTES, Message};
 use gridlog_protocol::wire::status::AcceptorStatus;
@@ -71,6 +71,8 @@ pub struct Node {
     disk_busy: Option<(Time, usize)>,
     /// When the replica will have saved this slot.
     saving: Option<(Time, Slot)>,
+    /// What the acceptor has left in its machine's memory.
+    resume_record: Option<ResumeRecord>,
     register: Register,
     saves_at_once: bool,
 }
@@ -146,14 +148,22 @@ impl Cluster {
         node.disk_jobs.clear();
     }
 
-    /// Starts a new process on the node's disk, in place of any that is running.
+    /// Reboots the node's machine, and starts a new process on its disk.
     pub fn start(&mut self, name: &str) {
+        self.node(name).resume_record = None;
+        self.restart_process(name);
+    }
+
+    /// Starts a new process on the node's disk, in place of any that is running.
+    pub fn restart_process(&mut self, name: &str) {
         self.crash(name);
         self.starts += 1;
         let me = self.id(name);
         let mut cx = Context::new(me, self.first.clone(), self.settings.clone(), self.starts);
         cx.now = self.now;
         let votes = self.first.has_role(me, Role::Acceptor).then(|| self.node(name).disk.recover());
+        let resume = self.node(name).resume_record.take();
+        let votes = votes.map(|disk| Recovered { resume, ..disk });
         self.node(name).host = Some(Host::new(cx, votes).with_gate(|_, _, _| true));
     }
 
@@ -345,6 +355,7 @@ impl Cluster {
                 }
                 self.check_agreement(name, before);
             }
+            Effect::Resume(record) => self.node(name).resume_record = record,
             Effect::Membership(_) => {}
         }
     }

@@ -1,0 +1,134 @@
+//! Keeps an acceptor's [`ResumeRecord`] in the machine's memory, where it outlives the process.
+//!
+//! The record must never come back after it has been replaced. So it counts only on a file system
+//! that is in memory, in the boot that wrote it, and in a file that no other user can write. A process
+//! keeps the file locked for as long as it lives, and empties it before it uses what it has found.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Read};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::Path;
+
+use gridlog_protocol::codec;
+use gridlog_protocol::disk::ResumeRecord;
+use gridlog_storage::VoteLogOwner;
+use rustix::fs::OFlags;
+
+const FOLDER: &str = "/dev/shm";
+const TMPFS_MAGIC: u64 = 0x0102_1994;
+/// Every write has this size and lies within one page, so a killed process leaves no part of one.
+const FILE_BYTES: usize = 256;
+
+pub struct ResumeFile {
+    file: File,
+    boot_id: String,
+}
+
+impl ResumeFile {
+    /// Returns the file, and the record that the last process left in it. An acceptor can do without.
+    pub fn claim(owner: VoteLogOwner) -> (Option<ResumeFile>, Option<ResumeRecord>) {
+        let path = Path::new(FOLDER).join(format!("gridlog-{}-{}", owner.cluster, owner.node));
+        let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id");
+        match boot_id.and_then(|boot_id| ResumeFile::open(&path, boot_id)) {
+            Ok((file, record)) => (Some(file), record),
+            Err(error) => {
+                let path = path.display();
+                tracing::warn!(
+                    "cannot use {path}: {error}; after a restart, this acceptor will need an election"
+                );
+                (None, None)
+            }
+        }
+    }
+
+    fn open(path: &Path, boot_id: String) -> io::Result<(ResumeFile, Option<ResumeRecord>)> {
+        let mut options = OpenOptions::new();
+        options.read(true).write(true).create(true).mode(0o600);
+        let file = options.custom_flags(OFlags::NOFOLLOW.bits() as i32).open(path)?;
+        let (found, user) = (file.metadata()?, rustix::process::geteuid().as_raw());
+        if !found.is_file()
+            || found.uid() != user
+            || found.mode() & 0o077 != 0
+            || found.nlink() != 1
+        {
+            return Err(io::Error::other("it is not a private file of this user"));
+        }
+        if rustix::fs::fstatfs(&file)?.f_type as u64 != TMPFS_MAGIC {
+            return Err(io::Error::other("it is not in memory"));
+        }
+        file.try_lock().map_err(|_| io::Error::other("another process of this node holds it"))?;
+        let mut bytes = Vec::new();
+        (&file).take(FILE_BYTES as u64).read_to_end(&mut bytes)?;
+        let left = codec::take::<(&str, Option<ResumeRecord>)>(&mut &bytes[..]).ok();
+        let record = left.filter(|(written_in, _)| *written_in == boot_id).and_then(|(_, it)| it);
+        let file = ResumeFile { file, boot_id };
+        file.keep(None)?;
+        Ok((file, record))
+    }
+
+    pub fn keep(&self, record: Option<ResumeRecord>) -> io::Result<()> {
+        let mut bytes = Vec::with_capacity(FILE_BYTES);
+        codec::append(&(self.boot_id.as_str(), record), &mut bytes);
+        assert!(bytes.len() <= FILE_BYTES, "a record fits its file");
+        bytes.resize(FILE_BYTES, 0);
+        self.file.write_all_at(&bytes, 0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+    use std::path::PathBuf;
+
+    use gridlog_protocol::disk::WriteId;
+    use gridlog_protocol::{Ballot, Epoch, Incarnation, Ticket};
+    use tempfile::TempDir;
+
+    use super::*;
+
+    fn record() -> Option<ResumeRecord> {
+        let synced = WriteId { incarnation: Incarnation(u64::MAX), ticket: Ticket(u64::MAX) };
+        Some(ResumeRecord { name: Ballot::opening(Epoch(3)), epoch: Epoch(4), synced })
+    }
+
+    fn take(path: &Path, boot_id: &str) -> io::Result<Option<ResumeRecord>> {
+        ResumeFile::open(path, boot_id.into()).map(|(_, record)| record)
+    }
+
+    /// A file with a record, and the process's handle on it.
+    fn written() -> (TempDir, PathBuf, ResumeFile) {
+        let folder = tempfile::tempdir_in(FOLDER).unwrap();
+        let path = folder.path().join("record");
+        let (file, found) = ResumeFile::open(&path, "boot".into()).unwrap();
+        assert_eq!(found, None);
+        file.keep(record()).unwrap();
+        (folder, path, file)
+    }
+
+    #[test]
+    fn a_record_goes_to_one_process_and_only_once_its_writer_has_ended() {
+        let (_folder, path, file) = written();
+        assert!(take(&path, "boot").is_err());
+        drop(file);
+        assert_eq!(take(&path, "boot").unwrap(), record());
+        assert_eq!(take(&path, "boot").unwrap(), None);
+    }
+
+    #[test]
+    fn a_record_from_another_boot_counts_for_nothing() {
+        let (_folder, path, file) = written();
+        drop(file);
+        assert_eq!(take(&path, "another").unwrap(), None);
+    }
+
+    #[test]
+    fn a_file_that_others_could_have_written_or_linked_to_is_refused() {
+        let (folder, path, file) = written();
+        drop(file);
+        let link = folder.path().join("link");
+        std::os::unix::fs::symlink(&path, &link).unwrap();
+        assert!(take(&link, "boot").is_err());
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o666)).unwrap();
+        assert!(take(&path, "boot").is_err());
+    }
+}
