@@ -15,7 +15,8 @@ with its own ID, which is the incarnation and a number that rises. The next proc
 
 1. **The disk lacks nothing.** It is whole, and its last write is that incarnation's, and no earlier than the recorded one. A copy on which another process has run may be longer, but ends with another incarnation.
 2. **Nobody else has the name.** The record's file is locked for as long as its process lives, and is emptied before it is used.
-3. **The record cannot be an old one.** The file is on a file system in memory, names the boot that wrote it, and can be written by no other user. It is stored before any reply that waited for that write leaves.
+3. **The record cannot be an old one.** The file is on a file system in memory, and can be written by no other user. It names the boot, the inode and the time of its writing, and that must be the
+   file's change time, which no program can set. So a copy counts for nothing, wherever it is put. Nor does a record after the wall clock has been stepped, as it is when a machine is restored from a snapshot. The record is stored before any reply that waited for that write leaves.
 4. **The disk is in the record's epoch, and holds the log.** A voter may have acted on a change that never reached its disk.
 5. **The last process did not stop for a failed disk.**
 
@@ -57,5 +58,11 @@ The fix also does not reach a process that is killed before its first sync, or b
 ## The cost
 
 Each write to the vote log has one more small record, and each sync costs one system call that writes 256 bytes to memory. The effect on speed was not measured. Each acceptor leaves a file in `/dev/shm` until the next reboot.
+
+An independent review found two cases that were safe before, and are not now. In each, the processes see just what they would after an honest restart.
+
+- A virtual machine is restored *with its memory* from a snapshot that was taken while the acceptor was stopped, and the acceptor starts before the clock is put right.
+- A folder is moved to another machine and vouched for, while a third acceptor is down. The acceptor is then started on the old machine too, which has not rebooted, and reaches only that third one. The script
+  `a_word_for_a_moved_folder_holds_only_once_its_old_machine_has_forgotten_it` shows it.
 
 A restart used to be a second defence against damage that the vote log fails to notice, since the acceptor then copied its column's votes again. That now happens only after a reboot.

@@ -1,10 +1,11 @@
 //! Keeps an acceptor's [`ResumeRecord`] in the machine's memory, where it outlives the process.
 //!
 //! The record must never come back after it has been replaced. So it counts only on a file system
-//! that is in memory, in the boot that wrote it, and in a file that no other user can write. A process
-//! keeps the file locked for as long as it lives, and empties it before it uses what it has found.
+//! that is in memory, in a file that no other user can write, and where and when it was written: see
+//! [`Stamp`]. A process keeps the file locked for as long as it lives, and empties it before it uses
+//! what it has found.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File, Metadata, OpenOptions};
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
@@ -13,15 +14,60 @@ use gridlog_protocol::codec;
 use gridlog_protocol::disk::ResumeRecord;
 use gridlog_storage::VoteLogOwner;
 use rustix::fs::OFlags;
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
 
 const FOLDER: &str = "/dev/shm";
 const TMPFS_MAGIC: u64 = 0x0102_1994;
 /// Every write has this size and lies within one page, so a killed process leaves no part of one.
 const FILE_BYTES: usize = 256;
+/// How long the process may be held up between reading the clocks and writing a record.
+const CLOCK_SLACK_MS: i64 = 250;
 
 pub struct ResumeFile {
     file: File,
+    place: Place,
+}
+
+/// One file in one boot of one machine.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Place {
     boot_id: String,
+    device: u64,
+    inode: u64,
+}
+
+/// Where and when a record was written.
+#[derive(Serialize, Deserialize)]
+struct Stamp {
+    place: Place,
+    wall_ms: i64,
+    uptime_ms: i64,
+}
+
+impl Stamp {
+    fn now(place: &Place) -> Stamp {
+        let read = |clock| {
+            let time = clock_gettime(clock);
+            time.tv_sec * 1000 + time.tv_nsec / 1_000_000
+        };
+        Stamp {
+            place: place.clone(),
+            wall_ms: read(ClockId::Realtime),
+            uptime_ms: read(ClockId::Monotonic),
+        }
+    }
+
+    /// Whether `file` is no copy, and its machine shows no sign of having gone back in time.
+    fn is_original(&self, file: &Metadata, now: &Stamp) -> bool {
+        // No program can set this time, so a copy that is put back shows when that was done.
+        let changed_ms = file.ctime() * 1000 + file.ctime_nsec() / 1_000_000;
+        // A machine that was restored from a snapshot finds its wall clock behind, and steps it.
+        let booted_ms = |stamp: &Stamp| stamp.wall_ms - stamp.uptime_ms;
+        self.place == now.place
+            && changed_ms - self.wall_ms <= CLOCK_SLACK_MS
+            && (booted_ms(now) - booted_ms(self)).abs() <= CLOCK_SLACK_MS
+    }
 }
 
 impl ResumeFile {
@@ -44,7 +90,9 @@ impl ResumeFile {
     fn open(path: &Path, boot_id: String) -> io::Result<(ResumeFile, Option<ResumeRecord>)> {
         let mut options = OpenOptions::new();
         options.read(true).write(true).create(true).mode(0o600);
-        let file = options.custom_flags(OFlags::NOFOLLOW.bits() as i32).open(path)?;
+        // Another user's lease on a file of this name must not hold up the start.
+        let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK;
+        let file = options.custom_flags(flags.bits() as i32).open(path)?;
         let (found, user) = (file.metadata()?, rustix::process::geteuid().as_raw());
         if !found.is_file()
             || found.uid() != user
@@ -59,16 +107,18 @@ impl ResumeFile {
         file.try_lock().map_err(|_| io::Error::other("another process of this node holds it"))?;
         let mut bytes = Vec::new();
         (&file).take(FILE_BYTES as u64).read_to_end(&mut bytes)?;
-        let left = codec::take::<(&str, Option<ResumeRecord>)>(&mut &bytes[..]).ok();
-        let record = left.filter(|(written_in, _)| *written_in == boot_id).and_then(|(_, it)| it);
-        let file = ResumeFile { file, boot_id };
+        let place = Place { boot_id, device: found.dev(), inode: found.ino() };
+        let (found, now) = (file.metadata()?, Stamp::now(&place));
+        let left = codec::take::<(Stamp, Option<ResumeRecord>)>(&mut &bytes[..]).ok();
+        let record = left.filter(|(stamp, _)| stamp.is_original(&found, &now)).and_then(|it| it.1);
+        let file = ResumeFile { file, place };
         file.keep(None)?;
         Ok((file, record))
     }
 
     pub fn keep(&self, record: Option<ResumeRecord>) -> io::Result<()> {
         let mut bytes = Vec::with_capacity(FILE_BYTES);
-        codec::append(&(self.boot_id.as_str(), record), &mut bytes);
+        codec::append(&(Stamp::now(&self.place), record), &mut bytes);
         assert!(bytes.len() <= FILE_BYTES, "a record fits its file");
         bytes.resize(FILE_BYTES, 0);
         self.file.write_all_at(&bytes, 0)
@@ -79,6 +129,8 @@ impl ResumeFile {
 mod tests {
     use std::os::unix::fs::PermissionsExt;
     use std::path::PathBuf;
+    use std::thread::sleep;
+    use std::time::Duration;
 
     use gridlog_protocol::disk::WriteId;
     use gridlog_protocol::{Ballot, Epoch, Incarnation, Ticket};
@@ -119,6 +171,30 @@ mod tests {
         let (_folder, path, file) = written();
         drop(file);
         assert_eq!(take(&path, "another").unwrap(), None);
+    }
+
+    #[test]
+    fn a_copy_of_a_record_counts_for_nothing_in_another_file_or_put_back_in_its_own() {
+        let (folder, path, file) = written();
+        let (copy, bytes) = (folder.path().join("copy"), fs::read(&path).unwrap());
+        fs::copy(&path, &copy).unwrap();
+        assert_eq!(take(&copy, "boot").unwrap(), None);
+
+        drop(file);
+        sleep(Duration::from_millis(2 * CLOCK_SLACK_MS as u64));
+        fs::write(&path, bytes).unwrap();
+        assert_eq!(take(&path, "boot").unwrap(), None);
+    }
+
+    #[test]
+    fn a_record_counts_for_nothing_once_the_wall_clock_has_run_ahead_of_the_machine() {
+        let (_folder, path, file) = written();
+        let stamp = codec::take::<Stamp>(&mut &fs::read(&path).unwrap()[..]).unwrap();
+        let (found, now) = (fs::metadata(&path).unwrap(), Stamp::now(&file.place));
+        let later = Stamp { wall_ms: now.wall_ms + 9000, uptime_ms: now.uptime_ms + 9000, ..now };
+        assert!(stamp.is_original(&found, &later));
+        let restored = Stamp { wall_ms: later.wall_ms + 1000, ..later };
+        assert!(!stamp.is_original(&found, &restored));
     }
 
     #[test]

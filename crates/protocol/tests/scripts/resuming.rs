@@ -1,6 +1,7 @@
 //! An acceptor's process restarts, and its machine does not.
 
 use gridlog_protocol::Note;
+use gridlog_protocol::wire::frontend::Admin;
 
 use crate::harness::{Cluster, Disk, GRID, MAJORITY, Shape};
 
@@ -137,4 +138,28 @@ fn a_process_does_not_resume_if_its_disk_missed_a_change_that_it_had_acted_on() 
     c.run_ms(10);
     c.restart_process("a2");
     assert!(!has_resumed(&mut c, "a2"));
+}
+
+/// `o1` and `a3` see what they would if the folder had never been moved, and `a2` were down.
+#[test]
+fn a_word_for_a_moved_folder_holds_only_once_its_old_machine_has_forgotten_it() {
+    for has_forgotten in [true, false] {
+        let mut c = Cluster::new(MAJORITY);
+        c.isolate("a3");
+        c.crash("a1");
+        let folder = c.node("a1").disk.clone();
+        c.start_beside("a1", folder);
+        c.order("a1", Admin::Vouch).unwrap();
+        c.commit("x");
+
+        c.heal();
+        c.isolate("a1,a2,l1");
+        if has_forgotten {
+            c.start("o1")
+        } else {
+            c.restart_process("o1")
+        }
+        c.run_ms(3000);
+        assert_eq!(c.count("l2", Note::ElectionsWon) == 0, has_forgotten);
+    }
 }
