@@ -42,8 +42,7 @@ impl Shell {
 
     /// Removes what the acceptors' processes have left in the machine's memory, as a reboot does.
     pub fn forget_resume_records(&self) {
-        let config =
-            gridlog_cluster::Config::load(&self.path("gridlog-data/cluster.toml")).unwrap();
+        let config = gridlog_cluster::Config::load(self.path("gridlog-data/cluster.toml")).unwrap();
         for acceptor in config.membership().grid.acceptors() {
             fs::remove_file(format!("/dev/shm/gridlog-{}-{acceptor}", config.cluster)).unwrap();
         }
