@@ -147,13 +147,14 @@ impl Pool {
     /// A tenant may hold as much as is still free, which always leaves some for a newcomer.
     fn take(&mut self, claim: &Claim<'_>, bytes: u64, limit_bytes: u64) -> bool {
         let size = (limit_bytes / FOOTPRINT_POOL_DIVISOR).max(LEAST_FOOTPRINT_POOL_BYTES);
-        let held = self.tenants.get(&claim.tenant).copied().unwrap_or(0);
-        if (held + bytes) + (self.total_bytes + bytes) <= size / self.sharers {
+        let (size, held) = (size / self.sharers, *self.tenants.get(&claim.tenant).unwrap_or(&0));
+        if (held + bytes) + (self.total_bytes + bytes) <= size {
             self.tenants.insert(claim.tenant, held + bytes);
             self.total_bytes += bytes;
             return true;
         }
-        let fits_beside = held == 0
+        // One that even an empty pool cannot take must not wait until its tenant is idle.
+        let fits_beside = (held == 0 || 2 * bytes > size)
             && self.oversize.is_none()
             && bytes <= MAX_OVERSIZE_FOOTPRINT_BYTES / self.sharers;
         if fits_beside {

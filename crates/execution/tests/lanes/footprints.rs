@@ -106,6 +106,17 @@ fn a_newcomer_and_small_transactions_go_on_beside_a_flood() {
 }
 
 #[test]
+fn a_transaction_that_can_never_fit_in_the_pool_runs_beside_others_of_its_tenant() {
+    let mut cluster = limited(1, 2);
+    let tenant = tenant(&mut cluster, 1);
+    let modest = send(&mut cluster, tenant, 1, 1000..1010, 0);
+    let [widest, second] = [2, 3].map(|seq| send(&mut cluster, tenant, seq, 1..=480, 0));
+    assert_eq!([widest, second].map(|tag| cluster.refusal(tag)), [None, Some(Refusal::Again)]);
+    cluster.settle();
+    assert_eq!([modest, widest].map(|tag| cluster.seen(tag).runs), [1, 1]);
+}
+
+#[test]
 fn participants_share_a_command_and_it_is_counted_once() {
     let mut cluster = limited(1, 1);
     let tenant = tenant(&mut cluster, 1);
