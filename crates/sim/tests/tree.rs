@@ -37,6 +37,8 @@ const REQUIRED: &[&str] = &[
     "a full directory renamed within volumes by 4",
     "a full directory renamed between volumes by 2",
     "a full directory renamed between volumes by 4",
+    "commits_at_a_payload",
+    "commits_without_the_private_part",
     "transaction rename LeaseLost",
     "transaction delete NeedsHolders",
     // Escrow and counts.

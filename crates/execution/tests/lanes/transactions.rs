@@ -314,11 +314,13 @@ fn a_wide_transaction_takes_one_record_of_votes_or_one_abort() {
         cluster.votes = [votes, aborts].concat();
         cluster.trip(0);
         assert_eq!(cluster.runs_of([1, 200, 400]), [runs; 3]);
+        assert!(cluster.holds_nothing(1..=400));
         // After a commit, one abort tells the shards that its memory is free.
         assert!(
             cluster.votes.len() == runs as usize && cluster.votes.iter().all(|it| it.is_abort())
         );
-        cluster.trip(0);
+        assert_eq!(cluster.settle(), runs as u32);
+        cluster.tick(TRANSACTION_TIMEOUT_MS);
         assert!(cluster.holds_nothing(1..=400));
     }
 }

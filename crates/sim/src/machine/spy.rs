@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::ControlFlow;
 
-use gridlog_machine::{Actions, Growth, Locks, Participant, Reading, Tally, Transaction, Voting};
+use gridlog_machine::{
+    Actions, Growth, Locks, Participant, Payload, Reading, Tally, Transaction, Voting,
+};
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::{Op, Wanted, decode_command};
 use gridlog_protocol::{Moment, Participants, PartitionId, Position, StateMachine};
@@ -142,7 +144,7 @@ impl StateMachine for Spy {
         voting
     }
 
-    fn payload_of(vote: &[u8]) -> gridlog_machine::Payload {
+    fn payload_of(vote: &[u8]) -> Payload {
         Namespace::payload_of(vote)
     }
 
@@ -168,6 +170,14 @@ impl StateMachine for Spy {
         let start = result.len();
         self.namespace.commit(at, transaction, result, actions);
         self.on_ran(at, transaction.command, &result[start..], Some(transaction));
+        let Some(last) = transaction.votes.last() else { return };
+        let Payload { growth_bytes, private } = Namespace::payload_of(&last.bytes);
+        if growth_bytes > 0 {
+            report(TreeEvent::Note("commits_at_a_payload"));
+        }
+        if private.is_some_and(|(_, start)| start == last.bytes.len()) {
+            report(TreeEvent::Note("commits_without_the_private_part"));
+        }
     }
 
     fn abort(&mut self, transaction: &Transaction<'_>, actions: &mut Actions) {
