@@ -28,3 +28,4 @@ transaction may take two trips, but that limit is looser than 30 s, so it does n
 
 **Test.** `no_transaction_is_left_two_seconds_after_an_overload_in_any_cluster_of_a_sweep` is new, and passes. It silences the clients at the height
 of the overload, and demands that no transaction is undecided 2 s later. The timeout of transactions is enough for that: it also passes if no queue turns any away.
+Without the timeout it fails.
