@@ -78,7 +78,9 @@ async fn a_client_can_neither_give_orders_nor_use_anothers_session() {
         site.refuses(&format!("--as thief {command}"), "an operator's certificate");
     }
 
-    let (owner, thief) = (namespace(&owner), namespace(&thief));
+    let mut config = site.patient_config();
+    config.tls.as_mut().unwrap().client = Some("thief".into());
+    let (owner, thief) = (namespace(&owner), namespace(&Cluster::new(&config).unwrap()));
     let client = owner.client().open_session().await.unwrap();
     let identity = Some(Identity { client, seq: Seq(1) });
     let op = Op::Mkdir { path: "/acme", mode: None, owner: None };

@@ -5,7 +5,7 @@ use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
 use gridlog_client::{Cluster, Namespace, admin};
-use gridlog_cluster::{Layout, LocalCluster};
+use gridlog_cluster::{Config, Layout, LocalCluster};
 use gridlog_protocol::Member;
 use tempfile::TempDir;
 
@@ -38,6 +38,14 @@ impl Site {
 
     pub fn cluster(&self) -> Cluster {
         Cluster::new(self.nodes.config()).unwrap()
+    }
+
+    /// For a client that must hear a write's refusal. On a busy machine, one with the usual patience may
+    /// leave its node first, and must then call the outcome unknown.
+    pub fn patient_config(&self) -> Config {
+        let mut config = self.nodes.config().clone();
+        config.tuning.patience_ms = 5000;
+        config
     }
 
     pub fn member(&self, index: usize) -> Member {

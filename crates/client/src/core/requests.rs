@@ -576,7 +576,11 @@ impl Requests {
             return self.finish(tag, Err(failure), now, on_done);
         }
         pending.excuse = failure;
-        if is_busy {
+        if is_early && let Stage::Sent { due, .. } = &mut pending.stage {
+            // The refusals come as far apart as the attempts went. Another attempt would renew the doubt.
+            *due = now + 2 * self.backoff.after_silence(pending.silences.into());
+        }
+        if is_busy || is_early {
             (pending.waiting_since, self.fruitless_since) = (Time::NEVER, None);
         }
         if is_latest && matches!(pending.stage, Stage::Sent { .. }) {

@@ -77,14 +77,18 @@ fn again_is_retried_soon_and_leaves_the_write_in_doubt() {
 fn a_write_whose_refusal_comes_after_it_was_sent_again_is_not_left_in_doubt() {
     for (why, failure) in [(Refusal::Denied, Failure::Denied), (Refusal::Invalid, Failure::Invalid)]
     {
-        let mut world = World::new();
-        world.call(WRITE).0.unwrap();
-        world.otherwise = Refused(why, 700);
-        assert_eq!(world.call(WRITE).0, Err(failure));
-        assert!(world.attempts.len() > 2, "the write was sent only once");
+        // After 500 ms a session may leave its nodes, and so lose their answers, unless the log is
+        // known to be slow.
+        for (ms, log_delay_ms) in [(400, 0), (700, 700), (2500, 2500)] {
+            let mut world = World::new();
+            world.call(WRITE).0.unwrap();
+            (world.otherwise, world.log_delay_ms) = (Refused(why, ms), log_delay_ms);
+            assert_eq!(world.call(WRITE).0, Err(failure), "after {ms} ms");
+            assert!(world.attempts.len() > 2, "the write was sent only once");
 
-        world.script = [Lost].into();
-        assert_eq!(world.call(WRITE).0, Err(Failure::Unknown));
+            world.script = [Lost].into();
+            assert_eq!(world.call(WRITE).0, Err(Failure::Unknown));
+        }
     }
 }
 

@@ -17,7 +17,7 @@ pub async fn secured() -> (Site, Gateway) {
 }
 
 fn directly(site: &Site, holder: &str) -> Cluster {
-    let mut config = site.nodes.config().clone();
+    let mut config = site.patient_config();
     config.tls.as_mut().unwrap().client = Some(holder.into());
     Cluster::new(&config).unwrap()
 }
@@ -53,7 +53,13 @@ async fn a_caller_reaches_only_the_volumes_in_the_certificate_that_it_showed() {
 
 #[tokio::test]
 async fn a_session_is_its_owners_alone_by_any_way_in() {
-    let (site, gateway) = secured().await;
+    let (site, _) = secured().await;
+    let path = site.dir.path().join("gateway.toml");
+    let mut config = site.patient_config();
+    config.tls.as_mut().unwrap().dir = site.dir.path().join("certs");
+    config.save(&path).unwrap();
+    let gateway =
+        Gateway::spawn(site.command("gateway --listen 127.0.0.1:0").env("GRIDLOG_CONFIG", path));
     site.run("certs client thief --volume acme");
     let mut shop = gateway.files_as(&site, Some("certs/shop"));
     let identity = first_identity(&mut shop).await;
@@ -175,7 +181,7 @@ async fn nodes_deny_a_revoked_caller_although_its_gateway_lacks_the_list() {
         site.run(words);
     }
     site.run("mkdir /acme");
-    let (mut config, path) = (site.nodes.config().clone(), site.dir.path().join("gateway.toml"));
+    let (mut config, path) = (site.patient_config(), site.dir.path().join("gateway.toml"));
     config.tls.as_mut().unwrap().dir = site.copy_key("gateway");
     config.save(&path).unwrap();
     let gateway =
