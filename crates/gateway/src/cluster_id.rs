@@ -40,21 +40,39 @@ impl Served {
     }
 }
 
+/// Comes with a call that names a log, while the gateway does not know its own.
+#[derive(Clone)]
+pub struct UncheckedLog {
+    served: Served,
+    named: Vec<HeaderValue>,
+}
+
+impl UncheckedLog {
+    /// Whether the gateway has learned its log by now, and that is the one.
+    pub fn is_confirmed(&self) -> bool {
+        self.served.log().is_some_and(|own| self.named.iter().all(|named| *named == own))
+    }
+}
+
 fn header_value(id: u64) -> HeaderValue {
     format!("{id:016x}").try_into().expect("digits are allowed in a header")
 }
 
 /// The middleware around every service. A call that names no cluster is served.
-pub async fn check(State(served): State<Served>, request: Request, next: Next) -> Response {
+pub async fn check(State(served): State<Served>, mut request: Request, next: Next) -> Response {
     let [clusters, logs] = [CLUSTER_HEADER, LOG_HEADER]
         .map(|header| request.headers().get_all(header).iter().cloned().collect::<Vec<_>>());
+    // Read first, since another call may teach the gateway its log at any moment.
+    let is_log_known = served.log().is_some();
     let refusal_of_log = || refusal("log", &served.log()?, &logs);
     let mut response = match refusal("cluster", &served.cluster, &clusters).or_else(refusal_of_log)
     {
         Some(refusal) => refusal,
         // This call may be the one from which the gateway learns its log. A write with an identity
-        // has not run then, since no other log knows its session.
-        None if served.directory.log().is_none() => {
+        // has not run then, since no other log knows its session. Any other waits for the check.
+        None if !logs.is_empty() && !is_log_known => {
+            let unchecked = UncheckedLog { served: served.clone(), named: logs.clone() };
+            request.extensions_mut().insert(unchecked);
             let response = next.run(request).await;
             refusal_of_log().unwrap_or(response)
         }

@@ -1,9 +1,9 @@
 //! Each call becomes one operation, sent on its caller's behalf.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use gridlog_client::{Error, Identity, Namespace};
+use gridlog_client::{Error, Failure, Identity, Namespace};
 use gridlog_metadata::ImportBatch;
 use gridlog_metadata::api::{Answer, Op};
 use gridlog_protocol::{ClientId, Position, Seq};
@@ -11,6 +11,7 @@ use tokio::sync::watch;
 use tonic::{Request, Response, Status};
 
 use crate::callers::Caller;
+use crate::cluster_id::UncheckedLog;
 use crate::feed::{self, Feed};
 use crate::pb;
 use crate::refusal::status;
@@ -181,7 +182,18 @@ async fn execute<T>(
     let caller = caller(request);
     caller.check(op)?;
     let _turn = caller.turn()?;
-    let namespace = Namespace::from(caller.client_for_call(patience(request)));
+    let mut timeout = patience(request);
+    let unchecked = request.extensions().get::<UncheckedLog>();
+    if let Some(log) = unchecked.filter(|_| identity.is_none() && !op.is_read()) {
+        // Any answer shows the log, and this read needs no shard that the write does not.
+        let began = Instant::now();
+        let read = Namespace::from(caller.client_for_call(timeout)).stat(op.path()).await;
+        if !log.is_confirmed() {
+            return Err(read.err().unwrap_or(Failure::OtherCluster.into()));
+        }
+        timeout = timeout.saturating_sub(began.elapsed());
+    }
+    let namespace = Namespace::from(caller.client_for_call(timeout));
     let Some(given) = identity else { return namespace.execute(op).await };
     // Sessions may last for months, so one that gives no floor is taken to count 1, 2, 3.
     let identity = Identity::from(given);

@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use futures_util::stream;
+use gridlog_gateway::LOG_HEADER;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::timeout;
 use tonic::Request;
@@ -243,4 +244,22 @@ async fn a_watch_speaks_while_it_waits_for_the_cluster() {
         }
         position = response.position;
     }
+}
+
+#[tokio::test]
+async fn a_write_that_names_another_log_does_not_run_though_it_is_the_gateways_first() -> Outcome {
+    let site = Site::serving(&small()).await;
+    let in_log = |log: &str, path: &str| {
+        let mut mkdir = Request::new(request!(MkdirRequest, path));
+        mkdir.metadata_mut().insert(LOG_HEADER, log.parse().unwrap());
+        mkdir
+    };
+    let (first, second) = (Gateway::start(&site), Gateway::start(&site));
+    let mut files = first.files();
+    assert_eq!(error(files.mkdir(in_log("0000000000000001", "/astray")).await), "other_cluster");
+    assert_eq!(error(files.stat(request!(StatRequest, "/astray")).await), "not_found");
+
+    let made = files.mkdir(request!(MkdirRequest, "/v")).await?;
+    let own = made.metadata().get(LOG_HEADER).unwrap().to_str().unwrap();
+    second.files().mkdir(in_log(own, "/v/own")).await.map(drop)
 }
