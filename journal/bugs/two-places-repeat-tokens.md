@@ -39,8 +39,9 @@ Three other designs lost.
 
 A restore decides by what it can read. Suppose that it can read exactly the same in two histories, of which only the second has an
 earlier restore. In the first it must succeed without a flag, or no restore ever could. It then does the same in the second.
-That leaves three cases, and each needs the loss of every copy of a fact.
+That leaves four cases, and in each no copy of some fact can be reached.
 
+- **A backup of an earlier release** told no node of its place. Other places learn of that one only through a later backup there, or of a cluster restored from it.
 - **Every folder of records is rolled back** to before a restore, with its times of creation. If one folder escapes, the restore sees it.
 - **Every node that was told of a place is lost or cut off before it has told a peer,** and the next backup, to another place,
   is taken from the nodes that are left. A backup from replicas with `--without` can be such a backup.

@@ -91,16 +91,20 @@ impl Group {
         let reached = self.others.values().flatten().map(|(other, it)| (other, Some(it)));
         let mut folders: Vec<_> = reached.chain([(&self.own, None)]).collect();
         folders.sort_by_key(|(records, _)| records.place.to_string());
-        let mut unwritten = Vec::new();
+        let (mut written, mut unwritten) = (Vec::new(), Vec::new());
         for (records, listing) in folders {
             match records.create(&name, owner).await {
-                Ok(true) => {}
+                Ok(true) => written.push(records),
+                Ok(false) if records.is_one_of(&written, &name, owner).await => {}
                 Ok(false) => return Err(Error::GenerationUsed(generation)),
                 Err(error) => unwritten.push((records, listing, error)),
             }
         }
         let mut outcome = Ok(());
         for (records, listing, error) in unwritten {
+            if records.is_one_of(&written, &name, owner).await {
+                continue;
+            }
             // A restore from there may be racing with this one. Each reads after it has written.
             let latest = records.latest().await;
             if latest.as_ref().is_ok_and(|&latest| latest >= generation) {

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use gridlog_protocol::Generation;
 
 use crate::place::checksum;
@@ -38,8 +39,13 @@ impl Records {
     }
 
     /// The folder at `address`, if it can be read and is still the very one that had that address.
+    ///
+    /// Addresses come from nodes and backups, and not from the operator. So only the records of the
+    /// same original cluster are opened.
     pub async fn other(&self, address: &str) -> Option<Records> {
-        let place = Place::new(name_in(address)).ok()?;
+        let own = self.place.to_string();
+        let name = Some(name_in(address)).filter(|name| is_namesake(name, &own))?;
+        let place = Place::new(name).ok()?;
         let other = Records { place, own: self.own, inherited: BTreeSet::new() };
         (other.address().await.ok()?? == address).then_some(other)
     }
@@ -104,6 +110,13 @@ impl Records {
         self.place.create(object, self.prepare(owner).await?).await
     }
 
+    /// Whether this is another name for one of the folders to which `owner` has just written `object`.
+    pub async fn is_one_of(&self, folders: &[&Records], object: &str, owner: &str) -> bool {
+        let Ok(Some(found)) = self.place.get(object).await else { return false };
+        let written = join_all(folders.iter().map(|folder| folder.contents(owner))).await;
+        written.into_iter().flatten().flatten().any(|contents| found == contents)
+    }
+
     /// Makes the folder and its anchor if they are missing, and returns what `owner` writes here.
     pub async fn prepare(&self, owner: &str) -> Result<Vec<u8>, Error> {
         if let Some(contents) = self.contents(owner).await? {
@@ -144,6 +157,17 @@ pub fn name_in(address: &str) -> &str {
     address.split_once('\n').map_or(address, |(name, _)| name)
 }
 
+/// Whether `name` could be that of another folder like `own`. A bucket's name may become part of a
+/// host's, so it must not be able to end that.
+fn is_namesake(name: &str, own: &str) -> bool {
+    let is_plain = |it: char| it.is_ascii_alphanumeric() || ".-_:".contains(it);
+    let has_root = match name.strip_prefix("s3://").and_then(|rest| rest.split_once('/')) {
+        Some((bucket, _)) => bucket.chars().all(is_plain),
+        None => name.starts_with('/'),
+    };
+    has_root && name.rsplit('/').next() == own.rsplit('/').next()
+}
+
 fn link_to(address: &str) -> String {
     format!("{LINK}{}", checksum(address.as_bytes()))
 }
@@ -155,4 +179,18 @@ fn backup_marker(manifest: &Manifest) -> String {
 /// Each location has its own, since a copy brings along that of the original.
 fn complete_marker(contents: &[u8]) -> String {
     format!("complete-{}", checksum(contents))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_address_can_name_no_other_host_and_no_other_folder() {
+        let is_followed = |name: &str| is_namesake(name, "/backups/generations-1");
+        assert!(["/generations-1", "s3://my.vault-2/a/generations-1"].into_iter().all(is_followed));
+        let forged =
+            ["/a/generations-2", "/etc", "a/generations-1", "s3://host#/generations-1", ""];
+        assert!(!forged.into_iter().any(is_followed));
+    }
 }

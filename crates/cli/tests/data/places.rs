@@ -3,12 +3,13 @@
 use std::fs;
 use std::process::Stdio;
 
+use gridlog_backup::{Manifest, Place};
 use gridlog_client::admin::{self, Survey};
 use gridlog_cluster::Config;
 use gridlog_protocol::Slot;
 
 use crate::bucket::Bucket;
-use crate::generations::{copy, with_a_file};
+use crate::generations::{copy, records, with_a_file};
 use crate::site::{LONG, Site, refuses, succeed};
 
 const OUT_OF_REACH: &str = "cannot be read from here. Give --generation";
@@ -72,6 +73,51 @@ async fn a_restore_from_a_copy_is_recorded_where_the_backup_was_taken() {
     assert_eq!(restore(&site, "fetched/copy --generation 2"), 2);
     fs::remove_dir_all(site.dir.path().join("fetched")).unwrap();
     assert_eq!(restore(&site, "vault/copy"), 3);
+}
+
+#[tokio::test]
+async fn copied_records_are_complete_once_the_operator_has_given_a_generation() {
+    let site = with_a_file().await;
+    site.run("backup --to a/copy");
+    copy(&site.dir.path().join("a"), &site.dir.path().join("b"));
+    site.run("backup --to b/later");
+    site.refuses("restore --from b/later --dir new", "Give --generation");
+    assert_eq!(restore(&site, "b/later --generation 2"), 2);
+    assert_eq!(restore(&site, "b/later"), 3);
+}
+
+#[tokio::test]
+async fn a_restore_that_reaches_one_folder_under_two_names_is_no_rival_of_itself() {
+    let site = with_a_file().await;
+    site.run("backup --to copy");
+    let (alias, records) = (site.dir.path().join("alias"), records(&site));
+    fs::create_dir(&alias).unwrap();
+    copy(&site.dir.path().join("copy"), &alias);
+    std::os::unix::fs::symlink(&records, alias.join(records.file_name().unwrap())).unwrap();
+    assert_eq!(restore(&site, "alias/copy --generation 1"), 1);
+    site.refuses("restore --from alias/copy --dir new --generation 1", "has been used");
+    assert_eq!(restore(&site, "copy"), 2);
+}
+
+#[tokio::test]
+async fn a_forged_place_leads_nobody_to_the_records_of_another_cluster() {
+    let (site, victim) = (with_a_file().await, with_a_file().await);
+    victim.run("backup --to copy");
+    let objects = || fs::read_dir(records(&victim)).unwrap().count();
+    let (before, membership) = (objects(), site.nodes.membership());
+    let place = Place::new(victim.dir.path().join("copy").to_str().unwrap()).unwrap();
+    let manifest = serde_json::to_value(Manifest::read(&place).await.unwrap()).unwrap();
+    let forged = manifest["places"][0].as_str().unwrap();
+    let node = membership.id_of("node-0").unwrap();
+    let has_saved = async || {
+        let places = admin::backup_places(&site.cluster, membership, node, Some(forged)).await;
+        places.is_ok_and(|places| !places.is_empty())
+    };
+    tokio::time::timeout(LONG, async { while !has_saved().await {} }).await.unwrap();
+
+    site.run("backup --to copy");
+    assert_eq!(restore(&site, "copy --generation 31"), 31);
+    assert_eq!(objects(), before);
 }
 
 #[tokio::test]
