@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::TcpListener;
+use std::sync::Arc;
 
 use gridlog_cluster::{
     Config, Layout, LayoutError, Loss, Ports, Tolerance, Weakening, edit, hosts,
@@ -19,6 +20,19 @@ fn grid(shape: &str) -> Layout {
 fn spread(layout: &Layout, listing: &str) -> Result<Membership, LayoutError> {
     let hosts = hosts::parse(listing).unwrap();
     Ok(Membership::clone(&layout.config(|first| hosts::spread(first, &hosts, 7400))?.first))
+}
+
+#[test]
+fn an_edit_that_exchanges_a_nodes_two_addresses_is_not_undone_once_it_is_logged() {
+    let hosts = hosts::parse("a\nb\nc").unwrap();
+    let mut config = Layout::default().config(|first| hosts::spread(first, &hosts, 7400)).unwrap();
+    let before = config.first.clone();
+    let member = Arc::make_mut(&mut config.first).nodes.values_mut().next().unwrap();
+    std::mem::swap(&mut member.address, &mut member.http);
+    let mut readdressing = config.readdressing(&before);
+    let corrected = readdressing.apply(before);
+    assert_eq!(corrected, config.first);
+    assert_eq!(readdressing.apply(corrected), config.first);
 }
 
 #[test]

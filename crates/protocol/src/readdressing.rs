@@ -14,10 +14,23 @@ pub type Addresses = [String; 2];
 
 #[derive(Clone, Debug, Default)]
 pub struct Readdressing {
-    /// For each first member, what the file used to say, and what it says now.
-    edits: Vec<(NodeId, String, String)>,
+    edits: Vec<Edit>,
     /// Where these members are, whatever the log says.
     listed: BTreeMap<String, Addresses>,
+}
+
+/// What the file used to say of one address of a first member, and what it says now.
+#[derive(Clone, Debug)]
+struct Edit {
+    member: NodeId,
+    /// Its index in [`Addresses`]. The old value of one may be the new value of the other.
+    which: usize,
+    old: String,
+    new: String,
+}
+
+fn addresses_of(member: &Member) -> [&String; 2] {
+    [&member.address, &member.http]
 }
 
 impl Readdressing {
@@ -30,32 +43,28 @@ impl Readdressing {
     ) -> Readdressing {
         let both =
             before.nodes.iter().filter_map(|(&id, old)| Some((id, old, now.nodes.get(&id)?)));
-        let pairs = both.flat_map(|(id, old, new)| {
-            [(id, &old.address, &new.address), (id, &old.http, &new.http)]
+        let edits = both.flat_map(|(member, old, new)| {
+            [0, 1].map(|which| {
+                let [old, new] = [old, new].map(|it| addresses_of(it)[which].clone());
+                Edit { member, which, old, new }
+            })
         });
-        let edits = pairs.filter(|(_, old, new)| old != new);
-        Readdressing {
-            edits: edits.map(|(id, old, new)| (id, old.clone(), new.clone())).collect(),
-            listed,
-        }
+        Readdressing { edits: edits.filter(|edit| edit.old != edit.new).collect(), listed }
     }
 
     /// Corrects the next membership that a node takes. An edit lapses once a membership no longer has
     /// the old address, so that the member can be moved back there.
     pub fn apply(&mut self, logged: Arc<Membership>) -> Arc<Membership> {
-        let is_at = |member: &Member, old: &String| member.address == *old || member.http == *old;
-        self.edits.retain(|(id, old, _)| logged.nodes.get(id).is_some_and(|it| is_at(it, old)));
+        self.edits.retain(|Edit { member, which, old, .. }| {
+            logged.nodes.get(member).is_some_and(|it| addresses_of(it)[*which] == old)
+        });
         if self.edits.is_empty() && self.listed.is_empty() {
             return logged;
         }
         let mut corrected = Membership::clone(&logged);
         for (id, member) in &mut corrected.nodes {
-            for address in [&mut member.address, &mut member.http] {
-                if let Some((.., new)) =
-                    self.edits.iter().find(|it| (&it.0, &it.1) == (id, address))
-                {
-                    address.clone_from(new);
-                }
+            for edit in self.edits.iter().filter(|edit| edit.member == *id) {
+                [&mut member.address, &mut member.http][edit.which].clone_from(&edit.new);
             }
             if let Some(listed) = self.listed.get(&member.name) {
                 [member.address, member.http] = listed.clone();
