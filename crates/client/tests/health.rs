@@ -242,6 +242,15 @@ fn an_acceptor_whose_disk_hangs_counts_for_no_write_quorum() {
 }
 
 #[test]
+fn acceptors_whose_syncs_all_take_seconds_are_no_outage() {
+    let mut reports = Reports::new();
+    let names = ["acceptor-0-0", "acceptor-0-1", "acceptor-0-2"];
+    names.into_iter().for_each(|it| reports.acceptor(it).disk_delay = Duration::from_secs(5));
+    let stalled = format!("disk_stalled {}", names.join(" "));
+    reports.expect(Severity::Warning, &[&stalled, "redundancy_lost the acceptors"]);
+}
+
+#[test]
 fn a_replica_whose_disk_hangs_is_no_copy() {
     let mut reports = Reports::new();
     reports.replica("replica-1-0").disk_delay = LONG;

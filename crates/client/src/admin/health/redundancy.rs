@@ -56,7 +56,13 @@ fn acceptors(survey: &Survey) -> Option<Finding> {
     let has_room = |node| acceptor(node).is_some_and(|it| !it.is_disk_full);
     let writes = |node| reads(node) && has_room(node) && is(survey, node, is_saving);
     let as_laid_out = failures_to_stop(grid, |_| true, |_| true);
+    // A write waits for the sync before it and then for its own, and neither need have stalled.
+    let is_only_slow = |node| acceptor(node).is_some_and(|it| it.disk_delay <= STALL * 2);
+    let writes_late = |node| reads(node) && has_room(node) && is_only_slow(node);
     let (kind, consequence) = match failures_to_stop(grid, reads, writes) {
+        0 if failures_to_stop(grid, reads, writes_late) > 0 => {
+            (Kind::RedundancyLost, "unless writes wait for a slow disk")
+        }
         0 if grid.is_read_quorum(reads) => (Kind::NoQuorum, "which is no write quorum"),
         0 if grid.is_write_quorum(writes) => (Kind::NoQuorum, "which is no read quorum"),
         0 => (Kind::NoQuorum, "which is no quorum for reads or writes"),
