@@ -46,10 +46,11 @@ enum Trend {
         took: Duration,
     },
     /// The window is at its smallest for one ping. It goes back to `from` if the way is longer, and
-    /// else to `to`.
+    /// else to `to`. The ping before `took` this long.
     Measuring {
         from: usize,
         to: usize,
+        took: Duration,
     },
 }
 
@@ -111,8 +112,11 @@ impl SendWindow {
         // A ping that is slow even with the smallest window shows that the way has become longer.
         self.base = if self.size == LEAST_REQUESTS { took } else { self.base.min(took) };
         let trend = std::mem::replace(&mut self.trend, Trend::Steady);
-        if let Trend::Measuring { from, to } = trend {
-            (self.size, self.has_helped) = if was_slow { (from, false) } else { (to, true) };
+        if let Trend::Measuring { from, to, took: before } = trend {
+            // It may also have waited behind other sessions' requests, and `from` may be unlimited.
+            // But a queue seldom takes the same time twice.
+            let is_longer = was_slow && took.abs_diff(before) <= took / 8;
+            (self.size, self.has_helped) = if is_longer { (from, false) } else { (to, true) };
             return;
         }
         let factor = self.target().div_duration_f64(took).clamp(0.125, 2.0);
@@ -128,7 +132,7 @@ impl SendWindow {
         (self.size, self.trend) = match trend {
             // The window shrank so that the ping would take no longer than the target.
             Trend::Shrinking { from, took: before } if took * 2 >= before + self.target() => {
-                (LEAST_REQUESTS, Trend::Measuring { from, to })
+                (LEAST_REQUESTS, Trend::Measuring { from, to, took })
             }
             Trend::Shrinking { from, .. } if to > LEAST_REQUESTS => {
                 (to, Trend::Shrinking { from, took })
@@ -136,12 +140,27 @@ impl SendWindow {
             Trend::Steady if to > LEAST_REQUESTS => {
                 (to, Trend::Shrinking { from: self.size, took })
             }
-            Trend::Shrinking { from, .. } => (to, Trend::Measuring { from, to }),
-            _ => (to, Trend::Measuring { from: self.size, to }),
+            Trend::Shrinking { from, .. } => (to, Trend::Measuring { from, to, took }),
+            _ => (to, Trend::Measuring { from: self.size, to, took }),
         };
     }
 
     fn target(&self) -> Duration {
         Overload::TOLERATED_WAIT.saturating_add(self.base)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pings_that_wait_behind_other_sessions_do_not_lift_the_limit() {
+        let mut window = SendWindow::default();
+        for took_ms in [1, 400, 600, 200] {
+            window.sent = window.size.min(1000);
+            window.on_pong(Duration::from_millis(took_ms), 10_000);
+        }
+        assert!(window.size < 1000, "{}", window.size);
     }
 }

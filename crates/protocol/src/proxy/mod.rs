@@ -477,9 +477,10 @@ impl Proxy {
     /// and a change of ballot has to vote on it all again.
     fn window_bytes(&self, cx: &Context) -> usize {
         let quantum = cx.settings.quantum_bytes();
-        // The window grows once in a round, which on very slow disks would take minutes.
-        let spans = self.light_round(cx).div_duration_f32(timeouts::window_span(cx)) as usize;
-        self.chosen.bytes().max(quantum * spans).clamp(quantum, quantum * MAX_WINDOW_QUANTA)
+        // The window grows once in a round, which on very slow disks would take minutes. So it starts
+        // larger there, but by so little that a disk cannot be slow because of that.
+        let start = self.light_round(cx).div_duration_f32(timeouts::window_span(cx) * 5) as usize;
+        self.chosen.bytes().max(quantum * start).clamp(quantum, quantum * MAX_WINDOW_QUANTA)
     }
 
     fn has_room(&self, cx: &Context) -> bool {
