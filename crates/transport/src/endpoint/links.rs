@@ -20,6 +20,9 @@ use crate::tls::{Kind, Tls};
 const FIRST_REDIAL: Duration = Duration::from_millis(2);
 /// A link with no more than this waiting takes a message of any size, whatever the others hold.
 const ALWAYS_QUEUED_BYTES: usize = 64 << 10;
+/// A link that has failed takes only this much until it is up again. A frozen peer's kernel picks up
+/// each new call, so the link would otherwise fill once more during every handshake.
+const QUEUED_WHILE_DOWN_BYTES: usize = 1 << 20;
 
 /// A link has two connections only when both nodes called at once.
 #[derive(Default)]
@@ -46,8 +49,9 @@ impl Endpoint {
         // Any node's key completes the TLS handshake, so messages wait until the name is checked.
         let dialled = link.dialled.filter(|key| self.tls.is_none() || answered(key));
         let key = preferred.or(link.accepted).or(dialled);
+        let most = if link.failures > 0 { QUEUED_WHILE_DOWN_BYTES } else { usize::MAX };
         let waiting = self.outbox(id, key).len();
-        if waiting > ALWAYS_QUEUED_BYTES && waiting >= self.free_queue_bytes(class) * 3 {
+        if waiting > ALWAYS_QUEUED_BYTES && waiting >= most.min(self.free_queue_bytes(class) * 3) {
             self.traffic.messages_dropped += 1;
             return;
         }

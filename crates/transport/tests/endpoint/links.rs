@@ -202,3 +202,14 @@ fn stalled_links_share_one_budget_and_leave_room_for_the_largest_message() {
     a.endpoint.send(b.id, &bulky(2, MAX_MESSAGE_BYTES - 100));
     both_until(&mut a, &mut b, |_, b| b.heard.messages.len() == 1);
 }
+
+#[test]
+fn a_link_that_has_failed_holds_little_until_it_is_up_again() {
+    let (mut a, mut b) = pair();
+    a.endpoint.send(b.id, &bulky(1, 1));
+    both_until(&mut a, &mut b, |_, b| b.heard.messages.len() == 1);
+    drop(b);
+    a.until(|a| a.heard.down == [NodeId(2)]);
+    (0..100).for_each(|_| a.endpoint.send(NodeId(2), &bulky(2, 100_000)));
+    assert!(a.endpoint.traffic().messages_dropped > 80);
+}
