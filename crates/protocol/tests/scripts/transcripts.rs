@@ -143,3 +143,19 @@ fn a_standby_probes_prepares_surveys_and_opens_its_ballot() {
         ",
     );
 }
+
+/// The transcripts leave marks out as routine, which they are only if no write brings its own.
+#[test]
+fn marks_do_not_grow_with_the_number_of_writes() {
+    for short_path in [false, true] {
+        let [few, many] = [100, 1000].map(|writes| {
+            let mut c = Cluster::new(Shape { proxies: 1, short_path, ..GRID });
+            for _ in 0..writes {
+                c.write("x");
+                c.run_ms(1000 / writes);
+            }
+            c.sent("* > * Mark,MarkReceipt").len()
+        });
+        assert!(many <= few, "{few} for 100 writes, and {many} for 1,000");
+    }
+}
