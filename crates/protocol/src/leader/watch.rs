@@ -26,9 +26,18 @@ pub(super) struct Delays {
 impl Delays {
     /// Whether this node would clearly lead better than the `other`. Two never outdo each other.
     fn outdoes(self, other: Delays, cx: &Context) -> bool {
-        let is_quicker = |a: Delays, b: Delays| b.now > a.now * 3 + timeouts::quicker_margin(cx);
-        let reaches_more = self.reach > other.reach && !is_quicker(other, self);
-        self.now < DOWN && (is_quicker(self, other) || reaches_more)
+        let wins_by_speed = |a: Delays, b: Delays| {
+            b.now > a.now * 3 + timeouts::quicker_margin(cx) && !b.keeps_more_going(a)
+        };
+        let reaches_more = self.reach > other.reach && !wins_by_speed(other, self);
+        self.now < DOWN && (wins_by_speed(self, other) || reaches_more)
+    }
+
+    /// Whether it would get requests, or trim the log, where the `other` would not. No speed makes up
+    /// for that.
+    fn keeps_more_going(self, other: Delays) -> bool {
+        let essentials = |it: Delays| (it.reach.has_batcher, it.reach.reporting_shards);
+        self.now < DOWN && self.reach > other.reach && essentials(self) > essentials(other)
     }
 
     /// For how long it must outdo the `other` before it leads. Replicas report seldom, so an edge in
@@ -57,8 +66,7 @@ pub(super) struct Watch {
 
 struct Standby {
     heard: Time,
-    /// How quickly it could get a slot chosen.
-    delay: Duration,
+    delays: Delays,
     /// Since when it has been much quicker than this node.
     quicker_since: Option<Time>,
     /// How long that must last.
@@ -125,19 +133,28 @@ impl Watch {
 
     pub fn on_ping(&mut self, from: NodeId, its: Delays, own: Delays, cx: &Context) {
         let earlier = self.standbys.get(&from);
-        let is_quicker = its.outdoes(own, cx);
+        let is_quicker = its.outdoes(own, cx) && !self.would_circle(from, its, own, cx);
         let is_calmer = its.usual.zip(own.usual).is_some_and(|(its, own)| {
             own > its + its / 4 + CALMER_MARGIN && cx.membership.spans_hosts([from, cx.me])
         }) && !own.outdoes(its, cx);
         let since = |holds: bool, before: Option<Time>| holds.then(|| before.unwrap_or(cx.now));
         let standby = Standby {
             heard: cx.now,
-            delay: its.now,
+            delays: its,
             quicker_since: since(is_quicker, earlier.and_then(|it| it.quicker_since)),
             wait: its.wait_to_replace(own, cx),
             calmer_since: since(is_calmer, earlier.and_then(|it| it.calmer_since)),
         };
         self.standbys.insert(from, standby);
+    }
+
+    /// Whether `heir` wins by speed alone, and would soon give way to a third that does not outdo this
+    /// node. Small steps up in reach and one large step in speed could otherwise go round for ever.
+    fn would_circle(&self, heir: NodeId, its: Delays, own: Delays, cx: &Context) -> bool {
+        let others = self.standbys(cx).into_iter().filter(|&node| node != heir);
+        let mut others = others.map(|node| self.standbys[&node].delays);
+        its.reach < own.reach
+            && others.any(|third| third.outdoes(its, cx) && !third.outdoes(own, cx))
     }
 
     /// Whether `standby` has stalled less than this node for long enough that it should lead.
@@ -176,7 +193,7 @@ impl Watch {
         let lifetime = STANDBY_PING.lifetime(cx.patience());
         let is_up = |standby: &Standby| cx.now.since(standby.heard) < lifetime;
         let mut up: Vec<_> = self.standbys.iter().filter(|(_, standby)| is_up(standby)).collect();
-        up.sort_by_key(|(_, standby)| standby.delay);
+        up.sort_by_key(|(_, standby)| standby.delays.now);
         up.into_iter().map(|(&node, _)| node).collect()
     }
 

@@ -182,6 +182,37 @@ fn a_leader_that_is_stranded_with_one_proxy_gives_way_to_a_standby_that_it_canno
 }
 
 #[test]
+fn a_stranded_leader_gives_way_to_a_standby_that_is_further_from_the_acceptors() {
+    // In the second case it has every batcher, but cannot trim.
+    for (these, those) in [("l1,p1", "l2,p2,b,u,r"), ("l1", "r")] {
+        let mut c = warm(SHORT);
+        c.delay("a > l2,p2", 20);
+        cut(&mut c, these, those);
+        c.run_ms(5000);
+        assert!(c.leads("l2"), "with {these} cut from {those}");
+        c.commit("x");
+        c.run_ms(5000);
+        assert_eq!(["l1", "l2"].map(|leader| c.count(leader, Note::ElectionsWon)), [1, 1]);
+    }
+}
+
+/// `l2` reaches more than `l1`, and `l3` more than `l2`, but `l1` is much quicker than `l3`.
+#[test]
+fn three_leaders_do_not_hand_over_in_a_circle() {
+    let mut c = warm(Shape { leaders: 3, proxies: 3, ..SHORT });
+    cut(&mut c, "l1", "p2,p3");
+    cut(&mut c, "l2", "p3");
+    c.delay("a > l2", 8);
+    c.delay("a > l3", 20);
+    let elections = |c: &mut Cluster| ["l1", "l2", "l3"].map(|it| c.count(it, Note::ElectionsWon));
+    c.run_ms(5000);
+    let before = elections(&mut c);
+    c.run_ms(10_000);
+    assert_eq!(elections(&mut c), before);
+    c.commit("x");
+}
+
+#[test]
 fn a_leader_whose_only_proxy_has_no_batcher_gives_way() {
     let mut c = warm(SHORT);
     cut(&mut c, "l1", "p2");

@@ -1,6 +1,8 @@
-//! Links that are bad only for bulky messages. Pings have their own connection, and pass at once.
+//! Links that are long, and links that are bad only for bulky messages. Pings have their own
+//! connection, and pass the latter at once.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use gridlog_protocol::codec;
 
@@ -21,6 +23,11 @@ pub struct BadLink {
 }
 
 impl Cluster {
+    /// These messages arrive this much later.
+    pub fn delay(&mut self, pattern: &str, ms: u64) {
+        self.delays.push((pattern.into(), Duration::from_millis(ms)));
+    }
+
     /// These messages share one link of this speed.
     pub fn narrow(&mut self, pattern: &str, bytes_per_ms: usize) {
         let (pattern, bytes_per_ms) = (pattern.into(), Some(bytes_per_ms));
@@ -43,6 +50,9 @@ impl Cluster {
 
     /// Passes on a message that has not been held or lost.
     pub(super) fn transmit(&mut self, sent: Sent) {
+        if let Some(&(_, delay)) = self.delays.iter().find(|(pattern, _)| sent.matches(pattern)) {
+            return self.delayed.push((self.now + delay, sent));
+        }
         let carries = |it: &&mut BadLink| sent.message().is_bulky() && sent.matches(&it.pattern);
         let Some(link) = self.bad_links.iter_mut().find(carries) else {
             return self.in_flight.push_back(sent);
@@ -59,6 +69,8 @@ impl Cluster {
 
     /// Lets a millisecond pass on each bad link.
     pub(super) fn advance_links(&mut self) {
+        let arrived = self.delayed.extract_if(.., |(at, _)| *at <= self.now);
+        self.in_flight.extend(arrived.map(|(_, sent)| sent));
         let mut broken = Vec::new();
         for link in &mut self.bad_links {
             let mut budget = link.bytes_per_ms.unwrap_or(1);

@@ -47,6 +47,9 @@ pub struct Cluster {
     holding: Vec<String>,
     losing: Vec<String>,
     bad_links: Vec<BadLink>,
+    delays: Vec<(String, Duration)>,
+    /// Each with the time at which it arrives.
+    delayed: Vec<(Time, Sent)>,
     in_flight: VecDeque<Sent>,
     held: Vec<Sent>,
     /// Everything that was sent, whether it arrived or not.
@@ -124,6 +127,8 @@ impl Cluster {
             holding: Vec::new(),
             losing: Vec::new(),
             bad_links: Vec::new(),
+            delays: Vec::new(),
+            delayed: Vec::new(),
             in_flight: VecDeque::new(),
             held: Vec::new(),
             history: Vec::new(),
