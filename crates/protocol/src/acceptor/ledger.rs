@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use crate::disk::{DiskJob, Record, Recovered};
+use crate::disk::{DiskJob, Record, Recovered, WriteId};
 use crate::wire::assignment::Assignment;
 use crate::wire::message::{Message, Progress};
 use crate::wire::vote::{Vote, VoteHeader};
 use crate::{Ballot, Context, Effect, LogId, NodeId, Note, Slot, Ticket, Time};
 
 /// When a stalled disk resumes, the vote log copies all of these while they are still held.
-const MAX_UNSYNCED_BYTES: usize = 24 << 20;
+const MAX_UNSYNCED_BYTES: usize = 16 << 20;
 /// How far the committed slot on disk may trail. After a power cut, Phase 1 starts from there.
 const PROGRESS_STEP_SLOTS: u64 = 256;
 
@@ -191,6 +191,7 @@ impl Ledger {
         let write = std::mem::take(&mut self.open);
         if !self.records.is_empty() {
             let ticket = cx.ticket();
+            self.record(Record::EndOfWrite(WriteId { incarnation: cx.incarnation, ticket }));
             cx.effects
                 .push(Effect::Disk(DiskJob::Write(ticket, std::mem::take(&mut self.records))));
             self.syncing.push_back(Write { ticket, began: cx.now, ..write });
