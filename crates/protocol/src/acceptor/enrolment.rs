@@ -89,19 +89,6 @@ impl Acceptor {
         }
     }
 
-    pub(super) fn latest_name_of_seat(&self, cx: &Context) -> Ballot {
-        let stored = self.roster.name_of(cx.me).max(cx.membership.grid.roster.name_of(cx.me));
-        stored.max(self.probed_name).unwrap_or_default()
-    }
-
-    /// A candidate has taken the operator's word, and has named this very incarnation. Even if its
-    /// election fails, that name is no sign of another process.
-    pub(super) fn extend_vouch(&mut self, roster: &Roster, cx: &Context) {
-        if self.vouched_through.is_some() {
-            self.vouched_through = self.vouched_through.max(roster.name_of(cx.me));
-        }
-    }
-
     /// The promise goes to the disk first, so that a torn write leaves no name above it.
     fn promise(&mut self, ballot: Ballot, roster: &Roster, cx: &Context) {
         self.ledger.promise(ballot);

@@ -32,7 +32,7 @@ use crate::roster::Roster;
 use crate::timeouts::{self, DISK_FULL_REPORT};
 use crate::wire::assignment::PayloadId;
 use crate::wire::message::{
-    Found, Listing, Message, Progress, Report, ToAcceptor, ToBatcher, ToLeader, ToProxy,
+    Found, Listing, Message, Progress, Report, ToAcceptor, ToBatcher, ToLeader, ToProxy, Vouch,
 };
 use crate::wire::status::{AcceptorStatus, Status};
 use crate::wire::vote::Vote;
@@ -41,6 +41,8 @@ use crate::{
 };
 
 const HEADERS_PER_PAGE: usize = 4096;
+/// Forgetting one of these can only make an operator vouch again.
+const MAX_VOUCHED_BALLOTS: usize = 32;
 /// Long enough that any other column is preferred. But a full acceptor must not pass for dead: it
 /// still answers for reads, and the leader treats a full log differently from an unreachable one.
 pub(crate) const FULL_DISK_DELAY: Duration = Duration::from_secs(DOWN.as_secs() / 4);
@@ -50,10 +52,9 @@ pub(crate) struct Acceptor {
     enrolment: Option<Enrolment>,
     /// The rosters of all the ballots that this disk has promised, merged.
     roster: Roster,
-    /// The latest name that a candidate has found for its seat.
-    probed_name: Option<Ballot>,
-    /// See [`Report::vouched_through`].
-    vouched_through: Option<Ballot>,
+    /// The ballots that candidates have lately found promised.
+    probed: Vec<Ballot>,
+    vouch: Option<Vouch>,
     /// The highest ballot in which it has been asked to vote.
     offered: Ballot,
     ledger: Ledger,
@@ -93,8 +94,8 @@ impl Acceptor {
             standing: if disk.whole { standing_of_whole_disk(cx) } else { Standing::Lost },
             enrolment: None,
             roster: disk.roster.clone(),
-            probed_name: None,
-            vouched_through: None,
+            probed: Vec::new(),
+            vouch: None,
             offered: Ballot::default(),
             format: disk.format,
             history: disk.history.clone(),
@@ -146,14 +147,14 @@ impl Acceptor {
             ToAcceptor::Ping { sent } => self.on_ping(from, sent, cx),
             ToAcceptor::Probe { .. } | ToAcceptor::Prepare { .. }
                 if cx.has_heard_of_later_epoch() => {}
-            ToAcceptor::Probe { ticket, name } => {
-                self.probed_name = self.probed_name.max(name);
+            ToAcceptor::Probe { ticket, promises } => {
+                promises.into_iter().for_each(|ballot| remember(&mut self.probed, ballot));
                 self.on_probe(from, ticket, cx);
             }
             ToAcceptor::Prepare { ballot, incarnation, promised, standing, history, roster } => {
                 self.learn_history(&history, cx);
                 if (incarnation, standing) == (cx.incarnation, Standing::Vouched) {
-                    self.extend_vouch(&roster, cx);
+                    self.vouch.iter_mut().for_each(|vouch| remember(&mut vouch.ballots, ballot));
                 }
                 self.on_prepare(from, ballot, (incarnation, promised), &roster, cx);
             }
@@ -255,7 +256,7 @@ impl Acceptor {
             incarnation: cx.incarnation,
             name: self.name(),
             standing: self.standing,
-            vouched_through: self.vouched_through,
+            vouch: self.vouch.clone(),
             format: self.format,
             holds_log: self.log().is_some(),
             holds_change: self.may_have_retired(cx),
@@ -440,10 +441,14 @@ impl Acceptor {
             Standing::Lost => return Err("its disk is empty or damaged; it must catch up".into()),
             Standing::Voter => {}
             // With `trust_disks`, the word holds for all time.
-            Standing::Vouched if self.vouched_through.is_none() => {}
+            Standing::Vouched if self.vouch.is_none() => {}
             Standing::Restarted | Standing::Vouched => {
                 self.standing = Standing::Vouched;
-                self.vouched_through = Some(self.latest_name_of_seat(cx));
+                let voted = self.ledger.votes_from(Slot::default()).map(|vote| vote.ballot);
+                let won = voted.chain(cx.membership.grid.roster.name_of(cx.me)).max();
+                let mut ballots = self.probed.clone();
+                remember(&mut ballots, self.ledger.promised());
+                self.vouch = Some(Vouch { through: won.unwrap_or_default(), ballots });
             }
         }
         Ok(())
@@ -523,6 +528,12 @@ impl Acceptor {
             });
         }
     }
+}
+
+fn remember(latest: &mut Vec<Ballot>, ballot: Ballot) {
+    latest.retain(|&other| other != ballot);
+    latest.insert(0, ballot);
+    latest.truncate(MAX_VOUCHED_BALLOTS);
 }
 
 fn standing_of_whole_disk(cx: &Context) -> Standing {

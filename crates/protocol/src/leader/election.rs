@@ -1,13 +1,13 @@
 //! Phase 1, in three steps: probe, prepare, survey.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
 use crate::roster::Roster;
 use crate::survey::{Expect, Survey};
 use crate::timeouts::{self, leader_silence};
-use crate::wire::message::{Listing, Message, Progress, Report, ToAcceptor};
+use crate::wire::message::{Listing, Message, Progress, Report, ToAcceptor, Vouch};
 use crate::{Ballot, Context, Incarnation, NodeId, Role, Slot, Ticket, Time};
 
 /// Asks the acceptors how they stand. It changes nothing, so a node that cannot reach a quorum, or
@@ -20,6 +20,8 @@ pub(super) struct Probe {
     reports: BTreeMap<NodeId, Report>,
     /// The membership's roster, merged with all the names of this epoch that have been reported.
     roster: Roster,
+    /// The last report of each acceptor had this promise, and these names of this epoch.
+    known: BTreeMap<NodeId, (Ballot, Roster)>,
     /// When to stop waiting for stragglers, once there is a quorum.
     settles: Option<Time>,
     /// Whether an answer to an earlier probe has come meanwhile.
@@ -36,6 +38,7 @@ impl Probe {
             resend: cx.now,
             reports: BTreeMap::new(),
             roster: cx.membership.grid.roster.clone(),
+            known: BTreeMap::new(),
             settles: None,
             has_heard_late: false,
             is_repeat: false,
@@ -64,15 +67,22 @@ impl Probe {
             self.has_heard_late = true;
             return;
         }
-        self.reports.insert(from, report);
         // The membership alone says who entered this epoch. A higher name from the last one was given
         // after the change was proposed, and its run lacks what the listed run has voted for since.
-        self.roster.merge_from_epoch(roster, cx.membership.epoch);
+        let mut names = Roster::default();
+        names.merge_from_epoch(roster, cx.membership.epoch);
+        self.roster.merge(&names);
+        self.known.insert(from, (report.promised, names));
+        self.reports.insert(from, report);
         // A run that has been replaced lacks its successor's votes, just as an old disk does.
         for (&acceptor, report) in &mut self.reports {
-            let is_replaced = match (report.standing, report.vouched_through) {
+            let is_replaced = match (report.standing, &report.vouch) {
                 (Standing::Voter, _) => !self.roster.lists(acceptor, report.name),
-                (Standing::Vouched, Some(name)) => self.roster.name_of(acceptor) > Some(name),
+                (Standing::Vouched, Some(Vouch { through, ballots })) => {
+                    let is_later = |names: &Roster| names.name_of(acceptor) > Some(*through);
+                    let mut unknown = self.known.values().filter(|it| !ballots.contains(&it.0));
+                    is_later(&cx.membership.grid.roster) || unknown.any(|it| is_later(&it.1))
+                }
                 _ => false,
             };
             if is_replaced {
@@ -104,10 +114,10 @@ impl Probe {
         let membership = cx.membership.clone();
         let grid = &membership.grid;
         if cx.every(&mut self.resend, timeouts::request_resend(cx)) {
-            for node in grid.acceptors() {
-                let (ticket, name) = (self.ticket, self.roster.name_of(node));
-                cx.send(node, Message::Acceptor(ToAcceptor::Probe { ticket, name }));
-            }
+            let promises: BTreeSet<_> = self.reports.values().map(|it| it.promised).collect();
+            let probe =
+                ToAcceptor::Probe { ticket: self.ticket, promises: Vec::from_iter(promises) };
+            grid.acceptors().for_each(|node| cx.send(node, Message::Acceptor(probe.clone())));
         }
         if !self.has_quorum(cx) || self.finds_log_gone(cx) || self.may_revive_grid(cx) {
             return false;

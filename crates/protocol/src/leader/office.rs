@@ -69,7 +69,7 @@ impl Leader {
         };
         let for_change = self.change.as_mut().map(|change| &mut change.probe);
         for probe in for_election.into_iter().chain(for_change) {
-            probe.on_report(from, ticket, report, roster, cx);
+            probe.on_report(from, ticket, report.clone(), roster, cx);
             probe.distrust_second_formats(&self.disk_history, cx);
         }
     }

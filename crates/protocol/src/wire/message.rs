@@ -289,16 +289,28 @@ pub struct ProxyDistances {
     pub lifetime: Duration,
 }
 
+/// An operator's word for a disk. It says nothing of a process that takes the seat later.
+///
+/// An acceptor that helped to admit such a process has a name for the seat that is above `through`,
+/// and has promised none of `ballots`. The name alone cannot tell: a failed election may have given
+/// a higher one before.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Vouch {
+    /// This ballot had won when the word was given, so every later name is higher.
+    pub through: Ballot,
+    /// Ballots that had begun by then, and later ones that have taken the word.
+    pub ballots: Vec<Ballot>,
+}
+
 /// What an acceptor says of itself before an election.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     pub incarnation: Incarnation,
     /// The name of this incarnation in the [`Roster`], if it has one.
     pub name: Option<Ballot>,
     pub standing: Standing,
-    /// The latest name of its seat that an operator's word covers. The word says nothing of a process
-    /// that is named later. This is not set with `trust_disks`, which is a word for all time.
-    pub vouched_through: Option<Ballot>,
+    /// This is not set with `trust_disks`, which is a word for all time.
+    pub vouch: Option<Vouch>,
     /// Set if its disk was formatted, and it has not caught up since.
     pub format: Option<FormatId>,
     /// Whether it has the ID of the log in its vote log.
@@ -353,8 +365,8 @@ pub enum ToProxy {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, EnumDiscriminants)]
 #[strum_discriminants(name(ToAcceptorKind), derive(Deserialize), vis(pub(super)))]
 pub enum ToAcceptor {
-    /// From a would-be leader. It changes nothing. `name` is the latest that it knows for this seat.
-    Probe { ticket: Ticket, name: Option<Ballot> },
+    /// From a would-be leader. It changes nothing. `promises` are those reported to it so far.
+    Probe { ticket: Ticket, promises: Vec<Ballot> },
     /// From a would-be leader: promise, if you are still as you reported.
     Prepare {
         ballot: Ballot,

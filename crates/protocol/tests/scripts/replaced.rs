@@ -513,6 +513,50 @@ fn a_vouched_process_is_not_believed_once_another_has_taken_its_seat() {
 }
 
 #[test]
+fn a_name_from_a_failed_election_does_not_hide_that_a_vouched_process_was_replaced() {
+    for is_vouched_first in [true, false] {
+        let mut c = after_one_write(MAJORITY);
+        c.lose("a1 > l1");
+        c.start("a1");
+        if is_vouched_first {
+            c.order("a1", Admin::Vouch).unwrap();
+        }
+        c.lose("l2 > a2,a3 Prepare");
+        c.inject("l1", "l2", Message::Leader(ToLeader::TakeOver));
+        c.run_until("it has a name", |c| c.acceptor("a1").promised.leader == c.id("l2"));
+        c.crash("l2");
+        if !is_vouched_first {
+            c.order("a1", Admin::Vouch).unwrap();
+        }
+        c.heal();
+        replace(&mut c, &["a1"], empty);
+        assert!(c.ballot("l1") < c.acceptor("o1").promised);
+        split_and_write(&mut c, "o1,a3", "a1,a2");
+        assert_the_old_side_does_nothing(c);
+    }
+}
+
+#[test]
+fn two_candidates_that_each_get_one_promise_do_not_undo_an_operators_word() {
+    let mut c = after_one_write(MAJORITY);
+    c.crash("a2");
+    c.isolate("l");
+    ["a1", "a3", "l1", "l2"].into_iter().for_each(|node| c.start(node));
+    ["a1", "a3"].into_iter().for_each(|node| c.order(node, Admin::Vouch).unwrap());
+    c.heal();
+    c.lose("l > l");
+    c.hold("l > a Prepare");
+    c.forget_sent();
+    c.run_until("both stand", |c| {
+        ["l1 > a Prepare", "l2 > a Prepare"].map(|it| c.sent(it).is_empty()) == [false; 2]
+    });
+    ["l1 > a1", "l2 > a3", "l > a"].into_iter().for_each(|link| c.release(link));
+    assert_ne!(c.acceptor("a1").promised, c.acceptor("a3").promised);
+    c.heal();
+    assert_eq!(c.contents(), "old");
+}
+
+#[test]
 fn an_operator_can_vouch_for_a_disk_that_missed_the_election_that_named_its_last_process() {
     let mut c = after_one_write(MAJORITY);
     c.lose("l > a1 Prepare");

@@ -52,7 +52,7 @@ fn a_sidecars_other_messages_and_overlong_lists_are_refused_before_they_are_deco
     let others = [
         Message::Membership(testing::two_proxies().membership),
         Message::Proxy(ToProxy::Surcharges(vec![(Principal(1), Cost::ZERO)])),
-        Message::Acceptor(ToAcceptor::Probe { ticket: Ticket(1), name: None }),
+        Message::Acceptor(ToAcceptor::Probe { ticket: Ticket(1), promises: Vec::new() }),
         Message::Replica(ToReplica::Committed { slot: Slot(1) }),
     ];
     for message in others.into_iter().chain(with_lists(MAX_LIST_ITEMS + 1)) {
