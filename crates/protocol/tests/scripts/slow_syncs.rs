@@ -36,11 +36,12 @@ fn a_heavy_load_of_writes_is_served_though_syncs_take_200_ms() {
 fn syncs_of_seconds_on_every_acceptor_cost_no_writes_and_no_elections() {
     for short_path in [false, true] {
         let mut c = Cluster::new(Shape { short_path, proxies_share_a_host: false, ..MAJORITY });
-        assert_eq!(answered_percent(&mut c, 2500, 10, 60_000), 100);
+        assert_eq!(answered_percent(&mut c, 2500, 10, 36_000), 100);
         assert_eq!(c.count("l1", Note::ElectionsWon) + c.count("l2", Note::ElectionsWon), 1);
         assert!(c.welcome("b1").log_delay > Duration::from_secs(1));
         ACCEPTORS.into_iter().for_each(|name| c.node(name).sync_ms = 0);
-        c.run_ms(4000);
+        // One second after the sync that is under way.
+        c.run_ms(3500);
         let write = c.write("y");
         c.run_ms(10);
         assert_eq!(c.reply(write), Some(Reply::Result("y".into())));
