@@ -9,6 +9,7 @@ use rand::Rng;
 use crate::agenda::Event;
 use crate::driver::{Actor, Caller, Driver, principal_of};
 use crate::env::{Env, PATIENCE};
+use crate::lasting::CLIENT_OPTIONS;
 use crate::machine::Command;
 use crate::oracle::{Request, Verdict, require};
 use crate::scenario::pick;
@@ -38,6 +39,7 @@ impl Client {
             retry_refusals: env.rng.random(),
             home: None,
         };
+        let options = if env.lasting.is_some() { CLIENT_OPTIONS } else { options };
         let principal = principal_of(if env.scenario.has_one_tenant { 0 } else { index });
         let own = Credentials { principal, rights: Rights::AllVolumes };
         let caller =
@@ -62,9 +64,14 @@ impl Client {
             if !self.driver.session.has_room() {
                 break;
             }
-            let Some((request, op, plan)) = self.workload.next(env) else { break };
+            let Some((request, op, mut plan)) = self.workload.next(env) else { break };
             let id = env.oracle.history.on_request(request.clone(), env.now);
             env.trace(format_args!("client {} request {id}: {request:?}", self.driver.index));
+            if let Some(lasting) = &mut env.lasting {
+                let is_write = matches!(request, Request::Write(_));
+                lasting.requests.on_made(id, self.driver.index, is_write, env.now);
+                plan.pad(if is_write { lasting.take_padding_bytes() } else { 0 });
+            }
             let command = &codec::encode(&Command { id, op: &op, plan });
             let call = match request {
                 Request::Read(partition) => Call::Read { partition, query: &[] },
@@ -109,6 +116,9 @@ impl Client {
             let is_transaction = matches!(request, Request::Write(Route::Many(_)));
             env.count("transactions_answered", (is_transaction && outcome.is_ok()).into());
             judge(id, outcome, env)?;
+            if let (Some(lasting), Ok(_)) = (&mut env.lasting, outcome) {
+                lasting.requests.on_answered(id, env.now);
+            }
             let has_outlived_log = self.knew_first_log && env.earlier.is_some();
             let could_end = could_expire(env) || Some(id) <= self.closed_after || has_outlived_log;
             let is_cut_short = outcome == Err(Failure::SessionExpired) && !could_end;

@@ -15,6 +15,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::agenda::{Agenda, Event, Packet};
 use crate::census::Traffic;
 use crate::connections::Connections;
+use crate::lasting::{Fate, Lasting};
 use crate::network::{Network, Topic};
 use crate::node::{node_at_old_address, old_address};
 use crate::oracle::{Oracle, Tree};
@@ -60,6 +61,7 @@ pub struct Env {
     /// Kept only for a census.
     pub traffic: Option<Traffic>,
     pub service: Option<Service>,
+    pub lasting: Option<Lasting>,
     pub is_tracing: bool,
 }
 
@@ -86,6 +88,7 @@ impl Env {
             fingerprint: 0,
             traffic: None,
             service: scenario.judges_service.then(Service::default),
+            lasting: None,
             is_tracing,
             scenario,
         }
@@ -165,6 +168,7 @@ impl Env {
         let Some(leaves) = self.transmit(from, to, &envelope.message, bytes.len()) else { return };
         let [first, second] =
             self.network.arrivals(from, to, Topic::of(&envelope.message), leaves, &mut self.rng);
+        let first = first.and_then(|at| self.carry((from, to), &envelope.message, bytes.len(), at));
         if first.is_none() {
             self.trace(format_args!("{from} -x {to} {envelope:?}"));
         }
@@ -194,6 +198,29 @@ impl Env {
         let takes = costs.of_transmission(bytes, matches!(message, Message::Acceptor(_)));
         meter.on_busy(Resource::Link(from, to), takes);
         links.transmit((from, to), takes, self.now)
+    }
+
+    /// When a message arrives, if a link without a lasting fault would deliver it `at` that time.
+    fn carry(
+        &mut self,
+        link: (NodeId, NodeId),
+        message: &Message,
+        bytes: usize,
+        at: Time,
+    ) -> Option<Time> {
+        let Some(lasting) = &mut self.lasting else { return Some(at) };
+        match lasting.hardware.carry(link, message.is_bulky(), bytes, at) {
+            Fate::Arrives(at) => return Some(at),
+            Fate::Resets(at) => {
+                self.agenda.add(at, Event::Arrival(link.0, Packet::LinkDown(link.1)))
+            }
+            Fate::Lost => {}
+        }
+        None
+    }
+
+    pub fn lasting(&mut self) -> &mut Lasting {
+        self.lasting.as_mut().expect("this world has a lasting fault")
     }
 
     pub fn service(&mut self) -> &mut Service {

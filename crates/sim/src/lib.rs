@@ -19,6 +19,7 @@ mod driver;
 mod env;
 mod episodes;
 mod faults;
+mod lasting;
 mod machine;
 mod network;
 mod node;
@@ -43,6 +44,7 @@ pub use episodes::{
     simulate_overtaken_half_copy, simulate_replacements, simulate_revival,
     simulate_runaway_changes, simulate_transaction_backlog, simulate_transaction_overload,
 };
+pub use lasting::simulate_lasting;
 pub use oracle::{Promise, Violation};
 pub use service::{simulate_collapse, simulate_service};
 pub use stutter::{Stutter, simulate_stutter};

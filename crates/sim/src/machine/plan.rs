@@ -56,6 +56,11 @@ impl Plan {
         Plan { keys: start..end, later_voters, quirk }
     }
 
+    /// Makes a command of one partition longer. Such a command takes no votes, so it ignores these.
+    pub fn pad(&mut self, bytes: usize) {
+        self.later_voters = vec![0; bytes];
+    }
+
     pub fn quirk_of(&self, participant: usize) -> Option<Quirk> {
         self.quirk.filter(|&(who, _)| who == participant).map(|(_, quirk)| quirk)
     }

@@ -20,7 +20,7 @@ use crate::oracle::{Promise, Violation};
 use crate::settings::draw_tuning;
 
 /// Small, so that every run goes through many segments.
-pub const VOTE_LOG: VoteLogOptions = VoteLogOptions {
+const VOTE_LOG: VoteLogOptions = VoteLogOptions {
     min_segment_bytes: 2 << 10,
     max_segment_bytes: 8 << 10,
     reserve_bytes: 2 << 10,
@@ -85,7 +85,7 @@ impl Votes {
             (disk.misplaced.contains(VOTES).then(|| disk.fs.snapshot()), env.rng.random());
         // A few read errors that pass must cost nothing.
         disk.fs.fail_reads(seed % 4);
-        let opened = VoteLog::open(&disk.fs, owner(me), VOTE_LOG, seed);
+        let opened = VoteLog::open(&disk.fs, owner(me), vote_log_options(env), seed);
         disk.fs.fail_reads(0);
         let (log, recovered) = opened.map_err(|error| match error {
             VoteLogError::OtherOwner { .. } => disk.refusal(me, VOTES, before, error),
@@ -166,6 +166,10 @@ impl Executor {
         while env.rng.random_bool(0.7) && self.inline.checkpoint()? {}
         Ok(self.inline.save()?)
     }
+}
+
+pub fn vote_log_options(env: &Env) -> VoteLogOptions {
+    env.lasting.as_ref().map_or(VOTE_LOG, |lasting| lasting.vote_log.clone())
 }
 
 pub fn owner(node: NodeId) -> VoteLogOwner {

@@ -5,6 +5,7 @@ mod disks;
 mod hearing;
 mod process;
 mod replaced;
+mod slow;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use gridlog_protocol::{FormatId, Membership, NodeId, Note, Role, Slot, Time};
 use gridlog_storage::{Fs, MemFs, VoteLog, VoteLogError};
 use rand::Rng;
 
-use self::disks::{VOTE_LOG, owner};
+use self::disks::{owner, vote_log_options};
 use self::process::{Exit, Process};
 pub use self::replaced::{node_at_old_address, old_address};
 use crate::agenda::{Event, Packet, RunNumber};
@@ -32,6 +33,8 @@ pub enum Task {
     SyncVotes,
     Execute,
     Chores,
+    /// A slow disk has finished.
+    Report,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -295,6 +298,6 @@ pub fn folder_of(path: &str) -> &str {
 }
 
 fn format(node: NodeId, fs: &MemFs, id: FormatId, env: &Env) {
-    VoteLog::format_after(env.scenario.restored_at, id, fs, owner(node), VOTE_LOG)
+    VoteLog::format_after(env.scenario.restored_at, id, fs, owner(node), vote_log_options(env))
         .expect("an empty disk takes a format");
 }

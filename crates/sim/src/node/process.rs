@@ -20,6 +20,7 @@ use rand::Rng;
 use super::busy::Busy;
 use super::disks::{Executor, Votes};
 use super::hearing::Hearing;
+use super::slow::{Reports, Thread};
 use super::{Disk, Ending, REPLICA, Task};
 use crate::agenda::{Event, Packet, RunNumber};
 use crate::connections::CLUSTER;
@@ -77,6 +78,8 @@ pub struct Process {
     pub(super) votes: Option<Votes>,
     pub(super) executor: Option<Executor>,
     pub(super) busy: Busy,
+    /// One for each [`Thread`].
+    pub(super) reports: [Reports; 2],
 }
 
 impl Process {
@@ -120,6 +123,7 @@ impl Process {
             votes,
             executor,
             busy: Busy::default(),
+            reports: Default::default(),
         };
         process.poll_at(env.now, env);
         if process.votes.is_some() || process.executor.is_some() {
@@ -188,17 +192,21 @@ impl Process {
             }
             Task::SyncVotes if env.service.is_some() => self.sync_busily(env)?,
             Task::Execute if env.service.is_some() => self.execute_busily(env)?,
-            Task::SyncVotes => {
-                self.use_votes(Votes::run)?;
-                self.use_votes(Votes::tend)?;
+            Task::SyncVotes if env.now < self.free_at(Thread::VoteLog) => {
+                self.schedule(self.free_at(Thread::VoteLog), task, env);
             }
-            Task::Execute => self.execute(disk, env)?,
+            Task::SyncVotes => {
+                self.work_on(Thread::VoteLog, disk, env, |it, _, _| it.use_votes(Votes::run))?;
+                self.work_on(Thread::VoteLog, disk, env, |it, _, _| it.use_votes(Votes::tend))?;
+            }
+            Task::Execute => self.work_on(Thread::Checkpointer, disk, env, Process::execute)?,
+            Task::Report => self.release_reports(env.now),
             Task::Chores => {
-                self.use_votes(Votes::tend)?;
-                if let Some(executor) = &mut self.executor {
-                    self.inbox.extend(
-                        executor.checkpoint(env)?.into_iter().map(Box::new).map(Input::Replica),
-                    );
+                if env.now >= self.free_at(Thread::VoteLog) {
+                    self.work_on(Thread::VoteLog, disk, env, |it, _, _| it.use_votes(Votes::tend))?;
+                }
+                if env.now >= self.free_at(Thread::Checkpointer) {
+                    self.work_on(Thread::Checkpointer, disk, env, |it, _, env| it.checkpoint(env))?;
                 }
                 let next = env.now + PATIENCE.mul_f64(env.rng.random_range(0.5..1.5));
                 self.schedule(next, Task::Chores, env);
@@ -213,6 +221,12 @@ impl Process {
     ) -> Result<(), Exit> {
         let events = self.votes.as_mut().map_or(Ok(Vec::new()), work)?;
         self.inbox.extend(events.into_iter().map(Input::Disk));
+        Ok(())
+    }
+
+    fn checkpoint(&mut self, env: &mut Env) -> Result<(), Exit> {
+        let Some(executor) = &mut self.executor else { return Ok(()) };
+        self.inbox.extend(executor.checkpoint(env)?.into_iter().map(Box::new).map(Input::Replica));
         Ok(())
     }
 
