@@ -3,13 +3,12 @@
 use gridlog_client::core::LinkId;
 use gridlog_client::{Call, Failure, Options, Token};
 use gridlog_protocol::access::{Credentials, Rights};
-use gridlog_protocol::{Time, codec};
+use gridlog_protocol::{Route, Time, codec};
 use rand::Rng;
 
 use crate::agenda::Event;
 use crate::driver::{Actor, Caller, Driver, principal_of};
 use crate::env::{Env, PATIENCE};
-use crate::lasting::CLIENT_OPTIONS;
 use crate::machine::Command;
 use crate::oracle::{Request, Verdict, require};
 use crate::scenario::pick;
@@ -39,7 +38,8 @@ impl Client {
             retry_refusals: env.rng.random(),
             home: None,
         };
-        let options = if env.lasting.is_some() { CLIENT_OPTIONS } else { options };
+        let options =
+            env.lasting.as_ref().and_then(|it| it.client_options.clone()).unwrap_or(options);
         let principal = principal_of(if env.scenario.has_one_tenant { 0 } else { index });
         let own = Credentials { principal, rights: Rights::AllVolumes };
         let caller =
@@ -70,7 +70,9 @@ impl Client {
             if let Some(lasting) = &mut env.lasting {
                 let is_write = matches!(request, Request::Write(_));
                 lasting.requests.on_made(id, self.driver.index, is_write, env.now);
-                plan.pad(if is_write { lasting.take_padding_bytes() } else { 0 });
+                if matches!(request, Request::Write(Route::One(_))) {
+                    plan.pad(lasting.take_padding_bytes());
+                }
             }
             let command = &codec::encode(&Command { id, op: &op, plan });
             let call = match request {

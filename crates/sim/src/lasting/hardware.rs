@@ -42,7 +42,7 @@ pub struct Hardware {
     /// By sender and receiver.
     pub links: BTreeMap<(NodeId, NodeId), LinkFault>,
     /// When those faults end.
-    pub until: Time,
+    until: Time,
     /// The bytes that each node has sent or been sent on bulky connections.
     pub work: BTreeMap<NodeId, usize>,
     /// By sender, receiver and whether it is the bulky one.
@@ -56,6 +56,10 @@ struct Connection {
 }
 
 impl Hardware {
+    pub fn new(until: Time) -> Hardware {
+        Hardware { until, ..Hardware::default() }
+    }
+
     /// When so many syncs are over, if they begin at `start`.
     pub fn synced_at(&self, node: NodeId, start: Time, syncs: u64) -> Time {
         match self.disks.get(&node).filter(|_| syncs > 0 && start < self.until) {

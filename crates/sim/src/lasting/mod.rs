@@ -12,6 +12,7 @@
 mod faults;
 mod hardware;
 mod requests;
+mod storm;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,6 +35,8 @@ use crate::scenario::{Scenario, enrol, pick, unstaffed};
 use crate::world::{Run, World};
 
 const SECOND: Duration = Duration::from_secs(1);
+/// So many seeds are [storms](storm) for each round of the kinds of fault.
+const STORMS: u64 = 5;
 const HOSTS: usize = 3;
 const LARGE_WRITE_BYTES: usize = 250_000;
 const WARM_UP: Duration = Duration::from_secs(2);
@@ -44,8 +47,8 @@ const JUDGED_LIMITS: u32 = 10;
 /// How many elections may be won meanwhile.
 const MOST_ELECTIONS: u64 = 1;
 
-/// The clients give up so late that only the oracle's limit counts.
-pub const CLIENT_OPTIONS: Options =
+/// The clients of a judged world give up so late that only the oracle's limit counts.
+const CLIENT_OPTIONS: Options =
     Options { window: 64, timeout: Duration::from_secs(30), retry_refusals: true, home: None };
 
 /// Beginning a segment takes several syncs, so it must be rare on a slow disk, as it is on a node.
@@ -68,12 +71,26 @@ pub struct Lasting {
     pub hardware: Hardware,
     pub requests: Requests,
     pub vote_log: VoteLogOptions,
+    /// `None` lets each client draw its own.
+    pub client_options: Option<Options>,
     padding_bytes: usize,
     /// How many of the next writes are as large as a write may be.
     large_writes: usize,
 }
 
 impl Lasting {
+    fn new(until: Time, vote_log: VoteLogOptions, padding_bytes: usize) -> Lasting {
+        let (hardware, requests) = (Hardware::new(until), Requests::default());
+        Lasting {
+            hardware,
+            requests,
+            vote_log,
+            client_options: None,
+            padding_bytes,
+            large_writes: 0,
+        }
+    }
+
     /// How much the next write carries besides its command.
     pub fn take_padding_bytes(&mut self) -> usize {
         let Some(left) = self.large_writes.checked_sub(1) else { return self.padding_bytes };
@@ -87,11 +104,13 @@ pub fn simulate_lasting(seed: u64, trace: bool) -> Result<Run, Violation> {
     // A run that panicked on this thread may have left some.
     machine::take_witnessed();
     let mut rng = SmallRng::seed_from_u64(seed);
-    let proxies = match seed % KINDS {
-        kind if kind == KINDS - 1 => pick(&mut rng, [4, 5, 7]),
-        _ => pick(&mut rng, [2, 2, 3, 5]),
-    };
-    let fault = Fault::draw(seed % KINDS, proxies, &mut rng);
+    let kind = seed % (KINDS + STORMS);
+    if kind >= KINDS {
+        return storm::simulate(rng, trace);
+    }
+    let counts = if kind == KINDS - 1 { [4, 5, 7, 7] } else { [2, 2, 3, 5] };
+    let proxies = pick(&mut rng, counts);
+    let fault = Fault::draw(kind, proxies, &mut rng);
     run(fault, world(fault, proxies, rng, trace)).map_err(|Violation { promise, detail }| {
         Violation { promise, detail: format!("{fault:?} with {proxies} proxy leaders: {detail}") }
     })
@@ -156,6 +175,9 @@ fn world(fault: Fault, proxies: usize, rng: SmallRng, trace: bool) -> World {
         clients: 3,
         think: PATIENCE.max(fault.time_limit() / 10),
         read_share: 0.5,
+        // A queue for a lock would multiply the time of a log that is rightly slow.
+        pair_share: if fault.time_limit() == PROMPT { 0.1 } else { 0.0 },
+        partitions: 16,
         ..Scenario::large(1, false)
     };
     scenario.settings.trim_slack = 5 * PATIENCE;
@@ -169,15 +191,9 @@ fn world(fault: Fault, proxies: usize, rng: SmallRng, trace: bool) -> World {
     scenario.first = Arc::new(first);
 
     let mut env = Env::new(scenario, rng, trace);
-    let mut hardware = Hardware::default();
-    hardware.until = env.scenario.calm_at;
-    env.lasting = Some(Lasting {
-        hardware,
-        requests: Requests::default(),
-        vote_log: if fills_disks { SMALL_SEGMENTS } else { LARGE_SEGMENTS },
-        padding_bytes: fault.padding_bytes(),
-        large_writes: 0,
-    });
+    let vote_log = if fills_disks { SMALL_SEGMENTS } else { LARGE_SEGMENTS };
+    env.lasting = Some(Lasting::new(env.scenario.calm_at, vote_log, fault.padding_bytes()));
+    env.lasting().client_options = Some(CLIENT_OPTIONS);
     let mut world = World::new(env);
     world.provision();
     for index in 0..HOSTS {

@@ -20,7 +20,7 @@ use crate::oracle::{Promise, Violation};
 use crate::settings::draw_tuning;
 
 /// Small, so that every run goes through many segments.
-const VOTE_LOG: VoteLogOptions = VoteLogOptions {
+pub const TINY_SEGMENTS: VoteLogOptions = VoteLogOptions {
     min_segment_bytes: 2 << 10,
     max_segment_bytes: 8 << 10,
     reserve_bytes: 2 << 10,
@@ -169,7 +169,7 @@ impl Executor {
 }
 
 pub fn vote_log_options(env: &Env) -> VoteLogOptions {
-    env.lasting.as_ref().map_or(VOTE_LOG, |lasting| lasting.vote_log.clone())
+    env.lasting.as_ref().map_or(TINY_SEGMENTS, |lasting| lasting.vote_log.clone())
 }
 
 pub fn owner(node: NodeId) -> VoteLogOwner {

@@ -15,6 +15,7 @@ use gridlog_protocol::{FormatId, Membership, NodeId, Note, Role, Slot, Time};
 use gridlog_storage::{Fs, MemFs, VoteLog, VoteLogError};
 use rand::Rng;
 
+pub use self::disks::TINY_SEGMENTS;
 use self::disks::{owner, vote_log_options};
 use self::process::{Exit, Process};
 pub use self::replaced::{node_at_old_address, old_address};
