@@ -44,7 +44,7 @@ pub use episodes::{
     simulate_overtaken_half_copy, simulate_replacements, simulate_revival,
     simulate_runaway_changes, simulate_transaction_overload,
 };
-pub use lasting::simulate_lasting;
+pub use lasting::{simulate_lasting, simulate_small_disks};
 pub use oracle::{Promise, Violation};
 pub use service::{simulate_collapse, simulate_service};
 pub use stutter::{Stutter, simulate_stutter};

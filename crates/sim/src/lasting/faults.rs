@@ -18,8 +18,11 @@ use crate::world::World;
 
 /// How many kinds [`Fault::draw`] goes through.
 pub const KINDS: u64 = 11;
-/// What each host's disk has free when the log begins to fill it.
-const SMALL_DISK_BYTES: u64 = 2 << 20;
+/// What each host's disk has free when the log begins to fill it. The log's share is then many times
+/// what the clients have in flight.
+const FREE_BYTES: u64 = 24 << 20;
+/// For so long two replicas are down.
+const ABSENCE: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, Debug, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case", prefix = "lasting_")]
@@ -39,6 +42,7 @@ pub enum Fault {
     },
     /// Two replicas are down until the log has filled the disks, which then stay as small.
     LogFillsDisks {
+        free_bytes: u64,
         ends_in_power_cut: bool,
     },
     /// The links to the busiest node of a role are thin, or those from it.
@@ -87,7 +91,7 @@ impl Fault {
             },
             1 => Fault::StalledDisk { host },
             2 => Fault::FullDisk { host },
-            3 => Fault::LogFillsDisks { ends_in_power_cut: rng.random() },
+            3 => Fault::LogFillsDisks { free_bytes: FREE_BYTES, ends_in_power_cut: rng.random() },
             4 => Fault::ThinLinks {
                 role,
                 is_inward: rng.random(),
@@ -156,8 +160,8 @@ impl Fault {
                 env.agenda.add(env.scenario.calm_at, freed);
                 return Ok(host(index, env).into());
             }
-            Fault::LogFillsDisks { ends_in_power_cut } => {
-                fill_disks_with_the_log(ends_in_power_cut, world)?;
+            Fault::LogFillsDisks { free_bytes, ends_in_power_cut } => {
+                fill_disks_with_the_log(free_bytes, ends_in_power_cut, world)?;
             }
             Fault::ThinLinks { role, is_inward, rate } => {
                 return Ok(spoil_busiest(role, is_inward, LinkFault::Thin(rate), env));
@@ -202,21 +206,25 @@ impl Fault {
     }
 }
 
-fn fill_disks_with_the_log(ends_in_power_cut: bool, world: &mut World) -> Verdict {
+fn fill_disks_with_the_log(free_bytes: u64, ends_in_power_cut: bool, world: &mut World) -> Verdict {
     let hosts = Vec::from_iter((0..HOSTS).map(|index| host(index, &world.env)));
     for [acceptor, _] in &hosts {
         let fs = &world.nodes[acceptor].disk.fs;
-        fs.set_capacity(Some(fs.used_bytes() + SMALL_DISK_BYTES));
+        fs.set_capacity(Some(fs.used_bytes() + free_bytes));
     }
     for [_, replica] in &hosts[1..] {
         let node = world.nodes.get_mut(replica).expect("a member has a machine");
         node.stop(Ending::Killed, &mut world.env);
         node.is_retired = true;
     }
-    world.run_until(world.env.now + 15 * SECOND)?;
-    let statuses =
-        hosts.iter().filter_map(|[acceptor, _]| world.nodes[acceptor].status()?.acceptor);
-    require!(Liveness, statuses.filter(|it| it.is_disk_full).count() > 1, "the disks did not fill");
+    let (end, mut has_filled) = (world.env.now + ABSENCE, false);
+    while world.env.now < end {
+        has_filled |= is_log_full(world);
+        // Ordinary writes would take minutes to fill the larger disks.
+        world.env.lasting().large_writes = usize::from(!has_filled && free_bytes == FREE_BYTES);
+        world.run_until(world.env.now + SECOND / 10)?;
+    }
+    require!(Liveness, has_filled, "the disks did not fill");
     for (index, [_, replica]) in hosts.iter().enumerate() {
         let node = world.nodes.get_mut(replica).expect("as above");
         node.is_retired = false;
@@ -226,6 +234,11 @@ fn fill_disks_with_the_log(ends_in_power_cut: bool, world: &mut World) -> Verdic
         }
     }
     Ok(())
+}
+
+fn is_log_full(world: &World) -> bool {
+    let acceptors = world.nodes.values().filter_map(|node| node.status()?.acceptor);
+    2 * acceptors.filter(|it| it.is_disk_full).count() > HOSTS
 }
 
 fn wipe_replica(id: NodeId, world: &mut World) {

@@ -116,6 +116,12 @@ pub fn simulate_lasting(seed: u64, trace: bool) -> Result<Run, Violation> {
     })
 }
 
+/// The log fills disks on which its share is hardly more than the clients have in flight.
+pub fn simulate_small_disks(seed: u64, trace: bool) -> Result<Run, Violation> {
+    let fault = Fault::LogFillsDisks { free_bytes: 2 << 20, ends_in_power_cut: false };
+    run(fault, world(fault, 5, SmallRng::seed_from_u64(seed), trace))
+}
+
 fn run(fault: Fault, mut world: World) -> Result<Run, Violation> {
     world.run_until(Time::default() + WARM_UP)?;
     world.env.trace(format_args!("FAULT {fault:?}"));
