@@ -15,6 +15,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Which test carries out each remedy](remedies-of-health.md) that `gridlog health` names
 - [Cut links](cut-links.md): falling back from the short path, and a leader that gives way
 - [Lasting faults](lasting-faults.md): routing by the state of the links behind each peer
+- [Simulating lasting faults](simulating-lasting-faults.md): bad disks and links that stay, and service meanwhile
 - [A slow slot is not a hole](slow-is-not-lost.md): two storms of elections
 - [Going round slow machines](slow-machines.md): spare proxy leaders paid, and second answers mostly did not
 - [Batches size themselves by who must receive them](fan-in.md)

@@ -36,7 +36,7 @@ fn a_seed_with_a_lasting_fault_replays_exactly() {
     }
 }
 
-/// About half of these seeds show it.
+/// Not every seed shows it.
 #[test]
 #[should_panic(expected = "small-disks-keep-refilling")]
 fn service_returns_on_disks_with_little_room_for_the_log() {
