@@ -3,7 +3,7 @@
 use gridlog_client::core::LinkId;
 use gridlog_client::{Call, Failure, Options, Token};
 use gridlog_protocol::access::{Credentials, Rights};
-use gridlog_protocol::{Time, codec};
+use gridlog_protocol::{Route, Time, codec};
 use rand::Rng;
 
 use crate::agenda::Event;
@@ -38,6 +38,8 @@ impl Client {
             retry_refusals: env.rng.random(),
             home: None,
         };
+        let options =
+            env.lasting.as_ref().and_then(|it| it.client_options.clone()).unwrap_or(options);
         let principal = principal_of(if env.scenario.has_one_tenant { 0 } else { index });
         let own = Credentials { principal, rights: Rights::AllVolumes };
         let caller =
@@ -62,9 +64,16 @@ impl Client {
             if !self.driver.session.has_room() {
                 break;
             }
-            let Some((request, op, plan)) = self.workload.next(env) else { break };
+            let Some((request, op, mut plan)) = self.workload.next(env) else { break };
             let id = env.oracle.history.on_request(request.clone(), env.now);
             env.trace(format_args!("client {} request {id}: {request:?}", self.driver.index));
+            if let Some(lasting) = &mut env.lasting {
+                let is_write = matches!(request, Request::Write(_));
+                lasting.requests.on_made(id, self.driver.index, is_write, env.now);
+                if matches!(request, Request::Write(Route::One(_))) {
+                    plan.pad(lasting.take_padding_bytes());
+                }
+            }
             let command = &codec::encode(&Command { id, op: &op, plan });
             let call = match request {
                 Request::Read(partition) => Call::Read { partition, query: &[] },
@@ -106,6 +115,9 @@ impl Client {
             let is_logged_read = matches!(env.oracle.history.request(id), Request::ReadMany(_));
             env.count("logged_reads_answered", (is_logged_read && outcome.is_ok()).into());
             judge(id, outcome, env)?;
+            if let (Some(lasting), Ok(_)) = (&mut env.lasting, outcome) {
+                lasting.requests.on_answered(id, env.now);
+            }
             let has_outlived_log = self.knew_first_log && env.earlier.is_some();
             let could_end = could_expire(env) || Some(id) <= self.closed_after || has_outlived_log;
             let is_cut_short = outcome == Err(Failure::SessionExpired) && !could_end;
