@@ -444,8 +444,10 @@ impl Acceptor {
             Standing::Vouched if self.vouch.is_none() => {}
             Standing::Restarted | Standing::Vouched => {
                 self.standing = Standing::Vouched;
-                let voted = self.ledger.votes_from(Slot::default()).map(|vote| vote.ballot);
-                let won = voted.chain(cx.membership.grid.roster.name_of(cx.me)).max();
+                // A vote at or above the stored name shows that a ballot which listed it has won.
+                let voted = self.ledger.votes_from(Slot::default()).map(|vote| vote.ballot).max();
+                let stored = self.roster.name_of(cx.me).filter(|&name| Some(name) <= voted);
+                let won = stored.max(cx.membership.grid.roster.name_of(cx.me));
                 let mut ballots = self.probed.clone();
                 remember(&mut ballots, self.ledger.promised());
                 self.vouch = Some(Vouch { through: won.unwrap_or_default(), ballots });

@@ -296,7 +296,8 @@ pub struct ProxyDistances {
 /// a higher one before.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Vouch {
-    /// This ballot had won when the word was given, so every later name is higher.
+    /// A ballot that had won when the word was given listed this name for the seat. So a process that
+    /// is admitted later has a higher one, though perhaps not higher than that ballot.
     pub through: Ballot,
     /// Ballots that had begun by then, and later ones that have taken the word.
     pub ballots: Vec<Ballot>,

@@ -536,6 +536,38 @@ fn a_name_from_a_failed_election_does_not_hide_that_a_vouched_process_was_replac
     }
 }
 
+/// The successor's name is then below the last ballot in which the vouched disk voted.
+#[test]
+fn a_name_from_a_paused_candidate_does_not_hide_that_a_vouched_process_was_replaced() {
+    let mut c = after_one_write(MAJORITY);
+    c.hold("l2 > a1 Probe");
+    c.inject("l1", "l2", Message::Leader(ToLeader::TakeOver));
+    let paused = std::mem::take(c.node("l2"));
+    for text in ["x", "old"] {
+        c.inject("l2", "l1", Message::Leader(ToLeader::TakeOver));
+        c.commit(text);
+    }
+    c.lose("a1 > l1");
+    c.start("a1");
+    c.order("a1", Admin::Vouch).unwrap();
+    c.isolate("o");
+    c.start_beside("a1", Disk::default());
+    c.hold("a1 > l2 Report");
+    c.release("l2 > a1 Probe");
+    *c.node("l2") = paused;
+    c.release("a1 > l2 Report");
+    let name = c.acceptor("a1").promised;
+    assert!(name.leader == c.id("l2") && name < c.acceptor("o1").promised);
+    c.crash("l2");
+
+    c.heal();
+    c.isolate("o");
+    c.lose("l > a1 Enrol");
+    c.run_until("the new process votes", |c| c.is_voter("a1"));
+    split_and_write(&mut c, "o1,a3", "a1,a2");
+    assert_the_old_side_does_nothing(c);
+}
+
 #[test]
 fn two_candidates_that_each_get_one_promise_do_not_undo_an_operators_word() {
     let mut c = after_one_write(MAJORITY);
