@@ -12,3 +12,8 @@ outdo the leader.
 **Test.** The script `three_leaders_do_not_hand_over_in_a_circle`.
 
 **Cost.** In such a circle the node that reaches most leads, though it is not the quickest.
+
+**What is left.** A second review found two circles that this does not stop, so the bug stays open. Each has a script in `cut_links.rs` that is expected to fail.
+
+- The leader also gives way to a standby that is *usually* quicker, and that rule does not look for a circle. If the slow nodes are far from the proxy leaders too, the same three hold 60 elections a minute.
+- The rule looks only one step ahead. Four leader nodes at 0, 8, 20 and 45 ms held 142 elections in 10 s.

@@ -212,6 +212,38 @@ fn three_leaders_do_not_hand_over_in_a_circle() {
     c.commit("x");
 }
 
+/// Each leader reaches one more proxy than the last, and these nodes' messages take longer to reach it.
+fn assert_leaders_settle(senders: &str, delays_ms: &[u64]) {
+    let leaders = delays_ms.len();
+    let mut c = warm(Shape { leaders, proxies: leaders, ..SHORT });
+    for (n, &ms) in (1..).zip(delays_ms) {
+        (n + 1..=leaders).for_each(|proxy| cut(&mut c, &format!("l{n}"), &format!("p{proxy}")));
+        if ms > 0 {
+            c.delay(&format!("{senders} > l{n}"), ms);
+        }
+    }
+    let elections = |c: &mut Cluster| -> u64 {
+        (1..=leaders).map(|n| c.count(&format!("l{n}"), Note::ElectionsWon)).sum()
+    };
+    c.run_ms(5000);
+    let before = elections(&mut c);
+    c.run_ms(10_000);
+    c.commit("x");
+    assert_eq!(elections(&mut c), before, "leaders-hand-over-in-a-circle");
+}
+
+#[test]
+#[should_panic(expected = "leaders-hand-over-in-a-circle")]
+fn three_leaders_do_not_circle_when_the_slow_ones_are_far_from_the_proxies_too() {
+    assert_leaders_settle("a,p", &[0, 8, 20]);
+}
+
+#[test]
+#[should_panic(expected = "leaders-hand-over-in-a-circle")]
+fn four_leaders_do_not_hand_over_in_a_circle() {
+    assert_leaders_settle("a", &[0, 8, 20, 45]);
+}
+
 #[test]
 fn a_leader_whose_only_proxy_has_no_batcher_gives_way() {
     let mut c = warm(SHORT);
