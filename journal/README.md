@@ -3,6 +3,12 @@
 One file for each decision or hunt: the problem, what was tried with its numbers, and what we got wrong.
 Figures here were taken to find things. The repeated ones are in [docs/performance.md](../docs/performance.md).
 
+**Bugs**
+
+- [`bugs/`](bugs) has a page for each bug since `6d81b22`, under the bug's name: how it showed, its cause, its fix, its test and its cost.
+  Those that are still open are among the [known issues](../README.md#known-issues). Older entries below may describe a limit that one of these fixes has removed
+- [What the fixes cost](cost-of-the-fixes.md) in speed and availability, and every change of format or protocol
+
 **The protocol**
 
 - [A restarted acceptor rejoins through an election](rejoining-by-election.md)
@@ -59,6 +65,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [One design for flow control](one-flow-control.md): three were built, and why windows replaced the limiters
 - [Addressed records and logged reads](addressed-records.md), and [the change feed of a spread volume](feed-of-a-spread-volume.md)
 - [The change feed](change-feed.md), [backups](backups.md) and [the gateway](gateway.md)
+- [Half a transaction in an uneven backup](half-a-transaction-in-an-uneven-backup.md)
 - [Generations](generations.md): why a restore cannot repeat a fencing token
 - [Naming the state machine](naming-the-state-machine.md), and [claiming ports](claiming-ports.md)
 - [The status page](status-page.md), and [one judgement of health](one-judgement-of-health.md) for it, the commands and the alerts
@@ -81,6 +88,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Tenants, watchers and backups in the simulator](simulating-the-edges.md), and two tests that tested nothing
 - [Simulating one tree](simulating-one-tree.md), and [its nineteen traps](one-tree-traps.md), each with a test and a planted bug
 - [A simulator that judges service](simulating-service.md)
+- [Simulating the faults of real disks](simulating-disk-faults.md)
 - [Reviving a past grid](reviving-a-grid.md): a fault budget that hid a bug
 - [Model checking](model-checking.md)
 - [Judging histories](judging-histories.md), and [bugs found with real processes](bugs-found-with-real-processes.md)
@@ -90,5 +98,5 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Checking the executor's threads](thread-schedules.md)
 - [Importing hostile names](importing-hostile-names.md), and [requests that never left the client](unsent-requests.md)
 - [Fuzzing](fuzzing.md) and [planted bugs](planted-bugs.md)
-- [An independent check, from outside](outside-check.md)
+- [An independent check, from outside](outside-check.md), and [which promises held in which run](checking-the-promises.md)
 - [Final checks](final-checks.md)

@@ -1,0 +1,95 @@
+# What the fixes cost
+
+The round of [bug fixes](bugs) that began at commit `6d81b22` kept every fix, whatever it cost. This page gives the cost in speed and in
+availability, and every change of format or protocol. Each bug's own page also has the smaller costs.
+
+## Speed
+
+At a moderate load, latency did not change. Replicas take 3 to 4% more CPU, and the largest takes about 10 MiB more memory.
+**The highest rate was lower:** its median fell from 2.45 to 1.67 million operations a second, though the runs vary widely.
+
+Release builds of `6d81b22` and `b8b5f273` ran alternately, four times each, on a quiet virtual machine with 32 AMD EPYC cores.
+**The fourth run of `b8b5f273` passed the limit of 150 s for a run, and gave no figures.** The fixes after that commit were not measured.
+
+```sh
+layout='--shards 2 --replicas 2 --lanes 4 --batchers 3 --unbatchers 3'
+load='--workload workloads/larchmont.toml --files 2000000'
+scripts/measure.sh "$layout" "$load --rate 500000 --seconds 10"
+scripts/measure.sh "$layout" "$load --seconds 3 --warmup 1"        # finds the highest rate
+```
+
+| In each run | Before, `6d81b22` | After, `b8b5f273` |
+| --- | --- | --- |
+| **At 500,000 operations a second** | | |
+| Writes, p50 in ms | 3.12, 2.74, 2.76, 2.56 | 2.79, 2.79, 2.74 |
+| Writes, p99 in ms | 6.78, 4.29, 4.33, 3.75 | 4.36, 4.32, 4.45 |
+| Reads, p50 in ms | 1.82, 1.58, 1.58, 1.46 | 1.55, 1.55, 1.54 |
+| Reads, p99 in ms | 4.71, 2.98, 2.98, 2.54 | 2.98, 3.02, 3.17 |
+| The replicas' CPU, in µs an operation | 12.21, 12.87, 12.75, 12.66 | 13.07, 13.14, 13.14 |
+| The largest replica, in MiB | 135, 131, 131, 132 | 143, 141, 142 |
+| **The highest rate with p99 within 20 ms,** in millions a second | 2.17, 2.81, 2.34, 2.56 | 2.26, 1.46, 1.67 |
+
+We did not trace the cause of the lower peak. A likely one is that small shards now [write checkpoints more often](bugs/shard-restart-replays-too-long.md).
+Other workloads, other grids and TLS were not compared.
+
+## Availability
+
+These are the cases in which the cluster now waits, refuses or needs an operator where it did not before.
+
+| What it costs | What it prevents | Bug |
+| --- | --- | --- |
+| Where `Q` is more than half of `R + 1`, a read needs a write quorum too. A 2 × 2 grid serves reads with any one acceptor down, but no longer without a row. A majority of three or five rows is not affected | A stale read from replaced acceptors | [replaced-host-wakes](bugs/replaced-host-wakes.md) |
+| A voter counts in no quorum until the present leader has reached it. An election that stops half way can stop reads until the next | Two quorums with no process in common | [replaced-host-wakes](bugs/replaced-host-wakes.md) |
+| On those same grids, some elections wait for more acceptors. On 2 × 2 that takes two faults at once | Two leaders that miss each other's writes | [two-elections-share-no-process](bugs/two-elections-share-no-process.md) |
+| The holder of a sidecar's key can keep a column that has lost its voters from recovering, until the key is revoked or an operator vouches | Most ways for a past grid to come back to life | [past-grid-comes-back](bugs/past-grid-comes-back.md) |
+| The write quorum cannot be raised while a replica that it needs is down or behind | A shard with fewer copies than it is said to have | [raised-quorum-ignores-replicas](bugs/raised-quorum-ignores-replicas.md) |
+| While trimming is stopped, writes stop once the log has a third of the free disk, where it could have nearly all | Full disks that never recover | [shared-disk-deadlock](bugs/shared-disk-deadlock.md), [log-takes-a-large-snapshots-room](bugs/log-takes-a-large-snapshots-room.md) |
+| They also stop at 300,000 untrimmed slots, however large the disks are. That is a minute at 5,000 slots a second | An acceptor that outgrows its memory | [untrimmed-log-fills-memory](bugs/untrimmed-log-fills-memory.md) |
+| Each sync of the vote log takes at least 4 KiB, so an idle log that is not trimmed grows by 80 KB a second, where it grew by 1.4 | A power cut that ruins acknowledged votes | [damaged-last-sector-passes-for-torn](bugs/damaged-last-sector-passes-for-torn.md) |
+| While the log is full, log time stands still, so no lease or session ends | Ticks that use up the last room | [full-acceptors-never-recover](bugs/full-acceptors-never-recover.md) |
+| A replica that was outvoted stays out of service through restarts, until an operator acts | Answers from a wrong state | [verdict-forgotten-at-restart](bugs/verdict-forgotten-at-restart.md) |
+| A replica with a damaged disk of an earlier log, or with another shard's files, stops and needs an operator | Wiping the only copy, or serving the wrong one | [earlier-log-is-wiped](bugs/earlier-log-is-wiped.md), [another-shards-files-are-served](bugs/another-shards-files-are-served.md) |
+| A replica is no copy while it repairs its disk, which can hold up trimming for one checkpoint | Trimming on the word of a damaged disk | [damaged-journal-is-kept](bugs/damaged-journal-is-kept.md) |
+| On slow disks a change of membership pauses writes for several syncs, and for up to 30 s if a disk then hangs | A replacement that never ends | [acceptor-never-takes-its-seat](bugs/acceptor-never-takes-its-seat.md) |
+| After large values have been slow to cross a link, a frozen proxy leader is given up after up to 2 s, and not 100 ms | A log that one large value stops for good | [one-large-batch-stops-the-log](bugs/one-large-batch-stops-the-log.md) |
+| On slow disks an outage is reported later, after about four rounds of voting | Refusing writes that are only slow | [slow-syncs-refuse-writes](bugs/slow-syncs-refuse-writes.md) |
+| A source that falls silent holds up a replica for 4.5 to 10 s, where it took 0.5 to 3 s to turn to another | Copies that never finish on slow links and disks | [slow-link](bugs/slow-link.md), [shard-never-catches-up](bugs/shard-never-catches-up.md) |
+| A shard runs its very largest transactions one at a time, and renames that add much memory are paced | A replica that passes its memory bound | [wide-transactions](bugs/wide-transactions.md), [burst-of-renames-overruns-the-memory-limit](bugs/burst-of-renames-overruns-the-memory-limit.md) |
+| A rename that could add over 16,384 placeholders is refused. A directory with 480 holders moves at most 34 levels down at once | The same | [one-rename-overruns-the-memory-limit](bugs/one-rename-overruns-the-memory-limit.md) |
+| A repeat of an import that took several steps gets an error, and not the first answer | An import that runs twice | [import-runs-twice](bugs/import-runs-twice.md) |
+| Beyond half of a client's window, requests for a dead shard fail at once, where they waited | A dead shard that stalls the others | [dead-shard-stalls-the-others](bugs/dead-shard-stalls-the-others.md) |
+| In a process with thousands of busy sessions, some notice a frozen node up to a second later | Sessions that never reconnect | [reconnect-storm-never-ends](bugs/reconnect-storm-never-ends.md) |
+| After a restore or a second format, a running program needs a new client, and a gateway a restart | Writes that another cluster acknowledges | [seeded-client-changes-clusters](bugs/seeded-client-changes-clusters.md), [reformatted-cluster-keeps-its-clients](bugs/reformatted-cluster-keeps-its-clients.md) |
+| A restore needs `--generation` if its backup was moved, or any folder of records is out of reach | Fencing tokens that repeat | [second-restore-repeats-tokens](bugs/second-restore-repeats-tokens.md), [two-places-repeat-tokens](bugs/two-places-repeat-tokens.md) |
+| A backup from replicas waits for every replica, and needs a flag to leave out a replica or a write | A backup that silently lacks writes | [salvage-skips-loading-replica](bugs/salvage-skips-loading-replica.md), [salvage-drops-later-writes](bugs/salvage-drops-later-writes.md) |
+
+One fix went the other way. An acceptor whose process restarts now votes again at once, and [two rare cases](bugs/one-down-one-restarted.md#the-cost)
+that were safe before are not now.
+
+## Formats and protocols
+
+**There is no rolling upgrade from `6d81b22`, and its data folders are refused.** Its backups still restore, so
+[move the data through one](../docs/operating.md#restarting-and-upgrading).
+
+| What | Version | What changed | What happens to an older one |
+| --- | --- | --- | --- |
+| The wire protocol | 5 → 6 | Rosters and `Enrol`, marks and their receipts, `Relay`, `PositionsLeft`, the places of backups, the log's ID in a welcome, and new fields in reports and statuses | An older node, gateway, command or Rust client is refused at the handshake, with both versions named |
+| A data folder's `identity` | 2 → 3 | Only the version, which stands for all the folder's files | The node refuses the folder, changes nothing, and says to use a backup |
+| The log's entries | 2 → 3 | A membership has a roster and the names of removed nodes. There are records for a rename's growth and for partly private votes, and limits on large transactions and on placeholders | Entries in an older backup are decoded, and replayed without the new limits |
+| The namespace's commands | Still 1 | Appended: `SetDirectory`, an import's `CallId`, the reply `Unfinished`, and the option `makes_room` | Older commands and stored results mean what they did |
+| Vote segments | 2 → 3 | Commits are padded to pages. A segment has two marks, and names its owner and the older segments. New records hold rosters and each write's ID | Refused with its folder |
+| A replica's journal | 2 → 3 | Saves are padded to pages. A segment names its cluster, shard and log, and has a new file name | Refused with its folder |
+| Snapshots, bundles and the manifest | 2 → 3 | Each names its cluster, its shard and itself. The manifest has floors, and the global state has the ledger of large transactions | Refused in a folder, and read in a backup |
+| The cached `membership` | 2 → 3 | As in the log | Refused with its folder |
+| A replica's `machine` and `state-hash` | 1 → 2 | `state-hash` names its owner and its log | Refused with their folder |
+| New files in a folder | | `first-membership` and `backup-places`. A replica also has `high-water`, and an empty file whose name is its verdict | |
+| The resume record | | A new file of 256 bytes in `/dev/shm` | Without one, an acceptor rejoins through an election |
+| A backup's `manifest.json` and parts | 2 → 3 | The formats above, and the addresses of the records of generations | Backups of formats 1 and 2 restore, with `--generation`. An older program refuses a new backup |
+| The records of generations | | An `anchor`, a note for each backup, and links to other places. A backup now needs conditional writes or hard links | Older records vouch for nothing, so a restore asks for `--generation` |
+| `cluster.toml` | Still 1 | The optional `spread` and `[addresses]` | An older file means what it did. An older program refuses a file that has either |
+| `ca.pem` | | Lines `revoked: NAME` | An older file revokes nobody. Older Go and Python clients pass over the lines |
+| The gateway's gRPC service | Still `v1` | The headers `gridlog-cluster` and `gridlog-log`, the error `other_cluster`, and `waiting` in a watch's response | An older Go or Python client is served, but is not kept from another cluster. A new client takes an older gateway for a cluster of its own |
+| An import's `LISTING.progress` and `LISTING.dropped` | | Gone | They are ignored, and every run reads the whole listing |
+
+Programs that embed the crates must also follow three changes. `gridlog_backup::restore` and `gridlog_node::format_with` each take one more
+argument, and `Reservation::make` must be followed by `Reservation::record`.
