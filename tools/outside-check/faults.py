@@ -373,10 +373,11 @@ class Faults:
     def order_with_planner_paused(self, *args):
         """The planner can spread a volume as fast as a move gathers it. The move then says what to do, and that must work."""
         self.is_planner_paused = True
-        self.order("split", "--pause")
-        time.sleep(PAUSE_SECONDS)
-        has_succeeded = self.order(*args)
-        self.order("split", "--resume")
+        with self.clients.splitting:
+            self.order("split", "--pause")
+            time.sleep(PAUSE_SECONDS)
+            has_succeeded = self.order(*args)
+            self.order("split", "--resume")
         self.is_planner_paused = False
         return has_succeeded
 

@@ -195,7 +195,8 @@ class TreeClients(Clients):
         """Any of these may fail, since there are faults and the caravans move."""
         for count in itertools.takewhile(lambda _: not self.done.wait(0.2), itertools.count()):
             path, name = self.places.boundary()
-            self.recorder.note("split", path=path, status=self.program.run("split", path, "--at", name, "--timeout", 3).returncode)
+            with self.splitting:
+                self.recorder.note("split", path=path, status=self.program.run("split", path, "--at", name, "--timeout", 3).returncode)
             if count % SPLITS_PER_LOOK == 0:
                 self.note_spread()
 

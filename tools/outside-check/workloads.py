@@ -86,6 +86,8 @@ class Clients:
         self.threads = []
         # Held while the TTL is short, so that workloads which count on long sessions open none then.
         self.long_ttl = threading.Lock()
+        # Held by the client that splits directories by hand, and by whoever needs it to stop.
+        self.splitting = threading.Lock()
 
     def jobs(self):
         jobs = [(self.write_registers,)] * 3 + [(self.read,)] * 4 + [(self.keep_names,)] * 2
