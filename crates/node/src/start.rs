@@ -9,7 +9,8 @@ use gridlog_client::Cluster;
 use gridlog_cluster::memory::ClientLimits;
 use gridlog_cluster::{Config, raise_file_limit};
 use gridlog_protocol::{
-    Context, LogId, MachineId, Member, Membership, NodeId, Role, Settings, StateMachine,
+    BackupPlaces, Context, LogId, MachineId, Member, Membership, NodeId, Role, Settings,
+    StateMachine,
 };
 use gridlog_replica::{Host, ReadLimits, Setup, Threaded, Tuning};
 use gridlog_storage::{DataDir, Fs, VoteLogOwner, checkpoint};
@@ -17,14 +18,14 @@ use gridlog_transport::handshake::Identity;
 use gridlog_transport::tls::{Holder, Kind, Tls, TlsFiles};
 use gridlog_transport::{Endpoint, Limits};
 
-use crate::cache::MembershipCache;
+use crate::cache::Cache;
 use crate::edge::Edge;
 use crate::event_loop::{EventLoop, Phase};
 use crate::gauges::Gauges;
 use crate::inbox::{News, Post, inbox};
 use crate::share::Share;
 use crate::votes::{self, VoteWriter};
-use crate::{NodeError, Options, joining, monitor, planning, seeds};
+use crate::{NodeError, Options, backup_places, joining, monitor, planning, seeds};
 
 /// File descriptors that no connection may take. They are for the disk, HTTP and the status page.
 const FILES_RESERVED: u64 = 192;
@@ -49,6 +50,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     }
 
     let cluster = Cluster::with_tls(config, tls.clone());
+    cluster.directory().follow_any_log();
     let (mut endpoint, membership) = match listen(config, options, me, &membership, tls.clone()) {
         // A node that was moved while it was down cannot hear of that at its old address.
         Err(error @ NodeError::Listen { .. }) if options.listen.is_none() => {
@@ -68,6 +70,10 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     if !config.extra_seeds.is_empty() {
         runtime.spawn(seeds::follow(cluster.clone(), config.extra_seeds.clone(), me, post.clone()));
     }
+    let places = dir.backup_places()?;
+    if BackupPlaces::keepers(&membership).any(|keeper| keeper == me) {
+        runtime.spawn(backup_places::follow(cluster.clone(), me, post.clone()));
+    }
     if let Some(planner) = options.planner.filter(|_| member.roles.contains(&Role::Leader)) {
         planning::spawn(planner, cluster.clone(), post.clone())?;
     }
@@ -82,15 +88,14 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     } else {
         (None, None)
     };
-    let mut settings = config.settings();
-    if config.tuning.memory_limit_mib.is_none() {
-        settings.state_limit_bytes = Share::of(me, &membership).state_bytes;
-    }
+    let mut settings = settings(config, me, &membership);
     settings.trust_disks |= options.trust_disk;
     (options.fit_allocator)(member.shard.map(|_| settings.memory_budget()))?;
     let tuning = tuning(config, &settings);
     let executor = executor::<S>(config, tuning, &membership, me, &dir, post.clone());
-    let host = Host::new(Context::new(me, membership.clone(), settings, rand::random()), recovered);
+    let mut host =
+        Host::new(Context::new(me, membership.clone(), settings, rand::random()), recovered);
+    host.saved_places = places.clone();
 
     let (address, roles) = (endpoint.local_address()?, &member.roles);
     tracing::info!(node = member.name, id = %me, ?roles, %address, epoch = %membership.epoch, "started");
@@ -111,7 +116,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
         inbox,
         votes,
         executor: executor.map_err(NodeError::Replica)?,
-        cache: MembershipCache::spawn(dir, post)?,
+        cache: Cache::spawn(dir, places, post)?,
     })
 }
 
@@ -132,6 +137,15 @@ pub fn load_certificate(config: &Config, name: &str) -> Result<Option<Tls>, Node
         return Err(NodeError::WrongCertificate(name.into()));
     }
     Ok(Some(tls))
+}
+
+/// Without a configured limit on memory, the node takes its share of the machine's.
+fn settings(config: &Config, me: NodeId, membership: &Membership) -> Settings {
+    let mut settings = config.settings();
+    if config.tuning.memory_limit_mib.is_none() {
+        settings.state_limit_bytes = Share::of(me, membership).state_bytes;
+    }
+    settings
 }
 
 fn listen(
@@ -158,6 +172,11 @@ fn listen(
         all_clients_bytes: clients.all_bytes,
         // Elsewhere clients have only the membership and the status to ask for.
         client_rest_factor: if is_edge { 0 } else { 19 },
+        // A replica has a window of answers on its way to each unbatcher.
+        bulky_queue_bytes: match member.roles.contains(&Role::Replica) {
+            true => settings(config, me, membership).buffer_limit_bytes() * 2,
+            false => usual.bulky_queue_bytes,
+        },
         ..usual
     };
     let identity = Identity {

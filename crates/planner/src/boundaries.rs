@@ -11,7 +11,7 @@ use crate::decide::Shards;
 use crate::interval::{Interval, ancestors, name_in, split_last, volume_path};
 use crate::moves::{Move, Mover, Shared, unused_partitions};
 use crate::requests::{self, Error};
-use crate::table::Table;
+use crate::table::{Scope, Table};
 use crate::view::View;
 use crate::{Limits, Observer, Writer};
 
@@ -59,7 +59,7 @@ impl Division {
         partitions: f64,
     ) -> Result<Option<Division>, Error> {
         let volume = volume_path(&directory);
-        let table = match requests::table(env, volume).await {
+        let table = match requests::table(env, volume, Scope::WHOLE).await {
             Err(Error::Rejected(_)) => Table::unsplit(volume),
             table => table?,
         };
@@ -121,11 +121,12 @@ impl Boundaries {
         let mut plans = Vec::new();
         for (Division { volume, table, intervals, .. }, source, piece_bytes) in divisions {
             let shards = shards.place_new(source, intervals.len(), piece_bytes);
-            let partitions = unused_partitions(env, &view.placement, &table, &shards).await?;
-            let directories = intervals.iter().flat_map(Interval::boundary_directories);
-            let ahead = directories.map(String::from).collect();
+            let partitions = unused_partitions(env, &view.placement, &table, &shards).await;
             let moves = intervals.into_iter().zip(partitions);
-            let moves = moves.map(|(interval, to)| Move { interval, from: None, to }).collect();
+            let moves = moves.map(|(interval, to)| Ok(Move { interval, from: None, to: to? }));
+            let moves = moves.collect::<Result<Vec<_>, Error>>()?;
+            let directories = moves.iter().flat_map(|it| it.interval.boundary_directories());
+            let ahead = directories.map(String::from).collect();
             plans.push(Boundaries { volume, moves, ahead });
         }
         Ok(plans)

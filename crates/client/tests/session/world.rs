@@ -65,16 +65,21 @@ pub struct World {
     pub session: Session,
     /// The one that its nodes belong to.
     pub cluster: ClusterId,
+    log: Option<LogId>,
     pub membership: Arc<Membership>,
     pub health: BTreeMap<NodeId, Health>,
     pub redirect: Option<NodeId>,
     /// The fates of the next attempts, and of those after them.
     pub script: VecDeque<Fate>,
     pub otherwise: Fate,
+    /// The fate of every attempt at this partition.
+    pub down: Option<(PartitionId, Fate)>,
     /// Every attempt at this write is lost.
     pub stuck: Option<(ClientId, Seq)>,
     /// How long a batcher takes to read each request from a connection.
     pub reading_us: u64,
+    /// What the batchers say that a write takes to be logged.
+    pub log_delay_ms: u64,
     pub now_ms: u64,
     pub attempts: Vec<Attempt>,
     pub outcomes: BTreeMap<Token, Result<Vec<u8>, Failure>>,
@@ -99,7 +104,7 @@ pub struct World {
 
 pub fn directory(membership: &Membership) -> Arc<Directory> {
     let seeds = membership.nodes.values().map(|node| node.address.clone()).collect();
-    Arc::new(Directory::new(Some(CLUSTER), seeds, Settings::default()))
+    Arc::new(Directory::new(Some(CLUSTER), seeds, Settings::default()).staying_with_one_log())
 }
 
 impl World {
@@ -124,13 +129,16 @@ impl World {
         World {
             session: Session::new(directory, options, seed),
             cluster: CLUSTER,
+            log: Some(LogId(1)),
             membership,
             health: BTreeMap::new(),
             redirect: None,
             script: VecDeque::new(),
             otherwise: Fate::Answered(1),
+            down: None,
             stuck: None,
             reading_us: 0,
+            log_delay_ms: 0,
             now_ms: 0,
             attempts: Vec::new(),
             outcomes: BTreeMap::new(),
@@ -163,11 +171,25 @@ impl World {
         self.health = self.membership.nodes.keys().map(|&node| (node, health)).collect();
     }
 
+    /// Brings every node back from the dead. A dial that was made before that has been refused.
+    pub fn restart_all(&mut self, health: Health) {
+        self.conns.keys().for_each(|&link| self.session.on_closed(link, "connection refused"));
+        self.wake = Time(0);
+        self.set_all(health);
+    }
+
     /// Makes a node leave, and say so unasked.
     pub fn drain(&mut self, node: NodeId) {
         self.health.insert(node, Health::Leaving);
         let links: Vec<_> =
             self.conns.iter().filter(|(_, conn)| conn.node == node).map(|(&id, _)| id).collect();
+        links.into_iter().for_each(|link| self.welcome(link, Tag::UNASKED));
+    }
+
+    /// Puts every node in `log`, which each says unasked.
+    pub fn move_to_log(&mut self, log: Option<LogId>) {
+        self.log = log;
+        let links: Vec<_> = self.conns.keys().copied().collect();
         links.into_iter().for_each(|link| self.welcome(link, Tag::UNASKED));
     }
 
@@ -328,7 +350,7 @@ impl World {
             }
             Request::Renew { .. } => self.renewals += 1,
             Request::ReadMany { .. } => unreachable!("only the simulator makes logged reads"),
-            Request::Read { tag, query, .. } => {
+            Request::Read { tag, partition, query } => {
                 self.attempts.push(Attempt {
                     at_ms,
                     batcher,
@@ -336,12 +358,12 @@ impl World {
                     seq: 0,
                     floor: 0,
                 });
-                self.execute(link, tag, query);
+                self.execute(link, tag, &[partition], query);
             }
-            Request::Write { tag, client, seq, floor, command, .. } => {
+            Request::Write { tag, client, seq, floor, route, command, .. } => {
                 self.attempts.push(Attempt { at_ms, batcher, client, seq: seq.0, floor: floor.0 });
                 if self.stuck != Some((client, seq)) {
-                    self.execute(link, tag, command);
+                    self.execute(link, tag, route.partitions(), command);
                 }
             }
             Request::Admin { .. } | Request::ActFor { .. } => panic!("a session gives no orders"),
@@ -349,9 +371,10 @@ impl World {
     }
 
     /// A result echoes its request.
-    fn execute(&mut self, link: LinkId, tag: Tag, result: &[u8]) {
+    fn execute(&mut self, link: LinkId, tag: Tag, partitions: &[PartitionId], result: &[u8]) {
         let unread_ms = self.unread_ms(link);
-        match self.script.pop_front().unwrap_or(self.otherwise) {
+        let down = self.down.filter(|(down, _)| partitions.contains(down)).map(|(_, fate)| fate);
+        match down.or_else(|| self.script.pop_front()).unwrap_or(self.otherwise) {
             Fate::Answered(ms) => {
                 self.result(link, &Response::Result { tag, result }, ms + unread_ms)
             }
@@ -374,6 +397,8 @@ impl World {
             leave: self.health_of(node) == Health::Leaving,
             distance: distance(node),
             distance_with_unbatcher: distance(node).max(distance(unbatcher.unwrap_or(node))),
+            log_delay: Duration::from_millis(self.log_delay_ms),
+            log: self.log,
         };
         self.respond(link, &Response::Welcome { tag, welcome }, 1 + self.unread_ms(link));
     }

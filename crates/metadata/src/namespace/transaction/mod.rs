@@ -28,7 +28,7 @@ use gridlog_machine::{Actions, Moment, PartitionId, Position, Tally, Transaction
 
 use self::transfer::Transfer;
 use self::votes::{End, Evidence, Fact, Statement};
-pub use self::votes::{extra_work, summarize};
+pub use self::votes::{extra_work, payload_of, summarize};
 use super::Namespace;
 use super::command::{Command, Refusal};
 use super::import::{FirstEntry, Import};
@@ -45,7 +45,7 @@ enum Request<'a> {
     Rename { rename: Rename<'a>, most_carried_bytes: usize },
     QuotaSet(Path<'a>, Usage),
     QuotaGet(Path<'a>),
-    Split { path: Path<'a>, most_split_directories: u32 },
+    Split { path: Path<'a>, most_split_directories: u32, makes_room: bool },
     Merge(Path<'a>),
     Transfer(Transfer<'a>),
 }
@@ -72,6 +72,8 @@ enum Question {
     Reserve(Usage),
     /// To the target's home partition: grant this room.
     Grant(Vec<Shortfall>),
+    /// To the source's owner or home: deliver what a rename adds.
+    Payload,
 }
 
 impl<R: Into<Refusal>> From<R> for Halt {
@@ -97,11 +99,12 @@ impl<'a> Request<'a> {
             }
             Op::QuotaGet { .. } => Request::QuotaGet(path),
             Op::Split { most_split_directories, .. } => {
-                Request::Split { path, most_split_directories }
+                Request::Split { path, most_split_directories, makes_room: options.makes_room }
             }
             Op::Merge { .. } => Request::Merge(path),
             Op::Transfer { start, end, to, .. } => {
-                Request::Transfer(Transfer { directory: path, start, end, to })
+                let makes_room = options.makes_room;
+                Request::Transfer(Transfer { directory: path, start, end, to, makes_room })
             }
             _ if op.is_read() || matches!(op, Op::Import { .. }) => return Err(Error::Invalid),
             _ => Request::Entry(op, path),
@@ -141,8 +144,8 @@ fn judge<'a>(
         Request::QuotaSet(path, limits) => limits::judge(path, limits, evidence)?,
         // Only a sole participant is asked this, and it answers without a vote.
         Request::QuotaGet(_) => return Err(Error::Invalid.into()),
-        Request::Split { path, most_split_directories: most } => {
-            split::judge_split(path, most, evidence)?
+        Request::Split { path, most_split_directories: most, makes_room } => {
+            split::judge_split(path, most, makes_room, evidence)?
         }
         Request::Merge(path) => split::judge_merge(path, evidence)?,
         Request::Transfer(ref transfer) => transfer::judge(transfer, evidence)?,
@@ -198,7 +201,7 @@ impl Namespace {
                 self.state_entry(request, transaction, &mut vote)
             }
             Request::Rename { rename, most_carried_bytes } => {
-                self.state_rename(rename, *most_carried_bytes, transaction, &mut vote)
+                self.state_rename(at, rename, *most_carried_bytes, transaction, &mut vote)
             }
             Request::QuotaSet(path, _) | Request::Split { path, .. } | Request::Merge(path) => {
                 self.state_directory(*path, transaction, &mut vote);
@@ -228,7 +231,12 @@ impl Namespace {
         actions: &mut Actions,
     ) -> Voting {
         let mut vote = Statement::default();
-        match judge(at, request, &Evidence::of(transaction)) {
+        let evidence = &Evidence::of(transaction);
+        match judge(at, request, evidence) {
+            Err(Halt::Ask(_, Question::Payload)) => {
+                let Request::Rename { rename, .. } = request else { return Voting::Abort };
+                return self.payload(rename, evidence).map_or(Voting::Abort, Statement::cast);
+            }
             Err(Halt::Ask(_, Question::Reserve(need))) => {
                 vote.say(Fact::Room(self.reserve_for(transaction.position, request, need)));
             }
