@@ -83,7 +83,8 @@ class SlowFaults(Faults):
         firewall.apply(firewall.between([cluster.uids[name]], others, how))
         self.say(how, [name])
         time.sleep(3)
-        self.must_serve_slowly(f"a thin link to {name} ({how})", "serves beside a thin link")
+        promise = "serves beside a thin replica" if name in cluster.named("replica") else "serves beside a thin link"
+        self.must_serve_slowly(f"a thin link to {name} ({how})", promise)
         linger()
         firewall.apply()
 
