@@ -23,6 +23,7 @@ use crate::edge::Edge;
 use crate::event_loop::{EventLoop, Phase};
 use crate::gauges::Gauges;
 use crate::inbox::{News, Post, inbox};
+use crate::resume::ResumeFile;
 use crate::share::Share;
 use crate::votes::{self, VoteWriter};
 use crate::{NodeError, Options, backup_places, joining, monitor, planning, seeds};
@@ -49,6 +50,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
         checkpoint::claim_for(config.machine, &folder).map_err(NodeError::Replica)?;
     }
 
+    let (membership, readdressing) = joining::readdress(config, membership, &dir)?;
     let cluster = Cluster::with_tls(config, tls.clone());
     cluster.directory().follow_any_log();
     let (mut endpoint, membership) = match listen(config, options, me, &membership, tls.clone()) {
@@ -79,22 +81,26 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     }
     monitor::spawn(runtime, http, cluster, tls.clone(), post.clone())?;
 
-    let (votes, recovered) = if member.roles.contains(&Role::Acceptor) {
+    let (votes, resume, recovered) = if member.roles.contains(&Role::Acceptor) {
         let owner = VoteLogOwner { cluster: config.cluster, node: me };
-        let (log, recovered) = votes::open(dir.fs(), owner)?;
+        let (log, mut recovered) = votes::open(dir.fs(), owner)?;
         check_same_log(recovered.log, &membership)?;
+        let (resume, record) = ResumeFile::claim(owner);
+        recovered.resume = record;
         let post = post.clone();
-        (Some(VoteWriter::spawn(log, move |news| post.send(news))?), Some(recovered))
+        let writer = VoteWriter::spawn(log, dir.fs(), move |news| post.send(news))?;
+        (Some(writer), resume, Some(recovered))
     } else {
-        (None, None)
+        (None, None, None)
     };
     let mut settings = settings(config, me, &membership);
     settings.trust_disks |= options.trust_disk;
     (options.fit_allocator)(member.shard.map(|_| settings.memory_budget()))?;
     let tuning = tuning(config, &settings);
     let executor = executor::<S>(config, tuning, &membership, me, &dir, post.clone());
-    let mut host =
-        Host::new(Context::new(me, membership.clone(), settings, rand::random()), recovered);
+    let mut cx = Context::new(me, membership.clone(), settings, rand::random());
+    cx.readdressing = readdressing;
+    let mut host = Host::new(cx, recovered);
     host.saved_places = places.clone();
 
     let (address, roles) = (endpoint.local_address()?, &member.roles);
@@ -115,6 +121,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
         tls,
         inbox,
         votes,
+        resume,
         executor: executor.map_err(NodeError::Replica)?,
         cache: Cache::spawn(dir, places, post)?,
     })
@@ -254,5 +261,5 @@ fn tuning(config: &Config, settings: &Settings) -> Tuning {
 fn with_journal_floor(kib: u64) -> Tuning {
     let (usual, journal_floor_bytes) = (Tuning::default(), kib.saturating_mul(1 << 10));
     let segment_bytes = usual.segment_bytes.min(journal_floor_bytes / 4);
-    Tuning { journal_floor_bytes, segment_bytes, ..usual }
+    Tuning { journal_floor_bytes, quick_replay_bytes: journal_floor_bytes, segment_bytes, ..usual }
 }

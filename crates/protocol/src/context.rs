@@ -9,7 +9,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use strum::{EnumCount, VariantArray};
 
-use crate::disk::DiskJob;
+use crate::disk::{DiskJob, ResumeRecord};
 use crate::latency::{Histogram, STALL, Stage, Stalls};
 use crate::marks::Marks;
 use crate::wire::frontend::Response;
@@ -18,8 +18,8 @@ use crate::wire::planner::PlannerStatus;
 use crate::wire::status::ProcessStatus;
 use crate::wire::value::Stamp;
 use crate::{
-    ConnId, Epoch, Incarnation, LogId, Member, Membership, NodeId, Note, Role, Settings, Ticket,
-    Time, codec, timeouts,
+    ConnId, Epoch, Incarnation, LogId, Member, Membership, NodeId, Note, Readdressing, Role,
+    Settings, Ticket, Time, codec, timeouts,
 };
 
 const PATIENCE_IN_ROUND_TRIPS: u32 = 3;
@@ -34,6 +34,8 @@ pub enum Effect {
     Answer(ConnId, Bytes),
     /// Work for the acceptor's disk.
     Disk(DiskJob),
+    /// Replaces the record that the acceptor's next process on this machine will be given.
+    Resume(Option<ResumeRecord>),
     /// Work for the replica's lanes or disk, which [`Host::take_job`](crate::Host::take_job) gives.
     Replica,
     /// The membership has changed: update the address book, and keep a copy for the next start.
@@ -50,6 +52,8 @@ pub struct Context {
     pub(crate) stamp_time: Time,
     /// The latest that this node knows of.
     pub membership: Arc<Membership>,
+    /// Applied to every membership that the node takes. The driver has applied it to the first.
+    pub readdressing: Readdressing,
     /// The log that this node is in. Every message that a role sends or sees is of this log.
     pub log: Option<LogId>,
     /// The log that the acceptors were last found to be in.
@@ -94,6 +98,7 @@ impl Context {
             wall_ms: 0,
             stamp_time: Time::default(),
             membership,
+            readdressing: Readdressing::default(),
             log: None,
             acceptors_log: None,
             settings,
@@ -134,6 +139,15 @@ impl Context {
             true => self.to_self.push_back(envelope),
             false => self.effects.push(Effect::Send(to, envelope)),
         }
+    }
+
+    /// Makes a later membership this node's own. Corrections that would give two nodes one address are
+    /// left out, since no peer would take such a membership.
+    pub(crate) fn take_membership(&mut self, logged: Arc<Membership>) {
+        let corrected = self.readdressing.apply(logged.clone());
+        let is_sound = Arc::ptr_eq(&corrected, &logged) || corrected.check().is_ok();
+        self.membership = if is_sound { corrected } else { logged };
+        self.effects.push(Effect::Membership(self.membership.clone()));
     }
 
     /// Sends `relay` to the next node on its path.

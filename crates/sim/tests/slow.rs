@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use gridlog_sim::{
-    Promise, TransactionOverload, simulate_slow, simulate_stutter, simulate_transaction_overload,
+    Promise, TransactionOverload, simulate_end_of_transaction_overload, simulate_slow,
+    simulate_stutter, simulate_transaction_overload,
 };
 
 #[test]
@@ -69,5 +70,15 @@ fn a_lock_queue_drains_in_every_cluster_of_a_sweep() {
         let Err(violation) = simulate_transaction_overload(load, seed) else { continue };
         assert_eq!(violation.promise, Promise::Progress, "{load:?}, seed {seed}: {violation}");
         panic!("ignored-lock-queue-test-fails: {load:?}, seed {seed}: {violation}");
+    }
+}
+
+#[test]
+fn no_transaction_is_left_two_seconds_after_an_overload_in_any_cluster_of_a_sweep() {
+    let pairs = [100, 150, 200].into_iter().flat_map(|rate| [(rate, 12), (rate, 24)]);
+    let shapes = pairs.flat_map(|(rate, clients)| [2, 4, 6].map(|it| (rate, clients, it)));
+    for (load, seed) in shapes.flat_map(|shape| with_one_tenant_or_many(shape, 0..5)) {
+        simulate_end_of_transaction_overload(load, seed)
+            .unwrap_or_else(|violation| panic!("{load:?}, seed {seed}: {violation}"));
     }
 }
