@@ -121,7 +121,7 @@ class DiskFaults(Faults):
             for name in peers:
                 cluster.start(name)
         else:
-            self.forget_in(self.column_led_by(victim), harm)
+            self.forget_in(self.column_led_by(victim), harm, may_be_harmless=True)
         has_ended = lambda: cluster.processes[victim].poll() is not None
         is_whole = wait_for(lambda: has_ended() or cluster.is_whole(), 5 if may_refuse else RECOVERY_SECONDS) and not has_ended()
         if not is_whole and not may_refuse:

@@ -120,15 +120,16 @@ class Faults:
         if health.returncode != 2:
             self.trouble(f"`gridlog health` ended with {health.returncode} although {why}: {said}", "health tells")
 
-    def restart(self, names, number=signal.SIGKILL, must_serve=None):
-        """Unless told otherwise, demands service meanwhile if only one node is down."""
+    def restart(self, names, number=signal.SIGKILL, is_tolerated=False):
         self.cluster.kill(self.say(f"end by {number.name}", names), number)
-        if len(names) == 1 if must_serve is None else must_serve:
+        if len(names) == 1 or is_tolerated:
             self.must_serve(names)
         linger()
         for name in random.sample(names, len(names)):
             if random.random() < 0.3:
                 self.cluster.keep_image(name)
+            if random.random() < 0.5:
+                self.cluster.forget([name])
             self.cluster.start(name, is_untouched=True)
 
     def kill_one(self):
@@ -151,7 +152,7 @@ class Faults:
 
     def kill_most_tolerated(self):
         """As many acceptors as the grid can do without, and the leader, so that there is an election."""
-        self.restart([*self.in_every_column(lambda rows, quorum: rows - quorum), self.leader()], must_serve=True)
+        self.restart([*self.in_every_column(lambda rows, quorum: rows - quorum), self.leader()], is_tolerated=True)
 
     def spoil_most_tolerated(self):
         cluster = self.cluster
@@ -246,12 +247,17 @@ class Faults:
         number = random.choice([signal.SIGTERM, signal.SIGKILL])
         cluster.kill(down)
         linger()
-        self.restart([restarted], number, must_serve=False)
-        self.must_serve_slowly(f"{down} down and {restarted} restarted after {number.name}", "serves with a quorum alive")
+        has_rebooted = random.random() < 0.2
+        cluster.kill([restarted], number)
+        cluster.forget([restarted] * has_rebooted)
+        cluster.start(restarted, is_untouched=True)
+        promise = "serves with a rebooted quorum" if has_rebooted else "serves with a quorum alive"
+        self.must_serve_slowly(f"{down} down and {restarted} started again after {number.name}", promise)
         for name in down:
             cluster.start(name, is_untouched=True)
 
-    def forget_in(self, column, forget):
+    def forget_in(self, column, forget, may_be_harmless=False):
+        """If its votes came to no harm and its machine has not rebooted, the acceptor may serve at once. Then only the answers are judged."""
         cluster, columns = self.cluster, self.cluster.status["grid"]["columns"]
         forgetful, *rest = self.say("forgetful, absent, frozen", column)
         absent, frozen = rest[:len(rest) // 2], rest[len(rest) // 2:]
@@ -260,9 +266,14 @@ class Faults:
         cluster.kill([forgetful])
         cluster.send(frozen, signal.SIGSTOP)
         forget(forgetful)
+        has_rebooted = random.random() < 0.5
+        cluster.forget(self.say("reboot", [forgetful] * has_rebooted))
         cluster.start(forgetful)
         cluster.send(absent, signal.SIGCONT)
-        self.must_be_silent(f"{forgetful} had lost its votes and {frozen} was frozen", writes=len(columns) == 1)
+        if may_be_harmless and not has_rebooted:
+            time.sleep(2)
+        else:
+            self.must_be_silent(f"{forgetful} had lost its votes and {frozen} was frozen", writes=len(columns) == 1)
         cluster.send(frozen, signal.SIGCONT)
 
     def peers(self, replica):

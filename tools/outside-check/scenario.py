@@ -114,6 +114,7 @@ class Load:
 def run(options):
     if options.own_network:
         prepare_network()
+        MemoryDisk(Path("/dev/shm"))  # What acceptors leave there then ends with the check.
     layout, folder = LAYOUTS[options.layout], Path(options.dir) / options.layout
     seconds = round(options.seconds * layout.length)
     disks = (Ext4Disk if layout.is_aimed else MemoryDisk) if layout.own_disks and options.own_network else None

@@ -83,8 +83,7 @@ class SlowFaults(Faults):
         firewall.apply(firewall.between([cluster.uids[name]], others, how))
         self.say(how, [name])
         time.sleep(3)
-        promise = "serves beside a thin replica" if name in cluster.named("replica") else "serves beside a thin link"
-        self.must_serve_slowly(f"a thin link to {name} ({how})", promise)
+        self.must_serve_slowly(f"a thin link to {name} ({how})", "serves beside a thin link")
         linger()
         firewall.apply()
 

@@ -114,9 +114,9 @@ class Verdicts(unittest.TestCase):
         def fails(breach, readme):
             return promises.verdict(breach, promises.known_issues(readme))[1]
 
-        listed = "## Known issues\n- `one-down-one-restarted`, `import-runs-twice`\n## Licence\n"
-        self.assertFalse(fails("serves with a quorum alive", listed))
-        self.assertTrue(fails("serves with a quorum alive", "## Known issues\n## Fixed\n`one-down-one-restarted`\n"))
+        listed = "## Known issues\n- `one-down-one-rebooted`, `import-runs-twice`\n## Licence\n"
+        self.assertFalse(fails("serves with a rebooted quorum", listed))
+        self.assertTrue(fails("serves with a rebooted quorum", "## Known issues\n## Fixed\n`one-down-one-rebooted`\n"))
         self.assertTrue(fails("keeps working", listed))
         self.assertTrue(fails("imports run once", listed))
 
