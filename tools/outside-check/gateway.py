@@ -44,7 +44,8 @@ class Gateways:
         options = [("grpc.enable_http_proxy", 0), ("grpc.initial_reconnect_backoff_ms", 100), ("grpc.max_reconnect_backoff_ms", 200)]
         if not self.tls:
             return grpc.insecure_channel(address, options)
-        return grpc.secure_channel(address, self.tls.credentials(), [*options, ("grpc.ssl_target_name_override", "gateway.gridlog")])
+        authority, own = (Path(path).read_bytes() for path in (self.tls.authority, self.tls.identity))
+        return grpc.secure_channel(address, grpc.ssl_channel_credentials(authority, own, own), [*options, ("grpc.ssl_target_name_override", "gateway.gridlog")])
 
     def dial_again(self):
         """A channel keeps the certificates that it was made with. The old ones stay open for the calls in flight."""
