@@ -94,6 +94,7 @@ class Cluster:
         self.first_nodes = set(self.nodes)
         up.terminate()
         up.wait()
+        self.forget(self.nodes)  # From now on they may run as other users, who could not open those files.
         self.hooks = Hooks(self.folder) if hooked else None
         self.share_authority()
         # Trim and compact within seconds, so that nodes come back to a log that has moved on.
