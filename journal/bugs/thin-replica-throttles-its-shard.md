@@ -12,7 +12,28 @@ leave the window, unless every replica of the shard is as far away.
 
 **Test.** `a_peer_whose_answers_cannot_leave_is_stuck_beside_one_whose_can` in `protocol/src/peers/tests.rs`, and the fault suite's case of this name.
 
-The case needs four cores to itself. Its throttle sets the MTU of the whole loopback device to 1,500, so on an overloaded machine it fails even with the thin
-replica killed. Its control does not set that MTU, and so does not show this.
-
 **Cost.** The reads that were already at the thin replica wait there until they are refused, and are then sent again.
+
+## What is left
+
+**The case fails when its cores are busy, with or without a thin link.** Its throttle turns off segmentation offload for the whole loopback device, so
+every link carries packets of 1,500 bytes. That about triples the kernel's time in software interrupts. The control kills the replica without the
+throttle, and so does not show it. These runs had the case's load for 20 s, with two clusters sharing three cores:
+
+| Fault | Answered | Mean latency |
+| --- | --- | --- |
+| The thin link | 91, 100, 98% | 497, 143, 322 ms |
+| The throttle, with the thin replica killed | 93, 94% | 344, 103 ms |
+| Only the small packets: no limit, and both replicas well | 90, 89% | 459, 540 ms |
+| The replica killed, as in the control | 100, 100% | 11, 8 ms |
+
+With four cores for each cluster the case passed 6 times of 6, with 100% answered in 7 to 19 ms. In three runs that logged one batcher's choices, one of
+which failed, it chose the thin replica for no reads or writes after the first second.
+
+A throttle that cuts large packets up with `tbf` is no replacement: `6d81b22`, which has the bug, passed it twice.
+
+**Hedged reads still go to the thin replica.** They keep its link full, and so it never comes to a trial. In an experiment that sent it none, the idle link
+passed its first trial after about 6 s, and the replica had work for about a second before it lagged again. That was no better, so the copies stay.
+
+**The case does not guard the second half of the fix.** Without the rule that a distant replica is stuck, it passed its one run on idle cores. The unit
+test guards that rule.
