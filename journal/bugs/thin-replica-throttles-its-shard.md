@@ -14,11 +14,11 @@ leave the window, unless every replica of the shard is as far away.
 
 **Cost.** The reads that were already at the thin replica wait there until they are refused, and are then sent again.
 
-## What is left
+## A fault in the case
 
-**The case fails when its cores are busy, with or without a thin link.** Its throttle turns off segmentation offload for the whole loopback device, so
-every link carries packets of 1,500 bytes. That about triples the kernel's time in software interrupts. The control kills the replica without the
-throttle, and so does not show it. These runs had the case's load for 20 s, with two clusters sharing three cores:
+**The case failed when its cores were busy, with or without a thin link.** Its throttle turned off segmentation offload for the whole loopback device, so
+every link carried packets of 1,500 bytes. That about tripled the kernel's time in software interrupts. The control kills the replica without the
+throttle, and so did not show it. These runs had the case's load for 20 s, with two clusters sharing three cores:
 
 | Fault | Answered | Mean latency |
 | --- | --- | --- |
@@ -30,7 +30,11 @@ throttle, and so does not show it. These runs had the case's load for 20 s, with
 With four cores for each cluster the case passed 6 times of 6, with 100% answered in 7 to 19 ms. In three runs that logged one batcher's choices, one of
 which failed, it chose the thin replica for no reads or writes after the first second.
 
-A throttle that cuts large packets up with `tbf` is no replacement: `6d81b22`, which has the bug, passed it twice.
+The throttle now leaves offload on. The thin link has the same rate and queue, and the case the same load and limits. Two clusters on three cores then
+had 99 and 100% answered, in 19 and 22 ms, and `6d81b22` still fails, with 24 to 49% answered in three runs.
+An independent review accepted that as no less strict. A throttle that cuts large packets up with `tbf` is no replacement: `6d81b22`, which has the bug, passed it twice.
+
+## What is left
 
 **Hedged reads still go to the thin replica.** They keep its link full, and so it never comes to a trial. In an experiment that sent it none, the idle link
 passed its first trial after about 6 s, and the replica had work for about a second before it lagged again. That was no better, so the copies stay.

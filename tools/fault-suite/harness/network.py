@@ -5,6 +5,7 @@ import socket
 import subprocess
 import threading
 import time
+from pathlib import Path
 
 from .case import now, shell
 
@@ -36,9 +37,14 @@ def cut(cluster, these, those, action="drop"):
 def throttle(cluster, names, rate, side):
     """Limits what these nodes together send (`src`) or receive (`dst`).
 
-    Small packets go first, as under Linux's default fq_codel.
+    Small packets go first, as under Linux's default fq_codel. Segmentation offload stays on, since without
+    it every link costs so much processor time that a heavy load can fail with no thin link at all. TCP sizes
+    its bursts by each connection's rate alone, so those on the thin link have two segments.
     """
-    shell(*"ip link set lo mtu 1500 gso_max_size 1500".split())
+    shell(*"ip link set lo mtu 1500".split())
+    larger_bursts_when_near = Path("/proc/sys/net/ipv4/tcp_tso_rtt_log")  # Since Linux 5.18.
+    if larger_bursts_when_near.exists():
+        larger_bursts_when_near.write_text("0")
     match = "filter add dev lo parent 1: prio {} protocol ip u32 match {} flowid 1:{}".format
     for command in [
         "qdisc add dev lo root handle 1: htb",
