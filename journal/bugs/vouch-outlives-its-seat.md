@@ -27,3 +27,28 @@ after a ballot *below* that vote. Its election fails, but the next one keeps the
 **Cost.** The operator must vouch a second time if the seat was named after the acceptor's last vote, another acceptor has a different promise, and no candidate has probed the two before the word. The same holds if an election that took the word fails
 with its `Prepare` having reached only the others. `Probe`, `Prepare` and the
 report each have a new field.
+
+## What the model checked
+
+An independent review added the word to `crates/model/src/replacement`. A process restarts, an operator vouches for it while it is alone in its seat, and a second process then starts on an empty or copied disk.
+Each of these may happen at any step. An election may stop at any step, and a candidate may hear its reports at different times.
+
+The checker finds the hole of each earlier rule: `VouchEndsWithSeat` is the first bug, `VouchCoversOnlyWinners` the first fix, and `VouchCoversNameNotVote` the second. `cargo test` runs all three, and one small case
+of the present rule. With the present rule no promise is broken in any state of these cases, which are on 3 × 1 unless marked:
+
+| Elections | Bound | States |
+| --- | --- | --- |
+| 2 | Any order and any overlap, with reads | 7,858,161 |
+| 4 | One at a time, with the first three ballots in each of their six orders | 130,050,913 in six cases |
+| 3 | Two ballots at a time, in the orders 1 2 3 and 2 1 3 | 5,288,574 and 1,390,629 |
+| 4 | Two ballots at a time, in the order 2 1 3 4 | 36,195,423 |
+| 3 | One at a time, orders 1 2 3 and 2 1 3, with a second word for the same process | 1,063,210 and 730,505 |
+| 3 | The same orders, after a power cut, with a word for a peer too | 20,017,257 and 22,015,995 |
+| 2 and 3 | 2 × 2 with a row replaced, one at a time, orders 1 2 and 2 1 3, no pauses | 373,451 and 2,170,489 |
+
+Except in the first line, reads are left out, and the check is that no leader takes office with another value than a lower ballot chose. There the last election is one step and has the highest ballot, and only a candidate
+that a higher ballot overtakes may pause in its probe. In every case at most one candidate is paused at a time, and probes have shown the vouched process either all the ballots that have begun or none.
+
+It is a model of the rule and not of the code. It has one slot, and leaves out a word across a change of membership, a word beside a process that resumes, trimming, columns of more than three, and the limit of 32 ballots.
+
+    cargo run --release -p gridlog-model -- --large twin-word

@@ -7,6 +7,14 @@ const ONE: &[Fault] = &[Replace(0)];
 const TWO_OF_A_COLUMN: &[Fault] = &[Replace(0), Replace(1)];
 /// Of a 2 × 2 grid, as when one host is replaced.
 const A_ROW: &[Fault] = &[Replace(0), Replace(2)];
+const VOUCHED_THEN_REPLACED: &[Fault] = &[Restart(0), Vouch(0), Replace(0)];
+const VOUCHED_TWICE: &[Fault] = &[Restart(0), Vouch(0), Vouch(0), Replace(0)];
+const TWO_VOUCHED: &[Fault] = &[PowerCut, Vouch(1), Vouch(0), Replace(0)];
+const VOUCHED_ROW: &[Fault] = &[Restart(0), Vouch(0), Replace(0), Replace(2)];
+
+fn word(order: &'static [u8]) -> Scenario {
+    majority(VOUCHED_THEN_REPLACED).in_order(order).with_pauses()
+}
 
 fn majority(faults: &'static [Fault]) -> Scenario {
     Scenario::grid(3, 1, 2, faults)
@@ -28,6 +36,7 @@ pub fn quick() -> Vec<(&'static str, Scenario)> {
         ("twin-resume-beside-3x1q2", majority(&[ResumeBeside(0), Resume(1)])),
         ("twin-resume-old-disk-3x1q2", majority(&[Resume(1), ResumeOnOldDisk(0)])),
         ("twin-change-3x1q2", majority(ONE).then_change(1)),
+        ("twin-word-213-3x1q2", word(&[2, 1, 3])),
     ]
 }
 
@@ -45,6 +54,22 @@ pub fn large() -> Vec<(&'static str, Scenario)> {
         ("twin-resume-change-3x1q2", majority(&[Replace(0), Resume(1)]).then_change(1)),
         ("twin-row-resumes-2x2q2", grid(2, 2, 2, &[Replace(0), Replace(2), Resume(0)])),
         ("twin-vouch-3x1q2", majority(&[Replace(0), VouchedRestart(1)]).ballots(3)),
+        ("twin-word-3x1q2", majority(VOUCHED_THEN_REPLACED).ballots(3).with_pauses()),
+        ("twin-word-1234-3x1q2", word(&[1, 2, 3, 4])),
+        ("twin-word-1324-3x1q2", word(&[1, 3, 2, 4])),
+        ("twin-word-2134-3x1q2", word(&[2, 1, 3, 4])),
+        ("twin-word-2314-3x1q2", word(&[2, 3, 1, 4])),
+        ("twin-word-3124-3x1q2", word(&[3, 1, 2, 4])),
+        ("twin-word-3214-3x1q2", word(&[3, 2, 1, 4])),
+        ("twin-word-overlap-123-3x1q2", word(&[1, 2, 3]).at_once(2)),
+        ("twin-word-twice-123-3x1q2", majority(VOUCHED_TWICE).in_order(&[1, 2, 3]).with_pauses()),
+        ("twin-word-peer-123-3x1q2", majority(TWO_VOUCHED).in_order(&[1, 2, 3]).with_pauses()),
+        ("twin-word-overlap-213-3x1q2", word(&[2, 1, 3]).at_once(2)),
+        ("twin-word-twice-213-3x1q2", majority(VOUCHED_TWICE).in_order(&[2, 1, 3]).with_pauses()),
+        ("twin-word-peer-213-3x1q2", majority(TWO_VOUCHED).in_order(&[2, 1, 3]).with_pauses()),
+        ("twin-word-row-2x2q2", grid(2, 2, 2, VOUCHED_ROW).in_order(&[1, 2])),
+        ("twin-word-row-213-2x2q2", grid(2, 2, 2, VOUCHED_ROW).in_order(&[2, 1, 3])),
+        ("twin-word-overlap-2134-3x1q2", word(&[2, 1, 3, 4]).at_once(2)),
         ("twin-then-disk-3x1q2", majority(&[Replace(0), Retire(0), BadDisk(1)]).ballots(3)),
         ("twin-and-disk-2x2q2", grid(2, 2, 2, &[Replace(0), BadDisk(2)])),
         ("twin-row-three-ballots-2x2q2", two_elections(grid(2, 2, 2, A_ROW))),
@@ -83,6 +108,9 @@ pub fn weakened() -> Vec<(Defence, Scenario)> {
         (ResumeChecksDisk, majority(&[ResumeOnOldDisk(0)])),
         (ResumeOnce, majority(&[ResumeBeside(0)])),
         (ResumeUnenrolled, majority(&[Replace(0), Resume(0)]).ballots(3).in_turns()),
+        (VouchEndsWithSeat, word(&[1, 2])),
+        (VouchCoversOnlyWinners, word(&[2, 1, 3])),
+        (VouchCoversNameNotVote, word(&[2, 1, 3, 4])),
     ]
 }
 

@@ -3,37 +3,68 @@
 use gridlog_protocol::NodeId;
 use gridlog_protocol::grid::Standing;
 
-use super::state::{MAX_PROCESSES, MAX_SEATS, Process, Roster, State, Term, merge};
+use super::state::{MAX_PROCESSES, MAX_SEATS, Paused, Process, Report, Roster, State, Term, merge};
 use super::{Defence, Scenario};
 use crate::state::{Ballot, Set, Stage, only_if};
 
 impl Scenario {
-    /// One step stands for the whole probe, as in the main model. One process answers for each seat.
-    pub(super) fn probe(&self, state: &mut State, ballot: Ballot, heard: Set) -> Option<()> {
-        only_if(state.seats_of(heard).len() == heard.len())?;
+    /// The candidate gets one report ahead of the others.
+    pub(super) fn hear(&self, state: &mut State, ballot: Ballot, id: usize) -> Option<()> {
+        let report = state.processes[id].report();
+        let paused = state.paused.get_or_insert(Paused { ballot, reports: [None; MAX_PROCESSES] });
+        only_if(paused.ballot == ballot && paused.reports[id].replace(report).is_none())?;
+        state[ballot].same_run.insert(id);
+        state[ballot].unchanged.insert(id)
+    }
+
+    /// One step stands for the rest of the probe, in which `fresh` report. One process answers for each seat.
+    pub(super) fn probe(&self, state: &mut State, ballot: Ballot, fresh: Set) -> Option<()> {
+        let early =
+            Set::of((0..MAX_PROCESSES).filter(|&id| state.early_report(ballot, id).is_some()));
+        let heard = Set(fresh.0 | early.0);
+        only_if(state.seats_of(heard).len() == fresh.len() + early.len())?;
+        let report = |id| state.early_report(ballot, id).unwrap_or(state.processes[id].report());
         let mut term = Term { stage: Stage::Campaigning, ..Term::UNUSED };
-        (term.same_run, term.unchanged) = (heard, heard);
-        heard.members().for_each(|id| merge(&mut term.roster, state.processes[id].disk.roster));
+        term.same_run = Set(fresh.0 | state[ballot].same_run.0);
+        term.unchanged = Set(fresh.0 | state[ballot].unchanged.0);
+        heard.members().for_each(|id| merge(&mut term.roster, report(id).roster));
         if self.is_later(ballot) {
             merge(&mut term.roster, state.change?.roster);
         }
         for id in heard.members() {
-            let mut process = state.processes[id];
-            let is_believed = process.standing == Standing::Voter
-                && !self.has(Defence::ReplacedVoterIsDistrusted);
-            if !process.is_listed_by(&term.roster) && !is_believed {
-                term.roster[usize::from(process.seat)] = ballot;
-                process.demote();
+            let Report { mut standing, name, vouch, .. } = report(id);
+            let seat = usize::from(state.processes[id].seat);
+            let is_believed =
+                standing == Standing::Voter && !self.has(Defence::ReplacedVoterIsDistrusted);
+            if name != Some(term.roster[seat]) && !is_believed {
+                term.roster[seat] = ballot;
+                if standing == Standing::Voter {
+                    standing = Standing::Restarted;
+                }
             }
-            term.reports[id] = Some(process.standing);
+            if let Some(vouch) = vouch {
+                if heard.members().any(|other| self.ends_word(vouch, seat, report(other))) {
+                    standing = Standing::Restarted;
+                } else if state.processes[id].vouch.is_some() {
+                    term.vouched.insert(id);
+                }
+            }
+            term.reports[id] = Some(standing);
         }
         state[ballot] = term;
-        only_if(self.is_elected(state, ballot, heard))
+        only_if(self.is_elected(state, ballot, heard))?;
+        early
+            .members()
+            .filter(|&id| !term.unchanged.has(id))
+            .for_each(|id| state[ballot].withdraw(id));
+        state.paused.take_if(|it| it.ballot == ballot);
+        Some(())
     }
 
     pub(super) fn prepare(&self, state: &mut State, ballot: Ballot, id: usize) -> Option<()> {
         let (roster, before) = (state[ballot].roster, state.processes[id]);
         state[ballot].promised.insert(id)?;
+        self.extend_word(state, ballot, id);
         state.raise_promise(id, ballot);
         if state[ballot].stage == Stage::Campaigning {
             state[ballot].listings[id] = before.disk.vote;
@@ -69,6 +100,15 @@ impl Scenario {
         term.value = Some(highest.map_or(ballot, |vote| vote.value));
         (term.stage, term.listings) = (Stage::Leading, [None; MAX_PROCESSES]);
         Some(())
+    }
+
+    /// A whole election in one step, which is taken only if it breaks a promise.
+    pub(super) fn overrule(&self, state: &mut State, ballot: Ballot, heard: Set) -> Option<()> {
+        self.probe(state, ballot, heard)?;
+        heard.members().try_for_each(|id| self.prepare(state, ballot, id))?;
+        self.take_office(state, ballot, heard)?;
+        self.judge_leaders(state);
+        only_if(state.broken.is_some())
     }
 
     pub(super) fn is_elected(&self, state: &State, ballot: Ballot, present: Set) -> bool {
@@ -117,6 +157,7 @@ impl Scenario {
     pub(super) fn finish_copying(&self, state: &mut State, id: usize) -> Option<()> {
         let process = &mut state.processes[id];
         (process.standing, process.sources, process.has_bad_disk) = (Standing::Voter, None, false);
+        state.forget_word(id);
         Some(())
     }
 }

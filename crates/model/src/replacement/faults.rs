@@ -33,6 +33,7 @@ impl Scenario {
                 only_if(!state.processes[id].has_bad_disk)?;
                 self.restart(state, id, Standing::Vouched);
             }
+            Fault::Vouch(id) => self.vouch(state, id, is_unseen)?,
             Fault::Resume(id) => {
                 let old = state.processes[id];
                 // Only the first processes were voters at the start.
@@ -81,6 +82,7 @@ impl Scenario {
     }
 
     fn restart(&self, state: &mut State, id: usize, standing: Standing) {
+        state.forget_word(id);
         let process = &mut state.processes[id];
         process.demote();
         if process.standing != Standing::Lost {

@@ -15,6 +15,7 @@ mod faults;
 mod state;
 mod system;
 mod voting;
+mod vouching;
 
 use gridlog_protocol::{Grid, NodeId};
 
@@ -36,6 +37,14 @@ pub struct Scenario {
     strikes_first: bool,
     /// If set, no other ballot gets votes or enrols anyone, which shortens the search for a known fault.
     busy: Option<Ballot>,
+    /// Whether a candidate may hear its reports at different times. Only one at a time does so.
+    has_pauses: bool,
+    /// If set, a ballot begins only while fewer than this many are going on. Any may be given up at any step.
+    /// Reads are then left out, and each leader's value is judged instead.
+    at_once: Option<usize>,
+    /// If not empty, these ballots begin in this order, and only one that a higher one overtakes may pause.
+    /// The last is one step, which tries whether a leader could now overrule what was chosen.
+    order: &'static [u8],
     /// Whether a column may have `Q` bad seats. A seat is bad while it has a bad disk or two processes.
     is_beyond_tolerance: bool,
     missing: Option<Defence>,
@@ -49,8 +58,10 @@ pub enum Fault {
     /// It restarts on an empty disk, or on an image from the start.
     BadDisk(usize),
     Restart(usize),
-    /// It restarts, and an operator truthfully says that its disk is whole.
+    /// It restarts on a whole disk, which is trusted for all time, as with `trust_disks`.
     VouchedRestart(usize),
+    /// An operator truthfully runs `gridlog vouch` for it, while its seat has no other process.
+    Vouch(usize),
     /// It restarts with its machine's record of its name. That may be from before it lost its vote.
     Resume(usize),
     /// It restarts with that record, but on an image from the start.
@@ -103,6 +114,12 @@ pub enum Defence {
     ResumeOnce,
     /// A process that resumes is enrolled in no ballot.
     ResumeUnenrolled,
+    /// A candidate does not believe a vouched process whose seat has had a later name.
+    VouchEndsWithSeat,
+    /// A word does not cover a name that only a failed election may have given.
+    VouchCoversOnlyWinners,
+    /// A word covers the name that its last vote was cast under, and not all names below that vote.
+    VouchCoversNameNotVote,
 }
 
 impl Fault {
@@ -128,6 +145,9 @@ impl Scenario {
             takes_turns: false,
             strikes_first: false,
             busy: None,
+            has_pauses: false,
+            at_once: None,
+            order: &[],
             is_beyond_tolerance: false,
             missing: None,
         }
@@ -156,6 +176,19 @@ impl Scenario {
 
     pub fn voting_only_in(self, ballot: u8) -> Scenario {
         Scenario { busy: Some(Ballot(ballot)), ..self }
+    }
+
+    pub fn with_pauses(self) -> Scenario {
+        Scenario { has_pauses: true, ..self }
+    }
+
+    pub fn at_once(self, ballots: usize) -> Scenario {
+        Scenario { at_once: Some(ballots), ..self }
+    }
+
+    /// One election at a time, in this order of ballots.
+    pub fn in_order(self, order: &'static [u8]) -> Scenario {
+        Scenario { order, ..self.ballots(order.len() as u8 + 1).at_once(1) }
     }
 
     pub fn beyond_tolerance(self) -> Scenario {

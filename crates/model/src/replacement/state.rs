@@ -36,7 +36,34 @@ pub struct State {
     /// For each ballot, the processes that may have answered a read in it without the chosen vote.
     pub behind: [Set; MAX_BALLOTS],
     pub change: Option<Change>,
+    pub paused: Option<Paused>,
+    /// The ballots that have been given up, and of which no message is still on its way.
+    pub ended: Set,
     pub broken: Option<Promise>,
+}
+
+/// A candidate that has some of its reports, and has not yet chosen its ballot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Paused {
+    pub ballot: Ballot,
+    pub reports: [Option<Report>; MAX_PROCESSES],
+}
+
+/// What a process tells a candidate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Report {
+    pub standing: Standing,
+    pub name: Option<Ballot>,
+    pub vouch: Option<Vouch>,
+    pub promised: Ballot,
+    pub roster: Roster,
+}
+
+/// An operator's word, as the acceptor records it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Vouch {
+    pub through: Ballot,
+    pub ballots: Set,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -44,6 +71,7 @@ pub struct Process {
     pub seat: u8,
     pub disk: Disk,
     pub standing: Standing,
+    pub vouch: Option<Vouch>,
     pub name: Option<Ballot>,
     pub enrolled: Option<Ballot>,
     /// Those whose votes it has still to copy, once it is admitted.
@@ -71,6 +99,8 @@ pub struct Term {
     /// Those that would still promise.
     pub unchanged: Set,
     pub promised: Set,
+    /// Those whose word it has taken, and that its prepare has not yet reached.
+    pub vouched: Set,
     /// What each had voted for when it promised, until the leader has won.
     pub listings: [Option<Vote>; MAX_PROCESSES],
     pub value: Option<Ballot>,
@@ -101,6 +131,7 @@ impl Process {
                 roster: FIRST_ROSTER,
             },
             standing: Standing::Voter,
+            vouch: None,
             name: Some(first),
             enrolled: Some(first),
             sources: None,
@@ -110,6 +141,11 @@ impl Process {
 
     pub fn is_listed_by(&self, roster: &Roster) -> bool {
         self.name == Some(roster[usize::from(self.seat)])
+    }
+
+    pub fn report(&self) -> Report {
+        let Process { standing, name, vouch, disk: Disk { promised, roster, .. }, .. } = *self;
+        Report { standing, name, vouch, promised, roster }
     }
 
     pub fn demote(&mut self) {
@@ -128,6 +164,7 @@ impl Term {
         same_run: Set(0),
         unchanged: Set(0),
         promised: Set(0),
+        vouched: Set(0),
         listings: [None; MAX_PROCESSES],
         value: None,
         voted: Set(0),
@@ -144,6 +181,20 @@ impl Term {
 }
 
 impl State {
+    /// Forgets all about a ballot but that it has begun, which merges many states.
+    pub fn give_up(&mut self, ballot: Ballot) -> Option<()> {
+        self[ballot] = Term { stage: Stage::Campaigning, ..Term::UNUSED };
+        for process in &mut self.processes {
+            process.enrolled.take_if(|it| *it == ballot);
+        }
+        self.ended.insert(ballot.0.into())
+    }
+
+    /// The report that the ballot's candidate had from this process before it paused.
+    pub fn early_report(&self, ballot: Ballot, id: usize) -> Option<Report> {
+        self.paused.filter(|it| it.ballot == ballot)?.reports[id]
+    }
+
     /// The live processes that pass a test.
     pub fn all(&self, test: impl Fn(&Process) -> bool) -> Set {
         Set::of(self.alive.members().filter(|&id| test(&self.processes[id])))

@@ -11,8 +11,10 @@ use crate::{Goal, Report};
 /// A step, in which processes are named by their numbers.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action {
+    Hear(Ballot, usize),
     Probe { ballot: Ballot, heard: Set },
     Prepare(Ballot, usize),
+    RefusePrepare(Ballot, usize),
     TakeOffice { ballot: Ballot, heard: Set },
     Admit { ballot: Ballot, process: usize, heard: Set },
     Copy { to: usize, from: usize },
@@ -20,6 +22,8 @@ pub enum Action {
     Enrol(Ballot, usize),
     Vote(Ballot, usize),
     Strike { fault: Fault, is_unseen: bool },
+    GiveUp(Ballot),
+    Overrule { ballot: Ballot, heard: Set },
     Change { ballot: Ballot, heard: Set },
     LearnChange(usize),
 }
@@ -36,10 +40,14 @@ impl Scenario {
         let builder = self.clone().checker().threads(threads);
         let builder = builder.finish_when(HasDiscoveries::AnyFailures);
         // Breadth first finds short counterexamples, and depth first takes far less memory.
-        match self.is_sound() {
+        match self.is_sound() || self.at_once.is_some() {
             true => report(&builder.spawn_dfs().join()),
             false => report(&builder.spawn_bfs().join()),
         }
+    }
+
+    fn is_last(&self, ballot: Ballot) -> bool {
+        self.order.last() == Some(&ballot.0)
     }
 
     /// The processes that are in the ballot's epoch.
@@ -51,11 +59,32 @@ impl Scenario {
         let (term, hearers) = (&state[ballot], self.hearers(state, ballot));
         if term.stage == Stage::Unused {
             let below = hearers & state.all(|it| it.disk.promised < ballot);
-            let is_enough = |heard: &Set| heard.len() >= self.grid.write_quorum;
-            let probe = |heard| Action::Probe { ballot, heard };
+            let is_paused = state.paused.is_some_and(|it| it.ballot == ballot);
+            let earlier = || self.order.iter().map(|&it| Ballot(it)).take_while(|&it| it != ballot);
+            let is_overtaken = self.order.is_empty() || earlier().any(|it| it > ballot);
+            if self.has_pauses
+                && is_overtaken
+                && !self.is_last(ballot)
+                && (is_paused || state.paused.is_none())
+            {
+                actions.extend(below.members().map(|id| Action::Hear(ballot, id)));
+            }
+            let begun = state.terms.iter().filter(|it| it.stage != Stage::Unused).count();
+            let is_early = earlier().any(|it| state[it].stage == Stage::Unused);
+            if is_early || self.at_once.is_some_and(|most| begun - state.ended.len() >= most) {
+                return;
+            }
+            let is_enough = |heard: &Set| is_paused || heard.len() >= self.grid.write_quorum;
+            let probe = |heard| match self.is_last(ballot) {
+                true => Action::Overrule { ballot, heard },
+                false => Action::Probe { ballot, heard },
+            };
             return actions.extend(below.subsets().filter(is_enough).map(probe));
         }
+        actions.extend(self.at_once.map(|_| Action::GiveUp(ballot)));
         actions.extend((hearers & term.unchanged).members().map(|id| Action::Prepare(ballot, id)));
+        let refusers = term.vouched.members().filter(|&id| !term.unchanged.has(id));
+        actions.extend(refusers.map(|id| Action::RefusePrepare(ballot, id)));
         for heard in term.promised.subsets().filter(|&it| self.is_elected(state, ballot, it)) {
             if term.stage == Stage::Campaigning {
                 actions.push(Action::TakeOffice { ballot, heard });
@@ -127,6 +156,8 @@ impl Model for Scenario {
             chosen: None,
             behind: Default::default(),
             change: None,
+            paused: None,
+            ended: Set(0),
             broken: None,
         }]
     }
@@ -154,6 +185,8 @@ impl Model for Scenario {
         let mut after = *before;
         let state = &mut after;
         match action {
+            Action::Hear(ballot, id) => self.hear(state, ballot, id),
+            Action::RefusePrepare(ballot, id) => self.extend_word(state, ballot, id),
             Action::Probe { ballot, heard } => self.probe(state, ballot, heard),
             Action::Prepare(ballot, id) => self.prepare(state, ballot, id),
             Action::TakeOffice { ballot, heard } => self.take_office(state, ballot, heard),
@@ -163,11 +196,16 @@ impl Model for Scenario {
             Action::Enrol(ballot, id) => self.enrol(state, ballot, id),
             Action::Vote(ballot, id) => self.vote(state, ballot, id),
             Action::Strike { fault, is_unseen } => self.strike(state, fault, is_unseen),
+            Action::Overrule { ballot, heard } => self.overrule(state, ballot, heard),
+            Action::GiveUp(ballot) => state.give_up(ballot),
             Action::Change { ballot, heard } => self.change(state, ballot, heard),
             Action::LearnChange(id) => self.learn_change(state, id),
         }?;
         state.terms.iter_mut().for_each(forget_finished_election);
-        self.judge_reads(state);
+        match self.at_once {
+            Some(_) => self.judge_leaders(state),
+            None => self.judge_reads(state),
+        }
         (after != *before).then_some(after)
     }
 
@@ -177,8 +215,15 @@ impl Model for Scenario {
             // This guards against a design that is safe because it does nothing.
             Property::<Self>::sometimes(RECOVERED, |scenario, state| {
                 let voted = state[scenario.busy.unwrap_or(Ballot(scenario.ballots - 1))].voted;
-                usize::from(state.faults) == scenario.faults.len()
-                    && voted.len() == scenario.seats()
+                let is_done = match scenario.order.is_empty() {
+                    // The last ballot of an order gets no votes, so a second process must have some.
+                    false => state.alive.members().skip(scenario.seats()).any(|id| {
+                        let Process { disk, name, .. } = state.processes[id];
+                        name.is_some() && disk.vote.map(|vote| vote.ballot) >= name
+                    }),
+                    true => voted.len() == scenario.seats(),
+                };
+                usize::from(state.faults) == scenario.faults.len() && is_done
             }),
         ]
     }

@@ -46,6 +46,15 @@ impl Scenario {
         Some(())
     }
 
+    /// No leader may propose another value than a lower ballot has chosen.
+    pub(super) fn judge_leaders(&self, state: &mut State) {
+        let Some(chosen) = state.chosen else { return };
+        let later = self.all_ballots().filter(|&ballot| ballot > chosen.ballot);
+        if later.filter_map(|ballot| state[ballot].value).any(|value| value != chosen.value) {
+            state.broken = Some(Promise::OneValueASlot);
+        }
+    }
+
     /// Notes the answers without the chosen vote that a read could get now, and judges all so far.
     pub(super) fn judge_reads(&self, state: &mut State) {
         let Some(chosen) = state.chosen else { return };
