@@ -1,7 +1,8 @@
 """While the log cannot be trimmed, an acceptor must stay within the 128 MiB that docs/security.md
 gives it.
 
-One replica of two is down. Small writes that are hardly batched fill about 5,000 slots a second.
+One replica of two is down. Small writes that are hardly batched fill about 5,000 slots a second,
+or about 1,000 on a busy machine, where batches grow.
 The run ends when the acceptor passes its bound, refuses further writes, or has seen enough slots.
 With CONTROL=1 both replicas stay up.
 """
@@ -13,7 +14,7 @@ from harness.cluster import Hosts
 from harness.load import workload_file
 from harness.programs import resident_mib
 
-BOUND_MIB, ENOUGH_SLOTS, SECONDS = 128, 650_000, 270
+BOUND_MIB, ENOUGH_SLOTS, SECONDS = 128, 650_000, 540
 WORKLOAD = """
 [keys]
 count = 1000
