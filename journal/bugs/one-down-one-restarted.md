@@ -62,7 +62,7 @@ Each write to the vote log has one more small record, and each sync costs one sy
 An independent review found two cases that were safe before, and are not now. In each, the processes see just what they would after an honest restart.
 
 - A virtual machine is restored *with its memory* from a snapshot that was taken while the acceptor was stopped, and the acceptor starts before the clock is put right.
-- A folder is moved to another machine and vouched for, while a third acceptor is down. The acceptor is then started on the old machine too, which has not rebooted, and reaches only that third one. The script
-  `a_word_for_a_moved_folder_holds_only_once_its_old_machine_has_forgotten_it` shows it.
+- A folder is moved to another machine and vouched for, while a third acceptor is down. The acceptor is then started on the old machine too, which has not rebooted, and reaches only that third one. That is the open bug
+  [moved-folder-resumes-on-its-old-machine](moved-folder-resumes-on-its-old-machine.md).
 
 A restart used to be a second defence against damage that the vote log fails to notice, since the acceptor then copied its column's votes again. That now happens only after a reboot.

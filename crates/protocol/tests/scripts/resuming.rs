@@ -140,26 +140,36 @@ fn a_process_does_not_resume_if_its_disk_missed_a_change_that_it_had_acted_on() 
     assert!(!has_resumed(&mut c, "a2"));
 }
 
+/// `a1`'s folder has been moved and vouched for, and has helped to choose a write that `a3` lacks. The old
+/// machine, `o1`, reaches only `a3` and the standby.
+fn with_a_moved_folder() -> Cluster {
+    let mut c = Cluster::new(MAJORITY);
+    c.isolate("a3");
+    c.crash("a1");
+    let folder = c.node("a1").disk.clone();
+    c.start_beside("a1", folder);
+    c.order("a1", Admin::Vouch).unwrap();
+    c.commit("x");
+
+    c.heal();
+    c.isolate("a1,a2,l1");
+    c
+}
+
+#[test]
+fn a_word_for_a_moved_folder_holds_once_its_old_machine_has_rebooted() {
+    let mut c = with_a_moved_folder();
+    c.start("o1");
+    c.run_ms(3000);
+    assert_eq!(c.count("l2", Note::ElectionsWon), 0);
+}
+
 /// `o1` and `a3` see what they would if the folder had never been moved, and `a2` were down.
 #[test]
-fn a_word_for_a_moved_folder_holds_only_once_its_old_machine_has_forgotten_it() {
-    for has_forgotten in [true, false] {
-        let mut c = Cluster::new(MAJORITY);
-        c.isolate("a3");
-        c.crash("a1");
-        let folder = c.node("a1").disk.clone();
-        c.start_beside("a1", folder);
-        c.order("a1", Admin::Vouch).unwrap();
-        c.commit("x");
-
-        c.heal();
-        c.isolate("a1,a2,l1");
-        if has_forgotten {
-            c.start("o1")
-        } else {
-            c.restart_process("o1")
-        }
-        c.run_ms(3000);
-        assert_eq!(c.count("l2", Note::ElectionsWon) == 0, has_forgotten);
-    }
+#[should_panic(expected = "moved-folder-resumes-on-its-old-machine")]
+fn a_word_for_a_moved_folder_holds_if_its_old_machine_starts_the_acceptor_again() {
+    let mut c = with_a_moved_folder();
+    c.restart_process("o1");
+    c.run_ms(3000);
+    assert_eq!(c.count("l2", Note::ElectionsWon), 0, "moved-folder-resumes-on-its-old-machine");
 }
