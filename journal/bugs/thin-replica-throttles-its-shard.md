@@ -30,9 +30,11 @@ throttle, and so did not show it. These runs had the case's load for 20 s, with 
 With four cores for each cluster the case passed 6 times of 6, with 100% answered in 7 to 19 ms. In three runs that logged one batcher's choices, one of
 which failed, it chose the thin replica for no reads or writes after the first second.
 
-The throttle now leaves offload on. The thin link has the same rate and queue, and the case the same load and limits. Two clusters on three cores then
+The throttle now leaves offload on. The thin link has the same rate and a queue of as many packets, and the case the same load and limits. Two clusters on three cores then
 had 99 and 100% answered, in 19 and 22 ms, and `6d81b22` still fails, with 24 to 49% answered in three runs.
-An independent review accepted that as no less strict. A throttle that cuts large packets up with `tbf` is no replacement: `6d81b22`, which has the bug, passed it twice.
+An independent review noted that those packets are now twice as large, and asked whether the two other cases with this throttle can still fail. On `6d81b22`
+both do: `one-large-batch-stops-the-log` had 0% answered, and `batches-keep-going-to-a-deaf-proxy` 1%, in one run each.
+A throttle that cuts large packets up with `tbf` is no replacement: `6d81b22`, which has the bug, passed it twice.
 
 ## What is left
 
