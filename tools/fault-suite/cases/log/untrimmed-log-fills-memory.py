@@ -45,7 +45,7 @@ def scenario():
             mib = need(resident_mib(cluster.running["acceptor-0-0"].pid), "the acceptor died")
             acceptor = cluster.part("acceptor-0-0", "acceptor")
             has_failed = cluster.attempt("kv", "--timeout", "5", "put", "key", "value").returncode != 0
-            is_refusing = has_failed and acceptor["is_disk_full"]
+            is_refusing = has_failed and "disk is full" in str(cluster.node("acceptor-0-0").get("waiting"))
             if mib > BOUND_MIB or is_refusing or acceptor["watermark"] > ENOUGH_SLOTS:
                 return mib > BOUND_MIB, (
                     f"with {acceptor['votes']} untrimmed votes an acceptor is resident in {mib} MiB, and writes "
