@@ -20,3 +20,6 @@ that holds an untrimmed vote, since a late vote for an early slot hid the rest. 
 **Cost.** The log gets a third of the free disk, even if no replica shares it, so writes stop three times as soon when trimming
 does. Spares that are freed may be taken by another program. A snapshot that is larger than the room which is left was
 [a bug of its own](log-takes-a-large-snapshots-room.md).
+
+**The case's set-up** demanded 100 MB of state before the replicas return. On a quiet machine slots are small, and the log now stops at 99 to 100 MB, so
+half of the runs gave no verdict. The case now also goes on once two acceptors are full. Its load, its disks and its demand are unchanged.

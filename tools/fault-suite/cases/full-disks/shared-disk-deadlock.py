@@ -39,7 +39,9 @@ def scenario():
         )
         within(60, lambda: load.poll() is not None or len(cluster.full_acceptors()) >= 2)
         time.sleep(3)
-        need(cluster.part("replica-0-0", "replica").get("state_bytes", 0) > 100e6, "too little was written")
+        state_bytes = cluster.part("replica-0-0", "replica").get("state_bytes", 0)
+        # The log stops early by design, and sooner still if its slots are small, since each is padded.
+        need(state_bytes > 100e6 or len(cluster.full_acceptors()) >= 2, "too little was written")
         load.kill()
         cluster.start(*away)
         began = time.monotonic()
@@ -50,7 +52,7 @@ def scenario():
         return not resumed, (
             f"{time.monotonic() - began:.0f} s after every node was back, writes "
             f"{'work' if resumed else 'are still refused'}; the replicas are durable at slots {durable}; on one "
-            f"host the votes take {sizes[0]} MiB and the replica {sizes[1]}"
+            f"host the votes take {sizes[0]} MiB and the replica {sizes[1]}, for {state_bytes // 10**6} MB"
         )
 
 
