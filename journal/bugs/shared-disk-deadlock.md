@@ -22,4 +22,4 @@ does. Spares that are freed may be taken by another program. A snapshot that is 
 [a bug of its own](log-takes-a-large-snapshots-room.md).
 
 **The case's set-up** demanded 100 MB of state before the replicas return. On a quiet machine slots are small, and the log now stops at 99 to 100 MB, so
-half of the runs gave no verdict. The case now also goes on once two acceptors are full. Its load, its disks and its demand are unchanged.
+half of the runs gave no verdict. It now takes 90 MB as enough if two acceptors are full. An independent review asked for such a floor, well above the 64 MiB that the bug left free. Its load, its disks and its demand are unchanged.

@@ -41,7 +41,7 @@ def scenario():
         time.sleep(3)
         state_bytes = cluster.part("replica-0-0", "replica").get("state_bytes", 0)
         # The log stops early by design, and sooner still if its slots are small, since each is padded.
-        need(state_bytes > 100e6 or len(cluster.full_acceptors()) >= 2, "too little was written")
+        need(state_bytes > (90e6 if len(cluster.full_acceptors()) >= 2 else 100e6), "too little was written")
         load.kill()
         cluster.start(*away)
         began = time.monotonic()
