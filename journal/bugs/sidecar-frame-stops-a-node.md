@@ -27,3 +27,6 @@ A member sidecar can still slow or stop the service with a flood that goes on, a
 show the last two parts. `a_sidecars_frames_are_never_fuller_than_a_node_accepts` shows that the first refuses nothing honest.
 
 **The cost.** A replica's event loop decodes the head of each query from a sidecar once more, which was not measured. While over 8,192 batches wait at a proxy leader, those of sidecars wait for their resend.
+
+**A race in a case.** The node now hangs up on a sidecar's oversized frame. `sidecar-sends-empty-slices` failed its set-up when that happened before its
+last byte was written. It now goes on, and judges the nodes' memory and service as before.

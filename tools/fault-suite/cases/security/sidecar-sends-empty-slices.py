@@ -4,6 +4,8 @@ it may send.
 Its batch has five million empty slices. CONTROL=1 sends one slice.
 """
 
+import contextlib
+import ssl
 import time
 
 from harness import wire
@@ -23,7 +25,9 @@ def scenario():
     proxy = wire.Line(nodes["proxy-0"]["address"], certs, stolen)
     members = proxy.membership()
     link = wire.Line(nodes["proxy-0"]["address"], certs, stolen, members.names[stolen], proxy)
-    link.send(members.log + var(members.epoch, 2, 0, 12345) + var(0, 0, 0, SLICES) + bytes(3 * SLICES))
+    # The node may hang up before it has read so large a frame. Its memory and its service are judged either way.
+    with contextlib.suppress(ssl.SSLEOFError, ConnectionError):
+        link.send(members.log + var(members.epoch, 2, 0, 12345) + var(0, 0, 0, SLICES) + bytes(3 * SLICES))
     time.sleep(8)
     peaks = {
         name: peak_mib(node["pid"])
