@@ -15,3 +15,6 @@ A file that the replica kept as ballast would need no knowledge of folders. It w
 **Test.** Storage `the_log_leaves_room_for_a_replicas_file_that_is_larger_than_itself`, the test in `node/src/neighbours.rs`, and the fault suite's case of this name.
 
 **Cost.** On such a disk the log is full sooner. A replica that shares the disk from a folder somewhere else is not seen, and gets only twice the log.
+
+**What is left.** In one later run of the case, with every node up, some replica had written no large snapshot after 90 s. The replicas said that their disks were too slow or
+too full. We have not traced that, so the bug is open again, and the case counts such a run as showing it.

@@ -29,7 +29,8 @@ def scenario():
         # These are in the log and the journals, but add nothing to the state.
         entries = "d 0 755 0 0 \0" + "".join(f"f 0 644 0 0 again-{n:06}{NAME}\0" for n in range(40_000))
         repeat = lambda: cluster.attempt("import", "-", "--into", "/acme", input=entries, seconds=8)
-        wait_for(90, lambda: repeat() and smallest_of_all() > 280e6, "the replicas write no large snapshot")
+        if not within(90, lambda: repeat() and smallest_of_all() > 280e6):
+            return True, "with every node up, some replica wrote no large snapshot in 90 s"
 
         time.sleep(10)
         cluster.kill(*AWAY)
