@@ -28,5 +28,7 @@ show the last two parts. `a_sidecars_frames_are_never_fuller_than_a_node_accepts
 
 **The cost.** A replica's event loop decodes the head of each query from a sidecar once more, which was not measured. While over 8,192 batches wait at a proxy leader, those of sidecars wait for their resend.
 
-**A race in a case.** The node now hangs up on a sidecar's oversized frame. `sidecar-sends-empty-slices` failed its set-up when that happened before its
-last byte was written. It now goes on, and judges the nodes' memory and service as before.
+**A race in the cases.** `sidecar-sends-empty-slices` sometimes failed its set-up because the node hung up during its send. The frame was not too large. A node keeps only
+the latest link from each ID, so the real sidecar called again and replaced the thief's. Passing over that error let the case pass without having tested anything.
+The four cases that speak in a sidecar's name now freeze the real one meanwhile, and suppress no error. This one also demands that its link stayed open,
+and adds the largest batch that fits in a frame and the largest that a node decodes.

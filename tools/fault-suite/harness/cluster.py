@@ -345,6 +345,22 @@ class Launched(Cluster):
     def pid(self, name):
         return wait_for(10, lambda: self.node(name).get("pid"), f"{name} is not up")
 
+    @contextlib.contextmanager
+    def frozen(self, name):
+        """Stops a node for a while, so that a case can speak in its name.
+
+        A node keeps only the latest link from each ID. The real holder would call again, and so cut the case off.
+        """
+        pid = self.pid(name)
+        os.kill(pid, signal.SIGSTOP)
+
+        def has_stopped():
+            return all("\nState:\tT" in open(it).read() for it in glob.glob(f"/proc/{pid}/task/*/status"))
+
+        wait_for(10, has_stopped, f"{name} did not stop", pause=0.01)
+        yield
+        os.kill(pid, signal.SIGCONT)
+
 
 class NodeByNode(Launched):
     """A cluster that `gridlog up` has made and stopped, whose nodes the case then runs itself."""

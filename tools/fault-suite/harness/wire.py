@@ -8,6 +8,7 @@ import struct
 
 HANDSHAKE = open("crates/transport/src/handshake.rs").read()
 VERSION = int(re.search(r"WIRE_VERSION: u16 = (\d+)", HANDSHAKE)[1])
+TCP_ESTABLISHED = 1
 
 
 def xxh3(data, seed=0):
@@ -105,6 +106,10 @@ class Line:
 
     def send(self, payload):
         self.socket.sendall(frame(payload))
+
+    def is_open(self):
+        """Whether the node has yet to hang up."""
+        return self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] == TCP_ESTABLISHED
 
     def receive(self):
         return Reader(self.exactly(struct.unpack("<II", self.exactly(8))[0]))

@@ -52,13 +52,13 @@ def scenario():
     callees = {name: wire.Line(node["address"], certs, stolen) for name, node in nodes.items() if name.startswith(role)}
     members = next(iter(callees.values())).membership()
     frame = forge(members)
-    links = [
-        wire.Line(nodes[name]["address"], certs, stolen, members.names[stolen], it) for name, it in callees.items()
-    ]
-    for link in links:
-        link.send(frame)
-    time.sleep(1)
-    cluster.run("certs", "revoke", stolen)
+    with cluster.frozen(stolen):
+        node = members.names[stolen]
+        links = [wire.Line(nodes[name]["address"], certs, stolen, node, it) for name, it in callees.items()]
+        for link in links:
+            link.send(frame)
+        time.sleep(1)
+        cluster.run("certs", "revoke", stolen)
     time.sleep(3)
     writes = cluster.attempt("create", "/acme/after", "--timeout", PATIENCE_S).returncode == 0
     peak, name = max((peak_mib(node["pid"]) or 1 << 20, name) for name, node in nodes.items() if name != stolen)

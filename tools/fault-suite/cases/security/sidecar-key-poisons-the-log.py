@@ -46,10 +46,11 @@ def scenario():
 
     proxy = wire.Line(nodes["proxy-0"]["address"], certs, stolen)
     members = proxy.membership()
-    link = wire.Line(nodes["proxy-0"]["address"], certs, stolen, members.names[stolen], proxy)
     forged = batch(members.log[1:], members.epoch, wire.partition_of("acme"), members.names["replica-0-0"], last + 1)
-    link.send(members.log + var(members.epoch, 2, 0, 12345) + forged)
-    time.sleep(3)
+    with cluster.frozen(stolen):
+        link = wire.Line(nodes["proxy-0"]["address"], certs, stolen, members.names[stolen], proxy)
+        link.send(members.log + var(members.epoch, 2, 0, 12345) + forged)
+        time.sleep(3)
 
     cluster.run("member", "remove", stolen)
     cluster.down()

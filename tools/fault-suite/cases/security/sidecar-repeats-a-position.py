@@ -42,10 +42,11 @@ def scenario():
 
     proxy = wire.Line(nodes["proxy-0"]["address"], certs, stolen)
     members = proxy.membership()
-    link = wire.Line(nodes["proxy-0"]["address"], certs, stolen, members.names[stolen], proxy)
     forged = batch(members.log[1:], wire.partition_of("acme"), members.names["replica-0-0"], last + 1)
-    link.send(members.log + var(members.epoch, 2, 0, 12345) + forged)
-    time.sleep(3)
+    with cluster.frozen(stolen):
+        link = wire.Line(nodes["proxy-0"]["address"], certs, stolen, members.names[stolen], proxy)
+        link.send(members.log + var(members.epoch, 2, 0, 12345) + forged)
+        time.sleep(3)
 
     def ask(op, **fields):
         line = json.dumps({"op": op, **fields}) + "\n"
