@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -47,11 +47,14 @@ pub fn revoke(folder: &Path, name: &str) -> Result<bool, TlsError> {
         pem.push(b'\n');
     }
     pem.extend(format!("{PREFIX} {name}\n").bytes());
-    let permissions = path.metadata().map_err(unreadable)?.permissions();
-    replace(&path, &pem, permissions.mode() & 0o777)?;
-    // Whoever could read the file must still be able to, whatever the umask is.
-    let finished = std::fs::set_permissions(&path, permissions).and_then(|()| lock.sync_all());
-    finished.map(|()| true).map_err(|error| TlsError::Write(path, error))
+    let before = path.metadata().map_err(unreadable)?;
+    replace(&path, &pem, before.mode() & 0o777)?;
+    // Whoever could read the file must still be able to, whoever revokes and whatever the umask is.
+    // Only root may give a file away, but a member of its group may keep that.
+    _ = lchown(&path, Some(before.uid()), None);
+    _ = lchown(&path, None, Some(before.gid()));
+    let finished = std::fs::set_permissions(&path, before.permissions());
+    finished.and_then(|()| lock.sync_all()).map(|()| true).map_err(|it| TlsError::Write(path, it))
 }
 
 fn names_in(pem: &[u8]) -> BTreeSet<String> {

@@ -178,6 +178,19 @@ fn a_revocation_holds_though_the_holders_file_is_missing_or_an_old_list_returns(
 }
 
 #[test]
+fn a_revocation_leaves_the_list_with_its_owner() {
+    use std::os::unix::fs::{MetadataExt, chown};
+    let dir = tempdir().unwrap();
+    let list = issue(dir.path(), "node-1", Kind::Node).authorities;
+    // Only root can give a file away. Anybody else revokes in a file of their own.
+    _ = chown(&list, Some(4321), Some(4322));
+    let access = || list.metadata().map(|it| (it.uid(), it.gid(), it.mode())).unwrap();
+    let before = access();
+    tls::revoke(dir.path(), "shop").unwrap();
+    assert_eq!(access(), before);
+}
+
+#[test]
 fn a_revoked_name_is_neither_loaded_nor_issued_nor_renewed() {
     let dir = tempdir().unwrap();
     for name in ["admin", "former"] {
