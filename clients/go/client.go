@@ -15,7 +15,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 )
 
@@ -29,7 +28,8 @@ type Config struct {
 	// Cluster is the cluster's ID, as cluster.toml has it. Without it, the client stays for good with
 	// the cluster of the first gateway that serves it.
 	Cluster string
-	// TLS is nil for a cluster without it. See [LoadTLS].
+	// TLS is nil for a cluster without it. See [LoadTLS]. Its VerifyConnection is called again each
+	// second for every open connection, and an error closes that connection.
 	TLS *tls.Config
 	// Timeout limits a call whose context has no deadline. The default is 10 s.
 	Timeout time.Duration
@@ -55,7 +55,7 @@ func New(config Config) (*Client, error) {
 	}
 	security := insecure.NewCredentials()
 	if config.TLS != nil {
-		security = credentials.NewTLS(config.TLS)
+		security = credentialsOf(config.TLS)
 	}
 	redial := backoff.DefaultConfig
 	redial.BaseDelay, redial.MaxDelay = shortestPause, longestPause

@@ -1,18 +1,26 @@
 package gridlog
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"net"
 	"net/url"
 	"os"
 	"strings"
 	"sync"
+	"time"
+
+	"google.golang.org/grpc/credentials"
 )
 
+// How often an open connection is verified again.
+const verifyingPeriod = time.Second
+
 // LoadTLS reads the ca.pem and NAME.pem that `gridlog certs` makes. The second is read afresh for
-// each connection, so it can be renewed in place. So are the revoked names in the first, and a
-// gateway that has one of them gets no connection.
+// each connection, so it can be renewed in place. So are the revoked names in the first. A gateway
+// that has one of them gets no connection, and a [Client] closes those that it has.
 func LoadTLS(authorityFile, identityFile string) (*tls.Config, error) {
 	authorities, err := os.ReadFile(authorityFile)
 	if err != nil {
@@ -73,4 +81,50 @@ func (r *revokedNames) check(state tls.ConnectionState) error {
 		}
 	}
 	return nil
+}
+
+// reverifying closes a connection once it no longer passes the check that it passed at its start.
+type reverifying struct {
+	credentials.TransportCredentials
+	verify func(tls.ConnectionState) error
+}
+
+func credentialsOf(config *tls.Config) credentials.TransportCredentials {
+	if config.VerifyConnection == nil {
+		return credentials.NewTLS(config)
+	}
+	return reverifying{credentials.NewTLS(config), config.VerifyConnection}
+}
+
+func (r reverifying) Clone() credentials.TransportCredentials {
+	return reverifying{r.TransportCredentials.Clone(), r.verify}
+}
+
+func (r reverifying) ClientHandshake(ctx context.Context, authority string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	conn, info, err := r.TransportCredentials.ClientHandshake(ctx, authority, raw)
+	if err != nil {
+		return nil, nil, err
+	}
+	open, end := context.WithCancel(context.Background())
+	go func() {
+		for sleep(open, verifyingPeriod) {
+			if r.verify(info.(credentials.TLSInfo).State) != nil {
+				// Closing conn would first wait to say goodbye to a peer that need not listen.
+				raw.Close()
+				return
+			}
+		}
+	}()
+	return endingConn{conn, end}, info, nil
+}
+
+// An endingConn calls end when it is closed.
+type endingConn struct {
+	net.Conn
+	end func()
+}
+
+func (c endingConn) Close() error {
+	c.end()
+	return c.Conn.Close()
 }

@@ -1,11 +1,14 @@
 package gridlog_test
 
 import (
+	"context"
 	"crypto/tls"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"gridlog"
 )
@@ -33,4 +36,38 @@ func TestARevokedGatewayGetsNoConnection(t *testing.T) {
 	equal(t, isRefused(), true)
 	check(t, os.WriteFile(authorityFile, authorities, 0o600))
 	equal(t, isRefused(), true)
+}
+
+// withOwnList returns a client, and a function that revokes the gateways in that client's ca.pem alone.
+func withOwnList(t *testing.T, c *cluster) (*gridlog.Client, func()) {
+	certs, own := filepath.Join(c.dir, "certs"), t.TempDir()
+	authorityFile := filepath.Join(own, "ca.pem")
+	check(t, os.WriteFile(authorityFile, must(os.ReadFile(filepath.Join(certs, "ca.pem")))(t), 0o600))
+	security := must(gridlog.LoadTLS(authorityFile, filepath.Join(certs, "shop.pem")))(t)
+	files := c.clientWith(gridlog.Config{Gateways: c.addresses[:1], TLS: security, Timeout: time.Second})
+	return files, func() { c.run("certs", "--dir", own, "revoke", "--force", "gateway") }
+}
+
+func TestAGatewayThatIsRevokedLosesItsOpenConnectionAndItsWatches(t *testing.T) {
+	files, revoke := withOwnList(t, start(t))
+	patient, cancel := context.WithTimeout(t.Context(), long)
+	defer cancel()
+	watch := must(files.Watch(patient, "/acme"))(t)
+	must(files.Mkdir(patient, "/acme/before", none))(t)
+
+	ctx, stop := context.WithCancel(t.Context())
+	defer time.AfterFunc(long, stop).Stop()
+	var isRevoked bool
+	for !isRevoked {
+		for _, err := range watch.Changes(ctx) {
+			check(t, ctx.Err())
+			if err == nil {
+				revoke()
+			} else {
+				isRevoked = errors.Is(err, gridlog.ErrUnavailable) && strings.Contains(err.Error(), "has been revoked")
+			}
+		}
+	}
+	_, err := files.Mkdir(t.Context(), "/acme/after", none)
+	equal(t, errors.Is(err, gridlog.ErrUnavailable), true)
 }

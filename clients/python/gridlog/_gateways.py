@@ -5,13 +5,14 @@ import random
 import re
 import time
 from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 import grpc
 from grpc_health.v1 import health_pb2, health_pb2_grpc
 
 from . import errors
 from ._process import Process, this_process
-from ._tls import GATEWAY_DNS_NAME, Tls, Trust
+from ._tls import GATEWAY_DNS_NAME, Roots, Tls, Trust
 from .v1.namespace_pb2_grpc import NamespaceStub
 
 # An attempt gets this long at first, and twice as long after each that used it up.
@@ -27,6 +28,7 @@ CLUSTER_HEADER = "gridlog-cluster"
 LOG_HEADER = "gridlog-log"
 # Stands for the ID of a cluster whose gateways are too old to give one.
 UNNAMED = "unnamed"
+NEWLY_REVOKED = "a name has just been revoked, and may be this gateway's"
 
 
 class Closed(errors.Unavailable):
@@ -55,6 +57,14 @@ class Cluster:
             self._header.setdefault(LOG_HEADER, log)
 
 
+class Link(NamedTuple):
+    """One channel to a gateway. It has no roots without TLS."""
+
+    channel: grpc.Channel
+    stub: NamespaceStub
+    roots: Roots | None
+
+
 class Gateway:
     def __init__(self, address: str, tls: Tls | None, cluster: Cluster):
         self.address, self._cluster = address, cluster
@@ -63,30 +73,30 @@ class Gateway:
         self.answering = False
         self.is_closed = False
         # A forked process must neither use nor close a connection that it shares with its parent.
-        self._links: dict[Process, tuple[grpc.Channel, NamespaceStub]] = {}
+        self._links: dict[Process, Link] = {}
         self._dial()
 
     def close(self) -> None:
         self.is_closed = True
         if link := self._links.get(this_process()):
-            link[0].close()
+            link.channel.close()
 
     @property
     def stub(self) -> NamespaceStub:
-        return self._link()[1]
+        return self._link().stub
 
-    def _link(self) -> tuple[grpc.Channel, NamespaceStub]:
+    def _link(self) -> Link:
         return self._links.get(this_process()) or self._dial()
 
-    def _dial(self) -> tuple[grpc.Channel, NamespaceStub]:
+    def _dial(self) -> Link:
         options = [
             ("grpc.use_local_subchannel_pool", 1),
             ("grpc.max_receive_message_length", MAX_ANSWER_BYTES),
         ]
-        if self._trust:
+        if roots := self._trust and self._trust.roots:
             options.append(("grpc.ssl_target_name_override", GATEWAY_DNS_NAME))
             try:
-                credentials = self._trust.credentials()
+                credentials = self._trust.credentials(roots)
             except OSError as unreadable:
                 if not self._links:
                     raise
@@ -94,24 +104,30 @@ class Gateway:
             channel = grpc.secure_channel(self.address, credentials, options)
         else:
             channel = grpc.insecure_channel(self.address, options)
-        link = self._links[this_process()] = channel, NamespaceStub(channel)
+        link = self._links[this_process()] = Link(channel, NamespaceStub(channel), roots)
         return link
 
-    def check(self, deadline: float) -> None:
-        """Every gateway is checked before its first call, so that call can name the cluster."""
+    def may_be_revoked(self, link: Link) -> bool:
+        """Whether ca.pem revokes a name that `link` does not keep out."""
+        return bool(link.roots) and link.roots.rules.revoked != self._trust.rules().revoked
+
+    def check(self, deadline: float) -> Link:
+        """Every gateway is checked before its first call, so that call can name the cluster.
+
+        Returns the link to call it on.
+        """
         if self.is_closed:
             raise Closed("the client is closed")
-        if self._trust and self._trust.has_changed():
-            self.answering = False
-        if self.answering:
-            return
+        link = self._link()
+        if self.answering and (not link.roots or link.roots.rules == self._trust.rules()):
+            return link
         if self._trust:
             self._trust.examine_gateway(deadline)
-            if self._trust.needs_new_channel():
-                self._dial()
+            if link.roots != self._trust.roots:
+                link = self._dial()
         try:
             timeout = deadline - time.monotonic()
-            health = health_pb2_grpc.HealthStub(self._link()[0])
+            health = health_pb2_grpc.HealthStub(link.channel)
             report, call = health.Check.with_call(health_pb2.HealthCheckRequest(), timeout=timeout)
         except grpc.RpcError as error:
             # A new channel has no backoff to wait out, and takes up a renewed certificate.
@@ -128,21 +144,27 @@ class Gateway:
         if not is_serving:
             self._cluster.refused_at = time.monotonic()
             raise errors.Unavailable(f"{self.address} is stopping, or cut off from the cluster")
+        if self.may_be_revoked(link):
+            raise errors.Unavailable(f"{self.address}: {NEWLY_REVOKED}")
         self.answering = True
+        return link
 
     def send(self, method: str, request, timeout: float | None):
-        """Returns the stream. A gateway of another cluster refuses the call."""
-        return getattr(self.stub, method)(
-            request, timeout=timeout, metadata=self._cluster.headers()
-        )
+        """Returns the stream and its link. A gateway of another cluster refuses the call."""
+        link, headers = self.check(time.monotonic() + FIRST_PATIENCE), self._cluster.headers()
+        return getattr(link.stub, method)(request, timeout=timeout, metadata=headers), link
 
-    def _ask(self, method: str, request, timeout: float):
+    def _ask(self, link: Link, method: str, request, timeout: float):
         """Returns the answer, or a stream's first message, and the call."""
+        rpc, headers = getattr(link.stub, method), self._cluster.headers()
         if method == "Watch":
-            stream = self.send(method, request, timeout)
+            stream = rpc(request, timeout=timeout, metadata=headers)
             return next(stream), stream
-        unary = getattr(self.stub, method)
-        return unary.with_call(request, timeout=timeout, metadata=self._cluster.headers())
+        return rpc.with_call(request, timeout=timeout, metadata=headers)
+
+    def _disbelieve_if_revoked(self, link: Link) -> None:
+        if self.may_be_revoked(link):
+            raise errors.Unknown(f"{self.address}: {NEWLY_REVOKED}")
 
     def _as_stranger(self, headers) -> errors.OtherCluster | None:
         """A gateway that is too old to refuse a call shows itself by naming no cluster.
@@ -156,16 +178,18 @@ class Gateway:
 
     def attempt(self, method: str, request, deadline: float):
         """One call, or a stream's first message. What it raises speaks for this attempt alone."""
-        self.check(deadline)
+        link = self.check(deadline)
         try:
             if (timeout := deadline - time.monotonic()) <= 0:
                 raise errors.Unavailable("there was no time left to send it")
-            answer, call = self._ask(method, request, timeout)
+            answer, call = self._ask(link, method, request, timeout)
+            self._disbelieve_if_revoked(link)
             if stranger := self._as_stranger(call.initial_metadata()):
                 raise stranger
             self._cluster.note_log(dict(call.initial_metadata()).get(LOG_HEADER))
             return answer
         except grpc.RpcError as error:
+            self._disbelieve_if_revoked(link)
             raise self.verdict(error) from error
         except ValueError as error:
             if not self.is_closed:

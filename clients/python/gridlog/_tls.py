@@ -5,12 +5,14 @@ client looks at the gateway's certificate over a connection of its own, and then
 certificate in place of the authority. gRPC accepts no other, also when it dials again by itself.
 """
 
+import contextlib
 import re
 import socket
 import ssl
 import time
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 from urllib.parse import unquote
 
 import grpc
@@ -31,66 +33,83 @@ class Tls:
     identity: str | Path
 
 
+class Rules(NamedTuple):
+    """What ca.pem says."""
+
+    authority: bytes
+    # It only grows, so an old or damaged ca.pem lets no gateway back in.
+    revoked: frozenset[str]
+
+
+class Roots(NamedTuple):
+    """The certificates that a channel trusts, and the rules under which they were found good."""
+
+    certificates: frozenset[bytes]
+    rules: Rules
+
+
 class Trust:
-    """What the client believes at one address. Its fields are replaced whole, so it needs no lock."""
+    """What the client believes at one address. Its fields are replaced whole, so it needs no lock.
+
+    One thread may read a revocation while another examines a gateway. So roots carry their rules.
+    """
 
     def __init__(self, tls: Tls, address: str):
         self._tls, self._address = tls, address
-        # It only grows, so an old or damaged ca.pem lets no gateway back in.
-        self._revoked: frozenset[str] = frozenset()
-        # Certificates that were found good under this ca.pem. One address may lead to several.
-        self._examined: frozenset[bytes] = frozenset()
-        self._authority = self._in_use = b""
+        self._rules = Rules(b"", frozenset())
         self._read()
+        self.roots = _authority_of(self._rules)
 
-    def _read(self) -> bool:
+    def _read(self) -> None:
         self._read_at, authority = time.monotonic(), Path(self._tls.authority).read_bytes()
-        if authority == self._authority:
-            return False
-        names = REVOKED.findall(authority.decode(errors="replace"))
-        self._revoked |= {name.strip() for name in names}
-        self._authority, self._examined = authority, frozenset()
-        return True
+        if authority != self._rules.authority:
+            names = REVOKED.findall(authority.decode(errors="replace"))
+            self._rules = Rules(authority, self._rules.revoked | {name.strip() for name in names})
 
-    def has_changed(self) -> bool:
+    def rules(self) -> Rules:
         """Reads ca.pem if that is due. One that cannot be read changes nothing."""
-        try:
-            return time.monotonic() - self._read_at >= READING_PERIOD and self._read()
-        except OSError:
-            return False
+        if time.monotonic() - self._read_at >= READING_PERIOD:
+            with contextlib.suppress(OSError):
+                self._read()
+        return self._rules
 
-    def _roots(self) -> bytes:
-        return b"".join(sorted(self._examined)) or self._authority
-
-    def needs_new_channel(self) -> bool:
-        return self._in_use != self._roots()
-
-    def credentials(self) -> grpc.ChannelCredentials:
-        identity, self._in_use = Path(self._tls.identity).read_bytes(), self._roots()
-        return grpc.ssl_channel_credentials(self._in_use, identity, identity)
+    def credentials(self, roots: Roots) -> grpc.ChannelCredentials:
+        identity, trusted = Path(self._tls.identity).read_bytes(), sorted(roots.certificates)
+        return grpc.ssl_channel_credentials(b"".join(trusted), identity, identity)
 
     def examine_gateway(self, deadline: float) -> None:
-        """Raises `Unavailable` unless the gateway's name is known not to be revoked."""
-        if not self._revoked:
+        """Brings `roots` up to date. Raises `Unavailable` if the gateway's name may be revoked."""
+        rules = self.rules()
+        if not rules.revoked:
+            self.roots = _authority_of(rules)
             return
         try:
-            uris, certificate = self._fetch_certificate(max(deadline - time.monotonic(), 0.001))
+            uris, certificate = self._fetch_certificate(deadline)
         except (OSError, ValueError) as error:
             raise errors.Unavailable(f"{self._address}: {error}") from error
         names = {unquote(it.removeprefix(GATEWAY_URI)) for it in uris if it.startswith(GATEWAY_URI)}
-        if revoked := names & self._revoked:
+        if revoked := names & rules.revoked:
             raise errors.Unavailable(f"{self._address}: the name {min(revoked)} has been revoked")
-        self._examined |= {ssl.DER_cert_to_PEM_cert(certificate).encode()}
+        # One address may lead to several gateways.
+        earlier, good = self.roots, frozenset([ssl.DER_cert_to_PEM_cert(certificate).encode()])
+        self.roots = Roots(good | earlier.certificates if earlier.rules == rules else good, rules)
 
-    def _fetch_certificate(self, timeout: float) -> tuple[list[str], bytes]:
+    def _fetch_certificate(self, deadline: float) -> tuple[list[str], bytes]:
+        def time_left() -> float:
+            return max(deadline - time.monotonic(), 0.001)
+
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.load_verify_locations(self._tls.authority)
         context.load_cert_chain(self._tls.identity)
         host, port = self._address.rsplit(":", 1)
-        with (
-            socket.create_connection((host.strip("[]"), int(port)), timeout) as plain,
-            context.wrap_socket(plain, server_hostname=GATEWAY_DNS_NAME) as secured,
-        ):
-            names = secured.getpeercert()["subjectAltName"]
-            uris = [name for kind, name in names if kind == "URI"]
-            return uris, secured.getpeercert(binary_form=True)
+        with socket.create_connection((host.strip("[]"), int(port)), time_left()) as plain:
+            plain.settimeout(time_left())
+            with context.wrap_socket(plain, server_hostname=GATEWAY_DNS_NAME) as secured:
+                names = secured.getpeercert()["subjectAltName"]
+                uris = [name for kind, name in names if kind == "URI"]
+                return uris, secured.getpeercert(binary_form=True)
+
+
+def _authority_of(rules: Rules) -> Roots:
+    """The authority as a root keeps out no name, whatever `rules` revoke."""
+    return Roots(frozenset([rules.authority]), rules._replace(revoked=frozenset()))

@@ -67,9 +67,12 @@ class Watch:
 
 
 def _responses(gateway: Gateway, request: pb.WatchRequest) -> Iterator[pb.WatchResponse]:
-    """One stream, for as long as its gateway speaks. In a forked process it simply ends."""
+    """One stream, for as long as its gateway speaks.
+
+    It simply ends in a forked process, and once a name has been revoked that may be the gateway's.
+    """
     try:
-        stream = gateway.send("Watch", request, None)
+        stream, link = gateway.send("Watch", request, None)
     except ValueError as error:
         raise errors.Unavailable(f"{gateway.address}: {error}") from error
     process, ended, waiting_since = this_process(), threading.Event(), None
@@ -88,6 +91,8 @@ def _responses(gateway: Gateway, request: pb.WatchRequest) -> Iterator[pb.WatchR
             waiting_since = time.monotonic()
             response = next(stream, None)
             waiting_since = None
+            if gateway.may_be_revoked(link):
+                return
             if response is None:
                 raise errors.Unavailable(f"{gateway.address} ended the watch")
             yield response

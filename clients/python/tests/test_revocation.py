@@ -1,12 +1,17 @@
 """Only the client has the list of revoked names, as if a thief ran the gateway."""
 
 import shutil
+import threading
+import time
+from concurrent.futures import Future
 
 import pytest
-from conftest import eventually
+from conftest import LONG, eventually
 
 import gridlog
 from gridlog import errors
+from gridlog._gateways import Gateway
+from gridlog.v1 import namespace_pb2 as pb
 
 
 @pytest.fixture
@@ -54,3 +59,47 @@ def test_a_revoked_gateway_cannot_take_the_place_of_a_good_one(cluster, own):
         cluster.run("certs", "gateway", "good", "--force")
         cluster.spawn("gateway", "--as", "good", "--listen", address)
         eventually(lambda: outcome(files) == "served")
+
+
+def test_a_gateway_that_is_revoked_loses_the_watches_that_it_serves(cluster, own):
+    with client(own, cluster.addresses[0]) as files:
+        files.timeout = LONG
+        watch = files.watch("/acme")
+        files.mkdir("/acme/before")
+        changes, ending = iter(watch), Future()
+        assert next(changes).path == "/acme/before"
+        watch._timeout = 1
+        cluster.run("certs", "--dir", own, "revoke", "gateway")
+
+        def wait():
+            try:
+                ending.set_result(next(changes))
+            except errors.Error as error:
+                ending.set_exception(error)
+
+        threading.Thread(target=wait, daemon=True).start()
+        pytest.raises(errors.Unavailable, ending.result, LONG)
+
+
+@pytest.mark.parametrize("step", ["_as_stranger", "_ask"])
+def test_a_revocation_holds_for_a_thread_that_is_checking_or_calling(
+    cluster, own, monkeypatch, step
+):
+    """A thief chooses when to answer, and so can do that just after the client has read the list."""
+    original = getattr(Gateway, step)
+
+    def as_another_thread_learns(gateway, *args):
+        monkeypatch.undo()
+        answer = original(gateway, *args)
+        cluster.run("certs", "--dir", own, "revoke", "gateway")
+        eventually(lambda: "has been revoked" in outcome(files))
+        return answer
+
+    with client(own, cluster.addresses[0]) as files:
+        eventually(lambda: outcome(files) == "served")
+        gateway = files._gateways.current()
+        gateway.answering = False
+        monkeypatch.setattr(Gateway, step, as_another_thread_learns)
+        with pytest.raises((errors.Unavailable, errors.Unknown), match="has just been revoked"):
+            gateway.attempt("Stat", pb.StatRequest(path="/acme"), time.monotonic() + LONG)
+        assert outcome(files) != "served"

@@ -129,6 +129,7 @@ impl Cluster {
     }
 
     pub(crate) async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
+        self.follow_revocations()?;
         let stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
         let Some(tls) = &self.tls else { return Ok(Box::new(stream)) };
@@ -143,9 +144,18 @@ impl Cluster {
     }
 
     pub(crate) async fn connect_to_sidecar(&self, node: NodeId) -> io::Result<Box<dyn Stream>> {
+        self.follow_revocations()?;
         let membership = self.directory.membership();
         let member = membership.as_ref().and_then(|membership| membership.nodes.get(&node));
         let member = member.ok_or_else(|| io::Error::other("the sidecar has been removed"))?;
         sidecar::connect(member, self.tls.as_ref()).await
+    }
+
+    /// Comes before each dial. A client that a thief keeps content would never dial again, so the
+    /// list is also read meanwhile.
+    fn follow_revocations(&self) -> io::Result<()> {
+        let Some(tls) = &self.tls else { return Ok(()) };
+        self.directory.note_revoked(tls.revoked().count());
+        tls.follow_revocations()
     }
 }

@@ -208,7 +208,8 @@ async fn a_client_drops_its_open_connections_to_the_nodes_that_it_knows_to_be_re
     for index in 0..3 {
         gridlog_client::tls::revoke(&folder, &site.member(index).name).unwrap();
     }
-    tls.reload().unwrap();
+    // Nothing makes the client dial again, so it must read the list unprompted.
+    eventually(|| tls.revoked().count() == 3);
     let files = Namespace::from(client.with_timeout(Duration::from_millis(500)));
     assert!(files.stat("/acme").await.is_err());
 }

@@ -50,6 +50,10 @@ struct State {
     /// Whether a node of another cluster has answered since one of this cluster last did.
     has_met_other_cluster: bool,
     view: Option<Arc<View>>,
+    /// How many names were revoked when it was last told.
+    revoked: Option<usize>,
+    /// Whether a name has been revoked since the `view` was learned. Its holder may have made that up.
+    may_be_forged: bool,
     next_fetch: Time,
     next_sidecar_search: Time,
     trouble: Option<String>,
@@ -152,11 +156,19 @@ impl Directory {
         self.view().map(|view| view.membership.clone())
     }
 
-    /// Keeps `membership` if it is the latest yet.
+    /// Takes note that so many names are revoked by now.
+    pub fn note_revoked(&self, count: usize) {
+        let mut state = self.lock();
+        state.may_be_forged |= state.revoked.is_some_and(|before| count > before);
+        state.revoked = state.revoked.max(Some(count));
+    }
+
+    /// Keeps `membership` if it is the latest yet, or the first since a name was revoked.
     pub fn learn(&self, membership: Arc<Membership>) {
         let mut state = self.lock();
         let is_news = state.view.as_ref().is_none_or(|it| membership.epoch > it.membership.epoch);
-        if is_news && membership.check().is_ok() {
+        if (is_news || state.may_be_forged) && membership.check().is_ok() {
+            state.may_be_forged = false;
             let batchers = membership.servers_with_role(Role::Batcher).collect();
             let unbatchers = membership.servers_with_role(Role::Unbatcher).collect();
             let has_stayed = |before: &View, node: &NodeId| {
@@ -222,7 +234,9 @@ impl Directory {
 
     /// A seed or a known server, at random.
     pub(super) fn any_address(&self, rng: &mut SmallRng) -> Option<String> {
-        let view = self.view();
+        // A forged membership may have any number of servers.
+        let prefers_seed = self.lock().may_be_forged && !self.seeds.is_empty() && rng.random();
+        let view = self.view().filter(|_| !prefers_seed);
         let members = view.iter().flat_map(|view| view.membership.nodes.values());
         let servers = members.filter(|member| !member.roles.contains(&Role::Sidecar));
         let mut addresses = servers.map(|member| &member.address).chain(&self.seeds);

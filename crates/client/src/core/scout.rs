@@ -56,6 +56,10 @@ impl Scout {
     pub fn refresh(&mut self) -> bool {
         let before = self.epoch();
         self.view = self.directory.view();
+        if self.epoch() < before {
+            // Whoever forged the membership has spread the rumour too.
+            self.rumoured = Epoch::default();
+        }
         self.epoch() != before
     }
 

@@ -77,3 +77,26 @@ fn a_log_that_has_given_no_result_does_not_become_the_sessions_own() {
     world.move_to_log(Some(LogId(2)));
     world.call(READ).0.unwrap();
 }
+
+#[test]
+fn a_membership_that_a_thief_made_up_is_dropped_once_its_key_is_revoked() {
+    let membership = Layout::default().membership().unwrap();
+    let mut forged = Membership { epoch: Epoch(u32::MAX), ..membership.clone() };
+    forged.nodes.values_mut().for_each(|member| member.address.insert_str(0, "thief."));
+    let directory = directory(&membership);
+    directory.note_revoked(0);
+    directory.learn(forged.clone().into());
+    let mut world = World::sharing(directory.clone(), forged.into(), Options::default(), 0);
+    world.call(READ).0.unwrap();
+
+    world.membership = membership.into();
+    world.restart_all(Health::Well);
+    assert_eq!(world.call(READ).0, Err(Failure::Unavailable));
+    directory.note_revoked(1);
+    world.run_for(30_000);
+    world.call(READ).0.unwrap();
+    let dials = world.dials;
+    world.read_for(30_000);
+    // It may try one other pair, as after any outage.
+    assert!(world.dials <= dials + 2, "it still looks for the forged epoch");
+}

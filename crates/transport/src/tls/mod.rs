@@ -5,10 +5,10 @@ mod authority;
 mod holder;
 mod revocation;
 
-use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
+use std::{fmt, io, thread};
 
 pub use authority::Authority;
 pub use holder::{Grant, Holder, Kind};
@@ -26,6 +26,9 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 const NODE_DNS_NAME: &str = "node.gridlog";
 /// The same for gateways.
 pub const GATEWAY_DNS_NAME: &str = "gateway.gridlog";
+
+/// How often [`Tls::follow_revocations`] reads the list.
+const READING_PERIOD: Duration = Duration::from_secs(1);
 
 type Fault = Box<dyn std::error::Error + Send + Sync>;
 
@@ -85,6 +88,7 @@ struct Shared {
     files: TlsFiles,
     loaded: Mutex<Loaded>,
     revoked: Arc<Revoked>,
+    is_followed: Mutex<bool>,
 }
 
 struct Loaded {
@@ -99,7 +103,7 @@ impl Tls {
     pub fn load(files: TlsFiles) -> Result<Tls, TlsError> {
         let revoked = Arc::<Revoked>::default();
         let loaded = Mutex::new(Loaded::new(&files, files.read(&revoked)?, &revoked)?);
-        Ok(Tls(Arc::new(Shared { files, loaded, revoked })))
+        Ok(Tls(Arc::new(Shared { files, loaded, revoked, is_followed: Mutex::default() })))
     }
 
     /// Takes up the files for new connections if they have changed, and says whether they had.
@@ -132,6 +136,24 @@ impl Tls {
             _ => {}
         }
         *last_complaint = outcome.err();
+    }
+
+    /// Keeps [`revoked`](Self::revoked) up to date for as long as any clone of this lives. It uses a
+    /// thread, so that a slow disk holds up no request. A second call does nothing.
+    pub fn follow_revocations(&self) -> io::Result<()> {
+        let mut is_followed = self.0.is_followed.lock().expect("nothing panics under this lock");
+        if !*is_followed {
+            let shared = Arc::downgrade(&self.0);
+            thread::Builder::new().name("revocations".into()).spawn(move || {
+                loop {
+                    thread::sleep(READING_PERIOD);
+                    let Some(shared) = shared.upgrade() else { return };
+                    read(&shared.files.authorities).iter().for_each(|it| shared.revoked.learn(it));
+                }
+            })?;
+            *is_followed = true;
+        }
+        Ok(())
     }
 
     pub fn holder(&self) -> Holder {
