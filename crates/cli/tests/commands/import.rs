@@ -48,6 +48,7 @@ fn an_import_that_is_stopped_is_finished_by_running_it_again() {
     shell.fail("import list", "a quota would be exceeded");
     shell.run("quota set /v1");
     shell.run("import list");
+    assert!(!shell.path("list.progress").exists());
     assert!(shell.run("quota get /v0").starts_with("names: 150060 used"));
     assert!(shell.run("quota get /v1").starts_with("names: 50020 used"));
     assert_eq!(shell.run("ls /v1/d79").lines().count(), 2_500);

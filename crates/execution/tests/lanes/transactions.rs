@@ -342,7 +342,9 @@ fn combined_votes_may_overlap_and_reach_participants_that_no_longer_share_their_
     }
     cluster.votes = Submission::combine(first);
     (0..2).for_each(|_| cluster.trip(0));
-    assert_eq!((cluster.seen(tag).runs, cluster.settle()), (1, 1));
+    assert_eq!(cluster.seen(tag).runs, 1);
     let voters = Vec::from_iter((1..=20).chain([7]));
+    assert!((1..=20).all(|id| cluster.state(id).voters == voters) && cluster.holds_nothing(1..=20));
+    assert_eq!((cluster.settle(), cluster.seen(tag).runs), (1, 1));
     assert!((1..=20).all(|id| cluster.state(id).voters == voters) && cluster.holds_nothing(1..=20));
 }
