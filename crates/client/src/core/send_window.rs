@@ -8,6 +8,9 @@
 //! A ping is also slow if the way to the batcher has become longer, and no smaller window mends that.
 //! So if a smaller window has not made the ping quicker, one ping is sent behind the smallest window
 //! to measure the way again. BBR (Cardwell et al., 2016) measures its base round trip likewise.
+//!
+//! The way may also be uneven. Pings are then measured against the slowest that a smaller window did
+//! not mend, since against the quickest nearly all would be slow.
 
 use std::time::Duration;
 
@@ -18,6 +21,10 @@ use super::link::{Link, LinkId};
 
 /// However slow the pings, a session may send this many requests for each.
 const LEAST_REQUESTS: usize = 8;
+/// How much unevenness is allowed for, and for how long after it was last seen. That much may also be
+/// a queue at the batcher, so it is well below the time in which an overload is noticed.
+const MOST_SPREAD: Duration = Duration::from_millis(250);
+const SPREAD_MEMORY: Duration = Duration::from_secs(10);
 
 pub struct SendWindow {
     /// How many requests may be sent for each ping.
@@ -27,11 +34,15 @@ pub struct SendWindow {
     answered: Time,
     /// That much of each ping is not spent behind this session's requests.
     base: Duration,
+    /// The slowest ping that a smaller window did not mend, and when one last bore that out.
+    slowest: (Duration, Time),
     /// The link on which `base` was measured.
     link: LinkId,
     trend: Trend,
     /// Whether a smaller window made pings quick again, when they were last slow.
     has_helped: bool,
+    /// Whether the window has only grown since it was found to have shrunk in vain.
+    is_regrowing: bool,
     /// When the session last had nothing waiting for the window.
     emptied: Time,
     overload: Overload,
@@ -56,16 +67,18 @@ enum Trend {
 
 impl Default for SendWindow {
     fn default() -> SendWindow {
-        let (answered, link, emptied, overload) = Default::default();
+        let (answered, slowest, link, emptied, overload) = Default::default();
         let (size, base, trend) = (usize::MAX, Duration::MAX, Trend::Steady);
         SendWindow {
             size,
             sent: 0,
             answered,
             base,
+            slowest,
             link,
             trend,
             has_helped: false,
+            is_regrowing: false,
             emptied,
             overload,
         }
@@ -104,11 +117,17 @@ impl SendWindow {
         let size = if let Trend::Measuring { to, .. } = self.trend { to } else { self.size };
         // Over a long way, the pings that show it to be long outlast the onset of an overload.
         let is_undecided = !self.has_helped && !matches!(self.trend, Trend::Steady);
-        if must_shed && !is_undecided { waiting.saturating_sub(size) } else { 0 }
+        if must_shed && !is_undecided && !self.is_regrowing {
+            waiting.saturating_sub(size)
+        } else {
+            0
+        }
     }
 
     fn on_pong(&mut self, took: Duration, in_flight: usize) {
         let (sent, was_slow) = (std::mem::take(&mut self.sent), took > self.target());
+        let is_late = took > self.base.saturating_add(Overload::TOLERATED_WAIT);
+        self.review_slowest(took, is_late);
         // A ping that is slow even with the smallest window shows that the way has become longer.
         self.base = if self.size == LEAST_REQUESTS { took } else { self.base.min(took) };
         let trend = std::mem::replace(&mut self.trend, Trend::Steady);
@@ -117,9 +136,11 @@ impl SendWindow {
             // But a queue seldom takes the same time twice.
             let is_longer = was_slow && took.abs_diff(before) <= took / 8;
             (self.size, self.has_helped) = if is_longer { (from, false) } else { (to, true) };
+            self.is_regrowing = is_late;
             return;
         }
         let factor = self.target().div_duration_f64(took).clamp(0.125, 2.0);
+        self.is_regrowing &= factor >= 1.0 && sent >= self.size;
         if factor >= 1.0 {
             self.has_helped |= matches!(trend, Trend::Shrinking { .. });
             if sent >= self.size {
@@ -145,8 +166,25 @@ impl SendWindow {
         };
     }
 
+    /// Other sessions' requests can pass for an uneven way. But those cause an overload, so only the
+    /// pings of a session that has no backlog keep [`slowest`](Self::slowest) from being forgotten.
+    fn review_slowest(&mut self, took: Duration, is_late: bool) {
+        let (now, (slowest, seen)) = (self.answered, &mut self.slowest);
+        if now.since(*seen) > SPREAD_MEMORY {
+            *slowest = Duration::ZERO;
+        }
+        if let Trend::Measuring { took: before, .. } = self.trend
+            && is_late
+        {
+            (*slowest, *seen) = (took.max(before).max(*slowest), now);
+        } else if is_late && now.since(self.emptied) <= took {
+            *seen = now;
+        }
+    }
+
     fn target(&self) -> Duration {
-        Overload::TOLERATED_WAIT.saturating_add(self.base)
+        let spread = self.slowest.0.saturating_sub(self.base).min(MOST_SPREAD);
+        (Overload::TOLERATED_WAIT + spread).saturating_add(self.base)
     }
 }
 

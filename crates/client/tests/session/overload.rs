@@ -1,9 +1,13 @@
 //! A session slows down when the cluster is overloaded, and only then.
 
+use std::ops::Range;
+
 use gridlog_client::{Call, Failure, Options};
 use gridlog_cluster::Layout;
 use gridlog_protocol::PartitionId;
 use gridlog_protocol::wire::frontend::Refusal;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use crate::world::Fate::{Answered, Lost, Refused};
 use crate::world::{Health, READ, WRITE, World, directory};
@@ -153,4 +157,36 @@ fn a_write_that_becomes_the_oldest_while_it_waits_for_the_retry_budget_goes_at_o
     world.run_until(|world| count(world, Ok(())) == 2);
     world.run_for(20);
     assert!(world.attempts.iter().any(|it| (it.seq, it.floor) == (3, 3)));
+}
+
+/// Offers 2,000 reads a second for 40 s, while the delay keeps taking another value within
+/// `delays_ms`. Returns how many of them the session has refused.
+fn refused_over_an_uneven_way(delays_ms: &Range<u64>, seed: u64) -> usize {
+    let world = &mut world(false);
+    offer(world, 2, 1000);
+    let (mut rng, mut delay_ms) = (SmallRng::seed_from_u64(seed), delays_ms.start);
+    for _ in 0..800 {
+        let next_ms = rng.random_range(delays_ms.clone());
+        for _ in 0..50 {
+            // Nothing overtakes on one connection.
+            delay_ms = next_ms.max(delay_ms.saturating_sub(1));
+            world.set_all(Health::Slow(delay_ms));
+            offer(world, 2, 1);
+        }
+    }
+    count(world, Err(Failure::Overloaded))
+}
+
+#[test]
+fn an_uneven_round_trip_makes_no_session_refuse_its_own_requests() {
+    for delays_ms in [30..150, 0..200, 100..200, 200..400, 50..300] {
+        assert_eq!(refused_over_an_uneven_way(&delays_ms, 0), 0, "{delays_ms:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "uneven-way-shrinks-the-window")]
+fn nor_does_one_that_varies_by_400_ms() {
+    let refuses = |seed| refused_over_an_uneven_way(&(0..400), seed) > 0;
+    assert!(!(0..20).any(refuses), "uneven-way-shrinks-the-window");
 }

@@ -1,0 +1,15 @@
+# An uneven round trip made a client refuse its own requests
+
+**How it showed.** An independent review of [send-window-sticks](send-window-sticks.md) gave a scripted session a round trip that kept changing. At 2,000 reads a second on an idle cluster,
+it refused about half of them itself with 0 to 200 ms, and nearly all with 0 to 400 ms, for as long as that lasted.
+
+**Cause.** Each ping was measured against the quickest. Most were therefore slow, and the window shrank more often than it grew.
+
+**Fix.** When a ping is late even behind the smallest window, the session allows for that much unevenness, up to 250 ms. It refuses nothing while the window grows back.
+It forgets the allowance after 10 s in which no late ping has borne it out. The wait that a batcher tolerates could not simply be raised, since every overload would then have so long a queue.
+
+**Test.** `an_uneven_round_trip_makes_no_session_refuse_its_own_requests`.
+
+**Cost.** A session cannot tell an uneven way from a queue of its tenant's other sessions. When several sessions of a tenant overload one batcher, their requests may wait up to 250 ms longer there.
+
+**What is left.** With 0 to 400 ms, a session may still refuse most requests for the first five seconds or so. `nor_does_one_that_varies_by_400_ms` shows that, and is expected to fail.
