@@ -128,7 +128,6 @@ given easier workloads. Those have their old workloads back.
 [The document](../docs/flow-control.md#where-it-falls-short) lists what a user can meet. Apart from that:
 
 - A proxy leader serves votes in order of arrival. They were meant to go first, but the test that told them from other batches never matched.
-- No test shows that a proxy leader applies the surcharge for a large vote, or that a move is paced beyond its weight in the allocator.
 - Nothing here has run on more than one real machine at a time, or with more than a few real batchers.
 
 ## Wrong guesses

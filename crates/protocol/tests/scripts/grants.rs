@@ -9,7 +9,7 @@ use gridlog_protocol::access::{Credentials, Rights};
 use gridlog_protocol::peers::OUT_OF_REACH;
 use gridlog_protocol::wire::frontend::{Refusal, Request};
 use gridlog_protocol::wire::grant::{Grant, Unfinished, Usage};
-use gridlog_protocol::wire::message::{Message, ToBatcher, ToReplica};
+use gridlog_protocol::wire::message::{Message, ToBatcher, ToProxy, ToReplica};
 use gridlog_protocol::{ClientId, Cost, Note, PartitionId, Principal, Role, Seq, Tag, price};
 
 use crate::harness::{Client, Cluster, MAJORITY, Reply, Shape};
@@ -421,6 +421,42 @@ fn a_batcher_reports_what_each_tenant_got_done_and_what_it_wants() {
     assert!(noisy.done <= cost_of(15) && noisy.wanted > cost_of(500), "{usage:?}");
     assert!(noisy.done > quiet.done && quiet.wanted <= cost_of(2), "{usage:?}");
     assert_eq!(quiet.offered, Cost::ZERO, "none of its requests had to wait");
+}
+
+/// The windows that `p1` grants in answer to a report in which each tenant is as busy as the others.
+fn windows_of_the_log<const N: usize>(c: &mut Cluster, tenants: [Principal; N]) -> [Cost; N] {
+    let (done, offered, wanted) = (cost_of(100), cost_of(100), cost_of(1_000_000));
+    let usage = tenants.map(|tenant| Usage { tenant, done, offered, wanted }).into();
+    c.run_ms(PERIOD_MS);
+    c.forget_sent();
+    let sent = c.host("b1").cx.now;
+    c.inject("b1", "p1", Message::Proxy(ToProxy::Ping { asker: Role::Batcher, sent, usage }));
+    let pong = c.sent("p1 > b1 Pong").remove(0).envelope.message;
+    let Message::Batcher(ToBatcher::Pong { grant, .. }) = pong else { unreachable!() };
+    std::array::from_fn(|index| grant.windows[index].1)
+}
+
+#[test]
+fn a_tenant_whose_votes_are_large_gets_a_smaller_window_of_the_log() {
+    let mut c = cluster(1);
+    c.lose("b > p1 Ping");
+    let [noisy, quiet] = windows_of_the_log(&mut c, [NOISY, QUIET]);
+    assert_eq!(noisy, quiet);
+    c.inject("r1", "p1", Message::Proxy(ToProxy::Surcharges(vec![(NOISY, cost_of(10_000))])));
+    let [noisy, quiet] = windows_of_the_log(&mut c, [NOISY, QUIET]);
+    assert!(noisy * 10 < quiet, "{noisy:?} and {quiet:?}");
+}
+
+#[test]
+fn a_nodes_own_work_gets_a_smaller_window_of_the_log_than_a_tenants() {
+    let mut c = cluster(1);
+    c.lose("b > p1 Ping");
+    let node = Principal::of_node(1);
+    for _ in 0..10 {
+        windows_of_the_log(&mut c, [node, QUIET]);
+    }
+    let [node, quiet] = windows_of_the_log(&mut c, [node, QUIET]);
+    assert!(node * 2 < quiet, "{node:?} and {quiet:?}");
 }
 
 #[test]

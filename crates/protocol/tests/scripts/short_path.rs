@@ -2,11 +2,14 @@
 //!
 //! The other scripts use the relayed path, which retries, recovery and large payloads always take.
 
+use std::sync::Arc;
+
+use gridlog_protocol::access::{Credentials, Rights};
 use gridlog_protocol::wire::assignment::Assignment;
 use gridlog_protocol::wire::frontend::MAX_COMMAND_BYTES;
 use gridlog_protocol::wire::message::{Message, ToAcceptor, ToLeader, ToProxy, ToReplica};
 use gridlog_protocol::wire::value::Stamp;
-use gridlog_protocol::{Ballot, Epoch, Note, Slot};
+use gridlog_protocol::{Ballot, Epoch, Note, Principal, Slot};
 
 use crate::harness::{Cluster, Disk, GRID, MAJORITY, Shape, writes};
 
@@ -278,6 +281,24 @@ fn a_large_payload_is_relayed() {
     let mut c = start(SHORT);
     c.commit(&"x".repeat(MAX_COMMAND_BYTES));
     assert!(c.sent("p > * Payload").is_empty());
+}
+
+#[test]
+fn a_payload_that_is_large_only_by_the_sum_of_its_commands_is_relayed() {
+    for (commands, is_relayed) in [(1, false), (3, true)] {
+        let mut c = start(ONE_PROXY);
+        // The short path takes one quantum at first.
+        let command = "x".repeat(c.host("p1").cx.settings.quantum_bytes() / 2);
+        let tenants = (1..=commands).map(Principal);
+        let tags = Vec::from_iter(tenants.map(|principal| {
+            let rights = Rights::Volumes(Arc::default());
+            let client = c.connect_with(Credentials { principal, rights }, "b1", 0);
+            c.write_as(client, &command)
+        }));
+        tags.into_iter().for_each(|tag| _ = c.result(tag));
+        assert_eq!(c.sent("b1 > p1 Submit").len(), 1, "the commands share a batch");
+        assert_eq!(c.sent("p > * Payload").is_empty(), is_relayed);
+    }
 }
 
 #[test]

@@ -211,6 +211,15 @@ fn a_leader_does_not_give_way_to_a_calmer_standby_that_cannot_be_elected() {
 }
 
 #[test]
+fn a_leader_does_not_give_way_to_a_calmer_standby_that_reaches_no_acceptor() {
+    let mut c = Cluster::new(MAJORITY);
+    let ballot = c.ballot("l1");
+    c.lose("l2 > a");
+    run_with_late(&mut c, "l1", 8000);
+    assert!(c.leads("l1") && c.ballot("l1") == ballot);
+}
+
+#[test]
 fn a_leader_does_not_give_way_to_a_much_quicker_standby_that_cannot_be_elected() {
     let mut c = Cluster::new(MAJORITY);
     let ballot = c.ballot("l1");

@@ -9,7 +9,7 @@ With CONTROL=1 both replicas stay up.
 
 import time
 
-from harness.case import CONTROL, main, need
+from harness.case import CONTROL, main, need, wait_for
 from harness.cluster import Hosts
 from harness.load import workload_file
 from harness.programs import resident_mib
@@ -43,7 +43,7 @@ def scenario():
         while True:
             time.sleep(3)
             mib = need(resident_mib(cluster.running["acceptor-0-0"].pid), "the acceptor died")
-            acceptor = cluster.part("acceptor-0-0", "acceptor")
+            acceptor = wait_for(30, lambda: cluster.part("acceptor-0-0", "acceptor"), "the acceptor gives no status")
             has_failed = cluster.attempt("kv", "--timeout", "5", "put", "key", "value").returncode != 0
             is_refusing = has_failed and "disk is full" in str(cluster.node("acceptor-0-0").get("waiting"))
             if mib > BOUND_MIB or is_refusing or acceptor["watermark"] > ENOUGH_SLOTS:
