@@ -76,7 +76,10 @@ fn dials_to_a_frozen_node_do_not_keep_a_crowd_from_the_others() {
 fn sessions_that_are_left_in_the_middle_of_a_dial_do_not_keep_others_from_dialling() {
     let mut crowd = crowd(201);
     let (undriven, last) = crowd.split_at_mut(200);
-    undriven.iter_mut().for_each(|world| world.run_for(1));
+    // The first fetches the membership, without which no session would keep a permit.
+    serve(&mut undriven[..1]);
+    undriven[1..].iter_mut().for_each(|world| world.run_for(1));
+    assert_eq!(undriven[1..].iter().filter(|world| world.dials > 0).count(), 128);
     let (took_ms, _) = serve(last);
     assert!(took_ms < 1000, "{took_ms} ms");
 }

@@ -4,11 +4,12 @@ use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::thread;
+use std::time::Duration;
 
 use gridlog_protocol::wire::message::{Envelope, MAX_MESSAGE_BYTES, Message};
-use gridlog_protocol::{NodeId, Role};
+use gridlog_protocol::{NodeId, Role, codec};
 use gridlog_transport::frame::FULL_BYTES;
-use gridlog_transport::handshake::Greeting;
+use gridlog_transport::handshake::{Class, Greeting, Speaker};
 use gridlog_transport::tls::{self, Authority, Holder, Kind, Tls, TlsError, TlsFiles};
 use rustls::{ClientConnection, ServerConnection, StreamOwned};
 use tempfile::tempdir;
@@ -81,6 +82,44 @@ fn an_outsiders_flood_of_small_frames_ends_its_link() {
     assert!(host.heard.messages.len() < 1000);
 }
 
+/// A plain link to `host` under the ID 1, on which a test makes its own frames.
+fn raw_link(host: &Node) -> Caller {
+    let speaker = Speaker::Node { id: NodeId(1), class: Class::Urgent };
+    let (cluster, machine, genesis) = (Some(CLUSTER), Some(MACHINE), Some(Default::default()));
+    let callee = Some(host.id);
+    Caller::greet(host.address, Greeting { cluster, machine, genesis, speaker, callee })
+}
+
+#[test]
+fn an_outsider_cannot_make_a_node_hold_a_large_frame_by_sending_it_slowly() {
+    let mut host = Node::new(2);
+    host.heard.host = Some((host.id, membership_of(NodeId(50), "")));
+    let (mut outsider, frame) = (raw_link(&host), framed(&vec![0; 1 << 20]));
+    for piece in frame.chunks(24 << 10).take(4) {
+        let before = host.endpoint.traffic().bytes_in;
+        _ = outsider.socket.write_all(piece);
+        host.until(|host| {
+            outsider.listen().ended || host.endpoint.traffic().bytes_in >= before + (24 << 10)
+        });
+        // That keeps it below the rate that an outsider is allowed.
+        thread::sleep(Duration::from_millis(400));
+    }
+    assert_eq!(outsider.fate(&mut host), None);
+}
+
+#[test]
+fn a_sidecars_messages_are_refused_beyond_a_full_frame() {
+    let mut host = Node::new(2);
+    let mut membership = membership_of(NodeId(1), "");
+    membership.nodes.get_mut(&NodeId(1)).unwrap().roles = Role::OF_SIDECAR.into();
+    host.heard.host = Some((host.id, membership));
+    let (mut sidecar, message) = (raw_link(&host), codec::encode(&urgent(1)));
+    let allowed = FULL_BYTES.div_ceil(message.len());
+    sidecar.write(&framed(&message.repeat(allowed + 1)));
+    host.until(|host| !host.heard.messages.is_empty());
+    assert_eq!((host.heard.messages.len(), host.heard.denied), (allowed, 1));
+}
+
 #[test]
 fn a_sidecars_link_delivers_only_a_sidecars_messages() {
     let dir = tempdir().unwrap();
@@ -126,7 +165,11 @@ fn another_nodes_key_at_a_members_address_is_sent_only_the_greeting() {
         _ = stream.read_to_end(&mut heard);
         heard
     });
-    node.until(|_| thief.is_finished());
+    node.until(|node| {
+        // These are sent while the call is under way.
+        node.endpoint.send(NodeId(2), &urgent(2));
+        thief.is_finished()
+    });
     let heard = thief.join().unwrap();
     let rest = &mut &heard[..];
     assert!(Greeting::take(rest).unwrap().is_some() && rest.is_empty());
