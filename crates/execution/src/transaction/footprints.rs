@@ -101,7 +101,11 @@ impl Footprints {
         let (charges, refused): (Vec<_>, Vec<_>) =
             footprints.into_iter().partition(|&(pair, bytes)| {
                 let pool = self.pools.entry(pair).or_insert_with(|| Pool::new(pair, placement));
-                pool.take(claim, bytes, limit_bytes(pair[0]).min(limit_bytes(pair[1])))
+                let is_widest = || {
+                    let own = self.undecided.values().filter(|it| it.tenant == tenant);
+                    own.flat_map(|it| &it.charges).all(|it| it.0 != pair || it.1 < bytes)
+                };
+                pool.take(claim, bytes, limit_bytes(pair[0]).min(limit_bytes(pair[1])), is_widest)
             });
         if !charges.is_empty() {
             let participants = participants.clone();
@@ -145,7 +149,16 @@ impl Pool {
     }
 
     /// A tenant may hold as much as is still free, which always leaves some for a newcomer.
-    fn take(&mut self, claim: &Claim<'_>, bytes: u64, limit_bytes: u64) -> bool {
+    ///
+    /// Narrower transactions fit sooner, and could keep a wide one out for ever. So the place beside
+    /// the pool is for one that `is_widest`: larger than each that its tenant has undecided here.
+    fn take(
+        &mut self,
+        claim: &Claim<'_>,
+        bytes: u64,
+        limit_bytes: u64,
+        is_widest: impl FnOnce() -> bool,
+    ) -> bool {
         let size = (limit_bytes / FOOTPRINT_POOL_DIVISOR).max(LEAST_FOOTPRINT_POOL_BYTES);
         let (size, held) = (size / self.sharers, *self.tenants.get(&claim.tenant).unwrap_or(&0));
         if (held + bytes) + (self.total_bytes + bytes) <= size {
@@ -153,10 +166,9 @@ impl Pool {
             self.total_bytes += bytes;
             return true;
         }
-        // One that even an empty pool cannot take must not wait until its tenant is idle.
-        let fits_beside = (held == 0 || 2 * bytes > size)
-            && self.oversize.is_none()
-            && bytes <= MAX_OVERSIZE_FOOTPRINT_BYTES / self.sharers;
+        let fits_beside = self.oversize.is_none()
+            && bytes <= MAX_OVERSIZE_FOOTPRINT_BYTES / self.sharers
+            && is_widest();
         if fits_beside {
             self.oversize = Some(claim.position);
         }

@@ -117,6 +117,31 @@ fn a_transaction_that_can_never_fit_in_the_pool_runs_beside_others_of_its_tenant
 }
 
 #[test]
+fn a_transaction_of_any_width_runs_beside_narrower_ones_of_its_tenant() {
+    for (narrow_count, width) in [(1, 240), (10, 225), (30, 180)] {
+        let mut cluster = limited(1, 2);
+        let tenant = tenant(&mut cluster, 1);
+        let narrow = |seq| send(&mut cluster, tenant, seq, 1000..1030, 0);
+        let mut tags = Vec::from_iter((1..=narrow_count).map(narrow));
+        tags.push(send(&mut cluster, tenant, 100, 1..=width, 0));
+        let refused = tags.iter().position(|&tag| cluster.refusal(tag).is_some());
+        assert_eq!(refused, None, "{width} participants beside {narrow_count} transactions");
+        cluster.settle();
+        tags.into_iter().for_each(|tag| _ = cluster.seen(tag));
+    }
+}
+
+#[test]
+fn a_tenant_that_has_filled_its_share_with_like_transactions_leaves_the_place_beside_the_pool() {
+    let mut cluster = limited(1, 2);
+    let [busy, other] = [1, 2].map(|number| tenant(&mut cluster, number));
+    let tags = Vec::from_iter((1..=60).map(|seq| send(&mut cluster, busy, seq, 1000..1030, 0)));
+    assert_eq!(cluster.refusal(tags[59]), Some(Refusal::Again));
+    let widest = send(&mut cluster, other, 1, 1..=480, 0);
+    assert_eq!(cluster.refusal(widest), None);
+}
+
+#[test]
 fn participants_share_a_command_and_it_is_counted_once() {
     let mut cluster = limited(1, 1);
     let tenant = tenant(&mut cluster, 1);
