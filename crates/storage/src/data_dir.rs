@@ -13,6 +13,8 @@ use crate::fs::{is_out_of_space, read_around_errors};
 use crate::{File, Fs, RealFs};
 
 const IDENTITY_FILE: &str = "identity";
+/// No peer can say whose a folder is, so the identity is kept twice, to outlast a bad sector.
+const IDENTITY_COPY_FILE: &str = "copy-of-identity";
 const IDENTITY: Format = Format { kind: *b"identity", version: 3 };
 const GENESIS_FILE: &str = "genesis";
 const GENESIS: Format = Format { kind: *b"genesis ", version: 1 };
@@ -79,7 +81,10 @@ pub enum Refusal {
          that release, and restore the backup with this one"
     )]
     OtherRelease(BadFrame),
-    #[error("its identity file is unreadable ({0}); with an empty folder the node will catch up")]
+    #[error(
+        "its identity file is unreadable ({0}), and so is the copy; move the folder aside, and \
+         the node will catch up"
+    )]
     BadIdentity(BadFrame),
     #[error(transparent)]
     Io(#[from] io::Error),
@@ -113,7 +118,8 @@ impl DataDir {
 
     /// Whose folder this is, if it has a readable identity. Takes no lock and writes nothing.
     pub fn owner(path: &Path) -> Option<Identity> {
-        IDENTITY.decode(&fs::read(path.join(IDENTITY_FILE)).ok()?).ok()
+        let read = |name| IDENTITY.decode(&fs::read(path.join(name)).ok()?).ok();
+        read(IDENTITY_FILE).or_else(|| read(IDENTITY_COPY_FILE))
     }
 
     /// Each user of the disk takes a [`folder`](Fs::folder) of this.
@@ -209,13 +215,30 @@ impl DataDir {
         if_claimed: Result<(), Refusal>,
     ) -> Result<DataDir, DataDirError> {
         let entered = DataDir::lock(path).and_then(|dir| {
-            match dir.read(IDENTITY_FILE)? {
-                Some(file) => identity.expect(IDENTITY.decode(&file)?).and(if_claimed)?,
-                None => dir.claim(identity)?,
+            let copy = dir.read(IDENTITY_COPY_FILE)?;
+            if let Some(file) = dir.read(IDENTITY_FILE)? {
+                identity.expect(Identity::decode(&file, copy.as_deref())?).and(if_claimed)?;
+                dir.mend(IDENTITY_FILE, Some(file), identity)?;
+            } else {
+                dir.claim(identity)?;
             }
+            dir.mend(IDENTITY_COPY_FILE, copy, identity)?;
             Ok(dir)
         });
         entered.map_err(|reason| DataDirError { path: path.into(), reason })
+    }
+
+    /// Writes one of the identity's two files, unless it was `found` sound or the disk is full.
+    fn mend(&self, name: &str, found: Option<Vec<u8>>, identity: &Identity) -> io::Result<()> {
+        let sound = IDENTITY.encode(identity);
+        if found.as_ref() == Some(&sound) {
+            return Ok(());
+        }
+        found.inspect(|_| tracing::warn!(name, "a file is damaged; writing it again"));
+        match self.fs.replace_file(name, &sound) {
+            Err(error) if is_out_of_space(&error) => Ok(()),
+            outcome => outcome,
+        }
     }
 
     /// The lock is on the folder itself, so that taking it writes nothing.
@@ -241,6 +264,15 @@ impl DataDir {
 }
 
 impl Identity {
+    /// The copy counts only in place of a file that is damaged.
+    fn decode(file: &[u8], copy: Option<&[u8]>) -> Result<Identity, BadFrame> {
+        match IDENTITY.decode(file) {
+            Err(other_release @ BadFrame::UnknownVersion { .. }) => Err(other_release),
+            Err(damage) => copy.map_or(Err(damage), |copy| IDENTITY.decode(copy)),
+            sound => sound,
+        }
+    }
+
     fn expect(&self, found: Identity) -> Result<(), Refusal> {
         if found.cluster != self.cluster {
             return Err(Refusal::OtherCluster { found: found.cluster, wanted: self.cluster });

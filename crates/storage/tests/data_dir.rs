@@ -56,6 +56,45 @@ fn a_folder_of_the_previous_release_is_refused_with_advice_and_left_alone() {
     assert_eq!(fs::read_dir(root.path()).unwrap().count(), 1);
 }
 
+/// The files that say whose a folder is. An unreadable page reads as a garbled one.
+const IDENTITY_FILES: [&str; 2] = ["identity", "copy-of-identity"];
+
+#[test]
+fn a_damaged_identity_is_mended_from_its_copy_by_the_owner_alone() {
+    let (root, me) = (tempfile::tempdir().unwrap(), identity(1, "a"));
+    DataDir::format(root.path(), &me).unwrap();
+    let sound = fs::read(root.path().join("identity")).unwrap();
+    let flipped = (0..sound.len()).map(|at| {
+        let mut bytes = sound.clone();
+        bytes[at] ^= 1;
+        bytes
+    });
+    for damaged in flipped.chain([Vec::new(), vec![0; sound.len()]]) {
+        for path in IDENTITY_FILES.map(|name| root.path().join(name)) {
+            fs::write(&path, &damaged).unwrap();
+            assert_eq!(DataDir::owner(root.path()).as_ref(), Some(&me));
+            let other = DataDir::open(root.path(), &identity(1, "b")).unwrap_err();
+            assert!(matches!(other.reason, Refusal::OtherNode { .. }), "{other}");
+            let again = DataDir::format(root.path(), &me).unwrap_err();
+            assert!(matches!(again.reason, Refusal::AlreadyFormatted), "{again}");
+            assert_eq!(fs::read(&path).unwrap(), damaged);
+            DataDir::open(root.path(), &me).unwrap();
+            assert_eq!(fs::read(&path).unwrap(), sound);
+        }
+    }
+}
+
+#[test]
+fn a_folder_with_no_sound_identity_is_refused_and_left_alone() {
+    let (root, me) = (tempfile::tempdir().unwrap(), identity(1, "a"));
+    DataDir::format(root.path(), &me).unwrap();
+    let paths = IDENTITY_FILES.map(|name| root.path().join(name));
+    paths.iter().for_each(|path| fs::write(path, "rubbish").unwrap());
+    let error = DataDir::open(root.path(), &me).unwrap_err();
+    assert!(matches!(error.reason, Refusal::BadIdentity(_)), "{error}");
+    assert!(paths.iter().all(|path| fs::read(path).unwrap() == b"rubbish"));
+}
+
 #[test]
 fn a_folder_of_other_files_is_refused_and_left_alone() {
     let root = tempfile::tempdir().unwrap();
