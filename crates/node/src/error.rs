@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 
 use gridlog_cluster::ConfigError;
-use gridlog_protocol::{LogId, MachineMismatch};
+use gridlog_protocol::{LogId, MachineMismatch, Slot};
 use gridlog_storage::{DataDirError, VoteLogError};
 use gridlog_transport::tls::TlsError;
 
@@ -70,6 +70,9 @@ pub enum NodeError {
          {membership}; stop the nodes of the earlier log, and delete the file that caches it"
     )]
     MixedLogs { votes: LogId, membership: LogId },
+    /// The program should start afresh. Its acceptor then reads all its votes, and catches up.
+    #[error("the vote for slot {0} is damaged on disk, so the node must start again")]
+    MustRestart(Slot),
     #[error(transparent)]
     Votes(#[from] VoteLogError),
     #[error("the replica's files failed: {0}; mend the disk, or start with an empty folder")]

@@ -11,6 +11,7 @@ use gridlog_protocol::disk::{DiskEvent, ResumeRecord};
 use gridlog_protocol::wire::message::Message;
 use gridlog_protocol::{Effect, Member, Membership, Stage, Time};
 use gridlog_replica::Threaded;
+use gridlog_storage::VoteLogError;
 use gridlog_transport::Endpoint;
 use gridlog_transport::tls::Tls;
 
@@ -154,7 +155,12 @@ impl EventLoop {
                 News::Failed(error) => {
                     // A disk that has failed once is not taken at its word.
                     self.keep_resume_record(None)?;
-                    return Err(error);
+                    return Err(match (error, &self.phase) {
+                        (NodeError::Votes(VoteLogError::Damaged(slot)), Phase::Serving) => {
+                            NodeError::MustRestart(slot)
+                        }
+                        (error, _) => error,
+                    });
                 }
             }
         }

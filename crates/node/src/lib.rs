@@ -160,7 +160,8 @@ pub fn is_claimed(data: &Path) -> bool {
 /// It refuses a configuration, a data folder or a peer that is for another machine than `S`.
 ///
 /// It takes over the process: it handles those signals, raises the limit on open files, and exits
-/// if a stop takes too long. After an error the process must end.
+/// if a stop takes too long. After an error the process must end, and after
+/// [`NodeError::MustRestart`] it should be started again.
 pub fn run<S: StateMachine>(config: &Config, options: &Options) -> Result<(), NodeError> {
     start::start::<S>(config, options)?.run()
 }

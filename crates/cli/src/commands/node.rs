@@ -1,12 +1,16 @@
 //! `gridlog node` and `gridlog format`
 
+use std::convert::Infallible;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::pin::Pin;
+use std::process::Command;
+use std::{env, io};
 
 use anstream::eprintln;
 use gridlog_client::Cluster;
 use gridlog_cluster::Config;
-use gridlog_node::{FirstStart, Options, Publish};
+use gridlog_node::{FirstStart, NodeError, Options, Publish};
 use gridlog_planner::Live;
 
 use crate::built_in::BuiltIn;
@@ -73,15 +77,27 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
         fit_allocator: crate::heap::fit_node,
         ..Options::new(args.node.name, args.node.data)
     };
-    match BuiltIn::find(config.machine)? {
+    let outcome = match BuiltIn::find(config.machine)? {
         BuiltIn::Metadata => {
             let options =
                 Options { gate: gridlog_metadata::permits, planner: Some(plan), ..options };
-            gridlog_node::run::<gridlog_metadata::Namespace>(&config, &options)?;
+            gridlog_node::run::<gridlog_metadata::Namespace>(&config, &options)
         }
-        BuiltIn::Kv => gridlog_node::run::<gridlog_kv::Store>(&config, &options)?,
+        BuiltIn::Kv => gridlog_node::run::<gridlog_kv::Store>(&config, &options),
+    };
+    if let Err(error @ NodeError::MustRestart(_)) = &outcome {
+        eprintln!("{error}; check the disk");
+        let Err(cause) = restart();
+        eprintln!("cannot restart the node: {cause}");
     }
-    Ok(())
+    Ok(outcome?)
+}
+
+/// Replaces the process with a new run of the same command. The operator's word on the disk was for
+/// one start only, and is left out.
+fn restart() -> io::Result<Infallible> {
+    let args = env::args_os().skip(1).filter(|arg| arg != "--trust-disk");
+    Err(Command::new(env::current_exe()?).args(args).exec())
 }
 
 fn plan(cluster: Cluster, publish: Publish) -> Pin<Box<dyn Future<Output = ()>>> {

@@ -1,6 +1,7 @@
 //! The change feed, backups, restores and versions, on clusters of real processes.
 
 mod backup;
+mod bad_votes;
 mod bucket;
 mod earlier_log;
 mod feed;
