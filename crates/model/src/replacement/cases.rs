@@ -11,6 +11,15 @@ const VOUCHED_THEN_REPLACED: &[Fault] = &[Restart(0), Vouch(0), Replace(0)];
 const VOUCHED_TWICE: &[Fault] = &[Restart(0), Vouch(0), Vouch(0), Replace(0)];
 const TWO_VOUCHED: &[Fault] = &[PowerCut, Vouch(1), Vouch(0), Replace(0)];
 const VOUCHED_ROW: &[Fault] = &[Restart(0), Vouch(0), Replace(0), Replace(2)];
+const MOVED: &[Fault] = &[Move(0, &[1]), Vouch(3), Restore(0)];
+const RESTORED: &[Fault] = &[Resume(0, &[1]), Restore(0)];
+const MOVED_AND_PARTNER_RESUMES: &[Fault] = &[Move(0, &[1]), Resume(1, &[0]), Vouch(3), Restore(0)];
+const MOVED_AND_PEER_VOUCHED: &[Fault] =
+    &[Move(0, &[1]), Restart(2), Vouch(2), Vouch(3), Restore(0)];
+const RESUMED_TWICE: &[Fault] = &[Resume(0, &[1]), Resume(0, &[2]), Restore(0)];
+const RESUMED_THEN_VOUCHED: &[Fault] = &[Resume(0, &[1]), Vouch(0), Replace(0)];
+const VOUCHED_THEN_RESTORED: &[Fault] = &[Resume(0, &[1]), Vouch(0), Restore(0)];
+const MOVED_ON_A_GRID: &[Fault] = &[Move(0, &[2, 3]), Vouch(4), Restore(0)];
 
 fn word(order: &'static [u8]) -> Scenario {
     majority(VOUCHED_THEN_REPLACED).in_order(order).with_pauses()
@@ -31,12 +40,17 @@ pub fn quick() -> Vec<(&'static str, Scenario)> {
         ("twin-row-2x2q2", grid(2, 2, 2, A_ROW)),
         ("twins-3x1q3", grid(3, 1, 3, TWO_OF_A_COLUMN)),
         ("twins-4x1q3", grid(4, 1, 3, TWO_OF_A_COLUMN)),
-        ("twin-resume-3x1q2", majority(&[Replace(0), Resume(0)])),
-        ("twin-resume-2x1q2", grid(2, 1, 2, &[Replace(0), Resume(0), Resume(1)]).ballots(3)),
-        ("twin-resume-beside-3x1q2", majority(&[ResumeBeside(0), Resume(1)])),
-        ("twin-resume-old-disk-3x1q2", majority(&[Resume(1), ResumeOnOldDisk(0)])),
+        ("twin-resume-3x1q2", majority(&[Replace(0), Resume(0, &[1])])),
+        (
+            "twin-resume-2x1q2",
+            grid(2, 1, 2, &[Replace(0), Resume(0, &[1]), Resume(1, &[0])]).ballots(3),
+        ),
+        ("twin-resume-beside-3x1q2", majority(&[ResumeBeside(0, &[1]), Resume(1, &[2])])),
+        ("twin-resume-old-disk-3x1q2", majority(&[Resume(1, &[2]), ResumeOnOldDisk(0, &[1])])),
         ("twin-change-3x1q2", majority(ONE).then_change(1)),
         ("twin-word-213-3x1q2", word(&[2, 1, 3])),
+        ("twin-moved-3x1q2", majority(MOVED).ballots(3).in_turns()),
+        ("twin-restored-3x1q2", majority(RESTORED).ballots(3).in_turns()),
     ]
 }
 
@@ -47,12 +61,15 @@ pub fn large() -> Vec<(&'static str, Scenario)> {
     let two_elections = |it: Scenario| it.ballots(3).faults_first().in_turns().voting_only_in(1);
     vec![
         ("twin-restart-3x1q2", majority(&[Replace(0), Restart(1)]).ballots(3)),
-        ("twin-old-resumes-3x1q2", majority(&[Replace(0), Resume(0)]).ballots(3)),
-        ("twin-new-resumes-3x1q2", majority(&[Replace(0), Resume(3)]).ballots(3)),
-        ("twin-peer-resumes-3x1q2", majority(&[Replace(0), Resume(1)]).ballots(3)),
-        ("twin-resume-and-disk-3x1q2", majority(&[Resume(0), BadDisk(1), Resume(2)]).ballots(3)),
-        ("twin-resume-change-3x1q2", majority(&[Replace(0), Resume(1)]).then_change(1)),
-        ("twin-row-resumes-2x2q2", grid(2, 2, 2, &[Replace(0), Replace(2), Resume(0)])),
+        ("twin-old-resumes-3x1q2", majority(&[Replace(0), Resume(0, &[1])]).ballots(3)),
+        ("twin-new-resumes-3x1q2", majority(&[Replace(0), Resume(3, &[1])]).ballots(3)),
+        ("twin-peer-resumes-3x1q2", majority(&[Replace(0), Resume(1, &[2])]).ballots(3)),
+        (
+            "twin-resume-and-disk-3x1q2",
+            majority(&[Resume(0, &[1]), BadDisk(1), Resume(2, &[0])]).ballots(3),
+        ),
+        ("twin-resume-change-3x1q2", majority(&[Replace(0), Resume(1, &[2])]).then_change(1)),
+        ("twin-row-resumes-2x2q2", grid(2, 2, 2, &[Replace(0), Replace(2), Resume(0, &[1])])),
         ("twin-vouch-3x1q2", majority(&[Replace(0), VouchedRestart(1)]).ballots(3)),
         ("twin-word-3x1q2", majority(VOUCHED_THEN_REPLACED).ballots(3).with_pauses()),
         ("twin-word-1234-3x1q2", word(&[1, 2, 3, 4])),
@@ -70,6 +87,26 @@ pub fn large() -> Vec<(&'static str, Scenario)> {
         ("twin-word-row-2x2q2", grid(2, 2, 2, VOUCHED_ROW).in_order(&[1, 2])),
         ("twin-word-row-213-2x2q2", grid(2, 2, 2, VOUCHED_ROW).in_order(&[2, 1, 3])),
         ("twin-word-overlap-2134-3x1q2", word(&[2, 1, 3, 4]).at_once(2)),
+        ("twin-moved-any-order-3x1q2", majority(MOVED).ballots(3).with_pauses()),
+        ("twin-moved-1234-3x1q2", majority(MOVED).in_order(&[1, 2, 3, 4])),
+        ("twin-moved-213-3x1q2", majority(MOVED).in_order(&[2, 1, 3]).with_pauses().at_once(2)),
+        ("twin-moved-partner-3x1q2", majority(MOVED_AND_PARTNER_RESUMES).ballots(3)),
+        ("twin-moved-peer-3x1q2", majority(MOVED_AND_PEER_VOUCHED).ballots(3).in_turns()),
+        (
+            "twin-moved-2x2q2",
+            grid(2, 2, 2, MOVED_ON_A_GRID).ballots(3).in_turns().voting_only_in(1),
+        ),
+        ("twin-restored-any-order-3x1q2", majority(RESTORED).ballots(3).with_pauses()),
+        ("twin-restored-four-ballots-3x1q2", majority(RESTORED).ballots(4).in_turns()),
+        ("twin-restored-twice-3x1q2", majority(RESUMED_TWICE).ballots(3)),
+        ("twin-resumed-word-3x1q2", majority(RESUMED_THEN_VOUCHED).ballots(3)),
+        ("twin-change-moved-3x1q2", majority(MOVED).then_change(1)),
+        ("twin-change-then-moved-3x1q2", majority(MOVED).ballots(1).then_change(2)),
+        ("twin-change-restored-3x1q2", majority(RESTORED).then_change(1)),
+        ("twin-change-then-restored-3x1q2", majority(RESTORED).ballots(1).then_change(2)),
+        ("twin-change-word-3x1q2", majority(VOUCHED_THEN_REPLACED).then_change(1)),
+        ("twin-change-then-word-3x1q2", majority(VOUCHED_THEN_REPLACED).ballots(1).then_change(2)),
+        ("twin-change-resumed-word-3x1q2", majority(RESUMED_THEN_VOUCHED).then_change(1)),
         ("twin-then-disk-3x1q2", majority(&[Replace(0), Retire(0), BadDisk(1)]).ballots(3)),
         ("twin-and-disk-2x2q2", grid(2, 2, 2, &[Replace(0), BadDisk(2)])),
         ("twin-row-three-ballots-2x2q2", two_elections(grid(2, 2, 2, A_ROW))),
@@ -105,22 +142,31 @@ pub fn weakened() -> Vec<(Defence, Scenario)> {
         (ReadOnWriteQuorum, grid(2, 2, 2, A_ROW).faults_first()),
         (ChangeCarriesRoster, twin(2).then_change(0).voting_only_in(1)),
         (ChangeListsExactName, twin(2).then_change(1)),
-        (ResumeChecksDisk, majority(&[ResumeOnOldDisk(0)])),
-        (ResumeOnce, majority(&[ResumeBeside(0)])),
-        (ResumeUnenrolled, majority(&[Replace(0), Resume(0)]).ballots(3).in_turns()),
+        (ResumeChecksDisk, majority(&[ResumeOnOldDisk(0, &[1])])),
+        (ResumeOnce, majority(&[ResumeBeside(0, &[1])])),
+        (ResumeNeedsPartners, majority(RESTORED).ballots(3).in_turns()),
+        (MovedDiskNeedsPartners, majority(MOVED).ballots(3).in_turns()),
+        (PartnersMustPromise, majority(MOVED).ballots(3)),
+        (PartnersEndWithEpoch, majority(MOVED).ballots(1).then_change(2)),
+        (ChangeEndsVouch, majority(VOUCHED_THEN_REPLACED).then_change(1)),
         (VouchEndsWithSeat, word(&[1, 2])),
         (VouchCoversOnlyWinners, word(&[2, 1, 3])),
         (VouchCoversNameNotVote, word(&[2, 1, 3, 4])),
     ]
 }
 
-/// Columns with `Q` bad seats, which no protocol survives. They show that the bound is tight.
+/// Columns with `Q` bad seats, and a machine that is restored after a word for it. No protocol survives
+/// these. They show that the bound is tight.
 pub fn beyond_tolerance() -> Vec<(&'static str, Scenario)> {
     let grid = Scenario::grid;
     let cases = [
         ("too-many-twins-3x1q2", majority(TWO_OF_A_COLUMN)),
         ("too-many-twin-and-disk-2x1q2", grid(2, 1, 2, &[Replace(0), BadDisk(1)]).ballots(3)),
         ("too-many-twins-3x1q1", grid(3, 1, 1, ONE)),
+        (
+            "too-many-vouched-then-restored-3x1q2",
+            majority(VOUCHED_THEN_RESTORED).ballots(3).in_turns(),
+        ),
     ];
     cases.map(|(name, scenario)| (name, scenario.beyond_tolerance())).into()
 }

@@ -42,6 +42,12 @@ impl Scenario {
             process.demote();
         }
         (process.disk.is_in_later_epoch, process.sources) = (true, None);
+        process.partners_if_moved = Set(0);
+        let has_partners = process.vouch.is_some_and(|it| it.partners.len() > 0);
+        if has_partners && self.has(Defence::PartnersEndWithEpoch) {
+            process.standing = Standing::Restarted;
+            state.forget_word(id);
+        }
         state.terms.iter_mut().for_each(|term| term.withdraw(id));
         Some(())
     }

@@ -3,7 +3,9 @@
 use gridlog_protocol::NodeId;
 use gridlog_protocol::grid::Standing;
 
-use super::state::{MAX_PROCESSES, MAX_SEATS, Paused, Process, Report, Roster, State, Term, merge};
+use super::state::{
+    FIRST_ROSTER, MAX_PROCESSES, MAX_SEATS, Paused, Process, Report, Roster, State, Term, merge,
+};
 use super::{Defence, Scenario};
 use crate::state::{Ballot, Set, Stage, only_if};
 
@@ -23,14 +25,18 @@ impl Scenario {
             Set::of((0..MAX_PROCESSES).filter(|&id| state.early_report(ballot, id).is_some()));
         let heard = Set(fresh.0 | early.0);
         only_if(state.seats_of(heard).len() == fresh.len() + early.len())?;
-        let report = |id| state.early_report(ballot, id).unwrap_or(state.processes[id].report());
+        let report = |id| {
+            let report = state.early_report(ballot, id).unwrap_or(state.processes[id].report());
+            let is_current = |name| self.is_later(name) == self.is_later(ballot);
+            let roster = report.roster.map(|name| if is_current(name) { name } else { Ballot(0) });
+            Report { roster, ..report }
+        };
         let mut term = Term { stage: Stage::Campaigning, ..Term::UNUSED };
         term.same_run = Set(fresh.0 | state[ballot].same_run.0);
         term.unchanged = Set(fresh.0 | state[ballot].unchanged.0);
         heard.members().for_each(|id| merge(&mut term.roster, report(id).roster));
-        if self.is_later(ballot) {
-            merge(&mut term.roster, state.change?.roster);
-        }
+        let listed = if self.is_later(ballot) { state.change?.roster } else { FIRST_ROSTER };
+        merge(&mut term.roster, listed);
         for id in heard.members() {
             let Report { mut standing, name, vouch, .. } = report(id);
             let seat = usize::from(state.processes[id].seat);
@@ -43,10 +49,15 @@ impl Scenario {
                 }
             }
             if let Some(vouch) = vouch {
-                if heard.members().any(|other| self.ends_word(vouch, seat, report(other))) {
+                let is_ended = listed[seat] > vouch.through && self.has(Defence::ChangeEndsVouch)
+                    || heard.members().any(|other| self.ends_word(vouch, seat, report(other)));
+                if is_ended || !state.seats_of(heard).includes(vouch.partners) {
                     standing = Standing::Restarted;
                 } else if state.processes[id].vouch.is_some() {
                     term.vouched.insert(id);
+                }
+                if standing == Standing::Vouched && self.has(Defence::PartnersMustPromise) {
+                    term.partners[id] = vouch.partners;
                 }
             }
             term.reports[id] = Some(standing);
@@ -114,7 +125,10 @@ impl Scenario {
     pub(super) fn is_elected(&self, state: &State, ballot: Ballot, present: Set) -> bool {
         let mut standings = [None; MAX_SEATS];
         for id in present.members() {
-            standings[usize::from(state.processes[id].seat)] = state[ballot].reports[id];
+            let has_partners = state.seats_of(present).includes(state[ballot].partners[id]);
+            let standing =
+                if has_partners { state[ballot].reports[id] } else { Some(Standing::Restarted) };
+            standings[usize::from(state.processes[id].seat)] = standing;
         }
         let standing = |node: NodeId| standings[node.0 as usize];
         if self.has(Defence::ElectionsMeetInOneProcess) {
@@ -157,6 +171,7 @@ impl Scenario {
     pub(super) fn finish_copying(&self, state: &mut State, id: usize) -> Option<()> {
         let process = &mut state.processes[id];
         (process.standing, process.sources, process.has_bad_disk) = (Standing::Voter, None, false);
+        process.partners_if_moved = Set(0);
         state.forget_word(id);
         Some(())
     }

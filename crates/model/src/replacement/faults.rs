@@ -34,28 +34,23 @@ impl Scenario {
                 self.restart(state, id, Standing::Vouched);
             }
             Fault::Vouch(id) => self.vouch(state, id, is_unseen)?,
-            Fault::Resume(id) => {
+            Fault::Resume(id, partners) => self.resume(state, id, partners, is_unseen)?,
+            Fault::ResumeOnOldDisk(id, partners) | Fault::ResumeBeside(id, partners) => {
                 let old = state.processes[id];
-                // Only the first processes were voters at the start.
-                let is_stale = is_unseen && id < self.seats() && !old.has_bad_disk;
-                let name = if is_stale { Some(Ballot(0)) } else { old.name };
-                only_if(is_stale || old.standing == Standing::Voter)?;
-                self.resume(state, id, name);
-            }
-            Fault::ResumeOnOldDisk(id) | Fault::ResumeBeside(id) => {
-                let old = state.processes[id];
-                only_if(old.standing == Standing::Voter)?;
+                let word = self.word_left_by(old, partners)?;
                 let (id, new, defence) = match fault {
-                    Fault::ResumeBeside(_) => (second, old, Defence::ResumeOnce),
+                    Fault::ResumeBeside(..) => (second, old, Defence::ResumeOnce),
                     _ => (id, from_the_start(old), Defence::ResumeChecksDisk),
                 };
                 state.processes[id] = Process { has_bad_disk: true, ..new };
                 state.alive.insert(id);
                 match self.has(defence) {
                     true => self.restart(state, id, Standing::Restarted),
-                    false => self.resume(state, id, old.name),
+                    false => self.start_with_word(state, id, word),
                 }
             }
+            Fault::Move(id, partners) => self.move_disk(state, id, second, partners)?,
+            Fault::Restore(id) => self.restore(state, id)?,
             Fault::Retire(id) => {
                 let old = state.processes[id];
                 let succeeds = |it: &Process| it.standing == Standing::Voter && it.seat == old.seat;
@@ -73,15 +68,7 @@ impl Scenario {
         only_if(self.is_beyond_tolerance || self.is_within_tolerance(state))
     }
 
-    /// Starts a new incarnation that is a voter under the last one's name.
-    fn resume(&self, state: &mut State, id: usize, name: Option<Ballot>) {
-        self.restart(state, id, Standing::Restarted);
-        let process = &mut state.processes[id];
-        (process.standing, process.name) = (Standing::Voter, name);
-        process.enrolled = (!self.has(Defence::ResumeUnenrolled)).then_some(process.disk.promised);
-    }
-
-    fn restart(&self, state: &mut State, id: usize, standing: Standing) {
+    pub(super) fn restart(&self, state: &mut State, id: usize, standing: Standing) {
         state.forget_word(id);
         let process = &mut state.processes[id];
         process.demote();

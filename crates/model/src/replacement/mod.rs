@@ -12,6 +12,7 @@ pub mod cases;
 mod change;
 mod election;
 mod faults;
+mod resuming;
 mod state;
 mod system;
 mod voting;
@@ -62,12 +63,17 @@ pub enum Fault {
     VouchedRestart(usize),
     /// An operator truthfully runs `gridlog vouch` for it, while its seat has no other process.
     Vouch(usize),
-    /// It restarts with its machine's record of its name. That may be from before it lost its vote.
-    Resume(usize),
+    /// It restarts with its machine's record, and these other seats as its partners. The record may be from
+    /// before it lost its vote. A snapshot of the machine is taken between the two processes.
+    Resume(usize, &'static [usize]),
     /// It restarts with that record, but on an image from the start.
-    ResumeOnOldDisk(usize),
+    ResumeOnOldDisk(usize, &'static [usize]),
     /// A second process starts on its machine and a copy of its disk, and looks for that record.
-    ResumeBeside(usize),
+    ResumeBeside(usize, &'static [usize]),
+    /// It stops with these partners, and a second process starts elsewhere on a copy of its disk.
+    Move(usize, &'static [usize]),
+    /// Its machine starts a process from the disk and the record that it had at the last `Resume` or `Move`.
+    Restore(usize),
     /// It ends for good, once its replacement is a voter.
     Retire(usize),
     /// All restart at once, except perhaps process 0, whose machine may keep its power.
@@ -112,8 +118,16 @@ pub enum Defence {
     ResumeChecksDisk,
     /// A process cannot take the record of one that is alive.
     ResumeOnce,
-    /// A process that resumes is enrolled in no ballot.
-    ResumeUnenrolled,
+    /// A machine's word counts only together with its partners.
+    ResumeNeedsPartners,
+    /// So does an operator's word for a disk that has moved.
+    MovedDiskNeedsPartners,
+    /// The partners must promise, and not only report.
+    PartnersMustPromise,
+    /// A word that needs partners ends when the membership changes.
+    PartnersEndWithEpoch,
+    /// A candidate does not believe a vouched process if the change lists a later name for its seat.
+    ChangeEndsVouch,
     /// A candidate does not believe a vouched process whose seat has had a later name.
     VouchEndsWithSeat,
     /// A word does not cover a name that only a failed election may have given.
@@ -124,7 +138,7 @@ pub enum Defence {
 
 impl Fault {
     fn starts_second_process(self) -> bool {
-        matches!(self, Fault::Replace(_) | Fault::ResumeBeside(_))
+        matches!(self, Fault::Replace(_) | Fault::ResumeBeside(..) | Fault::Move(..))
     }
 }
 

@@ -37,6 +37,8 @@ pub struct State {
     pub behind: [Set; MAX_BALLOTS],
     pub change: Option<Change>,
     pub paused: Option<Paused>,
+    /// A stopped machine's disk, and the word that its record gives. It is kept only if it is needed.
+    pub snapshot: Option<(Disk, Vouch)>,
     /// The ballots that have been given up, and of which no message is still on its way.
     pub ended: Set,
     pub broken: Option<Promise>,
@@ -59,11 +61,14 @@ pub struct Report {
     pub roster: Roster,
 }
 
-/// An operator's word, as the acceptor records it.
+/// An operator's or a machine's word, as the acceptor records it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Vouch {
     pub through: Ballot,
     pub ballots: Set,
+    /// The seats without which it does not count.
+    pub partners: Set,
+    pub is_machines: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -76,6 +81,8 @@ pub struct Process {
     pub enrolled: Option<Ballot>,
     /// Those whose votes it has still to copy, once it is admitted.
     pub sources: Option<Set>,
+    /// The partners on its disk, if that has come from a machine which may have a record for it.
+    pub partners_if_moved: Set,
     /// Only the bound on faults looks at this.
     pub has_bad_disk: bool,
 }
@@ -95,6 +102,8 @@ pub struct Term {
     pub roster: Roster,
     /// What the leader takes each process that reported for.
     pub reports: [Option<Standing>; MAX_PROCESSES],
+    /// The seats without which it does not take each one's word.
+    pub partners: [Set; MAX_PROCESSES],
     pub same_run: Set,
     /// Those that would still promise.
     pub unchanged: Set,
@@ -135,6 +144,7 @@ impl Process {
             name: Some(first),
             enrolled: Some(first),
             sources: None,
+            partners_if_moved: Set(0),
             has_bad_disk: false,
         }
     }
@@ -161,6 +171,7 @@ impl Term {
         stage: Stage::Unused,
         roster: FIRST_ROSTER,
         reports: [None; MAX_PROCESSES],
+        partners: [Set(0); MAX_PROCESSES],
         same_run: Set(0),
         unchanged: Set(0),
         promised: Set(0),
@@ -175,7 +186,7 @@ impl Term {
         self.unchanged.remove(id);
         if !self.promised.has(id) {
             self.same_run.remove(id);
-            self.reports[id] = None;
+            (self.reports[id], self.partners[id]) = (None, Set(0));
         }
     }
 }

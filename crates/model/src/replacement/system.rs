@@ -138,6 +138,7 @@ fn forget_finished_election(term: &mut Term) {
     if term.stage == Stage::Leading && term.same_run.members().all(is_voter) {
         // A late prepare does no more to a voter than an enrolment does.
         (term.reports, term.same_run, term.unchanged, term.promised) = Default::default();
+        term.partners = Default::default();
     }
 }
 
@@ -157,6 +158,7 @@ impl Model for Scenario {
             behind: Default::default(),
             change: None,
             paused: None,
+            snapshot: None,
             ended: Set(0),
             broken: None,
         }]

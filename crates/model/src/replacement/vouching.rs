@@ -9,7 +9,6 @@ use crate::state::{Ballot, Set, Stage, only_if};
 impl Scenario {
     /// Probes have shown the process either every ballot that has begun, or none.
     pub(super) fn vouch(&self, state: &mut State, id: usize, was_probed: bool) -> Option<()> {
-        assert!(self.opening.is_none(), "a word is modelled within one epoch only");
         let process = state.processes[id];
         only_if(matches!(process.standing, Standing::Restarted | Standing::Vouched))?;
         only_if(!process.has_bad_disk && state.all(|it| it.seat == process.seat).len() == 1)?;
@@ -21,12 +20,16 @@ impl Scenario {
         } else {
             (Some(stored) <= voted || !self.has(Defence::VouchCoversOnlyWinners)).then_some(stored)
         };
+        let listed = state.change.filter(|_| process.disk.is_in_later_epoch);
+        let through = through.max(listed.map(|change| change.roster[seat]));
         let is_known = |&it: &Ballot| was_probed && state[it].stage != Stage::Unused;
         let known = self.all_ballots().filter(is_known).chain([process.disk.promised]);
         let ballots = Set::of(known.map(|it| it.0.into()));
         let process = &mut state.processes[id];
         process.standing = Standing::Vouched;
-        process.vouch = Some(Vouch { through: through.unwrap_or(FIRST_ROSTER[seat]), ballots });
+        let (through, partners) =
+            (through.unwrap_or(FIRST_ROSTER[seat]), process.partners_if_moved);
+        process.vouch = Some(Vouch { through, ballots, partners, is_machines: false });
         Some(())
     }
 
