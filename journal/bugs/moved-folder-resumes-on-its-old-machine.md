@@ -1,15 +1,89 @@
-# moved-folder-resumes-on-its-old-machine (open)
+# moved-folder-resumes-on-its-old-machine
 
-**How it shows.** An independent review of [one-down-one-restarted](one-down-one-restarted.md) found it, and that fix caused it. One acceptor of three is cut off, and a second is stopped. An
-operator copies the second's folder to another machine and vouches for it, and a write is chosen. The acceptor is then started on its old machine too, which has not rebooted,
-and reaches only the first. Those two elect a leader that lacks the write.
+## How it showed
 
-**Cause.** The old machine still has the resume record, and a disk that matches it. So its new process is a voter, where before the fix it was not believed. An old
-process that had only been frozen could always do the same.
+An independent review of the first fix of [one-down-one-restarted](one-down-one-restarted.md) found two ways in which that fix lost writes. Neither was in a release. Call the acceptors A, B and C.
 
-**Why the fix was kept.** Without it, any crash of one process stops a cluster that has lost another acceptor. This bug needs a vouch, two live copies of one folder, and a partition.
+- **A moved folder.** C is cut off, and A is stopped. An operator copies A's folder to another machine and vouches for it, and A and B choose a write. A is then started on its old machine too, which has not
+  rebooted, and reaches only C. Those two elect a leader that lacks the write.
+- **A restored machine.** A virtual machine's snapshot is taken, with its memory, while A is stopped. A is started, and chooses a write with B. The snapshot is then restored, and A starts before
+  the clock is put right. It and C lose the write in the same way.
 
-**The fix that is left to try.** The old process and its peer see just what they would if nothing had been moved, so only the new machine can act. A folder could record the machine that last
-used it, and `gridlog vouch` could refuse one that has moved unless the operator also says that the old copy is gone. That would replace a sentence in the guide with a question that cannot be missed.
+## The cause
 
-**Test.** The script `a_word_for_a_moved_folder_holds_if_its_old_machine_starts_the_acceptor_again`, which is expected to fail.
+Before that fix, a stopped voter had no successor that was believed unasked. The fix assumed that it had at most one: the next process on its machine, which silently took over its name. But a folder can be copied
+and a machine's memory can be restored. So there can be two successors, and each could make a quorum with a different peer.
+
+## The fix
+
+All the successors of a voter must go through the same peers, and must leave a trace there.
+
+1. **Partners.** The leader tells the voters which of them it hears from. While some acceptor is missing from that list, and the rest include a write quorum, a voter records the list on its disk as its *partners*. While none is
+   missing, it has no partners. It keeps a resume record only while it has partners, and not while a change to them is unsynced.
+2. **The record is a word for the disk,** as `gridlog vouch` gives one. The next process is no voter. An election must give it a new name and admit it, and it copies its column's votes before it casts any. As with
+   [any word](vouch-outlives-its-seat.md), a candidate that learns of a later process in the seat does not believe it.
+3. **That word counts only in an election that every partner promises,** and only in its own epoch.
+4. **The same holds for an operator's word, if the folder has been copied or moved** since the partners were recorded. The disk names its *home*, which is a hash of the folder's inode and time of creation, and of the machine's ID and host name.
+   At home the word counts as it always did, since the process there has taken the record, or a reboot has destroyed it.
+
+No rule reads a clock. The code is in `acceptor/resuming.rs` and `leader/election.rs` of `crates/protocol`.
+
+### Why it is safe
+
+Take a voter that has stopped, and an election `m` that believes a successor `x` of it. The process `x` lacks nothing that the voter acknowledged, so to `m` it is that voter after a pause. [The fence](replaced-host-wakes.md#why-it-is-safe) covers
+that, provided that `m` learns of any other process `y` that an election `c` below it has admitted to the seat. There are two cases.
+
+- `c` believed no successor of this voter. Then it is an ordinary replacement, and `m` finds its roster as it would for a frozen process.
+- `c` believed `y` as a successor too. The two have the same partners: if there is a record at all, every copy of the stopped disk has the same synced list. So all the partners promised both `c` and `m`. They include `Q` seats of one column,
+  and fewer than `Q` of those are bad, counting the seat of `x` and `y`. A good one stored the new name of `y` when it promised `c`. It promised `m` only if it had promised nothing since its report, so that report showed the name, and `m` did not believe `x`.
+
+If the voter had no partners, there is no record, and only an operator can have a successor believed, as before the first fix. If one successor has entered the next epoch, the other's word ends as soon as it does so too. Until then its election finds the change.
+
+The list of partners is only a guess at who is up. A wrong one can keep a process waiting, and cannot make it unsafe. A process that is not yet admitted passes its word on to the next, which has the same disk and partners.
+
+So unless an operator vouches, a machine that was restored while its acceptor was stopped is an old disk like any other.
+
+## What cannot be fixed
+
+Both limits are about which peer a successor may pair with. Neither proof assumes anything of the protocol but that a node acts on its disk, its memory, its clocks and its messages.
+
+### two-stop-one-returns
+
+A is stopped while all three are up. Suppose that a protocol lets A restart and serve with B alone if C has died since, and with C alone if B has. Take a snapshot of A's machine while A is stopped. Cut off C, and start A: it must
+serve with B, and they choose a write. Restore the snapshot, cut off B, and let A reach C. Those two see just what they would if B had died, so they serve, and the write is lost with one bad disk.
+
+So the peer must be chosen before A stops, and one that has failed unnoticed may be the one chosen. Choosing one while all are up would cover half of these cases, and would restrict every word for a moved folder, so it is not done.
+The cluster waits as it does after a reboot. The script `one_of_two_acceptors_that_stopped_together_can_go_on_with_the_third` is expected to fail.
+
+Comparing clocks with a peer would not replace the partners. It cannot tell a long stop from a restore after which the hypervisor has advanced the clocks. A counter of restores is offered by only some hypervisors and kernels.
+
+### vouched-machine-is-restored
+
+C is down, A serves with B, and A is stopped. Two things are then promised.
+
+1. If A starts again on its machine, it serves with B.
+2. If B is gone for good and C is back, an operator can vouch for A on its machine, and it serves with C.
+
+Take a snapshot of A's machine with its memory. Play the second history with B cut off, and choose a write. Restore the snapshot, and play the first with C cut off. Each pair sees just what it must serve on, so the write is lost. A clone
+that keeps the folder's inode and the machine's identity can stand in for the snapshot, and so can `--trust-disk` for a copy whose original has not been deleted.
+
+A protocol must therefore give up one of the two, or accept this. Giving up the first brings back an outage at every crash beside a dead acceptor. Giving up the second leaves a cluster down for good although a quorum of its disks is intact. What is accepted needs all
+of these at once: one acceptor down, then its return while the partner is cut off, an operator's word, the machine restored with its memory or cloned exactly, and then the opposite partition. The script
+`a_word_holds_if_its_machine_is_then_restored_with_its_memory` is expected to fail.
+
+A snapshot of a *running* acceptor [was never safe](replaced-host-wakes.md#what-no-protocol-survives).
+
+## The tests
+
+- The scripts in `crates/protocol/tests/scripts/resuming.rs`. `a_word_for_a_moved_folder_holds_if_its_old_machine_starts_the_acceptor_again` and `a_machine_that_is_restored_with_its_memory_is_not_believed_a_second_time` are the two cases above. The planted bugs
+  under "Restarts of a process alone" each take out one rule.
+- The simulator rolls machines back with their memory, from snapshots that were taken while the acceptor was stopped.
+- The model has the faults `Move` and `Restore`.
+MODEL
+
+## The cost
+
+- A restart is survived beside a dead acceptor only if the voters had noticed its death. By default that takes up to 0.4 s, or one round trip and one sync if its connection was reset, and an election first if the leader died too.
+- Every restarted acceptor needs an election, and copies its column's votes. If the candidate dies after its `Prepare` has reached only a partner, or a change of membership was undecided, the cluster waits as after a reboot.
+- A word for a folder that was copied or moved while an acceptor was down counts only together with the acceptors that were up. If one of those is gone for good, it takes `--trust-disk`, and `gridlog status` says so. A new host name counts as a move.
+- Each voter answers each `Enrol`, 20 times a second by default. The vote log has a new record, which is written when an acceptor goes or returns. `Enrol` and the report have new fields.

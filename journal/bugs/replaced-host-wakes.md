@@ -45,7 +45,7 @@ Call a seat *bad* while it has a bad disk or two live processes. A column may ha
 Say that a ballot has *won* once an election quorum has promised it. A read quorum of one ballot is such a quorum too.
 
 **A name belongs to one incarnation.** A ballot's `Prepare` gives the name only to the incarnation that it probed, and a change gives it only to
-the one that reported the copy. No name is ever read from a disk. A process [hands its name on](one-down-one-restarted.md) only by ending, to one successor that lacks nothing of it. So by rules 5 and 6 every quorum of a ballot, whether it writes or reads, is drawn
+the one that reported the copy. No name is ever read from a disk. So by rules 5 and 6 every quorum of a ballot, whether it writes or reads, is drawn
 from the incarnations of one roster. An incarnation is a voter only if a ballot that won has admitted it under its present name.
 
 **If `b < m` have both won, `m` has found the roster of `b`.** An acceptor promises only if it has promised nothing since its report. So a good seat, or

@@ -23,7 +23,7 @@ use crate::edge::Edge;
 use crate::event_loop::{EventLoop, Phase};
 use crate::gauges::Gauges;
 use crate::inbox::{News, Post, inbox};
-use crate::resume::ResumeFile;
+use crate::resume::{ResumeFile, home_of};
 use crate::share::Share;
 use crate::votes::{self, VoteWriter};
 use crate::{NodeError, Options, backup_places, joining, monitor, planning, seeds};
@@ -87,6 +87,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
         check_same_log(recovered.log, &membership)?;
         let (resume, record) = ResumeFile::claim(owner);
         recovered.resume = record;
+        recovered.home = resume.as_ref().and_then(|_| home_of(dir.fs().path()));
         let post = post.clone();
         let writer = VoteWriter::spawn(log, dir.fs(), move |news| post.send(news))?;
         (Some(writer), resume, Some(recovered))

@@ -8,7 +8,9 @@ use crate::disk_history::DiskHistory;
 use crate::roster::Roster;
 use crate::wire::message::Progress;
 use crate::wire::vote::{Vote, VoteHeader};
-use crate::{Ballot, Epoch, FormatId, Incarnation, LogId, Membership, Slot, Ticket};
+use crate::{
+    Ballot, Epoch, FormatId, HomeId, Incarnation, LogId, Membership, NodeId, Slot, Ticket,
+};
 
 /// What a disk that has reported itself exhausted should still be able to take.
 pub const RESERVE_BYTES: usize = 4 << 20;
@@ -35,6 +37,17 @@ pub enum Record {
     Roster(Roster),
     /// The last record of each [`DiskJob::Write`].
     EndOfWrite(WriteId),
+    /// Replaces the earlier partners.
+    Partners(Option<Partners>),
+}
+
+/// The voters that an acceptor serves with while some other is down. They include a write quorum.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Partners {
+    pub acceptors: Vec<NodeId>,
+    pub epoch: Epoch,
+    /// The place that may have a [`ResumeRecord`] for this disk.
+    pub home: HomeId,
 }
 
 /// One write of one incarnation. An incarnation's later writes have higher tickets.
@@ -44,7 +57,7 @@ pub struct WriteId {
     pub ticket: Ticket,
 }
 
-/// What a voter keeps in its machine's memory, so that the next process there can go on in its place.
+/// What a voter keeps in its machine's memory, so that the next process there is believed.
 ///
 /// The driver must keep it where no copy of a disk includes it, must store it before it carries out
 /// any later effect, and must give it to at most one process, which starts after this one has ended.
@@ -52,6 +65,8 @@ pub struct WriteId {
 pub struct ResumeRecord {
     /// The voter's name in the [`Roster`].
     pub name: Ballot,
+    /// A ballot that has found no later process in its seat.
+    pub ballot: Ballot,
     pub epoch: Epoch,
     /// The last write that it may have acknowledged.
     pub synced: WriteId,
@@ -100,6 +115,9 @@ pub struct Recovered {
     pub votes: Vec<VoteHeader>,
     /// The last [`Record::EndOfWrite`].
     pub last_write: Option<WriteId>,
-    /// This is not from the disk. The driver adds it, if the last process on this machine left one.
+    pub partners: Option<Partners>,
+    /// This is not from the disk. The driver adds it, if it can keep a [`ResumeRecord`].
+    pub home: Option<HomeId>,
+    /// Nor is this. The driver adds it, if the last process on this machine left one.
     pub resume: Option<ResumeRecord>,
 }

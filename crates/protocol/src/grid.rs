@@ -30,7 +30,7 @@ pub struct Grid {
 pub enum Standing {
     /// It has caught up since it started, and so has forgotten nothing that matters.
     Voter,
-    /// It has restarted, and an operator says that its disk was not rolled back.
+    /// It has restarted, and an operator or its machine says that its disk was not rolled back.
     Vouched,
     /// It has restarted. Its disk looks whole, but so does an old one.
     Restarted,

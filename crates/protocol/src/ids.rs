@@ -18,6 +18,10 @@ id! {
     FormatId(#[serde(with = "postcard::fixint::le")] u64)
 }
 id! {
+    /// One data folder on one machine. It stays the same over a reboot, and a copy has another.
+    HomeId(#[serde(with = "postcard::fixint::le")] u64)
+}
+id! {
     /// Counts changes of membership.
     Epoch(u32)
 }

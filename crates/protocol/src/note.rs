@@ -48,7 +48,7 @@ pub enum Note {
     PayloadsExpired,
     VotesCopied,
     Rejoins,
-    /// An acceptor has restarted as a voter, since its machine remembered its last synced write.
+    /// An acceptor's machine has vouched for its disk, since it remembered the last synced write.
     VotersResumed,
     Trims,
     // Replica

@@ -1,7 +1,7 @@
 //! The acceptor's part in keeping one incarnation in each seat. See [`Roster`].
 //!
 //! Invariant: an incarnation is enrolled in a ballot only if that ballot's roster lists its name.
-//! A voter speaks only for that one ballot. It is always enrolled, unless it has just resumed.
+//! A voter speaks only for that one ballot. It is always enrolled.
 
 use super::Acceptor;
 use crate::disk::Record;
@@ -17,7 +17,7 @@ pub(super) struct Enrolment {
     /// The ballot that first listed this incarnation.
     pub name: Ballot,
     /// The latest ballot that is known to list it.
-    pub ballot: Option<Ballot>,
+    pub ballot: Ballot,
 }
 
 impl Acceptor {
@@ -27,7 +27,7 @@ impl Acceptor {
 
     /// The one ballot for which it votes and answers, if it is a voter.
     pub fn voter_in(&self) -> Option<Ballot> {
-        self.enrolment.filter(|_| self.standing == Standing::Voter)?.ballot
+        self.enrolment.filter(|_| self.standing == Standing::Voter).map(|it| it.ballot)
     }
 
     /// Promises a ballot that has probed this incarnation, and may have given it a new name.
@@ -35,7 +35,7 @@ impl Acceptor {
         if roster.lists(cx.me, Some(ballot)) && self.name() != Some(ballot) {
             // Another incarnation may have voted in this seat since this one last caught up.
             self.demote();
-            self.enrolment = Some(Enrolment { name: ballot, ballot: None });
+            self.enrolment = Some(Enrolment { name: ballot, ballot });
         }
         self.promise(ballot, roster, cx);
         self.enrol_if_listed(ballot, roster, cx);
@@ -49,6 +49,7 @@ impl Acceptor {
         ballot: Ballot,
         roster: &Roster,
         committed: Slot,
+        voters: Vec<NodeId>,
         cx: &mut Context,
     ) {
         let promised = self.ledger.promised();
@@ -59,6 +60,10 @@ impl Acceptor {
         if self.enrol_if_listed(ballot, roster, cx) {
             self.promise(ballot, roster, cx);
             self.on_progress(Progress { committed, ..Progress::default() }, cx);
+            self.choose_partners(voters, cx);
+            if self.voter_in().is_some() && !self.ledger.is_stalled(cx) {
+                cx.send(leader, Message::Leader(ToLeader::Enrolled { ballot }));
+            }
         }
     }
 
@@ -72,7 +77,7 @@ impl Acceptor {
     ) -> bool {
         let is_listed = roster.lists(cx.me, self.name());
         match &mut self.enrolment {
-            Some(enrolment) if is_listed => enrolment.ballot = Some(ballot),
+            Some(enrolment) if is_listed => enrolment.ballot = ballot,
             _ => self.demote(),
         }
         is_listed

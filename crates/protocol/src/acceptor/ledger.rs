@@ -7,7 +7,7 @@ use crate::disk::{DiskJob, Record, Recovered, WriteId};
 use crate::wire::assignment::Assignment;
 use crate::wire::message::{Message, Progress};
 use crate::wire::vote::{Vote, VoteHeader};
-use crate::{Ballot, Context, Effect, LogId, NodeId, Note, Slot, Ticket, Time};
+use crate::{Ballot, Context, Effect, LogId, NodeId, Note, Slot, Ticket, Time, timeouts};
 
 /// When a stalled disk resumes, the vote log copies all of these while they are still held.
 const MAX_UNSYNCED_BYTES: usize = 16 << 20;
@@ -110,6 +110,11 @@ impl Ledger {
     pub fn sync_delay(&self, cx: &Context) -> Duration {
         let oldest = self.syncing.front().map(|write| cx.now.since(write.began));
         oldest.unwrap_or_default().max(self.last_sync_took)
+    }
+
+    /// Whether a write has waited far longer than the last one took.
+    pub fn is_stalled(&self, cx: &Context) -> bool {
+        self.sync_delay(cx) > self.last_sync_took * 2 + timeouts::peer_silence(cx)
     }
 
     pub fn promise(&mut self, ballot: Ballot) {

@@ -7,6 +7,7 @@
 //! Invariant: a voter holds the log that its node is in, if that is in one.
 
 use super::Acceptor;
+use crate::grid::Standing;
 use crate::wire::message::{LogInquiry, Progress};
 use crate::{Context, LogId, Ticket};
 
@@ -18,10 +19,12 @@ impl Acceptor {
 
     pub fn answer_log_inquiry(&self, ticket: Ticket) -> LogInquiry {
         let (is_held, history) = (self.log().is_some(), self.history.clone());
+        // The asker does not look for partners.
+        let standing = self.word_with_partners().map_or(self.standing, |_| Standing::Restarted);
         LogInquiry::Answer {
             ticket,
             is_held,
-            standing: self.standing,
+            standing,
             format: self.format,
             history,
             name: self.name(),

@@ -2,9 +2,9 @@
 //!
 //! It cannot tell from inside whether its disk is the one that it last wrote to. So it starts as a
 //! witness, which takes part in elections but gives no vote and no watermark, and becomes a voter
-//! when an election has admitted it and it has caught up, unless its machine remembers enough: see
-//! [`resuming`]. Nor can it tell whether another process has taken its seat since. So it speaks only
-//! for a ballot that lists it: see [`enrolment`].
+//! when an election has admitted it and it has caught up. That election may take its machine's word for
+//! the disk: see [`resuming`]. Nor can it tell whether another process has taken its seat since. So it
+//! speaks only for a ballot that lists it: see [`enrolment`].
 
 mod catch_up;
 mod enrolment;
@@ -22,8 +22,9 @@ use self::catch_up::{CatchUp, Goal, Outcome};
 use self::enrolment::Enrolment;
 use self::fetches::{Fetches, Requester};
 use self::ledger::Ledger;
+use self::resuming::Resuming;
 use self::space::Space;
-use crate::disk::{DiskEvent, Record, Recovered, ResumeRecord};
+use crate::disk::{DiskEvent, Record, Recovered};
 use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
 use crate::peers::DOWN;
@@ -58,10 +59,7 @@ pub(crate) struct Acceptor {
     /// The highest ballot in which it has been asked to vote.
     offered: Ballot,
     ledger: Ledger,
-    /// This incarnation's last write that is known to be on disk.
-    last_synced: Option<Ticket>,
-    /// What the driver was last told to keep.
-    resume_record: Option<ResumeRecord>,
+    resuming: Resuming,
     /// Set from when the disk is formatted until it has durably caught up.
     format: Option<FormatId>,
     history: DiskHistory,
@@ -89,7 +87,7 @@ pub(crate) struct Acceptor {
 
 impl Acceptor {
     pub fn new(disk: Recovered, cx: &mut Context) -> Acceptor {
-        let resumed_name = resuming::name_to_resume(&disk, cx);
+        let word = resuming::word_of_machine(&disk, cx).filter(|_| !cx.settings.trust_disks);
         let mut acceptor = Acceptor {
             standing: if disk.whole { standing_of_whole_disk(cx) } else { Standing::Lost },
             enrolment: None,
@@ -102,9 +100,8 @@ impl Acceptor {
             heir: disk.heir,
             made_whole: None,
             promise_write: None,
+            resuming: Resuming::new(&disk),
             ledger: Ledger::new(disk),
-            last_synced: None,
-            resume_record: None,
             last_heard: None,
             space: Space::default(),
             next_full_report: Time::default(),
@@ -116,8 +113,8 @@ impl Acceptor {
             early: Rendezvous::default(),
             next_announcement: Time::default(),
         };
-        match resumed_name {
-            Some(name) => acceptor.resume(name, cx),
+        match word {
+            Some(word) => acceptor.resume(word, cx),
             None => acceptor.distrust_second_format(cx),
         }
         acceptor
@@ -158,8 +155,8 @@ impl Acceptor {
                 }
                 self.on_prepare(from, ballot, (incarnation, promised), &roster, cx);
             }
-            ToAcceptor::Enrol { ballot, roster, committed } => {
-                self.on_enrol(from, ballot, &roster, committed, cx);
+            ToAcceptor::Enrol { ballot, roster, committed, voters } => {
+                self.on_enrol(from, ballot, &roster, committed, voters, cx);
             }
             ToAcceptor::Reformatted(history) => self.learn_history(&history, cx),
             ToAcceptor::Admit { ballot, incarnation, sources } => {
@@ -393,7 +390,7 @@ impl Acceptor {
                     // The ballot that it has promised will admit it, unless a message is lost.
                     self.next_plea = cx.now + timeouts::rejoin_request_period(cx);
                 }
-                self.last_synced = Some(ticket);
+                self.resuming.last_synced = Some(ticket);
                 self.update_resume_record(cx);
                 self.ledger.on_synced(ticket, cx);
                 self.fetches.sync_delay = self.ledger.sync_delay(cx);
@@ -409,6 +406,10 @@ impl Acceptor {
     pub fn on_membership(&mut self, before: Epoch, cx: &mut Context) {
         self.catch_up = None;
         self.early = Rendezvous::default();
+        // Partners are of one epoch. In the next, a copy of this disk may be believed without them.
+        if self.word_with_partners().is_some() {
+            (self.standing, self.vouch) = (Standing::Restarted, None);
+        }
         let grid = &cx.membership.grid;
         let new_seat = grid.seated.get(&cx.me).copied().filter(|&(since, _)| since > before);
         let was_lost = self.standing == Standing::Lost;
@@ -418,7 +419,7 @@ impl Acceptor {
         let has_copied = inherited.is_some();
         if let Some((since, _)) = inherited {
             let name = Ballot::opening(since);
-            self.enrolment = Some(Enrolment { name, ballot: Some(name) });
+            self.enrolment = Some(Enrolment { name, ballot: name });
             self.standing = Standing::Voter;
             self.ledger.hold_log(cx);
         } else if was_lost && new_seat.is_some_and(|(_, copier)| Some(copier) == self.heir) {
@@ -450,7 +451,9 @@ impl Acceptor {
                 let won = stored.max(cx.membership.grid.roster.name_of(cx.me));
                 let mut ballots = self.probed.clone();
                 remember(&mut ballots, self.ledger.promised());
-                self.vouch = Some(Vouch { through: won.unwrap_or_default(), ballots });
+                let partners = self.resuming.partners_if_moved(cx);
+                self.vouch = Some(Vouch { through: won.unwrap_or_default(), ballots, partners });
+                self.resuming.is_machines_word = false;
             }
         }
         Ok(())
@@ -502,15 +505,11 @@ impl Acceptor {
 
     pub fn status(&self, status: &mut Status, cx: &Context) {
         let Progress { trimmed, .. } = self.ledger.progress();
-        // A voter that has resumed may have been replaced meanwhile.
-        let awaits_leader = self.standing == Standing::Voter && self.voter_in().is_none();
-        if awaits_leader {
-            status
-                .waiting
-                .push("its disk lacks nothing, and it votes once a leader reaches it".into());
-        }
+        let is_resumed = self.standing == Standing::Vouched && self.resuming.is_machines_word;
+        let standing = if is_resumed { Standing::Restarted } else { self.standing };
+        status.waiting.extend(self.describe_partners(cx));
         status.acceptor = Some(AcceptorStatus {
-            standing: if awaits_leader { Standing::Restarted } else { self.standing },
+            standing,
             log: self.log(),
             promised: self.ledger.promised(),
             watermark: self.ledger.watermark(),
@@ -526,7 +525,7 @@ impl Acceptor {
         if self.must_rejoin(cx) {
             status.waiting.push(match self.catch_up {
                 Some(_) => "copying its column's votes before it votes".into(),
-                None => format!("not voting ({}) until an election admits it", self.standing),
+                None => format!("not voting ({}) until an election admits it", standing),
             });
         }
     }

@@ -43,6 +43,11 @@ impl Space {
         fits
     }
 
+    /// Partners change whenever a peer comes or goes, which must not use up the end of the reserve.
+    pub fn admits_partners(&self) -> bool {
+        self.spent_bytes.is_none()
+    }
+
     pub fn has_refused_copies(&self, trimmed: Slot) -> bool {
         self.copies_refused_at == Some(trimmed)
     }

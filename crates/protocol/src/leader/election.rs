@@ -78,7 +78,7 @@ impl Probe {
         for (&acceptor, report) in &mut self.reports {
             let is_replaced = match (report.standing, &report.vouch) {
                 (Standing::Voter, _) => !self.roster.lists(acceptor, report.name),
-                (Standing::Vouched, Some(Vouch { through, ballots })) => {
+                (Standing::Vouched, Some(Vouch { through, ballots, .. })) => {
                     let is_later = |names: &Roster| names.name_of(acceptor) > Some(*through);
                     let mut unknown = self.known.values().filter(|it| !ballots.contains(&it.0));
                     is_later(&cx.membership.grid.roster) || unknown.any(|it| is_later(&it.1))
@@ -151,7 +151,7 @@ impl Probe {
     }
 
     pub fn standing(&self, acceptor: NodeId) -> Option<Standing> {
-        self.reports.get(&acceptor).map(|report| report.standing)
+        standing_among(&self.reports, acceptor, |_| true)
     }
 
     /// An acceptor that has lately heard from another node's ballot, and that node.
@@ -203,6 +203,21 @@ impl Probe {
     }
 }
 
+/// How `acceptor` counts in a quorum of those that have reported and are present.
+fn standing_among(
+    reports: &BTreeMap<NodeId, Report>,
+    acceptor: NodeId,
+    is_present: impl Fn(NodeId) -> bool,
+) -> Option<Standing> {
+    let report = reports.get(&acceptor).filter(|_| is_present(acceptor))?;
+    let mut partners = report.vouch.iter().flat_map(|vouch| &vouch.partners);
+    let has_partners = partners.all(|&node| reports.contains_key(&node) && is_present(node));
+    Some(match report.standing {
+        Standing::Vouched if !has_partners => Standing::Restarted,
+        reported => reported,
+    })
+}
+
 /// The acceptors that were asked to promise a ballot, and those that have.
 pub(super) struct Roll {
     pub ballot: Ballot,
@@ -252,10 +267,10 @@ impl Roll {
 
     /// Whether the promisers for which `counts` holds make an election quorum.
     fn is_quorum(&self, counts: impl Fn(NodeId) -> bool, cx: &Context) -> bool {
-        cx.membership.grid.is_election_quorum(|node| {
-            (self.promised.contains_key(&node) && counts(node))
-                .then(|| self.reports[&node].standing)
-        })
+        let is_present = |node| self.promised.contains_key(&node) && counts(node);
+        cx.membership
+            .grid
+            .is_election_quorum(|node| standing_among(&self.reports, node, is_present))
     }
 
     /// Whether there were too few voters, so that restarted disks had to stand in.
@@ -323,7 +338,7 @@ impl Campaign {
             })
         };
         let will_count = |node| self.survey.has_finished(node) || is_syncing(node);
-        if !grid.is_election_quorum(|node| will_count(node).then(|| reports[&node].standing)) {
+        if !grid.is_election_quorum(|node| standing_among(reports, node, will_count)) {
             Outlook::Hopeless
         } else if grid.is_election_quorum(|it| inquiry.standing(it).filter(|_| !is_syncing(it))) {
             Outlook::QuickerQuorum
@@ -358,7 +373,8 @@ impl Campaign {
         if cx.every(&mut self.resend, timeouts::request_resend(cx)) {
             let Roll { ballot, roster, reports, promised } = &self.roll;
             for (&node, report) in reports.iter().filter(|(node, _)| !promised.contains_key(node)) {
-                let Report { incarnation, promised, standing, .. } = *report;
+                let Report { incarnation, promised, .. } = *report;
+                let standing = standing_among(reports, node, |_| true).expect("it has reported");
                 let (ballot, history, roster) = (*ballot, history.clone(), roster.clone());
                 let prepare = ToAcceptor::Prepare {
                     ballot,

@@ -155,6 +155,9 @@ impl Leader {
             }
             ToLeader::Pong => self.on_pong(from, cx),
             ToLeader::TakeOver => self.stand(Motive::Invited, cx),
+            ToLeader::Enrolled { ballot } => {
+                self.term.iter_mut().for_each(|term| term.on_enrolled(from, ballot, cx));
+            }
         }
     }
 
@@ -234,6 +237,7 @@ impl Leader {
     pub fn on_link_down(&mut self, peer: NodeId, cx: &Context) {
         self.proxies.on_link_down(peer);
         self.watch.on_link_down(peer, cx);
+        self.term.iter_mut().for_each(|term| term.on_link_down(peer, cx));
     }
 
     pub fn on_membership(&mut self, cx: &mut Context) {

@@ -29,6 +29,8 @@ pub(super) struct Term {
     last_given_at: Time,
     began: Time,
     next_enrolment: Time,
+    /// When each voter last answered an enrolment.
+    enrolled: BTreeMap<NodeId, Time>,
     in_flight: BTreeMap<Slot, Given>,
     /// The membership in the last slot, if that ends the epoch.
     ending: Option<Arc<Membership>>,
@@ -95,6 +97,7 @@ impl Term {
             last_given_at: began,
             began,
             next_enrolment: began,
+            enrolled: BTreeMap::new(),
             in_flight,
             ending,
         }
@@ -182,8 +185,23 @@ impl Term {
     pub fn enrol_voters(&mut self, committed: Slot, cx: &mut Context) {
         if cx.every(&mut self.next_enrolment, timeouts::request_resend(cx)) {
             let (ballot, roster) = (self.ballot(), self.roll.roster.clone());
-            let enrol = Message::Acceptor(ToAcceptor::Enrol { ballot, roster, committed });
+            self.enrolled.retain(|_, at| cx.now.since(*at) < timeouts::peer_silence(cx));
+            let voters = self.enrolled.keys().copied().collect();
+            let enrol = Message::Acceptor(ToAcceptor::Enrol { ballot, roster, committed, voters });
             cx.membership.clone().grid.acceptors().for_each(|node| cx.send(node, enrol.clone()));
+        }
+    }
+
+    pub fn on_enrolled(&mut self, voter: NodeId, ballot: Ballot, cx: &Context) {
+        if ballot == self.ballot() {
+            self.enrolled.insert(voter, cx.now);
+        }
+    }
+
+    /// The other voters hear at once that `peer` is down, so that they can restart without it.
+    pub fn on_link_down(&mut self, peer: NodeId, cx: &Context) {
+        if self.enrolled.remove(&peer).is_some() {
+            self.next_enrolment = cx.now;
         }
     }
 

@@ -254,6 +254,8 @@ pub enum ToLeader {
     Pong,
     /// From a leader that is about to stop: do not wait for a timeout.
     TakeOver,
+    /// From a voter whose disk works, in answer to [`ToAcceptor::Enrol`].
+    Enrolled { ballot: Ballot },
 }
 
 /// Which of the nodes that it needs a proxy is in touch with. More is better, field by field.
@@ -289,7 +291,7 @@ pub struct ProxyDistances {
     pub lifetime: Duration,
 }
 
-/// An operator's word for a disk. It says nothing of a process that takes the seat later.
+/// An operator's or a machine's word for a disk. It says nothing of a process that takes the seat later.
 ///
 /// An acceptor that helped to admit such a process has a name for the seat that is above `through`,
 /// and has promised none of `ballots`. The name alone cannot tell: a failed election may have given
@@ -301,6 +303,8 @@ pub struct Vouch {
     pub through: Ballot,
     /// Ballots that had begun by then, and later ones that have taken the word.
     pub ballots: Vec<Ballot>,
+    /// The word counts only in an election that all of these take part in.
+    pub partners: Vec<NodeId>,
 }
 
 /// What an acceptor says of itself before an election.
@@ -401,7 +405,8 @@ pub enum ToAcceptor {
     /// From the leader: vote for that payload in this slot.
     Assign { assignment: Assignment, progress: Progress },
     /// From the winner of `ballot`, now and then: vote in it if `roster` lists you, and else in none.
-    Enrol { ballot: Ballot, roster: Roster, committed: Slot },
+    /// `voters` are those that have lately answered.
+    Enrol { ballot: Ballot, roster: Roster, committed: Slot, voters: Vec<NodeId> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -124,7 +124,8 @@ fn a_full_disk_finishes_more_than_its_reserve_would_hold() {
     fill(&mut c, &ACCEPTORS);
     vote.ballot.round += 1;
     let (ballot, roster) = (vote.ballot, c.node("a1").disk.recover().roster);
-    let enrol = ToAcceptor::Enrol { ballot, roster, committed: Slot::default() };
+    let enrol =
+        ToAcceptor::Enrol { ballot, roster, committed: Slot::default(), voters: Vec::new() };
     c.inject("l1", "a1", Message::Acceptor(enrol));
     for slot in 0..60 {
         let vote = Vote { slot: vote.slot.plus(slot), ..vote.clone() };

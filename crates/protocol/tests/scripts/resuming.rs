@@ -1,7 +1,9 @@
 //! An acceptor's process restarts, and its machine does not.
 
 use gridlog_protocol::Note;
+use gridlog_protocol::disk::ResumeRecord;
 use gridlog_protocol::wire::frontend::Admin;
+use gridlog_protocol::wire::message::{Message, ToLeader};
 
 use crate::harness::{Cluster, Disk, GRID, MAJORITY, Shape};
 
@@ -9,10 +11,17 @@ fn has_resumed(c: &mut Cluster, acceptor: &str) -> bool {
     c.count(acceptor, Note::VotersResumed) == 1
 }
 
+/// Runs until the voters have noticed which acceptors are silent.
+fn notice(c: &mut Cluster) {
+    c.run_ms(400);
+}
+
 /// `a1` and `a2` have chosen a write that `a3` has missed, and `a1` is down. Returns the disk that
-/// `a2` had before that write.
+/// `a2` had before that write, when it already took `a1` for down and `a3` for its partner.
 fn with_a_write_that_only_a2_can_show() -> (Cluster, Disk) {
     let mut c = Cluster::new(MAJORITY);
+    c.lose("a1 > l");
+    notice(&mut c);
     let image = c.node("a2").disk.clone();
     c.lose("p > a3 Accept");
     c.commit("x");
@@ -43,6 +52,50 @@ fn with_one_acceptor_down_a_second_can_restart_again_and_again() {
     }
 }
 
+#[test]
+fn a_process_can_restart_again_before_it_has_been_admitted_or_has_caught_up() {
+    for lost in ["l > a2 Probe", "l > a2 Admit", "a > a2 Listing"] {
+        let (mut c, _) = with_a_write_that_only_a2_can_show();
+        c.lose(lost);
+        c.restart_process("a2");
+        c.next(lost);
+        c.run_ms(10);
+        c.restart_process("a2");
+        c.heal();
+        c.run_until("it votes", |c| c.is_voter("a2"));
+        assert_eq!(c.contents(), "x");
+    }
+}
+
+#[test]
+fn an_acceptor_counts_as_down_if_its_disk_hangs_or_it_never_catches_up() {
+    for has_hung in [true, false] {
+        let mut c = Cluster::new(MAJORITY);
+        if has_hung {
+            c.node("a1").disk_stalled = true;
+        } else {
+            c.lose("a > a1 Listing");
+            c.start("a1");
+        }
+        c.commit("x");
+        c.run_ms(1000);
+        c.crash("a1");
+        c.restart_process("a2");
+        c.run_until("it votes", |c| c.is_voter("a2"));
+    }
+}
+
+#[test]
+fn the_voters_hear_at_once_of_an_acceptor_whose_connection_is_reset() {
+    let mut c = Cluster::new(MAJORITY);
+    let a1 = c.id("a1");
+    c.crash("a1");
+    c.host("l1").on_link_down(a1);
+    c.run_ms(1);
+    c.restart_process("a2");
+    c.run_until("it votes", |c| c.is_voter("a2"));
+}
+
 /// `a2` and `a3` see what they would if `a2` had an old disk and `x` had never been written.
 #[test]
 #[should_panic(expected = "one-down-one-rebooted")]
@@ -53,12 +106,24 @@ fn with_one_acceptor_down_the_machine_of_a_second_can_reboot() {
     assert!(c.is_voter("a2"), "one-down-one-rebooted");
 }
 
+/// `a2` and `a3` see what they would if `a2`'s machine had been restored, after it had served with `a1`.
+#[test]
+#[should_panic(expected = "two-stop-one-returns")]
+fn one_of_two_acceptors_that_stopped_together_can_go_on_with_the_third() {
+    let mut c = Cluster::new(MAJORITY);
+    c.crash("a1");
+    c.restart_process("a2");
+    c.run_ms(5000);
+    assert!(c.is_voter("a2"), "two-stop-one-returns");
+}
+
 #[test]
 fn the_acceptors_that_are_up_elect_a_leader_after_every_process_has_restarted() {
     for shape in [MAJORITY, GRID] {
         let mut c = Cluster::new(shape);
         c.commit("x");
         c.crash("a1");
+        notice(&mut c);
         let acceptors = &["a2", "a3", "a4"][..shape.rows * shape.columns - 1];
         acceptors.iter().chain(&["l1", "l2", "p1", "p2"]).for_each(|node| c.restart_process(node));
         c.leader();
@@ -81,6 +146,8 @@ fn a_process_does_not_resume_on_an_old_disk_that_another_process_has_since_writt
         let mut elsewhere = Cluster::new(MAJORITY);
         (0..starts).for_each(|_| elsewhere.start("a2"));
         elsewhere.run_until("it has written", |c| c.is_voter("a2"));
+        elsewhere.crash("a1");
+        notice(&mut elsewhere);
         let (mut c, _) = with_a_write_that_only_a2_can_show();
         c.node("a2").disk = elsewhere.node("a2").disk.clone();
         c.restart_process("a2");
@@ -99,17 +166,39 @@ fn a_process_that_was_no_voter_leaves_nothing_to_resume() {
 
 #[test]
 fn a_process_that_was_still_copying_leaves_nothing_to_resume() {
-    let mut c = Cluster::new(MAJORITY);
+    let (mut c, image) = with_a_write_that_only_a2_can_show();
     c.lose("a > a2 Listing");
-    c.start("a2");
+    c.start("a1");
+    c.start_on("a2", image);
     c.next("l > a2 Admit");
     c.restart_process("a2");
     assert!(!has_resumed(&mut c, "a2"));
 }
 
 #[test]
+fn a_process_leaves_nothing_to_resume_while_a_copy_of_its_disk_could_name_other_partners() {
+    let (mut c, _) = with_a_write_that_only_a2_can_show();
+    c.start("a1");
+    c.run_until("it votes", |c| c.is_voter("a1"));
+    c.lose("a3 > l");
+    let a3 = c.id("a3");
+    c.host("l1").on_link_down(a3);
+    assert!(c.node("a2").resume_record.is_some());
+    c.lose("l > a2 Enrol");
+    c.run_ms(100);
+    c.node("a2").disk_stalled = true;
+    c.deliver(c.sent("l1 > a2 Enrol").pop().expect("it is sent again and again"));
+    assert_eq!(c.node("a2").resume_record, None);
+    c.node("a2").disk_stalled = false;
+    c.run_ms(1);
+    assert!(c.node("a2").resume_record.is_some());
+}
+
+#[test]
 fn a_process_that_resumes_after_it_was_replaced_neither_votes_nor_answers() {
     let mut c = Cluster::new(MAJORITY);
+    c.lose("a3 > l Enrolled");
+    notice(&mut c);
     c.isolate("o1");
     c.start_beside("a1", Disk::default());
     c.run_until("its successor votes", |c| c.is_voter("a1"));
@@ -131,45 +220,159 @@ fn a_process_that_resumes_after_it_was_replaced_neither_votes_nor_answers() {
 
 #[test]
 fn a_process_does_not_resume_if_its_disk_missed_a_change_that_it_had_acted_on() {
-    let mut c = Cluster::new(Shape { spares: 1, ..MAJORITY });
+    let mut c = Cluster::new(Shape { rows: 5, write_quorum: 3, spares: 1, ..MAJORITY });
+    c.crash("a1");
+    notice(&mut c);
+    assert!(c.node("a2").resume_record.is_some());
     c.node("a2").disk_stalled = true;
-    let a4 = c.id("a4");
-    c.reconfigure(|next| next.grid.columns[0][0] = a4).unwrap();
+    let a6 = c.id("a6");
+    c.reconfigure(|next| next.grid.columns[0][0] = a6).unwrap();
     c.run_ms(10);
     c.restart_process("a2");
     assert!(!has_resumed(&mut c, "a2"));
 }
 
-/// `a1`'s folder has been moved and vouched for, and has helped to choose a write that `a3` lacks. The old
-/// machine, `o1`, reaches only `a3` and the standby.
-fn with_a_moved_folder() -> Cluster {
+/// `a3` is cut off, and `a1` is stopped. It has had time to notice if it `has_partners`, and `a2` is then
+/// its partner. Returns what its machine holds.
+fn with_a1_stopped(has_partners: bool) -> (Cluster, (Disk, Option<ResumeRecord>)) {
     let mut c = Cluster::new(MAJORITY);
     c.isolate("a3");
+    if has_partners {
+        notice(&mut c);
+    }
     c.crash("a1");
-    let folder = c.node("a1").disk.clone();
-    c.start_beside("a1", folder);
-    c.order("a1", Admin::Vouch).unwrap();
-    c.commit("x");
+    let machine = (c.node("a1").disk.clone(), c.node("a1").resume_record);
+    assert_eq!(machine.1.is_some(), has_partners);
+    (c, machine)
+}
 
+/// Only the standby and `acceptors` are left, and they must not elect it.
+#[track_caller]
+fn assert_no_election_with(c: &mut Cluster, acceptors: [&str; 2], bug: &str) {
     c.heal();
-    c.isolate("a1,a2,l1");
-    c
+    c.crash("l1");
+    let others = ["a1", "o1", "a2", "a3"].into_iter().filter(|it| !acceptors.contains(it));
+    others.for_each(|node| c.isolate(node));
+    c.start("l2");
+    c.run_ms(3000);
+    assert_eq!(c.count("l2", Note::ElectionsWon), 0, "{bug}");
 }
 
 #[test]
-fn a_word_for_a_moved_folder_holds_once_its_old_machine_has_rebooted() {
-    let mut c = with_a_moved_folder();
-    c.start("o1");
-    c.run_ms(3000);
+fn a_word_for_a_moved_folder_holds_if_its_old_machine_starts_the_acceptor_again() {
+    for (has_partners, peer) in [(false, "a3"), (true, "a3"), (true, "a2")] {
+        let (mut c, (folder, _)) = with_a1_stopped(has_partners);
+        c.start_beside("a1", folder);
+        c.order("a1", Admin::Vouch).unwrap();
+        c.run_until("it votes", |c| c.is_voter("a1"));
+        c.commit("x");
+
+        c.restart_process("o1");
+        assert_eq!(has_resumed(&mut c, "o1"), has_partners);
+        assert_no_election_with(&mut c, ["o1", peer], "the old machine was believed");
+    }
+}
+
+#[test]
+fn a_word_for_a_moved_folder_counts_only_with_the_partners_that_its_old_machine_needs() {
+    let (mut c, (folder, _)) = with_a1_stopped(true);
+    c.start_beside("a1", folder);
+    c.order("a1", Admin::Vouch).unwrap();
+    assert_no_election_with(&mut c, ["a1", "a3"], "the copy was believed without a2");
+    let waiting = c.host("a1").status().waiting;
+    assert!(waiting.iter().any(|why| why.contains("served with a2")), "{waiting:?}");
+
+    c.settings.trust_disks = true;
+    c.start("a1");
+    c.commit("x");
+}
+
+#[test]
+fn a_word_for_a_folder_that_has_not_moved_counts_with_any_peer() {
+    for has_rebooted in [false, true] {
+        let (mut c, _) = with_a1_stopped(true);
+        c.crash("a2");
+        c.heal();
+        if has_rebooted {
+            c.start("a1")
+        } else {
+            c.restart_process("a1")
+        }
+        c.order("a1", Admin::Vouch).unwrap();
+        c.commit("x");
+    }
+}
+
+/// The partner reports, and then promises too late: the old machine has been admitted meanwhile.
+#[test]
+fn a_partner_must_promise_and_not_only_report() {
+    let (mut c, (folder, _)) = with_a1_stopped(true);
+    c.heal();
+    c.crash("l1");
+    c.lose("l2 > a2 Prepare");
+    c.start_beside("a1", folder);
+    c.order("a1", Admin::Vouch).unwrap();
+    c.next("l2 > a2 Prepare");
+    c.run_ms(50);
     assert_eq!(c.count("l2", Note::ElectionsWon), 0);
 }
 
-/// `o1` and `a3` see what they would if the folder had never been moved, and `a2` were down.
+fn restore(c: &mut Cluster, node: &str, (disk, record): (Disk, Option<ResumeRecord>)) {
+    (c.node(node).disk, c.node(node).resume_record) = (disk, record);
+    c.restart_process(node);
+}
+
 #[test]
-#[should_panic(expected = "moved-folder-resumes-on-its-old-machine")]
-fn a_word_for_a_moved_folder_holds_if_its_old_machine_starts_the_acceptor_again() {
-    let mut c = with_a_moved_folder();
-    c.restart_process("o1");
-    c.run_ms(3000);
-    assert_eq!(c.count("l2", Note::ElectionsWon), 0, "moved-folder-resumes-on-its-old-machine");
+fn a_machine_that_is_restored_with_its_memory_is_not_believed_a_second_time() {
+    for peer in ["a2", "a3"] {
+        let (mut c, snapshot) = with_a1_stopped(true);
+        c.restart_process("a1");
+        c.run_until("it votes", |c| c.is_voter("a1"));
+        c.heal();
+        c.lose(&format!("p > {peer} Accept"));
+        c.commit("x");
+
+        restore(&mut c, "a1", snapshot);
+        assert!(has_resumed(&mut c, "a1"));
+        assert_no_election_with(&mut c, ["a1", peer], "the old disk was believed");
+        c.heal();
+        c.run_until("it has caught up", |c| c.is_voter("a1"));
+        assert_eq!(c.contents(), "x");
+    }
+}
+
+/// The partner of an old epoch may take no part in the election that believes a copy in the next.
+#[test]
+fn a_machines_word_ends_with_its_epoch() {
+    let mut c = Cluster::new(MAJORITY);
+    c.lose("a3 > l Enrolled");
+    notice(&mut c);
+    c.lose("* > a1 Membership");
+    c.reconfigure(|next| next.settings.session_ttl_ms += 1).unwrap();
+    c.isolate("l,a3");
+    c.restart_process("a1");
+    assert!(has_resumed(&mut c, "a1"));
+    let next = c.host("l1").cx.membership.clone();
+    c.inject("l1", "a1", Message::Membership(next));
+    assert_no_election_with(&mut c, ["a1", "a2"], "the word outlived its epoch");
+}
+
+/// `a1` and `a2` see what they would if `a1` had only now been started. `a1` and `a3` saw what they would
+/// if `a2` had died for good.
+#[test]
+#[should_panic(expected = "vouched-machine-is-restored")]
+fn a_word_holds_if_its_machine_is_then_restored_with_its_memory() {
+    let (mut c, snapshot) = with_a1_stopped(true);
+    c.heal();
+    c.isolate("a2");
+    c.start("a1");
+    c.order("a1", Admin::Vouch).unwrap();
+    c.inject("l2", "l1", Message::Leader(ToLeader::TakeOver));
+    c.commit("x");
+
+    restore(&mut c, "a1", snapshot);
+    // No value must reach the replicas, or the harness would fail before the verdict.
+    c.crash("p1");
+    c.crash("p2");
+    assert_no_election_with(&mut c, ["a1", "a2"], "vouched-machine-is-restored");
 }

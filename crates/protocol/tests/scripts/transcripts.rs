@@ -124,6 +124,8 @@ fn a_standby_probes_prepares_surveys_and_opens_its_ballot() {
         l2 > a3 Enrol        -- it missed the election, and may be a voter
         l2 > p1 Recover      -- that tick
         l2 > p1 Propose      -- the no-op that opens the ballot
+        a1 > l2 Enrolled     -- so that each voter learns which others are up
+        a2 > l2 Enrolled
         p1 > a1 Accept
         p1 > a2 Accept
         p1 > a3 Accept

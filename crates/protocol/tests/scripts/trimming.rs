@@ -99,7 +99,8 @@ fn an_exhausted_disk_keeps_part_of_its_reserve_however_much_is_left_to_finish() 
     c.host("a1").on_disk(DiskEvent::Exhausted(true));
     vote.ballot.round += 1;
     let (ballot, roster) = (vote.ballot, c.node("a1").disk.recover().roster);
-    let enrol = ToAcceptor::Enrol { ballot, roster, committed: Default::default() };
+    let enrol =
+        ToAcceptor::Enrol { ballot, roster, committed: Default::default(), voters: Vec::new() };
     c.inject("l1", "a1", Message::Acceptor(enrol));
     for slot in 0..30 {
         let vote = Vote { slot: vote.slot.plus(slot), ..vote.clone() };

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use gridlog_protocol::disk::ResumeRecord;
 use gridlog_protocol::{Membership, NodeId};
 use gridlog_storage::fs::{PageFault, Snapshot};
 use gridlog_storage::{File, Fs, MemFs};
@@ -21,12 +22,15 @@ pub struct DiskImage {
     files: Snapshot,
     membership: Arc<Membership>,
     misplaced: BTreeSet<String>,
+    /// What the machine's memory held, if this is a snapshot of a machine whose acceptor was stopped.
+    pub resume_record: Option<ResumeRecord>,
 }
 
 impl DiskImage {
-    pub fn of(Node { disk, .. }: &Node) -> DiskImage {
+    pub fn of(node @ Node { disk, .. }: &Node) -> DiskImage {
+        let resume_record = disk.resume_record.filter(|_| !node.is_up());
         let (membership, misplaced) = (disk.membership.clone(), disk.misplaced.clone());
-        DiskImage { files: disk.fs.snapshot(), membership, misplaced }
+        DiskImage { files: disk.fs.snapshot(), membership, misplaced, resume_record }
     }
 
     fn files_in_use(&self) -> impl Iterator<Item = (&String, &Vec<u8>)> {
@@ -38,7 +42,8 @@ impl Nemesis {
     /// Keeps a copy of each disk, and now and then takes a newer one.
     pub(super) fn take_images(&mut self, nodes: &Nodes, env: &mut Env) {
         for node in nodes.values() {
-            if !self.images.contains_key(&node.id) || env.rng.random_bool(0.15) {
+            let is_due = !self.images.contains_key(&node.id) || env.rng.random_bool(0.15);
+            if is_due || !node.is_up() && node.disk.resume_record.is_some() {
                 self.images.insert(node.id, DiskImage::of(node));
             }
         }
@@ -104,8 +109,14 @@ impl Nemesis {
             files: Snapshot::default(),
             membership: node.configured.clone(),
             misplaced: BTreeSet::new(),
+            resume_record: None,
         };
-        let DiskImage { files, membership, misplaced } = image.unwrap_or_else(empty);
+        let DiskImage { files, membership, misplaced, resume_record } = image.unwrap_or_else(empty);
+        // The budget does not limit the bad disks of a grid that has ended.
+        if resume_record.is_some_and(|it| it.epoch == env.oracle.log.membership().epoch) {
+            env.count("machines_restored_with_memory", 1);
+            node.disk.resume_record = resume_record;
+        }
         node.disk.fs.restore(files);
         (node.disk.membership, node.disk.misplaced) = (membership, misplaced);
         self.on_harmed(node, env);

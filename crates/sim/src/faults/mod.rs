@@ -154,6 +154,8 @@ impl Nemesis {
                 env.agenda.add(until, Event::FreeSpace(node.id));
             }
             Fault::Vouch if self.budget.allows_vouching(node.id) && node.is_up() => {
+                // No protocol survives it if this machine's memory goes back to before the word.
+                self.images.entry(node.id).and_modify(|image| image.resume_record = None);
                 env.agenda.add(env.now, Event::Arrival(node.id, Packet::Order(Admin::Vouch)));
             }
             Fault::Weather => env.network.weather = Weather::draw(&mut env.rng),

@@ -74,7 +74,7 @@ impl Nemesis {
             }
             return;
         }
-        // A process that resumes brings its name along, whether or not that still holds the seat.
+        // A machine vouches for its disk, whether or not its last process still held the seat.
         let share = pick(&mut env.rng, [0.0, 0.0, 0.3]);
         for id in env.oracle.log.membership().clone().grid.acceptors() {
             for is_old in [false, true] {

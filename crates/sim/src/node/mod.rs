@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use gridlog_protocol::disk::ResumeRecord;
 use gridlog_protocol::wire::status::Status;
-use gridlog_protocol::{FormatId, Membership, NodeId, Note, Role, Slot, Time};
+use gridlog_protocol::{FormatId, HomeId, Membership, NodeId, Note, Role, Slot, Time};
 use gridlog_storage::{Fs, MemFs, VoteLog, VoteLogError};
 use rand::Rng;
 
@@ -76,8 +76,9 @@ pub struct Disk {
     pub may_lack_mark: bool,
     /// Folders that have been given another node's files, and have not been read since.
     pub misplaced: BTreeSet<String>,
-    /// This is in the machine's memory, so no fault of the disk changes it, and no copy has it.
-    resume_record: Option<ResumeRecord>,
+    /// This is in the machine's memory, so no fault of the disk alone changes it, and no copy has it.
+    pub resume_record: Option<ResumeRecord>,
+    home: HomeId,
     audit: AcceptorAudit,
     pub replica_audit: ReplicaAudit,
 }
@@ -94,6 +95,7 @@ impl Disk {
             may_lack_mark: false,
             misplaced: BTreeSet::new(),
             resume_record: None,
+            home: HomeId::default(),
             audit: AcceptorAudit::new(node),
             replica_audit: ReplicaAudit::default(),
         }

@@ -95,6 +95,7 @@ impl Process {
             is_acceptor.then(|| Votes::open(me, disk, env)).transpose()?.unzip();
         if let Some(recovered) = &mut recovered {
             recovered.resume = disk.resume_record.take();
+            recovered.home = Some(disk.home);
             disk.audit.on_start(recovered, disk.is_harmed, disk.is_old, &mut env.oracle.log)?;
         }
         let executor = member.shard.map(|it| Executor::new(me, it, &disk.fs, env)).transpose()?;

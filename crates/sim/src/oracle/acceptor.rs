@@ -132,7 +132,7 @@ impl AcceptorAudit {
                 Record::Whole | Record::Formatted(_) => disk.whole = true,
                 Record::History(history) => disk.history = history,
                 Record::Membership(_) | Record::Inherited(_) | Record::Log(_) => {}
-                Record::Roster(_) | Record::EndOfWrite(_) => {}
+                Record::Roster(_) | Record::EndOfWrite(_) | Record::Partners(_) => {}
             }
         }
         Ok(())

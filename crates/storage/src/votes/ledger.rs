@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use gridlog_protocol::disk::{Record, WriteId};
+use gridlog_protocol::disk::{Partners, Record, WriteId};
 use gridlog_protocol::disk_history::DiskHistory;
 use gridlog_protocol::roster::Roster;
 use gridlog_protocol::wire::message::Progress;
@@ -23,6 +23,7 @@ pub struct Summary {
     pub progress: Progress,
     pub membership: Option<Arc<Membership>>,
     pub last_write: Option<WriteId>,
+    pub partners: Option<Partners>,
 }
 
 /// Where a record's frame lies.
@@ -55,6 +56,7 @@ impl Ledger {
             Record::History(history) => self.summary.history.clone_from(history),
             Record::Roster(roster) => self.summary.roster.clone_from(roster),
             Record::EndOfWrite(write) => self.summary.last_write = Some(*write),
+            Record::Partners(partners) => self.summary.partners.clone_from(partners),
             Record::Log(log) => self.summary.log = Some(*log),
             Record::Inherited(run) => self.summary.heir = Some(*run),
         }
@@ -68,6 +70,7 @@ impl Ledger {
         self.summary.roster.clone_from(&summary.roster);
         self.summary.membership.clone_from(&summary.membership);
         self.summary.last_write = summary.last_write;
+        self.summary.partners.clone_from(&summary.partners);
         self.promise(summary.promised);
         self.advance(summary.progress);
     }

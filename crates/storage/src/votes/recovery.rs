@@ -188,6 +188,7 @@ impl<F: File> Replay<F> {
             progress,
             membership,
             last_write,
+            partners,
         } = self.ledger.summary.clone();
         let votes = self.votes.into_values().filter(|vote| vote.slot > progress.trimmed).collect();
         let recovered = Recovered {
@@ -202,6 +203,8 @@ impl<F: File> Replay<F> {
             membership,
             votes,
             last_write,
+            partners,
+            home: None,
             resume: None,
         };
         let Replay { ledger, segments, unproven, tail, is_clean, .. } = self;

@@ -5,7 +5,9 @@ mod space;
 
 use std::collections::BTreeMap;
 
-use gridlog_protocol::disk::{DiskEvent, DiskJob, LOAD_LIMIT_BYTES, Record, Recovered, WriteId};
+use gridlog_protocol::disk::{
+    DiskEvent, DiskJob, LOAD_LIMIT_BYTES, Partners, Record, Recovered, WriteId,
+};
 use gridlog_protocol::disk_history::DiskHistory;
 use gridlog_protocol::roster::Roster;
 use gridlog_protocol::wire::message::Progress;
@@ -80,6 +82,7 @@ fn model(records: &[Record]) -> (Recovered, Vec<Vote>) {
             Record::Formatted(id) => state.format = Some(id),
             Record::History(history) => state.history = history,
             Record::EndOfWrite(write) => state.last_write = Some(write),
+            Record::Partners(partners) => state.partners = partners,
             Record::Roster(roster) => state.roster = roster,
             Record::Log(log) => state.log = Some(log),
         }
@@ -461,7 +464,9 @@ fn the_format_and_the_history_of_disks_outlive_the_segment_that_they_were_writte
     roster.enter(Default::default(), Ballot { round: 3, ..Ballot::default() });
     write(&mut log, &[Record::History(history.clone()), Record::Roster(roster.clone())]);
     let last_write = WriteId { incarnation: gridlog_protocol::Incarnation(5), ticket: Ticket(6) };
-    write(&mut log, &[Record::EndOfWrite(last_write)]);
+    let (epoch, home) = Default::default();
+    let partners = Some(Partners { acceptors: vec![Default::default()], epoch, home });
+    write(&mut log, &[Record::Partners(partners.clone()), Record::EndOfWrite(last_write)]);
     for slot in (1..=200).map(Slot) {
         let trim = Record::Progress(Progress { committed: slot, trimmed: slot });
         write(&mut log, &[vote(slot.0, 1, 100), trim]);
@@ -471,6 +476,7 @@ fn the_format_and_the_history_of_disks_outlive_the_segment_that_they_were_writte
     let (mut log, found) = open(&fs);
     assert_eq!((found.format, found.history), (Some(FormatId::default()), history));
     assert_eq!((found.roster, found.last_write), (roster, Some(last_write)));
+    assert_eq!(found.partners, partners);
 
     write(&mut log, &[Record::Whole]);
     assert_eq!(open(&fs).1.format, None);

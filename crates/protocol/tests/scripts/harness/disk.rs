@@ -65,6 +65,7 @@ impl Disk {
             Record::Log(log) => self.rest.log = Some(log),
             Record::History(history) => self.rest.history = history,
             Record::EndOfWrite(write) => self.rest.last_write = Some(write),
+            Record::Partners(partners) => self.rest.partners = partners,
             Record::Roster(roster) => self.rest.roster = roster,
         }
     }

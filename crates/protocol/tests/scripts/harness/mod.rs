@@ -22,8 +22,8 @@ use gridlog_protocol::wire::status::AcceptorStatus;
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::wire::vote::Vote;
 use gridlog_protocol::{
-    Ballot, Context, Effect, LogId, Membership, NodeId, Note, Role, Settings, Slot, Tag, Time,
-    codec,
+    Ballot, Context, Effect, HomeId, LogId, Membership, NodeId, Note, Role, Settings, Slot, Tag,
+    Time, codec,
 };
 use gridlog_replica::{Event, Host, Saved};
 
@@ -75,7 +75,8 @@ pub struct Node {
     /// When the replica will have saved this slot.
     saving: Option<(Time, Slot)>,
     /// What the acceptor has left in its machine's memory.
-    resume_record: Option<ResumeRecord>,
+    pub resume_record: Option<ResumeRecord>,
+    pub home: HomeId,
     register: Register,
     saves_at_once: bool,
 }
@@ -168,7 +169,8 @@ impl Cluster {
         cx.now = self.now;
         let votes = self.first.has_role(me, Role::Acceptor).then(|| self.node(name).disk.recover());
         let resume = self.node(name).resume_record.take();
-        let votes = votes.map(|disk| Recovered { resume, ..disk });
+        let home = Some(self.node(name).home);
+        let votes = votes.map(|disk| Recovered { resume, home, ..disk });
         self.node(name).host = Some(Host::new(cx, votes).with_gate(|_, _, _| true));
     }
 
@@ -181,6 +183,7 @@ impl Cluster {
     /// Whatever is sent to the acceptor goes to both.
     pub fn start_beside(&mut self, name: &str, disk: Disk) {
         let old = std::mem::take(self.node(name));
+        self.node(name).home = HomeId(old.home.0 + 1);
         self.nodes.insert(name.replacen('a', "o", 1), old);
         self.start_on(name, disk);
     }
