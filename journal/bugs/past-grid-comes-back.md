@@ -37,15 +37,21 @@ A candidate does not campaign if all of these hold:
 
 - It, or an acceptor that answered, has had such word.
 - Some column lacks `R - Q + 1` voters, so the election would believe restarted disks. Voters have forgotten nothing, so an election among them finds any change.
-- No acceptor that answered has an undecided vote for a change. In the honest case above one has, and the election goes ahead and finds it.
+- No acceptor that answered has an undecided vote for the very change that the stranger is in. In the honest case above one has, and the election goes ahead and finds it.
 
 The rule only ever withholds an election, so it cannot make one unsafe.
 
-**What is left.** An old disk may have an undecided vote for a change that in fact lost its slot. The past grid then goes ahead after 5 s, and makes that change. Its nodes see exactly what they would in the honest case, where they must go ahead. Telling
-the two apart would take a proof of the later epoch that a stranger cannot forge, such as a change that is signed by its leader, and messages carry none.
+**A vote for a change that lost.** At first any undecided change would do. But an old disk may have a vote for one that in fact lost its slot, and the past grid then went ahead after 5 s, and made that change. So once a second, each node
+now shows the acceptors and leaders that it talks to a *fingerprint* of its membership. That is a hash of the entry, with its slot and roster and without its addresses. It goes first in its frame, and is the only thing besides the epoch that is
+decoded from a stranger. The election goes ahead only if a vote has that fingerprint.
 
-**The tests.** The script `a_past_grid_stays_dead_for_as_long_as_it_hears_from_a_member_that_it_does_not_know` fails with the planted bug `strangers-word-lapses`. `a_change_that_only_a_new_member_knows_of_is_found_after_a_power_cut` has the honest case.
-`a_past_grid_with_a_vote_for_a_change_that_lost_stays_dead_while_a_new_member_disputes_it` shows what is left, and is expected to fail.
+It needs no signature. Each epoch has one membership, so an honest stranger can show only the change that was chosen. A forged fingerprint can withhold an election, or allow one that silence would have allowed too.
+
+**What is left** is the history of the proof, and those that differ from it only in messages that no acceptor or leader of the past grid has lately had. Remembering such a message for longer would not change that. It would let one
+forged message stop every recovery from a power cut, even after its key had been revoked.
+
+**The tests.** The script `a_past_grid_stays_dead_for_as_long_as_it_hears_from_a_member_that_it_does_not_know` fails with the planted bug `strangers-word-lapses`, and
+`a_past_grid_with_a_vote_for_a_change_that_lost_stays_dead_while_a_new_member_disputes_it` with `any-change-answers-a-stranger`. `a_change_that_only_a_new_member_knows_of_is_found_after_a_power_cut` and its twin for a sidecar have the honest case.
 
 **The cost.** The holder of a sidecar's key, who could already stop the service, can keep a column that has lost its voters from recovering. So can the holder of a node's key that was issued and never added.
-`gridlog status` says so, and revoking the key or `gridlog vouch` ends it. A removed node's key [cannot](removed-key-stalls-recovery.md). Reports have two more flags.
+`gridlog status` says so, and revoking the key or `gridlog vouch` ends it. A removed node's key [cannot](removed-key-stalls-recovery.md). Reports have three more fields, and the fingerprint is a new message.

@@ -18,8 +18,8 @@ use crate::wire::planner::PlannerStatus;
 use crate::wire::status::ProcessStatus;
 use crate::wire::value::Stamp;
 use crate::{
-    ConnId, Epoch, Incarnation, LogId, Member, Membership, NodeId, Note, Readdressing, Role,
-    Settings, Ticket, Time, codec, timeouts,
+    ConnId, Epoch, Fingerprint, Incarnation, LogId, Member, Membership, NodeId, Note, Readdressing,
+    Role, Settings, Ticket, Time, codec, timeouts,
 };
 
 const PATIENCE_IN_ROUND_TRIPS: u32 = 3;
@@ -75,6 +75,8 @@ pub struct Context {
     later_epoch: (Epoch, Time),
     /// The epoch that a node which is not believed last claimed to have ended, and when.
     disputed_epoch: Option<(Epoch, Time)>,
+    /// The later membership that such a node last claimed to have, in this epoch.
+    pub(crate) claimed_change: Option<Fingerprint>,
     /// The size of all answers so far. Whoever asked for them is charged the increase.
     pub(crate) answered_bytes: usize,
     /// A moving average.
@@ -112,6 +114,7 @@ impl Context {
             begun: None,
             later_epoch: Default::default(),
             disputed_epoch: None,
+            claimed_change: None,
             answered_bytes: 0,
             round_trip: Duration::ZERO,
             marks: Marks::default(),
@@ -147,6 +150,7 @@ impl Context {
         let corrected = self.readdressing.apply(logged.clone());
         let is_sound = Arc::ptr_eq(&corrected, &logged) || corrected.check().is_ok();
         self.membership = if is_sound { corrected } else { logged };
+        self.claimed_change = None;
         self.effects.push(Effect::Membership(self.membership.clone()));
     }
 

@@ -22,6 +22,10 @@ id! {
     HomeId(#[serde(with = "postcard::fixint::le")] u64)
 }
 id! {
+    /// Tells the memberships that were proposed for one epoch apart.
+    Fingerprint(#[serde(with = "postcard::fixint::le")] u64)
+}
+id! {
     /// Counts changes of membership.
     Epoch(u32)
 }

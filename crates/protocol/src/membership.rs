@@ -3,8 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{ClusterSettings, Epoch, Grid, LogId, NodeId, Placement, Setting, ShardId, Slot};
+use crate::{
+    ClusterSettings, Epoch, Fingerprint, Grid, LogId, NodeId, Placement, Setting, ShardId, Slot,
+    codec,
+};
 
 #[derive(
     Clone,
@@ -174,6 +178,14 @@ impl Membership {
         let mut names: BTreeSet<_> = present.chain(&self.former_names).cloned().collect();
         next.nodes.values().for_each(|node| _ = names.remove(&node.name));
         names
+    }
+
+    /// It leaves out the addresses, since a node may [correct](crate::Readdressing) those.
+    pub fn fingerprint(&self) -> Fingerprint {
+        let Membership { log, epoch, since, grid, placement, settings, .. } = self;
+        let nodes =
+            Vec::from_iter(self.nodes.iter().map(|(id, it)| (id, &it.name, &it.roles, it.shard)));
+        Fingerprint(xxh3_64(&codec::encode(&(log, epoch, since, grid, placement, settings, nodes))))
     }
 
     /// Checks what every role takes for granted.

@@ -38,7 +38,8 @@ use crate::wire::message::{
 use crate::wire::status::{AcceptorStatus, Status};
 use crate::wire::vote::Vote;
 use crate::{
-    Ballot, Context, Epoch, FormatId, Incarnation, NodeId, Note, ShardId, Slot, Ticket, Time,
+    Ballot, Context, Epoch, FormatId, Incarnation, Membership, NodeId, Note, ShardId, Slot, Ticket,
+    Time,
 };
 
 const HEADERS_PER_PAGE: usize = 4096;
@@ -256,8 +257,9 @@ impl Acceptor {
             vouch: self.vouch.clone(),
             format: self.format,
             holds_log: self.log().is_some(),
-            holds_change: self.may_have_retired(cx),
+            changes: self.undecided_changes(cx).map(Membership::fingerprint).collect(),
             is_epoch_disputed: cx.is_epoch_disputed(),
+            claimed_change: cx.claimed_change,
             promised: self.ledger.promised(),
             progress: self.ledger.progress(),
             last_heard: self.last_heard.map(|at| cx.now.since(at)),
@@ -373,8 +375,13 @@ impl Acceptor {
     /// If that change was made, this grid may have lost any votes since, and the highest that is
     /// left for a slot need not be the chosen one. An epoch never commits its own last slot.
     fn may_have_retired(&self, cx: &Context) -> bool {
-        let mut undecided = self.ledger.votes_from(self.ledger.progress().committed.next());
-        undecided.any(|vote| vote.would_end(cx.membership.epoch))
+        self.undecided_changes(cx).next().is_some()
+    }
+
+    fn undecided_changes(&self, cx: &Context) -> impl Iterator<Item = &Membership> {
+        let undecided = self.ledger.votes_from(self.ledger.progress().committed.next());
+        let changes = undecided.filter(|vote| vote.would_end(cx.membership.epoch));
+        changes.filter_map(|vote| vote.membership.as_deref())
     }
 
     pub fn on_found(&mut self, from: NodeId, found: Found, cx: &mut Context) {

@@ -9,7 +9,9 @@
 //! from it in the same epoch, also sends the membership unasked.
 //!
 //! A node believes only the servers of its own membership. If any other node shows a later epoch, it
-//! asks those servers, two at a time.
+//! asks those servers, two at a time. If they know no better, only an election can find the change, and
+//! it must be the very one that the other node has. So every node shows acceptors and leaders the
+//! [fingerprint](crate::Membership::fingerprint) of its membership.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,6 +30,8 @@ pub(super) struct Gossip {
     /// When each node of another epoch may next be answered.
     next_answer: BTreeMap<NodeId, Time>,
     peers: BTreeMap<NodeId, Peer>,
+    /// When each peer is next shown the fingerprint.
+    next_fingerprint: BTreeMap<NodeId, Time>,
     /// How many of the servers that follow this node it passes over when it says hello.
     servers_skipped: usize,
     next_hello: Time,
@@ -136,6 +140,27 @@ impl Gossip {
             {
                 *push_at = next_push;
                 cx.send(to, Message::Membership(cx.membership.clone()));
+            }
+        }
+    }
+
+    /// Now and then puts the fingerprint ahead of this round's messages to a peer, which reads no
+    /// further if it does not know this node. Any peer may need it, since a restart can lose an epoch.
+    pub fn show_fingerprint(&mut self, cx: &mut Context) {
+        if cx.membership.epoch == Epoch::default() {
+            return;
+        }
+        let mut index = 0;
+        while let Some(effect) = cx.effects.get(index) {
+            index += 1;
+            let &Effect::Send(to, _) = effect else { continue };
+            let next = self.next_fingerprint.entry(to).or_default();
+            if *next <= cx.now {
+                *next = cx.now + timeouts::hello_period(cx);
+                if takes_part_in_elections(to, cx) {
+                    cx.send(to, Message::Fingerprint(cx.membership.fingerprint()));
+                    cx.effects[index - 1..].rotate_right(1);
+                }
             }
         }
     }

@@ -160,6 +160,9 @@ impl<R: ReplicaRole> Host<R> {
             // node's key, whose messages [`Trust::take`] has left with no log.
             if envelope.log.is_some() && envelope.log == cx.log {
                 cx.dispute_epoch();
+                if let Message::Fingerprint(claimed) = envelope.message {
+                    cx.claimed_change = Some(claimed);
+                }
             }
         } else if !is_sidecar && from < cx.membership.next_id && envelope.epoch < own_epoch {
             // It has been removed, and this tells it so.
@@ -222,6 +225,7 @@ impl<R: ReplicaRole> Host<R> {
             Message::Relay(relay) => self.leader.as_mut()?.on_relay(relay, cx),
             Message::Found(asker, found) => self.on_found(from, asker, found)?,
             Message::Membership(_) | Message::Hello | Message::Log(_) => {}
+            Message::Fingerprint(_) => {}
         }
         Some(())
     }
@@ -318,6 +322,7 @@ impl<R: ReplicaRole> Host<R> {
 
             if cx.to_self.is_empty() {
                 self.gossip.push(cx);
+                self.gossip.show_fingerprint(cx);
                 return cx.take_wake();
             }
         }

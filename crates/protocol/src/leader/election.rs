@@ -138,12 +138,15 @@ impl Probe {
     }
 
     /// Whether somebody says that this epoch has ended, and only restarted disks say otherwise. An
-    /// election among voters finds any change, and so does one that has a vote for it in hand.
+    /// election among voters finds any change, and so does one that has a vote for it in hand. A vote for
+    /// some other change will not do: that one may have lost its slot.
     fn may_revive_grid(&self, cx: &Context) -> bool {
         let is_trusted = |node| self.standing(node).is_some_and(Standing::is_trusted);
+        let claims = self.reports.values().map(|it| it.claimed_change).chain([cx.claimed_change]);
+        let is_held = |claim| self.reports.values().any(|it| it.changes.contains(&claim));
         (cx.is_epoch_disputed() || self.reports.values().any(|it| it.is_epoch_disputed))
             && !cx.membership.grid.meets_every_write_quorum(is_trusted)
-            && !self.reports.values().any(|it| it.holds_change)
+            && !claims.flatten().any(is_held)
     }
 
     pub fn has_heard(&self, acceptor: NodeId) -> bool {

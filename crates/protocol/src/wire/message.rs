@@ -19,8 +19,8 @@ use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
 use crate::roster::Roster;
 use crate::{
-    Ballot, ConnId, Cost, Epoch, FormatId, Incarnation, LogId, Mark, Membership, NodeId, Principal,
-    Role, ShardId, Slot, Ticket, Time,
+    Ballot, ConnId, Cost, Epoch, Fingerprint, FormatId, Incarnation, LogId, Mark, Membership,
+    NodeId, Principal, Role, ShardId, Slot, Ticket, Time,
 };
 
 /// No encoded [`Envelope`] is larger.
@@ -68,6 +68,8 @@ pub enum Message {
         padding: Bytes,
     },
     Relay(Relay),
+    /// That of the sender's membership. It is all that a node takes from one that it does not believe.
+    Fingerprint(Fingerprint),
 }
 
 /// A message between two leader nodes whose own link is down. Other servers pass it on.
@@ -129,6 +131,7 @@ impl Message {
                 | Message::AskEcho { asker: Role::Batcher, .. }
                 | Message::Log(LogInquiry::Ask { .. })
                 | Message::Hello
+                | Message::Fingerprint(_)
                 | Message::Mark { .. }
                 | Message::MarkReceipt { .. }
         )
@@ -155,6 +158,7 @@ impl Message {
             Message::Mark { .. } | Message::MarkReceipt { .. } => true,
             Message::Leader(_) | Message::Membership(_) | Message::Hello => false,
             Message::AskEcho { .. } | Message::Log(_) | Message::Relay(_) => false,
+            Message::Fingerprint(_) => false,
         }
     }
 }
@@ -320,10 +324,12 @@ pub struct Report {
     pub format: Option<FormatId>,
     /// Whether it has the ID of the log in its vote log.
     pub holds_log: bool,
-    /// Whether it has a vote for a change of membership that may have ended this epoch.
-    pub holds_change: bool,
+    /// The changes of membership that it has votes for, and that may have ended this epoch.
+    pub changes: Vec<Fingerprint>,
     /// Whether a node that it does not believe has lately claimed that the epoch has ended.
     pub is_epoch_disputed: bool,
+    /// The later membership that such a node last claimed to have.
+    pub claimed_change: Option<Fingerprint>,
     pub promised: Ballot,
     pub progress: Progress,
     /// How long ago it last made or voted in the promised ballot, if it has in this run.

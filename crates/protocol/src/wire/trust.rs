@@ -51,8 +51,9 @@ impl Trust {
 
     /// Takes the next message off `frame`, as far as such a sender may send it.
     ///
-    /// An outsider's frame becomes one [`Message::Hello`]. That of a removed node names no log, so
-    /// its epoch holds up this log's elections only for a while, whichever ID it claims.
+    /// An outsider's frame becomes one [`Message::Hello`], unless it begins with a fingerprint. That of a
+    /// removed node names no log, so its epoch holds up this log's elections only for a while,
+    /// whichever ID it claims.
     ///
     /// `None` is a message that was refused. The rest of its frame goes with it, since only decoding
     /// finds where a message ends.
@@ -62,9 +63,14 @@ impl Trust {
             Trust::Server => codec::take(frame).map(Some),
             Trust::Sidecar if is_sidecars_kind(frame)? => codec::take(frame).map(Some),
             Trust::Outsider | Trust::Removed => {
-                let (log, epoch): (Option<_>, _) = codec::take(&mut std::mem::take(frame))?;
+                let bytes = &mut std::mem::take(frame);
+                let (log, epoch): (Option<_>, _) = codec::take(bytes)?;
+                let message = match codec::take(bytes) {
+                    Ok((MessageKind::Fingerprint, claimed)) => Message::Fingerprint(claimed),
+                    _ => Message::Hello,
+                };
                 let log = log.filter(|_| self == Trust::Outsider);
-                Ok(Some(Envelope { log, epoch, message: Message::Hello }))
+                Ok(Some(Envelope { log, epoch, message }))
             }
             Trust::Sidecar | Trust::Impostor => {
                 *frame = &[];
@@ -98,7 +104,7 @@ fn is_sidecars_kind(mut bytes: &[u8]) -> Result<bool, Malformed> {
             LogInquiryKind::Ask => 0,
             LogInquiryKind::Answer => return Ok(false),
         },
-        MessageKind::AskEcho | MessageKind::Hello => 0,
+        MessageKind::AskEcho | MessageKind::Hello | MessageKind::Fingerprint => 0,
         MessageKind::Mark | MessageKind::MarkReceipt => 0,
         _ => return Ok(false),
     };

@@ -3,7 +3,7 @@ use crate::wire::grant::Usage;
 use crate::wire::message::{Hedging, LogInquiry, ToAcceptor, ToProxy, ToReplica};
 use crate::wire::receipt::Receipt;
 use crate::wire::value::{Batch, ShardRecords};
-use crate::{Cost, Principal, ShardId, Slot, testing};
+use crate::{Cost, Fingerprint, Principal, ShardId, Slot, testing};
 
 fn envelope(message: Message) -> Envelope {
     Envelope { log: None, epoch: Epoch(3), message }
@@ -35,6 +35,7 @@ fn a_sidecars_messages_are_decoded() {
         Message::AskEcho { asker: Role::Batcher, sent: Time(1) },
         Message::Log(LogInquiry::Ask { ticket }),
         Message::Hello,
+        Message::Fingerprint(Fingerprint(7)),
         Message::Mark { mark: Default::default(), padding: vec![0; 9].into() },
         Message::MarkReceipt { mark: Default::default(), padding: vec![0; 9].into() },
     ];
@@ -45,6 +46,17 @@ fn a_sidecars_messages_are_decoded() {
         assert!(envelope.message.may_come_from_sidecar());
         assert!(Trust::Sidecar.take(rest) == Ok(Some(envelope)));
     }
+}
+
+#[test]
+fn of_an_outsiders_frame_only_a_first_fingerprint_is_decoded() {
+    let (fingerprint, [other, ..]) = (Message::Fingerprint(Fingerprint(7)), with_lists(1));
+    let take = |messages: [&Message; 2]| {
+        let frame = messages.map(|it| codec::encode(&envelope(it.clone()))).concat();
+        Trust::Outsider.take(&mut &frame[..]).unwrap().unwrap().message
+    };
+    assert_eq!(take([&fingerprint, &other]), fingerprint);
+    assert_eq!(take([&other, &fingerprint]), Message::Hello);
 }
 
 #[test]
