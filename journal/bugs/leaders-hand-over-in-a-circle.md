@@ -6,14 +6,14 @@
 **Cause.** A node outdoes another if it reaches more and is not much slower, or if it is much quicker. Two nodes never outdo each
 other, but three can: the second reached more than the first, the third more than the second, and the first was much quicker than the third.
 
-**Fix.** Every such circle has a step down in reach. The leader does not take that step if a third node outdoes the standby, and does not
-outdo the leader.
+**The first fix was not enough.** The leader looked one step ahead, and did not give way to a standby that a third node would soon outdo. A second review found a circle of four,
+with 142 elections in 10 s, and one that went through the rule for a standby that is *usually* quicker.
 
-**Test.** The script `three_leaders_do_not_hand_over_in_a_circle`.
+**Fix.** All leader nodes now stand in one order. It compares, in turn: whether a node reaches a quorum of acceptors, whether it would get requests and trim the log, its class of speed, and the rest of
+its reach. By default the classes end at 10, 40 and 130 ms, and so on, so a node that is much quicker than another is always in a better class. A leader still gives way only for a clear gain, and now only to a
+node that is higher in the order. Between equals it gives way only to one whose usual delay is lower. Every handover thus raises one measure, and no circle of any length is possible while the nodes stay as they are. The
+look ahead is gone.
 
-**Cost.** In such a circle the node that reaches most leads, though it is not the quickest.
+**Test.** The scripts `three_leaders_do_not_hand_over_in_a_circle`, `three_leaders_do_not_circle_when_the_slow_ones_are_far_from_the_proxies_too` and `four_leaders_do_not_hand_over_in_a_circle`.
 
-**What is left.** A second review found two circles that this does not stop, so the bug stays open. Each has a script in `cut_links.rs` that is expected to fail.
-
-- The leader also gives way to a standby that is *usually* quicker, and that rule does not look for a circle. If the slow nodes are far from the proxy leaders too, the same three hold 60 elections a minute.
-- The rule looks only one step ahead. Four leader nodes at 0, 8, 20 and 45 ms held 142 elections in 10 s.
+**Cost.** A leader keeps its office although a standby reaches more proxy leaders or replicas, if that standby is in a slower class, even by a little. Nodes with different `patience_ms` draw different classes, so the argument does not cover them.

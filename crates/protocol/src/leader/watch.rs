@@ -1,11 +1,13 @@
 //! How leaders keep an eye on each other: standbys ping, and a leader whose log moves answers.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::iter;
 use std::time::Duration;
 
 use rand::Rng;
 
-use crate::peers::DOWN;
+use crate::peers::{DOWN, OUT_OF_REACH};
 use crate::timeouts::{self, DURABILITY_REPORT, STANDBY_PING, standby_wait};
 use crate::wire::message::{LeaderReach, Message, Relay, ToLeader};
 use crate::{Context, NodeId, Role, Time};
@@ -24,20 +26,30 @@ pub(super) struct Delays {
 }
 
 impl Delays {
-    /// Whether this node would clearly lead better than the `other`. Two never outdo each other.
+    /// Whether this node would clearly lead better than the `other`.
     fn outdoes(self, other: Delays, cx: &Context) -> bool {
-        let wins_by_speed = |a: Delays, b: Delays| {
-            b.now > a.now * 3 + timeouts::quicker_margin(cx) && !b.keeps_more_going(a)
-        };
-        let reaches_more = self.reach > other.reach && !wins_by_speed(other, self);
-        self.now < DOWN && (wins_by_speed(self, other) || reaches_more)
+        let is_much_quicker = other.now > self.now * 3 + timeouts::quicker_margin(cx);
+        let is_clear =
+            is_much_quicker || self.reach > other.reach || self.essentials() > other.essentials();
+        self.now < DOWN && is_clear && self.merit(cx) > other.merit(cx)
     }
 
-    /// Whether it would get requests, or trim the log, where the `other` would not. No speed makes up
-    /// for that.
-    fn keeps_more_going(self, other: Delays) -> bool {
-        let essentials = |it: Delays| (it.reach.has_batcher, it.reach.reporting_shards);
-        self.now < DOWN && self.reach > other.reach && essentials(self) > essentials(other)
+    /// Whether it would get requests, and trim the log. No speed makes up for those.
+    fn essentials(self) -> (bool, usize) {
+        (self.reach.has_batcher, self.reach.reporting_shards)
+    }
+
+    /// One order of all leader nodes. Invariant: no handover goes down in it, and one between equals
+    /// lowers the usual delay. So while the nodes stay as they are, handovers come to an end.
+    fn merit(self, cx: &Context) -> impl Ord + use<> {
+        (self.now < OUT_OF_REACH, self.essentials(), Reverse(self.speed_class(cx)), self.reach)
+    }
+
+    /// Each class is about three times as slow as the last, so a much quicker node is in a lower one.
+    fn speed_class(self, cx: &Context) -> usize {
+        let first = timeouts::quickest_speed_class(cx);
+        let limits = iter::successors(Some(first), |&limit| Some(limit * 3 + first));
+        limits.take_while(|&limit| limit < self.now.min(DOWN)).count()
     }
 
     /// For how long it must outdo the `other` before it leads. Replicas report seldom, so an edge in
@@ -133,10 +145,10 @@ impl Watch {
 
     pub fn on_ping(&mut self, from: NodeId, its: Delays, own: Delays, cx: &Context) {
         let earlier = self.standbys.get(&from);
-        let is_quicker = its.outdoes(own, cx) && !self.would_circle(from, its, own, cx);
+        let is_quicker = its.outdoes(own, cx);
         let is_calmer = its.usual.zip(own.usual).is_some_and(|(its, own)| {
             own > its + its / 4 + CALMER_MARGIN && cx.membership.spans_hosts([from, cx.me])
-        }) && !own.outdoes(its, cx);
+        }) && its.merit(cx) >= own.merit(cx);
         let since = |holds: bool, before: Option<Time>| holds.then(|| before.unwrap_or(cx.now));
         let standby = Standby {
             heard: cx.now,
@@ -146,15 +158,6 @@ impl Watch {
             calmer_since: since(is_calmer, earlier.and_then(|it| it.calmer_since)),
         };
         self.standbys.insert(from, standby);
-    }
-
-    /// Whether `heir` wins by speed alone, and would soon give way to a third that does not outdo this
-    /// node. Small steps up in reach and one large step in speed could otherwise go round for ever.
-    fn would_circle(&self, heir: NodeId, its: Delays, own: Delays, cx: &Context) -> bool {
-        let others = self.standbys(cx).into_iter().filter(|&node| node != heir);
-        let mut others = others.map(|node| self.standbys[&node].delays);
-        its.reach < own.reach
-            && others.any(|third| third.outdoes(its, cx) && !third.outdoes(own, cx))
     }
 
     /// Whether `standby` has stalled less than this node for long enough that it should lead.

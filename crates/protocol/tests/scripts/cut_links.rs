@@ -229,19 +229,24 @@ fn assert_leaders_settle(senders: &str, delays_ms: &[u64]) {
     let before = elections(&mut c);
     c.run_ms(10_000);
     c.commit("x");
-    assert_eq!(elections(&mut c), before, "leaders-hand-over-in-a-circle");
+    assert_eq!(elections(&mut c), before, "with {senders} delayed by {delays_ms:?}");
 }
 
 #[test]
-#[should_panic(expected = "leaders-hand-over-in-a-circle")]
 fn three_leaders_do_not_circle_when_the_slow_ones_are_far_from_the_proxies_too() {
     assert_leaders_settle("a,p", &[0, 8, 20]);
 }
 
 #[test]
-#[should_panic(expected = "leaders-hand-over-in-a-circle")]
 fn four_leaders_do_not_hand_over_in_a_circle() {
     assert_leaders_settle("a", &[0, 8, 20, 45]);
+}
+
+#[test]
+fn leaders_settle_on_either_side_of_the_limit_between_two_classes_of_speed() {
+    for delays_ms in [[0, 10, 11], [3, 11, 40], [9, 30, 41]] {
+        assert_leaders_settle("a,p", &delays_ms);
+    }
 }
 
 #[test]
