@@ -93,3 +93,43 @@ async fn ask_around(
         tokio::time::sleep(patience).await;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use gridlog_cluster::{Layout, hosts};
+    use gridlog_protocol::Epoch;
+
+    use super::*;
+    use crate::Options;
+
+    fn at(hosts: &str) -> Config {
+        let hosts = hosts::parse(hosts).unwrap();
+        Layout::default().config(|first| hosts::spread(first, &hosts, 7400)).unwrap()
+    }
+
+    /// Whether a node that has started so often at new addresses keeps them, when a change that was
+    /// proposed at the old ones is decided.
+    fn keeps_new_addresses_after(starts: usize) -> bool {
+        let (old, folder) = (at("a\nb\nc"), tempfile::tempdir().unwrap());
+        let new = Config { first: at("d\ne\nf").first, ..old.clone() };
+        let logged = |epoch| Arc::new(Membership { epoch, ..Membership::clone(&old.first) });
+        let identity = Options::new("proxy-0", folder.path()).identity(&old);
+        let dir = DataDir::open(folder.path(), &identity).unwrap();
+        let (mut cached, mut corrections) = readdress(&old, logged(Epoch(1)), &dir).unwrap();
+        for _ in 0..starts {
+            (cached, corrections) = readdress(&new, cached, &dir).unwrap();
+        }
+        corrections.apply(logged(Epoch(2))).nodes == new.first.nodes
+    }
+
+    #[test]
+    fn a_change_that_was_undecided_does_not_undo_new_addresses() {
+        assert!(keeps_new_addresses_after(1));
+    }
+
+    #[test]
+    #[should_panic(expected = "undecided-change-has-old-addresses")]
+    fn a_change_that_was_undecided_does_not_undo_new_addresses_after_another_restart() {
+        assert!(keeps_new_addresses_after(2), "undecided-change-has-old-addresses");
+    }
+}
