@@ -77,9 +77,8 @@ A snapshot of a *running* acceptor [was never safe](replaced-host-wakes.md#what-
 
 - The scripts in `crates/protocol/tests/scripts/resuming.rs`. `a_word_for_a_moved_folder_holds_if_its_old_machine_starts_the_acceptor_again` and `a_machine_that_is_restored_with_its_memory_is_not_believed_a_second_time` are the two cases above. The planted bugs
   under "Restarts of a process alone" each take out one rule.
-- The simulator rolls machines back with their memory, from snapshots that were taken while the acceptor was stopped.
+- The simulator clones stopped machines with their memory, and rolls them back with it.
 - The model has the faults `Move` and `Restore`.
-MODEL
 
 ## The cost
 

@@ -58,7 +58,11 @@ impl Nemesis {
             if env.oracle.log.membership().grid.column_of(id).is_none() {
                 env.replaced_when_retired.insert(id);
             }
-            node.replace(env.rng.random(), env);
+            // A word for one of two exact clones would not hold, but no bad disk gets a word.
+            match node.disk.resume_record.is_some() && env.rng.random_bool(0.7) {
+                true => node.clone_with_memory(env),
+                false => node.replace(env.rng.random(), env),
+            }
             self.on_harmed(node, env);
         }
     }

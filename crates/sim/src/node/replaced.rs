@@ -56,6 +56,18 @@ impl Node {
         env.agenda.add(start, Event::Start(self.id));
     }
 
+    /// Stops the process, and clones the machine with its memory. Both machines then start a process.
+    pub fn clone_with_memory(&mut self, env: &mut Env) {
+        let record = self.disk.resume_record;
+        self.stop(Ending::Killed, env);
+        self.disk.resume_record = record;
+        self.replace(true, env);
+        self.disk.resume_record = record;
+        let start = env.soon(PATIENCE);
+        env.agenda.add(start, Event::Start(old_address(self.id)));
+        env.count("machines_cloned_with_memory", 1);
+    }
+
     /// Kills the process on this machine or on the old one, and soon starts another there, which finds
     /// what the first has left in the machine's memory.
     pub fn restart_process(&mut self, is_old: bool, env: &mut Env) {
