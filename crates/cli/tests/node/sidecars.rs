@@ -169,7 +169,12 @@ async fn a_sidecar_drops_tls_only_for_a_client_that_is_connected_to_it_directly(
         stream
     };
     let own = ListenerProcess::of(&connect(&address)).unwrap();
-    assert_eq!(greet(&mut handshake(own, Verdict::DropTls).sock), Some(Ok(sidecar)));
+    // The user `nobody` cannot be told from those of another namespace.
+    if own.user == 65_534 {
+        assert_eq!(greet(&mut handshake(own, Verdict::KeepTls)), Some(Ok(sidecar)));
+    } else {
+        assert_eq!(greet(&mut handshake(own, Verdict::DropTls).sock), Some(Ok(sidecar)));
+    }
 
     // This is what a client reports when this process relays it, under the sidecar's own user.
     let (relays_end, _) = UnixStream::pair().unwrap();
