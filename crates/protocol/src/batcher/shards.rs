@@ -75,7 +75,10 @@ impl Shard {
     }
 
     fn review(&mut self, cx: &Context) {
-        self.down_since = self.replicas.is_down(cx).then(|| self.down_since.unwrap_or(cx.now));
+        // The outage began with the silence that showed it. If that is any longer, this node has
+        // paused, and the answers may be waiting for it.
+        let began = || cx.now.before(self.replicas.silence(cx).min(timeouts::peer_silence(cx)));
+        self.down_since = self.replicas.is_down(cx).then(|| self.down_since.unwrap_or_else(began));
         self.is_up = self.down_since.is_none_or(|it| cx.now.since(it) < timeouts::shard_outage(cx));
     }
 }

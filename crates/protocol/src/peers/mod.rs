@@ -321,6 +321,11 @@ impl Pool {
         self.best(cx).1 >= DOWN
     }
 
+    /// For how long no peer has answered a ping.
+    pub fn silence(&self, cx: &Context) -> Duration {
+        self.peers.iter().map(|peer| peer.silence(cx)).min().unwrap_or_default()
+    }
+
     /// The shortest recent round trip to another process, leaving out time spent in backlogs.
     pub fn round_trip(&self) -> Duration {
         self.peers

@@ -362,6 +362,16 @@ fn a_batcher_tells_its_clients_when_it_is_their_unbatcher_that_a_shard_cannot_re
 }
 
 #[test]
+fn the_time_that_it_takes_to_notice_a_frozen_shard_counts_towards_its_second() {
+    let mut c = warm(SHORT);
+    c.hold("* > r");
+    run_load(&mut c, 1075);
+    let late = c.write("x");
+    c.run_ms(5);
+    assert_eq!(c.reply(late), Some(Reply::Refused(Refusal::Unavailable)));
+}
+
+#[test]
 fn a_shard_that_is_silent_for_less_than_a_second_has_no_request_refused() {
     let mut c = warm(SHORT);
     c.hold("* > r");
