@@ -54,6 +54,9 @@ struct State {
     revoked: Option<usize>,
     /// Whether a name has been revoked since the `view` was learned. Its holder may have made that up.
     may_be_forged: bool,
+    /// The last membership that has given way to an earlier one. It may have been true after all, and
+    /// then have the only servers that are left.
+    disbelieved: Option<Arc<Membership>>,
     next_fetch: Time,
     next_sidecar_search: Time,
     trouble: Option<String>,
@@ -169,6 +172,10 @@ impl Directory {
         let is_news = state.view.as_ref().is_none_or(|it| membership.epoch > it.membership.epoch);
         if (is_news || state.may_be_forged) && membership.check().is_ok() {
             state.may_be_forged = false;
+            let replaced = state.view.as_ref().map(|view| view.membership.clone());
+            let is_later = |it: &Arc<Membership>| it.epoch > membership.epoch;
+            state.disbelieved =
+                replaced.filter(is_later).or(state.disbelieved.take().filter(is_later));
             let batchers = membership.servers_with_role(Role::Batcher).collect();
             let unbatchers = membership.servers_with_role(Role::Unbatcher).collect();
             let has_stayed = |before: &View, node: &NodeId| {
@@ -236,8 +243,9 @@ impl Directory {
     pub(super) fn any_address(&self, rng: &mut SmallRng) -> Option<String> {
         // A forged membership may have any number of servers.
         let prefers_seed = self.lock().may_be_forged && !self.seeds.is_empty() && rng.random();
-        let view = self.view().filter(|_| !prefers_seed);
-        let members = view.iter().flat_map(|view| view.membership.nodes.values());
+        let disbelieved = self.lock().disbelieved.clone().filter(|_| rng.random_ratio(1, 4));
+        let membership = disbelieved.or_else(|| self.membership()).filter(|_| !prefers_seed);
+        let members = membership.iter().flat_map(|it| it.nodes.values());
         let servers = members.filter(|member| !member.roles.contains(&Role::Sidecar));
         let mut addresses = servers.map(|member| &member.address).chain(&self.seeds);
         let count = addresses.clone().count();

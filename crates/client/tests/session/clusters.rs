@@ -100,3 +100,18 @@ fn a_membership_that_a_thief_made_up_is_dropped_once_its_key_is_revoked() {
     // It may try one other pair, as after any outage.
     assert!(world.dials <= dials + 2, "it still looks for the forged epoch");
 }
+
+#[test]
+fn a_node_that_is_far_behind_cannot_strand_a_client_after_a_revocation() {
+    let first = Layout::default().membership().unwrap();
+    let mut present = Membership { epoch: Epoch(9), ..first.clone() };
+    present.nodes.values_mut().for_each(|member| member.address.insert_str(0, "new."));
+    let directory = directory(&first);
+    directory.note_revoked(0);
+    directory.learn(present.clone().into());
+    directory.note_revoked(1);
+    directory.learn(first.into());
+
+    let mut world = World::sharing(directory, present.into(), Options::default(), 0);
+    assert!((0..10).any(|_| world.call(READ).0.is_ok()), "it has forgotten every live node");
+}
