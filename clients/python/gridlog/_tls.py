@@ -9,7 +9,9 @@ import contextlib
 import re
 import socket
 import ssl
+import threading
 import time
+from concurrent.futures import Future
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
@@ -18,6 +20,7 @@ from urllib.parse import unquote
 import grpc
 
 from . import errors
+from ._process import Process, this_process
 
 GATEWAY_DNS_NAME = "gateway.gridlog"
 GATEWAY_URI = "gridlog:gateway:"
@@ -57,6 +60,8 @@ class Trust:
     def __init__(self, tls: Tls, address: str):
         self._tls, self._address = tls, address
         self._rules = Rules(b"", frozenset())
+        # A forked process does not have the thread of its parent's lookup.
+        self._lookups: dict[Process, Future] = {}
         self._read()
         self.roots = _authority_of(self._rules)
 
@@ -95,19 +100,60 @@ class Trust:
         self.roots = Roots(good | earlier.certificates if earlier.rules == rules else good, rules)
 
     def _fetch_certificate(self, deadline: float) -> tuple[list[str], bytes]:
-        def time_left() -> float:
-            return max(deadline - time.monotonic(), 0.001)
-
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.load_verify_locations(self._tls.authority)
         context.load_cert_chain(self._tls.identity)
-        host, port = self._address.rsplit(":", 1)
-        with socket.create_connection((host.strip("[]"), int(port)), time_left()) as plain:
-            plain.settimeout(time_left())
+        with _connect(self._resolve(deadline), deadline) as plain:
+            plain.settimeout(_time_left(deadline))
             with context.wrap_socket(plain, server_hostname=GATEWAY_DNS_NAME) as secured:
                 names = secured.getpeercert()["subjectAltName"]
                 uris = [name for kind, name in names if kind == "URI"]
                 return uris, secured.getpeercert(binary_form=True)
+
+    def _resolve(self, deadline: float) -> list[tuple]:
+        """A lookup cannot be interrupted. So it has a thread, which later attempts wait for too."""
+        process = this_process()
+        if not (lookup := self._lookups.get(process)):
+            lookup = self._lookups[process] = _look_up(self._address)
+        try:
+            lookup.exception(_time_left(deadline))
+        except TimeoutError:
+            raise TimeoutError("the name was not resolved in time") from None
+        self._lookups.pop(process, None)
+        return lookup.result()
+
+
+def _time_left(deadline: float) -> float:
+    return max(deadline - time.monotonic(), 0.001)
+
+
+def _look_up(address: str) -> Future:
+    (host, port), lookup = address.rsplit(":", 1), Future()
+
+    def run():
+        try:
+            lookup.set_result(socket.getaddrinfo(host.strip("[]"), port, type=socket.SOCK_STREAM))
+        except (OSError, ValueError) as error:
+            lookup.set_exception(error)
+
+    threading.Thread(target=run, daemon=True).start()
+    return lookup
+
+
+def _connect(candidates: list[tuple], deadline: float) -> socket.socket:
+    """Tries each result of a lookup in turn, with an equal share of the time that is left."""
+    failure = OSError("the name has no address")
+    for index, (family, kind, protocol, _, address) in enumerate(candidates):
+        with contextlib.ExitStack() as on_failure:
+            try:
+                plain = on_failure.enter_context(socket.socket(family, kind, protocol))
+                plain.settimeout(_time_left(deadline) / (len(candidates) - index))
+                plain.connect(address)
+                on_failure.pop_all()
+                return plain
+            except OSError as error:
+                failure = error
+    raise failure
 
 
 def _authority_of(rules: Rules) -> Roots:

@@ -1,6 +1,7 @@
 """Only the client has the list of revoked names, as if a thief ran the gateway."""
 
 import shutil
+import socket
 import threading
 import time
 from concurrent.futures import Future
@@ -103,3 +104,18 @@ def test_a_revocation_holds_for_a_thread_that_is_checking_or_calling(
         with pytest.raises((errors.Unavailable, errors.Unknown), match="has just been revoked"):
             gateway.attempt("Stat", pb.StatRequest(path="/acme"), time.monotonic() + LONG)
         assert outcome(files) != "served"
+
+
+def test_a_resolver_that_hangs_holds_up_no_call_beyond_its_timeout(cluster, own, monkeypatch):
+    cluster.run("certs", "--dir", own, "revoke", "stolen", "--force")
+    resolve, mended, lookups = socket.getaddrinfo, threading.Event(), []
+
+    def hang(*args, **options):
+        lookups.append(mended.is_set() or mended.wait(LONG))
+        return resolve(*args, **options)
+
+    monkeypatch.setattr(socket, "getaddrinfo", hang)
+    with client(own, cluster.addresses[0]) as files:
+        assert outcome(files) != "served" and not lookups
+        mended.set()
+        eventually(lambda: outcome(files) == "served")
