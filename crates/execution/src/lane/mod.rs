@@ -317,12 +317,15 @@ impl<S: StateMachine> Lane<S> {
             return;
         }
         if slot >= self.whole_from && !self.is_lacking() {
-            out.state_hashes.push(StateHash {
-                slot,
-                log: self.global.log_digest(),
-                state: self.digest(),
-            });
+            out.state_hashes.push(StateHash { slot, log: self.log_digest(), state: self.digest() });
         }
+    }
+
+    /// This lane's part of [`StateHash::log`]. All lanes get the same records, so the first counts those.
+    fn log_digest(&self) -> u64 {
+        let records = if self.config.index == 0 { self.global.log_digest() } else { 0 };
+        let held = self.partitions.values().filter(|it| self.holds(it.id));
+        held.map(|it| it.ledger_digest(&self.global)).fold(records, u64::wrapping_add)
     }
 
     /// Frees unneeded results in as many partitions as are due after `elapsed_ms`, and the partitions

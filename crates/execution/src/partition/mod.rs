@@ -228,6 +228,17 @@ impl<S: StateMachine> Partition<S> {
         }
     }
 
+    /// A digest of the stored results that a command may still ask for, and of the lock queue. It does
+    /// not depend on when this replica last swept.
+    pub fn ledger_digest(&self, global: &GlobalState) -> u64 {
+        let results =
+            self.ledger.results.digest(|client| global.sessions.floor(client, global.log_ms()));
+        match self.queued().map(Queued::digest).fold(results, u64::wrapping_add) {
+            0 => 0,
+            digest => xxh3_64_with_seed(&digest.to_le_bytes(), self.id.0.into()),
+        }
+    }
+
     pub fn size_bytes(&self) -> u64 {
         self.machine.size_bytes()
             + self.holdings().map(|(_, bytes)| bytes).sum::<u64>()

@@ -10,6 +10,7 @@ use std::ops::{Deref, DerefMut};
 use gridlog_protocol::{ClientId, Principal, Seq};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::window::Window;
 use crate::Hasher;
@@ -75,6 +76,16 @@ impl Results {
             is_needed
         });
         self.windows.shrink_to(self.windows.len() * 2);
+    }
+
+    /// A digest of the results at or above their session's `floor`, which is `None` once the session
+    /// has ended. No sweep drops any of those.
+    pub fn digest(&self, floor: impl Fn(ClientId) -> Option<Seq>) -> u64 {
+        let digests = self.windows.iter().filter_map(|(&client, window)| {
+            let digest = window.digest_from(floor(client)?);
+            (digest != 0).then(|| xxh3_64_with_seed(&digest.to_le_bytes(), client.0))
+        });
+        digests.fold(0, u64::wrapping_add)
     }
 
     pub fn is_empty(&self) -> bool {

@@ -8,6 +8,7 @@ use gridlog_protocol::wire::frontend::{NO_FLOOR, REMEMBERED_WRITES, Refusal};
 use gridlog_protocol::{Principal, Seq};
 use serde::{Deserialize, Deserializer, Serialize, de};
 use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A window with capacity for no more than this many results is never shrunk.
 const SPARE_RESULTS: usize = 8;
@@ -18,8 +19,9 @@ type Kept = (Seq, SmallVec<[u8; INLINE_RESULT_BYTES]>);
 
 /// The results of one session's recent commands, by sequence number.
 ///
-/// Invariant: `kept` is sorted by sequence number, and `long_bytes` is the sum of [`long_bytes()`]
-/// over it. A command that has run is either in `kept` or below `floor`, so it cannot run again.
+/// Invariant: `kept` is sorted by sequence number, and `long_bytes` and `digest` are the sums of
+/// [`long_bytes()`] and [`digest()`] over it. A command that has run is either in `kept` or below
+/// `floor`, so it cannot run again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Window {
     /// Results below this may be gone, so commands below it must never run.
@@ -28,6 +30,8 @@ pub(crate) struct Window {
     kept: VecDeque<Kept>,
     #[serde(skip)]
     long_bytes: usize,
+    #[serde(skip)]
+    digest: u64,
     newest: Option<Box<Newest>>,
     tenant: Principal,
 }
@@ -65,12 +69,19 @@ pub(crate) enum Verdict<'a> {
 impl Window {
     pub(super) fn new(tenant: Principal) -> Window {
         let kept = VecDeque::with_capacity(1);
-        Window { floor: Seq(0), kept, long_bytes: 0, newest: None, tenant }
+        Window { floor: Seq(0), kept, long_bytes: 0, digest: 0, newest: None, tenant }
     }
 
     /// Restores the invariant of a window that has just been decoded.
     pub(super) fn recount(&mut self) {
         self.long_bytes = self.kept.iter().map(|(_, result)| long_bytes(result)).sum();
+        self.digest = self.kept.iter().map(|(seq, it)| digest(*seq, it)).fold(0, u64::wrapping_add);
+    }
+
+    /// A digest of the results that are not below `floor`. It is zero if there are none.
+    pub(super) fn digest_from(&self, floor: Seq) -> u64 {
+        let below = self.kept.iter().take_while(|(seq, _)| *seq < floor);
+        below.map(|(seq, result)| digest(*seq, result)).fold(self.digest, u64::wrapping_sub)
     }
 
     pub(super) fn tenant(&self) -> Principal {
@@ -125,6 +136,7 @@ impl Window {
         }
         self.kept.insert(index, (seq, SmallVec::from_slice(result)));
         self.long_bytes += long_bytes(result);
+        self.digest = self.digest.wrapping_add(digest(seq, result));
         if floor == NO_FLOOR {
             self.count(seq);
             index = self.find(seq).expect("the newest is kept");
@@ -172,7 +184,7 @@ impl Window {
     /// Drops one result and raises the floor past it. A result with a higher number must remain.
     fn forget(&mut self, seq: Seq) {
         if let Some((_, result)) = self.find(seq).ok().and_then(|index| self.kept.remove(index)) {
-            self.long_bytes -= long_bytes(&result);
+            self.discount(seq, &result);
             self.floor = self.floor.max(Seq(seq.0 + 1));
         }
     }
@@ -181,10 +193,17 @@ impl Window {
     fn raise(&mut self, floor: Seq) {
         if floor > self.floor {
             self.floor = floor;
-            while let Some((_, result)) = self.kept.pop_front_if(|(seq, _)| *seq < floor) {
-                self.long_bytes -= long_bytes(&result);
+            while let Some((seq, result)) = self.kept.pop_front_if(|(seq, _)| *seq < floor) {
+                self.discount(seq, &result);
             }
         }
+    }
+
+    /// Restores the invariant after a result has been dropped.
+    #[inline]
+    fn discount(&mut self, seq: Seq, result: &[u8]) {
+        self.long_bytes -= long_bytes(result);
+        self.digest = self.digest.wrapping_sub(digest(seq, result));
     }
 
     /// Frees unused capacity. A stall makes every client's window long at once, and the window of a
@@ -208,6 +227,11 @@ impl Window {
 #[inline]
 fn long_bytes(result: &[u8]) -> usize {
     if result.len() > INLINE_RESULT_BYTES { result.len() } else { 0 }
+}
+
+#[inline]
+fn digest(seq: Seq, result: &[u8]) -> u64 {
+    xxh3_64_with_seed(result, seq.0)
 }
 
 #[cfg(test)]

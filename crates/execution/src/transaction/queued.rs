@@ -7,6 +7,7 @@ use gridlog_machine::{MAX_LATER_VOTES, Participants, Transaction};
 use gridlog_protocol::log_format::{QUEUED_COMMAND_BYTES, QUEUED_PARTICIPANT_BYTES};
 use gridlog_protocol::{PartitionId, Position, StateMachine};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::footprints;
 use super::outbox::{Submission, VoteCharge};
@@ -56,6 +57,17 @@ pub(crate) enum Stage {
 }
 
 impl Queued {
+    /// Of the command's place in the log, and how far it has got. The log's own hash covers the rest.
+    pub fn digest(&self) -> u64 {
+        let stage = match self.stage {
+            Stage::Blocked => 0,
+            Stage::Asked => 1,
+            Stage::Cast { .. } => 2,
+            Stage::Voted => 3,
+        };
+        xxh3_64_with_seed(&[stage], self.position().0)
+    }
+
     /// `own` must be one of the participants.
     pub fn new(
         arrival: Arrival,

@@ -41,6 +41,8 @@ pub struct Cluster<S> {
     pub replies: BTreeMap<Tag, Reply>,
     /// The sum of every lane's state digest at each mark.
     pub state_hashes: BTreeMap<Slot, u64>,
+    /// The same for the hash of their logs, stored results and lock queues.
+    pub log_hashes: BTreeMap<Slot, u64>,
     /// The records for the next slot.
     pub batch: BatchBuilder,
     clock_ms: u64,
@@ -111,6 +113,7 @@ impl<S: StateMachine> Cluster<S> {
             votes: Vec::new(),
             replies: BTreeMap::new(),
             state_hashes: BTreeMap::new(),
+            log_hashes: BTreeMap::new(),
             batch: BatchBuilder::default(),
             clock_ms: 0,
             last_tag: Tag(0),
@@ -317,6 +320,8 @@ impl<S: StateMachine> Cluster<S> {
         for state_hash in out.take_state_hashes() {
             let sum = self.state_hashes.entry(state_hash.slot).or_default();
             *sum = sum.wrapping_add(state_hash.state);
+            let sum = self.log_hashes.entry(state_hash.slot).or_default();
+            *sum = sum.wrapping_add(state_hash.log);
         }
         // Sorted, so that the log is the same whichever lanes they came from.
         self.votes.extend(out.take_submissions());

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use gridlog_execution::{GlobalState, Lane, Output, Snapshot, lane_of};
-use gridlog_protocol::{PartitionId, ShardId, Slot, StateMachine, codec};
+use gridlog_protocol::wire::status::StateHash;
+use gridlog_protocol::{PartitionId, Route, ShardId, Slot, StateMachine, codec};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -72,11 +73,12 @@ fn staggered_snapshots_restore_exactly<S: Service>() {
             restored
                 .iter_mut()
                 .for_each(|lane| lane.apply(&[(Slot(slot), value.clone())], &mut out));
-            let parts: Vec<u64> =
-                out.take_state_hashes().iter().map(|state_hash| state_hash.state).collect();
+            let parts = out.take_state_hashes();
             if parts.len() == restored.len() {
-                let sum = parts.into_iter().fold(0, u64::wrapping_add);
-                assert_eq!(sum, cluster.state_hashes[&Slot(slot)], "seed {seed}");
+                let sum =
+                    |of: fn(&StateHash) -> u64| parts.iter().map(of).fold(0, u64::wrapping_add);
+                assert_eq!(sum(|it| it.state), cluster.state_hashes[&Slot(slot)], "seed {seed}");
+                assert_eq!(sum(|it| it.log), cluster.log_hashes[&Slot(slot)], "seed {seed}");
             }
         }
 
@@ -154,4 +156,31 @@ fn a_truncated_snapshot_is_an_error() {
             assert!(Snapshot::<gridlog_kv::Store>::read_from(&mut &snapshot[..length]).is_err());
         }
     }
+}
+
+/// The hashes of a replica that has run one write, and then takes its partition from a replica that
+/// was given `other` writes in that slot.
+fn hashes_after_taking_from(other: &[(u64, Route)]) -> (u64, u64) {
+    let run = |writes: &[(u64, Route)]| {
+        let mut cluster = Cluster::<Probe>::new(1, 1);
+        let client = cluster.open();
+        for (seq, route) in writes {
+            cluster.add(&Write::new(client, *seq, route.clone()));
+        }
+        cluster.tick(0);
+        cluster
+    };
+    let mut cluster = run(&[(1, one(1))]);
+    cluster.lanes[0].install(run(other).lanes[0].snapshot(PartitionId(1)).unwrap());
+    cluster.tick(1000);
+    (cluster.state_hashes[&cluster.slot()], cluster.log_hashes[&cluster.slot()])
+}
+
+#[test]
+fn replicas_that_differ_only_in_a_stored_result_or_a_lock_queue_have_different_hashes() {
+    let right = hashes_after_taking_from(&[(1, one(1))]);
+    let other_result = hashes_after_taking_from(&[(2, one(1))]);
+    let other_queue = hashes_after_taking_from(&[(1, one(1)), (2, two(1, 2))]);
+    assert_eq!([other_result.0, other_queue.0], [right.0; 2], "their state machines are equal");
+    assert_eq!([other_result, other_queue].map(|it| it == right), [false; 2]);
 }

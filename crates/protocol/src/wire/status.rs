@@ -186,9 +186,18 @@ impl std::iter::Sum for Weight {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StateHash {
     pub slot: Slot,
-    /// The hash of all the records that the shard has been sent.
+    /// The hash of all the records that the shard has been sent, plus those of the stored results and
+    /// queued commands that they have left.
     pub log: u64,
     /// The wrapping sum of its partitions' hashes. The sum over all shards is therefore independent
     /// of the placement.
     pub state: u64,
+}
+
+impl StateHash {
+    /// A replica's hash, from the parts that all its lanes took at one slot.
+    pub fn sum(parts: &[StateHash]) -> StateHash {
+        let sum = |of: fn(&StateHash) -> u64| parts.iter().map(of).fold(0, u64::wrapping_add);
+        StateHash { slot: parts[0].slot, log: sum(|it| it.log), state: sum(|it| it.state) }
+    }
 }

@@ -36,8 +36,7 @@ impl ReplayCheck {
     pub fn finish(self, lanes: usize) -> io::Result<()> {
         let parts = self.parts.into_inner();
         let Some(recorded) = self.recorded.filter(|_| parts.len() == lanes) else { return Ok(()) };
-        let state = parts.iter().fold(0, |sum, part| part.state.wrapping_add(sum));
-        if (StateHash { state, ..parts[0] }) == recorded {
+        if StateHash::sum(&parts) == recorded {
             return Ok(());
         }
         Err(io::Error::other(format!(

@@ -77,11 +77,9 @@ impl<S: StateMachine, F: Fs> SourceShard<S, F> {
             threads.into_iter().flat_map(|it| it.join().expect("a lane has panicked")).collect()
         });
         parts.sort_by_key(|part| part.slot);
-        let sum =
-            |parts: &[StateHash]| parts.iter().fold(0, |sum, part| part.state.wrapping_add(sum));
         let complete =
             parts.chunk_by(|a, b| a.slot == b.slot).filter(|it| it.len() == lanes.count());
-        complete.map(|parts| StateHash { state: sum(parts), ..parts[0] }).collect()
+        complete.map(StateHash::sum).collect()
     }
 
     pub fn global(&self) -> GlobalState {

@@ -44,9 +44,7 @@ pub(crate) fn merge(parts: Vec<Outcome>) -> Outcome {
     // usable only if every lane contributed to it.
     let complete =
         state_hashes.chunk_by(|a, b| a.slot == b.slot).filter(|parts| parts.len() == lanes);
-    let sum = |parts: &[StateHash]| parts.iter().fold(0, |sum, part| part.state.wrapping_add(sum));
-    whole.state_hashes =
-        complete.map(|parts| StateHash { state: sum(parts), ..parts[0] }).collect();
+    whole.state_hashes = complete.map(StateHash::sum).collect();
     whole
 }
 

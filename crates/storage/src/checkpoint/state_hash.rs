@@ -14,7 +14,7 @@ use crate::Fs;
 use crate::frame::Format;
 
 pub const NAME: &str = "state-hash";
-const NOTE: Note = Note { name: NAME, format: Format { kind: *b"statehsh", version: 2 } };
+const NOTE: Note = Note { name: NAME, format: Format { kind: *b"statehsh", version: 3 } };
 
 /// Replaces the record. On a full disk it may be lost.
 pub fn record(folder: &impl Fs, origin: Origin, hash: StateHash) -> io::Result<()> {
