@@ -221,7 +221,9 @@ impl ReplicaRole for Replica {
             ToReplica::StateHashes(state_hashes) if is_peer => {
                 self.state_hashes.on_theirs(from, state_hashes, self.shard, cx)
             }
-            ToReplica::Question { ticket, question } if may_be_source => {
+            ToReplica::Question { ticket, question }
+                if may_be_source && self.has_enough_for(&question) =>
+            {
                 self.catch_up_source.on_question(from, ticket, question, cx);
             }
             ToReplica::Question { ticket, .. } => {
@@ -388,6 +390,13 @@ impl Replica {
         matches!(self.state, State::Loaded) && self.is_trusted()
     }
 
+    /// A peer that has no state gives up its damaged files for any answer. Those may have partitions
+    /// that this replica is still waiting for.
+    fn has_enough_for(&self, question: &Question) -> bool {
+        let has_no_state = matches!(question, Question::After(Slot(0)));
+        !(has_no_state && self.pending_imports.is_lacking)
+    }
+
     /// Whether nothing has shown its state to be wrong.
     pub(crate) fn is_trusted(&self) -> bool {
         self.state_hashes.is_sound() && !self.log.is_mismatch()
@@ -411,6 +420,7 @@ impl Replica {
                 return self.discard_foreign_snapshots(cx);
             }
             State::Loaded => self.dispatch(cx),
+            State::Damaged(_) if self.awaits_proof_of_copy(cx) => {}
             // If the acceptors have the next slot after all, the log can rebuild the state.
             State::Damaged(_) | State::Overtaken if self.learner.has_next() && !is_helped(self) => {
                 self.load(cx);
@@ -446,6 +456,11 @@ impl Replica {
         let applied = self.progress.applied;
         Some(match (&self.state, &self.catch_up) {
             (State::Loading, _) => "loading the checkpoint".to_owned(),
+            _ if self.awaits_proof_of_copy(cx) => format!(
+                "its files may be the only copy of what was moved to its shard; waiting for a sound \
+                 replica of shard {}",
+                self.shard
+            ),
             (_, Some(catch_up)) => self.describe_catch_up(catch_up, cx),
             _ if self.learner.is_trimmed_past() => format!(
                 "the log is trimmed past slot {applied}; waiting for a sound replica of shard {} \

@@ -145,8 +145,9 @@ impl Replica {
             });
         }
         let (delivered, is_slow) = (self.learner.delivered(), self.is_slow(cx));
+        let needs_peer = self.learner.is_trimmed_past() || self.awaits_proof_of_copy(cx);
         let Some(CatchUp { asker, stage, .. }) = &mut self.catch_up else { return };
-        let is_behind = self.learner.is_trimmed_past() || self.learner.is_far_behind() || is_slow;
+        let is_behind = needs_peer || self.learner.is_far_behind() || is_slow;
         let next_shortcut = cx.now + slow_catch_up(self.transfers, cx);
         match stage {
             Stage::Asking if !is_behind => return self.catch_up = None,
@@ -219,7 +220,7 @@ impl Replica {
             && cx.now >= self.next_shortcut;
         // Each offer makes a peer postpone its checkpoints.
         let is_beyond_help = self.has_declined_transfer && !self.state_hashes.is_sound();
-        (self.learner.is_trimmed_past() || wants_shortcut)
+        (self.learner.is_trimmed_past() || wants_shortcut || self.awaits_proof_of_copy(cx))
             && !is_beyond_help
             && !cx.membership.placement.is_vacant(self.shard)
     }
@@ -311,7 +312,10 @@ impl Replica {
         }
     }
 
-    fn on_offer(&mut self, offer: Offer, cx: &Context) {
+    fn on_offer(&mut self, offer: Offer, cx: &mut JobContext) {
+        if self.awaits_proof_of_copy(cx) {
+            return self.load(cx);
+        }
         // While the log can supply the slots soon enough, it is not worth discarding the state.
         let has_begun = matches!(self.state, State::Overtaken);
         let is_wanted = self.learner.is_trimmed_past() || self.is_slow(cx) || has_begun;

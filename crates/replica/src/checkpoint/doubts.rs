@@ -10,7 +10,7 @@
 use gridlog_protocol::timeouts::unreadable_disk_pause;
 use gridlog_protocol::wire::message::{Message, ToReplica};
 use gridlog_protocol::wire::migration::Migration;
-use gridlog_protocol::{Context, NodeId, Note, Time};
+use gridlog_protocol::{Context, Epoch, Membership, NodeId, Note, ShardId, Time};
 
 use crate::job::{Damage, Job, Loaded};
 use crate::migration::Task;
@@ -24,6 +24,8 @@ pub(crate) struct Doubts {
     has_tried_again: bool,
     /// The peer whose checkpoint is being loaded for the first time.
     pub copied_from: Option<NodeId>,
+    /// See [`Damage::has_imports`].
+    has_imports: Option<bool>,
     is_testing: bool,
     /// How often the state in memory has failed its test.
     failed_tests: u32,
@@ -70,7 +72,8 @@ impl Doubts {
 
 impl Replica {
     pub(crate) fn on_damaged(&mut self, damage: Damage, cx: &mut JobContext) {
-        let Damage { why, logs, met_unreadable } = damage;
+        let Damage { why, logs, met_unreadable, has_imports } = damage;
+        self.doubts.has_imports = has_imports;
         tracing::error!("the checkpoint is damaged: {why}");
         cx.note(Note::CheckpointsDamaged);
         if let Some(source) = self.doubts.copied_from {
@@ -81,6 +84,17 @@ impl Replica {
         self.on_loaded(State::Damaged(why), Loaded { met_unreadable, ..Loaded::default() }, cx);
     }
 
+    /// Whether a damaged disk must be kept until a peer shows that it has the shard's state, though the
+    /// acceptors have the whole log. A partition that was moved here cannot be rebuilt from that, since
+    /// it came as a snapshot from a shard that has dropped it since.
+    pub(crate) fn awaits_proof_of_copy(&self, cx: &Context) -> bool {
+        let Membership { epoch, next_shard, .. } = &*cx.membership;
+        let may_have_imports = *epoch > Epoch::default() && *next_shard > ShardId(1);
+        matches!(self.state, State::Damaged(_))
+            && self.learner.has_next()
+            && self.doubts.has_imports.unwrap_or(may_have_imports)
+    }
+
     /// Loads the disk again if there is a reason to. While it returns true, no round may start.
     pub(crate) fn reload_if_in_doubt(&mut self, cx: &mut JobContext) -> bool {
         let is_loaded = matches!(self.state, State::Loaded);
@@ -88,7 +102,7 @@ impl Replica {
             self.doubts.reload_at = None;
         }
         let is_stranded = (is_loaded || matches!(self.state, State::Damaged(_)))
-            && self.learner.is_trimmed_past()
+            && (self.learner.is_trimmed_past() || self.awaits_proof_of_copy(cx))
             && self.catch_up.is_none();
         let is_due = is_loaded && self.doubts.is_memory_bad
             || is_stranded && self.doubts.reload_at.is_some_and(|at| cx.due(at));

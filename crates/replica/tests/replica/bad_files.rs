@@ -1,15 +1,17 @@
 //! Files that have gone back in time, come from elsewhere, or cannot be read.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_kv::{Op, Store};
-use gridlog_protocol::{ClusterId, NodeId, Note, ShardId, Slot};
-use gridlog_replica::{Event, Inline, Job, Setup, Tuning};
+use gridlog_protocol::wire::value::Body;
+use gridlog_protocol::{ClusterId, Epoch, Member, NodeId, Note, ShardId, Slot, Ticket};
+use gridlog_replica::{Event, Inline, Job, Report, Round, Setup, Task, Tuning};
 use gridlog_storage::fs::{PageFault, Snapshot};
 use gridlog_storage::{File, Fs, MemFs};
 
-use crate::log::setup;
+use crate::log::{Log, setup};
 use crate::shard::Shard;
 
 /// Has every replica that is up save and checkpoint all that is due, and trims the log.
@@ -321,5 +323,79 @@ fn damage_to_any_file_of_a_running_replica_is_found_and_repaired_without_a_peer(
             shard.restart(0);
             shard.assert_catches_up(0);
         }
+    }
+}
+
+/// Two stopped replicas of a shard to which every partition has moved, with a log that has never
+/// been trimmed. Only the first has the partitions, unless `both_import`.
+fn after_a_move(both_import: bool) -> Shard {
+    let (mut shard, source) = (Shard::new(2), NodeId(50));
+    (0..2).for_each(|index| shard.crash(index));
+    let first = Arc::make_mut(&mut shard.first);
+    let [name, address, http] = ["source", "source:1", "source:2"].map(String::from);
+    first.nodes.insert(source, Member { name, address, http, ..first.nodes[&NodeId(0)].clone() });
+    (0..2).for_each(|id| first.nodes.get_mut(&NodeId(id)).unwrap().shard = Some(ShardId(1)));
+    first.next_shard = ShardId(2);
+    let mut next = first.clone();
+    shard.log = Log::new(&shard.first);
+    (0..20).for_each(|key| shard.log.write(Op::Put { key: &[key], value: &[1; 8] }));
+    let mut target = next.placement.map.clone();
+    (target.spread, next.epoch) = (vec![ShardId(1)], Epoch(1));
+    (next.placement.target, next.since) = (Some(target), shard.log.end().next());
+    shard.log.push(Body::Reconfigure(Arc::new(next.clone())));
+    let round = |slots| Job::Run(Arc::new(Round { slots, ..Round::default() }));
+    let begin = round((1..).map(Slot).zip(shard.log.values.clone()).collect());
+    (next.placement, next.epoch) = (next.placement.finished(), Epoch(2));
+    next.since = shard.log.end().next();
+    shard.log.push(Body::Reconfigure(Arc::new(next)));
+    let finish = round(vec![(shard.log.end(), shard.log.value(shard.log.end()))]);
+
+    let begun = |id, fs| {
+        let mut executor = Inline::<Store, _>::new(fs, setup(id, &shard.first, Tuning::tiny()));
+        [Job::Load, begin.clone()].into_iter().for_each(|job| drop(executor.run(job).unwrap()));
+        executor
+    };
+    let ask = |executor: &mut Inline<Store, MemFs>, task| {
+        let events = executor.run(Job::Migration(task)).unwrap();
+        let Some(Event::Migration(report)) = events.into_iter().last() else { unreachable!() };
+        report
+    };
+    let mut source = begun(source, MemFs::new());
+    for (id, node) in (0..).zip(&shard.nodes) {
+        node.fs.wipe();
+        let mut executor = begun(NodeId(id), node.fs.clone());
+        while (id == 0 || both_import)
+            && let Report::Needs(Some((_, wanted))) = ask(&mut executor, Task::Review)
+            && let Report::Exported { chunk, .. } =
+                ask(&mut source, Task::Export { id: Ticket::default(), wanted })
+        {
+            ask(&mut executor, Task::Import(chunk.unwrap().bytes));
+        }
+        executor.run(finish.clone()).unwrap();
+        for _ in 0..100 {
+            executor.save().unwrap();
+            executor.checkpoint().unwrap();
+        }
+    }
+    shard
+}
+
+#[test]
+fn a_damaged_replica_keeps_partitions_that_were_moved_to_it_until_a_peer_has_them() {
+    for (prefix, has_peer_imported) in [("pack-", false), ("pack-", true), ("base", true)] {
+        let mut shard = after_a_move(has_peer_imported);
+        let fs = shard.nodes[0].fs.clone();
+        fs.damage(&names(&fs, prefix)[0], 100).unwrap();
+        let bundles = names(&fs, "pack-");
+        shard.start(0);
+        let last = shard.log.value(shard.log.end()).membership().unwrap().clone();
+        shard.change_membership(0, |it| it.clone_from(&last));
+        shard.run_for(Duration::from_secs(2));
+        assert_eq!(names(&fs, "pack-"), bundles, "the log cannot bring them back");
+        assert!(says(&shard, 0, "moved to its shard"));
+
+        shard.start(1);
+        shard.run_for(Duration::from_secs(5));
+        assert_eq!(shard.replica(0).is_damaged, !has_peer_imported, "{prefix}");
     }
 }
