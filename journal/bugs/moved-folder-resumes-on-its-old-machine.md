@@ -78,7 +78,28 @@ A snapshot of a *running* acceptor [was never safe](replaced-host-wakes.md#what-
 - The scripts in `crates/protocol/tests/scripts/resuming.rs`. `a_word_for_a_moved_folder_holds_if_its_old_machine_starts_the_acceptor_again` and `a_machine_that_is_restored_with_its_memory_is_not_believed_a_second_time` are the two cases above. The planted bugs
   under "Restarts of a process alone" each take out one rule.
 - The simulator clones stopped machines with their memory, and rolls them back with it.
-- The model has the faults `Move` and `Restore`.
+- The model has the faults `Move` and `Restore`, and an operator's or a machine's word may now cross a change of membership. It finds a broken promise without each of five new rules, and finds the second limit above. With all the rules,
+  no promise is broken in any state of these cases, which are on 3 × 1 unless marked. A fault may strike at any step, and "in turn" means that a ballot begins only once the last has won.
+
+| Faults | Elections | States |
+| --- | --- | --- |
+| A folder is moved and vouched for, and its old machine starts again | 2, in any order and with pauses | 3,759,121 |
+| | 4, one at a time, without reads | 10,803,881 |
+| | 1, a change, and 2, in turn | 16,595,200 |
+| | A change, and 2 | 827,227 |
+| | 2 in turn on 2 × 2, with votes in the first | 556,822 |
+| The same, and the partner resumes | 2 | 10,731,058 |
+| The same, and the third acceptor is vouched for | 2 in turn | 15,438,911 |
+| A process resumes, and its machine is restored | 3 in turn | 17,118,468 |
+| | 2, a change, and 1, in turn | 10,282,242 |
+| | 2 in turn on 2 × 2 beside a replaced process, with votes in the first | 1,496,189 |
+| It resumes twice with different partners, and is restored | 2 | 1,785,585 |
+| It resumes, is vouched for, and is replaced | 2 | 6,617,290 |
+| | 1, a change, and 1 | 3,773,187 |
+| It restarts, is vouched for, and is replaced | 1, a change, and 1 | 2,930,129 |
+| | A change, and 2 | 1,086,940 |
+
+The last fault with three elections and a change was stopped after 80 s, with nothing found. The model has one slot and no unsynced writes, and chooses a change in one step.
 
 ## The cost
 

@@ -49,6 +49,7 @@ of the present rule. With the present rule no promise is broken in any state of 
 Except in the first line, reads are left out, and the check is that no leader takes office with another value than a lower ballot chose. There the last election is one step and has the highest ballot, and only a candidate
 that a higher ballot overtakes may pause in its probe. In every case at most one candidate is paused at a time, and probes have shown the vouched process either all the ballots that have begun or none.
 
-It is a model of the rule and not of the code. It has one slot, and leaves out a word across a change of membership, a word beside a process that resumes, trimming, columns of more than three, and the limit of 32 ballots.
+It is a model of the rule and not of the code. It has one slot, and leaves out trimming, columns of more than three, and the limit of 32 ballots.
+[Later cases](moved-folder-resumes-on-its-old-machine.md#the-tests) have a word across a change of membership, and beside a process that resumes.
 
     cargo run --release -p gridlog-model -- --large twin-word

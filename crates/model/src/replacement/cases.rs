@@ -19,6 +19,7 @@ const MOVED_AND_PEER_VOUCHED: &[Fault] =
 const RESUMED_TWICE: &[Fault] = &[Resume(0, &[1]), Resume(0, &[2]), Restore(0)];
 const RESUMED_THEN_VOUCHED: &[Fault] = &[Resume(0, &[1]), Vouch(0), Replace(0)];
 const VOUCHED_THEN_RESTORED: &[Fault] = &[Resume(0, &[1]), Vouch(0), Restore(0)];
+const RESTORED_BESIDE_A_TWIN: &[Fault] = &[Replace(2), Resume(0, &[2, 3]), Restore(0)];
 const MOVED_ON_A_GRID: &[Fault] = &[Move(0, &[2, 3]), Vouch(4), Restore(0)];
 
 fn word(order: &'static [u8]) -> Scenario {
@@ -107,6 +108,12 @@ pub fn large() -> Vec<(&'static str, Scenario)> {
         ("twin-change-word-3x1q2", majority(VOUCHED_THEN_REPLACED).then_change(1)),
         ("twin-change-then-word-3x1q2", majority(VOUCHED_THEN_REPLACED).ballots(1).then_change(2)),
         ("twin-change-resumed-word-3x1q2", majority(RESUMED_THEN_VOUCHED).then_change(1)),
+        ("twin-changes-moved-3x1q2", majority(MOVED).then_change(2).in_turns()),
+        ("twin-changes-restored-3x1q2", majority(RESTORED).ballots(3).then_change(1).in_turns()),
+        (
+            "twin-restored-row-2x2q2",
+            grid(2, 2, 2, RESTORED_BESIDE_A_TWIN).ballots(3).in_turns().voting_only_in(1),
+        ),
         ("twin-then-disk-3x1q2", majority(&[Replace(0), Retire(0), BadDisk(1)]).ballots(3)),
         ("twin-and-disk-2x2q2", grid(2, 2, 2, &[Replace(0), BadDisk(2)])),
         ("twin-row-three-ballots-2x2q2", two_elections(grid(2, 2, 2, A_ROW))),
