@@ -73,7 +73,7 @@ that was safe before is not now.
 
 | What | Version | What changed | What happens to an older one |
 | --- | --- | --- | --- |
-| The wire protocol | 5 → 6 | Rosters, `Enrol` and its answer, marks and their receipts, `Relay`, `PositionsLeft`, the places of backups, the log's ID in a welcome, and new fields in reports and statuses | An older node, gateway, command or Rust client is refused at the handshake, with both versions named |
+| The wire protocol | 5 → 6 | Rosters, `Enrol`, `Believe` and their answers, `Fingerprint`, marks and their receipts, `Relay`, `PositionsLeft`, the places of backups, the log's ID in a welcome, and new fields in reports and statuses | An older node, gateway, command or Rust client is refused at the handshake, with both versions named |
 | A data folder's `identity` | 2 → 3 | Only the version, which stands for all the folder's files | The node refuses the folder, changes nothing, and says to use a backup |
 | The log's entries | 2 → 3 | A membership has a roster and the names of removed nodes. There are records for a rename's growth and for partly private votes, and limits on large transactions and on placeholders | Entries in an older backup are decoded, and replayed without the new limits |
 | The namespace's commands | Still 1 | Appended: `SetDirectory`, an import's `CallId`, the reply `Unfinished`, and the option `makes_room` | Older commands and stored results mean what they did |
@@ -83,7 +83,7 @@ that was safe before is not now.
 | The cached `membership` | 2 → 3 | As in the log | Refused with its folder |
 | A replica's `machine` and `state-hash` | 1 → 2 | `state-hash` names its owner and its log | Refused with their folder |
 | New files in a folder | | `first-membership` and `backup-places`. A replica also has `high-water`, and an empty file whose name is its verdict | |
-| The resume record | | A new file of 256 bytes in `/dev/shm` | Without one, an acceptor's disk is not believed |
+| The resume record | | A new file of one page in `/dev/shm` | Without one, an acceptor's disk is not believed |
 | A backup's `manifest.json` and parts | 2 → 3 | The formats above, and the addresses of the records of generations | Backups of formats 1 and 2 restore, with `--generation`. An older program refuses a new backup |
 | The records of generations | | An `anchor`, a note for each backup, and links to other places. A backup now needs conditional writes or hard links | Older records vouch for nothing, so a restore asks for `--generation` |
 | `cluster.toml` | Still 1 | The optional `spread` and `[addresses]` | An older file means what it did. An older program refuses a file that has either |

@@ -18,12 +18,13 @@ and a machine's memory can be restored. So there can be two successors, and each
 
 All the successors of a voter must go through the same peers, and must leave a trace there.
 
-1. **Partners.** The leader tells the voters which of them it hears from. While some acceptor is missing from that list, and the rest include a write quorum, a voter records the list on its disk as its *partners*. While none is
+1. **Partners.** The leader tells the voters which of them it hears from. While some acceptor is missing from that list, and the rest include a write quorum, a voter records the list on its disk as its *partners*, or only its own column's part if that has the write quorum. While none is
    missing, it has no partners. It keeps a resume record only while it has partners, and not while a change to them is unsynced.
 2. **The record is a word for the disk,** as `gridlog vouch` gives one. The next process is no voter. An election must give it a new name and admit it, and it copies its column's votes before it casts any. As with
    [any word](vouch-outlives-its-seat.md), a candidate that learns of a later process in the seat does not believe it.
-3. **That word counts only in an election that every partner promises,** and only in its own epoch.
-4. **The same holds for an operator's word, if the folder has been copied or moved** since the partners were recorded. The disk names its *home*, which is a hash of the folder's inode and time of creation, and of the machine's ID and host name.
+3. **That word counts only in an election that every partner promises,** and only in its own epoch. The candidate tells the process its ballot before it asks anybody to promise, so the process and its
+   successors can tell their own new name from another's, wherever that election stops.
+4. **The same holds for an operator's word, `trust_disks` included, if the folder has been copied or moved** since the partners were recorded. The disk names its *home*, which is a hash of the folder's inode and time of creation, and of the machine's ID and host name.
    At home the word counts as it always did, since the process there has taken the record, or a reboot has destroyed it.
 
 No rule reads a clock. The code is in `acceptor/resuming.rs` and `leader/election.rs` of `crates/protocol`.
@@ -65,13 +66,20 @@ C is down, A serves with B, and A is stopped. Two things are then promised.
 2. If B is gone for good and C is back, an operator can vouch for A on its machine, and it serves with C.
 
 Take a snapshot of A's machine with its memory. Play the second history with B cut off, and choose a write. Restore the snapshot, and play the first with C cut off. Each pair sees just what it must serve on, so the write is lost. A clone
-that keeps the folder's inode and the machine's identity can stand in for the snapshot, and so can `--trust-disk` for a copy whose original has not been deleted.
+that keeps the folder's inode and the machine's identity can stand in for the snapshot.
 
 A protocol must therefore give up one of the two, or accept this. Giving up the first brings back an outage at every crash beside a dead acceptor. Giving up the second leaves a cluster down for good although a quorum of its disks is intact. What is accepted needs all
 of these at once: one acceptor down, then its return while the partner is cut off, an operator's word, the machine restored with its memory or cloned exactly, and then the opposite partition. The script
 `a_word_holds_if_its_machine_is_then_restored_with_its_memory` is expected to fail.
 
 A snapshot of a *running* acceptor [was never safe](replaced-host-wakes.md#what-no-protocol-survives).
+
+## What a second review found
+
+- `--trust-disk` for a moved folder did not need the partners, so a true word could still lose writes. It now does. Only `--original-deleted` lifts that, and its word is false if the old machine starts again.
+- A word was lost if a partner promised and the process missed that `Prepare`. Up to 7 runs in 60 of random kills and cuts then stayed down. Hence the candidate's extra step.
+- An exhausted disk recorded no partners, and partners in other columns were needed for no reason.
+- [restart-during-a-change-waits](restart-during-a-change-waits.md), which is open.
 
 ## The tests
 
@@ -103,7 +111,7 @@ The last fault with three elections and a change was stopped after 80 s, with no
 
 ## The cost
 
-- A restart is survived beside a dead acceptor only if the voters had noticed its death. By default that takes up to 0.4 s, or one round trip and one sync if its connection was reset, and an election first if the leader died too.
-- Every restarted acceptor needs an election, and copies its column's votes. If the candidate dies after its `Prepare` has reached only a partner, or a change of membership was undecided, the cluster waits as after a reboot.
-- A word for a folder that was copied or moved while an acceptor was down counts only together with the acceptors that were up. If one of those is gone for good, it takes `--trust-disk`, and `gridlog status` says so. A new host name counts as a move.
-- Each voter answers each `Enrol`, 20 times a second by default. The vote log has a new record, which is written when an acceptor goes or returns. `Enrol` and the report have new fields.
+- A restart is survived beside a dead acceptor only if the voters had noticed its death. By default that takes up to 0.4 s, or one round trip and one sync if its connection was reset, and an election first if the leader died too. It does not happen while no leader is up.
+- Every restarted acceptor needs an election, and copies its column's votes. So it needs a link to its peers. An election that takes a word has one more round trip.
+- A word for a folder that was copied or moved while an acceptor was down counts only together with the acceptors that were up. If one of those is gone for good, it takes the new flag `--original-deleted`, and `gridlog status` says so. A new host name counts as a move.
+- Each voter answers each `Enrol`, 20 times a second by default. The vote log has a new record, which is written when an acceptor goes or returns. `Enrol` and the report have new fields, and `Believe` and its answer are new.

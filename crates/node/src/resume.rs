@@ -23,8 +23,8 @@ const FOLDER: &str = "/dev/shm";
 const MACHINE_FILES: [&str; 3] =
     ["/etc/machine-id", "/sys/class/dmi/id/product_uuid", "/proc/sys/kernel/hostname"];
 const TMPFS_MAGIC: u64 = 0x0102_1994;
-/// Every write has this size and lies within one page, so a killed process leaves no part of one.
-const FILE_BYTES: usize = 256;
+/// Every write lies within one page, so a killed process leaves no part of one.
+const FILE_BYTES: usize = 4096;
 /// How long the process may be held up between reading the clocks and writing a record.
 const CLOCK_SLACK_MS: i64 = 250;
 
@@ -129,10 +129,9 @@ impl ResumeFile {
     }
 
     pub fn keep(&self, record: Option<ResumeRecord>) -> io::Result<()> {
-        let mut bytes = Vec::with_capacity(FILE_BYTES);
+        let mut bytes = Vec::new();
         codec::append(&(Stamp::now(&self.place), record), &mut bytes);
         assert!(bytes.len() <= FILE_BYTES, "a record fits its file");
-        bytes.resize(FILE_BYTES, 0);
         self.file.write_all_at(&bytes, 0)
     }
 }
@@ -154,7 +153,7 @@ mod tests {
         let synced = WriteId { incarnation: Incarnation(u64::MAX), ticket: Ticket(u64::MAX) };
         let (epoch, leader) = (Epoch(u32::MAX), NodeId(u32::MAX));
         let ballot = Ballot { epoch, round: u64::MAX, leader, incarnation: synced.incarnation };
-        Some(ResumeRecord { name: ballot, ballot, epoch, synced })
+        Some(ResumeRecord { name: ballot, ballots: vec![ballot; 32], epoch, synced })
     }
 
     fn take(path: &Path, boot_id: &str) -> io::Result<Option<ResumeRecord>> {

@@ -96,6 +96,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     };
     let mut settings = settings(config, me, &membership);
     settings.trust_disks |= options.trust_disk;
+    settings.is_original_deleted = options.is_original_deleted;
     (options.fit_allocator)(member.shard.map(|_| settings.memory_budget()))?;
     let tuning = tuning(config, &settings);
     let executor = executor::<S>(config, tuning, &membership, me, &dir, post.clone());

@@ -61,12 +61,12 @@ pub struct WriteId {
 ///
 /// The driver must keep it where no copy of a disk includes it, must store it before it carries out
 /// any later effect, and must give it to at most one process, which starts after this one has ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResumeRecord {
     /// The voter's name in the [`Roster`].
     pub name: Ballot,
-    /// A ballot that has found no later process in its seat.
-    pub ballot: Ballot,
+    /// Ballots that have found no later process in its seat.
+    pub ballots: Vec<Ballot>,
     pub epoch: Epoch,
     /// The last write that it may have acknowledged.
     pub synced: WriteId,

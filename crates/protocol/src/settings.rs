@@ -25,6 +25,8 @@ pub struct Settings {
     pub trim_slack: Duration,
     /// Take it that no acceptor's disk is ever rolled back, as classic Paxos does.
     pub trust_disks: bool,
+    /// The operator's word that the folder which this one was copied from will never be used again.
+    pub is_original_deleted: bool,
     /// A shard refuses to grow once a replica's state takes this much memory.
     pub state_limit_bytes: u64,
     /// How much of one tenant's answers may be on the way from a replica to an unbatcher.
@@ -74,6 +76,7 @@ impl Default for Settings {
             quantum: Cost::from_micros(1000),
             trim_slack: Duration::from_secs(20),
             trust_disks: false,
+            is_original_deleted: false,
             state_limit_bytes: u64::MAX,
             answer_window_bytes: 2 << 20,
         }

@@ -65,7 +65,9 @@ impl Topic {
             Message::Membership(_) => Topic::Membership,
             Message::Leader(ToLeader::Fenced { .. } | ToLeader::Pong)
             | Message::Proxy(ToProxy::Ballot(_)) => Topic::Rivalry,
-            Message::Acceptor(ToAcceptor::Prepare { .. }) => Topic::Prepare,
+            Message::Acceptor(ToAcceptor::Prepare { .. } | ToAcceptor::Believe { .. }) => {
+                Topic::Prepare
+            }
             Message::Leader(ToLeader::Promise { .. }) => Topic::Promise,
             Message::Acceptor(ToAcceptor::Admit { .. }) => Topic::Admit,
             Message::Acceptor(ToAcceptor::Enrol { .. }) => Topic::Enrol,

@@ -37,6 +37,12 @@ pub struct Args {
     /// acknowledged writes can be lost.
     #[arg(long)]
     trust_disk: bool,
+    /// Promise that the folder which this one was copied or moved from will never be used again
+    ///
+    /// `gridlog vouch` and --trust-disk then count as they would have there. If the word is false,
+    /// acknowledged writes can be lost.
+    #[arg(long)]
+    original_deleted: bool,
     /// Listen beyond loopback without TLS: anybody who can connect then controls the cluster
     #[arg(long, env = "GRIDLOG_INSECURE", value_parser = clap::builder::BoolishValueParser::new())]
     insecure: bool,
@@ -73,6 +79,7 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
         listen: args.listen,
         http_listen: args.http_listen,
         trust_disk: args.trust_disk,
+        is_original_deleted: args.original_deleted,
         insecure: args.insecure,
         fit_allocator: crate::heap::fit_node,
         ..Options::new(args.node.name, args.node.data)

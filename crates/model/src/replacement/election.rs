@@ -75,7 +75,6 @@ impl Scenario {
     pub(super) fn prepare(&self, state: &mut State, ballot: Ballot, id: usize) -> Option<()> {
         let (roster, before) = (state[ballot].roster, state.processes[id]);
         state[ballot].promised.insert(id)?;
-        self.extend_word(state, ballot, id);
         state.raise_promise(id, ballot);
         if state[ballot].stage == Stage::Campaigning {
             state[ballot].listings[id] = before.disk.vote;

@@ -18,7 +18,6 @@ impl Scenario {
                 let (through, ballots) = (process.name?, Set::of([process.enrolled?.0.into()]));
                 Some(Vouch { through, ballots, partners, is_machines: true })
             }
-            // The code passes on only the latest of the ballots, which can only withdraw trust.
             _ => process.vouch.filter(|it| it.is_machines),
         }
     }

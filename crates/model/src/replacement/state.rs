@@ -108,7 +108,7 @@ pub struct Term {
     /// Those that would still promise.
     pub unchanged: Set,
     pub promised: Set,
-    /// Those whose word it has taken, and that its prepare has not yet reached.
+    /// Those whose word it has taken, and that it has not yet told so.
     pub vouched: Set,
     /// What each had voted for when it promised, until the leader has won.
     pub listings: [Option<Vote>; MAX_PROCESSES],

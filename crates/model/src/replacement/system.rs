@@ -14,7 +14,7 @@ pub enum Action {
     Hear(Ballot, usize),
     Probe { ballot: Ballot, heard: Set },
     Prepare(Ballot, usize),
-    RefusePrepare(Ballot, usize),
+    Believe(Ballot, usize),
     TakeOffice { ballot: Ballot, heard: Set },
     Admit { ballot: Ballot, process: usize, heard: Set },
     Copy { to: usize, from: usize },
@@ -82,9 +82,9 @@ impl Scenario {
             return actions.extend(below.subsets().filter(is_enough).map(probe));
         }
         actions.extend(self.at_once.map(|_| Action::GiveUp(ballot)));
-        actions.extend((hearers & term.unchanged).members().map(|id| Action::Prepare(ballot, id)));
-        let refusers = term.vouched.members().filter(|&id| !term.unchanged.has(id));
-        actions.extend(refusers.map(|id| Action::RefusePrepare(ballot, id)));
+        let asked = (hearers & term.unchanged).members().filter(|_| term.vouched.len() == 0);
+        actions.extend(asked.map(|id| Action::Prepare(ballot, id)));
+        actions.extend(term.vouched.members().map(|id| Action::Believe(ballot, id)));
         for heard in term.promised.subsets().filter(|&it| self.is_elected(state, ballot, it)) {
             if term.stage == Stage::Campaigning {
                 actions.push(Action::TakeOffice { ballot, heard });
@@ -188,7 +188,7 @@ impl Model for Scenario {
         let state = &mut after;
         match action {
             Action::Hear(ballot, id) => self.hear(state, ballot, id),
-            Action::RefusePrepare(ballot, id) => self.extend_word(state, ballot, id),
+            Action::Believe(ballot, id) => self.extend_word(state, ballot, id),
             Action::Probe { ballot, heard } => self.probe(state, ballot, heard),
             Action::Prepare(ballot, id) => self.prepare(state, ballot, id),
             Action::TakeOffice { ballot, heard } => self.take_office(state, ballot, heard),

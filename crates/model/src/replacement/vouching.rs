@@ -40,7 +40,7 @@ impl Scenario {
             && !vouch.ballots.has(report.promised.0.into())
     }
 
-    /// A prepare that counts the process as vouched adds its ballot to the word, even if it is refused.
+    /// A ballot that counts the process as vouched is added to the word before it asks for promises.
     pub(super) fn extend_word(&self, state: &mut State, ballot: Ballot, id: usize) -> Option<()> {
         only_if(state[ballot].vouched.has(id))?;
         state[ballot].vouched.remove(id);

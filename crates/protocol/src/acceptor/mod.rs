@@ -118,6 +118,13 @@ impl Acceptor {
             Some(word) => acceptor.resume(word, cx),
             None => acceptor.distrust_second_format(cx),
         }
+        // Not even `trust_disks` is a word that the folder's old machine will stay silent.
+        if acceptor.standing == Standing::Vouched
+            && acceptor.vouch.is_none()
+            && !acceptor.resuming.partners_if_moved(cx).is_empty()
+        {
+            acceptor.take_word(cx);
+        }
         acceptor
     }
 
@@ -149,16 +156,19 @@ impl Acceptor {
                 promises.into_iter().for_each(|ballot| remember(&mut self.probed, ballot));
                 self.on_probe(from, ticket, cx);
             }
-            ToAcceptor::Prepare { ballot, incarnation, promised, standing, history, roster } => {
+            ToAcceptor::Prepare { ballot, incarnation, promised, history, roster } => {
                 self.learn_history(&history, cx);
-                if (incarnation, standing) == (cx.incarnation, Standing::Vouched) {
-                    self.vouch.iter_mut().for_each(|vouch| remember(&mut vouch.ballots, ballot));
-                }
                 self.on_prepare(from, ballot, (incarnation, promised), &roster, cx);
             }
             ToAcceptor::Enrol { ballot, roster, committed, voters } => {
                 self.on_enrol(from, ballot, &roster, committed, voters, cx);
             }
+            ToAcceptor::Believe { ballot, incarnation } if incarnation == cx.incarnation => {
+                self.vouch.iter_mut().for_each(|vouch| remember(&mut vouch.ballots, ballot));
+                self.update_resume_record(cx);
+                cx.send(from, Message::Leader(ToLeader::Believed { ballot }));
+            }
+            ToAcceptor::Believe { .. } => {}
             ToAcceptor::Reformatted(history) => self.learn_history(&history, cx),
             ToAcceptor::Admit { ballot, incarnation, sources } => {
                 self.on_admit(ballot, incarnation, sources, cx);
@@ -450,20 +460,22 @@ impl Acceptor {
             Standing::Voter => {}
             // With `trust_disks`, the word holds for all time.
             Standing::Vouched if self.vouch.is_none() => {}
-            Standing::Restarted | Standing::Vouched => {
-                self.standing = Standing::Vouched;
-                // A vote at or above the stored name shows that a ballot which listed it has won.
-                let voted = self.ledger.votes_from(Slot::default()).map(|vote| vote.ballot).max();
-                let stored = self.roster.name_of(cx.me).filter(|&name| Some(name) <= voted);
-                let won = stored.max(cx.membership.grid.roster.name_of(cx.me));
-                let mut ballots = self.probed.clone();
-                remember(&mut ballots, self.ledger.promised());
-                let partners = self.resuming.partners_if_moved(cx);
-                self.vouch = Some(Vouch { through: won.unwrap_or_default(), ballots, partners });
-                self.resuming.is_machines_word = false;
-            }
+            Standing::Restarted | Standing::Vouched => self.take_word(cx),
         }
         Ok(())
+    }
+
+    fn take_word(&mut self, cx: &Context) {
+        self.standing = Standing::Vouched;
+        // A vote at or above the stored name shows that a ballot which listed it has won.
+        let voted = self.ledger.votes_from(Slot::default()).map(|vote| vote.ballot).max();
+        let stored = self.roster.name_of(cx.me).filter(|&name| Some(name) <= voted);
+        let won = stored.max(cx.membership.grid.roster.name_of(cx.me));
+        let mut ballots = self.probed.clone();
+        remember(&mut ballots, self.ledger.promised());
+        let partners = self.resuming.partners_if_moved(cx);
+        self.vouch = Some(Vouch { through: won.unwrap_or_default(), ballots, partners });
+        self.resuming.is_machines_word = false;
     }
 
     pub fn poll(&mut self, cx: &mut Context) {

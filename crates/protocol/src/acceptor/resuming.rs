@@ -43,20 +43,22 @@ impl Resuming {
     /// elsewhere, the machine there may still vouch for its own copy.
     pub fn partners_if_moved(&self, cx: &Context) -> Vec<NodeId> {
         let moved = self.partners(cx).filter(|it| Some(it.home) != self.home);
+        let moved = moved.filter(|_| !cx.settings.is_original_deleted);
         moved.map(|it| it.acceptors.clone()).unwrap_or_default()
     }
 }
 
 /// The machine's word for the disk, if that lacks nothing of the process that left the record.
 pub(super) fn word_of_machine(disk: &Recovered, cx: &Context) -> Option<Vouch> {
-    let (ResumeRecord { name, ballot, epoch, synced }, last) = (disk.resume?, disk.last_write?);
+    let (ResumeRecord { name, ballots, epoch, synced }, last) =
+        (disk.resume.clone()?, disk.last_write?);
     // A copy of the disk on which another process has run may be longer, and still lack the write.
     let has_write = last.incarnation == synced.incarnation && last.ticket >= synced.ticket;
     // A voter may have acted on a change of membership or of log that never reached its disk.
     let on_disk = disk.membership.as_ref().map(|it| it.epoch).unwrap_or_default();
     let is_settled = on_disk == epoch && cx.membership.epoch == epoch && disk.log.is_some();
     let partners = disk.partners.as_ref()?.acceptors.clone();
-    let word = Vouch { through: name, ballots: vec![ballot], partners };
+    let word = Vouch { through: name, ballots, partners };
     (has_write && is_settled && disk.whole && disk.format.is_none()).then_some(word)
 }
 
@@ -78,9 +80,17 @@ impl Acceptor {
         if self.voter_in().is_none() || !is_up(cx.me) || !grid.is_write_quorum(is_up) {
             return;
         }
-        let home = self.resuming.home.filter(|_| !grid.acceptors().all(is_up));
-        let partners = home.map(|home| Partners { acceptors: voters, epoch, home });
-        if partners != self.resuming.partners && self.space.admits_partners() {
+        // With `trust_disks` the next process needs no record.
+        let is_needed = !grid.acceptors().all(is_up) && !cx.settings.trust_disks;
+        // Any write quorum will do, and the fewer partners it has, the fewer must stay up.
+        let in_column = |node| is_up(node) && grid.column_of(node) == grid.column_of(cx.me);
+        let is_partner = |&node: &NodeId| in_column(node) || !grid.is_write_quorum(in_column);
+        let acceptors = voters.iter().copied().filter(is_partner).collect();
+        let home = self.resuming.home.filter(|_| is_needed);
+        let partners = home.map(|home| Partners { acceptors, epoch, home });
+        // A peer that comes and goes must not use up the end of the disk's reserve.
+        let has_room = !self.space.is_exhausted() || self.resuming.partners(cx).is_none();
+        if partners != self.resuming.partners && has_room {
             // Until the write is synced, a copy of the disk may have either set. So there is no record.
             self.resuming.partners = None;
             self.update_resume_record(cx);
@@ -97,27 +107,28 @@ impl Acceptor {
             .filter(|it| self.standing == Standing::Vouched && !it.partners.is_empty())
     }
 
-    /// The name for which the next process may be believed, and a ballot that has believed this one.
-    fn word_to_leave(&self) -> Option<(Ballot, Ballot)> {
+    /// The name for which the next process may be believed, and the ballots that have believed this one.
+    fn word_to_leave(&self) -> Option<(Ballot, Vec<Ballot>)> {
         if let Some(ballot) = self.voter_in() {
-            return Some((self.name()?, ballot));
+            return Some((self.name()?, vec![ballot]));
         }
         let word = self.word_with_partners().filter(|_| self.resuming.is_machines_word)?;
-        Some((word.through, *word.ballots.first()?))
+        Some((word.through, word.ballots.clone()))
     }
 
     /// Call it before any reply leaves that waited for the last synced write.
     pub(super) fn update_resume_record(&mut self, cx: &mut Context) {
         let Resuming { last_synced, partners_write, .. } = self.resuming;
         let has_partners = self.resuming.partners(cx).is_some() && last_synced >= partners_write;
-        let word = self.word_to_leave().filter(|_| has_partners);
-        let record = word.zip(last_synced).map(|((name, ballot), ticket)| ResumeRecord {
+        let word = has_partners.then(|| self.word_to_leave()).flatten();
+        let record = word.zip(last_synced).map(|((name, ballots), ticket)| ResumeRecord {
             name,
-            ballot,
+            ballots,
             epoch: cx.membership.epoch,
             synced: WriteId { incarnation: cx.incarnation, ticket },
         });
-        if std::mem::replace(&mut self.resuming.record, record) != record {
+        if record != self.resuming.record {
+            self.resuming.record.clone_from(&record);
             cx.effects.push(Effect::Resume(record));
         }
     }
@@ -130,7 +141,7 @@ impl Acceptor {
         Some(format!(
             "its folder was copied or moved from where it served with {names}, and could serve there \
              again. So the word for its disk counts only if they answer too. If they are gone for \
-             good, delete the old folder, and start this acceptor once with --trust-disk"
+             good, delete the old folder, start this acceptor with --original-deleted, and vouch again"
         ))
     }
 }

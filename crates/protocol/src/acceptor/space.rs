@@ -43,9 +43,8 @@ impl Space {
         fits
     }
 
-    /// Partners change whenever a peer comes or goes, which must not use up the end of the reserve.
-    pub fn admits_partners(&self) -> bool {
-        self.spent_bytes.is_none()
+    pub fn is_exhausted(&self) -> bool {
+        self.spent_bytes.is_some()
     }
 
     pub fn has_refused_copies(&self, trimmed: Slot) -> bool {

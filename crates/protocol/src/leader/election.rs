@@ -287,6 +287,9 @@ pub(super) struct Campaign {
     pub roll: Roll,
     pub survey: Survey,
     resend: Time,
+    /// Those whose word this ballot takes, and that may not know it yet. Nobody is asked to promise until
+    /// they do, or the new name that a peer had stored would pass for another process's, and end the word.
+    unaware: BTreeSet<NodeId>,
     /// Asks the acceptors why the campaign has stalled.
     pub inquiry: Option<Probe>,
 }
@@ -322,7 +325,12 @@ impl Campaign {
         }
         roster.keep_seats_of(&cx.membership.grid);
         let survey = Survey::new(Role::Leader, progress.committed.next(), Slot::MAX, cx);
+        let is_believed = |&node: &NodeId| {
+            standing_among(&reports, node, |_| true) == Some(Standing::Vouched)
+                && reports[&node].vouch.is_some()
+        };
         Campaign {
+            unaware: reports.keys().copied().filter(is_believed).collect(),
             roll: Roll { ballot, roster, reports, promised: BTreeMap::new() },
             survey,
             resend: cx.now,
@@ -357,6 +365,13 @@ impl Campaign {
         }
     }
 
+    pub fn on_believed(&mut self, from: NodeId, ballot: Ballot, cx: &Context) {
+        if ballot == self.roll.ballot && self.unaware.remove(&from) {
+            self.survey.heard = cx.now;
+            self.resend = if self.unaware.is_empty() { cx.now } else { self.resend };
+        }
+    }
+
     pub fn on_listing(&mut self, from: NodeId, page: Listing, cx: &Context) {
         self.survey.on_listing(from, page, cx);
     }
@@ -375,18 +390,16 @@ impl Campaign {
     pub fn poll(&mut self, history: &DiskHistory, cx: &mut Context) -> bool {
         if cx.every(&mut self.resend, timeouts::request_resend(cx)) {
             let Roll { ballot, roster, reports, promised } = &self.roll;
-            for (&node, report) in reports.iter().filter(|(node, _)| !promised.contains_key(node)) {
+            for &node in &self.unaware {
+                let (ballot, incarnation) = (*ballot, reports[&node].incarnation);
+                cx.send(node, Message::Acceptor(ToAcceptor::Believe { ballot, incarnation }));
+            }
+            let is_due = |node| self.unaware.is_empty() && !promised.contains_key(node);
+            for (&node, report) in reports.iter().filter(|(node, _)| is_due(node)) {
                 let Report { incarnation, promised, .. } = *report;
-                let standing = standing_among(reports, node, |_| true).expect("it has reported");
                 let (ballot, history, roster) = (*ballot, history.clone(), roster.clone());
-                let prepare = ToAcceptor::Prepare {
-                    ballot,
-                    incarnation,
-                    promised,
-                    standing,
-                    history,
-                    roster,
-                };
+                let prepare =
+                    ToAcceptor::Prepare { ballot, incarnation, promised, history, roster };
                 cx.send(node, Message::Acceptor(prepare));
             }
         }

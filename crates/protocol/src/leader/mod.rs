@@ -155,6 +155,11 @@ impl Leader {
             }
             ToLeader::Pong => self.on_pong(from, cx),
             ToLeader::TakeOver => self.stand(Motive::Invited, cx),
+            ToLeader::Believed { ballot } => {
+                if let Some(Election::Campaigning(campaign)) = &mut self.election {
+                    campaign.on_believed(from, ballot, cx);
+                }
+            }
             ToLeader::Enrolled { ballot } => {
                 self.term.iter_mut().for_each(|term| term.on_enrolled(from, ballot, cx));
             }

@@ -260,6 +260,8 @@ pub enum ToLeader {
     TakeOver,
     /// From a voter whose disk works, in answer to [`ToAcceptor::Enrol`].
     Enrolled { ballot: Ballot },
+    /// From an acceptor, in answer to [`ToAcceptor::Believe`].
+    Believed { ballot: Ballot },
 }
 
 /// Which of the nodes that it needs a proxy is in touch with. More is better, field by field.
@@ -383,8 +385,6 @@ pub enum ToAcceptor {
         ballot: Ballot,
         incarnation: Incarnation,
         promised: Ballot,
-        /// How the candidate counts this incarnation.
-        standing: Standing,
         history: DiskHistory,
         roster: Roster,
     },
@@ -413,6 +413,8 @@ pub enum ToAcceptor {
     /// From the winner of `ballot`, now and then: vote in it if `roster` lists you, and else in none.
     /// `voters` are those that have lately answered.
     Enrol { ballot: Ballot, roster: Roster, committed: Slot, voters: Vec<NodeId> },
+    /// From a would-be leader, before any `Prepare`: `ballot` takes the word for your disk.
+    Believe { ballot: Ballot, incarnation: Incarnation },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,6 +1,5 @@
 //! Old ballots, and those who do not know that theirs is over.
 
-use gridlog_protocol::grid::Standing;
 use gridlog_protocol::wire::message::{Message, ToAcceptor, ToLeader, ToProxy};
 use gridlog_protocol::{Ballot, Note};
 
@@ -96,15 +95,9 @@ fn an_acceptor_that_has_changed_since_the_probe_makes_no_promise() {
     let run = c.host("a1").cx.incarnation;
     let promises = |c: &mut Cluster, rounds_on| {
         let ballot = Ballot { round: reported.round + rounds_on, ..reported };
-        let ((history, roster), standing) = (Default::default(), Standing::Voter);
-        let prepare = ToAcceptor::Prepare {
-            ballot,
-            incarnation: run,
-            promised: reported,
-            standing,
-            history,
-            roster,
-        };
+        let (history, roster) = Default::default();
+        let prepare =
+            ToAcceptor::Prepare { ballot, incarnation: run, promised: reported, history, roster };
         c.inject("l2", "a1", Message::Acceptor(prepare));
         c.acceptor("a1").promised == ballot
     };

@@ -1,9 +1,13 @@
 //! An acceptor's process restarts, and its machine does not.
 
-use gridlog_protocol::Note;
-use gridlog_protocol::disk::ResumeRecord;
-use gridlog_protocol::wire::frontend::Admin;
+use std::sync::Arc;
+
+use gridlog_protocol::disk::{DiskEvent, ResumeRecord};
+use gridlog_protocol::wire::frontend::{Admin, Request};
 use gridlog_protocol::wire::message::{Message, ToLeader};
+use gridlog_protocol::{Epoch, Membership, Note};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use crate::harness::{Cluster, Disk, GRID, MAJORITY, Shape};
 
@@ -65,6 +69,97 @@ fn a_process_can_restart_again_before_it_has_been_admitted_or_has_caught_up() {
         c.run_until("it votes", |c| c.is_voter("a2"));
         assert_eq!(c.contents(), "x");
     }
+}
+
+fn with_a1_down(shape: Shape) -> Cluster {
+    let mut c = Cluster::new(shape);
+    c.crash("a1");
+    notice(&mut c);
+    c
+}
+
+#[test]
+fn a_word_outlasts_elections_of_which_any_one_acceptor_misses_a_step() {
+    for lost in ["l > a2 Believe", "l > a2 Prepare", "l > a3 Prepare", "a2 > l Promise"] {
+        for restarted in [&["a2"][..], &["a2", "a3"]] {
+            let mut c = with_a1_down(MAJORITY);
+            c.lose(lost);
+            for _ in 0..3 {
+                restarted.iter().for_each(|node| c.restart_process(node));
+                c.next(lost);
+                c.run_ms(700);
+            }
+            c.heal();
+            c.run_until(lost, |c| c.is_voter("a2") && c.is_voter("a3"));
+        }
+    }
+}
+
+#[test]
+fn kills_and_cuts_at_any_time_leave_no_acceptor_waiting_for_one_that_is_long_dead() {
+    for (shape, up) in [(MAJORITY, &["a2", "a3"][..]), (GRID, &["a2", "a3", "a4"])] {
+        for seed in 0..20 {
+            let (mut c, mut rng) = (with_a1_down(shape), SmallRng::seed_from_u64(seed));
+            up.iter().for_each(|node| c.node(node).sync_ms = 2);
+            c.delay("* > a2", 3);
+            c.delay("* > *", 1);
+            for _ in 0..10 {
+                let victim = up[rng.random_range(0..up.len())];
+                c.restart_process(victim);
+                c.run_ms(rng.random_range(20..220));
+                match rng.random_range(0..4) {
+                    0 => c.restart_process("l1"),
+                    1 => c.restart_process("l2"),
+                    2 => c.isolate(victim),
+                    _ => continue,
+                }
+                c.run_ms(rng.random_range(0..600));
+                c.heal();
+            }
+            c.run_until(&format!("seed {seed}"), |c| up.iter().all(|node| c.is_voter(node)));
+        }
+    }
+}
+
+#[test]
+fn a_word_needs_no_partner_in_another_column_if_its_own_has_a_write_quorum() {
+    let mut c = with_a1_down(Shape { columns: 2, ..MAJORITY });
+    c.crash("a4");
+    c.restart_process("a2");
+    c.run_until("it votes", |c| c.is_voter("a2"));
+}
+
+#[test]
+fn an_exhausted_disk_records_partners_once() {
+    let mut c = Cluster::new(MAJORITY);
+    c.host("a2").on_disk(DiskEvent::Full(true));
+    c.host("a2").on_disk(DiskEvent::Exhausted(true));
+    c.isolate("a1");
+    notice(&mut c);
+    let partners = c.node("a2").disk.recover().partners;
+    c.heal();
+    notice(&mut c);
+    assert!(partners.is_some() && c.node("a2").disk.recover().partners == partners);
+}
+
+/// The change lists the name that `a2` had before its restart.
+#[test]
+#[should_panic(expected = "restart-during-a-change-waits")]
+fn with_one_acceptor_down_a_second_can_restart_while_a_change_is_undecided() {
+    let mut c = with_a1_down(MAJORITY);
+    let mut next = Membership { epoch: Epoch(1), ..Membership::clone(&c.host("l1").cx.membership) };
+    next.settings.session_ttl_ms += 1;
+    c.lose("a2 > p Accepted");
+    let (operator, order) = (c.connect("l1", 0), Admin::Reconfigure(Arc::new(next)));
+    c.request(operator, |tag| Request::Admin { tag, order: order.clone() });
+    let has_vote = |c: &mut Cluster| {
+        c.node("a3").disk.votes.values().any(|it| it.value.membership().is_some())
+    };
+    c.run_until("the change is proposed", has_vote);
+    c.restart_process("a2");
+    c.heal();
+    c.run_ms(5000);
+    assert!(c.is_voter("a2"), "restart-during-a-change-waits");
 }
 
 #[test]
@@ -241,7 +336,7 @@ fn with_a1_stopped(has_partners: bool) -> (Cluster, (Disk, Option<ResumeRecord>)
         notice(&mut c);
     }
     c.crash("a1");
-    let machine = (c.node("a1").disk.clone(), c.node("a1").resume_record);
+    let machine = (c.node("a1").disk.clone(), c.node("a1").resume_record.clone());
     assert_eq!(machine.1.is_some(), has_partners);
     (c, machine)
 }
@@ -283,6 +378,10 @@ fn a_word_for_a_moved_folder_counts_only_with_the_partners_that_its_old_machine_
     assert!(waiting.iter().any(|why| why.contains("served with a2")), "{waiting:?}");
 
     c.settings.trust_disks = true;
+    c.start("a1");
+    assert_no_election_with(&mut c, ["a1", "a3"], "a trusted copy was believed without a2");
+
+    c.settings.is_original_deleted = true;
     c.start("a1");
     c.commit("x");
 }

@@ -28,7 +28,7 @@ pub struct DiskImage {
 
 impl DiskImage {
     pub fn of(node @ Node { disk, .. }: &Node) -> DiskImage {
-        let resume_record = disk.resume_record.filter(|_| !node.is_up());
+        let resume_record = disk.resume_record.clone().filter(|_| !node.is_up());
         let (membership, misplaced) = (disk.membership.clone(), disk.misplaced.clone());
         DiskImage { files: disk.fs.snapshot(), membership, misplaced, resume_record }
     }
@@ -113,7 +113,7 @@ impl Nemesis {
         };
         let DiskImage { files, membership, misplaced, resume_record } = image.unwrap_or_else(empty);
         // The budget does not limit the bad disks of a grid that has ended.
-        if resume_record.is_some_and(|it| it.epoch == env.oracle.log.membership().epoch) {
+        if resume_record.as_ref().is_some_and(|it| it.epoch == env.oracle.log.membership().epoch) {
             env.count("machines_restored_with_memory", 1);
             node.disk.resume_record = resume_record;
         }

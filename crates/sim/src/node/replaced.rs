@@ -58,9 +58,9 @@ impl Node {
 
     /// Stops the process, and clones the machine with its memory. Both machines then start a process.
     pub fn clone_with_memory(&mut self, env: &mut Env) {
-        let record = self.disk.resume_record;
+        let record = self.disk.resume_record.clone();
         self.stop(Ending::Killed, env);
-        self.disk.resume_record = record;
+        self.disk.resume_record.clone_from(&record);
         self.replace(true, env);
         self.disk.resume_record = record;
         let start = env.soon(PATIENCE);
@@ -74,7 +74,7 @@ impl Node {
         let address = if is_old { old_address(self.id) } else { self.id };
         let machine = if is_old { self.old.as_deref_mut() } else { Some(self) };
         let Some(machine) = machine.filter(|it| it.is_up()) else { return };
-        let record = machine.disk.resume_record;
+        let record = machine.disk.resume_record.clone();
         machine.stop(Ending::Killed, env);
         machine.disk.resume_record = record;
         let start = env.soon(PATIENCE * 2);
