@@ -22,7 +22,7 @@ All the successors of a voter must go through the same peers, and must leave a t
    missing, it has no partners. It keeps a resume record only while it has partners, and not while a change to them is unsynced.
 2. **The record is a word for the disk,** as `gridlog vouch` gives one. The next process is no voter. An election must give it a new name and admit it, and it copies its column's votes before it casts any. As with
    [any word](vouch-outlives-its-seat.md), a candidate that learns of a later process in the seat does not believe it.
-3. **That word counts only in an election that every partner promises,** and only in its own epoch. The candidate tells the process its ballot before it asks anybody to promise, so the process and its
+3. **That word counts only in an election that every partner promises,** and only in its own epoch. A candidate that needs the word tells the process its ballot before it asks anybody to promise, so the process and its
    successors can tell their own new name from another's, wherever that election stops.
 4. **The same holds for an operator's word, `trust_disks` included, if the folder has been copied or moved** since the partners were recorded. The disk names its *home*, which is a hash of the folder's inode and time of creation, and of the machine's ID and host name.
    At home the word counts as it always did, since the process there has taken the record, or a reboot has destroyed it.
@@ -91,27 +91,28 @@ A snapshot of a *running* acceptor [was never safe](replaced-host-wakes.md#what-
 
 | Faults | Elections | States |
 | --- | --- | --- |
-| A folder is moved and vouched for, and its old machine starts again | 2, in any order and with pauses | 3,759,121 |
-| | 4, one at a time, without reads | 10,803,881 |
-| | 1, a change, and 2, in turn | 16,595,200 |
-| | A change, and 2 | 827,227 |
-| | 2 in turn on 2 × 2, with votes in the first | 556,822 |
-| The same, and the partner resumes | 2 | 10,731,058 |
-| The same, and the third acceptor is vouched for | 2 in turn | 15,438,911 |
-| A process resumes, and its machine is restored | 3 in turn | 17,118,468 |
-| | 2, a change, and 1, in turn | 10,282,242 |
-| | 2 in turn on 2 × 2 beside a replaced process, with votes in the first | 1,496,189 |
-| It resumes twice with different partners, and is restored | 2 | 1,785,585 |
-| It resumes, is vouched for, and is replaced | 2 | 6,617,290 |
-| | 1, a change, and 1 | 3,773,187 |
-| It restarts, is vouched for, and is replaced | 1, a change, and 1 | 2,930,129 |
-| | A change, and 2 | 1,086,940 |
+| A folder is moved and vouched for, and its old machine starts again | 2, in any order and with pauses | 3,974,848 |
+| | 4, one at a time, without reads | 11,712,304 |
+| | 1, a change, and 2, in turn | 17,158,798 |
+| | A change, and 2 | 841,350 |
+| | 2 in turn on 2 × 2, with votes in the first | 561,877 |
+| The same, and the partner resumes | 2 | 11,045,706 |
+| The same, and the third acceptor is vouched for | 2 in turn | 15,399,092 |
+| A process resumes, and its machine is restored | 3 in turn | 17,860,198 |
+| | 2, a change, and 1, in turn | 10,623,692 |
+| | 2 in turn on 2 × 2 beside a replaced process, with votes in the first | 1,514,105 |
+| It resumes twice with different partners, and is restored | 2 | 1,890,866 |
+| It resumes, is vouched for, and is replaced | 2 | 7,596,681 |
+| | 1, a change, and 1 | 4,148,434 |
+| It restarts, is vouched for, and is replaced | 1, a change, and 1 | 2,943,940 |
+| | A change, and 2 | 1,106,158 |
 
-The last fault with three elections and a change was stopped after 80 s, with nothing found. The model has one slot and no unsynced writes, and chooses a change in one step.
+The last fault with three elections and a change was stopped after 80 s, with nothing found. The model has one slot and no unsynced writes, and chooses a change in one step. In it a candidate always waits
+until its words are known, which the code does only if it needs them. That wait is for progress: an earlier form of the model had none, and kept every promise in the same cases.
 
 ## The cost
 
 - A restart is survived beside a dead acceptor only if the voters had noticed its death. By default that takes up to 0.4 s, or one round trip and one sync if its connection was reset, and an election first if the leader died too. It does not happen while no leader is up.
-- Every restarted acceptor needs an election, and copies its column's votes. So it needs a link to its peers. An election that takes a word has one more round trip.
+- Every restarted acceptor needs an election, and copies its column's votes. So it needs a link to its peers. An election that needs a word has one more round trip.
 - A word for a folder that was copied or moved while an acceptor was down counts only together with the acceptors that were up. If one of those is gone for good, it takes the new flag `--original-deleted`, and `gridlog status` says so. A new host name counts as a move.
 - Each voter answers each `Enrol`, 20 times a second by default. The vote log has a new record, which is written when an acceptor goes or returns. `Enrol` and the report have new fields, and `Believe` and its answer are new.

@@ -6,7 +6,7 @@ replaced, and its successor helped to choose a write. The old process and one pe
 **Cause.** An election stopped believing a *voter* once it knew of a later name for that seat. It believed a *vouched* process whatever it knew.
 
 **Fix.** `gridlog vouch` now records the last name of its seat that the acceptor knows a winning ballot to have listed, and the ballots that it knows to have begun: its own promise, and those that
-candidates' probes have shown it. Each candidate that counts the process as vouched adds its ballot before it asks for promises, so an election that stops half way does not undo the word. A candidate counts the
+candidates' probes have shown it. Each candidate that counts the process as vouched adds its ballot, so an election that stops half way does not undo the word. A candidate counts the
 process as merely restarted if any acceptor has a name for that seat above the recorded one, and has promised none of the recorded ones.
 
 A successor is admitted by a ballot that has found the recorded name, so its own is higher. That takes an election quorum, so any later quorum has a good seat that stored its name. That seat cannot go on to promise

@@ -80,13 +80,11 @@ impl Acceptor {
         if self.voter_in().is_none() || !is_up(cx.me) || !grid.is_write_quorum(is_up) {
             return;
         }
-        // With `trust_disks` the next process needs no record.
-        let is_needed = !grid.acceptors().all(is_up) && !cx.settings.trust_disks;
         // Any write quorum will do, and the fewer partners it has, the fewer must stay up.
         let in_column = |node| is_up(node) && grid.column_of(node) == grid.column_of(cx.me);
         let is_partner = |&node: &NodeId| in_column(node) || !grid.is_write_quorum(in_column);
         let acceptors = voters.iter().copied().filter(is_partner).collect();
-        let home = self.resuming.home.filter(|_| is_needed);
+        let home = self.resuming.home.filter(|_| !grid.acceptors().all(is_up));
         let partners = home.map(|home| Partners { acceptors, epoch, home });
         // A peer that comes and goes must not use up the end of the disk's reserve.
         let has_room = !self.space.is_exhausted() || self.resuming.partners(cx).is_none();

@@ -287,8 +287,9 @@ pub(super) struct Campaign {
     pub roll: Roll,
     pub survey: Survey,
     resend: Time,
-    /// Those whose word this ballot takes, and that may not know it yet. Nobody is asked to promise until
-    /// they do, or the new name that a peer had stored would pass for another process's, and end the word.
+    /// Those whose word this ballot takes, and that may not know it yet. If there is no quorum without
+    /// them, nobody is asked to promise until they do. Otherwise a new name that only a peer had stored
+    /// would pass for another process's, and end a word that the cluster needs.
     unaware: BTreeSet<NodeId>,
     /// Asks the acceptors why the campaign has stalled.
     pub inquiry: Option<Probe>,
@@ -367,8 +368,7 @@ impl Campaign {
 
     pub fn on_believed(&mut self, from: NodeId, ballot: Ballot, cx: &Context) {
         if ballot == self.roll.ballot && self.unaware.remove(&from) {
-            self.survey.heard = cx.now;
-            self.resend = if self.unaware.is_empty() { cx.now } else { self.resend };
+            (self.survey.heard, self.resend) = (cx.now, cx.now);
         }
     }
 
@@ -394,7 +394,9 @@ impl Campaign {
                 let (ballot, incarnation) = (*ballot, reports[&node].incarnation);
                 cx.send(node, Message::Acceptor(ToAcceptor::Believe { ballot, incarnation }));
             }
-            let is_due = |node| self.unaware.is_empty() && !promised.contains_key(node);
+            let aware = |node| standing_among(reports, node, |it| !self.unaware.contains(&it));
+            let may_prepare = cx.membership.grid.is_election_quorum(aware);
+            let is_due = |node| may_prepare && !promised.contains_key(node);
             for (&node, report) in reports.iter().filter(|(node, _)| is_due(node)) {
                 let Report { incarnation, promised, .. } = *report;
                 let (ballot, history, roster) = (*ballot, history.clone(), roster.clone());

@@ -130,6 +130,28 @@ fn a_word_needs_no_partner_in_another_column_if_its_own_has_a_write_quorum() {
 }
 
 #[test]
+fn an_election_does_not_wait_for_a_process_whose_word_it_does_not_need() {
+    let mut c = with_a1_down(Shape { rows: 5, write_quorum: 3, ..MAJORITY });
+    c.lose("a2 > l Believed");
+    c.restart_process("a2");
+    c.next("l > a2 Believe");
+    c.commit("x");
+    c.run_until("it votes", |c| c.is_voter("a2"));
+}
+
+#[test]
+fn a_process_that_was_started_with_a_word_leaves_a_record_like_any_other() {
+    let mut c = with_a1_down(MAJORITY);
+    c.settings.trust_disks = true;
+    c.start("a2");
+    c.commit("x");
+    notice(&mut c);
+    c.settings.trust_disks = false;
+    c.restart_process("a2");
+    c.commit("y");
+}
+
+#[test]
 fn an_exhausted_disk_records_partners_once() {
     let mut c = Cluster::new(MAJORITY);
     c.host("a2").on_disk(DiskEvent::Full(true));
