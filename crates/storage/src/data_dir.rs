@@ -113,7 +113,7 @@ impl DataDir {
     /// Whether some node has claimed this folder, even if its identity is damaged or is of another
     /// release. Takes no lock and writes nothing.
     pub fn is_claimed(path: &Path) -> bool {
-        path.join(IDENTITY_FILE).exists()
+        [IDENTITY_FILE, IDENTITY_COPY_FILE].iter().any(|name| path.join(name).exists())
     }
 
     /// Whose folder this is, if it has a readable identity. Takes no lock and writes nothing.
@@ -215,10 +215,10 @@ impl DataDir {
         if_claimed: Result<(), Refusal>,
     ) -> Result<DataDir, DataDirError> {
         let entered = DataDir::lock(path).and_then(|dir| {
-            let copy = dir.read(IDENTITY_COPY_FILE)?;
-            if let Some(file) = dir.read(IDENTITY_FILE)? {
-                identity.expect(Identity::decode(&file, copy.as_deref())?).and(if_claimed)?;
-                dir.mend(IDENTITY_FILE, Some(file), identity)?;
+            let (file, copy) = (dir.read(IDENTITY_FILE)?, dir.read(IDENTITY_COPY_FILE)?);
+            if let Some(first) = file.as_deref().or(copy.as_deref()) {
+                identity.expect(Identity::decode(first, copy.as_deref())?).and(if_claimed)?;
+                dir.mend(IDENTITY_FILE, file, identity)?;
             } else {
                 dir.claim(identity)?;
             }

@@ -85,6 +85,23 @@ fn a_damaged_identity_is_mended_from_its_copy_by_the_owner_alone() {
 }
 
 #[test]
+fn a_missing_identity_is_mended_from_its_copy_by_the_owner_alone() {
+    let (root, me) = (tempfile::tempdir().unwrap(), identity(1, "a"));
+    DataDir::format(root.path(), &me).unwrap();
+    for path in IDENTITY_FILES.map(|name| root.path().join(name)) {
+        fs::remove_file(&path).unwrap();
+        assert!(DataDir::is_claimed(root.path()));
+        let other = DataDir::open(root.path(), &identity(1, "b")).unwrap_err();
+        assert!(matches!(other.reason, Refusal::OtherNode { .. }), "{other}");
+        let again = DataDir::format(root.path(), &me).unwrap_err();
+        assert!(matches!(again.reason, Refusal::AlreadyFormatted), "{again}");
+        assert!(!path.exists());
+        DataDir::open(root.path(), &me).unwrap();
+        assert!(path.exists());
+    }
+}
+
+#[test]
 fn a_folder_with_no_sound_identity_is_refused_and_left_alone() {
     let (root, me) = (tempfile::tempdir().unwrap(), identity(1, "a"));
     DataDir::format(root.path(), &me).unwrap();

@@ -32,11 +32,11 @@ pub fn copy_into(from: &Path, to: &Path) -> io::Result<()> {
 
 /// Garbles a few bytes in each of up to `most_files` files, and returns where.
 ///
-/// It spares the identity file, without which a node rightly refuses the folder.
+/// It spares the identity and its copy, without which a node rightly refuses the folder.
 pub fn damage(folder: &Path, most_files: usize, rng: &mut impl Rng) -> io::Result<Vec<String>> {
     let mut files = files_in(folder)?;
-    files
-        .retain(|file| !file.ends_with("identity") && file.metadata().is_ok_and(|it| it.len() > 0));
+    let is_identity = |file: &Path| file.to_string_lossy().ends_with("identity");
+    files.retain(|file| !is_identity(file) && file.metadata().is_ok_and(|it| it.len() > 0));
     let mut places = Vec::new();
     for file in files.choose_multiple(rng, most_files) {
         let mut bytes = fs::read(file)?;
