@@ -1,8 +1,9 @@
 """An acceptor's process restarts on an image of its own disk, while its machine stays up.
 
-Only it and a peer that is now down have voted for the last file, and the image is from before that.
-The third acceptor and it must not go on without the file. Once the peer is back, the file must be
-there. With CONTROL=1 the disk is left as it is, and the file is there at once.
+Only it and a peer that is now down have voted for the last file. The image is from before that, when
+it served with the third acceptor alone, so only its machine's memory shows that the disk is old. The
+third acceptor and it must not go on. Once the peer is back, the file must be there. With CONTROL=1
+the disk is left as it is.
 """
 
 import shutil
@@ -20,17 +21,24 @@ def scenario():
         cluster.start_all()
         need(cluster.once("mkdir", path="/v")["ok"], "no first write")
         folder, image = cluster.folders[RESTARTED], f"{cluster.root}/image"
+        cluster.kill(DOWN)
+        time.sleep(2)
         cluster.send_signal(signal.SIGSTOP, RESTARTED)
         time.sleep(0.5)
         shutil.copytree(folder, image)
         cluster.send_signal(signal.SIGCONT, RESTARTED)
-        cluster.kill(BEHIND)
+        cluster.start(DOWN)
+        need(within(30, lambda: cluster.is_voter(DOWN)), "the peer did not rejoin")
+        # It must stay a voter, or it would make no quorum with any disk.
+        cluster.send_signal(signal.SIGSTOP, BEHIND)
         need(within(30, lambda: cluster.once("create", path="/v/a").get("error") in (None, "exists")), "no write")
+        time.sleep(2)
         cluster.kill(DOWN, RESTARTED)
         if not CONTROL:
             shutil.rmtree(folder)
             shutil.move(image, folder)
-        cluster.start(RESTARTED, BEHIND, after_reboot=False)
+        cluster.send_signal(signal.SIGCONT, BEHIND)
+        cluster.start(RESTARTED, after_reboot=False)
         has_voted = within(5, lambda: cluster.is_voter(RESTARTED))
         cluster.start(DOWN, after_reboot=False)
         has_file = within(30, lambda: cluster.once("stat", path="/v/a")["ok"])
