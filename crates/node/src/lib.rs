@@ -42,6 +42,7 @@ use gridlog_storage::{DataDir, Fs, Identity, VoteLog, VoteLogOptions, VoteLogOwn
 
 pub use crate::error::NodeError;
 pub use crate::first_start::{Evidence, FirstStart, check_first_start};
+pub use crate::monitor::is_stop_requested;
 pub use crate::planning::{Planner, Publish};
 pub use crate::resident::resident_bytes;
 pub use gridlog_protocol::access::Gate;
@@ -161,7 +162,7 @@ pub fn is_claimed(data: &Path) -> bool {
 ///
 /// It takes over the process: it handles those signals, raises the limit on open files, and exits
 /// if a stop takes too long. After an error the process must end, and after
-/// [`NodeError::MustRestart`] it should be started again.
+/// [`NodeError::MustRestart`] it should be started again, unless [`is_stop_requested`].
 pub fn run<S: StateMachine>(config: &Config, options: &Options) -> Result<(), NodeError> {
     start::start::<S>(config, options)?.run()
 }

@@ -96,8 +96,15 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
 /// Replaces the process with a new run of the same command. The operator's word on the disk was for
 /// one start only, and is left out.
 fn restart() -> io::Result<Infallible> {
-    let args = env::args_os().skip(1).filter(|arg| arg != "--trust-disk");
-    Err(Command::new(env::current_exe()?).args(args).exec())
+    // An upgrade may have replaced the program's file. The kernel still has the one that is running.
+    let on_disk = env::current_exe().ok().filter(|path| path.exists());
+    let mut command = Command::new(on_disk.unwrap_or_else(|| "/proc/self/exe".into()));
+    let mut args = env::args_os().filter(|arg| arg != "--trust-disk");
+    command.arg0(args.next().unwrap_or_default()).args(args);
+    if gridlog_node::is_stop_requested() {
+        return Err(io::Error::other("it has been told to stop"));
+    }
+    Err(command.exec())
 }
 
 fn plan(cluster: Cluster, publish: Publish) -> Pin<Box<dyn Future<Output = ()>>> {

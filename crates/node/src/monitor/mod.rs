@@ -7,6 +7,7 @@ mod overview;
 mod page;
 
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use gridlog_client::Cluster;
@@ -22,6 +23,14 @@ use crate::inbox::{News, Post};
 const RENEWAL_POLL: Duration = Duration::from_secs(1);
 /// What a stop may take beyond draining, for closing files.
 const CLOSING_LIMIT: Duration = Duration::from_secs(2);
+
+static IS_STOP_REQUESTED: AtomicBool = AtomicBool::new(false);
+
+/// Whether SIGTERM or SIGINT has come since the node started. It goes on noticing them after the node
+/// has ended, so ask this last of all before starting the program again.
+pub fn is_stop_requested() -> bool {
+    IS_STOP_REQUESTED.load(Ordering::SeqCst)
+}
 
 pub fn spawn(
     runtime: Runtime,
@@ -52,6 +61,7 @@ async fn stop_on_signal([mut terminate, mut interrupt]: [Signal; 2], post: Post)
         tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
     };
     next_signal().await;
+    IS_STOP_REQUESTED.store(true, Ordering::SeqCst);
     post.send(News::Stop);
     _ = tokio::time::timeout(DRAIN_LIMIT + CLOSING_LIMIT, next_signal()).await;
     tracing::warn!("stopping at once");
