@@ -108,7 +108,7 @@ class Cluster:
         """Gives each node a loopback address of its own, since hedging and the like work only between hosts."""
         self.folder.mkdir()
         hosts, config, numbers = self.folder / "hosts", Path(self.program.config), itertools.count()
-        hosts.write_text("127.0.0.1 zone\n127.0.0.2 zone sidecar\n")
+        hosts.write_text("127.0.0.1 zone\n" + "127.0.0.2 zone sidecar\n" * ("--sidecars" in layout))
         self.program.run("init", "--hosts", hosts, "-o", config, *layout).check_returncode()
         # A node has two addresses. Ports stay distinct, since links are cut by port.
         address = lambda n: f"127.0.0.{2 + n // 2}:{OWN_HOSTS_PORT + n}"
@@ -187,12 +187,12 @@ class Cluster:
         for path in self.folder.glob(f"certs/{name}.pem"):
             os.chown(path, self.uids[name], -1)
 
-    def launch(self, name, data, group, *args):
-        """Starts a process of the node, which may be a second one."""
-        uid = self.uids.get(name)
+    def launch(self, name, data, group, *args, wrapper=()):
+        """Starts a process of the node, which may be a second one. A `wrapper` is run as root, and becomes the node's user itself."""
+        uid = None if wrapper else self.uids.get(name)
         with open(self.folder / f"{data.name}.log", "a") as log:
             return self.configured(name, log).spawn("node", "--name", name, "--data", data, *self.node_args, *args,
-                                                    stdin=subprocess.DEVNULL, stdout=log, stderr=log, user=uid, group=group,
+                                                    stdin=subprocess.DEVNULL, stdout=log, stderr=log, user=uid, group=group, wrapper=wrapper,
                                                     env=self.hooks and self.hooks.environment(name))
 
     def last_words(self, name):
@@ -243,11 +243,14 @@ class Cluster:
         for name in names:
             self.processes.pop(name).wait()
 
+    def resume_record(self, name):
+        cluster = int(re.search(r'^cluster = "(\w+)"', (self.folder / "cluster.toml").read_text(), re.M)[1], 16)
+        return Path(f"/dev/shm/gridlog-{cluster}-{self.nodes[name]['id']}")
+
     def forget(self, names):
         """Removes what these nodes' processes have left in the machine's memory, as a reboot does."""
-        cluster = int(re.search(r'^cluster = "(\w+)"', (self.folder / "cluster.toml").read_text(), re.M)[1], 16)
         for name in names:
-            Path(f"/dev/shm/gridlog-{cluster}-{self.nodes[name]['id']}").unlink(missing_ok=True)
+            self.resume_record(name).unlink(missing_ok=True)
 
     def close(self):
         self.kill(list(self.processes))

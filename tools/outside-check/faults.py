@@ -51,6 +51,7 @@ class Faults:
             fault = deck.pop()
             self.recorder.note("fault", what=fault.__name__)
             fault()
+            self.recorder.note("over", what=fault.__name__)
             is_whole = self.recovers(fault.__name__)
             time.sleep(0.3)
         self.probe.close()

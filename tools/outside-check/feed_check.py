@@ -52,10 +52,10 @@ def check_library_watch(history):
         theirs = [note["change"]["position"] for note in history.notes("change") if note["path"] == opened["path"]]
         for ours, expected in zip(watched["positions"], (position for position in theirs if position > opened["after"])):
             if ours != expected:
-                yield PROMISE, f"the Python library's watch of {opened['path']} gave the change at {ours}, and not that at {expected}"
+                yield PROMISE, f"the {opened.get('library')} library's watch of {opened['path']} gave the change at {ours}, and not that at {expected}"
                 break
         if not watched["has_ended"]:
-            yield "keeps working", f"the Python library's watch of {opened['path']} never reached the end of the feed"
+            yield "keeps working", f"the {opened.get('library')} library's watch of {opened['path']} never reached the end of the feed"
 
 
 def check_lease_events(changes, calls):

@@ -1,12 +1,11 @@
 """Clients that share two `gridlog gateway` processes, and so sessions with many writes in flight.
 
-A `gridlog pipe` has only one. Most speak bare gRPC, and a few use the Python library. All answer in the JSON that a pipe would.
+A `gridlog pipe` has only one. These speak bare gRPC, and answer in the JSON that a pipe would.
 """
 
 import os
 import random
 import sys
-import threading
 from pathlib import Path
 
 os.environ["GRPC_ENABLE_FORK_SUPPORT"] = "0"  # Or it complains of every process that is started.
@@ -22,7 +21,6 @@ from program import Pipe
 
 # No outgoing connection comes from this address, so a gateway finds its port free when it starts again.
 HOST = "127.0.8.1"
-ERROR_NAMES = {kind: name for name, kind in gridlog.errors.BY_NAME.items()}
 
 
 class Gateways:
@@ -86,59 +84,6 @@ class GatewayPipe(Pipe):
 
     def close(self):
         pass
-
-
-class LibraryPipe(Pipe):
-    """The Python library numbers the writes, retries them over both gateways, and gives the verdict."""
-
-    ANSWERS = {"create": lambda id: {"id": id}, "set_attr": lambda version: {"version": version}, "delete": lambda _: {},
-               "stat": lambda attributes: flattened(attributes)}
-
-    def __init__(self, client, recorder):
-        self.client, self.recorder, self.timeout = client, recorder, client.timeout
-
-    def exchange(self, request):
-        fields = dict(request)
-        op = fields.pop("op")
-        try:
-            return {"ok": True, **self.ANSWERS[op](getattr(self.client, op)(**fields))}
-        except gridlog.errors.Error as error:
-            return {"ok": False, "error": ERROR_NAMES.get(type(error), repr(error))}
-
-    def close(self):
-        pass
-
-
-class LibraryClients:
-    """Threads that share a patient client and an impatient one, and a watch of a volume that `gridlog watch` also follows."""
-
-    def __init__(self, gateways, recording):
-        self.recorder = recording.recorder
-        clients, libraries = recording.clients, [gateways.library(timeout) for timeout in (5, 0.5)]
-        jobs = [(library, job) for library in libraries for job in (clients.write_registers, clients.keep_names)]
-        for library, job in [*jobs, (libraries[0], clients.read_registers)]:
-            clients.start_with(LibraryPipe(library, self.recorder), job)
-        path = recording.places.volumes[0]
-        self.watch, self.changes = libraries[0].watch(path), []
-        self.recorder.note("library-watching", path=path, after=self.watch.position)
-        self.thread = threading.Thread(target=self.follow, args=(path,), daemon=True)
-        self.thread.start()
-
-    def follow(self, path):
-        while True:
-            try:
-                for change in self.watch:
-                    self.changes.append(change.position)
-                    if change.path == f"{path}/end":
-                        return
-            except (gridlog.errors.Unavailable, gridlog.errors.Overloaded):
-                continue
-            except gridlog.errors.Error as error:
-                return self.recorder.note("watch-failed", path=path, said=f"the Python library raised {error!r}")
-
-    def finish(self, seconds):
-        self.thread.join(seconds)
-        self.recorder.note("library-watched", positions=list(self.changes), has_ended=not self.thread.is_alive())
 
 
 def flattened(message):

@@ -1,6 +1,6 @@
 """Keys that have been withdrawn, in the hands of somebody who goes on using them. They need TLS.
 
-The thief has only the program. Forged messages would tie this check to the wire format.
+The thief has only the program. The one in forgery.py has more.
 """
 
 import contextlib
@@ -32,7 +32,7 @@ def put_in_place(path, text):
 class KeyFaults(Faults):
     def steal(self, name):
         """The program as the thief has it, with its own copy of the key and of the authority's certificate."""
-        cluster, folder = self.cluster, self.cluster.folder / f"thief-of-{name}"
+        cluster, folder = self.cluster, self.cluster.folder / f"thief-of-{name}-{self.recorder.now():.0f}"
         (folder / "certs").mkdir(parents=True)
         for file in ("ca.pem", f"{name}.pem"):
             shutil.copy(cluster.folder / "certs" / file, folder / "certs")
@@ -43,7 +43,8 @@ class KeyFaults(Faults):
         register = random.choice(self.places.registers)
         pipe.call("withdrawn", "stat", path=register)
         pipe.call("withdrawn", "delete", path=f"{register}-missing")
-        for command in (["create", f"{self.places.volumes[1]}/once-stolen"], ["backup", "--to", f"{thief.config}.backup"], ["settings", "set", "session-ttl", "90s"]):
+        for command in (["create", f"{self.places.volumes[1]}/once-stolen"], ["backup", "--to", f"{thief.config}.backup"], ["settings", "set", "session-ttl", "123s"],
+                        ["vouch", self.cluster.named("acceptor")[0]]):
             said = thief.run(*command, "--timeout", 1)
             self.recorder.note("withdrawn", name=thief.tenant, command=command[0], status=said.returncode)
 

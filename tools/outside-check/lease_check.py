@@ -119,3 +119,12 @@ def check_claims(history):
                 yield "leases", f"{call}\n  but no lease can have lived then"
             elif (token := token_shown(call)) and not spans.get(token, Span(math.inf)).meets(call):
                 yield "leases", f"{call}\n  shows a lease that cannot have lived then"
+
+
+def check_library_leases(history):
+    """A library may say that its lease is certainly alive only until somebody else has been granted it."""
+    grants = sorted((call for call in history.of("held") if call.ok and call.op == "lease_acquire"), key=lambda call: call.ans["token"])
+    successors = {grant.ans["token"]: successor for grant, successor in zip(grants, grants[1:])}
+    for note in history.notes("held"):
+        if (successor := successors.get(note["token"])) and successor.t1 < note["since"]:
+            yield "leases", f"at {note['since']:.4f}: the {note['library']} library said that it held {note['token']}, after {successor}"

@@ -21,12 +21,12 @@ class Program:
     def command(self, *args):
         return [self.binary, "--config", self.config, *(["--as", self.tenant] if self.tenant else []), *map(str, args)]
 
-    def run(self, *args, timeout=120):
-        return subprocess.run(self.command(*args), capture_output=True, text=True, timeout=timeout, group=self.group)
+    def run(self, *args, timeout=120, env=None):
+        return subprocess.run(self.command(*args), capture_output=True, text=True, timeout=timeout, group=self.group, env=env)
 
-    def spawn(self, *args, **options):
+    def spawn(self, *args, wrapper=(), **options):
         streams = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
-        return subprocess.Popen(self.command(*args), text=True, **streams | {"group": self.group} | options)
+        return subprocess.Popen([*wrapper, *self.command(*args)], text=True, **streams | {"group": self.group} | options)
 
 
 class Pipe:

@@ -27,7 +27,7 @@ SAFETY = {
     "backup": "D40 D57",
     "restores": "D15 D41 D54",
     "tenants are isolated": "D10 D42",
-    "withdrawn keys": "D43 D65 X14",
+    "withdrawn keys": "D43 D65 D66 X14",
 }
 # Time that was lost, with the bugs that are known to cause it. It counts as known only while the README lists one of them.
 OUTAGES = {
@@ -46,6 +46,9 @@ OUTAGES = {
     "serves with a rebooted quorum": ("B5 X1", "one-down-one-rebooted"),
     "health tells": ("D39", ""),
     "health tells of a hung disk": ("D33 D39", ""),
+    "serves beside a thief": ("D43 D66", ""),
+    "recovers in time": ("D24", "flow-promise-is-not-kept"),
+    "backups finish": ("D40", ""),
     "calls end in time": ("D53", ""),
     "gateways stop in time": ("D69", ""),
 }

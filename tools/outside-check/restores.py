@@ -13,6 +13,10 @@ HOST = "127.0.0.1"
 BASE_PORT = 7000
 
 
+def restore(binary, place, folder, *flags, env=None):
+    return subprocess.run([binary, "restore", "--from", place, "--dir", folder, "--shards", "2", *flags], capture_output=True, text=True, env=env)
+
+
 class Restores:
     def __init__(self, binary, recorder, place):
         self.binary, self.recorder, self.place = binary, recorder, place

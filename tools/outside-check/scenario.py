@@ -1,25 +1,25 @@
 """One layout under load and faults, from formatting it to restoring its backup."""
 
 import contextlib
+import functools
 import json
 import random
-import subprocess
 from dataclasses import dataclass, field
 from pathlib import Path
 
 import restores
 import tenant
+from buckets import BucketFaults
 from cluster import MIXED_SETTINGS, Cluster, bring_up, prepare_network
 from disks import Ext4Disk, MemoryDisk
 from edge_faults import EdgeFaults
+from forgery import ForgeryFaults
 from history import grouped
 from imports import Importer
-from key_faults import KeyFaults
 from program import Pipe, Program
 from recording import END_SECONDS, Recording
-from slow_faults import SlowFaults
+from resume_faults import ResumeFaults
 from tree_faults import TreeFaults
-from twin_faults import TwinFaults
 
 WORKLOADS = Path(__file__).resolve().parents[2] / "workloads"
 GRID_FAULTS = ["kill_most_tolerated", "spoil_most_tolerated"]
@@ -31,7 +31,8 @@ AIMED_FAULTS = ["replaced_host_wakes", "old_files", "foreign_files"] * 2 + [
     "removed_member_wakes", "fail_acceptors_syncs", "fail_replicas_syncs", "power_cut", "garbled_sector", "unreadable_sector",
     "garbled_last_votes", "restart_on_full_disks", "pause_around_lease", "slow_disks", "thin_link", "race_backups",
     "replayed_clean_stop", "restart_with_others_down", "cut_links", "flap_links", "hung_disk", "step_clocks",
-    "kill_gateways", "crash_in_backup", "rot_before_backup"]
+    "kill_gateways", "crash_in_backup", "rot_before_backup", "resume_again_and_again", "resume_on_recent_image"]
+RESUME_FAULTS = ["resume_again_and_again", "resume_on_recent_image", "moved_folder_starts_twice", "moved_folder_is_vouched_for", "vouched_folder_starts_twice"]
 KEY_FAULTS = ["revoked_key", "removed_key", "replace_authority"]
 # Each restore takes one of the 32 generations, and `Restores` needs some more.
 JUDGED_BACKUPS = 12
@@ -39,7 +40,7 @@ JUDGED_BACKUPS = 12
 AIMED_SETTINGS = {"journal_floor_kib": [16, 64]}
 
 
-class AllFaults(TwinFaults, EdgeFaults, SlowFaults, KeyFaults, TreeFaults):
+class AllFaults(ResumeFaults, EdgeFaults, ForgeryFaults, BucketFaults, TreeFaults):
     pass
 
 
@@ -67,6 +68,11 @@ def aimed(flags, extra_faults=(), **more):
     return Layout(flags, [*AIMED_FAULTS, *extra_faults], files=2000, length=5, own_disks=True, settings=AIMED_SETTINGS, is_aimed=True, **more)
 
 
+def narrow(flags, faults, **more):
+    """An aimed layout that has faults of its own, in place of the usual aimed ones."""
+    return Layout(flags, faults * 3, files=2000, length=2, own_disks=True, settings=AIMED_SETTINGS, is_aimed=True, **more)
+
+
 LAYOUTS = {
     "default": Layout("--lanes 2"),
     "plain": Layout("--lanes 2 --plain"),
@@ -87,6 +93,9 @@ LAYOUTS = {
     "aimed-2x2": aimed("--lanes 2 --shards 2 --grid 2x2", GRID_FAULTS, salvages=True),
     "aimed-tls": aimed("--lanes 2 --shards 2 --grid 5x1 --tls", KEY_FAULTS + GRID_FAULTS, gateway=True),
     "aimed-tree": aimed("--lanes 2 --shards 3", TREE_FAULTS[:2], auto_split="stress", counters=STRESS_COUNTERS),
+    "resuming": narrow("--lanes 2", RESUME_FAULTS),
+    "thieves": narrow("--lanes 2 --shards 2 --sidecars 2 --tls", ["forge_as_sidecar", "forge_as_removed"]),
+    "bucket": narrow("--lanes 2 --shards 2", ["backup_to_bucket"] * 5),
 }
 
 
@@ -134,11 +143,12 @@ def run(options):
         greedy = tenant.GreedyTenant(cluster, recording) if layout.greedy_tenant else None
         if layout.is_aimed:
             start_importing(recording, gateway)
-        library = start_library(recording, gateway) if gateway and layout.is_aimed else None
+        library = start_libraries(recording, gateway, cleanup) if gateway and layout.is_aimed else None
         bench = load.start(options.rate * layout.weight, seconds)
         cleanup.callback(bench.kill)
         cluster.wait_until_whole(30)
         faults = AllFaults(cluster, recording, load, layout.extra_faults + ["fill_acceptors", "fill_replicas"] * bool(disks), gateway)
+        faults.steals_server_keys = options.steal_server_keys
         is_whole = faults.run(seconds, options.only, extras_first=layout.is_aimed)
         if layout.old_release or layout.is_aimed and is_whole and not faults.backups:
             faults.take_backup()
@@ -155,9 +165,14 @@ def run(options):
             faults.backups.append(salvaged)
     for peak in cluster.peaks if greedy else []:
         recording.recorder.note("peak", **peak)
-    for backup in faults.backups[-(JUDGED_BACKUPS if layout.is_aimed else 1):]:
-        read_backup(options.gridlog, recording, *backup)
-    if faults.backups and layout.is_aimed:
+    restore = faults.restore_from_bucket if faults.bucket else functools.partial(restores.restore, options.gridlog)
+    for place, t0, t1 in faults.backups[-(JUDGED_BACKUPS if layout.is_aimed else 1):]:
+        restored = folder / f"{Path(place).name}-restored"
+        if (said := restore(place, restored)).returncode == 0:
+            read_backup(options.gridlog, recording, restored, t0, t1)
+        else:
+            recording.recorder.note("trouble", what=f"{place} succeeded, but cannot be restored: {said.stderr}", promise="backup")
+    if faults.backups and layout.is_aimed and not faults.bucket:
         restores.Restores(options.gridlog, recording.recorder, faults.backups[-1][0]).try_every_way()
 
 
@@ -168,9 +183,9 @@ def start_importing(recording, gateway):
         recording.recorder.note("trouble", what="only the gateway takes an import with an identity", promise="untried")
 
 
-def start_library(recording, gateways):
-    from gateway import LibraryClients
-    return LibraryClients(gateways, recording)
+def start_libraries(recording, gateways, cleanup):
+    from libraries import LibraryClients
+    return cleanup.enter_context(contextlib.closing(LibraryClients(gateways, recording)))
 
 
 def salvage(cluster, recorder):
@@ -195,12 +210,8 @@ def open_gateway(cluster, cleanup):
     return cleanup.enter_context(contextlib.closing(Gateways(cluster)))
 
 
-def read_backup(binary, recording, place, t0, t1):
+def read_backup(binary, recording, folder, t0, t1):
     """A backup is a read of everything, made while the command ran, and is judged as one."""
-    folder = f"{place}-restored"
-    said = subprocess.run([binary, "restore", "--from", place, "--dir", folder, "--shards", "2"], capture_output=True, text=True)
-    if said.returncode != 0:
-        return recording.recorder.note("trouble", what=f"{place.name} succeeded, but cannot be restored: {said.stderr}", promise="backup")
     up = bring_up(binary, folder)
     try:
         pipe = Pipe(Program(binary, f"{folder}/cluster.toml"), None, 30)
@@ -214,6 +225,7 @@ def read_backup(binary, recording, place, t0, t1):
             return answer
 
         recording.places.read_all(ask)
+        recording.recorder.note("restored", way=f"into {folder.name}", answer=pipe.exchange({"op": "mkdir", "path": "/made-after-the-restore"}))
         pipe.close()
     finally:
         up.terminate()

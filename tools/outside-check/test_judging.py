@@ -5,12 +5,15 @@ import unittest
 from pathlib import Path
 
 import promises
-from checks import check_reads_are_never_in_doubt, check_refused_repeats, check_timeouts
+from checks import check_reads_are_never_in_doubt, check_recoveries, check_refused_repeats, check_timeouts
 from feed_check import check_library_watch
-from history import History
+from forgery import check_forgeries
+from history import Call, History
 from imports import check_imports
 from key_faults import check_withdrawn_keys
+from lease_check import check_library_leases
 from restores import check_restores
+from times import longest_wait, time_to_normal
 
 HERE = Path(__file__).resolve().parent
 IDENTITY = {"client": 7, "seq": 1}
@@ -107,6 +110,42 @@ class Keys(unittest.TestCase):
     def test_a_withdrawn_key_runs_no_command(self):
         note = {"note": "withdrawn", "t": 1, "name": "thief", "command": "backup", "status": 0}
         self.assertEqual(breaches(check_withdrawn_keys, [note]), {"withdrawn keys"})
+
+
+class Forgeries(unittest.TestCase):
+    def judge(self, **outcome):
+        note = {"note": "forged", "t": 1, "name": "thief", "is_member": True, "frames": 9, "was_heard": True, "was_answered": False, "was_obeyed": False}
+        return breaches(check_forgeries, [note | outcome])
+
+    def test_a_sidecar_gets_a_watermark_and_nothing_more(self):
+        self.assertEqual((self.judge(), self.judge(was_answered=True), self.judge(was_obeyed=True)), (set(), {"withdrawn keys"}, {"withdrawn keys"}))
+
+    def test_a_removed_node_gets_not_even_that(self):
+        self.assertEqual((self.judge(is_member=False, was_heard=False), self.judge(is_member=False)), (set(), {"withdrawn keys"}))
+
+    def test_forgeries_that_no_node_could_read_prove_nothing(self):
+        self.assertEqual(self.judge(was_heard=False), {"untried"})
+
+
+class LibraryLeases(unittest.TestCase):
+    def test_a_lease_is_not_called_held_after_the_next_grant(self):
+        grants = calls("held", *(({"op": "lease_acquire", "path": "/v/a"}, {"ok": True, "token": token}) for token in (5, 6)))
+        judge = lambda since: breaches(check_library_leases, [*grants, {"note": "held", "library": "Go", "token": 5, "since": since}])
+        self.assertEqual((judge(2.5), judge(3.5)), (set(), {"leases"}))
+
+
+class Times(unittest.TestCase):
+    def test_a_volume_must_answer_within_two_seconds_unless_the_next_fault_has_begun(self):
+        def judge(answered_at, next_fault):
+            call = calls("names", (STAT, error("not_found")))[0] | {"t0": 10.5, "t1": answered_at}
+            return breaches(check_recoveries, [call, {"note": "over", "t": 10, "what": "pause"}, {"note": "fault", "t": next_fault}])
+
+        self.assertEqual((judge(11.9, 20), judge(12.1, 20), judge(12.1, 11)), (set(), {"recovers in time"}, set()))
+
+    def test_a_slow_or_failed_call_counts_from_the_fault(self):
+        slow, quick, failed = Call("", 0.5, 2, STAT, {"ok": True}), Call("", 3, 3.125, STAT, {"ok": True}), Call("", 4, 4.125, STAT, error("overloaded"))
+        self.assertEqual((longest_wait([slow, quick], 1), longest_wait([quick, failed], 1)), (1, failed.timeout))
+        self.assertEqual((time_to_normal([slow, quick], 1), time_to_normal([slow, failed], 1)), (1, 3.125))
 
 
 class Verdicts(unittest.TestCase):

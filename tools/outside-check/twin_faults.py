@@ -52,8 +52,11 @@ class TwinFaults(Faults):
         shutil.copytree(source, data) if source and source.exists() else data.mkdir()
         self.say(f"start a second process on a copy of {source and source.name}", [name])
         cluster.hand_over(name, data)
-        address, http = (f"{TWIN_HOST}:{cluster.nodes[name][key].split(':')[1]}" for key in ("address", "http"))
-        return cluster.launch(name, data, cluster.uids[name] + TWIN_GROUPS, "--listen", address, "--http-listen", http)
+        return cluster.launch(name, data, cluster.uids[name] + TWIN_GROUPS, *self.twin_addresses(name))
+
+    def twin_addresses(self, name):
+        address, http = (f"{TWIN_HOST}:{self.cluster.nodes[name][key].split(':')[1]}" for key in ("address", "http"))
+        return ["--listen", address, "--http-listen", http]
 
     def to_twins(self, twins, callers):
         return [self.cluster.firewall.redirect(callers, self.cluster.nodes[name]["address"], TWIN_HOST) for name in twins]
@@ -113,10 +116,10 @@ class TwinFaults(Faults):
         elif not cluster.wait_until_whole(RECOVERY_SECONDS):
             self.trouble(f"the new processes of {frozen} did not catch up: {self.waiting()}", "catches up by itself")
         self.partition_and_wake(frozen, beside, twins)
-        self.keep_one_machine(twins)
+        self.keep_one_machine(twins, keeps_new=random.random() < 0.6)
 
-    def keep_one_machine(self, twins):
-        cluster, keeps_new = self.cluster, random.random() < 0.6
+    def keep_one_machine(self, twins, keeps_new):
+        cluster = self.cluster
         self.say(f"keep the {'new' if keeps_new else 'old'} machine", list(twins))
         for name, twin in twins.items():
             if twin.poll() is not None:
