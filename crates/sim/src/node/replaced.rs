@@ -32,6 +32,7 @@ impl Node {
     pub fn replace(&mut self, copies_disk: bool, env: &mut Env) {
         let mut disk = Disk::empty(self.id, self.configured.clone(), env);
         (disk.is_harmed, disk.is_old) = (true, copies_disk);
+        disk.home.0 = self.disk.home.0 + 1;
         if copies_disk {
             disk.fs.restore(self.disk.fs.snapshot());
             disk.membership = self.disk.membership.clone();
@@ -53,6 +54,18 @@ impl Node {
         env.oracle.log.on_second_process(self.id);
         let start = env.soon(PATIENCE);
         env.agenda.add(start, Event::Start(self.id));
+    }
+
+    /// Stops the process, and clones the machine with its memory. Both machines then start a process.
+    pub fn clone_with_memory(&mut self, env: &mut Env) {
+        let record = self.disk.resume_record;
+        self.stop(Ending::Killed, env);
+        self.disk.resume_record = record;
+        self.replace(true, env);
+        self.disk.resume_record = record;
+        let start = env.soon(PATIENCE);
+        env.agenda.add(start, Event::Start(old_address(self.id)));
+        env.count("machines_cloned_with_memory", 1);
     }
 
     /// Kills the process on this machine or on the old one, and soon starts another there, which finds
