@@ -1,6 +1,6 @@
 """A thief with a sidecar's or a removed node's key, who sends what only servers may. It needs TLS.
 
-This is the one part of the check that knows the wire format, by way of the fault suite's `wire.py`. The harm shows in the clients'
+It knows the wire format, by way of the fault suite's `wire.py`. The harm shows in the clients'
 record. Two things show that the forgeries are well formed: a sidecar's lawful question must be answered, and `--steal-server-keys` must fail.
 """
 

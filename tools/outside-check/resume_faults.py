@@ -11,6 +11,7 @@ from dataclasses import replace
 
 from disk_faults import DiskFaults
 from faults import linger
+from forgery import wire
 from hooks import Moment
 from program import Pipe
 from slow_faults import SlowFaults
@@ -21,6 +22,17 @@ ON_ANOTHER_MACHINE = """set -e; mount -t tmpfs shm /dev/shm; echo "$1" >/dev/shm
 mount --bind /dev/shm/boot /proc/sys/kernel/random/boot_id; [ ! -e /etc/machine-id ] || mount --bind /dev/shm/machine /etc/machine-id
 hostname "$1"; user=$2 group=$3; shift 3; exec setpriv --reuid "$user" --regid "$group" --clear-groups "$@"
 """
+# Longer than it takes to put a record back.
+HEAD_START_SECONDS = 10
+
+
+def as_if_written_now(record):
+    """A restored machine's clocks go back with its memory. This check's cannot, so the record's two times are moved on instead."""
+    reader = wire().Reader(record)
+    place = wire().blob(reader.blob()) + wire().var(reader.var(), reader.var())
+    wall, uptime = reader.var(), reader.var()  # In milliseconds, and doubled by their encoding.
+    lapse = 2 * round((time.time() + HEAD_START_SECONDS) * 1000) - wall
+    return (place + wire().var(wall + lapse, uptime + lapse) + reader.rest()).ljust(len(record), b"\0")[:len(record)]
 
 
 class ResumeFaults(TwinFaults, DiskFaults, SlowFaults):
@@ -35,7 +47,7 @@ class ResumeFaults(TwinFaults, DiskFaults, SlowFaults):
         """With no acceptor to spare, the others keep being killed, also together, in the middle of a write, or with the leader."""
         cluster, (down, needed) = self.cluster, self.spare_and_needed()
         cluster.kill(self.say("down", down))
-        linger()
+        time.sleep(1)
         for _ in range(5):
             cluster.look()
             names = random.sample(needed, random.randint(1, len(needed)))
@@ -51,35 +63,53 @@ class ResumeFaults(TwinFaults, DiskFaults, SlowFaults):
         for name in down:
             cluster.start(name, is_untouched=True)
 
-    def resume_on_recent_image(self):
-        """An acceptor's disk goes back a moment, within the life of one process, and its machine does not reboot.
+    def snapshot(self, name):
+        """Keeps an image of the disk, and gives the resume record."""
+        self.cluster.keep_image(name)
+        return self.cluster.resume_record(name).read_bytes() if self.cluster.resume_record(name).exists() else None
 
-        What the machine's memory held at that moment may be put back too."""
-        cluster, (absent, (victim, *frozen)) = self.cluster, self.spare_and_needed()
-        if not absent or len(cluster.status["grid"]["columns"]) > 1:
-            return
-        record = cluster.resume_record(victim)
-        cluster.send(self.say("pause", absent), signal.SIGSTOP)
-        linger()
-        remembered = self.while_frozen(victim, lambda name: cluster.keep_image(name) or record.exists() and (record.read_bytes(), record.stat()))
-        self.must_serve(absent)
-        time.sleep(random.choice([0, 0.5]))
+    def go_back(self, victim, record, absent, frozen):
+        """The acceptor returns to its image, and perhaps to a record, beside only those that missed its last votes."""
+        cluster = self.cluster
         cluster.kill([victim])
         cluster.send(frozen, signal.SIGSTOP)
         cluster.roll_back(victim)
-        if remembered and random.random() < 0.5:
+        if record:
             time.sleep(1)
-            with open(record, "r+b", opener=lambda path, flags: os.open(path, os.O_RDWR)) as file:
-                file.write(remembered[0])
-            os.utime(record, ns=(remembered[1].st_atime_ns, remembered[1].st_mtime_ns))
+            # In place, and without O_CREAT, which Linux refuses for another user's file in /dev/shm.
+            with open(os.open(cluster.resume_record(victim), os.O_WRONLY), "wb") as file:
+                file.write(record)
             self.say("put back the resume record", [victim])
-        for _ in range(random.randint(1, 2)):  # The first start must not leave a record that the second believes.
-            cluster.kill([victim] * (victim in cluster.processes))
-            cluster.start(victim)
+        cluster.start(victim)
+        if random.random() < 0.3:  # The first start must not leave a record that the second believes.
             time.sleep(0.5)
+            cluster.kill([victim])
+            cluster.start(victim, is_untouched=True)
         cluster.send(absent, signal.SIGCONT)
-        self.must_be_silent(f"{victim} had lost its last votes and {frozen} was frozen", writes=True)
+        self.must_be_silent(f"{victim} had lost its last votes and {frozen} was frozen", writes=len(cluster.status["grid"]["columns"]) == 1)
         cluster.send(frozen, signal.SIGCONT)
+
+    def resume_on_recent_image(self):
+        """An acceptor's disk goes back a moment, within the life of one process, and its machine does not reboot."""
+        absent, (victim, *frozen) = self.spare_and_needed()
+        self.cluster.send(self.say("pause", absent), signal.SIGSTOP)
+        linger()
+        record = self.while_frozen(victim, self.snapshot)
+        self.must_serve(absent)
+        time.sleep(random.choice([0.2, 1]))
+        self.go_back(victim, random.choice([record, None]), absent, frozen)
+
+    def restored_with_memory(self):
+        """A snapshot of a machine is taken while its acceptor is stopped. The acceptor serves again, and then the snapshot is restored."""
+        cluster, (absent, (victim, *frozen)) = self.cluster, self.spare_and_needed()
+        cluster.send(self.say("pause", absent), signal.SIGSTOP)
+        time.sleep(1)
+        cluster.kill([victim], random.choice([signal.SIGTERM, signal.SIGKILL]))
+        record = self.snapshot(victim)
+        cluster.start(victim, is_untouched=True)
+        self.must_serve_slowly(f"{absent} frozen and {victim} started again", "serves with a quorum alive")
+        linger()
+        self.go_back(victim, record and as_if_written_now(record), absent, frozen)
 
     def start_elsewhere(self, name):
         cluster, data = self.cluster, self.cluster.folder / f"{name}.twin"
@@ -94,6 +124,9 @@ class ResumeFaults(TwinFaults, DiskFaults, SlowFaults):
         cluster, name = self.cluster, random.choice(sum(self.cluster.status["grid"]["columns"], []))
         new_side, old_side = (replace(cluster.program, group=group) for group in (NEW_SIDE, OLD_SIDE))
         beside = self.say("beside the old machine", self.old_side([name]))
+        if is_vouched and random.random() < 0.5:  # The acceptor first serves for a while without some of its column.
+            self.divide([], self.say("cut off first", random.choice([beside, self.old_side([name])])), [])
+            time.sleep(1)
         cluster.kill(self.say("move", [name]), random.choice([signal.SIGTERM, signal.SIGKILL]))
         if not is_vouched:  # Then it takes an election with the whole column to admit it.
             cluster.firewall.apply(redirects=self.to_twins([name], [*self.groups(cluster.nodes.keys() - {name}), CLIENTS]))

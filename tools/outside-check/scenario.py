@@ -27,12 +27,13 @@ OPERATOR_FAULTS = ["change_ttl", "format_again", "formatted_quorum", "race_order
 TREE_FAULTS = ["kill_shard_in_transfer", "freeze_shard_in_transfer"] * 2 + ["kill_all_in_transfer", "freeze_planner"]
 HOST_FAULTS = ["kill_sidecars", "freeze_sidecars", "cut_off_sidecars", "stutter", "hedge_to_laggard"] * 2
 STRESS_COUNTERS = ["splits", "merges", "transfers", "slots_on_the_short_path"]
+RESUME_FAULTS = ["resume_again_and_again", "resume_on_recent_image", "restored_with_memory",
+                 "moved_folder_starts_twice", "moved_folder_is_vouched_for", "vouched_folder_starts_twice"]
 AIMED_FAULTS = ["replaced_host_wakes", "old_files", "foreign_files"] * 2 + [
     "removed_member_wakes", "fail_acceptors_syncs", "fail_replicas_syncs", "power_cut", "garbled_sector", "unreadable_sector",
     "garbled_last_votes", "restart_on_full_disks", "pause_around_lease", "slow_disks", "thin_link", "race_backups",
     "replayed_clean_stop", "restart_with_others_down", "cut_links", "flap_links", "hung_disk", "step_clocks",
-    "kill_gateways", "crash_in_backup", "rot_before_backup", "resume_again_and_again", "resume_on_recent_image"]
-RESUME_FAULTS = ["resume_again_and_again", "resume_on_recent_image", "moved_folder_starts_twice", "moved_folder_is_vouched_for", "vouched_folder_starts_twice"]
+    "kill_gateways", "crash_in_backup", "rot_before_backup", *RESUME_FAULTS]
 KEY_FAULTS = ["revoked_key", "removed_key", "replace_authority"]
 # Each restore takes one of the 32 generations, and `Restores` needs some more.
 JUDGED_BACKUPS = 12
