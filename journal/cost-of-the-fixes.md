@@ -45,6 +45,7 @@ These are the cases in which the cluster now waits, refuses or needs an operator
 | The write quorum cannot be raised while a replica that it needs is down or behind | A shard with fewer copies than it is said to have | [raised-quorum-ignores-replicas](bugs/raised-quorum-ignores-replicas.md) |
 | While trimming is stopped, writes stop once the log has a third of the free disk, where it could have nearly all | Full disks that never recover | [shared-disk-deadlock](bugs/shared-disk-deadlock.md), [log-takes-a-large-snapshots-room](bugs/log-takes-a-large-snapshots-room.md) |
 | They also stop at 300,000 untrimmed slots, however large the disks are. That is a minute at 5,000 slots a second | An acceptor that outgrows its memory | [untrimmed-log-fills-memory](bugs/untrimmed-log-fills-memory.md) |
+| On a tight disk a replica's journal gets half of the room, and beyond that the replica saves by checkpoints alone | A checkpoint that can never fit | [log-takes-a-large-snapshots-room](bugs/log-takes-a-large-snapshots-room.md) |
 | Each sync of the vote log takes at least 4 KiB, so an idle log that is not trimmed grows by 80 KB a second, where it grew by 1.4 | A power cut that ruins acknowledged votes | [damaged-last-sector-passes-for-torn](bugs/damaged-last-sector-passes-for-torn.md) |
 | While the log is full, log time stands still, so no lease or session ends | Ticks that use up the last room | [full-acceptors-never-recover](bugs/full-acceptors-never-recover.md) |
 | A replica that was outvoted stays out of service through restarts, until an operator acts | Answers from a wrong state | [verdict-forgotten-at-restart](bugs/verdict-forgotten-at-restart.md) |

@@ -7,7 +7,7 @@ write it again. Two replicas were down until the log was full. When they returne
 less than about one and a half times that file free could be filled for good.
 
 **Fix.** The log also leaves room for the largest file of any replica on its disk, and for what the log may add to it. Only space that is really free counts.
-The replica may be down, so the acceptor reads the sizes from the folders beside its own, every two seconds. A log of up to 8 MiB is exempt. Otherwise a large
+The replica may be down, so the acceptor reads the sizes from the folders beside its own, five times a second. A log of up to 8 MiB is exempt. Otherwise a large
 file that never changes, on a disk that could not rewrite it, would stop writes that work today.
 
 A file that the replica kept as ballast would need no knowledge of folders. It was rejected because replicas that share a disk could no longer take turns.
@@ -16,5 +16,20 @@ A file that the replica kept as ballast would need no knowledge of folders. It w
 
 **Cost.** On such a disk the log is full sooner. A replica that shares the disk from a folder somewhere else is not seen, and gets only twice the log.
 
-**What is left.** In one later run of the case, with every node up, some replica had written no large snapshot after 90 s. The replicas said that their disks were too slow or
-too full. We have not traced that, so the bug is open again, and the case counts such a run as showing it.
+## The journal took that room too
+
+**How it showed.** With every node up, an import stopped all writes for good in 2 of 9 runs of the case's first half. In one, two replicas had a snapshot of 199 MiB and a
+journal of 124 MiB. Their state now needed a file of 307 MiB, and 294 MiB were free.
+
+**Cause.** The journal and the vote log each left room to write the largest file again at its old size. But a checkpoint adds what the journal holds to the
+snapshots, and frees the journal only afterwards. When an import outran the checkpoints, the next one no longer fitted.
+
+**Fix.** Both now count that growth. The journal takes a slot only if there is room for it twice, beyond the growth by what it already holds (`journal_writer.rs`).
+The vote log leaves room for the largest file and for the part of the journal that the manifest does not cover (`storage/src/checkpoint/room.rs`). It used to look
+every two seconds, which left the room that a checkpoint had just freed unguarded for that long.
+
+**Test.** Replica `the_journal_leaves_room_for_the_snapshots_to_grow_by_what_it_holds`, with the planted bug `journal-takes-the-snapshots-room`. Storage
+`the_room_for_a_checkpoint_counts_the_journal_that_the_manifest_does_not_cover`. The fault suite's case counts a snapshot that is never written as the bug.
+
+**Cost.** The journal gets half of a tight disk's room, where it had all, even if its commands add nothing to the state. Beyond that a replica saves by checkpoints alone.
+A disk must still hold the state and a second copy of its largest file.

@@ -8,14 +8,19 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
-use gridlog_storage::checkpoint::room_to_rewrite;
+use gridlog_storage::RealFs;
+use gridlog_storage::checkpoint::room_to_checkpoint;
 
 use crate::REPLICA_FOLDER;
 
-const PERIOD: Duration = Duration::from_secs(2);
+/// The need jumps when a checkpoint frees a file, and until the next look the log may take that room.
+const PERIOD: Duration = Duration::from_millis(200);
+const LONGEST_PERIOD: Duration = Duration::from_secs(2);
+/// The rest after a look is this many times as long as the look, for folders of many files.
+const REST_FACTOR: u32 = 50;
 
 /// The replicas in a node's data folder, and in the folders beside it. A thread of its own looks at them
 /// until this is dropped, so that no vote waits for that.
@@ -26,14 +31,17 @@ impl Neighbours {
         let needed = Arc::new(AtomicU64::new(0));
         let weak = Arc::downgrade(&needed);
         thread::Builder::new().name("neighbours".into()).spawn(move || {
-            while weak.upgrade().map(|it| it.store(most_needed(&data), Relaxed)).is_some() {
-                thread::sleep(PERIOD);
+            while let Some(needed) = weak.upgrade() {
+                let began = Instant::now();
+                needed.store(most_needed(&data), Relaxed);
+                drop(needed);
+                thread::sleep((began.elapsed() * REST_FACTOR).clamp(PERIOD, LONGEST_PERIOD));
             }
         })?;
         Ok(Neighbours(needed))
     }
 
-    /// The most room that any of them needs to rewrite a file. They can take turns.
+    /// The most room that any of them needs for a checkpoint. They can take turns.
     pub fn needed_bytes(&self) -> u64 {
         self.0.load(Relaxed)
     }
@@ -46,7 +54,8 @@ fn most_needed(data: &Path) -> u64 {
     let nodes = beside.into_iter().flatten().flatten().map(|entry| entry.path());
     let replicas = nodes.chain([data.to_owned()]).map(|node| node.join(REPLICA_FOLDER));
     let on_this_disk = replicas.filter(|folder| device(folder) == device(data));
-    on_this_disk.filter_map(|folder| room_to_rewrite(&folder).ok()).max().unwrap_or(0)
+    let needs = on_this_disk.filter_map(|it| room_to_checkpoint(&RealFs::existing(it)).ok());
+    needs.max().unwrap_or(0)
 }
 
 #[cfg(test)]
@@ -65,10 +74,12 @@ mod tests {
         fs::create_dir(&acceptor).unwrap();
         assert_eq!(most_needed(&acceptor), 0);
         put("one", "image-00001", 500);
-        put("one", "journal-1", 9000);
+        put("one", "notes", 9000);
         put("other", "pack-000", 700);
         assert_eq!(most_needed(&acceptor), 700);
         put("other", "draft", 100);
         assert_eq!(most_needed(&acceptor), 600);
+        put("one", "journal-00000000000000000001-000000", 400);
+        assert_eq!(most_needed(&acceptor), 900);
     }
 }

@@ -38,7 +38,8 @@ pub struct Tuning {
     /// How many bytes of slots may wait for a slow disk before further slots are left out of the
     /// journal.
     pub backlog_bytes: usize,
-    /// The journal leaves this much of the disk free, plus room to rewrite the largest file.
+    /// The journal leaves this much of the disk free, plus room to rewrite the largest file and for
+    /// the snapshots to grow by what the journal holds.
     pub reserve_bytes: u64,
     /// A partition that takes this much memory gets a file of its own.
     pub large_partition_bytes: u64,

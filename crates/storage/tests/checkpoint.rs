@@ -7,7 +7,7 @@ use gridlog_protocol::wire::catch_up::FileId;
 use gridlog_protocol::wire::value::{Stamp, Value};
 use gridlog_protocol::{ClusterId, ShardId, Slot};
 use gridlog_storage::checkpoint::{
-    Files, Floors, Journal, Manifest, Owner, SNAPSHOT_FORMAT, is_damage,
+    Files, Floors, Journal, Manifest, Owner, SNAPSHOT_FORMAT, is_damage, room_to_checkpoint,
 };
 use gridlog_storage::frame::{Format, PREAMBLE_BYTES, Salt};
 use gridlog_storage::fs::PageFault;
@@ -319,4 +319,20 @@ fn a_spare_that_has_become_unreadable_can_still_be_written_over() {
     }
     write(&files, &[3; 280_000]).unwrap();
     assert!(read(&fs).unwrap() == [3; 280_000]);
+}
+
+#[test]
+fn the_room_for_a_checkpoint_counts_the_journal_that_the_manifest_does_not_cover() {
+    let fs = MemFs::new();
+    let files = Files::new(fs.clone(), OWNER);
+    write(&files, &[0; 5000]).unwrap();
+    let largest = room_to_checkpoint(&fs).unwrap();
+    let (mut journal, _) = open(&fs, 0);
+    journal.append(None, &slots(1..=200)).unwrap();
+    assert!(room_to_checkpoint(&fs).unwrap() >= largest + journal.bytes());
+
+    let manifest = Manifest { slot: Slot(150), log: None, floors: Floors::new(), global: () };
+    files.write_manifest(manifest, &mut |_| Ok(())).unwrap();
+    let live = largest + journal.bytes_after(Slot(150));
+    assert!((live..live + 2 * SEGMENT_BYTES).contains(&room_to_checkpoint(&fs).unwrap()));
 }

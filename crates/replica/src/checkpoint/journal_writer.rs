@@ -160,7 +160,10 @@ impl<F: Fs> JournalWriter<F> {
         }
         self.keep_for_peers(open)?;
         self.make_room(&mut open.journal, backlog.bytes as u64)?;
-        if !backlog.slots.is_empty() && self.room_bytes()? >= backlog.bytes as u64 {
+        // A checkpoint may add all that the journal holds to the snapshots, and frees the journal
+        // only afterwards. So a slot takes room twice.
+        let wanted_bytes = open.journal.slot_bytes() + 2 * backlog.bytes as u64;
+        if !backlog.slots.is_empty() && self.room_bytes()? >= wanted_bytes {
             open.journal.append(open.log, &backlog.slots)?;
         }
         open.through = open.through.max(backlog.through);
@@ -236,7 +239,8 @@ impl<F: Fs> JournalWriter<F> {
         Ok(room > 2 * snapshots + 2 * journal.max(snapshots) && !self.spoiled.load(Relaxed))
     }
 
-    /// How much the journal may still grow without leaving a checkpoint too little room to finish.
+    /// How much is free beyond the room to rewrite the largest file. The journal and the growth of
+    /// the snapshots share it.
     pub fn room_bytes(&self) -> io::Result<u64> {
         let largest = self.files.list().iter().map(|file| file.bytes).max().unwrap_or(0);
         let wanted = largest.saturating_sub(self.files.surplus_bytes()) + self.tuning.reserve_bytes;

@@ -193,3 +193,21 @@ fn a_checkpoint_that_cannot_fit_is_not_copied_and_its_source_goes_on_checkpointi
     fs.set_capacity(None);
     shard.assert_catches_up(0);
 }
+
+#[test]
+fn the_journal_leaves_room_for_the_snapshots_to_grow_by_what_it_holds() {
+    let mut shard = Shard::new(1);
+    put_and_checkpoint(&mut shard, b"resident", 8000);
+    leave_free(&mut shard, 30_000);
+    // The checkpointer falls behind, as it does during an import.
+    shard.nodes[0].checkpoints = false;
+    shard.log.write(Op::Put { key: b"resident", value: &[2; 8000] });
+    for key in small_keys()[..2].iter().cycle().take(30) {
+        shard.log.write(Op::Put { key, value: &[1; 1100] });
+        shard.run_for(Duration::from_millis(100));
+    }
+    shard.nodes[0].checkpoints = true;
+    let before = shard.count(0, Note::Checkpoints);
+    shard.run_until(|shard| shard.count(0, Note::Checkpoints) > before);
+    shard.run_until(|shard| shard.nodes[0].reported == shard.log.end());
+}

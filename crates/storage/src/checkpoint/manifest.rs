@@ -29,6 +29,7 @@ pub struct Manifest<T> {
 /// A manifest as it is stored. Its log is in the file's header.
 #[derive(Serialize, Deserialize)]
 struct Stored {
+    /// It must stay first, since `room` reads it alone.
     slot: Slot,
     needed: Vec<FileId>,
     floors: Floors,

@@ -37,6 +37,7 @@ mod label;
 mod manifest;
 mod note;
 mod origin;
+mod room;
 mod scrub;
 pub mod state_hash;
 mod stream;
@@ -49,6 +50,7 @@ pub use journal::{Journal, Page};
 pub use label::claim_for;
 pub use manifest::{Floors, Manifest};
 pub use origin::{Origin, Owner};
+pub use room::room_to_checkpoint;
 pub use scrub::FileScrub;
 pub use stream::{FileReader, Pace, SNAPSHOT_FORMAT, SNAPSHOT_FORMAT_2, Stride};
 pub use verdict::Verdict;
@@ -89,22 +91,6 @@ pub fn has_journal(folder: &std::path::Path) -> io::Result<bool> {
         entries => entries?.collect::<io::Result<Vec<_>>>()?,
     };
     Ok(entries.iter().any(|it| it.file_name().to_string_lossy().starts_with(journal::PREFIX)))
-}
-
-/// How much more room the replica whose checkpoint is in `folder` needs to write its largest file
-/// again. It may be running meanwhile, or be down. Writes nothing.
-pub fn room_to_rewrite(folder: &std::path::Path) -> io::Result<u64> {
-    let (mut largest, mut taken) = (0, 0);
-    for entry in std::fs::read_dir(folder)?.flatten() {
-        let bytes = || entry.metadata().map_or(0, |it| it.len());
-        match &*entry.file_name().to_string_lossy() {
-            files::DRAFT | files::INCOMING => taken += bytes(),
-            name if name.starts_with(files::SPARE) => taken += bytes(),
-            name if files::parse(name).is_some() => largest = bytes().max(largest),
-            _ => {}
-        }
-    }
-    Ok(largest.saturating_sub(taken))
 }
 
 /// Makes sure that a failed sync is never taken for a disk that is merely full.

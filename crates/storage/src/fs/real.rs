@@ -36,6 +36,11 @@ impl RealFs {
         Ok(RealFs { path: path.into() })
     }
 
+    /// The folder at `path`, which is not made if it is missing.
+    pub fn existing(path: impl AsRef<Path>) -> RealFs {
+        RealFs { path: path.as_ref().into() }
+    }
+
     pub fn path(&self) -> &Path {
         &self.path
     }

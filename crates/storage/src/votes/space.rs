@@ -21,7 +21,8 @@ const RELIEF_PARTS: u8 = 16;
 const SHORT_LOG_DIVISOR: u64 = 4;
 
 impl<F: Fs> VoteLog<F> {
-    /// Says how much room a replica on this disk needs to rewrite its largest file.
+    /// Says how much room a replica on this disk needs to checkpoint what it has journaled. See
+    /// [`room_to_checkpoint`](crate::checkpoint::room_to_checkpoint).
     pub fn leave_room_for_file(&mut self, bytes: u64) {
         self.neighbours_file_bytes = bytes;
     }

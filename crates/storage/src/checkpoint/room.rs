@@ -1,0 +1,37 @@
+//! How much room a replica's next checkpoint needs, as another process can tell from its folder.
+
+use std::io::{self, BufRead};
+
+use gridlog_protocol::wire::catch_up::FileId;
+use gridlog_protocol::{Slot, codec};
+
+use super::{FileReader, files, journal};
+use crate::{File, Fs};
+
+/// The room to write the largest file in `folder` again, and for the snapshots to grow by all that
+/// the journal holds. The journal is freed only afterwards. The replica may be running meanwhile,
+/// or be down. Writes nothing.
+pub fn room_to_checkpoint(folder: &impl Fs) -> io::Result<u64> {
+    let (mut largest, mut taken, mut segments) = (0, 0, Vec::new());
+    for name in folder.list()? {
+        let bytes = || folder.open(&name).and_then(|file| file.size()).unwrap_or(0);
+        match name.as_str() {
+            files::DRAFT | files::INCOMING => taken += bytes(),
+            name if name.starts_with(files::SPARE) => taken += bytes(),
+            name if files::parse(name).is_some() => largest = bytes().max(largest),
+            name => segments.extend(journal::Name::parse(name).map(|it| (it.first, bytes()))),
+        }
+    }
+    // Segments that the manifest covers are kept for peers or for reuse, and add nothing.
+    let covered = manifest_slot(folder).unwrap_or_default();
+    let spent = segments.partition_point(|&(first, _)| first <= covered.next()).saturating_sub(1);
+    let journal: u64 = segments[spent..].iter().map(|&(_, bytes)| bytes).sum();
+    Ok((largest + journal).saturating_sub(taken))
+}
+
+/// The slot is the manifest's first field, so only one block is read.
+fn manifest_slot(folder: &impl Fs) -> Option<Slot> {
+    let file = folder.open(&files::name(FileId::Manifest)).ok()?;
+    let (mut reader, _) = FileReader::new(file, false).ok()?;
+    codec::take(&mut reader.fill_buf().ok()?).ok()
+}
