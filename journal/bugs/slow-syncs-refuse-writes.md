@@ -20,6 +20,5 @@ another unbatcher, which lost the results that were on their way.
 **Test.** `crates/protocol/tests/scripts/slow_syncs.rs`, the client's `it_waits_where_it_is_for_the_results_of_a_log_that_is_known_to_be_slow`, and the fault suite's
 `slow-syncs-refuse-writes` and `slowest-syncs-stop-all-service`.
 
-**Cost.** One more field in a batcher's welcome. On slow disks a real outage is reported later, after about four rounds. A write takes two syncs, and when an acceptor begins a new
-segment of its vote log, five more. With syncs of 2.5 s that is past a client's default timeout, so writes fail for those 12 s, and under 230 writes a second segments fill
-so fast that only 10 to 25% were answered in time. For the first few syncs after the disks slow down, writes are refused.
+**Cost.** One more field in a batcher's welcome. On slow disks a real outage is reported later, after about four rounds. A write takes two syncs. Beginning a
+segment of the vote log took five more, which was [a bug of its own](slowest-syncs-refuse-writes.md). For the first few syncs after the disks slow down, writes are refused.

@@ -89,10 +89,14 @@ fn write(
     loop {
         match queue.recv_timeout(TEND_PERIOD) {
             // All that came during the last sync shares the next.
-            Ok(first) => report(
-                Instant::now(),
-                log.run(first.into_iter().chain(queue.try_iter().flatten()))?,
-            ),
+            Ok(first) => {
+                let began = Instant::now();
+                let events = log.run(first.into_iter().chain(queue.try_iter().flatten()))?;
+                if events.iter().any(|event| matches!(event, DiskEvent::Synced(_))) {
+                    log.observe_commit_time(began.elapsed());
+                }
+                report(began, events);
+            }
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => return log.close(),
         }

@@ -5,7 +5,7 @@ mod reader;
 mod real;
 mod retry;
 
-use std::io;
+use std::{io, thread};
 
 pub use memory::{MemFile, MemFs, PageFault, Snapshot};
 pub use reader::Reader;
@@ -40,6 +40,23 @@ pub trait Fs: Clone + Send + Sync + 'static {
     fn list(&self) -> io::Result<Vec<String>>;
 
     fn sync_dir(&self) -> io::Result<()>;
+
+    /// Syncs these files, and the folder too if `and_folder`, all at once and in no order. It takes
+    /// about as long as one sync. After an error, any of them may have failed.
+    fn sync_together(&self, files: &[&Self::File], and_folder: bool) -> io::Result<()> {
+        let sync = |file: Option<&Self::File>| file.map_or_else(|| self.sync_dir(), File::sync);
+        let mut all = files.iter().copied().map(Some).chain(and_folder.then_some(None));
+        let Some(first) = all.next() else { return Ok(()) };
+        thread::scope(|scope| {
+            let spawn = |it| (it, thread::Builder::new().spawn_scoped(scope, move || sync(it)));
+            let others = Vec::from_iter(all.map(spawn));
+            sync(first)?;
+            others.into_iter().try_for_each(|(it, thread)| match thread {
+                Ok(thread) => thread.join().expect("a sync does not panic"),
+                Err(_) => sync(it),
+            })
+        })
+    }
 
     /// The unit in which files are written to the disk. See [`File`].
     fn page_bytes(&self) -> u64;

@@ -17,6 +17,7 @@
 //! dropped once trimmed, and none can go missing unseen.
 
 mod ledger;
+mod overlap;
 mod recovery;
 mod scan;
 mod segment;
@@ -35,6 +36,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use self::ledger::{Ledger, Place, Summary};
+use self::overlap::Overlap;
 pub use self::segment::VoteLogOwner;
 use self::segment::{Entry, Head, Name, Segment, Tail, frame_bytes};
 use self::spares::Spares;
@@ -100,6 +102,9 @@ pub struct VoteLog<F: Fs> {
     /// pass and they may hold the last copy of a vote.
     unusable: Vec<String>,
     spares: Spares<F>,
+    overlap: Option<Overlap<F::File>>,
+    /// How large the next commits may be: about the largest of the last few.
+    commit_bytes: u64,
     /// Empty between calls, unless the disk has no room at all.
     backlog: VecDeque<DiskJob>,
     /// The last write that awaits a sync.
@@ -109,6 +114,14 @@ pub struct VoteLog<F: Fs> {
     neighbours_file_bytes: u64,
     reported_full: bool,
     reported_exhausted: bool,
+}
+
+/// A segment that is not yet synced, and still has the name of a spare.
+struct Draft<F> {
+    spare: String,
+    segment: Segment<F>,
+    /// Where its first votes lie.
+    places: Vec<Place>,
 }
 
 impl<F: Fs> VoteLog<F> {
@@ -170,6 +183,8 @@ impl<F: Fs> VoteLog<F> {
             segments: found.segments,
             newest: found.newest,
             unusable: found.unusable,
+            overlap: None,
+            commit_bytes: 0,
             backlog: VecDeque::new(),
             staged: None,
             written_since_tending: false,
@@ -222,11 +237,12 @@ impl<F: Fs> VoteLog<F> {
     /// passing on the events of each [`run`](Self::run), and some ten times a second when idle.
     pub fn tend(&mut self) -> Result<Vec<DiskEvent>, VoteLogError> {
         self.leave_trimmed_segment()?;
+        self.begin_overlap_if_due()?;
         self.recycle()?;
         let mut events = self.run([])?;
         let is_idle = !std::mem::take(&mut self.written_since_tending);
-        if is_idle {
-            self.sync_mark()?;
+        if is_idle && self.owes_a_sync() {
+            self.sync()?;
         }
         self.spares.shed(is_idle, self.is_short_of_space()?)?;
         self.yield_next_segment()?;
@@ -237,7 +253,10 @@ impl<F: Fs> VoteLog<F> {
 
     /// Makes the last mark durable, so that damage to the last commit cannot pass for a torn write.
     pub fn close(mut self) -> Result<(), VoteLogError> {
-        Ok(self.sync_mark()?)
+        while self.owes_a_sync() {
+            self.sync()?;
+        }
+        Ok(())
     }
 
     fn active(&mut self) -> Option<&mut Segment<F::File>> {
@@ -251,6 +270,7 @@ impl<F: Fs> VoteLog<F> {
             match self.active().map_or(Err(0), |segment| segment.stage(record)) {
                 Ok(place) => {
                     self.ledger.enter(record, place);
+                    self.stage_in_overlap(record)?;
                     self.written_since_tending = true;
                     // A quiet cluster is never idle, for its leader ticks.
                     if matches!(record, Record::Vote(vote) if vote.value.batches().is_empty()) {
@@ -267,12 +287,42 @@ impl<F: Fs> VoteLog<F> {
     }
 
     fn commit(&mut self) -> io::Result<Option<DiskEvent>> {
-        self.active().map_or(Ok(()), Segment::commit)?;
+        self.sync_staged()?;
         Ok(self.staged.take().map(DiskEvent::Synced))
     }
 
-    fn sync_mark(&mut self) -> io::Result<()> {
-        self.active().map_or(Ok(()), Segment::sync_mark)
+    fn sync_staged(&mut self) -> io::Result<()> {
+        let bytes = self.active().map_or(0, |segment| segment.staged_bytes());
+        if bytes == 0 {
+            return Ok(());
+        }
+        self.commit_bytes = (bytes + self.fs.page_bytes()).max(self.commit_bytes * 7 / 8);
+        self.sync()
+    }
+
+    /// Whether a mark, a spare or a name is not durable yet.
+    fn owes_a_sync(&self) -> bool {
+        let (mut spares, has_unsynced_names) = self.spares.unsynced();
+        self.segments.get(&self.newest).is_some_and(|active| !active.is_mark_durable())
+            || self.overlap.is_some()
+            || spares.next().is_some()
+            || has_unsynced_names
+    }
+
+    /// Commits the staged records. All else that awaits a sync gets one at the same time.
+    fn sync(&mut self) -> io::Result<()> {
+        let is_renaming = self.overlap.as_ref().is_some_and(Overlap::is_renaming);
+        let previous = self.overlap.as_mut().map(|overlap| &mut overlap.previous);
+        let mut open = Vec::new();
+        for segment in self.segments.get_mut(&self.newest).into_iter().chain(previous) {
+            open.push((segment.write_commit()?, segment));
+        }
+        let (spares, has_unsynced_names) = self.spares.unsynced();
+        let files = Vec::from_iter(open.iter().map(|(_, segment)| &segment.file).chain(spares));
+        self.fs.sync_together(&files, is_renaming || has_unsynced_names)?;
+        self.spares.on_synced();
+        open.into_iter().try_for_each(|(has_commit, segment)| segment.on_synced(has_commit))?;
+        self.advance_overlap()
     }
 
     fn load(&self, slots: &[Slot]) -> Result<Vec<Vote>, VoteLogError> {
@@ -292,7 +342,31 @@ impl<F: Fs> VoteLog<F> {
     /// Moves on to a segment that holds `votes`, and has room for `needed_bytes` more. False if
     /// the disk has none.
     fn begin_segment(&mut self, votes: &[Record], needed_bytes: u64) -> io::Result<bool> {
-        self.active().map_or(Ok(()), Segment::commit)?;
+        self.end_overlap()?;
+        self.sync_staged()?;
+        let usual_bytes = self.options.min_segment_bytes;
+        let Some(mut next) = self.draft_segment(votes, needed_bytes, usual_bytes)? else {
+            return Ok(false);
+        };
+        // It is named only once its head is durable, so a segment without a head is damaged.
+        next.segment.sync_mark()?;
+        self.fs.rename(&next.spare, &Name::Segment.numbered(self.newest + 1))?;
+        self.fs.sync_dir()?;
+        self.segments.values_mut().for_each(Segment::close);
+        self.newest += 1;
+        self.segments.insert(self.newest, next.segment);
+        votes.iter().zip(next.places).for_each(|(vote, place)| self.ledger.enter(vote, place));
+        self.mark_newest()?;
+        Ok(true)
+    }
+
+    /// Writes the next segment's head and `votes` to a spare, of `usual_bytes` if there is room.
+    fn draft_segment(
+        &mut self,
+        votes: &[Record],
+        needed_bytes: u64,
+        usual_bytes: u64,
+    ) -> io::Result<Option<Draft<F::File>>> {
         let mut head = Head {
             owner: self.owner,
             number: self.newest + 1,
@@ -303,21 +377,11 @@ impl<F: Fs> VoteLog<F> {
         let bytes = votes.iter().map(|vote| frame_bytes(&Entry::Record(Cow::Borrowed(vote))));
         let least_bytes =
             head.least_segment_bytes(bytes.sum::<u64>() + needed_bytes, self.fs.page_bytes());
-        let Some(spare) = self.spares.take(least_bytes, self.options.min_segment_bytes)? else {
-            return Ok(false);
-        };
+        let Some(spare) = self.spares.take(least_bytes, usual_bytes)? else { return Ok(None) };
         head.size_bytes = spare.size_bytes;
-        // It is named only once its head is durable, so a segment without a head is damaged.
         let (segment, places) =
             Segment::begin(spare.file, Salt(self.salts.random()), &head, votes)?;
-        self.fs.rename(&spare.name, &Name::Segment.numbered(head.number))?;
-        self.fs.sync_dir()?;
-        self.segments.values_mut().for_each(Segment::close);
-        self.newest = head.number;
-        self.segments.insert(head.number, segment);
-        votes.iter().zip(places).for_each(|(vote, place)| self.ledger.enter(vote, place));
-        self.mark_newest()?;
-        Ok(true)
+        Ok(Some(Draft { spare: spare.name, segment, places }))
     }
 
     /// Makes the records durable that a start found beyond the mark, and leaves the tail behind.
@@ -350,17 +414,26 @@ impl<F: Fs> VoteLog<F> {
     }
 
     fn mark_newest(&self) -> io::Result<()> {
+        if self.move_marker()? { self.fs.sync_dir() } else { Ok(()) }
+    }
+
+    /// Has the marker name the newest segment, and says whether that is a change.
+    fn move_marker(&self) -> io::Result<bool> {
         let marker = Name::Newest.numbered(self.newest);
         match Name::Newest.numbers(&self.fs)?.pop() {
-            Some(number) if number == self.newest => return Ok(()),
+            Some(number) if number == self.newest => return Ok(false),
             Some(number) => self.fs.rename(&Name::Newest.numbered(number), &marker)?,
             None => drop(self.fs.create(&marker)?),
         }
-        self.fs.sync_dir()
+        Ok(true)
     }
 
     /// Call it only when nothing is staged, so that what the ledger says is durable.
     fn recycle(&mut self) -> io::Result<()> {
+        // A start may still depend on the previous segment.
+        if self.overlap.is_some() {
+            return Ok(());
+        }
         let Summary { whole, progress, .. } = self.ledger.summary;
         let is_spent = |_: &u64, segment: &mut Segment<_>| {
             segment.manifest.highest <= progress.trimmed && (whole || !segment.has_bad_page)

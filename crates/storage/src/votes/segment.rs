@@ -154,8 +154,8 @@ impl Manifest {
 }
 
 impl<F: File> Segment<F> {
-    /// Turns a spare into a segment that holds `records`, durably, and says where those lie. The
-    /// new salt voids whatever the spare held.
+    /// Turns a spare into a segment that holds `records`, and says where those lie. It must be synced
+    /// before it is named. The new salt voids whatever the spare held.
     pub fn begin(
         file: F,
         salt: Salt,
@@ -175,10 +175,9 @@ impl<F: File> Segment<F> {
         }
         segment.write_staged()?;
         segment.start = segment.manifest.end;
-        // The marks may share this sync, since nobody reads a spare.
+        // The marks may share the first sync, since nobody reads a spare.
         segment.write_mark()?;
         segment.write_mark()?;
-        segment.sync_mark()?;
         Ok((segment, places))
     }
 
@@ -238,12 +237,29 @@ impl<F: File> Segment<F> {
         Ok(place)
     }
 
-    /// Makes the staged records durable, and marks them so. The mark rides on the next sync.
-    pub fn commit(&mut self) -> io::Result<()> {
-        if self.staged.is_empty() {
-            return Ok(());
+    pub fn staged_bytes(&self) -> u64 {
+        self.staged.len() as u64
+    }
+
+    /// Writes the staged records as one commit, and says whether there were any. The caller must
+    /// sync the file, and then call [`on_synced`](Self::on_synced).
+    pub fn write_commit(&mut self) -> io::Result<bool> {
+        let has_records = !self.staged.is_empty();
+        if has_records {
+            self.push_last(&Entry::Close(self.manifest.end));
+            self.write_staged()?;
         }
-        self.commit_after(self.manifest.end)
+        Ok(has_records)
+    }
+
+    /// Marks a new commit as durable. The mark rides on the next sync.
+    pub fn on_synced(&mut self, has_new_commit: bool) -> io::Result<()> {
+        self.mark_is_durable = true;
+        if has_new_commit { self.write_mark() } else { Ok(()) }
+    }
+
+    pub fn is_mark_durable(&self) -> bool {
+        self.mark_is_durable
     }
 
     fn commit_after(&mut self, synced_end: u64) -> io::Result<()> {

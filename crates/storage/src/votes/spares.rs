@@ -22,6 +22,8 @@ pub struct Spare<F> {
     pub name: String,
     pub file: F,
     pub size_bytes: u64,
+    /// Its size has changed since it was last synced.
+    is_unsynced: bool,
 }
 
 pub struct Spares<F: Fs> {
@@ -31,11 +33,25 @@ pub struct Spares<F: Fs> {
     reserve_bytes: u64,
     last_number: u64,
     sheds: u32,
+    /// Whether their syncs are left to the next commit. See [`unsynced`](Self::unsynced).
+    pub defers_syncs: bool,
+    /// A spare's name is not durable yet. No spare is written meanwhile, or a crash could bring back
+    /// an old name with new contents.
+    has_unsynced_names: bool,
 }
 
 impl<F: Fs> Spares<F> {
     pub fn open(fs: F, reserve_bytes: u64) -> io::Result<Spares<F>> {
-        let mut spares = Spares { fs, files: Vec::new(), reserve_bytes, last_number: 0, sheds: 0 };
+        let (files, last_number, sheds, defers_syncs, has_unsynced_names) = Default::default();
+        let mut spares = Spares {
+            fs,
+            files,
+            reserve_bytes,
+            last_number,
+            sheds,
+            defers_syncs,
+            has_unsynced_names,
+        };
         for number in Name::Spare.numbers(&spares.fs)? {
             let name = Name::Spare.numbered(number);
             spares.add(spares.fs.open(&name)?, name)?;
@@ -46,7 +62,7 @@ impl<F: Fs> Spares<F> {
 
     /// Fills the reserve and has `next_bytes` of the next segment ready, as far as there is room.
     pub fn prepare(&mut self, next_bytes: u64) -> io::Result<()> {
-        if self.grow(RESERVE, self.reserve_bytes)? {
+        if !self.has_unsynced_names && self.grow(RESERVE, self.reserve_bytes)? {
             let ready_bytes = self.files.get(NEXT).map_or(0, |next| next.size_bytes);
             if ready_bytes < next_bytes {
                 let step_bytes = STEP_BYTES.min(self.reserve_bytes / 4);
@@ -62,6 +78,7 @@ impl<F: Fs> Spares<F> {
         least_bytes: u64,
         usual_bytes: u64,
     ) -> io::Result<Option<Spare<F::File>>> {
+        self.sync_names()?;
         if self.grow(RESERVE, self.reserve_bytes)? {
             self.grow(NEXT, least_bytes.max(usual_bytes))?;
         }
@@ -81,8 +98,24 @@ impl<F: Fs> Spares<F> {
             self.fs.rename(&old_name, &name)?;
             self.add(file, name)?;
         }
-        // Or a crash could bring back an old name with new contents.
-        self.fs.sync_dir()
+        self.has_unsynced_names = true;
+        if self.defers_syncs { Ok(()) } else { self.sync_names() }
+    }
+
+    /// The files that await a sync, and whether the folder does.
+    pub fn unsynced(&self) -> (impl Iterator<Item = &F::File>, bool) {
+        let files = self.files.iter().filter(|spare| spare.is_unsynced);
+        (files.map(|spare| &spare.file), self.has_unsynced_names)
+    }
+
+    /// All that [`unsynced`](Self::unsynced) named has been synced.
+    pub fn on_synced(&mut self) {
+        self.files.iter_mut().for_each(|spare| spare.is_unsynced = false);
+        self.has_unsynced_names = false;
+    }
+
+    fn sync_names(&mut self) -> io::Result<()> {
+        if std::mem::take(&mut self.has_unsynced_names) { self.fs.sync_dir() } else { Ok(()) }
     }
 
     /// Frees a little of what is beyond [`MAX_SPARES`]. When trimming has been held up, all
@@ -92,6 +125,7 @@ impl<F: Fs> Spares<F> {
         let kept = if is_short { NEXT + 1 } else { MAX_SPARES };
         self.sheds = self.sheds.wrapping_add(1);
         let mut left_bytes = match is_idle {
+            _ if self.has_unsynced_names => return Ok(()),
             true => IDLE_SHED_BYTES,
             false if self.sheds.is_multiple_of(SHED_EVERY) => SHED_BYTES,
             false => return Ok(()),
@@ -100,7 +134,7 @@ impl<F: Fs> Spares<F> {
             if last.size_bytes > left_bytes {
                 last.size_bytes -= left_bytes;
                 last.file.truncate(last.size_bytes)?;
-                return last.file.sync();
+                return last.on_resized(self.defers_syncs);
             }
             left_bytes -= last.size_bytes;
             self.fs.remove(&last.name)?;
@@ -112,12 +146,14 @@ impl<F: Fs> Spares<F> {
     /// Cuts the next segment down to `bytes`, if it was made for a larger log.
     pub fn cut_next(&mut self, bytes: u64) -> io::Result<()> {
         let bytes = bytes.next_multiple_of(self.fs.page_bytes());
-        let Some(next) = self.files.get_mut(NEXT).filter(|next| next.size_bytes > 2 * bytes) else {
+        let may_cut =
+            |next: &&mut Spare<_>| next.size_bytes > 2 * bytes && !self.has_unsynced_names;
+        let Some(next) = self.files.get_mut(NEXT).filter(may_cut) else {
             return Ok(());
         };
         next.size_bytes = bytes;
         next.file.truncate(bytes)?;
-        next.file.sync()?;
+        next.on_resized(self.defers_syncs)?;
         self.arrange();
         Ok(())
     }
@@ -156,7 +192,7 @@ impl<F: Fs> Spares<F> {
     }
 
     fn add(&mut self, file: F::File, name: String) -> io::Result<()> {
-        self.files.push(Spare { name, size_bytes: file.size()?, file });
+        self.files.push(Spare { name, size_bytes: file.size()?, file, is_unsynced: false });
         self.arrange();
         Ok(())
     }
@@ -174,17 +210,24 @@ impl<F: Fs> Spares<F> {
         if index == self.files.len() {
             let name = self.new_name();
             match self.fs.create(&name) {
-                Ok(file) => self.files.push(Spare { name, file, size_bytes: 0 }),
+                Ok(file) => {
+                    self.files.push(Spare { name, file, size_bytes: 0, is_unsynced: false })
+                }
                 Err(error) if is_out_of_space(&error) => return Ok(false),
                 Err(error) => return Err(error),
             }
         }
-        self.files[index].grow(size_bytes)
+        self.files[index].grow(size_bytes, self.defers_syncs)
     }
 }
 
 impl<F: File> Spare<F> {
-    fn grow(&mut self, size_bytes: u64) -> io::Result<bool> {
+    fn on_resized(&mut self, defers_sync: bool) -> io::Result<()> {
+        self.is_unsynced = defers_sync;
+        if defers_sync { Ok(()) } else { self.file.sync() }
+    }
+
+    fn grow(&mut self, size_bytes: u64, defers_sync: bool) -> io::Result<bool> {
         static ZEROS: [u8; STEP_BYTES as usize] = [0; STEP_BYTES as usize];
         if self.size_bytes >= size_bytes {
             return Ok(true);
@@ -201,7 +244,7 @@ impl<F: File> Spare<F> {
             }
         }
         if self.file.size()? > self.size_bytes {
-            self.file.sync()?;
+            self.on_resized(defers_sync)?;
             self.size_bytes = self.file.size()?;
         }
         Ok(self.size_bytes >= size_bytes)

@@ -9,7 +9,7 @@ const HISTORIES: u64 = 3000;
 const FAULTS: [PageFault; 3] = [PageFault::Garbled, PageFault::Zeroed, PageFault::Unreadable];
 
 /// Has the disk fail soon: for good, or only in one sync.
-fn doom(fs: &MemFs, changes: u64, rng: &mut SmallRng) {
+pub(super) fn doom(fs: &MemFs, changes: u64, rng: &mut SmallRng) {
     match rng.random() {
         true => fs.fail_after(Some(rng.random_range(0..changes))),
         false => fs.fail_sync_after(Some(rng.random_range(0..changes / 3))),
@@ -17,7 +17,7 @@ fn doom(fs: &MemFs, changes: u64, rng: &mut SmallRng) {
 }
 
 /// What may befall a disk between two processes. Mostly the cache stays as it is.
-fn interlude(fs: &MemFs, rng: &mut SmallRng) {
+pub(super) fn interlude(fs: &MemFs, rng: &mut SmallRng) {
     match rng.random_range(0..5) {
         0 => fs.crash(rng),
         1 => fs.drop_cache(),

@@ -1,6 +1,7 @@
 //! The vote log against a plain model, on a disk that crashes, rots and fills.
 
 mod faults;
+mod slow;
 mod space;
 
 use std::collections::BTreeMap;

@@ -23,7 +23,6 @@ def scenario():
         start = now()
         time.sleep(45)
         end = now()
-        # A write takes two syncs, and five more if the vote log begins a segment meanwhile.
         return probes.longest_gap(start, end) > 35, (
             f"from 10 to 55 s after the syncs became slow, writes: {probes.summary(start, end, 'set_attr')}; "
             f"reads: {probes.summary(start, end, 'stat')}"

@@ -7,6 +7,7 @@ use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
 pub use self::inode::PageFault;
@@ -49,6 +50,7 @@ struct Disk {
     /// Decides what failed syncs leave, on a disk that is [harsh](MemFs::make_harsh).
     harsh: Option<SmallRng>,
     syncs: u64,
+    folder_syncs: u64,
 }
 
 /// An atomic change to a folder: each path comes to name an inode, or nothing.
@@ -161,6 +163,11 @@ impl MemFs {
         lock(&self.disk).syncs
     }
 
+    /// How often a folder has been synced.
+    pub fn folder_syncs(&self) -> u64 {
+        lock(&self.disk).folder_syncs
+    }
+
     fn path(&self, name: &str) -> String {
         [&*self.prefix, name].concat()
     }
@@ -218,11 +225,25 @@ impl Fs for MemFs {
     fn sync_dir(&self) -> io::Result<()> {
         let mut disk = lock(&self.disk);
         disk.burn()?;
+        disk.folder_syncs += 1;
         let Disk { unsynced_names, durable_names, .. } = &mut *disk;
         for relink in unsynced_names.extract_if(.., |relink| self.name_of(&relink.0[0].0).is_some())
         {
             relink.apply(durable_names);
         }
+        Ok(())
+    }
+
+    /// A harsh disk does them in any order. They count as one sync.
+    fn sync_together(&self, files: &[&MemFile], and_folder: bool) -> io::Result<()> {
+        let mut order = Vec::from_iter(files.iter().map(Some).chain(and_folder.then_some(None)));
+        let (syncs, folder_syncs) = (self.syncs(), self.folder_syncs());
+        if let Some(rng) = lock(&self.disk).harsh.as_mut().filter(|_| order.len() > 1) {
+            order.shuffle(rng);
+        }
+        order.into_iter().try_for_each(|it| it.map_or_else(|| self.sync_dir(), |it| it.sync()))?;
+        let mut disk = lock(&self.disk);
+        (disk.syncs, disk.folder_syncs) = (syncs + 1, folder_syncs);
         Ok(())
     }
 
