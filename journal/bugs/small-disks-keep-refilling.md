@@ -1,15 +1,16 @@
 # small-disks-keep-refilling
 
-**This bug is open.**
-
 **How it showed.** In [the simulator](../simulating-lasting-faults.md), two replicas were down until the log had filled disks that left it about
-500 KB. Three clients had about 400 KB of writes in flight. Ten seconds after the replicas were back, writes were still slow in 8 of 30 seeds, six of
-them with five proxy leaders. In the worst, the disks filled and a leader was elected about once a second until the run ended, five seconds later. Nothing was lost.
+500 KB. Three clients had about 400 KB of writes in flight. Ten seconds after the replicas were back, writes were still slow in 26 of 30 seeds with five proxy leaders.
+The disks filled and a leader was elected about once a second. Nothing was lost.
 
-**Cause.** We read one trace. The acceptors were sent five to ten times as much as the clients wrote, so waiting writes are logged many times. It seems that copies
-gather at several proxy leaders during the outage. Each trim lets them all in at once, and they fill the log again. The refused slots cause an election and further copies.
+**Cause.** A batcher whose batches are not logged tries other proxy leaders, and sends them copies. It did so while the log was full too, until every proxy leader held
+every batch. Each trim let all the copies in at once, and they filled the log again. That outage made the next copies, and made the clients repeat their writes.
 
-**What is left.** No fix has been tried. It should bound the copies of a batch that proxy leaders keep while the log is full. Disks that leave the log
-about 8 MB do not show it under that load. The simulated margin of free space was 512 KiB, where a node's is 64 MiB, and we have not tried real processes.
+**Fix.** While its proxy leaders report that no write quorum has room, a batcher sends no copies, and that time does not count as waiting (`batcher/writes.rs`).
+It still tries other proxy leaders, since its own may only be cut from an acceptor that has room.
 
-**Test.** `service_returns_on_disks_with_little_room_for_the_log` in `crates/sim/tests/lasting.rs`, which is expected to fail.
+**Test.** `service_returns_on_disks_with_little_room_for_the_log` in `crates/sim/tests/lasting.rs`, with the planted bug `batches-move-on-a-full-log`.
+Seeds 0 to 239 of `--lasting --small-disks` pass.
+
+**Cost.** A batch that is lost while the log is full is sent again up to 2 s after there is room.

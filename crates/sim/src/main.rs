@@ -7,7 +7,7 @@ use std::{panic, thread};
 use clap::Parser;
 use gridlog_sim::{
     Campaign, Simulation, census, current_seed, run_seeds, simulate, simulate_collapse,
-    simulate_lasting, simulate_replacements, simulate_service, simulate_tree,
+    simulate_lasting, simulate_replacements, simulate_service, simulate_small_disks, simulate_tree,
 };
 
 #[global_allocator]
@@ -37,6 +37,9 @@ struct Args {
     /// Leave one bad disk, bad link or cut in place, and require service while it lasts
     #[arg(long, conflicts_with_all = ["tree", "service", "replacements"])]
     lasting: bool,
+    /// With --lasting, only let the log fill disks that hold little more than is in flight
+    #[arg(long, requires = "lasting")]
+    small_disks: bool,
     /// With --service, fail only where more than half of the load is lost
     #[arg(long, requires = "service")]
     collapse: bool,
@@ -59,6 +62,7 @@ impl Args {
             (_, true) if self.collapse => (simulate_collapse, "--service --collapse "),
             (_, true) => (simulate_service, "--service "),
             _ if self.replacements => (simulate_replacements, "--replacements "),
+            _ if self.small_disks => (simulate_small_disks, "--lasting --small-disks "),
             _ if self.lasting => (simulate_lasting, "--lasting "),
             _ => (simulate, ""),
         }

@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use gridlog_sim::{Promise, run_seeds, simulate_lasting, simulate_small_disks};
+use gridlog_sim::{run_seeds, simulate_lasting, simulate_small_disks};
 
 /// Each has as many seeds as the others.
 const KINDS: [&str; 11] = [
@@ -36,14 +36,9 @@ fn a_seed_with_a_lasting_fault_replays_exactly() {
     }
 }
 
-/// Not every seed shows it.
 #[test]
-#[should_panic(expected = "small-disks-keep-refilling")]
 fn service_returns_on_disks_with_little_room_for_the_log() {
-    for seed in 0..30 {
-        if let Err(violation) = simulate_small_disks(seed, false) {
-            assert_eq!(violation.promise, Promise::Liveness, "seed {seed}: {violation}");
-            panic!("small-disks-keep-refilling: seed {seed}: {violation}");
-        }
-    }
+    let threads = thread::available_parallelism().map_or(1, usize::from);
+    let campaign = run_seeds(simulate_small_disks, 0..30, threads, |_| {});
+    assert!(campaign.failed.is_empty(), "{campaign}");
 }

@@ -8,8 +8,9 @@ use gridlog_flow::{Backoff, RetryBudget};
 use super::admission::{Admission, Resource};
 use super::shards::Shards;
 
+use crate::acceptor::FULL_DISK_DELAY;
 use crate::pace::Pace;
-use crate::peers::{DOWN, Pool};
+use crate::peers::{DOWN, OUT_OF_REACH, Pool};
 use crate::timeouts::{self, batch_resend, log_outage, proxy_stall};
 use crate::wire::addressed::Addressed;
 use crate::wire::builder::BatchBuilder;
@@ -270,6 +271,11 @@ impl Writes {
         log_outage(cx).max(self.horizon * 2)
     }
 
+    /// Whether its proxies reach a write quorum, but none that has room.
+    fn is_log_full(&self, cx: &Context) -> bool {
+        (FULL_DISK_DELAY..OUT_OF_REACH).contains(&self.proxies.best(cx).1)
+    }
+
     /// Whether to try the next few proxies, because none of these seems able to log a batch.
     fn should_move_on(&self, cx: &Context) -> bool {
         if cx.membership.with_role(Role::Proxy).count() <= PROXIES_PER_BATCHER {
@@ -310,6 +316,10 @@ impl Writes {
     /// which can tell a repeat. Both have a budget, unless the batch is the oldest or its proxy is down.
     /// The batch itself may be what slows each proxy, so it waits longer before each further move.
     fn resend(&mut self, cx: &mut Context) {
+        // No proxy could log a copy now, and all the copies would take the room that a trim frees.
+        if self.is_log_full(cx) {
+            return self.unlogged.values_mut().for_each(|unlogged| unlogged.sent = cx.now);
+        }
         for (index, (&ticket, unlogged)) in self.unlogged.iter_mut().enumerate() {
             let waited = cx.now.since(unlogged.sent);
             let moved = self.last_logged_by.get(&unlogged.proxy).copied().unwrap_or_default();
