@@ -15,10 +15,10 @@ In half of these seeds the leader is also killed, so that an election happens un
 | Slow disks | Syncs of 40 ms, 400 ms or 2.5 s, on one host or all. One host then loses its power |
 | A stalled disk | No sync ends on one host |
 | A full disk | Another program takes all the room on one host |
-| The log fills the disks | Two replicas are down for 15 s. The disks never grow. Half of the seeds end the outage with a power cut |
+| The log fills the disks | Two replicas are down for 15 s, and the state grows with the log. The disks never grow. Half of the seeds end the outage with a power cut |
 | Thin links | 10 or 30 kB/s, to or from the busiest proxy leader, acceptor, replica or batcher |
 | Large writes | Four of 250 KB, while every link from a proxy leader carries 200 kB/s or 1 MB/s |
-| A rebuild | A replica loses its files, and the links to it carry 400 kB/s or 1 MB/s |
+| A rebuild | A replica loses its files and 3 MB of state, and the links to it carry 400 kB/s or 1 MB/s |
 | Large messages are lost | A message of over 1,400 bytes blocks its connection until that is reset, to or from one node |
 | A leader is cut off | From the acceptors, batchers, proxy leaders or replicas, and perhaps from its standby too |
 | A leader is stranded | It reaches only one proxy leader and the acceptors |
@@ -33,9 +33,10 @@ so they require service only in the calm. Every oracle of safety runs in both ki
 
 ## What it finds
 
-Seeds 0 to 1,695 pass. With smaller disks it found [small-disks-keep-refilling](bugs/small-disks-keep-refilling.md), which is open.
+Seeds 0 to 1,695 pass. With smaller disks it found [small-disks-keep-refilling](bugs/small-disks-keep-refilling.md). `--small-disks` runs those.
 
-Each of these fixes was taken out in turn. The first seven are in `mutants/mutants.toml`.
+Each of these fixes was taken out in turn, as in `mutants/mutants.toml`. The last two were missed at first, because the state took a few kilobytes, so that a
+checkpoint fitted anywhere and crossed any link. Large writes now stay in the state.
 
 | Planted bug | The bug that it brings back | Seeds that fail, of 0 to 95 |
 | --- | --- | --: |
@@ -46,12 +47,11 @@ Each of these fixes was taken out in turn. The first seven are in `mutants/mutan
 | `reports-not-compared` | leader-cut-from-replicas-fills-the-disks | 0, but 6 of the first 30 that cut a leader off |
 | `rejoin-outruns-its-promise` | slow-disk-never-rejoins | 1 |
 | `campaign-leaves-slow-disks` | restart-beside-a-slow-acceptor | 2 |
-| The log leaves no room for a replica | shared-disk-deadlock | **0** |
-| A timer repeats a rebuild's questions | slow-link | **0** |
+| `log-leaves-no-room` | shared-disk-deadlock | 6 |
+| `rebuild-repeats-questions` | slow-link | 6 |
 
 ## What it lacks
 
-- It missed the last two, also in 20 more seeds of their kinds. The likely reason is that its state takes a few kilobytes, so a checkpoint fits anywhere and crosses any link.
 - The judged worlds have one shard, and no move or backup. Only the storms have those.
 - Each thin link has its own rate, and pings never wait behind data. Clients' connections stay sound.
 - A slow disk does its work at once and reports it late, so a power cut never loses a write merely because its sync was slow.

@@ -71,7 +71,7 @@ impl Client {
                 let is_write = matches!(request, Request::Write(_));
                 lasting.requests.on_made(id, self.driver.index, is_write, env.now);
                 if matches!(request, Request::Write(Route::One(_))) {
-                    plan.pad(lasting.take_padding_bytes());
+                    lasting.pad(&mut plan);
                 }
             }
             let command = &codec::encode(&Command { id, op: &op, plan });

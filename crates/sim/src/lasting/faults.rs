@@ -21,6 +21,8 @@ pub const KINDS: u64 = 11;
 /// What each host's disk has free when the log begins to fill it. The log's share is then many times
 /// what the clients have in flight.
 const FREE_BYTES: u64 = 24 << 20;
+/// A replica that is rebuilt must copy this many, which takes the thinnest link 7.5 s.
+const REBUILT_LARGE_WRITES: usize = 12;
 /// For so long two replicas are down.
 const ABSENCE: Duration = Duration::from_secs(15);
 
@@ -175,6 +177,7 @@ impl Fault {
             }
             Fault::RebuildOverThinLinks { host: index, rate } => {
                 let [_, replica] = host(index, env);
+                env.lasting().large_writes = REBUILT_LARGE_WRITES;
                 world.run_until(world.env.now + 8 * SECOND)?;
                 spoil_links(&everyone, &[replica], LinkFault::Thin(rate), &mut world.env);
                 wipe_replica(replica, world);

@@ -28,7 +28,7 @@ pub use self::hardware::Fate;
 use self::hardware::Hardware;
 use self::requests::Requests;
 use crate::env::{Env, PATIENCE};
-use crate::machine;
+use crate::machine::{self, Plan};
 use crate::node::Ending;
 use crate::oracle::{Verdict, Violation, require};
 use crate::scenario::{Scenario, enrol, pick, unstaffed};
@@ -51,7 +51,7 @@ const MOST_ELECTIONS: u64 = 1;
 const CLIENT_OPTIONS: Options =
     Options { window: 64, timeout: Duration::from_secs(30), retry_refusals: true, home: None };
 
-/// Beginning a segment takes several syncs, so it must be rare on a slow disk, as it is on a node.
+/// As on a node, a segment holds many commits.
 const LARGE_SEGMENTS: VoteLogOptions = VoteLogOptions {
     min_segment_bytes: 1 << 20,
     max_segment_bytes: 2 << 20,
@@ -91,11 +91,13 @@ impl Lasting {
         }
     }
 
-    /// How much the next write carries besides its command.
-    pub fn take_padding_bytes(&mut self) -> usize {
-        let Some(left) = self.large_writes.checked_sub(1) else { return self.padding_bytes };
+    /// Adds to the next write what it carries besides its command. Large writes grow the state.
+    pub fn pad(&mut self, plan: &mut Plan) {
+        let Some(left) = self.large_writes.checked_sub(1) else {
+            return plan.pad(self.padding_bytes);
+        };
         self.large_writes = left;
-        LARGE_WRITE_BYTES
+        plan.pad_state(LARGE_WRITE_BYTES);
     }
 }
 

@@ -122,6 +122,8 @@ pub struct Chain {
     /// How many messages it has received.
     messages: u64,
     spread: Spread,
+    /// The padding that it has kept, which makes its snapshot as much longer.
+    kept_bytes: usize,
     namespace: Namespace,
 }
 
@@ -189,6 +191,7 @@ impl StateMachine for Chain {
             open,
             messages,
             spread,
+            kept_bytes: 0,
             namespace: Namespace::new(partition),
         }
     }
@@ -199,6 +202,7 @@ impl StateMachine for Chain {
             true => self.change_keys(&plan),
             false => self.namespace.apply(at, op, &mut outcome),
         }
+        self.kept_bytes += plan.kept_bytes();
         self.spread.on_write(self.partition);
         witness(Event::Ran(self.extend(id, at, None, &outcome)));
         codec::append(&self.tip, result);
@@ -304,12 +308,13 @@ impl StateMachine for Chain {
     }
 
     fn size_bytes(&self) -> u64 {
-        self.tip.length * 100
+        self.tip.length * 100 + self.kept_bytes as u64
     }
 
     fn checkpoint(&self, to: &mut dyn io::Write) -> io::Result<()> {
-        let own =
+        let mut own =
             codec::encode(&(self.tip, self.versions, &self.open, self.messages, &self.spread));
+        own.resize(own.len() + self.kept_bytes, 0);
         to.write_all(&(own.len() as u32).to_le_bytes())?;
         to.write_all(&own)?;
         self.namespace.checkpoint(to)
@@ -320,8 +325,10 @@ impl StateMachine for Chain {
         from.read_exact(&mut length)?;
         (&mut *from).take(u32::from_le_bytes(length).into()).read_to_end(&mut own)?;
         let damaged = |error| io::Error::new(io::ErrorKind::InvalidData, error);
-        let (tip, versions, open, messages, spread) = codec::decode(&own).map_err(damaged)?;
+        let mut rest = &own[..];
+        let (tip, versions, open, messages, spread) = codec::take(&mut rest).map_err(damaged)?;
+        let kept_bytes = rest.len();
         let namespace = Namespace::restore(partition, from)?;
-        Ok(Chain { partition, tip, versions, open, messages, spread, namespace })
+        Ok(Chain { partition, tip, versions, open, messages, spread, kept_bytes, namespace })
     }
 }

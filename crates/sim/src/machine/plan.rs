@@ -9,6 +9,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// Each partition has this many keys for commands to lock.
 pub const KEYS: u8 = 6;
+/// Padding that is kept. It names no participant, and is encoded in one byte.
+const KEPT: usize = 100;
 
 /// Participants are named by their index in the route.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,6 +61,15 @@ impl Plan {
     /// Makes a command of one partition longer. Such a command takes no votes, so it ignores these.
     pub fn pad(&mut self, bytes: usize) {
         self.later_voters = vec![0; bytes];
+    }
+
+    /// As [`pad`](Self::pad), but the partition keeps those bytes in its state.
+    pub fn pad_state(&mut self, bytes: usize) {
+        self.later_voters = vec![KEPT; bytes];
+    }
+
+    pub fn kept_bytes(&self) -> usize {
+        if self.later_voters.first() == Some(&KEPT) { self.later_voters.len() } else { 0 }
     }
 
     pub fn quirk_of(&self, participant: usize) -> Option<Quirk> {

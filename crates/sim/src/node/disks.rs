@@ -2,11 +2,13 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::time::Duration;
 
 use gridlog_metadata::Namespace;
 use gridlog_protocol::disk::{DiskEvent, DiskJob, Recovered};
 use gridlog_protocol::{LogId, NodeId, ShardId, Slot, StateMachine};
 use gridlog_replica::{Event, Inline, Job, Setup};
+use gridlog_storage::checkpoint::room_to_checkpoint;
 use gridlog_storage::fs::Snapshot;
 use gridlog_storage::{Fs, MemFs, VoteLog, VoteLogError, VoteLogOptions, VoteLogOwner};
 use rand::Rng;
@@ -97,6 +99,13 @@ impl Votes {
 
     pub fn run(&mut self) -> Result<Vec<DiskEvent>, Exit> {
         Ok(self.log.run(self.jobs.drain(..))?)
+    }
+
+    /// Tells the log what a node finds out about its disk, and about a replica on it.
+    pub fn observe(&mut self, sync: Duration, fs: &MemFs) -> Result<(), Exit> {
+        self.log.observe_commit_time(sync);
+        self.log.leave_room_for_file(room_to_checkpoint(&fs.folder(REPLICA)?)?);
+        Ok(())
     }
 
     pub fn tend(&mut self) -> Result<Vec<DiskEvent>, Exit> {

@@ -203,6 +203,11 @@ impl Process {
             Task::Execute => self.work_on(Thread::Checkpointer, disk, env, Process::execute)?,
             Task::Report => self.release_reports(env.now),
             Task::Chores => {
+                let me = self.me();
+                if let Some((votes, lasting)) = self.votes.as_mut().zip(env.lasting.as_ref()) {
+                    let sync = lasting.hardware.synced_at(me, env.now, 1).since(env.now);
+                    votes.observe(sync, &disk.fs)?;
+                }
                 if env.now >= self.free_at(Thread::VoteLog) {
                     self.work_on(Thread::VoteLog, disk, env, |it, _, _| it.use_votes(Votes::tend))?;
                 }

@@ -39,10 +39,11 @@ impl Process {
         work: impl FnOnce(&mut Process, &mut Disk, &mut Env) -> Result<(), Exit>,
     ) -> Result<(), Exit> {
         self.release_reports(env.now);
-        let (syncs, earlier) = (disk.fs.syncs(), self.inbox.len());
+        let count = |disk: &Disk| disk.fs.syncs() + disk.fs.folder_syncs();
+        let (syncs, earlier) = (count(disk), self.inbox.len());
         work(self, disk, env)?;
         let Some(lasting) = &env.lasting else { return Ok(()) };
-        let (start, syncs) = (env.now.max(self.free_at(thread)), disk.fs.syncs() - syncs);
+        let (start, syncs) = (env.now.max(self.free_at(thread)), count(disk) - syncs);
         let done = lasting.hardware.synced_at(self.me(), start, syncs);
         if done <= env.now {
             return Ok(());
