@@ -61,7 +61,7 @@ def scenario():
         shows, line = attempt()
         if shows:
             break
-    return shows, f"{line} (attempt {number})"
+    return shows, f"{line}, in trial {number} of {ATTEMPTS}, all of which must pass"
 
 
 main(scenario)
