@@ -10,6 +10,8 @@ writes late. Beginning a segment took up to five, and preparing and recycling se
 its head, of its name and of the marker. So it is begun six commits early, and for three commits every record goes to both segments (`votes/overlap.rs`). It is sized for 32 commits.
 On a quick disk the order of writes is as it was.
 
+A proxy leader also spread its 16 slots over two syncs, so a batch waited up to 0.4 s for a slot, and a tenth of the writes were still late. On slow disks it now has up to 128.
+
 **Why that is safe.** Neither the format nor recovery has changed.
 
 - A record is acknowledged only once both segments are synced. If it does not fit in the previous one, the three steps are finished first.
@@ -22,4 +24,4 @@ On a quick disk the order of writes is as it was.
 It catches the three planted bugs `overlap-*`. The simulator's lasting faults run the same code. The fault suite's case of this name.
 
 **Cost.** On a slow disk up to three commits in 26 are written twice, each further sync starts a thread, and segments are larger: 20 MiB with syncs of 2.5 s. Commits of over 1 MiB get no overlap.
-Some writes still take over 5 s, since a proxy leader spreads its slots over a round. For the first few syncs after the disks slow down, writes are refused.
+An election on slow disks has more slots to recover. For the first few syncs after the disks slow down, writes are refused.

@@ -47,6 +47,8 @@ const MAX_QUEUED_BYTES: usize = 32 << 20;
 const MAX_HELD_BATCHES: usize = 8192;
 /// No new slot is asked for while this many are being voted on.
 const MAX_ROUNDS: usize = 16;
+/// On slow disks it is up to this many, so that a batch does not wait long for a slot as well.
+const MAX_SLOW_ROUNDS: usize = 128;
 /// The window is between one quantum of work and this many.
 const MAX_WINDOW_QUANTA: usize = 24;
 const MAX_OPEN_ASKS: usize = 64;
@@ -486,7 +488,13 @@ impl Proxy {
     fn has_room(&self, cx: &Context) -> bool {
         // The leader's ticks do not count, or slow disks would leave room for nothing else.
         let asked_for = self.rounds.values().filter(|round| !round.submissions.is_empty());
-        asked_for.count() < MAX_ROUNDS && self.voting_bytes() < self.window_bytes(cx)
+        asked_for.count() < self.most_rounds(cx) && self.voting_bytes() < self.window_bytes(cx)
+    }
+
+    /// Enough to ask for slots as often as the leader ticks, if each takes two syncs.
+    fn most_rounds(&self, cx: &Context) -> usize {
+        let ticks = (self.light_round(cx) * 2).div_duration_f32(timeouts::tick_period(cx));
+        (ticks as usize).clamp(MAX_ROUNDS, MAX_SLOW_ROUNDS)
     }
 
     fn voting_bytes(&self) -> usize {
@@ -551,7 +559,7 @@ impl Proxy {
         // Every replica gets, and acknowledges, the slots of every active proxy.
         self.pace.spend_on_network(2 * self.activity.active_count(), cx);
         // On slow disks, the rounds that it may have would otherwise all begin at once.
-        self.pace.pause_for(self.light_round(cx) * 2 / MAX_ROUNDS as u32, cx);
+        self.pace.pause_for(self.light_round(cx) * 2 / self.most_rounds(cx) as u32, cx);
     }
 
     /// Asks batchers to go elsewhere.
