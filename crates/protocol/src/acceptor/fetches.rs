@@ -70,7 +70,9 @@ impl Fetches {
             return;
         }
         let Some(shard) = shard else {
-            if self.whole.len() < MAX_WHOLE_LOADS {
+            // The leader may have heard of a delay that includes the wait for an earlier sync.
+            let factor = timeouts::recovery_factor(self.sync_delay * 2, cx);
+            if self.whole.len() < MAX_WHOLE_LOADS * if slots.len() == 1 { factor } else { 1 } {
                 self.whole.insert(load(slots, cx), requester);
             }
             return;

@@ -122,7 +122,7 @@ impl Leader {
                 self.checkpoints.on_report(from, durable, dispute, self.progress.trimmed, cx);
             }
             ToLeader::DiskFull => self.checkpoints.on_disk_full(cx),
-            ToLeader::ProxyPong { sent, backlog, working_on, reach, is_in_transit } => {
+            ToLeader::ProxyPong { sent, backlog, working_on, reach, is_in_transit, disks } => {
                 self.proxies.on_pong(from, sent, backlog, cx);
                 self.reaches.on_pong(from, reach, &self.proxies, cx);
                 if let Some((ballot, _)) = working_on.filter(|_| is_in_transit) {
@@ -130,6 +130,7 @@ impl Leader {
                 }
                 if let Some(term) = &mut self.term {
                     term.on_pong(from, sent, working_on, is_in_transit, cx.now);
+                    term.widen_recovery(disks, cx);
                 }
             }
             ToLeader::Echo { sent } => self.acceptors.on_pong(from, sent, Duration::ZERO, cx),

@@ -22,6 +22,8 @@ pub(super) struct Term {
 
     /// What Phase 1 left to propose, in slot order.
     inherited: VecDeque<(Slot, Proposal)>,
+    /// How many of those may be in flight.
+    recovery_window: usize,
     /// The last slot of those. Until it is committed, nothing new is given out.
     opening: Slot,
     /// The highest slot that is spoken for.
@@ -92,6 +94,7 @@ impl Term {
         Term {
             roll,
             inherited,
+            recovery_window: RECOVERY_WINDOW_SLOTS,
             opening,
             last,
             last_given_at: began,
@@ -205,9 +208,15 @@ impl Term {
         }
     }
 
+    /// Slow `disks` leave many slots in flight, and each window of those takes several syncs.
+    pub fn widen_recovery(&mut self, disks: Duration, cx: &Context) {
+        let window = RECOVERY_WINDOW_SLOTS * timeouts::recovery_factor(disks, cx);
+        self.recovery_window = self.recovery_window.max(window);
+    }
+
     /// Proposes more of what Phase 1 left. Until the log has an ID, that is only the first slot.
     pub fn recover(&mut self, proxy: NodeId, progress: Progress, cx: &mut Context) {
-        let window = if cx.log.is_some() { RECOVERY_WINDOW_SLOTS } else { 1 };
+        let window = if cx.log.is_some() { self.recovery_window } else { 1 };
         while self.in_flight.len() < window
             && let Some((slot, proposal)) = self.inherited.pop_front()
         {

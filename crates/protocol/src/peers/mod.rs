@@ -262,6 +262,12 @@ impl Pool {
         peer.map(|peer| peer.samples[0]).filter(|&it| it < FULL_DISK_DELAY).unwrap_or_default()
     }
 
+    /// The backlog that `node` last reported, without the round trip. [`DOWN`] if it is.
+    pub(crate) fn reported_backlog(&self, node: NodeId, cx: &Context) -> Duration {
+        let peer = self.peers.iter().find(|peer| peer.id == node && !peer.is_down(cx));
+        peer.map_or(DOWN, |it| it.samples[0].saturating_sub(it.round_trips.unwrap_or_default()[0]))
+    }
+
     /// Each peer's distance without what it reports onwards. It is zero until it has been measured.
     pub fn links(&self, cx: &Context) -> impl Iterator<Item = (NodeId, Duration)> {
         self.peers.iter().map(|peer| (peer.id, peer.link(cx)))

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use crate::acceptor::FULL_DISK_DELAY;
 use crate::peers::{self, DOWN, Pool};
 use crate::timeouts::{self, short_path_trial_period};
-use crate::{Context, Time};
+use crate::{Context, NodeId, Time};
 
 pub(super) struct Columns {
     pub pool: Pool,
@@ -92,6 +92,14 @@ impl Columns {
         columns.map(|column| self.delay(column, cx)).min().expect("a grid has a column")
     }
 
+    /// The part of that which the acceptors put down to their disks. Zero if they are full or down.
+    pub fn disks(&self, cx: &Context) -> Duration {
+        let columns = 0..cx.membership.grid.columns.len();
+        let reported = |node| self.pool.reported_backlog(node, cx);
+        let least = columns.map(|column| of_write_quorum(column, reported, cx)).min();
+        least.filter(|&it| it < FULL_DISK_DELAY).unwrap_or_default()
+    }
+
     /// Whether too few of its acceptors are up, or have room on their disks, to make a write quorum.
     pub fn is_down(&self, column: usize, cx: &Context) -> bool {
         self.delay(column, cx) >= FULL_DISK_DELAY
@@ -138,11 +146,14 @@ impl Columns {
         delays.get(grid.write_quorum - 1).copied()
     }
 
-    /// That of the last acceptor that a write quorum would have to wait for.
     fn delay(&self, column: usize, cx: &Context) -> Duration {
-        let grid = &cx.membership.grid;
-        let mut delays: SmallVec<[_; 8]> =
-            grid.columns[column].iter().map(|&node| self.pool.delay(node, cx)).collect();
-        *delays.select_nth_unstable(grid.write_quorum - 1).1
+        of_write_quorum(column, |node| self.pool.delay(node, cx), cx)
     }
+}
+
+/// The delay of the last acceptor of a column that a write quorum would have to wait for.
+fn of_write_quorum(column: usize, delay: impl Fn(NodeId) -> Duration, cx: &Context) -> Duration {
+    let grid = &cx.membership.grid;
+    let mut delays: SmallVec<[_; 8]> = grid.columns[column].iter().copied().map(delay).collect();
+    *delays.select_nth_unstable(grid.write_quorum - 1).1
 }

@@ -375,7 +375,8 @@ impl Proxy {
         let (backlog, working_on) = (self.columns.quickest(cx), self.working_on(cx));
         let reach = self.links.reach(cx);
         let is_in_transit = working_on.is_some_and(|(_, slot)| self.is_in_transit(slot, cx));
-        let pong = ToLeader::ProxyPong { sent, backlog, working_on, reach, is_in_transit };
+        let disks = self.columns.disks(cx);
+        let pong = ToLeader::ProxyPong { sent, backlog, working_on, reach, is_in_transit, disks };
         cx.send(leader, Message::Leader(pong));
     }
 

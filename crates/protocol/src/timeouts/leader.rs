@@ -134,3 +134,9 @@ pub(crate) fn rejoin_request_period(cx: &Context) -> Duration {
 pub(crate) fn reach_settling(cx: &Context) -> Duration {
     cx.patience() * 3
 }
+
+/// How many times more slots than usual a new leader recovers at once, if a vote waits so long for the
+/// `disks`. The slots that an election finds in flight grow likewise, since ticks go on at their pace.
+pub(crate) fn recovery_factor(disks: Duration, cx: &Context) -> usize {
+    (disks.div_duration_f32(super::patience_with_disks(cx)) as usize).clamp(1, 32)
+}

@@ -247,6 +247,8 @@ pub enum ToLeader {
         working_on: Option<(Ballot, Slot)>,
         reach: Reach,
         is_in_transit: bool,
+        /// How long the disks of the quickest write quorum say that they take, without the links.
+        disks: Duration,
     },
     /// From a proxy, in answer to [`ToProxy::ActiveProxies`]: how much it has lately been sending.
     ProxyLoad { bytes_per_second: u64 },

@@ -47,3 +47,20 @@ fn syncs_of_seconds_on_every_acceptor_cost_no_writes_and_no_elections() {
         assert_eq!(c.reply(write), Some(Reply::Result("y".into())));
     }
 }
+
+#[test]
+fn a_new_leader_recovers_all_that_slow_disks_left_in_flight_within_a_few_syncs() {
+    for sync_ms in [1000, 2500] {
+        let mut c = Cluster::new(Shape { proxies_share_a_host: false, ..MAJORITY });
+        answered_percent(&mut c, sync_ms, 10, 6 * sync_ms);
+        c.crash("l1");
+        let has_opened = |_: &u32| {
+            c.forget_sent();
+            c.run_ms(sync_ms);
+            c.leads("l2")
+        };
+        let syncs = (1..100).find(has_opened).expect("it never leads");
+        let recovered = c.count("l2", Note::VotesRecovered);
+        assert!(recovered > 24 && syncs <= 8, "{recovered} votes took {syncs} syncs");
+    }
+}
