@@ -6,7 +6,7 @@ use gridlog_protocol::NodeId;
 use gridlog_protocol::wire::message::MAX_MESSAGE_BYTES;
 use gridlog_transport::Limits;
 use gridlog_transport::handshake::{Identity, Reply};
-use socket2::{SockFilter, SockRef};
+use socket2::SockRef;
 
 use crate::harness::*;
 
@@ -125,10 +125,10 @@ fn another_node_at_the_same_address_gets_none_of_the_messages() {
     assert!(other.heard.messages.is_empty());
 }
 
-/// Has the kernel discard every packet for a socket, as a partition would.
+/// Has the kernel discard every packet for a socket, as a partition would. No packet has so
+/// high a time to live. A socket filter would do too, but newer kernels allow that only to root.
 fn deafen(socket: SockRef<'_>) {
-    const RETURN: u16 = 0x06;
-    socket.attach_filter(&[SockFilter::new(RETURN, 0, 0, 0)]).unwrap();
+    socket.set_min_ttl_v4(255).unwrap();
 }
 
 fn pick_up(listener: &TcpListener, caller: &mut Node) -> TcpStream {
@@ -167,7 +167,7 @@ fn a_link_whose_packets_vanish_is_dialled_afresh_until_they_get_through() {
         a.heard.down.len() >= 3
     });
 
-    SockRef::from(&listener).detach_filter().unwrap();
+    SockRef::from(&listener).set_min_ttl_v4(0).unwrap();
     let mut second = pick_up(&listener, &mut a);
     second.set_nonblocking(true).unwrap();
     a.until(|_| second.read(&mut [0]).is_ok());
