@@ -12,4 +12,5 @@ whose it is, and now advises moving it aside. A folder that has no copy gets one
 
 **Test.** Storage's `a_damaged_identity_is_mended_from_its_copy_by_the_owner_alone`, its twin for a missing file, and `a_folder_with_no_sound_identity_is_refused_and_left_alone`.
 
-**Cost.** One more small file in each data folder, and two more syncs when a folder is claimed.
+**Cost.** One more small file in each data folder. At first it also cost two more syncs when a folder was claimed, and with syncs of 2.5 s a new replica then missed the
+limit of `slow-replicas-cannot-be-replaced`. So both files now share their syncs, and so do a new folder's membership and genesis.

@@ -29,7 +29,7 @@ pub fn join(
         Some(_) => config.membership(),
         None => {
             let found = runtime.block_on(ask_around(config, name, tls))?;
-            dir.cache_membership(&found).map_err(NodeError::Cache)?;
+            dir.cache_membership_and_genesis(&found, config.genesis()).map_err(NodeError::Cache)?;
             found
         }
     };

@@ -24,7 +24,7 @@ const MEMBERSHIP: Format = Format { kind: *b"members ", version: 3 };
 const PLACES_FILE: &str = "backup-places";
 const PLACES: Format = Format { kind: *b"places  ", version: 1 };
 /// What a new file system holds, and what a crash while claiming a folder leaves.
-const DEBRIS: [&str; 2] = ["lost+found", "identity.draft"];
+const DEBRIS: [&str; 3] = ["lost+found", "identity.draft", "copy-of-identity.draft"];
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
@@ -153,6 +153,19 @@ impl DataDir {
         self.write_membership(MEMBERSHIP_FILE, membership)
     }
 
+    /// The same, and a new folder is [tied](Self::pin_genesis) to `genesis` with the same syncs.
+    pub fn cache_membership_and_genesis(
+        &self,
+        membership: &Membership,
+        genesis: GenesisHash,
+    ) -> io::Result<()> {
+        if self.read(GENESIS_FILE)?.is_some() {
+            return self.cache_membership(membership);
+        }
+        let (membership, genesis) = (MEMBERSHIP.encode(membership), GENESIS.encode(&genesis));
+        self.fs.replace_files(&[(MEMBERSHIP_FILE, &membership), (GENESIS_FILE, &genesis)])
+    }
+
     /// The first membership as the configuration had it at the last start, which shows what has been
     /// edited since.
     pub fn first_membership(&self) -> io::Result<Option<Membership>> {
@@ -219,10 +232,10 @@ impl DataDir {
             if let Some(first) = file.as_deref().or(copy.as_deref()) {
                 identity.expect(Identity::decode(first, copy.as_deref())?).and(if_claimed)?;
                 dir.mend(IDENTITY_FILE, file, identity)?;
+                dir.mend(IDENTITY_COPY_FILE, copy, identity)?;
             } else {
                 dir.claim(identity)?;
             }
-            dir.mend(IDENTITY_COPY_FILE, copy, identity)?;
             Ok(dir)
         });
         entered.map_err(|reason| DataDirError { path: path.into(), reason })
@@ -259,7 +272,8 @@ impl DataDir {
                 return Err(Refusal::NotEmpty(name));
             }
         }
-        Ok(self.fs.replace_file(IDENTITY_FILE, &IDENTITY.encode(identity))?)
+        let bytes = &IDENTITY.encode(identity)[..];
+        Ok(self.fs.replace_files(&[(IDENTITY_FILE, bytes), (IDENTITY_COPY_FILE, bytes)])?)
     }
 }
 

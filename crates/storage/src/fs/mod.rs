@@ -75,11 +75,19 @@ pub trait Fs: Clone + Send + Sync + 'static {
 
     /// Durably replaces a small file. A crash leaves the old contents or the new.
     fn replace_file(&self, name: &str, contents: &[u8]) -> io::Result<()> {
-        let draft = format!("{name}.draft");
-        let file = self.create(&draft)?;
-        file.write_at(0, contents)?;
-        file.sync()?;
-        self.rename(&draft, name)?;
+        self.replace_files(&[(name, contents)])
+    }
+
+    /// The same for several, in the time that one takes. A crash may replace any without the others.
+    fn replace_files(&self, files: &[(&str, &[u8])]) -> io::Result<()> {
+        let mut drafts = Vec::new();
+        for (name, contents) in files {
+            let draft = self.create(&format!("{name}.draft"))?;
+            draft.write_at(0, contents)?;
+            drafts.push(draft);
+        }
+        self.sync_together(&Vec::from_iter(&drafts), false)?;
+        files.iter().try_for_each(|(name, _)| self.rename(&format!("{name}.draft"), name))?;
         self.sync_dir()
     }
 }
