@@ -166,8 +166,6 @@ pub struct Damage {
     pub logs: Vec<LogId>,
     /// Whether the damage is a read error, which may pass.
     pub met_unreadable: bool,
-    /// Whether partitions have been moved to the shard, if the manifest can tell.
-    pub has_imports: Option<bool>,
 }
 
 /// The result of a round, from one lane or merged over all lanes.

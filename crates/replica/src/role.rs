@@ -420,6 +420,7 @@ impl Replica {
                 return self.discard_foreign_snapshots(cx);
             }
             State::Loaded => self.dispatch(cx),
+            State::Damaged(_) if self.has_imports(cx).is_none() => self.search_log_for_moves(cx),
             State::Damaged(_) if self.awaits_proof_of_copy(cx) => {}
             // If the acceptors have the next slot after all, the log can rebuild the state.
             State::Damaged(_) | State::Overtaken if self.learner.has_next() && !is_helped(self) => {
@@ -431,6 +432,9 @@ impl Replica {
         match self.is_loading() || is_helped(self) {
             true => self.learner.expire(cx),
             false => self.learner.poll(cx),
+        }
+        if self.is_searching_log() {
+            return;
         }
         if !self.is_loading() {
             self.poll_catch_up(cx);
@@ -560,7 +564,7 @@ impl Replica {
     }
 
     /// Empties the learner. It then takes any slot, since a load may end at any.
-    fn forget_tail(&mut self) {
+    pub(crate) fn forget_tail(&mut self) {
         self.learner = Learner::new(self.shard, Slot::default(), Epoch::default());
     }
 

@@ -186,11 +186,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
             }
             Err(error) if is_damage(&error) => {
                 let (why, met_unreadable) = (error.to_string(), may_pass(&error));
-                let files = &journal_writer.files;
-                let manifest = files.scan().and_then(|it| files.read_manifest::<GlobalState>(&it));
-                let has_imports =
-                    manifest.ok().flatten().map(|it| it.global.gained_at() > Slot::default());
-                Ok(Event::Damaged(Damage { why, logs, met_unreadable, has_imports }))
+                Ok(Event::Damaged(Damage { why, logs, met_unreadable }))
             }
             Err(error) => Err(error),
         }

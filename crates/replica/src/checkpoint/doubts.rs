@@ -10,7 +10,7 @@
 use gridlog_protocol::timeouts::unreadable_disk_pause;
 use gridlog_protocol::wire::message::{Message, ToReplica};
 use gridlog_protocol::wire::migration::Migration;
-use gridlog_protocol::{Context, Epoch, Membership, NodeId, Note, ShardId, Time};
+use gridlog_protocol::{Context, Epoch, Membership, NodeId, Note, ShardId, Slot, Time};
 
 use crate::job::{Damage, Job, Loaded};
 use crate::migration::Task;
@@ -24,12 +24,19 @@ pub(crate) struct Doubts {
     has_tried_again: bool,
     /// The peer whose checkpoint is being loaded for the first time.
     pub copied_from: Option<NodeId>,
-    /// See [`Damage::has_imports`].
-    has_imports: Option<bool>,
+    search: Option<Search>,
     is_testing: bool,
     /// How often the state in memory has failed its test.
     failed_tests: u32,
     is_memory_bad: bool,
+}
+
+/// What a replica with a damaged disk has found in the log.
+#[derive(Clone, Copy)]
+struct Search {
+    through: Slot,
+    /// Whether a move to the replica's shard begins in that slot.
+    has_move: bool,
 }
 
 impl Doubts {
@@ -72,8 +79,8 @@ impl Doubts {
 
 impl Replica {
     pub(crate) fn on_damaged(&mut self, damage: Damage, cx: &mut JobContext) {
-        let Damage { why, logs, met_unreadable, has_imports } = damage;
-        self.doubts.has_imports = has_imports;
+        let Damage { why, logs, met_unreadable } = damage;
+        self.doubts.search = None;
         tracing::error!("the checkpoint is damaged: {why}");
         cx.note(Note::CheckpointsDamaged);
         if let Some(source) = self.doubts.copied_from {
@@ -88,11 +95,44 @@ impl Replica {
     /// acceptors have the whole log. A partition that was moved here cannot be rebuilt from that, since
     /// it came as a snapshot from a shard that has dropped it since.
     pub(crate) fn awaits_proof_of_copy(&self, cx: &Context) -> bool {
-        let Membership { epoch, next_shard, .. } = &*cx.membership;
-        let may_have_imports = *epoch > Epoch::default() && *next_shard > ShardId(1);
         matches!(self.state, State::Damaged(_))
             && self.learner.has_next()
-            && self.doubts.has_imports.unwrap_or(may_have_imports)
+            && self.has_imports(cx) == Some(true)
+    }
+
+    /// Whether a move to this shard has ever begun, if that is known. The damaged files cannot tell.
+    ///
+    /// The membership is recent enough, since acceptors of a later epoch would not supply any slot.
+    pub(crate) fn has_imports(&self, cx: &Context) -> Option<bool> {
+        let Membership { epoch, next_shard, .. } = *cx.membership;
+        match self.doubts.search {
+            _ if epoch == Epoch::default() || next_shard <= ShardId(1) => Some(false),
+            Some(Search { has_move: true, .. }) => Some(true),
+            Some(Search { through, .. }) if through >= cx.membership.since => Some(false),
+            _ => None,
+        }
+    }
+
+    /// Reads the log for a move to this shard, as far as the last change of membership. The learner
+    /// then starts again, so the files are given up only while the acceptors still have the first slot.
+    pub(crate) fn search_log_for_moves(&mut self, cx: &Context) {
+        while let Some((through, value)) = self.learner.pop() {
+            self.catch_up = None;
+            let followers = value.membership().map(|next| next.placement.followers());
+            let has_move = followers.is_some_and(|shards| shards.contains(&self.shard));
+            if has_move || through >= cx.membership.since {
+                self.doubts.search = Some(Search { through, has_move });
+                return self.forget_tail();
+            }
+        }
+        if self.is_searching_log() && self.learner.is_trimmed_past() {
+            self.forget_tail();
+        }
+    }
+
+    /// While this holds, the learner is ahead of the state, so nothing may be asked of a peer.
+    pub(crate) fn is_searching_log(&self) -> bool {
+        matches!(self.state, State::Damaged(_)) && self.learner.delivered() > Slot::default()
     }
 
     /// Loads the disk again if there is a reason to. While it returns true, no round may start.

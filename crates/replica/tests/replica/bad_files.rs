@@ -4,9 +4,12 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use gridlog_execution::GlobalState;
 use gridlog_kv::{Op, Store};
 use gridlog_protocol::wire::value::Body;
-use gridlog_protocol::{ClusterId, Epoch, Member, NodeId, Note, ShardId, Slot, Ticket};
+use gridlog_protocol::{
+    ClusterId, Epoch, Member, Membership, NodeId, Note, ShardId, Slot, Ticket, codec,
+};
 use gridlog_replica::{Event, Inline, Job, Report, Round, Setup, Task, Tuning};
 use gridlog_storage::fs::{PageFault, Snapshot};
 use gridlog_storage::{File, Fs, MemFs};
@@ -397,5 +400,52 @@ fn a_damaged_replica_keeps_partitions_that_were_moved_to_it_until_a_peer_has_the
         shard.start(1);
         shard.run_for(Duration::from_secs(5));
         assert_eq!(shard.replica(0).is_damaged, !has_peer_imported, "{prefix}");
+    }
+}
+
+#[test]
+fn a_manifest_from_before_a_move_does_not_let_the_log_replace_the_moved_partitions() {
+    let mut shard = after_a_move(false);
+    let early = MemFs::new();
+    let setup = setup(NodeId(0), &shard.first, Tuning::tiny());
+    let mut executor = Inline::<Store, _>::new(early.clone(), setup);
+    let genesis = codec::encode(&GlobalState::genesis(&shard.first));
+    executor.run(Job::Migration(Task::StartFrom(genesis.into()))).unwrap();
+    let fs = shard.nodes[0].fs.clone();
+    fs.put_file("base", Some(early.snapshot().0["base"].clone()));
+    fs.damage(&names(&fs, "pack-")[0], 100).unwrap();
+    let bundles = names(&fs, "pack-");
+
+    shard.start(0);
+    let last = shard.log.value(shard.log.end()).membership().unwrap().clone();
+    shard.change_membership(0, |it| it.clone_from(&last));
+    shard.run_for(Duration::from_secs(2));
+    assert_eq!(names(&fs, "pack-"), bundles, "the log cannot bring them back");
+    assert!(says(&shard, 0, "moved to its shard"));
+}
+
+#[test]
+fn the_log_rebuilds_the_only_replica_of_a_shard_to_which_nothing_has_moved() {
+    for is_trimmed_meanwhile in [false, true] {
+        let mut shard = Shard::new(1);
+        shard.churn(100);
+        let (epoch, since, next_shard) = (Epoch(1), shard.log.end().next(), ShardId(2));
+        let next = Membership { epoch, since, next_shard, ..Membership::clone(&shard.first) };
+        shard.log.push(Body::Reconfigure(Arc::new(next.clone())));
+        shard.run_for(Duration::from_secs(1));
+        shard.crash(0);
+        let fs = shard.nodes[0].fs.clone();
+        fs.damage("base", 100).unwrap();
+
+        shard.start(0);
+        shard.change_membership(0, |it| it.clone_from(&next));
+        if is_trimmed_meanwhile {
+            shard.run_until(|shard| shard.count(0, Note::SlotsFetched) > 0);
+            shard.trimmed = Slot(1);
+        }
+        shard.run_for(Duration::from_secs(2));
+        let replica = shard.replica(0);
+        assert_eq!(replica.is_damaged, is_trimmed_meanwhile);
+        assert_eq!(replica.applied == since, !is_trimmed_meanwhile);
     }
 }
