@@ -5,6 +5,7 @@ use std::process::ExitStatus;
 use std::time::{Duration, SystemTime};
 
 use anstream::{eprintln, println};
+use anyhow::ensure;
 use gridlog_client::admin::health::Health;
 use gridlog_client::{Cluster, admin};
 use gridlog_cluster::{FIRST_EPHEMERAL_PORT, Layout, LocalCluster, LocalError};
@@ -58,6 +59,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let cluster = Cluster::new(local.config())?;
         cluster.directory().learn(local.membership().clone());
         let (nodes, config) = (local.names().len(), local.config_path());
+        ensure!(
+            nodes > 0,
+            "no node in {} has a loopback address; start those with `gridlog host` or `gridlog node`",
+            config.display()
+        );
         eprintln!("starting {nodes} nodes in {}", args.dir.display());
         start_nodes(&mut local, &cluster).await?;
         announce_page(local.membership());

@@ -1,8 +1,10 @@
 //! Changing a cluster while it serves.
 
+use std::net::TcpListener;
+use std::sync::Arc;
 use std::thread;
 
-use gridlog_cluster::Ports;
+use gridlog_cluster::{Config, Ports};
 use rustix::process::{Signal, kill_process};
 use serde_json::json;
 
@@ -66,6 +68,55 @@ fn a_cluster_resumes_although_its_launcher_missed_a_move() {
     let (address, http) = (ports.take().unwrap(), ports.take().unwrap());
     let change = format!("member move batcher-0 --address {address} --http {http}");
     check_resumes_from_an_old_membership(&change);
+}
+
+/// Stops the cluster, and gives every node new ports as "New addresses" in docs/operating.md says.
+fn readdress(shell: &mut Shell, ports: &mut Ports) -> Config {
+    shell.end_up(Signal::TERM);
+    let path = shell.path("gridlog-data/cluster.toml");
+    let mut config = Config::from_toml(&shell.read("gridlog-data/cluster.toml")).unwrap();
+    let mut take = || [(); 2].map(|()| ports.take().unwrap());
+    for member in Arc::make_mut(&mut config.first).nodes.values_mut() {
+        [member.address, member.http] = take();
+    }
+    config.addresses.insert("extra".into(), take());
+    config.extra_seeds.clear();
+    config.save(path).unwrap();
+    config
+}
+
+#[test]
+fn a_cluster_resumes_after_each_edit_of_its_addresses() {
+    let (mut shell, mut ports) = (Shell::with_cluster("--plain"), Ports::default());
+    shell.run("mkdir /kept");
+    shell.run("member add proxy --name extra");
+    for is_old_port_taken in [false, true] {
+        let old = shell.node("node-0")["address"].as_str().unwrap().to_owned();
+        let config = readdress(&mut shell, &mut ports);
+        let _squatter = is_old_port_taken.then(|| TcpListener::bind(old));
+        shell.up("");
+        shell.run("stat /kept");
+        assert_eq!(shell.node("extra")["address"], config.addresses["extra"][0]);
+        eventually("all is well", || shell.command("health").output().unwrap().status.success());
+    }
+
+    let sound = readdress(&mut shell, &mut ports);
+    let (path, mut config) = (shell.path("gridlog-data/cluster.toml"), sound.clone());
+    let taken = config.first.nodes.values().next().unwrap();
+    config.addresses.insert("extra".into(), [taken.address.clone(), taken.http.clone()]);
+    config.save(&path).unwrap();
+    shell.fail("up", "do not fit the present members");
+    sound.save(&path).unwrap();
+    shell.up("");
+    shell.run("stat /kept");
+}
+
+#[test]
+fn a_cluster_with_no_node_on_this_machine_is_not_launched() {
+    let shell = Shell::new();
+    shell.write("hosts", "db1.invalid");
+    shell.run("init --hosts hosts --plain");
+    shell.fail("up --dir .", "has a loopback address");
 }
 
 #[test]

@@ -4,6 +4,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
 
+use gridlog_protocol::membership::Unsound;
+
 use super::CONFIG_FILE;
 use crate::{ConfigError, LayoutError};
 
@@ -29,6 +31,8 @@ pub enum LocalError {
          or give a new cluster another --base-port"
     )]
     Port { name: String, address: String, cause: io::Error },
+    #[error("the addresses in {CONFIG_FILE} do not fit the present members: {0}")]
+    Readdressed(Unsound),
     #[error("could not format {name}: {said}")]
     Format { name: String, said: String },
     #[error("{name} stopped as it started ({status}), saying:\n{said}")]

@@ -6,8 +6,10 @@ use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::sync::Arc;
 
 use gridlog_protocol::{Membership, Role};
+use serde_json::{Value, json};
 
 use super::error::{LocalError, at};
 use crate::Config;
@@ -21,6 +23,8 @@ const WORK_FOLDER: &str = ".formatting";
 const DRAFT_FILE: &str = "draft.toml";
 /// The latest membership seen, which says what to start when the cluster resumes.
 const MEMBERS_FILE: &str = "members.json";
+/// Under this key that file also has the first membership, as the configuration then had it.
+const FIRST_KEY: &str = "first";
 
 /// Only one launcher at a time has it.
 #[derive(Debug)]
@@ -108,14 +112,27 @@ impl Folder {
         fs::remove_dir(&work).map_err(at(&work))
     }
 
-    pub fn members(&self) -> Option<Membership> {
-        serde_json::from_slice(&fs::read(self.path.join(MEMBERS_FILE)).ok()?).ok()
+    /// The latest membership seen. Addresses that have since been edited in `config` are corrected
+    /// by the rule that the nodes go by.
+    pub fn members(&self, config: &Config) -> Result<Arc<Membership>, LocalError> {
+        let Some((saved, first)) = self.saved_members() else { return Ok(config.membership()) };
+        let mut readdressing = config.readdressing(first.as_ref().unwrap_or(&config.first));
+        let corrected = readdressing.apply(Arc::new(saved));
+        corrected.check().map_err(LocalError::Readdressed)?;
+        Ok(corrected)
     }
 
-    pub fn save_members(&self, membership: &Membership) -> Result<(), LocalError> {
-        let path = self.path.join(MEMBERS_FILE);
-        let text = serde_json::to_string_pretty(membership).expect("a membership is plain data");
-        replace_file(&path, &text).map_err(at(&path))
+    fn saved_members(&self) -> Option<(Membership, Option<Membership>)> {
+        let saved: Value =
+            serde_json::from_slice(&fs::read(self.path.join(MEMBERS_FILE)).ok()?).ok()?;
+        let first = serde_json::from_value(saved[FIRST_KEY].clone()).ok();
+        Some((serde_json::from_value(saved).ok()?, first))
+    }
+
+    pub fn save_members(&self, membership: &Membership, config: &Config) -> Result<(), LocalError> {
+        let (path, mut saved) = (self.path.join(MEMBERS_FILE), json!(membership));
+        saved[FIRST_KEY] = json!(*config.first);
+        replace_file(&path, &format!("{saved:#}")).map_err(at(&path))
     }
 
     /// The last lines that a node logged.

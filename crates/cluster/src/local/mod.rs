@@ -87,12 +87,16 @@ impl LocalCluster {
             folder.format(program, &config)?;
         }
         let config = Config::load(folder.config_path())?;
-        let membership = folder.members().map_or_else(|| config.membership(), Arc::new);
+        let membership = folder.members(&config)?;
         let (running, extra_args, program) = (BTreeMap::new(), BTreeMap::new(), program.into());
         let mut cluster =
             LocalCluster { running, program, extra_args, config, membership, ports, folder };
         if resumed {
             cluster.check_resumable(layout, base_port)?;
+        }
+        // The nodes are about to note the same edits, and the next edit starts from these.
+        if cluster.membership.epoch > cluster.config.first.epoch {
+            cluster.folder.save_members(&cluster.membership, &cluster.config)?;
         }
         cluster.claim_ports();
         cluster.certify(cluster.names())?;
@@ -292,7 +296,7 @@ impl LocalCluster {
             stopped: only_in(&self.membership, next),
             started: only_in(next, &self.membership),
         };
-        self.folder.save_members(next)?;
+        self.folder.save_members(next, &self.config)?;
         self.update_seeds(next)?;
         self.membership = next.clone();
         self.claim_ports();
