@@ -59,7 +59,8 @@ pub async fn find_move(
     let servers = own.nodes.iter().filter(|&(&id, member)| id != me && member.is_trusted());
     let addresses = servers.map(|(_, member)| &member.address).chain(seeds).cloned().collect();
     let later = latest_for(me, own, admin::memberships_at(cluster, addresses).await)?;
-    (later.nodes[&me].address != own.nodes[&me].address).then_some(later)
+    let (was, is) = (&own.nodes[&me], &later.nodes[&me]);
+    (was.address != is.address || was.http != is.http).then_some(later)
 }
 
 /// The latest of `found` that follows `own` in its log, and in which this node is who it was.

@@ -53,20 +53,23 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     let (membership, readdressing) = joining::readdress(config, membership, &dir)?;
     let cluster = Cluster::with_tls(config, tls.clone());
     cluster.directory().follow_any_log();
-    let (mut endpoint, membership) = match listen(config, options, me, &membership, tls.clone()) {
+    let bind = |membership: &Membership| -> Result<_, NodeError> {
+        let endpoint = listen(config, options, me, membership, tls.clone())?;
+        let http = options.http_listen.as_ref().unwrap_or(&membership.nodes[&me].http);
+        Ok((endpoint, TcpListener::bind(http).map_err(cannot_listen(http))?))
+    };
+    let ((mut endpoint, http), membership) = match bind(&membership) {
         // A node that was moved while it was down cannot hear of that at its old address.
         Err(error @ NodeError::Listen { .. }) if options.listen.is_none() => {
             let asking = seeds::find_move(&cluster, &config.extra_seeds, me, &membership);
             let moved = runtime.block_on(asking).ok_or(error)?;
             dir.cache_membership(&moved).map_err(NodeError::Cache)?;
-            (listen(config, options, me, &moved, tls.clone())?, moved)
+            (bind(&moved)?, moved)
         }
         outcome => (outcome?, membership),
     };
     let member = &membership.nodes[&me];
     endpoint.set_membership(&membership);
-    let http = options.http_listen.as_ref().unwrap_or(&member.http);
-    let http = TcpListener::bind(http).map_err(cannot_listen(http))?;
     let (post, inbox) = inbox(endpoint.waker());
     cluster.directory().learn(membership.clone());
     if !config.extra_seeds.is_empty() {

@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 use gridlog_client::admin::health::{Health, Kind};
 use gridlog_client::{Cluster, admin};
 use gridlog_cluster::{Config, Layout};
+use gridlog_protocol::Member;
 
 use crate::site::*;
 
@@ -17,7 +18,12 @@ async fn change(site: &mut Site, words: &str) {
     let cluster = site.cluster();
     loop {
         let outcome = command.try_wait().unwrap();
-        site.nodes.follow(&admin::status(&cluster).await.unwrap().membership).unwrap();
+        // The first survey fails if no node answers within a second.
+        let Ok(survey) = admin::status(&cluster).await else {
+            assert!(outcome.is_none(), "no node answers after {words}");
+            continue;
+        };
+        site.nodes.follow(&survey.membership).unwrap();
         site.nodes.names().iter().for_each(|name| site.nodes.start(name).unwrap());
         if let Some(status) = outcome {
             return assert!(status.success(), "{words}");
@@ -48,6 +54,22 @@ async fn a_node_that_was_moved_while_it_was_down_starts_at_its_new_address_with_
 }
 
 #[tokio::test]
+async fn a_node_whose_http_port_is_taken_starts_once_it_has_been_given_another() {
+    let mut site = Site::serving(&small()).await;
+    wait_until_well(&site);
+    let Member { name, address, http: old, .. } = site.member(2);
+    site.nodes.stop(&name);
+    let mut squatter = None;
+    eventually(|| {
+        squatter = TcpListener::bind(&old).ok();
+        squatter.is_some()
+    });
+    let http = site.nodes.ports().take().unwrap();
+    change(&mut site, &format!("member move {name} --address {address} --http {http}")).await;
+    wait_until_well(&site);
+}
+
+#[tokio::test]
 async fn a_node_whose_servers_have_all_been_replaced_finds_the_cluster_through_its_seeds() {
     let mut site = Site::serving(&Layout { tls: true, ..small() }).await;
     let [first, second, last] = [0, 1, 2].map(|index| site.member(index).name);
@@ -73,8 +95,9 @@ async fn a_node_whose_servers_have_all_been_replaced_finds_the_cluster_through_i
     site.nodes.wait_listening(&last, LONG).unwrap();
     // The only first node that answers knows no present server, and must not mislead an operator.
     let (operator, epoch) = (site.cluster(), site.nodes.membership().epoch);
-    let finding =
-        async { while admin::status(&operator).await.unwrap().membership.epoch < epoch {} };
+    let is_found =
+        async || admin::status(&operator).await.is_ok_and(|it| it.membership.epoch >= epoch);
+    let finding = async { while !is_found().await {} };
     tokio::time::timeout(LONG, finding).await.unwrap();
 
     std::fs::write(&config, with_seeds).unwrap();
