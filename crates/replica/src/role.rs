@@ -72,6 +72,8 @@ pub struct Replica {
     pub(crate) state_bytes: u64,
     /// See [`ReplicaStatus::positions_left`].
     pub(crate) positions_left: Option<u64>,
+    /// See [`ReplicaStatus::state_limit_bytes`].
+    pub(crate) shard_limit_bytes: u64,
     pub(crate) is_shard_full: bool,
     pub(crate) memory: MemoryReporter,
     pub(crate) reads: Reads,
@@ -145,6 +147,7 @@ impl ReplicaRole for Replica {
             doubts: Doubts::default(),
             state_bytes: 0,
             positions_left: None,
+            shard_limit_bytes: cx.settings.state_limit_bytes,
             is_shard_full: false,
             memory: MemoryReporter::default(),
             reads: Reads::default(),
@@ -367,7 +370,7 @@ impl ReplicaRole for Replica {
             backlog: self.backlog(cx),
             state_bytes: self.state_bytes,
             positions_left: self.positions_left,
-            state_limit_bytes: cx.settings.state_limit_bytes,
+            state_limit_bytes: self.shard_limit_bytes,
             is_shard_full: self.is_shard_full,
             state_hashes: self.state_hashes.own.iter().copied().collect(),
             weights: self.statistics.weights.clone(),

@@ -125,6 +125,7 @@ pub struct ReplicaStatus {
     /// Its queueing delay, as it reports it to batchers.
     pub backlog: Duration,
     pub state_bytes: u64,
+    /// The limit that its shard goes by. It may be that of a smaller replica, even one that is down.
     pub state_limit_bytes: u64,
     /// How many positions the cluster's [`Generation`](crate::Generation) has left, once the state
     /// has been measured.

@@ -68,10 +68,14 @@ impl MemoryReporter {
 fn assess(shard: ShardId, measurement: &Measurement, cx: &Context) -> MemoryReport {
     let Measurement { log_ms, usage, logged, .. } = measurement;
     let limit_bytes = cx.settings.state_limit_bytes;
-    let peers = logged.reports().filter(|report| report.replica != cx.me);
-    let smallest = peers.map(|report| report.limit_bytes).fold(limit_bytes, u64::min);
-    let restriction = usage.restriction(smallest, logged.in_force());
+    let restriction = usage.restriction(shard_limit_bytes(logged, cx), logged.in_force());
     MemoryReport { shard, replica: cx.me, measured_ms: *log_ms, limit_bytes, restriction }
+}
+
+/// The smallest of this replica's limit and those that its peers have logged, even if they are down.
+pub(crate) fn shard_limit_bytes(logged: &ShardMemory, cx: &Context) -> u64 {
+    let peers = logged.reports().filter(|report| report.replica != cx.me);
+    peers.map(|report| report.limit_bytes).fold(cx.settings.state_limit_bytes, u64::min)
 }
 
 /// Whether `current` must be submitted, because the logged report is missing, wrong or getting old.

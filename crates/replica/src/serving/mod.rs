@@ -213,6 +213,7 @@ impl Replica {
     fn on_measured(&mut self, measurement: &Measurement, cx: &mut Context) {
         self.state_bytes = measurement.usage.state_bytes;
         self.positions_left = Some(measurement.positions_left);
+        self.shard_limit_bytes = memory::shard_limit_bytes(&measurement.logged, cx);
         self.is_shard_full = *measurement.logged.in_force() != Restriction::None;
         self.load.loads.lanes = measurement.clients.lanes as u32;
         let is_whole = self.is_sound() && self.has_caught_up() && !self.pending_imports.is_lacking;

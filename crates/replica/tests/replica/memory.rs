@@ -157,6 +157,22 @@ fn the_smallest_limit_holds_through_the_restart_and_the_death_of_its_replica() {
     assert!(shard.is_quiet());
 }
 
+/// The planner and `gridlog shard` can ask only the replicas that are up how full a shard is.
+#[test]
+fn a_replica_reports_the_limit_that_its_shard_goes_by() {
+    let mut shard = with_limits(&[100 * LIMIT, LIMIT]);
+    shard.put("large", 2 * LIMIT);
+    shard.settle();
+    shard.crash(1);
+    shard.run_slots(SILENCE_SLOTS);
+    assert!(shard.replica(0).is_shard_full);
+    assert_eq!(shard.replica(0).state_limit_bytes, LIMIT as u64);
+
+    shard.restart_with_limit(1, 10 * LIMIT);
+    shard.run_slots(SILENCE_SLOTS);
+    assert_eq!(shard.replica(0).state_limit_bytes, 10 * LIMIT as u64);
+}
+
 #[test]
 fn a_stop_outlasts_any_silence_of_the_whole_shard() {
     let mut shard = with_limits(&[LIMIT]);
