@@ -12,11 +12,11 @@ use std::time::Duration;
 use anstream::eprintln;
 use anyhow::{Context, bail, ensure};
 use gridlog_client::Cluster;
-use gridlog_client::admin::{self, Survey};
+use gridlog_client::admin::{self, Survey, health};
 use gridlog_cluster::Config;
 use gridlog_cluster::change::{Change, Step};
 use gridlog_cluster::edit::{self, Purpose, Stale};
-use gridlog_cluster::{LocalCluster, Ports, Tolerance, Weakening, is_local, outage};
+use gridlog_cluster::{LocalCluster, Ports, Tolerance, Weakening, is_local};
 use gridlog_protocol::readdressing::Addresses;
 use gridlog_protocol::{Member, Membership, NodeId, Role, ShardId};
 use tokio::time::{Instant, sleep};
@@ -140,7 +140,7 @@ impl Operator {
                 ensure!(
                     first_refused.get_or_insert_with(Instant::now).elapsed() < SETTLING,
                     "no running {what} would be left, so the cluster would stop serving; start \
-                     another first, or to accept that, add --force"
+                     another first, or mend what `gridlog health` names, or to accept that, add --force"
                 );
                 sleep(POLL).await;
                 continue;
@@ -196,8 +196,7 @@ impl Operator {
         if self.may_weaken || next.check().is_err() {
             return None;
         }
-        let is_running = |node| is_at_work(survey, node);
-        outage((&survey.membership, next), is_running, |member| self.is_launched(member))
+        health::outage(survey, next, |member| self.is_launched(member))
     }
 
     /// A member that has the given roles and shard, but as yet no addresses.
@@ -281,12 +280,6 @@ impl Operator {
             sleep(POLL).await;
         }
     }
-}
-
-/// Whether a node answered, and if it is a replica, whether it serves.
-fn is_at_work(survey: &Survey, node: NodeId) -> bool {
-    let status = survey.nodes.get(&node).and_then(|report| report.status.as_ref().ok());
-    status.is_some_and(|status| status.replica.as_ref().is_none_or(|replica| replica.serving))
 }
 
 fn in_doubt(cause: impl Display) -> String {

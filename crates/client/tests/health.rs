@@ -2,7 +2,7 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use gridlog_client::admin::health::{Health, Kind, Severity};
+use gridlog_client::admin::health::{Health, Kind, Severity, outage};
 use gridlog_client::admin::{Error, NodeReport, Survey};
 use gridlog_cluster::Layout;
 use gridlog_protocol::grid::Standing;
@@ -427,4 +427,67 @@ fn the_guide_lists_every_kind_with_its_severity() {
     for kind in Kind::VARIANTS {
         assert!(guide.contains(&format!("| `{kind}` | {} |", kind.severity())), "{kind}");
     }
+}
+
+impl Reports {
+    /// What would stop if this node were removed, or else given another address.
+    fn outage(&self, name: &str, is_removed: bool) -> Option<String> {
+        let mut next = Membership::clone(&self.0.membership);
+        let id = next.id_of(name).unwrap();
+        match is_removed {
+            true => _ = next.nodes.remove(&id),
+            false => next.nodes.get_mut(&id).unwrap().address = "elsewhere:7400".into(),
+        }
+        outage(&self.0, &next, |_| false)
+    }
+}
+
+#[test]
+fn a_change_may_not_count_on_a_node_that_is_up_but_cut_off() {
+    for is_removed in [false, true] {
+        let mut reports = Reports::new();
+        for role in ["batcher", "unbatcher"] {
+            assert_eq!(reports.outage(&format!("{role}-0"), is_removed), None);
+            reports.status(&format!("{role}-1")).is_cut_off = true;
+            assert_eq!(reports.outage(&format!("{role}-0"), is_removed).unwrap(), role);
+            assert_eq!(reports.outage(&format!("{role}-1"), is_removed), None);
+        }
+        assert_eq!(reports.outage("replica-1-0", is_removed), None);
+        let batchers = reports.0.membership.with_role(Role::Batcher).collect();
+        reports.status("replica-1-1").process.silent_peers = batchers;
+        assert_eq!(reports.outage("replica-1-0", is_removed).unwrap(), "replica of shard 1");
+        assert_eq!(reports.outage("replica-1-1", is_removed), None);
+    }
+}
+
+#[test]
+fn a_move_may_not_count_on_an_acceptor_whose_disk_is_hung_or_full() {
+    let faults: [fn(&mut AcceptorStatus); 2] =
+        [|it| it.disk_delay = LONG, |it| it.is_disk_full = true];
+    for fault in faults {
+        let mut reports = Reports::new();
+        assert_eq!(reports.outage("acceptor-0-1", false), None);
+        fault(reports.acceptor("acceptor-0-0"));
+        assert_eq!(reports.outage("acceptor-0-1", false).unwrap(), "quorum of acceptors");
+        assert_eq!(reports.outage("acceptor-0-0", false), None);
+        // No change is held up by an outage that it does not cause.
+        fault(reports.acceptor("acceptor-0-2"));
+        assert_eq!(reports.outage("acceptor-0-1", false), None);
+    }
+}
+
+#[test]
+fn batchers_that_reach_no_read_quorum_are_down_before_any_client_has_tried_them() {
+    let mut reports = Reports::new();
+    let ids = |role| Vec::from_iter(reports.0.membership.with_role(role));
+    let (acceptors, batchers) = (ids(Role::Acceptor), ids(Role::Batcher));
+    let kinds = |it: &Reports| Vec::from_iter(it.health().troubles.iter().map(|it| it.kind));
+    reports.status("acceptor-0-0").process.silent_peers = batchers;
+    assert_eq!(kinds(&reports), [Kind::LinkCut]);
+    reports.status("batcher-0").process.silent_peers = vec![acceptors[1]];
+    assert_eq!(kinds(&reports), [Kind::LinkCut, Kind::LinkCut, Kind::RedundancyLost]);
+    reports.stop("acceptor-0-2");
+    assert_eq!(kinds(&reports)[0], Kind::RoleDown);
+    reports.stop("acceptor-0-1");
+    assert!(!kinds(&reports).contains(&Kind::RoleDown));
 }

@@ -78,30 +78,6 @@ impl Weakening {
     }
 }
 
-/// What a change would leave with no running node, if `is_running` is true of the nodes before it.
-///
-/// A node that is moved stops, unless `is_restarted` says that a launcher will start it again. The
-/// leader vets the acceptors, and the removal of the roles that it hears from.
-pub fn outage(
-    (before, after): (&Membership, &Membership),
-    is_running: impl Fn(NodeId) -> bool,
-    is_restarted: impl Fn(&Member) -> bool,
-) -> Option<String> {
-    let stops = |node: &NodeId| match (&before.nodes[node], after.nodes.get(node)) {
-        (was, Some(is)) => was.address != is.address && !is_restarted(is),
-        (was, None) => [Role::Batcher, Role::Unbatcher].iter().any(|it| was.roles.contains(it)),
-    };
-    let stops_all = |nodes: &mut dyn Iterator<Item = NodeId>| {
-        let running: Vec<_> = nodes.filter(|&node| is_running(node)).collect();
-        !running.is_empty() && running.iter().all(stops)
-    };
-    let mut roles = [Role::Batcher, Role::Unbatcher, Role::Leader, Role::Proxy].into_iter();
-    let role = roles.find(|&role| stops_all(&mut before.servers_with_role(role)));
-    let mut shards = after.placement.shards().into_iter();
-    let shard = shards.find(|&shard| stops_all(&mut before.replicas_of(shard)));
-    role.map(|role| role.to_string()).or(shard.map(|shard| format!("replica of shard {shard}")))
-}
-
 fn worst(
     membership: &Membership,
     down: &BTreeSet<NodeId>,

@@ -1,5 +1,6 @@
 //! What `gridlog health` says of faults in the network.
 
+use anyhow::ensure;
 use gridlog_check::rig::Rig;
 use gridlog_check::rig::network::End;
 use gridlog_cluster::Layout;
@@ -22,6 +23,28 @@ fn a_link_that_is_cut_one_way_is_named_until_it_heals() {
         })?;
         rig.heal()?;
         rig.wait_until("all to be well", |rig| health(rig).status.success())
+    });
+}
+
+#[test]
+fn a_batcher_is_not_removed_while_the_others_are_up_but_cut_off() {
+    relayed_trial(Layout { batchers: Some(3), ..Layout::default() }, |rig| {
+        let membership = rig.nodes.membership().clone();
+        let cut_off = Vec::from_iter(membership.with_role(Role::Batcher).skip(1));
+        for (&batcher, proxy) in cut_off
+            .iter()
+            .flat_map(|it| membership.with_role(Role::Proxy).map(move |proxy| (it, proxy)))
+        {
+            rig.network.cut(End::Node(batcher), End::Node(proxy));
+        }
+        rig.wait_for("the batchers to notice", |survey| {
+            (survey.up().filter(|(id, _, it)| cut_off.contains(id) && it.is_cut_off).count() == 2)
+                .then_some(())
+        })?;
+        let said = gridlog(rig, &["member", "remove", "batcher-0"])?.stderr;
+        let said = String::from_utf8_lossy(&said);
+        ensure!(said.contains("no running batcher would be left"), "{said}");
+        Ok(())
     });
 }
 

@@ -152,7 +152,8 @@ impl Kind {
             }
             Kind::ReplicaLagging => {
                 "A replica that has just started needs only time. If all of a shard's replicas \
-                 lag, add shards. If one does, look at its machine's processors, disk and network."
+                 lag, run `gridlog shard add` and `gridlog shard rebalance`. If one does, look at its \
+                 machine's processors, disk and network."
             }
             Kind::RedundancyLost => {
                 "Bring back the missing nodes, or add one with `gridlog member add`. Until then, \

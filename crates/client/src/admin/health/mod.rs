@@ -5,6 +5,7 @@
 
 mod kind;
 mod nodes;
+mod outage;
 mod redundancy;
 mod service;
 
@@ -15,6 +16,7 @@ use std::time::{Duration, SystemTime};
 use serde::Serialize;
 
 pub use self::kind::{Kind, Severity};
+pub use self::outage::outage;
 use super::Survey;
 
 const MAX_NAMES_LISTED: usize = 6;

@@ -20,7 +20,7 @@ pub fn findings(survey: &Survey) -> impl Iterator<Item = Finding> {
 }
 
 /// Whether the node has answered, and passes `test`.
-fn is(survey: &Survey, node: NodeId, test: impl Fn(&Status) -> bool) -> bool {
+pub fn is(survey: &Survey, node: NodeId, test: impl Fn(&Status) -> bool) -> bool {
     survey.nodes.get(&node).is_some_and(|report| report.status.as_ref().is_ok_and(test))
 }
 
@@ -28,10 +28,36 @@ fn is_saving(status: &Status) -> bool {
     disk_delay(status) <= STALL
 }
 
+/// Whether the node does the work of this role, as far as the reports show. An acceptor's standing
+/// is left out, since a spare has none.
+pub fn is_at_work(survey: &Survey, node: NodeId, role: Role) -> bool {
+    is(survey, node, |status| match role {
+        Role::Batcher => !status.is_cut_off && reaches_acceptors(survey, node, status),
+        Role::Unbatcher => !status.is_cut_off,
+        Role::Acceptor => {
+            is_saving(status) && status.acceptor.as_ref().is_some_and(|it| !it.is_disk_full)
+        }
+        Role::Replica => {
+            status.replica.as_ref().is_some_and(|it| it.serving)
+                && is_in_touch(survey, node, status)
+        }
+        _ => true,
+    })
+}
+
+/// A batcher finds out that it can serve no read only once a client has sent it one. If too many
+/// acceptors are down, that is not the batcher's trouble.
+fn reaches_acceptors(survey: &Survey, id: NodeId, batcher: &Status) -> bool {
+    let grid = &survey.membership.grid;
+    let is_linked = |node| {
+        is(survey, node, |it| !is_cut_from(survey, it, id)) && !is_cut_from(survey, batcher, node)
+    };
+    grid.is_read_quorum(is_linked) || !grid.is_read_quorum(|node| is(survey, node, |_| true))
+}
+
 /// A role of which any one node can do all the work. A layout that has only one has lost nothing.
 fn stateless(survey: &Survey, role: Role, subject: &str) -> Option<Finding> {
-    let serves_clients = matches!(role, Role::Batcher | Role::Unbatcher);
-    let works = |&node: &NodeId| is(survey, node, |it| !(serves_clients && it.is_cut_off));
+    let works = |&node: &NodeId| is_at_work(survey, node, role);
     let members = || survey.membership.servers_with_role(role);
     let (kind, detail) = match (members().filter(works).count(), members().count()) {
         _ if role == Role::Leader && survey.leader().is_none() => {
@@ -54,7 +80,7 @@ fn acceptors(survey: &Survey) -> Option<Finding> {
         acceptor(node).is_some_and(|it| it.standing == Standing::Voter && it.promised >= ballot)
     };
     let has_room = |node| acceptor(node).is_some_and(|it| !it.is_disk_full);
-    let writes = |node| reads(node) && has_room(node) && is(survey, node, is_saving);
+    let writes = |node| reads(node) && is_at_work(survey, node, Role::Acceptor);
     let as_laid_out = failures_to_stop(grid, |_| true, |_| true);
     // A write waits for the sync before it and then for its own, and neither need have stalled.
     let is_only_slow = |node| acceptor(node).is_some_and(|it| it.disk_delay <= STALL * 2);
