@@ -15,7 +15,8 @@ would have served too, but would have refused renames that the documents allow.
 ## Why moves come to an end
 
 Each rule that adds to a shard stops short of the rule that would take the same bytes away. Cuts are undone only up to 60% of the
-limit, above which parts are evened out. What renames leave is merged up to 75%, and any volume may be moved only above 80%.
+limit, above which parts are evened out. What renames leave is merged up to 75%, and any volume may be moved only above 80%. The exception is a volume with thousands of
+split directories, [whose merges may cause that relief](bugs/crowded-shard-keeps-a-directory-in-its-volume.md).
 
 ## The test over random layouts
 

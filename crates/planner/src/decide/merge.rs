@@ -12,7 +12,7 @@ use gridlog_metadata::api::{MAX_HOLDERS, MAX_RANGES, MAX_SPLIT_DIRECTORIES};
 use gridlog_protocol::PartitionId;
 
 use super::even::{SLIGHT_FILL, can_be_relieved};
-use super::shards::{CROWDED_FILL, Flow, Holders, Shards, TIDY_FILL};
+use super::shards::{CROWDED_FILL, Flow, Holders, RELIEF_FILL, Shards, TIDY_FILL};
 use super::{Destination, Facts, Job, Piece, Reason};
 use crate::interval::{Interval, upwards, volume_path};
 use crate::view::Volume;
@@ -24,9 +24,9 @@ const MAX_GATHERED_DIRECTORIES: usize = 4096;
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Need {
     None,
-    /// What renames have left is gathered whatever its size,
+    /// What renames have left is gathered whatever its size, and may fill a shard until that is relieved.
     Some,
-    /// and even into a shard that is nearly full.
+    /// It may even fill a shard until volumes are stopped.
     Urgent,
 }
 
@@ -162,7 +162,11 @@ impl Gathering<'_> {
             true
         } else if self.is_leftover {
             // If that makes the partition too large, a cut takes fewer rows than these did.
-            let most_fill = if need == Need::Urgent { 1.0 } else { TIDY_FILL };
+            let most_fill = match need {
+                Need::None => TIDY_FILL,
+                Need::Some => RELIEF_FILL,
+                Need::Urgent => 1.0,
+            };
             (is_small || need > Need::None && !self.has_split_child)
                 && has_room(facts, shards, &self.sources, self.to, most_fill)
         } else {

@@ -1,6 +1,8 @@
 //! States that the planner must get out of, with its usual limits.
 
-use gridlog_metadata::api::{MAX_HOLDERS, MAX_RANGES_PER_DIRECTORY, MAX_SPLIT_DIRECTORIES};
+use gridlog_metadata::api::{
+    MAX_HOLDERS, MAX_RANGES_PER_DIRECTORY, MAX_REHOMED_DIRECTORIES, MAX_SPLIT_DIRECTORIES,
+};
 use gridlog_planner::{Boundaries, Limits, Outline, run, split_at};
 use gridlog_protocol::ShardId;
 use tokio::time::{sleep, timeout};
@@ -101,6 +103,23 @@ async fn what_renames_have_split_is_merged_on_a_crowded_shard_and_even_on_a_full
         publish_deep(&world, 300, 20);
         world.limit_to(0, fill);
         assert!(gets_there(&world, &[], || world.routes("/v").is_empty()).await, "at {fill}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_directory_with_thousands_of_split_directories_can_leave_a_crowded_shard() {
+    for fill in [0.76, 0.79, 0.82] {
+        let world = World::with_shards(0, 2);
+        (0..40).for_each(|other| world.fill(&format!("/other{other}"), 1000));
+        (0..40).for_each(|other| world.pin(&format!("/other{other}"), 0));
+        ["/staging", "/w"].into_iter().for_each(|path| world.mkdirs(path));
+        [("/v", 0), ("/staging", 1), ("/w", 1)].into_iter().for_each(|(it, to)| world.pin(it, to));
+        publish_deep(&world, MAX_REHOMED_DIRECTORIES as usize + 100, 20);
+        world.limit_to(0, fill);
+        assert!(!world.publish("/v/jobs", "/w/jobs"));
+        let has_few = || world.routes("/v").len() <= MAX_REHOMED_DIRECTORIES as usize;
+        assert!(gets_there(&world, &[], has_few).await, "at {fill}");
+        assert!(world.publish("/v/jobs", "/w/jobs"));
     }
 }
 
