@@ -20,7 +20,10 @@ Names with underscores are in `crates/cli/tests`, and those with hyphens are cas
 | `certificate_expiring` | `certificates_that_are_about_to_expire_need_attention_until_they_are_renewed` |
 | `revocation_missing` | `a_revocation_is_missing_until_the_nodes_have_the_operators_list` |
 | `stray_seed` | `health_warns_of_a_seed_that_is_no_server_and_a_local_cluster_keeps_none` |
+| `log_stalled` | `stalled-log-is-named`, with hung disks and with links that lose large packets |
+| `planner_failing` | `a_planner_that_keeps_failing_is_mended_by_mending_the_shard_that_is_full` |
+| `requests_refused` and `replica_lagging`, from too much load | `more_replicas_end_an_overload_of_reads_and_more_shards_one_of_writes` |
 
-`planner_failing` is brought about and mended only among simulated partitions, in `moves_that_keep_failing_are_reported_until_one_succeeds_or_none_is_tried`.
-`log_stalled` has only a test of its rule. In both cuts that were tried for it, the leader stepped down, and `no_leader` applied.
-No test adds machines to end an overload, which `requests_refused` and `replica_lagging` also advise, since its outcome would depend on the machine.
+A link that is cut altogether never gave `log_stalled`, since the leader then steps down and `no_leader` applies.
+The test of an overload uses a state machine that sleeps for each request, so that its outcome does not depend on the computer. It adds replicas and shards.
+No test overloads a batcher or a proxy leader and then adds another, since only the processor limits those.

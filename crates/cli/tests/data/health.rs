@@ -1,9 +1,10 @@
 //! `gridlog health`, on clusters with TLS and a volume that is split over two shards.
 
+use std::iter::repeat;
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
-use gridlog_client::{Namespace, admin};
+use gridlog_client::Namespace;
 use gridlog_cluster::Layout;
 use gridlog_protocol::Role;
 use serde_json::Value;
@@ -59,7 +60,7 @@ pub async fn change(site: &mut Site, words: &str) {
         site.command(&format!("{words} --timeout {}", LONG.as_secs())).spawn().unwrap();
     loop {
         let outcome = command.try_wait().unwrap();
-        let membership = admin::status(&site.cluster).await.unwrap().membership;
+        let membership = site.wait_for("a survey", |it| Some(it.membership.clone())).await;
         let started = site.nodes.follow(&membership).unwrap().started;
         started.iter().for_each(|name| site.nodes.start(name).unwrap());
         if let Some(status) = outcome {
@@ -209,13 +210,7 @@ async fn a_full_shard_is_mended_by_a_higher_limit() {
     let mut site = site_with_split_volume(2).await;
     fill(&site, "/v/z").await;
     expect(&site, 2, &[("shard_full", "shard 1")]).await;
-    let mut config = site.nodes.config().clone();
-    config.tuning.memory_limit_mib = Some(64);
-    config.save(site.nodes.config_path()).unwrap();
-    for name in site.replicas(1) {
-        site.nodes.stop(&name);
-        site.recover().await;
-    }
+    raise_limit(&mut site, 1).await;
     expect(&site, 0, &[]).await;
     site.files.create("/v/zz", 0).await.unwrap();
 }
@@ -238,6 +233,43 @@ async fn a_full_shard_is_mended_by_adding_a_shard_and_rebalancing() {
     change(&mut site, "shard add").await;
     change(&mut site, "shard rebalance").await;
     expect(&site, 0, &[]).await;
+}
+
+/// A busy volume is to be cut, on a shard that has no room for the pieces. Under `stress` a light load
+/// is busy, and a move that has failed is soon tried again.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_planner_that_keeps_failing_is_mended_by_mending_the_shard_that_is_full() {
+    let mut site = Site::with_memory_limit(&Layout { replicas: Some(2), ..sharded(1) }, 2).await;
+    site.run("split --pause");
+    site.run("mkdir /v");
+    site.run("mkdir /v/hot");
+    let hot = Vec::from_iter((0..32).map(|number| format!("/v/hot/{number}")));
+    assert!(all_succeed(hot.iter().map(|path| site.files.create(path, 0))).await);
+    fill(&site, "/v/").await;
+    let read = |(path, files): (String, Namespace)| async move {
+        loop {
+            _ = files.stat(&path).await;
+        }
+    };
+    let load = JoinSet::<()>::from_iter(hot.into_iter().zip(repeat(site.files.clone())).map(read));
+    site.run("settings set auto-split stress");
+    expect(&site, 2, &[("planner_failing", "the planner"), ("shard_full", "shard 0")]).await;
+
+    drop(load);
+    raise_limit(&mut site, 0).await;
+    site.wait_for("a move", |survey| (survey.planner()?.counts.transfers > 0).then_some(())).await;
+    site.run("settings set auto-split on");
+    expect(&site, 0, &[]).await;
+}
+
+async fn raise_limit(site: &mut Site, shard: u16) {
+    let mut config = site.nodes.config().clone();
+    config.tuning.memory_limit_mib = Some(64);
+    config.save(site.nodes.config_path()).unwrap();
+    for name in site.replicas(shard) {
+        site.nodes.stop(&name);
+        site.recover().await;
+    }
 }
 
 /// Creates files whose paths begin with `prefix` until one is refused.

@@ -11,6 +11,7 @@ mod health;
 mod ledger;
 mod machines;
 mod moves;
+mod overload;
 mod places;
 mod readdressing;
 mod refusals;
