@@ -54,5 +54,7 @@ Creating 1,000 volumes at once took 117 ms before and 142 ms after.
 
 ## What is left
 
-- A tenant can chain 16 transactions for each of its volumes. With hundreds, it can still delay the root by seconds.
+- A tenant could chain 16 transactions for each of its volumes, and with hundreds delay the root by seconds. That ended when transactions came to lock ranges of keys and
+  not whole partitions (7751697c), which also replaced the rule of 16. A new volume now waits only for commands that name it.
+  `a_tenant_with_hundreds_of_volumes_delays_the_creation_of_no_other` shows it: one trip through the log, beside a chain of over 400.
 - Beside other tenants, one that overloads its own volumes with renames waits longer, and less evenly, than it did.

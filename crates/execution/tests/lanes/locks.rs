@@ -292,6 +292,21 @@ fn a_tenants_backlog_does_not_delay_another_in_a_partition_that_they_share() {
     }
 }
 
+/// Each of the tenant's volumes has changes waiting in the catalogue, behind a chain of renames that
+/// passes through all its other volumes.
+#[test]
+fn a_tenant_with_hundreds_of_volumes_delays_the_creation_of_no_other() {
+    let mut cluster = Cluster::new(2, 2);
+    let commands = (1..=400).flat_map(|volume| {
+        let rename = (range(volume, volume + 2), two(volume, volume + 1));
+        [vec![rename], vec![(Script::on(volume), two(volume, SHARED)); 16]].concat()
+    });
+    assert!(flood(&mut cluster, 1, commands) > 6000);
+    let create = write_as(&mut cluster, 2, Script::on(1000), two(1000, SHARED));
+    assert_eq!(trips_until_answered(&mut cluster, [create]), [1]);
+    assert!(cluster.settle() > 400, "the tenant's own commands were not slow");
+}
+
 /// This is what creating many volumes looks like.
 #[test]
 fn transactions_that_share_a_partition_but_no_key_all_commit_in_one_trip() {

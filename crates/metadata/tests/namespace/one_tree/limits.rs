@@ -132,6 +132,16 @@ fn no_rename_gives_its_holders_more_placeholders_than_the_limit() {
 }
 
 #[test]
+#[should_panic(expected = "spread-directory-cannot-move-far-down")]
+fn a_spread_directory_can_be_moved_as_far_down_as_a_whole_one() {
+    let mut service = Service::new();
+    spread_widely(&mut service, "v", 1000, 127);
+    let target = below_split_chain(&mut service, 200);
+    let outcome = service.run(rename("/v/d", &target));
+    assert_ne!(outcome, Err(Error::CrossVolume), "spread-directory-cannot-move-far-down");
+}
+
+#[test]
 fn a_holder_that_is_out_of_memory_refuses_only_the_renames_that_would_make_it_larger() {
     let mut service = Service::new();
     spread_widely(&mut service, "v", 1000, 3);

@@ -1,0 +1,22 @@
+# A widely spread directory cannot be moved far down in one rename
+
+This bug is open.
+
+**How it shows.** A directory with 128 holders is renamed to a path 200 names deep in its own volume. The answer is `cross_volume`, and nothing changes. The same rename of a whole directory succeeds, so
+the layout shows in an answer, against promise D14. The same answer comes if a split directory would end up more than 2,048 names deep, as it did at 6d81b22.
+
+**Cause.** Each holder keeps a placeholder of about 1 KiB for every directory above the ranges that it holds, so that it can resolve paths and keep quotas by itself. A rename adds its holders times its new ancestors, in one step.
+[Without a limit on that](one-rename-overruns-the-memory-limit.md), one tenant's rename took a replica to six times its memory limit and stopped every other tenant on the shard. That was the worse bug, so the limit of 16,384 stays.
+
+**Why it is not fixed.** These ways were considered, and none was built.
+
+| Way | Why not |
+| --- | --- |
+| A higher limit, or one that follows the memory limit | The largest rename adds a million placeholders, which is 1 GiB. Smaller replicas would still have to refuse it |
+| Answer `overloaded`, and let the planner merge the holders | They may be too large or too busy to merge. A caller would then wait for ever, where `cross_volume` makes `mv` copy |
+| Let the library make several renames | Others would see the directory on its way, and a rename must be atomic |
+| Let holders do without placeholders | That would fix it, but changes how every operation on a split directory finds its path and its quotas |
+
+With the most holders that a volume keeps, which is 480, one rename can go 34 levels down. Several renames can go further.
+
+**Test.** `a_spread_directory_can_be_moved_as_far_down_as_a_whole_one` in `metadata/tests/namespace/one_tree/limits.rs` is expected to fail.
