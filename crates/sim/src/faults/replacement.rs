@@ -58,7 +58,11 @@ impl Nemesis {
             if env.oracle.log.membership().grid.column_of(id).is_none() {
                 env.replaced_when_retired.insert(id);
             }
-            node.replace(env.rng.random(), env);
+            // A word for one of two exact clones would not hold, but no bad disk gets a word.
+            match node.disk.resume_record.is_some() && env.rng.random_bool(0.7) {
+                true => node.clone_with_memory(env),
+                false => node.replace(env.rng.random(), env),
+            }
             self.on_harmed(node, env);
         }
     }
@@ -74,7 +78,7 @@ impl Nemesis {
             }
             return;
         }
-        // A process that resumes brings its name along, whether or not that still holds the seat.
+        // A machine vouches for its disk, whether or not its last process still held the seat.
         let share = pick(&mut env.rng, [0.0, 0.0, 0.3]);
         for id in env.oracle.log.membership().clone().grid.acceptors() {
             for is_old in [false, true] {
