@@ -5,6 +5,7 @@ use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
 use gridlog_client::Namespace;
+use gridlog_client::admin::Survey;
 use gridlog_cluster::Layout;
 use gridlog_protocol::Role;
 use serde_json::Value;
@@ -253,6 +254,11 @@ async fn a_planner_that_keeps_failing_is_mended_by_mending_the_shard_that_is_ful
     };
     let load = JoinSet::<()>::from_iter(hot.into_iter().zip(repeat(site.files.clone())).map(read));
     site.run("settings set auto-split stress");
+    // Each cut needs samples of the load, which may take long on a busy machine.
+    for count in 1..=3 {
+        let failures = |survey: &Survey| Some(survey.planner()?.failing.first()?.failures);
+        site.wait_for("a failure", |survey| failures(survey).filter(|&it| it >= count)).await;
+    }
     expect(&site, 2, &[("planner_failing", "the planner"), ("shard_full", "shard 0")]).await;
 
     drop(load);
