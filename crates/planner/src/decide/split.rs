@@ -98,13 +98,27 @@ fn job(
         let (bytes, load) = (bytes / count as u64, load / count as f32);
         let piece = Flow { source, from, to: from, bytes, load };
         let places = deal(facts, piece, count - 1, purpose, &mut holders, &mut shards);
+        let kept = entries_outside(view, source, &intervals);
+        // The places were chosen for even pieces, and a cut can be far from even. A piece that joined a
+        // part with more entries than it leaves could be sent back.
+        let is_final = |&(_, to): &_| match to {
+            Destination::Partition(id) => (volume.parts[&id].entries as f64) < kept,
+            Destination::UnusedOn(_) => true,
+        };
         for (interval, place) in intervals.into_iter().zip(places) {
-            let Some((shard, to)) = place else { continue };
+            let Some((shard, to)) = place.filter(is_final) else { continue };
             job.pieces.push(Piece { interval, from: Some(source), to });
             job.flows.push(Flow { to: shard, ..piece });
         }
     }
     (!job.pieces.is_empty()).then_some(job)
+}
+
+/// How many entries a partition keeps if all of `pieces` leave it. Zero if its contents are not known.
+fn entries_outside(view: &View, partition: PartitionId, pieces: &[Interval]) -> f64 {
+    let points = view.contents.get(&partition).into_iter().flatten();
+    let kept = points.filter(|point| !pieces.iter().any(|it| it.contains(&point.path)));
+    kept.map(|point| point.weight).sum()
 }
 
 /// Takes `count` pieces like `piece` off their shard, and gives each to the shard that then has

@@ -354,16 +354,23 @@ impl Case {
     }
 }
 
+fn fails(&seed: &u64) -> bool {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    let runtime = runtime.enable_time().start_paused(true).build().unwrap();
+    let named = std::thread::Builder::new().name(format!("seed {seed}"));
+    named.spawn(move || runtime.block_on(Case::new(seed).run())).unwrap().join().is_err()
+}
+
 #[test]
 fn the_planner_comes_to_rest_and_only_in_a_good_state() {
     let seeds = std::env::var("SEEDS").unwrap_or("0..60".into());
     let (first, end) = seeds.split_once("..").expect("SEEDS is a range such as 0..100");
-    let fails = |&seed: &u64| {
-        let mut runtime = tokio::runtime::Builder::new_current_thread();
-        let runtime = runtime.enable_time().start_paused(true).build().unwrap();
-        let named = std::thread::Builder::new().name(format!("seed {seed}"));
-        named.spawn(move || runtime.block_on(Case::new(seed).run())).unwrap().join().is_err()
-    };
     let failed = Vec::from_iter((first.parse().unwrap()..end.parse().unwrap()).filter(fails));
     assert!(failed.is_empty(), "these seeds failed: {failed:?}");
+}
+
+/// This layout has a volume at the cap on holders, with a partition whose best cut is far from even.
+#[test]
+fn an_uneven_piece_does_not_pass_between_two_partitions_for_ever() {
+    assert!(!fails(&1644));
 }
