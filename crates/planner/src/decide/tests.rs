@@ -300,12 +300,14 @@ fn a_busy_part_leaves_a_shard_whose_lanes_have_more_load() {
 
 #[test]
 fn the_more_rows_renames_leave_the_less_size_and_room_keep_them() {
-    // The rows, the size of each, how full the shard of their entries is, and whether they go.
+    // The rows, the size of each, how full the shards are, and whether they go.
     for (rows, bytes, fill, are_merged) in [
         (2000, 20 * MIB, 0.5, false),
         (2100, 20 * MIB, 0.5, true),
-        (16_000, 1000, 0.78, false),
-        (17_000, 1000, 0.78, true),
+        (2000, 1000, 0.78, false),
+        (2100, 1000, 0.78, true),
+        (16_000, 1000, 0.85, false),
+        (17_000, 1000, 0.85, true),
     ] {
         let mut scene = Scene::new();
         let paths = Vec::from_iter((0..rows).map(|row| format!("/v/{row}")));
@@ -313,8 +315,7 @@ fn the_more_rows_renames_leave_the_less_size_and_room_keep_them() {
         paths.iter().for_each(|path| scene.split(path, &[("", beside_home(1))]));
         scene.hold(beside_home(1), bytes, &Vec::from_iter(paths.iter().map(String::as_str)));
         scene.volume().parts.get_mut(&beside_home(1)).unwrap().bytes = 600 * MIB;
-        let shard = scene.shard_of(home());
-        shard.state_bytes += shard.bytes_below(fill);
+        scene.view.shards.values_mut().for_each(|it| it.state_bytes += it.bytes_below(fill));
         scene.after(SECOND);
         let reason = scene.after(10 * SECOND).map(|job| job.reason);
         assert_eq!(reason, are_merged.then_some(Reason::SpareDirectories), "{rows} rows");

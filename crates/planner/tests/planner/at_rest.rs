@@ -374,3 +374,10 @@ fn the_planner_comes_to_rest_and_only_in_a_good_state() {
 fn an_uneven_piece_does_not_pass_between_two_partitions_for_ever() {
     assert!(!fails(&1644));
 }
+
+/// In each of these layouts, some partitions on the shards that matter fail every transfer.
+#[test]
+#[should_panic(expected = "failing-partitions-delay-relief")]
+fn partitions_that_always_fail_keep_no_tenant_waiting_for_a_minute() {
+    assert!(![3635, 4130, 4381].iter().any(fails), "failing-partitions-delay-relief");
+}
