@@ -45,6 +45,7 @@ These are the cases in which the cluster now waits, refuses or needs an operator
 | The write quorum cannot be raised while a replica that it needs is down or behind | A shard with fewer copies than it is said to have | [raised-quorum-ignores-replicas](bugs/raised-quorum-ignores-replicas.md) |
 | While trimming is stopped, writes stop once the log has a third of the free disk, where it could have nearly all | Full disks that never recover | [shared-disk-deadlock](bugs/shared-disk-deadlock.md), [log-takes-a-large-snapshots-room](bugs/log-takes-a-large-snapshots-room.md) |
 | They also stop at 300,000 untrimmed slots, however large the disks are. That is a minute at 5,000 slots a second | An acceptor that outgrows its memory | [untrimmed-log-fills-memory](bugs/untrimmed-log-fills-memory.md) |
+| On a tight disk a replica's journal gets half of the room, and beyond that the replica saves by checkpoints alone | A checkpoint that can never fit | [log-takes-a-large-snapshots-room](bugs/log-takes-a-large-snapshots-room.md) |
 | Each sync of the vote log takes at least 4 KiB, so an idle log that is not trimmed grows by 80 KB a second, where it grew by 1.4 | A power cut that ruins acknowledged votes | [damaged-last-sector-passes-for-torn](bugs/damaged-last-sector-passes-for-torn.md) |
 | While the log is full, log time stands still, so no lease or session ends | Ticks that use up the last room | [full-acceptors-never-recover](bugs/full-acceptors-never-recover.md) |
 | A replica that was outvoted stays out of service through restarts, until an operator acts | Answers from a wrong state | [verdict-forgotten-at-restart](bugs/verdict-forgotten-at-restart.md) |
@@ -73,7 +74,7 @@ that was safe before is not now.
 
 | What | Version | What changed | What happens to an older one |
 | --- | --- | --- | --- |
-| The wire protocol | 5 → 6 | Rosters, `Enrol` and its answer, marks and their receipts, `Relay`, `PositionsLeft`, the places of backups, the log's ID in a welcome, and new fields in reports and statuses | An older node, gateway, command or Rust client is refused at the handshake, with both versions named |
+| The wire protocol | 5 → 6 | Rosters, `Enrol`, `Believe` and their answers, `Fingerprint`, marks and their receipts, `Relay`, `PositionsLeft`, the places of backups, the log's ID in a welcome, and new fields in reports and statuses | An older node, gateway, command or Rust client is refused at the handshake, with both versions named |
 | A data folder's `identity` | 2 → 3 | Only the version, which stands for all the folder's files | The node refuses the folder, changes nothing, and says to use a backup |
 | The log's entries | 2 → 3 | A membership has a roster and the names of removed nodes. There are records for a rename's growth and for partly private votes, and limits on large transactions and on placeholders | Entries in an older backup are decoded, and replayed without the new limits |
 | The namespace's commands | Still 1 | Appended: `SetDirectory`, an import's `CallId`, the reply `Unfinished`, and the option `makes_room` | Older commands and stored results mean what they did |
@@ -83,7 +84,7 @@ that was safe before is not now.
 | The cached `membership` | 2 → 3 | As in the log | Refused with its folder |
 | A replica's `machine` and `state-hash` | 1 → 2 | `state-hash` names its owner and its log | Refused with their folder |
 | New files in a folder | | `first-membership` and `backup-places`. A replica also has `high-water`, and an empty file whose name is its verdict | |
-| The resume record | | A new file of 256 bytes in `/dev/shm` | Without one, an acceptor's disk is not believed |
+| The resume record | | A new file of one page in `/dev/shm` | Without one, an acceptor's disk is not believed |
 | A backup's `manifest.json` and parts | 2 → 3 | The formats above, and the addresses of the records of generations | Backups of formats 1 and 2 restore, with `--generation`. An older program refuses a new backup |
 | The records of generations | | An `anchor`, a note for each backup, and links to other places. A backup now needs conditional writes or hard links | Older records vouch for nothing, so a restore asks for `--generation` |
 | `cluster.toml` | Still 1 | The optional `spread` and `[addresses]` | An older file means what it did. An older program refuses a file that has either |

@@ -42,6 +42,7 @@ use gridlog_storage::{DataDir, Fs, Identity, VoteLog, VoteLogOptions, VoteLogOwn
 
 pub use crate::error::NodeError;
 pub use crate::first_start::{Evidence, FirstStart, check_first_start};
+pub use crate::monitor::is_stop_requested;
 pub use crate::planning::{Planner, Publish};
 pub use crate::resident::resident_bytes;
 pub use gridlog_protocol::access::Gate;
@@ -59,6 +60,8 @@ pub struct Options {
     pub http_listen: Option<String>,
     /// The operator's word that this disk was not rolled back. It holds for this start.
     pub trust_disk: bool,
+    /// The operator's word that the folder which this one was copied from will never be used again.
+    pub is_original_deleted: bool,
     /// Allows listening beyond loopback without TLS.
     pub insecure: bool,
     pub gate: Gate,
@@ -78,6 +81,7 @@ impl Options {
             listen: None,
             http_listen: None,
             trust_disk: false,
+            is_original_deleted: false,
             insecure: false,
             planner: None,
             fit_allocator: |_| Ok(()),
@@ -161,7 +165,7 @@ pub fn is_claimed(data: &Path) -> bool {
 ///
 /// It takes over the process: it handles those signals, raises the limit on open files, and exits
 /// if a stop takes too long. After an error the process must end, and after
-/// [`NodeError::MustRestart`] it should be started again.
+/// [`NodeError::MustRestart`] it should be started again, unless [`is_stop_requested`].
 pub fn run<S: StateMachine>(config: &Config, options: &Options) -> Result<(), NodeError> {
     start::start::<S>(config, options)?.run()
 }

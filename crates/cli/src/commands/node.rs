@@ -37,6 +37,12 @@ pub struct Args {
     /// acknowledged writes can be lost.
     #[arg(long)]
     trust_disk: bool,
+    /// Promise that the folder which this one was copied or moved from will never be used again
+    ///
+    /// `gridlog vouch` and --trust-disk then count as they would have there. If the word is false,
+    /// acknowledged writes can be lost.
+    #[arg(long)]
+    original_deleted: bool,
     /// Listen beyond loopback without TLS: anybody who can connect then controls the cluster
     #[arg(long, env = "GRIDLOG_INSECURE", value_parser = clap::builder::BoolishValueParser::new())]
     insecure: bool,
@@ -73,6 +79,7 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
         listen: args.listen,
         http_listen: args.http_listen,
         trust_disk: args.trust_disk,
+        is_original_deleted: args.original_deleted,
         insecure: args.insecure,
         fit_allocator: crate::heap::fit_node,
         ..Options::new(args.node.name, args.node.data)
@@ -96,8 +103,15 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
 /// Replaces the process with a new run of the same command. The operator's word on the disk was for
 /// one start only, and is left out.
 fn restart() -> io::Result<Infallible> {
-    let args = env::args_os().skip(1).filter(|arg| arg != "--trust-disk");
-    Err(Command::new(env::current_exe()?).args(args).exec())
+    // An upgrade may have replaced the program's file. The kernel still has the one that is running.
+    let on_disk = env::current_exe().ok().filter(|path| path.exists());
+    let mut command = Command::new(on_disk.unwrap_or_else(|| "/proc/self/exe".into()));
+    let mut args = env::args_os().filter(|arg| arg != "--trust-disk");
+    command.arg0(args.next().unwrap_or_default()).args(args);
+    if gridlog_node::is_stop_requested() {
+        return Err(io::Error::other("it has been told to stop"));
+    }
+    Err(command.exec())
 }
 
 fn plan(cluster: Cluster, publish: Publish) -> Pin<Box<dyn Future<Output = ()>>> {
