@@ -12,6 +12,7 @@ mod health;
 mod ledger;
 mod machines;
 mod moves;
+mod overload;
 mod places;
 mod readdressing;
 mod refusals;
