@@ -410,7 +410,8 @@ impl GlobalState {
     /// Every lane of every shard must ask.
     ///
     /// Its participants stated their permission to grow as of its command. So it also aborts if
-    /// that may have been withdrawn since, and its next attempt finds out.
+    /// that may have been withdrawn since, and its next attempt finds out. Only that
+    /// applies to a vote whose growth an earlier one has stated, for which `bytes` is zero.
     pub(crate) fn hold_back_vote(
         &mut self,
         transaction: Position,
@@ -420,7 +421,8 @@ impl GlobalState {
         let Some(limits) = self.era.limits() else { return false };
         let limit_bytes = counted_limit_bytes(self.memory.values()) / VOTE_GROWTH_DIVISOR;
         transaction < limits.restricted_at
-            || limits.growth.hold_back_one(account, bytes, self.clock.now_ms(), limit_bytes)
+            || bytes > 0
+                && limits.growth.hold_back_one(account, bytes, self.clock.now_ms(), limit_bytes)
     }
 
     pub(crate) fn apply_memory_report(&mut self, encoded: &[u8]) {

@@ -61,8 +61,10 @@ pub struct Vote {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Payload {
     /// About how much memory the participants gain if the transaction commits. The log paces such
-    /// growth, and aborts a transaction that comes too soon. It does so at this vote, which should
-    /// therefore be the last.
+    /// growth, and aborts a transaction that comes too soon. It does so at this vote.
+    ///
+    /// A vote takes memory from when it is cast. So state the growth in a small vote, and bring the
+    /// data in the next, which should be the last.
     pub growth_bytes: u64,
     /// The one participant that needs the end of the vote, and the offset at which that end begins.
     /// The others may get the vote without it, so it must not change the tally or the result.

@@ -2,9 +2,11 @@
 
 import ctypes
 import re
+import select
 import socket
 import ssl
 import struct
+import time
 
 HANDSHAKE = open("crates/transport/src/handshake.rs").read()
 VERSION = int(re.search(r"WIRE_VERSION: u16 = (\d+)", HANDSHAKE)[1])
@@ -114,6 +116,50 @@ class Line:
         answer = self.receive()
         assert (answer.var(), answer.var()) == (4, 0), "no membership"
         return Membership(answer)
+
+
+class Session:
+    """One tenant's session at one batcher, which is its unbatcher too."""
+
+    def __init__(self, address, certs, tenant):
+        self.line, self.tenant, self.seq = Line(address, certs, tenant), tenant, 0
+        self.line.send(b"\4\1\0")
+        welcome = self.line.receive()
+        assert welcome.take(2) == b"\3\1", "there is no welcome"
+        self.line.send(b"\5" + var(welcome.var()) + welcome.take(8) + b"\2\2")
+        opened = self.line.receive()
+        assert opened.take(2) == b"\2\2", f"no session is opened: {opened.data!r}"
+        self.client = opened.var()
+
+    def write(self, partitions, command, floor=None):
+        """The next write's request. Unless a floor is given, it claims to be its session's oldest."""
+        self.seq += 1
+        route = var(0, *partitions) if len(partitions) == 1 else var(1, len(partitions), *partitions)
+        return var(0, self.seq + 2, self.client, self.seq, floor or self.seq) + route + b"\1" + blob(command)
+
+
+def flood(streams, seconds, evenly=False):
+    """Sends each session its bytes, at once or spread over the time, and throws the answers away."""
+    left = {session.line.socket: memoryview(data) for session, data in streams.items()}
+    sizes = {it: len(data) for it, data in left.items()}
+    for it in left:
+        it.setblocking(False)
+    end = time.monotonic() + seconds
+    while time.monotonic() < end and left:
+        later = (end - time.monotonic()) / seconds if evenly else 0
+        due = [it for it in left if len(left[it]) > later * sizes[it]]
+        readable, writable, _ = select.select(left, due, [], 0.01)
+        for it in {*readable, *writable}:
+            try:
+                if it in writable:
+                    left[it] = left[it][it.send(left[it][: 16 << 10]) :]
+                while it.recv(1 << 20):
+                    pass
+                del left[it]
+            except (ssl.SSLWantReadError, ssl.SSLWantWriteError):
+                pass
+            except OSError:
+                del left[it]
 
 
 class Membership:

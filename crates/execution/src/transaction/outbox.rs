@@ -176,9 +176,8 @@ impl Submission {
     /// Adds the record to a batch, with the notice that all shards need of a vote's growth.
     /// `placement` must be that of `epoch`.
     pub fn push_into(&self, batch: &mut BatchBuilder, placement: &Placement, epoch: Epoch) {
-        if let Body::Vote { transaction, payload: Some((payload, account)), .. } = self.body
-            && let bytes @ 1.. = payload.growth_bytes
-        {
+        if let Body::Vote { transaction, payload: Some((payload, account)), .. } = self.body {
+            let bytes = payload.growth_bytes;
             batch.push_broadcast(&Broadcast::Growth { transaction, account, bytes });
         }
         batch.push_addressed(&self.recipients, &self.record(), placement, epoch);

@@ -1,4 +1,4 @@
-//! Renames of the namespace that move or add much more than their commands show.
+//! Renames and range transfers that move or add much more than their commands show.
 
 use gridlog_execution::Submission;
 use gridlog_metadata::Namespace;
@@ -12,6 +12,7 @@ use gridlog_protocol::{ClientId, NodeId, PartitionId, Route, Tag, codec};
 use crate::harness::{Cluster, Reply, Write, replica_of, stamp};
 
 const DONE: Answered = Answered::Ok(Answer::Done);
+const JOBS: usize = 40;
 const CHILDREN: usize = 2000;
 
 struct Files {
@@ -86,6 +87,37 @@ impl Files {
         self.add(op.route(), op)
     }
 
+    fn transfer(&mut self, job: usize) -> Tag {
+        let (start, end, to) = (job.to_string(), format!("{job}!"), partition_of("/to"));
+        let op = Op::Transfer { path: "/from", start: &start, end: Some(&end), to };
+        self.add(Route::two(partition_of("/from"), to), op)
+    }
+
+    /// Sends all the jobs at once, again and again, and checks how fast `/to` grows and how much
+    /// the votes take. `check` is given the number of those that are left.
+    fn burst(&mut self, send: fn(&mut Files, usize) -> Tag, check: impl Fn(&mut Files, usize)) {
+        let mut left = Vec::from_iter(0..JOBS);
+        for interval in 1..=10 {
+            let tags = Vec::from_iter(left.iter().map(|&job| (job, send(self, job))));
+            self.cluster.tick(BULK_INTERVAL_MS);
+            while !self.cluster.votes.is_empty() {
+                let bytes: u64 = self.cluster.votes.iter().map(Submission::size_bytes).sum();
+                assert!(bytes <= LEAST_BULK_INTERVAL_BYTES / 8, "the votes take {bytes} bytes");
+                self.cluster.trip(0);
+            }
+            let is_left =
+                |&(_, tag): &(_, _)| self.answer(tag).inspect(|it| assert_eq!(*it, DONE)).is_none();
+            left = tags.into_iter().filter(is_left).map(|(job, _)| job).collect();
+            let bytes = self.size_of("/to");
+            assert!(
+                bytes <= interval * LEAST_BULK_INTERVAL_BYTES + (1 << 20),
+                "it has {bytes} bytes"
+            );
+            check(self, left.len());
+        }
+        assert_eq!(left, [0; 0]);
+    }
+
     fn names_in(&mut self, path: &str) -> u64 {
         let query = codec::encode(&Op::QuotaGet { path });
         let tag = self.cluster.read_at(self.cluster.slot(), partition_of(path), &query);
@@ -105,21 +137,41 @@ fn rename<'a>(from: &'a str, to: &'a str) -> Op<'a> {
 
 #[test]
 fn a_burst_of_renames_grows_its_target_at_a_bounded_pace_and_loses_nothing() {
-    let (mut files, mut left) = (Files::with_jobs(40), Vec::from_iter(0..40));
-    for interval in 1..=10 {
-        let tags = Vec::from_iter(left.iter().map(|&job| (job, files.publish(job))));
-        files.cluster.tick(BULK_INTERVAL_MS);
-        files.cluster.settle();
-        let is_left =
-            |&(_, tag): &(_, _)| files.answer(tag).inspect(|it| assert_eq!(*it, DONE)).is_none();
-        left = tags.into_iter().filter(is_left).map(|(job, _)| job).collect();
-        let bytes = files.size_of("/to");
-        assert!(bytes <= interval * LEAST_BULK_INTERVAL_BYTES + (1 << 20), "it has {bytes} bytes");
-        let each = 1 + CHILDREN as u64;
+    Files::with_jobs(JOBS).burst(Files::publish, |files, left| {
         let names = ["/from", "/to"].map(|volume| files.names_in(volume));
-        assert_eq!(names, [left.len(), 40 - left.len()].map(|jobs| jobs as u64 * each));
+        assert_eq!(names, [left, JOBS - left].map(|jobs| (jobs * (1 + CHILDREN)) as u64));
+    });
+}
+
+#[test]
+fn a_burst_of_range_transfers_grows_its_destination_at_a_bounded_pace_and_loses_nothing() {
+    let mut files = Files::with_jobs(JOBS);
+    files.split("/from");
+    files.burst(Files::transfer, |_, _| {});
+    for job in 0..JOBS {
+        let query = codec::encode(&Op::QuotaGet { path: &format!("/from/{job}") });
+        let tag = files.cluster.read_at(files.cluster.slot(), partition_of("/to"), &query);
+        let Some(Answered::Ok(Answer::Quota(quota))) = files.answer(tag) else { panic!() };
+        assert_eq!(quota.used_names, CHILDREN as u64);
     }
-    assert_eq!(left, [0; 0]);
+}
+
+#[test]
+fn a_payload_whose_claim_was_admitted_before_its_target_was_stopped_does_not_add_to_it() {
+    for send in [Files::publish, Files::transfer] {
+        let mut files = Files::with_jobs(1);
+        files.split("/from");
+        let (tag, before) = (send(&mut files, 0), files.size_of("/to"));
+        files.cluster.tick(1);
+        while files.cluster.votes.iter().all(|vote| vote.size_bytes() < 1000) {
+            assert!(!files.cluster.votes.is_empty(), "there is no payload");
+            files.cluster.trip(0);
+        }
+        files.report(1, Restriction::All);
+        files.cluster.settle();
+        assert_eq!(files.answer(tag), None);
+        assert!(files.size_of("/to") < before + 4096);
+    }
 }
 
 #[test]

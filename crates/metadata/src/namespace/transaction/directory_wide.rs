@@ -49,7 +49,7 @@ fn changes_home(rename: &Rename<'_>) -> bool {
     partition_of(rename.from.as_str()) != partition_of(rename.to.as_str())
 }
 
-fn row_bytes(name: &str) -> u64 {
+pub(super) fn row_bytes(name: &str) -> u64 {
     ROW_BYTES + COPIES_OF_NAME * name.len() as u64
 }
 
@@ -109,7 +109,8 @@ impl Namespace {
             }
             rows if is_paced(at, growth_bytes(top, rename, rows)) => {
                 vote.say(Fact::Work(rows.map_or(0, <[u8]>::len) / ENCODED_BYTES_PER_WORK));
-                vote.say(Fact::HasPayload);
+                let growth_bytes = growth_bytes(top, rename, rows);
+                vote.say(rows.map_or(Fact::HasPayload, |_| Fact::NeedsClaim { growth_bytes }));
             }
             Some(rows) => state_rows(top, rows, vote),
             None => {}
@@ -120,7 +121,7 @@ impl Namespace {
     pub(super) fn payload_of_split_directory(&self, rename: &Rename<'_>) -> Option<Statement> {
         let (top, mut vote) = (self.layout.find(rename.from)?, Statement::default());
         let rows = changes_home(rename).then(|| self.encode_rows(top, usize::MAX));
-        let growth_bytes = growth_bytes(top, rename, rows.as_deref());
+        let growth_bytes = if rows.is_some() { 0 } else { growth_bytes(top, rename, None) };
         let reader = rows.is_some().then(|| partition_of(rename.to.as_str()));
         vote.say(Fact::Payload { growth_bytes, reader });
         rows.inspect(|rows| state_rows(top, rows, &mut vote));

@@ -68,12 +68,15 @@ enum Halt {
     Ask(PartitionId, Question),
 }
 
+#[derive(Clone)]
 enum Question {
     /// To the target's owner: reserve exactly this much room.
     Reserve(Usage),
     /// To the target's home partition: grant this room.
     Grant(Vec<Shortfall>),
-    /// To the source's owner or home: deliver what a rename adds.
+    /// To the source's owner or home: have the log admit what a rename adds.
+    Claim { growth_bytes: u64 },
+    /// To the same: deliver what a rename or a range transfer adds.
     Payload,
 }
 
@@ -209,7 +212,7 @@ impl Namespace {
                 false
             }
             Request::Transfer(transfer) => {
-                self.state_transfer(transfer, transaction, &mut vote);
+                self.state_transfer(at, transfer, transaction, &mut vote);
                 false
             }
             Request::QuotaGet(_) => false,
@@ -235,8 +238,15 @@ impl Namespace {
         let evidence = &Evidence::of(transaction);
         match judge(at, request, evidence) {
             Err(Halt::Ask(_, Question::Payload)) => {
-                let Request::Rename { rename, .. } = request else { return Voting::Abort };
-                return self.payload(rename, evidence).map_or(Voting::Abort, Statement::cast);
+                let payload = match request {
+                    Request::Rename { rename, .. } => self.payload(rename, evidence),
+                    Request::Transfer(transfer) => self.payload_of_range(transfer),
+                    _ => None,
+                };
+                return payload.map_or(Voting::Abort, Statement::cast);
+            }
+            Err(Halt::Ask(_, Question::Claim { growth_bytes })) => {
+                vote.say(Fact::Claim { growth_bytes });
             }
             Err(Halt::Ask(_, Question::Reserve(need))) => {
                 vote.say(Fact::Room(self.reserve_for(transaction.position, request, need)));

@@ -5,7 +5,8 @@
 //! That is nearly always enough, and the rename then takes one vote from each.
 //!
 //! The log must pace a rename that adds more than a few kilobytes. Its entries then travel as a
-//! [payload](gridlog_machine::Payload) in one more vote, once it is known that it would succeed.
+//! [payload](gridlog_machine::Payload) once it is known that it would succeed. That takes two more
+//! votes: a claim, which the log admits or not, and then the entries.
 //!
 //! A larger directory is split first. Then it is renamed where it is, [directory-wide].
 //!
@@ -24,9 +25,9 @@ use crate::store::{DirectoryId, Names, Place, Subtrees, Usage};
 /// A rename may add this much memory without being paced, as any small write may.
 const MAX_UNPACED_BYTES: u64 = 4 << 10;
 /// About what an empty directory takes beside its encoding. A file takes less.
-const ENTRY_BYTES: u64 = 200;
+pub(super) const ENTRY_BYTES: u64 = 200;
 
-/// Whether a rename that adds this much must do so by a payload.
+/// Whether a transaction that adds this much must do so by a payload.
 pub(super) fn is_paced(at: Moment, growth_bytes: u64) -> bool {
     growth_bytes > MAX_UNPACED_BYTES && at.rules == Rules::Current
 }
@@ -65,7 +66,7 @@ impl Namespace {
             (Some(from), None) => match self.export_small_directory(&from, most_carried_bytes) {
                 Some((exported, growth_bytes)) if is_paced(at, growth_bytes) => {
                     vote.say(Fact::Work(exported.len()));
-                    vote.say(Fact::HasPayload);
+                    vote.say(Fact::NeedsClaim { growth_bytes });
                 }
                 Some((exported, _)) => vote.say(Fact::Subtrees(&exported)),
                 None => {}
@@ -90,16 +91,15 @@ impl Namespace {
         Some((exported, growth_bytes))
     }
 
-    /// The vote that [`Fact::HasPayload`] has promised. The locks have kept the source as it was.
+    /// The vote that delivers the payload. The locks have kept the source as it was.
     pub(super) fn payload(&self, rename: &Rename<'_>, evidence: &Evidence) -> Option<Statement> {
         if evidence.entry(End::Source).ok()?.is_split {
             return self.payload_of_split_directory(rename);
         }
         let (place, mut vote) = (self.locate(rename.from).ok()?, Statement::default());
-        let (exported, growth_bytes) =
-            self.export_small_directory(&place, MAX_CARRIED_BYTES as usize)?;
+        let (exported, _) = self.export_small_directory(&place, MAX_CARRIED_BYTES as usize)?;
         let reader = Some(evidence.entry(End::Target).ok()?.owner);
-        vote.say(Fact::Payload { growth_bytes, reader });
+        vote.say(Fact::Payload { growth_bytes: 0, reader });
         vote.say(Fact::Subtrees(&exported));
         Some(vote)
     }

@@ -4,9 +4,14 @@
 //! entry moves. The source removes them, the destination inserts them and the home partition
 //! updates the routing table, all at the commit point. The lock covers the whole range, so a name
 //! that is created meanwhile is not left behind.
+//!
+//! The log must pace a transfer that adds more than a few kilobytes. The source's first vote is then
+//! only a claim, and the entries follow as a [payload](gridlog_machine::Payload).
 
-use gridlog_machine::{Growth, PartitionId, Transaction};
+use gridlog_machine::{Growth, Moment, PartitionId, Transaction};
 
+use super::directory_wide::row_bytes;
+use super::rename::{ENTRY_BYTES, is_paced};
 use super::votes::{Evidence, Fact, Statement};
 use super::{Effect, Halt};
 use crate::api::{
@@ -17,6 +22,9 @@ use crate::namespace::Namespace;
 use crate::namespace::command::Refusal;
 use crate::path::Path;
 use crate::store::{Directory, DirectoryId, EntryId, Names, Subtrees, Usage};
+
+/// About what a file takes beside its encoding.
+const FILE_BYTES: u64 = 32;
 
 pub struct Transfer<'a> {
     pub directory: Path<'a>,
@@ -39,11 +47,23 @@ impl Transfer<'_> {
     pub fn names(&self) -> Names<'_> {
         Names::range(self.start, self.end)
     }
+
+    /// About how much memory the destination gains, if it has no placeholder for the directory yet.
+    fn growth_bytes(&self, exported: &[u8]) -> u64 {
+        let arriving = Subtrees::parse(exported).map_or(0, |subtrees| {
+            let split_children = subtrees.split_children().iter().map(|&(name, _)| row_bytes(name));
+            FILE_BYTES * subtrees.weight().names
+                + ENTRY_BYTES * subtrees.directory_count()
+                + split_children.sum::<u64>()
+        });
+        exported.len() as u64 + arriving + self.directory.names().map(row_bytes).sum::<u64>()
+    }
 }
 
 impl Namespace {
     pub(super) fn state_transfer(
         &self,
+        at: Moment,
         transfer: &Transfer<'_>,
         transaction: &Transaction<'_>,
         vote: &mut Statement,
@@ -51,17 +71,35 @@ impl Namespace {
         let &Transfer { directory: path, start, end, to, .. } = transfer;
         let Some(split) = self.layout.find(path) else { return };
         let Some(owner) = split.row.ranges.owner_of_all(start, end) else { return };
+        let is_source = owner == self.partition && owner != to;
+        let mut exported = is_source.then(|| self.export_range(transfer)).flatten();
+        let growth_bytes = exported.as_ref().map_or(0, |it| transfer.growth_bytes(it));
+        if let Some(large) = exported.take_if(|_| is_paced(at, growth_bytes)) {
+            vote.say(Fact::Claim { growth_bytes });
+            vote.say(Fact::Work(large.len()));
+        }
         if split.row.ledger.is_some() {
             vote.say(Fact::RangeOwner(self.check_table(split, transfer).map(|()| owner)));
             self.state_ancestors(path, path, transaction, vote);
         }
-        if owner == self.partition && owner != to {
-            let (directory, names) = (self.known_directory(path), transfer.names());
-            let is_split = |child: &Directory| self.layout.of(child).is_some();
-            let exported =
-                self.store.export_subtrees(directory, names, MAX_TRANSFER_BYTES, is_split);
-            exported.iter().for_each(|exported| vote.say(Fact::Subtrees(exported)));
-        }
+        exported.iter().for_each(|exported| vote.say(Fact::Subtrees(exported)));
+    }
+
+    /// The vote that follows a claim. The lock has kept the range as it was.
+    pub(super) fn payload_of_range(&self, transfer: &Transfer<'_>) -> Option<Statement> {
+        let ranges = &self.layout.find(transfer.directory)?.row.ranges;
+        ranges.owner_of_all(transfer.start, transfer.end).filter(|&it| it == self.partition)?;
+        let (exported, mut vote) = (self.export_range(transfer)?, Statement::default());
+        vote.say(Fact::Payload { growth_bytes: 0, reader: Some(transfer.to) });
+        vote.say(Fact::Subtrees(&exported));
+        Some(vote)
+    }
+
+    /// `None` if the range is too large. This partition must own it.
+    fn export_range(&self, transfer: &Transfer<'_>) -> Option<Vec<u8>> {
+        let directory = self.known_directory(transfer.directory);
+        let is_split = |child: &Directory| self.layout.of(child).is_some();
+        self.store.export_subtrees(directory, transfer.names(), MAX_TRANSFER_BYTES, is_split)
     }
 
     /// A full table still allows the transfers that do not make it larger. Transfers that are
@@ -89,12 +127,13 @@ pub fn judge<'a>(
     if !evidence.includes(from) || !evidence.includes(transfer.to) {
         return Err(Redirect::Misrouted.into());
     }
-    let subtrees = evidence.subtrees.ok_or(Redirect::TooLarge)?;
+    let subtrees = evidence.or_payload(evidence.subtrees).ok_or(Redirect::TooLarge)?;
     let is_stopped = |partition| evidence.growth(partition) != Growth::Allowed;
     if is_stopped(transfer.to) && !(transfer.makes_room && is_stopped(from)) {
         return Err(Error::NoSpace.into());
     }
     let ids = &evidence.ancestors.as_ref().ok_or(Error::Invalid)?.ids;
+    evidence.check_payload()?;
     Ok(Effect::Transfer(TransferEffect { transfer, from, ids, subtrees }))
 }
 

@@ -61,13 +61,20 @@ pub enum Fact<'a> {
     Work(usize),
     /// From anybody, in place of all else: a volume is [disputed](crate::namespace::uneven).
     Disputed,
-    /// From the source's owner or home, in place of `Subtrees` or `Rows`: the rename adds much
-    /// memory, and must ask this partition for a payload once nothing else stands in its way.
+    /// From the source's home: the rename adds many placeholders, and must ask this partition for a
+    /// payload once nothing else stands in its way.
     HasPayload,
-    /// Begins that later vote. What follows it is only for the reader.
+    /// Begins that later vote. What follows it is only for the reader. It states no growth that a
+    /// claim has stated.
     Payload { growth_bytes: u64, reader: Option<PartitionId> },
     /// From a stopped partition: it would grow if the source were renamed as a split directory.
     WouldGrow,
+    /// From the source's owner or home, in place of `Subtrees` or `Rows`: those are large, so this
+    /// partition must be asked for a claim once nothing else stands in the way.
+    NeedsClaim { growth_bytes: u64 },
+    /// From the same, before all else but `Growth`: its payload will add this much. The log paces
+    /// claims, so a burst of transactions cannot make their sources copy all their data at once.
+    Claim { growth_bytes: u64 },
 }
 
 impl Fact<'_> {
@@ -246,8 +253,14 @@ pub fn extra_work(vote: &[u8]) -> usize {
 
 pub fn payload_of(vote: &[u8]) -> Payload {
     let mut rest = vote;
-    let Ok(Fact::Payload { growth_bytes, reader }) = codec::take(&mut rest) else {
-        return Payload::default();
+    let mut first = codec::take(&mut rest);
+    if let Ok(Fact::Growth(_)) = first {
+        first = codec::take(&mut rest);
+    }
+    let (growth_bytes, reader) = match first {
+        Ok(Fact::Payload { growth_bytes, reader }) => (growth_bytes, reader),
+        Ok(Fact::Claim { growth_bytes }) => (growth_bytes, None),
+        _ => (0, None),
     };
     Payload { growth_bytes, private: reader.map(|reader| (reader, vote.len() - rest.len())) }
 }
@@ -270,8 +283,8 @@ pub struct Evidence<'a> {
     pub ancestors: Option<Ancestors>,
     pub range_owner: Option<Result<PartitionId, Refusal>>,
     pub rows: Option<&'a [u8]>,
-    /// The participant that has a payload, and whether it has delivered that.
-    payload: Option<(PartitionId, bool)>,
+    /// The participant that has a payload, and what it must be asked next until it has delivered that.
+    payload: Option<(PartitionId, Option<Question>)>,
     pub would_grow_when_stopped: bool,
     pub is_too_deep: bool,
     pub has_no_volume: bool,
@@ -348,8 +361,13 @@ impl<'a> Evidence<'a> {
                 Fact::Disputed => self.is_unusable = true,
                 Fact::NoVolume => self.has_no_volume = true,
                 Fact::Grant(grant) => self.grant = Some(grant),
-                Fact::HasPayload => self.payload = Some((voter, false)),
-                Fact::Payload { .. } => self.payload = Some((voter, true)),
+                Fact::HasPayload | Fact::Claim { .. } => {
+                    self.payload = Some((voter, Some(Question::Payload)))
+                }
+                Fact::NeedsClaim { growth_bytes } => {
+                    self.payload = Some((voter, Some(Question::Claim { growth_bytes })));
+                }
+                Fact::Payload { .. } => self.payload = Some((voter, None)),
                 Fact::WouldGrow => self.would_grow_when_stopped = true,
                 Fact::Work(_) => {}
             }
@@ -390,13 +408,13 @@ impl<'a> Evidence<'a> {
     /// The entries or rows that a vote has `stated`, or that a payload brings. The latter are empty
     /// until the payload is delivered, and stay so for all but its reader.
     pub fn or_payload(&self, stated: Option<&'a [u8]>) -> Option<&'a [u8]> {
-        stated.or(self.payload.map(|_| &[][..]))
+        stated.or(self.payload.as_ref().map(|_| &[][..]))
     }
 
     /// Checks that the payload, if there is one, has been delivered.
     pub fn check_payload(&self) -> Result<(), Halt> {
-        match self.payload {
-            Some((voter, false)) => Err(Halt::Ask(voter, Question::Payload)),
+        match &self.payload {
+            Some((voter, Some(question))) => Err(Halt::Ask(*voter, question.clone())),
             _ => Ok(()),
         }
     }
