@@ -23,5 +23,4 @@ Four other ways to the same end were closed with it:
 **Cost.** A large transaction takes one more small record, after its answer. A shard runs the very largest one at a time. The global state
 has a new form. One of format 2 still decodes, and a journal of format 2 is replayed without the limit (`Rules::Format2`).
 
-**Not in the ledger.** Transactions that count for up to 16 KiB, such as ordinary renames, and votes. They are
-limited by each lock queue, and by the tenant's share of the memory for results.
+**Not in the ledger at first** were [small transactions](small-requests-overrun-the-memory-limit.md) and [votes](burst-of-votes-overruns-the-memory-limit.md).

@@ -21,7 +21,7 @@ use crate::feed::Watches;
 use crate::release_0_1::Replay;
 use crate::session::window::ResultLimit;
 use crate::session::{Sessions, Term};
-use crate::transaction::footprints::{Claim, Footprints, Pair};
+use crate::transaction::footprints::{Admission, Claim, Footprints};
 
 /// One lane's copy of the global state.
 ///
@@ -289,8 +289,8 @@ impl GlobalState {
     }
 
     /// See [`Footprints::admit`]. Every lane must call it, whether or not it runs a participant.
-    pub(crate) fn admit_large(&mut self, shard: ShardId, claim: &Claim<'_>) -> Vec<Pair> {
-        let Some(limits) = self.era.limits() else { return Vec::new() };
+    pub(crate) fn admit(&mut self, shard: ShardId, claim: &Claim<'_>) -> Admission {
+        let Some(limits) = self.era.limits() else { return Admission::default() };
         let limit_bytes = |shard| counted_limit_bytes(self.memory.get(&shard));
         limits.footprints.admit(claim, shard, &self.placement, limit_bytes)
     }
@@ -298,7 +298,7 @@ impl GlobalState {
     /// Every lane must call it for every abort that its shard is sent.
     pub(crate) fn on_abort(&mut self, transaction: Position) {
         if let Some(limits) = self.era.limits() {
-            limits.footprints.on_abort(transaction);
+            limits.footprints.on_abort(transaction, self.clock.now_ms());
         }
     }
 

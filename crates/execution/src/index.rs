@@ -13,7 +13,6 @@ use gridlog_protocol::{PartitionId, ShardId, Slot, StateMachine, codec};
 use twox_hash::XxHash3_64;
 
 use crate::bulk::BulkCommand;
-use crate::transaction::footprints::is_large;
 
 /// Only this much of a long record is prefetched. The processor then follows on by itself.
 const MOST_FETCHED_BYTES: usize = 512;
@@ -115,7 +114,7 @@ pub struct SlotIndex {
     pub(crate) records: RecordIndex,
     /// The bulk commands in each of those buffers.
     pub(crate) bulk: Vec<Vec<BulkCommand>>,
-    /// In order, the addressed records that change the global state: large transactions and aborts.
+    /// In order, the addressed records that change the global state: transactions and aborts.
     pub(crate) for_every_lane: Vec<RecordId>,
     /// The hash of each slot, for the log digest.
     pub(crate) hashes: Vec<u64>,
@@ -150,12 +149,8 @@ impl SlotIndex {
 }
 
 fn is_for_every_lane(envelope: Envelope<'_>) -> bool {
-    match envelope.open().map(|opened| opened.record) {
-        Some(Addressed::Transaction { participants, command }) => {
-            is_large(participants.len(), command.bytes.len())
-        }
-        record => matches!(record, Some(Addressed::Abort { .. })),
-    }
+    let record = envelope.open().map(|opened| opened.record);
+    matches!(record, Some(Addressed::Transaction { .. } | Addressed::Abort { .. }))
 }
 
 /// It leaves out other shards' records, which a replica may or may not have been sent.

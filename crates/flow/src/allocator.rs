@@ -182,6 +182,11 @@ impl<B: Ord + Copy, K: Tenant> Allocator<B, K> {
         self.sharing
     }
 
+    /// How many batchers had any work in their latest reports.
+    pub fn busy_batchers(&self) -> usize {
+        self.reports.values().filter(|(_, usage)| !usage.is_empty()).count()
+    }
+
     /// Charges for work that has been done, and that a batcher could not price.
     pub fn surcharge(&mut self, tenant: K, cost: Cost) {
         if let Some(account) = self.tenants.get_mut(&tenant) {
@@ -350,7 +355,7 @@ fn weight(tenant: impl Tenant) -> f64 {
 
 /// The most that a tenant of weight one may have, if `budget` is divided fairly between these
 /// demands, each with its weight. Whatever nobody wants is added to the largest.
-fn fair_level(mut budget: f64, demands: impl Iterator<Item = (f64, f64)>) -> f64 {
+pub fn fair_level(mut budget: f64, demands: impl Iterator<Item = (f64, f64)>) -> f64 {
     let mut demands: Vec<_> = demands.filter(|it| it.0 > 0.0).collect();
     demands.sort_by(|a, b| (a.0 / a.1).total_cmp(&(b.0 / b.1)));
     let (mut weights, mut level) = (demands.iter().map(|it| it.1).sum::<f64>(), budget);

@@ -76,6 +76,11 @@ impl<K: Ord + Copy, T> Flow<K, T> {
         !self.held.is_empty()
     }
 
+    /// What is in flight, what is held back, and what has lately been refused.
+    pub fn wanted(&self) -> Cost {
+        self.in_flight + self.held_cost + self.refused
+    }
+
     /// Whether it has nothing to report.
     pub fn is_idle(&self) -> bool {
         self.in_flight + self.done + self.refused + self.held_cost == Cost::ZERO
@@ -167,7 +172,7 @@ impl<K: Ord + Copy, T> Flow<K, T> {
     pub fn report<N>(&mut self, tenant: N, interval: Duration) -> Usage<N> {
         let kept = kept_after(interval, Overload::TOLERATED_WAIT);
         self.refused = Cost::from_secs(self.refused.as_secs() * kept);
-        let wanted = self.in_flight + self.held_cost + self.refused;
+        let wanted = self.wanted();
         Usage {
             tenant,
             done: std::mem::take(&mut self.done),

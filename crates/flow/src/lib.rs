@@ -26,7 +26,7 @@ mod retry;
 mod shares;
 mod time;
 
-pub use allocator::{Allocator, Grant, Queue, Sharing, Tenant, Usage};
+pub use allocator::{Allocator, Grant, Queue, Sharing, Tenant, Usage, fair_level};
 pub use bucket::Bucket;
 pub use cost::Cost;
 pub use fair_queue::FairQueue;

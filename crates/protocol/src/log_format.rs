@@ -59,8 +59,7 @@ pub const MAX_TRANSACTION_VOTE_BYTES: usize = 4 << 20;
 pub const LONGEST_EXPECTED_WAIT_MS: u64 = 100;
 /// It is also refused if it would wait for one that has been undecided for longer than this.
 pub const LONGEST_JOINED_WAIT_MS: u64 = 250;
-/// Replicas submit an abort for a transaction that has been undecided for this much log time. Only
-/// the logged abort has an effect, so this alone may change without a new version.
+/// Replicas submit an abort for a transaction that has been undecided for this much log time.
 pub const TRANSACTION_TIMEOUT_MS: u64 = 1000;
 
 // The memory of all the transactions on a shard. Version 2 had no such limits.
@@ -73,6 +72,9 @@ pub const LARGE_FOOTPRINT_BYTES: usize = 16 << 10;
 /// The pool is this fraction of the shard's memory limit, and at least this large.
 pub const FOOTPRINT_POOL_DIVISOR: u64 = 8;
 pub const LEAST_FOOTPRINT_POOL_BYTES: u64 = 4 << 20;
+/// So does a smaller one, once such transactions have added up to this fraction of the pool within
+/// one [timeout](TRANSACTION_TIMEOUT_MS).
+pub const FOOTPRINT_ALLOWANCE_DIVISOR: u64 = 2;
 /// One transaction of up to this footprint may be undecided beside the pool. No batcher admits more.
 pub const MAX_OVERSIZE_FOOTPRINT_BYTES: u64 = 34 << 20;
 /// For transactions, a larger memory limit counts as this one. Replicas need not report such a limit.
@@ -144,6 +146,7 @@ mod tests {
         assert_eq!(large, (1400, 16_384), "{ADVICE}");
         let pool = (FOOTPRINT_POOL_DIVISOR, LEAST_FOOTPRINT_POOL_BYTES);
         assert_eq!(pool, (8, 4_194_304), "{ADVICE}");
+        assert_eq!((FOOTPRINT_ALLOWANCE_DIVISOR, TRANSACTION_TIMEOUT_MS), (2, 1000), "{ADVICE}");
         let most = (MAX_OVERSIZE_FOOTPRINT_BYTES, LARGEST_COUNTED_LIMIT_BYTES);
         assert_eq!(most, (35_651_584, 1 << 30), "{ADVICE}");
         assert_eq!(VOTE_GROWTH_DIVISOR, 4, "{ADVICE}");

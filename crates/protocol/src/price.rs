@@ -44,6 +44,15 @@ pub const VOTE_BYTE: Cost = Cost::from_nanos(25);
 /// About what a record takes in the log, apart from its command.
 const RECORD_OVERHEAD_BYTES: usize = 40;
 
+/// The most memory that a write takes at a replica until it is swept, beside three times its own
+/// bytes. That is for a partition in which it is alone, with its result or its place in a lock queue.
+pub const MOST_BYTES_PER_WRITE: u64 = 2 << 10;
+
+/// The cost to the log of writes that take at most this much memory. The shortest take the most.
+pub fn logged_within(memory_bytes: u64) -> Cost {
+    Cost::from_nanos((memory_bytes / MOST_BYTES_PER_WRITE).saturating_mul(logged(0).as_nanos()))
+}
+
 /// What it costs the log to carry a record with this many bytes of command.
 #[inline]
 pub fn logged(bytes: usize) -> Cost {

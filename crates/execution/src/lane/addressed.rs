@@ -116,6 +116,10 @@ impl<S: StateMachine> Lane<S> {
         } else {
             let record = |now| Record::Abort { now, transaction };
             self.apply_submitted(recipients, position, record, sink);
+            // Not every lane sees this record, so the ledger needs an abort of its own.
+            if let Some(abort) = self.global.footprints().and_then(|it| it.release(transaction)) {
+                sink.submit(|| abort);
+            }
         }
     }
 

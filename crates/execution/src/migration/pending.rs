@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::output::{Output, Sink};
 use crate::partition::{Arrival, Partition, RecordContext};
-use crate::transaction::queued::Kind;
+use crate::transaction::queued::{Kind, Queued};
 use crate::transaction::votes::LoggedVotes;
 
 /// A log record for one partition, together with all that it needs from the global state. It
@@ -19,7 +19,13 @@ use crate::transaction::votes::LoggedVotes;
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Record<'a> {
     Command(Arrival, #[serde(borrow, with = "serde_bytes")] &'a [u8]),
-    Transaction(Arrival, Arc<[u8]>, Participants),
+    Transaction {
+        arrival: Arrival,
+        command: Arc<[u8]>,
+        participants: Participants,
+        /// See [`Queued::is_releaser`].
+        is_releaser: bool,
+    },
     Vote {
         now: RecordContext,
         transaction: Position,
@@ -59,7 +65,7 @@ pub struct Backlog(Vec<u8>);
 impl Record<'_> {
     fn context(&self) -> RecordContext {
         match self {
-            Record::Command(arrival, _) | Record::Transaction(arrival, ..) => arrival.context(),
+            Record::Command(arrival, _) | Record::Transaction { arrival, .. } => arrival.context(),
             Record::Vote { now, .. } | Record::Abort { now, .. } | Record::Message { now, .. } => {
                 *now
             }
@@ -77,10 +83,11 @@ impl Record<'_> {
         let Some(partition) = partition.enter(now.slot) else { return };
         match self {
             Record::Command(arrival, command) => partition.on_command(&arrival, command, sink),
-            Record::Transaction(arrival, command, participants) => {
-                partition.participate(now, sink, |it| {
-                    it.on_command(&arrival, command, Kind::Transaction, &participants);
-                });
+            Record::Transaction { arrival, command, participants, is_releaser } => {
+                let mut queued =
+                    Queued::new(arrival, command, Kind::Transaction, &participants, partition.id);
+                queued.is_releaser = is_releaser;
+                partition.participate(now, sink, |it| it.on_command(queued));
             }
             Record::Vote { transaction, votes, .. } => {
                 partition.participate(now, sink, |it| it.on_votes(transaction, &votes));

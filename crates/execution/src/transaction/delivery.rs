@@ -10,7 +10,7 @@ use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::value::Command;
 use gridlog_protocol::{NodeId, PartitionId, Position, Slot, StateMachine};
 
-use super::footprints::{Claim, Pair, is_large, pair_of};
+use super::footprints::{Admission, Claim, pair_of};
 use super::outbox::Submission;
 use super::queued::{Kind, Queued, Stage};
 use crate::Output;
@@ -37,8 +37,10 @@ impl<S: StateMachine> Lane<S> {
         let (Some(&first), is_valid) = (participants.first(), participants.is_valid()) else {
             return;
         };
-        let full =
-            if is_valid { self.count_if_large(participants, command, position) } else { vec![] };
+        let Admission { full, releaser } = match is_valid {
+            true => self.count_footprint(participants, command, position),
+            false => Admission::default(),
+        };
         let has_room = |lane: &Self, id| !full.contains(&pair_of(lane.global.placement(), id));
         let mut shared_command = None;
         for id in recipients {
@@ -54,7 +56,12 @@ impl<S: StateMachine> Lane<S> {
                 self.receive(id, first, command, position, responder, answering)
             {
                 let bytes = shared_command.get_or_insert_with(|| Arc::from(command.bytes));
-                let record = Record::Transaction(arrival, Arc::clone(bytes), participants.clone());
+                let record = Record::Transaction {
+                    arrival,
+                    command: Arc::clone(bytes),
+                    participants: participants.clone(),
+                    is_releaser: releaser == Some(id),
+                };
                 self.deliver(id, record, &mut sink.muted_unless(self.owns(id)));
             }
         }
@@ -68,23 +75,21 @@ impl<S: StateMachine> Lane<S> {
         }
     }
 
-    /// Enters a transaction in the shard's [footprints](super::footprints), and returns the pairs
-    /// that have no room for it. One whose session refuses it takes no room.
-    fn count_if_large(
+    /// Enters a transaction in the shard's [footprints](super::footprints). One whose session refuses
+    /// it takes no room.
+    fn count_footprint(
         &mut self,
         participants: &Participants,
         command: &Command<'_>,
         position: Position,
-    ) -> Vec<Pair> {
+    ) -> Admission {
         let (log_ms, command_bytes) = (self.global.log_ms(), command.bytes.len());
-        if !is_large(participants.len(), command_bytes)
-            || self.global.sessions.judge(command, participants[0], log_ms).is_err()
-        {
-            return Vec::new();
+        if self.global.sessions.judge(command, participants[0], log_ms).is_err() {
+            return Admission::default();
         }
         let claim =
             Claim { position, log_ms, tenant: command.principal, participants, command_bytes };
-        self.global.admit_large(self.config.shard, &claim)
+        self.global.admit(self.config.shard, &claim)
     }
 
     /// One lane submits the records that come from the global state.
@@ -92,7 +97,7 @@ impl<S: StateMachine> Lane<S> {
         self.config.index == 0
     }
 
-    /// Whether this lane waits for an abort that will free room for large transactions.
+    /// Whether this lane waits for an abort that will free room for transactions.
     pub(crate) fn has_footprints(&self) -> bool {
         self.speaks_for_shard() && self.global.footprints().is_some_and(|it| !it.is_empty())
     }

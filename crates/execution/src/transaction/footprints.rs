@@ -1,12 +1,17 @@
-//! Bounds the memory of all the large transactions that are undecided on a shard.
+//! Bounds the memory of all the transactions that are undecided on a shard.
 //!
 //! A lock queue's limit is for one partition, and a client may name any partitions. So each shard
-//! also keeps a ledger of the *footprints* of large transactions, and refuses those that do not fit
+//! also keeps a ledger of the *footprints* of transactions, and refuses those that do not fit
 //! before any participant has stored them. Tenants share the room as they share a lock queue.
 //!
 //! Every lane keeps the ledger from the log alone, so all decide alike. Only participants can tell
 //! that a transaction has committed, so it stays in the ledger until an abort for it is logged. The
 //! first participant submits one after the commit point, where it has no other effect.
+//!
+//! That record would be a third of the cost of a rename. So small transactions first draw on an
+//! *allowance*, and enter the ledger only when that is spent. Nothing gives back what they drew, but
+//! the allowance is renewed at most once in a timeout. By then all that drew on the one before have
+//! timed out.
 //!
 //! Two shards run a moving partition, and must decide alike for it. So participants are grouped by
 //! the [`Pair`] of shards that run them. Both are sent every record that concerns their group.
@@ -15,12 +20,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gridlog_machine::Participants;
 use gridlog_protocol::log_format::{
-    FOOTPRINT_POOL_DIVISOR, LARGE_FOOTPRINT_BYTES, LEAST_FOOTPRINT_POOL_BYTES,
-    MAX_OVERSIZE_FOOTPRINT_BYTES, PARTICIPANT_PARTITION_BYTES, QUEUED_COMMAND_BYTES,
-    QUEUED_PARTICIPANT_BYTES, TRANSACTION_TIMEOUT_MS,
+    FOOTPRINT_ALLOWANCE_DIVISOR, FOOTPRINT_POOL_DIVISOR, LARGE_FOOTPRINT_BYTES,
+    LEAST_FOOTPRINT_POOL_BYTES, MAX_OVERSIZE_FOOTPRINT_BYTES, PARTICIPANT_PARTITION_BYTES,
+    QUEUED_COMMAND_BYTES, QUEUED_PARTICIPANT_BYTES, TRANSACTION_TIMEOUT_MS,
 };
 use gridlog_protocol::{PartitionId, Placement, Position, Principal, ShardId};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::outbox::Submission;
 
@@ -35,13 +41,22 @@ pub(crate) struct Footprints {
     undecided: BTreeMap<Position, Undecided>,
 }
 
-/// A large transaction, as it is logged.
+/// A transaction, as it is logged.
 pub(crate) struct Claim<'a> {
     pub position: Position,
     pub log_ms: u64,
     pub tenant: Principal,
     pub participants: &'a Participants,
     pub command_bytes: usize,
+}
+
+/// What the ledger has made of a [`Claim`].
+#[derive(Default)]
+pub(crate) struct Admission {
+    /// The pairs whose participants must not take the transaction.
+    pub full: Vec<Pair>,
+    /// If it is small and has entered the ledger, the participant that must have its end logged.
+    pub releaser: Option<PartitionId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,9 +77,12 @@ struct Pool {
     tenants: BTreeMap<Principal, u64>,
     /// One transaction that does not fit is admitted beside the pool, or it could never run.
     oversize: Option<Position>,
+    /// How much small transactions have drawn on the allowance, and when that was last renewed.
+    drawn_bytes: u64,
+    renewed_ms: u64,
 }
 
-/// Whether the ledger counts a transaction.
+/// Whether a transaction always enters the ledger.
 #[inline]
 pub(crate) fn is_large(participants: usize, command_bytes: usize) -> bool {
     participants * bytes_per_participant(participants, command_bytes) > LARGE_FOOTPRINT_BYTES
@@ -83,43 +101,61 @@ pub(crate) fn pair_of(placement: &Placement, partition: PartitionId) -> Pair {
 }
 
 impl Footprints {
-    /// Counts a transaction on `shard`, and returns the pairs whose participants must not take it.
+    /// Counts a transaction on `shard`.
     pub fn admit(
         &mut self,
         claim: &Claim<'_>,
         shard: ShardId,
         placement: &Placement,
         limit_bytes: impl Fn(ShardId) -> u64,
-    ) -> Vec<Pair> {
+    ) -> Admission {
         let &Claim { position, log_ms, tenant, participants, command_bytes } = claim;
         let each = bytes_per_participant(participants.len(), command_bytes) as u64;
-        let mut footprints = BTreeMap::<Pair, u64>::new();
+        let mut footprints = SmallVec::<[(Pair, u64); 2]>::new();
         let pairs = participants.iter().map(|&it| pair_of(placement, it));
         for pair in pairs.filter(|pair| pair.contains(&shard)) {
-            *footprints.entry(pair).or_default() += each;
+            match footprints.iter_mut().find(|(it, _)| *it == pair) {
+                Some((_, bytes)) => *bytes += each,
+                None => footprints.push((pair, each)),
+            }
         }
-        let (charges, refused): (Vec<_>, Vec<_>) =
-            footprints.into_iter().partition(|&(pair, bytes)| {
-                let pool = self.pools.entry(pair).or_insert_with(|| Pool::new(pair, placement));
-                let is_widest = || {
-                    let own = self.undecided.values().filter(|it| it.tenant == tenant);
-                    own.flat_map(|it| &it.charges).all(|it| it.0 != pair || it.1 < bytes)
-                };
-                pool.take(claim, bytes, limit_bytes(pair[0]).min(limit_bytes(pair[1])), is_widest)
-            });
-        if !charges.is_empty() {
+        let (mut admission, mut charges) = (Admission::default(), Vec::new());
+        for (pair, bytes) in footprints {
+            let pool = self.pools.entry(pair).or_insert_with(|| Pool::new(pair, placement));
+            let size = pool.size_bytes(limit_bytes(pair[0]).min(limit_bytes(pair[1])));
+            if !claim.is_large() && pool.draw(bytes, size) {
+                continue;
+            }
+            let is_widest = || {
+                let own = self.undecided.values().filter(|it| it.tenant == tenant);
+                own.flat_map(|it| &it.charges).all(|it| it.0 != pair || it.1 < bytes)
+            };
+            match pool.take(claim, bytes, size, is_widest) {
+                true => charges.push((pair, bytes)),
+                false => admission.full.push(pair),
+            }
+        }
+        if let Some(&(first, _)) = charges.first() {
+            let is_releaser = |&id: &_| !claim.is_large() && pair_of(placement, id) == first;
+            admission.releaser = participants.iter().copied().find(is_releaser);
             let participants = participants.clone();
             self.undecided.insert(position, Undecided { log_ms, tenant, participants, charges });
         }
-        refused.into_iter().map(|(pair, _)| pair).collect()
+        admission
     }
 
-    pub fn on_abort(&mut self, transaction: Position) {
+    pub fn on_abort(&mut self, transaction: Position, now_ms: u64) {
         let Some(ended) = self.undecided.remove(&transaction) else { return };
         for (pair, bytes) in ended.charges {
             let pool = self.pools.get_mut(&pair).expect("it was charged");
             pool.give_back(transaction, ended.tenant, bytes);
+            pool.renew_allowance(ended.log_ms, now_ms);
         }
+    }
+
+    /// The abort that takes a transaction out of the ledger, if it is there.
+    pub fn release(&self, transaction: Position) -> Option<Submission> {
+        self.undecided.get(&transaction).map(|it| Submission::abort(&it.participants, transaction))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -134,6 +170,12 @@ impl Footprints {
     }
 }
 
+impl Claim<'_> {
+    fn is_large(&self) -> bool {
+        is_large(self.participants.len(), self.command_bytes)
+    }
+}
+
 impl Pool {
     fn new(pair: Pair, placement: &Placement) -> Pool {
         let is_moving = |[holder, destination]: Pair| holder != destination;
@@ -145,22 +187,42 @@ impl Pool {
         } else {
             1
         };
-        Pool { sharers, total_bytes: 0, tenants: BTreeMap::new(), oversize: None }
+        let (total_bytes, tenants, oversize, drawn_bytes, renewed_ms) = Default::default();
+        Pool { sharers, total_bytes, tenants, oversize, drawn_bytes, renewed_ms }
+    }
+
+    fn size_bytes(&self, limit_bytes: u64) -> u64 {
+        (limit_bytes / FOOTPRINT_POOL_DIVISOR).max(LEAST_FOOTPRINT_POOL_BYTES) / self.sharers
+    }
+
+    /// Takes a small transaction's footprint from the allowance, if that has enough left.
+    fn draw(&mut self, bytes: u64, size: u64) -> bool {
+        let fits = self.drawn_bytes + bytes <= size / FOOTPRINT_ALLOWANCE_DIVISOR;
+        self.drawn_bytes += if fits { bytes } else { 0 };
+        fits
+    }
+
+    /// Time alone renews nothing. A transaction ends only by a record that a replica submits, and on a
+    /// slow log that takes longer than a timeout. So one that began after the last renewal must have ended.
+    fn renew_allowance(&mut self, began_ms: u64, now_ms: u64) {
+        if began_ms >= self.renewed_ms && now_ms >= self.renewed_ms + TRANSACTION_TIMEOUT_MS {
+            (self.drawn_bytes, self.renewed_ms) = (0, now_ms);
+        }
     }
 
     /// A tenant may hold as much as is still free, which always leaves some for a newcomer.
     ///
     /// Narrower transactions fit sooner, and could keep a wide one out for ever. So the place beside
     /// the pool is for one that `is_widest`: larger than each that its tenant has undecided here.
+    /// A small one takes it only if the pool is too small for it.
     fn take(
         &mut self,
         claim: &Claim<'_>,
         bytes: u64,
-        limit_bytes: u64,
+        size: u64,
         is_widest: impl FnOnce() -> bool,
     ) -> bool {
-        let size = (limit_bytes / FOOTPRINT_POOL_DIVISOR).max(LEAST_FOOTPRINT_POOL_BYTES);
-        let (size, held) = (size / self.sharers, *self.tenants.get(&claim.tenant).unwrap_or(&0));
+        let held = *self.tenants.get(&claim.tenant).unwrap_or(&0);
         if (held + bytes) + (self.total_bytes + bytes) <= size {
             self.tenants.insert(claim.tenant, held + bytes);
             self.total_bytes += bytes;
@@ -168,6 +230,7 @@ impl Pool {
         }
         let fits_beside = self.oversize.is_none()
             && bytes <= MAX_OVERSIZE_FOOTPRINT_BYTES / self.sharers
+            && (claim.is_large() || 2 * bytes > size)
             && is_widest();
         if fits_beside {
             self.oversize = Some(claim.position);

@@ -11,7 +11,7 @@
 //! - [`lock_queue`] holds a partition's undecided transactions and waiting writes, each of which is
 //!   a [`queued`] command. It finds conflicts among the [`granted`] locks and in an
 //!   [`interval_tree`] of the others, and divides its room between tenants by [`shares`].
-//! - [`footprints`] bounds the sum of the large transactions in all of a shard's lock queues.
+//! - [`footprints`] bounds the sum of the transactions in all of a shard's lock queues.
 //! - [`votes`] has what has been logged for a transaction, which a lane's participants share.
 //! - [`outbox`] has what a partition wants logged.
 

@@ -1,7 +1,5 @@
 //! What one partition does about transactions: it locks, votes, tallies, and commits or aborts.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use gridlog_machine::{Actions, Locks, MAX_VOTE_BYTES, Participants, Tally, Voting};
 use gridlog_protocol::log_format::MAX_TRANSACTION_VOTE_BYTES;
@@ -59,10 +57,8 @@ impl<S: StateMachine> Partition<S> {
         if !is_blocked {
             return self.run(arrival, command, sink);
         }
-        let alone = [self.id].into();
-        self.participate(arrival.context(), sink, |it| {
-            it.on_command(arrival, command.into(), Kind::Write, &alone);
-        });
+        let queued = Queued::new(*arrival, command.into(), Kind::Write, &[self.id].into(), self.id);
+        self.participate(arrival.context(), sink, |it| it.on_command(queued));
     }
 
     /// Refuses a command if its client has raised its floor above it while it waited. A client that
@@ -77,14 +73,8 @@ impl<S: StateMachine> Partition<S> {
 
 impl<S: StateMachine> Participant<'_, '_, S> {
     /// Adds a command to the lock queue, or refuses it.
-    pub fn on_command(
-        &mut self,
-        arrival: &Arrival,
-        command: Arc<[u8]>,
-        kind: Kind,
-        participants: &Participants,
-    ) {
-        let mut queued = Queued::new(*arrival, command, kind, participants, self.partition.id);
+    pub fn on_command(&mut self, mut queued: Queued) {
+        let (arrival, kind) = (&queued.arrival, queued.kind);
         let (position, mut locks) = (queued.position(), std::mem::take(&mut self.sink.out.locks));
         locks.clear();
         S::locks(&queued.command, kind == Kind::Transaction, &mut locks);
@@ -218,6 +208,7 @@ impl<S: StateMachine> Participant<'_, '_, S> {
                 let queued = self.queue.remove(position).expect("it has been asked");
                 *self.sink.scratch = result;
                 self.partition.store_and_answer(&queued.arrival, &queued.command, self.sink);
+                self.release_footprint(&queued);
             }
             Voting::Cast(_) | Voting::Answer(_) | Voting::Abort => self.withdraw(position),
         }
@@ -259,6 +250,16 @@ impl<S: StateMachine> Participant<'_, '_, S> {
             let abort = queued.abort_record();
             self.partition.ledger.outbox.add_abort(queued.position(), &abort, self.now.slot);
             self.sink.submit(|| abort);
+        } else {
+            self.release_footprint(queued);
+        }
+    }
+
+    /// Frees the room of a transaction that has ended without an abort in the log. If the record is
+    /// lost, the shards that counted the transaction submit another.
+    fn release_footprint(&mut self, queued: &Queued) {
+        if queued.is_releaser || queued.is_first() && queued.is_large() {
+            self.sink.submit(|| queued.abort_record());
         }
     }
 
@@ -288,10 +289,7 @@ impl<S: StateMachine> Participant<'_, '_, S> {
         let transaction = queued.as_transaction();
         self.partition.machine.commit(arrival.at, &transaction, result, &mut self.actions);
         self.finish(&queued, &arrival);
-        if queued.is_first() && queued.is_large() {
-            // This frees its footprint. If it is lost, the shards that counted it submit another.
-            self.sink.submit(|| queued.abort_record());
-        }
+        self.release_footprint(&queued);
     }
 
     fn run_write(&mut self, position: Position) {

@@ -28,6 +28,10 @@ pub(crate) struct Queued {
     pub stage: Stage,
     /// This partition has voted, and has since asked for an abort for lack of memory.
     pub wants_abort: bool,
+    /// The transaction is small but has entered the [`footprints`], and this partition must have its
+    /// end logged. A snapshot need not keep this, since the ledger submits what is late.
+    #[serde(skip)]
+    pub is_releaser: bool,
     participants: Participants,
     own: u16,
     votes: Votes,
@@ -71,6 +75,7 @@ impl Queued {
             kind,
             stage: Stage::Blocked,
             wants_abort: false,
+            is_releaser: false,
             participants: participants.clone(),
             own,
             votes: Votes::default(),
@@ -99,7 +104,7 @@ impl Queued {
         self.own == 0
     }
 
-    /// Whether its shards count it in their [`footprints`].
+    /// Whether all its shards count it in their [`footprints`].
     pub fn is_large(&self) -> bool {
         self.kind == Kind::Transaction
             && footprints::is_large(self.participants.len(), self.command.len())

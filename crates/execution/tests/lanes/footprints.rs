@@ -1,5 +1,6 @@
 //! The memory of all the transactions that are undecided on a shard.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use gridlog_execution::{GlobalState, Lane, Snapshot};
@@ -91,6 +92,79 @@ fn the_transactions_of_all_tenants_together_are_bounded_on_any_number_of_lanes()
         admitted
     });
     assert_eq!(admitted[0], admitted[1]);
+}
+
+/// What a transaction of two participants counts for at least, and how many of those the allowance holds.
+const SMALL_BYTES: u64 = 2 * (1400 + 384 + 2 * 64);
+const IN_ALLOWANCE: u64 = LIMIT_BYTES / 16 / SMALL_BYTES;
+
+/// Logs so many small transactions in one slot, each for two of `partitions`.
+fn send_small(
+    cluster: &mut Cluster<Scripted>,
+    (principal, client): Tenant,
+    seqs: Range<u64>,
+    partitions: &mut impl Iterator<Item = u16>,
+) -> Vec<Tag> {
+    let add = |seq| {
+        let write = Script::default().write(client, seq, many(partitions.by_ref().take(2)));
+        cluster.add(&Write { principal, ..write })
+    };
+    let tags = seqs.map(add).collect();
+    cluster.tick(0);
+    tags
+}
+
+fn admitted(cluster: &Cluster<Scripted>, tags: &[Tag]) -> u64 {
+    tags.iter().filter(|&&tag| cluster.refusal(tag).is_none()).count() as u64
+}
+
+#[test]
+fn small_transactions_are_bounded_for_as_long_as_no_vote_or_abort_is_logged() {
+    let counts = [1, 3].map(|lanes| {
+        let (mut cluster, mut partitions, mut tags) = (limited(1, lanes), 1..u16::MAX, Vec::new());
+        for number in 0..8 {
+            let tenant = tenant(&mut cluster, number);
+            tags.extend(send_small(&mut cluster, tenant, 1..3000, &mut partitions));
+            assert_eq!(cluster.refusal(tags[tags.len() - 2999]), None, "a newcomer is refused");
+            cluster.tick(TRANSACTION_TIMEOUT_MS);
+        }
+        let bytes: u64 = cluster.lanes.iter().map(Lane::size_bytes).sum();
+        assert!(bytes <= LIMIT_BYTES / 8 + LIMIT_BYTES / 16, "the state takes {bytes} bytes");
+        assert!(cluster.lanes.iter().all(|it| it.global() == cluster.lanes[0].global()));
+        admitted(&cluster, &tags)
+    });
+    assert_eq!(counts[0], counts[1]);
+}
+
+#[test]
+fn small_transactions_that_end_give_their_room_back_at_once_and_a_few_need_no_record_for_that() {
+    let (mut cluster, mut seq) = (limited(1, 2), 1);
+    let tenant = tenant(&mut cluster, 1);
+    let mut trips_of = |cluster: &mut Cluster<_>, count| {
+        seq += count;
+        let tags = send_small(cluster, tenant, seq - count..seq, &mut (1..u16::MAX));
+        let trips = cluster.settle();
+        tags.into_iter().for_each(|tag| _ = cluster.seen(tag));
+        trips
+    };
+    assert_eq!(trips_of(&mut cluster, IN_ALLOWANCE * 3 / 4), 1);
+    (0..10).for_each(|_| assert_eq!(trips_of(&mut cluster, IN_ALLOWANCE * 3 / 4), 2));
+    assert!(cluster.late().is_empty());
+    cluster.tick(TRANSACTION_TIMEOUT_MS);
+    assert_eq!([1, 100].map(|count| trips_of(&mut cluster, count)), [2, 1]);
+}
+
+#[test]
+fn a_shard_gets_its_room_back_though_the_first_participant_is_on_one_that_did_not_count() {
+    let mut cluster = limited(2, 2);
+    let tenant = tenant(&mut cluster, 1);
+    send_small(&mut cluster, tenant, 1..IN_ALLOWANCE + 10, &mut (2..).step_by(2));
+    cluster.settle();
+    let tag = send(&mut cluster, tenant, 5000, [1, 2, 4], 0);
+    assert_eq!((cluster.settle(), cluster.runs_of([1])), (2, [1]));
+    cluster.seen(tag);
+    cluster.tick(TRANSACTION_TIMEOUT_MS);
+    assert!(cluster.late().is_empty());
 }
 
 #[test]
@@ -207,6 +281,9 @@ fn both_shards_of_a_moving_partition_decide_alike_though_only_one_is_flooded() {
     let [first, second] = [1, 2].map(|seq| send(&mut cluster, tenant, seq, ids(), 255 << 10));
     cluster.settle();
     assert_eq!((cluster.seen(first).runs, cluster.refusal(second)), (1, Some(Refusal::Again)));
+    let small = send_small(&mut cluster, tenant, 3..3000, &mut ids().cycle());
+    assert!((IN_ALLOWANCE..2997).contains(&admitted(&cluster, &small)));
+    cluster.settle();
     for id in moving {
         let [followed, held] =
             [0, 1].map(|lane| cluster.lanes[lane].snapshot(id).unwrap().machine_mut().clone());

@@ -6,23 +6,27 @@
 //!
 //! The log has finished a request when its batch is logged. A replica answers clients through an
 //! unbatcher, so the batcher learns what a shard has finished from the backlog in its replicas' pongs.
+//!
+//! A window bounds time, so the slower the log is, the more it holds. But a replica can react only to
+//! the writes that it has seen. So the log's windows together are also kept within what replicas have
+//! memory for.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use gridlog_flow::{Cost, Flow, Shares, Window};
+use gridlog_flow::{Cost, Flow, Shares, Window, fair_level};
 use smallvec::SmallVec;
 
 use crate::wire::frontend::Refusal;
 use crate::wire::grant::{Grant, Unfinished, Usage};
-use crate::{ConnId, NodeId, PartitionId, Principal, ShardId, Time};
+use crate::{ConnId, NodeId, PartitionId, Principal, ShardId, Time, price};
 
 /// For the requests that all tenants have waiting. One tenant may take half.
 const MAX_HELD_BYTES: usize = 64 << 20;
 /// About what a waiting request takes, apart from its own bytes.
 const HELD_OVERHEAD_BYTES: usize = 96;
-/// A flow that has been idle for this long is no longer reported.
+/// A flow that has been idle for this long is no longer reported. A replica's room counts as long.
 const IDLE_FLOW: Duration = Duration::from_secs(1);
 
 const KEPT: &str = "a tenant with work in flight is kept";
@@ -72,6 +76,8 @@ pub(super) struct Admission {
     held_bytes: Shares<Principal>,
     /// The latest grant of each proxy leader and replica. One node may be both.
     grants: BTreeMap<(Resource, NodeId), Grant>,
+    /// The memory that each replica has for this batcher's unlogged writes, and when it said so.
+    rooms: BTreeMap<NodeId, (u64, Time)>,
 }
 
 #[derive(Default)]
@@ -309,6 +315,20 @@ impl Admission {
         self.grants.insert((resource, from), grant);
     }
 
+    pub fn on_room(&mut self, replica: NodeId, room_bytes: Option<u64>, now: Time) {
+        self.rooms.retain(|&node, &mut (_, at)| node != replica && now.since(at) < IDLE_FLOW);
+        self.rooms.extend(room_bytes.map(|bytes| (replica, (bytes, now))));
+    }
+
+    /// The largest window at the log with which the tenants keep within every replica's room. Any of
+    /// their writes may be for any shard.
+    fn largest_log_window(&self) -> Option<Cost> {
+        let room = price::logged_within(self.rooms.values().map(|&(bytes, _)| bytes).min()?);
+        let flows = self.tenants.values().map(|flows| &flows[Resource::Log.index()].flow);
+        let demands = flows.map(|flow| (flow.wanted().as_secs(), 1.0));
+        Some(Cost::from_secs(fair_level(room.as_secs(), demands)))
+    }
+
     /// Sets the windows at a resource, for which these `nodes` are doing the work. The one with the
     /// shortest horizon is the busiest, and its grant holds. With no nodes there is no limit.
     ///
@@ -320,13 +340,14 @@ impl Admission {
         transit: Duration,
     ) {
         self.make_outlet(resource);
+        let largest = (resource == Resource::Log).then(|| self.largest_log_window()).flatten();
         let grants = nodes.filter_map(|node| self.grants.get(&(resource, node)));
         let grant = grants.min_by_key(|it| it.horizon);
         let window = |size: Cost| {
             let (horizon, round_trip) =
                 grant.map(|it| (it.horizon, it.horizon.saturating_add(transit)))?;
             let size = Cost::from_secs(size.as_secs() * round_trip.div_duration_f64(horizon));
-            Some(Window { size, round_trip })
+            Some(Window { size: size.min(largest.unwrap_or(size)), round_trip })
         };
         let default = grant.and_then(|it| window(it.others));
         self.resources[resource.index()].default_window = default;

@@ -207,8 +207,10 @@ impl Batcher {
                 distant,
                 unfinished,
                 grant,
+                room_bytes,
                 ..
             } => {
+                self.admission.on_room(from, room_bytes, cx.now);
                 self.shards.on_distances(from, onward, distant, &self.unbatchers, cx);
                 let pong = Pong { sent, backlog, unfinished, grant };
                 let log_latency = self.writes.latency;

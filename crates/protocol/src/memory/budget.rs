@@ -33,6 +33,12 @@ impl Budget {
         if self.is_small() { self.buffer_bytes() / 2 } else { self.buffer_bytes() }
     }
 
+    /// What the writes that are on their way through the log may add, before a replica can react.
+    /// A large replica can promise more, since only 65,536 writes can each make a partition.
+    pub fn unlogged_writes_bytes(self) -> u64 {
+        if self.is_small() { (self.state_bytes / 8).max(16 * MIB) } else { self.state_bytes / 4 }
+    }
+
     /// The commands that are kept for partitions that are being moved here. The larger a
     /// partition, the longer it is on its way.
     pub fn migration_backlog_bytes(self) -> u64 {
@@ -68,12 +74,13 @@ mod tests {
                 Budget::most_resident_bytes,
                 Budget::slot_buffer_bytes,
                 Budget::checkpoint_ceiling_bytes,
+                Budget::unlogged_writes_bytes,
             ];
             sizes.map(|size| size(budget).div_ceil(MIB))
         };
-        assert_eq!(in_mib(16), [144, 8, 64]);
-        assert_eq!(in_mib(64), [192, 8, 112]);
-        assert_eq!(in_mib(256), [384, 8, 304]);
-        assert_eq!(in_mib(7000), [10_000, 128, 9680]);
+        assert_eq!(in_mib(16), [144, 8, 64, 16]);
+        assert_eq!(in_mib(64), [192, 8, 112, 16]);
+        assert_eq!(in_mib(256), [384, 8, 304, 32]);
+        assert_eq!(in_mib(7000), [10_000, 128, 9680, 1750]);
     }
 }

@@ -409,6 +409,7 @@ impl Proxy {
             distant: Vec::new(),
             unfinished: Default::default(),
             grant: self.allocator.on_report(from, usage, queue, cx.now),
+            room_bytes: None,
         };
         cx.send(from, Message::Batcher(pong));
         self.activity.tell(from, cx);

@@ -206,6 +206,8 @@ pub enum ToBatcher {
         distant: Vec<(NodeId, Duration)>,
         unfinished: Unfinished,
         grant: Grant,
+        /// From a replica: how much memory this batcher's unlogged writes may come to take there.
+        room_bytes: Option<u64>,
     },
     /// From a replica, with each pong near the end of the generation: it has only this many positions.
     PositionsLeft(u32),

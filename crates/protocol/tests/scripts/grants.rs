@@ -65,6 +65,7 @@ fn pong(c: &mut Cluster, replica: &str, backlog: Duration, out_of_reach: &[&str]
         onward: Duration::ZERO,
         distant,
         grant,
+        room_bytes: None,
     };
     c.inject(replica, "b1", Message::Batcher(pong));
 }
@@ -281,6 +282,7 @@ fn what_a_node_grants_as_a_proxy_leader_does_not_replace_what_it_grants_as_a_rep
         onward: Duration::ZERO,
         distant: Vec::new(),
         grant: grant_of(1000),
+        room_bytes: None,
     };
     c.inject("r1", "b1", Message::Batcher(as_proxy));
     pong(&mut c, "r2", Duration::ZERO, &[], Grant { horizon: HORIZON * 2, ..grant_of(10) });
@@ -524,4 +526,28 @@ fn a_client_of_a_dead_unbatcher_does_not_make_a_dead_replica_hold_up_the_others(
         c.run_ms(5);
     }
     assert_eq!(c.count("b1", Note::WritesAdmitted), 6000);
+}
+
+#[test]
+fn the_writes_in_flight_on_a_slow_log_are_no_more_than_a_small_replica_has_memory_for() {
+    let mut c = Cluster::new(Shape { replicas: 1, ..MAJORITY });
+    c.host("r1").cx.settings.state_limit_bytes = 64 << 20;
+    ["a1", "a2", "a3"].into_iter().for_each(|name| c.node(name).sync_ms = 200);
+    let noisy = Vec::from_iter((3..7).map(|tenant| connect(&mut c, Principal(tenant), 0)));
+    let (quiet, mut quiet_tags) = (connect(&mut c, QUIET, 0), Vec::new());
+    let (mut applied, mut slots, mut most_in_flight) = (0, 0, 0);
+    for _ in 0..800 {
+        noisy.iter().for_each(|&client| _ = writes(&mut c, client, 150));
+        quiet_tags.extend(writes(&mut c, quiet, 1));
+        c.forget_sent();
+        c.run_ms(PERIOD_MS);
+        let log = c.log("r1");
+        applied += log[slots..].iter().map(|it| crate::harness::writes(it).len()).sum::<usize>();
+        slots = log.len();
+        let admitted = c.count("b1", Note::WritesAdmitted) as usize;
+        most_in_flight = most_in_flight.max(admitted.saturating_sub(applied));
+    }
+    let room = (16 << 20) / price::MOST_BYTES_PER_WRITE as usize;
+    assert_within(room / 2..=room + room / 50, most_in_flight);
+    assert_eq!(refused(&c, &quiet_tags[400..]), 0);
 }

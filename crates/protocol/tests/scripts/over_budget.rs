@@ -25,6 +25,7 @@ fn report(c: &mut Cluster, replica: &str, over_budget: &[Principal]) {
         onward: Duration::ZERO,
         distant: Vec::new(),
         grant: Grant { windows: Vec::new(), others: Cost::MAX, horizon: Duration::from_millis(1) },
+        room_bytes: None,
     };
     c.inject(replica, "b1", Message::Batcher(pong));
 }

@@ -94,6 +94,8 @@ impl Replica {
             let (backlog, over_budget) = (self.backlog(cx), self.tenants.usage.over_budget.clone());
             let queue = grant::queue(backlog, Duration::ZERO, cx);
             let grant = self.budgets.grant(batcher, usage, queue, cx);
+            let room_bytes = cx.settings.memory_budget().unlogged_writes_bytes();
+            let batchers = self.budgets.allocator.busy_batchers().max(1) as u64;
             let pong = ToBatcher::Pong {
                 role: Role::Replica,
                 sent,
@@ -106,6 +108,7 @@ impl Replica {
                     deferred: self.budgets.deferred_by_tenant(cx),
                 },
                 grant,
+                room_bytes: Some(room_bytes / batchers),
             };
             cx.send(batcher, Message::Batcher(pong));
             if let Some(left) = self.positions_left.and_then(|left| left.try_into().ok()) {
