@@ -1,22 +1,38 @@
-//! The memory that all the calls under one name may hold at once.
+//! The memory that calls may hold at once, under each name and in the whole gateway.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use gridlog_client::Failure;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use parking_lot::Mutex;
 
 const BYTES_PER_NAME: usize = 512 << 20;
+/// A name may hold no more of this than is still free, which always leaves some for a newcomer.
+const BYTES_OF_ALL_NAMES: usize = 2 << 30;
+
+/// What all the names of a gateway hold. Clones share it.
+#[derive(Clone, Default)]
+pub struct Pool(Arc<Mutex<usize>>);
 
 /// One name's budget. Clones share it.
+///
+/// Invariant: `held_bytes` changes only while the pool is locked, and the pool has the sum of them all.
 #[derive(Clone)]
-pub struct Budget(Arc<Semaphore>);
+pub struct Budget {
+    held_bytes: Arc<AtomicUsize>,
+    pool: Pool,
+}
 
 /// Bytes taken from a [`Budget`]. They go back when this is dropped.
-pub type Reservation = OwnedSemaphorePermit;
+pub struct Reservation {
+    budget: Budget,
+    bytes: usize,
+}
 
-impl Default for Budget {
-    fn default() -> Budget {
-        Budget(Arc::new(Semaphore::new(BYTES_PER_NAME)))
+impl Pool {
+    pub fn budget_for_a_name(&self) -> Budget {
+        Budget { held_bytes: Arc::default(), pool: self.clone() }
     }
 }
 
@@ -26,13 +42,67 @@ impl Budget {
         self.has_spare(bytes).then(|| self.reserve(bytes).ok()).flatten()
     }
 
-    /// Whether half of the budget would still be free without this much.
+    /// Whether half of the budget, and of the pool, would still be free without this much.
     pub fn has_spare(&self, bytes: usize) -> bool {
-        self.0.available_permits() >= BYTES_PER_NAME / 2 + bytes
+        self.held_bytes.load(Relaxed) + bytes <= BYTES_PER_NAME / 2
+            && *self.pool.0.lock() + bytes <= BYTES_OF_ALL_NAMES / 2
     }
 
     pub fn reserve(&self, bytes: usize) -> Result<Reservation, Failure> {
-        let bytes = u32::try_from(bytes).map_err(|_| Failure::Overloaded)?;
-        self.0.clone().try_acquire_many_owned(bytes).map_err(|_| Failure::Overloaded)
+        let mut all_bytes = self.pool.0.lock();
+        let held_bytes = self.held_bytes.load(Relaxed) + bytes;
+        if held_bytes > BYTES_PER_NAME || held_bytes + *all_bytes + bytes > BYTES_OF_ALL_NAMES {
+            return Err(Failure::Overloaded);
+        }
+        *all_bytes += bytes;
+        self.held_bytes.store(held_bytes, Relaxed);
+        Ok(Reservation { budget: self.clone(), bytes })
+    }
+}
+
+impl Reservation {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn grow(&mut self, bytes: usize) -> Result<(), Failure> {
+        self.bytes += std::mem::take(&mut self.budget.reserve(bytes)?.bytes);
+        Ok(())
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        let mut all_bytes = self.budget.pool.0.lock();
+        *all_bytes -= self.bytes;
+        self.budget.held_bytes.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    fn all_that_it_can_take(budget: &Budget) -> Reservation {
+        let mut taken = budget.reserve(0).unwrap();
+        while taken.grow(MIB / 16).is_ok() {}
+        taken
+    }
+
+    #[test]
+    fn greedy_names_together_stay_within_the_pool_and_leave_room_for_a_newcomer() {
+        let pool = Pool::default();
+        let greedy =
+            Vec::from_iter((0..12).map(|_| all_that_it_can_take(&pool.budget_for_a_name())));
+        assert_eq!(greedy[0].bytes(), BYTES_PER_NAME);
+        assert!(greedy.iter().map(Reservation::bytes).sum::<usize>() < BYTES_OF_ALL_NAMES);
+        let newcomer = pool.budget_for_a_name();
+        assert!(newcomer.reserve(MIB / 4).is_ok() && newcomer.reserve_spare(1).is_none());
+
+        drop(greedy);
+        assert_eq!(all_that_it_can_take(&newcomer).bytes(), BYTES_PER_NAME);
+        assert_eq!(*pool.0.lock(), 0);
     }
 }

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
-use crate::budget::Budget;
+use crate::budget::{Budget, Pool};
 
 /// One name's unfinished calls. More are refused, not queued.
 const CALLS_AT_ONCE: usize = 8192;
@@ -29,6 +29,7 @@ const LINGER: Duration = Duration::from_secs(60);
 pub struct Callers {
     cluster: Cluster,
     connections_each: usize,
+    memory: Pool,
     upstreams: Mutex<HashMap<Principal, (Arc<Upstream>, Instant)>>,
 }
 
@@ -58,7 +59,7 @@ pub struct Turn {
 
 impl Callers {
     pub fn new(cluster: Cluster, connections_each: usize) -> Callers {
-        Callers { cluster, connections_each, upstreams: Mutex::default() }
+        Callers { cluster, connections_each, memory: Pool::default(), upstreams: Mutex::default() }
     }
 
     /// There is no holder without TLS. Returns `None` if it has all the connections that it may,
@@ -106,7 +107,7 @@ impl Callers {
             client: Client::new(&self.cluster.clone().acting_for(principal), options),
             calls: Arc::new(Semaphore::new(CALLS_AT_ONCE)),
             connections: Arc::new(Semaphore::new(self.connections_each)),
-            memory: Budget::default(),
+            memory: self.memory.budget_for_a_name(),
         })
     }
 }
@@ -117,7 +118,8 @@ impl Caller {
     pub fn alone(client: Client, only: Option<BTreeSet<String>>) -> Caller {
         let [calls, connections] = [CALLS_AT_ONCE, 1].map(|limit| Arc::new(Semaphore::new(limit)));
         let connection = connections.clone().try_acquire_owned().expect("it is the first");
-        let upstream = Arc::new(Upstream { client, calls, connections, memory: Budget::default() });
+        let memory = Pool::default().budget_for_a_name();
+        let upstream = Arc::new(Upstream { client, calls, connections, memory });
         Caller {
             is_admin: only.is_none(),
             only,

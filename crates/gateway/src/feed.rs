@@ -100,7 +100,7 @@ impl Feed {
             if self.is_busy {
                 self.large_round = self.memory.reserve_spare(LARGE_ROUND_BYTES);
             }
-            let paid = self.large_round.as_ref().map(Reservation::num_permits);
+            let paid = self.large_round.as_ref().map(Reservation::bytes);
             self.watch.limit_memory(paid.unwrap_or(SMALL_ROUND_BYTES));
         }
         let event = self.watch.poll().await?;

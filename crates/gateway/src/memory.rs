@@ -100,8 +100,8 @@ impl http_body::Body for RequestBody {
     ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
         let frame = ready!(Pin::new(&mut self.body).poll_frame(cx)?);
         if let Some(data) = frame.as_ref().and_then(Frame::data_ref) {
-            let more = self.call.budget.reserve(data.len() * self.copies);
-            self.call.reserved.lock().merge(more.map_err(|it| axum::Error::new(status(it)))?);
+            let more = self.call.reserved.lock().grow(data.len() * self.copies);
+            more.map_err(|it| axum::Error::new(status(it)))?;
         }
         Poll::Ready(frame.map(Ok))
     }
