@@ -20,6 +20,8 @@ The ledger cannot count waiting writes, because only their own lane knows that t
 writes in flight, and they keep their windows at the log within that. A replica also measures its state after so many positions, and not only after so many bytes.
 This covers waiting writes, stored results and small creates alike. It decides no result, since a write that it holds back has not been logged.
 
+The same room also paces the oldest writes, which had a pace only for each tenant and batcher.
+
 The case now takes 112 to 114 MiB.
 
 **The sum,** for a limit of 64 MiB:
@@ -27,14 +29,19 @@ The case now takes 112 to 114 MiB.
 | What | At most | Enforced by |
 | --- | --: | --- |
 | Undecided transactions | 8 MiB in the pool, three allowances of 4, and one transaction beside the pool | The log |
-| Stored results, and all that is in lock queues | 16 MiB, and 2,500 oldest writes a second for each tenant and batcher | The batchers, after a measurement |
+| Stored results, and all that is in lock queues | 16 MiB | The batchers, after a measurement |
+| Oldest writes of tenants that are over their share | 16 MiB a second. Each is freed by the next sweep, which takes a second | The batchers |
 | Writes since the last measurement | 4,096 positions and one round, which is about 8 MiB | The replica |
 | Writes that are not logged yet | 16 MiB, and one request for each tenant and batcher | The batchers |
+
+These are separate worst cases, and a full shard has no room for all of them at once. Attacks with up to 40 tenants or 8 batchers, slow syncs and a frozen
+shard took such a replica to at most 168 MiB. They used small and long transactions, waiting writes of 30 bytes and of 255 KiB, writes to empty partitions, and logged reads.
 
 Writes that are logged and not yet applied are bounded by the shard's windows, which hold under 100 ms of the replica's own work.
 
 **Tests.** `small_transactions_are_bounded_for_as_long_as_no_vote_or_abort_is_logged` and the two tests after it,
-`the_writes_in_flight_on_a_slow_log_are_no_more_than_a_small_replica_has_memory_for`, the planted bugs `allowance-without-end`, `small-footprints-kept` and
+`the_writes_in_flight_on_a_slow_log_are_no_more_than_a_small_replica_has_memory_for`,
+`the_oldest_writes_of_many_tenants_together_are_paced_by_the_replicas_memory`, the planted bugs `allowance-without-end`, `small-footprints-kept` and
 `windows-ignore-memory`, and the case of this name.
 
 **Cost.** Every lane now decodes every transaction of its shard. Beyond about 1,000 renames a second at a limit of 64 MiB, or 17,000 from 1 GiB up, each takes one more

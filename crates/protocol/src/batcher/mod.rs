@@ -215,7 +215,7 @@ impl Batcher {
                 let pong = Pong { sent, backlog, unfinished, grant };
                 let log_latency = self.writes.latency;
                 self.shards.on_pong(from, pong, log_latency, &mut self.admission, cx);
-                self.over_budget.on_report(from, over_budget, cx);
+                self.over_budget.on_report(from, over_budget, room_bytes, cx);
             }
         }
     }
@@ -238,7 +238,7 @@ impl Batcher {
         }
         self.shards = Shards::new(cx);
         self.admission.on_membership();
-        self.over_budget.on_membership(&cx.membership);
+        self.over_budget.on_membership(cx);
         self.writes.on_membership(cx);
         self.reads.on_membership(&mut self.shards, cx);
     }

@@ -15,9 +15,10 @@ use gridlog_flow::Bucket;
 
 use super::writes::Writes;
 
+use crate::price::MOST_BYTES_PER_WRITE;
 use crate::wire::frontend::{REMEMBERED_WRITES, Refusal};
 use crate::wire::value::{Broadcast, Command};
-use crate::{Context, Membership, NodeId, Note, Principal, Route, Seq, ShardId, Time};
+use crate::{Context, NodeId, Note, Principal, Route, Seq, ShardId, Time};
 
 /// A silent replica's report lapses once a peer has answered this much later. While the whole shard
 /// is silent its reports stand, so that an outage gives no tenant a fresh start.
@@ -25,6 +26,7 @@ const REPORT_LIFETIME: Duration = Duration::from_secs(1);
 
 /// Every shard sees each reservation, and each leaves garbage until the next sweep. So oldest writes
 /// are paced: for each tenant and shard, 2,500 small ones a second, and fewer if they are large.
+/// All tenants together get only as many in a second as the replica has room for.
 const OLDEST_WRITES_PER_SECOND: f64 = 2500.0;
 const SMALL_WRITE_BYTES: usize = 256;
 
@@ -39,6 +41,8 @@ pub(super) struct OverBudget {
 struct Report {
     shard: ShardId,
     tenants: Vec<Principal>,
+    /// For each of them.
+    oldest_writes_per_second: f64,
     heard: Time,
 }
 
@@ -82,33 +86,47 @@ impl OverBudget {
         Ok(())
     }
 
-    pub fn on_report(&mut self, from: NodeId, tenants: Vec<Principal>, cx: &Context) {
+    pub fn on_report(
+        &mut self,
+        from: NodeId,
+        tenants: Vec<Principal>,
+        room_bytes: Option<u64>,
+        cx: &Context,
+    ) {
         if tenants.is_empty() && self.reports.is_empty() {
             return;
         }
         let Some(shard) = cx.membership.nodes.get(&from).and_then(|it| it.shard) else { return };
         let now = cx.now;
-        self.reports.insert(from, Report { shard, tenants, heard: now });
-        self.keep_reports(|_, report| {
+        let writes = (room_bytes.unwrap_or(u64::MAX) / MOST_BYTES_PER_WRITE).max(1) as f64;
+        let oldest_writes_per_second = OLDEST_WRITES_PER_SECOND.min(writes / tenants.len() as f64);
+        self.reports.insert(from, Report { shard, tenants, oldest_writes_per_second, heard: now });
+        self.keep_reports(now, |_, report| {
             let has_lapsed = report.shard == shard && now.since(report.heard) > REPORT_LIFETIME;
             !report.tenants.is_empty() && !has_lapsed
         });
     }
 
     /// Forgets the reports of shards that are gone.
-    pub fn on_membership(&mut self, membership: &Membership) {
-        self.keep_reports(|_, report| !membership.placement.is_vacant(report.shard));
+    pub fn on_membership(&mut self, cx: &Context) {
+        self.keep_reports(cx.now, |_, report| !cx.membership.placement.is_vacant(report.shard));
     }
 
-    fn keep_reports(&mut self, keep: impl FnMut(&NodeId, &mut Report) -> bool) {
+    fn keep_reports(&mut self, now: Time, keep: impl FnMut(&NodeId, &mut Report) -> bool) {
         self.reports.retain(keep);
-        let named = self
-            .reports
-            .values()
-            .flat_map(|report| report.tenants.iter().map(|&tenant| (report.shard, tenant)));
-        let fresh =
-            Bucket::full(OLDEST_WRITES_PER_SECOND, OLDEST_WRITES_PER_SECOND / 10.0, Time(0));
-        let credit = |key| self.tenants.get(&key).copied().unwrap_or(fresh);
-        self.tenants = named.map(|key| (key, credit(key))).collect();
+        let mut rates = BTreeMap::<_, f64>::new();
+        for report in self.reports.values() {
+            for &tenant in &report.tenants {
+                let rate = rates.entry((report.shard, tenant)).or_insert(f64::MAX);
+                *rate = rate.min(report.oldest_writes_per_second);
+            }
+        }
+        let credit = |(key, rate): (_, f64)| {
+            let fresh = Bucket::full(rate, rate / 10.0, now);
+            let mut credit = self.tenants.get(&key).copied().unwrap_or(fresh);
+            credit.resize(rate, rate / 10.0, now);
+            (key, credit)
+        };
+        self.tenants = rates.into_iter().map(credit).collect();
     }
 }

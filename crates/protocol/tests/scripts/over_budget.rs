@@ -25,7 +25,7 @@ fn report(c: &mut Cluster, replica: &str, over_budget: &[Principal]) {
         onward: Duration::ZERO,
         distant: Vec::new(),
         grant: Grant { windows: Vec::new(), others: Cost::MAX, horizon: Duration::from_millis(1) },
-        room_bytes: None,
+        room_bytes: Some(16 << 20),
     };
     c.inject(replica, "b1", Message::Batcher(pong));
 }
@@ -63,6 +63,16 @@ fn a_tenant_that_calls_every_write_its_oldest_is_paced() {
     report(&mut c, "r1", &[TENANT]);
     let tags: Vec<_> = (0..1000).map(|_| write_oldest(&mut c, client)).collect();
     assert_eq!(tags.into_iter().filter(|&tag| c.wait_for(tag) != REFUSED).count(), 250);
+}
+
+#[test]
+fn the_oldest_writes_of_many_tenants_together_are_paced_by_the_replicas_memory() {
+    let mut c = Cluster::new(MAJORITY);
+    let client = c.connect("b1", 0);
+    report(&mut c, "r1", &Vec::from_iter((0..40).map(Principal)));
+    let tags: Vec<_> = (0..1000).map(|_| write_oldest(&mut c, client)).collect();
+    // A fortieth of what 16 MiB allow in a tenth of a second.
+    assert_eq!(tags.into_iter().filter(|&tag| c.wait_for(tag) != REFUSED).count(), 21);
 }
 
 #[test]
