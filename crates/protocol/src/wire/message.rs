@@ -249,6 +249,8 @@ pub enum ToLeader {
         working_on: Option<(Ballot, Slot)>,
         reach: Reach,
         is_in_transit: bool,
+        /// How long the disks of the quickest write quorum say that they take, without the links.
+        disks: Duration,
     },
     /// From a proxy, in answer to [`ToProxy::ActiveProxies`]: how much it has lately been sending.
     ProxyLoad { bytes_per_second: u64 },
@@ -262,6 +264,8 @@ pub enum ToLeader {
     TakeOver,
     /// From a voter whose disk works, in answer to [`ToAcceptor::Enrol`].
     Enrolled { ballot: Ballot },
+    /// From an acceptor, in answer to [`ToAcceptor::Believe`].
+    Believed { ballot: Ballot },
 }
 
 /// Which of the nodes that it needs a proxy is in touch with. More is better, field by field.
@@ -385,8 +389,6 @@ pub enum ToAcceptor {
         ballot: Ballot,
         incarnation: Incarnation,
         promised: Ballot,
-        /// How the candidate counts this incarnation.
-        standing: Standing,
         history: DiskHistory,
         roster: Roster,
     },
@@ -415,6 +417,8 @@ pub enum ToAcceptor {
     /// From the winner of `ballot`, now and then: vote in it if `roster` lists you, and else in none.
     /// `voters` are those that have lately answered.
     Enrol { ballot: Ballot, roster: Roster, committed: Slot, voters: Vec<NodeId> },
+    /// From a would-be leader, before any `Prepare`: `ballot` takes the word for your disk.
+    Believe { ballot: Ballot, incarnation: Incarnation },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
