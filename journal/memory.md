@@ -45,6 +45,24 @@ level at 77. Not built: a pool of spare pages that all lanes share, and a last r
 
 Eight turns on the quiet machine, at `8f93987`, ended at 82.2. It rose most in the first two, and in those that refused load.
 
+## Churn levels off
+
+Eight turns were too few to tell a leak from a slow rise. These runs had a million files, one replica with two lanes, and 200,000 creates and
+deletes a second, in the development build on four cores of a busy machine.
+
+| After turn | 0 | 2 | 4 | 6 | 8 | 10 | 15 | 20 | 25 | 30 | 32 |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| State, MiB | 71 | 95 | 112 | 138 | 163 | 171 | 162 | 164 | 142 | 162 | 145 |
+| Resident, MiB | 124 | 170 | 188 | 223 | 254 | 292 | 300 | 293 | 295 | 280 | 282 |
+
+Each turn is a new benchmark of 10 s, which leaves 256 sessions open. `replica_result_bytes` rose by 15 and 8 MB in the first two turns of another run, which was
+nine tenths of the rise in the state. The rise ends after nine turns, which is the sessions' TTL of 90 s. Those results count against the memory limit and their tenant's share.
+Each turn also leaves about 6,000 files behind, which the figure for each file does not count.
+
+One benchmark of 300 s, under a limit of 128 MiB, made and deleted 22 million files. The replica took 136 to 140 MiB for the first 140 s. Then other work
+was put on its cores, and the stalls took it to 151. Its state stayed between 84 and 92 MiB. So nothing leaks with the number of operations, and what a burst leaves is
+a small part of the 128 MiB that the bound allows beside the limit.
+
 ## A full shard
 
 `crates/cli/tests/data/full.rs` fills a shard whose limit is 256 MiB. Its first run found a replica resident in
