@@ -207,13 +207,15 @@ impl Batcher {
                 distant,
                 unfinished,
                 grant,
+                room_bytes,
                 ..
             } => {
+                self.admission.on_room(from, room_bytes, cx.now);
                 self.shards.on_distances(from, onward, distant, &self.unbatchers, cx);
                 let pong = Pong { sent, backlog, unfinished, grant };
                 let log_latency = self.writes.latency;
                 self.shards.on_pong(from, pong, log_latency, &mut self.admission, cx);
-                self.over_budget.on_report(from, over_budget, cx);
+                self.over_budget.on_report(from, over_budget, room_bytes, cx);
             }
         }
     }
@@ -236,7 +238,7 @@ impl Batcher {
         }
         self.shards = Shards::new(cx);
         self.admission.on_membership();
-        self.over_budget.on_membership(&cx.membership);
+        self.over_budget.on_membership(cx);
         self.writes.on_membership(cx);
         self.reads.on_membership(&mut self.shards, cx);
     }
