@@ -153,8 +153,13 @@ impl View {
     }
 
     /// The size at which a partition is split. Small shards need small partitions to fill evenly.
+    ///
+    /// A shard counts only once it has its first partitions. Until then it can take no piece, and
+    /// the pieces of a cut would all stay where they were.
     pub fn partition_bytes(&self, limits: &Limits) -> u64 {
-        let several = self.shards.values().filter(|_| self.shards.len() > 1);
+        let mut in_use = self.placement.map.shards().filter(|id| self.shards.contains_key(id));
+        let has_several = in_use.next().is_some_and(|first| in_use.any(|id| id != first));
+        let several = self.shards.values().filter(|_| has_several);
         let parts = several.map(|shard| shard.limit_bytes / PARTITIONS_PER_SHARD);
         parts.fold(limits.partition_bytes, u64::min)
     }

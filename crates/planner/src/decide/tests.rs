@@ -198,6 +198,27 @@ fn a_large_partition_is_halved_unless_names_are_rising_and_then_only_its_tail_mo
 }
 
 #[test]
+fn a_partition_is_not_cut_for_a_second_shard_until_that_can_take_a_piece() {
+    let mut scene = Scene::new();
+    let (old, new) = (ShardId(0), ShardId(1));
+    let both = Placement::even(2);
+    scene.view.placement = Placement { target: Some(both.map.clone()), ..Placement::even(1) };
+    scene.view.shards.values_mut().for_each(|shard| shard.limit_bytes = 64 * MIB);
+    scene.view.shards.get_mut(&new).unwrap().is_open = false;
+    scene.view.shards.get_mut(&new).unwrap().state_bytes = 0;
+    scene.hold(home(), 25 * MIB, &[]);
+    let point = |number| Point { path: format!("/v/{number:03}"), weight: 1.0 };
+    scene.view.contents.insert(home(), (0..100).map(point).collect());
+    assert_eq!(scene.after(SECOND), None);
+
+    scene.view.placement = both;
+    scene.view.placement.map.put(home(), old);
+    scene.view.shards.get_mut(&new).unwrap().is_open = true;
+    let job = scene.after(SECOND).unwrap();
+    assert!(job.pieces.iter().any(|piece| piece.to == Destination::UnusedOn(new)), "{job:?}");
+}
+
+#[test]
 fn what_a_rename_has_split_is_merged_in_seconds_unless_it_is_large() {
     for (bytes, is_merged) in [(MIB, true), (600 * MIB, false)] {
         let mut scene = Scene::new();
