@@ -21,6 +21,7 @@ A proxy leader also spread its 16 slots over two syncs, so a batch waited up to 
 - No segment is recycled during an overlap, and no spare is written while its new name is not durable.
 
 **Test.** `crates/storage/tests/vote_log/slow.rs` counts the syncs, and runs 2,000 histories of power cuts and failed syncs, and lost files and ruined pages, through overlaps.
+Another 1,000 add full disks, loads, changes of speed and starts that fail.
 It catches the three planted bugs `overlap-*`. The simulator's lasting faults run the same code. The fault suite's case of this name.
 
 **Cost.** On a slow disk up to three commits in 26 are written twice, each further sync starts a thread, and segments are larger: 20 MiB with syncs of 2.5 s. Commits of over 1 MiB get no overlap.

@@ -122,12 +122,14 @@ impl<F: File> Replay<F> {
             scan.records.retain(|(place, _)| place.offset < scan.unbroken_end);
             self.expected = Some(head.older.clone());
             // Later commits could join up with whatever a tear has left.
-            self.is_clean = scan.used_end <= scan.synced_end && scan.marks.len() == 2;
+            let are_both_marks_sound = scan.marks.len() == 2;
+            self.is_clean = scan.used_end <= scan.synced_end && are_both_marks_sound;
             // The marks have the second and third pages. An only one must not be written over.
             let other = 3 * opened.file.page_bytes() - newer;
-            let marks = if scan.marks.len() == 2 { [newer, other] } else { [other, newer] };
+            let marks = if are_both_marks_sound { [newer, other] } else { [other, newer] };
             let end = scan.used_end.max(scan.synced_end);
-            self.tail = Some(Tail { end, size_bytes: head.size_bytes, marks });
+            self.tail =
+                Some(Tail { end, size_bytes: head.size_bytes, marks, are_both_marks_sound });
         }
         self.segment(opened, scan.synced_end, scan.records, scan.has_bad_page);
         Ok(())
@@ -174,8 +176,8 @@ impl<F: File> Replay<F> {
             // A later `Whole` must follow a head that allows for the damage.
             self.tail = None;
         }
-        if let Some(Tail { size_bytes, marks, .. }) = self.tail.filter(|_| self.is_clean) {
-            self.segments.get_mut(&newest).expect("it was read").reopen(size_bytes, marks)?;
+        if let Some(tail) = self.tail.filter(|_| self.is_clean) {
+            self.segments.get_mut(&newest).expect("it was read").reopen(tail)?;
         }
         let Summary {
             whole,

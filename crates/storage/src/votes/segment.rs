@@ -38,6 +38,7 @@ pub struct Tail {
     pub end: u64,
     pub size_bytes: u64,
     pub marks: Marks,
+    pub are_both_marks_sound: bool,
 }
 
 /// The acceptor whose votes a log holds.
@@ -188,11 +189,15 @@ impl<F: File> Segment<F> {
         Segment { file, manifest, has_bad_page, size_bytes, start, staged, marks, mark_is_durable }
     }
 
-    /// Takes records again from its end, before which everything is durable. The mark that says so
-    /// is the first of `marks`. It is written again, since a failed sync may have forgotten it.
-    pub fn reopen(&mut self, size_bytes: u64, marks: Marks) -> io::Result<()> {
-        (self.size_bytes, self.start, self.marks) = (size_bytes, self.manifest.end, marks);
-        self.write_mark()?;
+    /// Takes records again from its end, before which everything is durable. The newer of two marks
+    /// is written again, since a failed sync may have forgotten it. An only mark gets no equal twin,
+    /// or the next start could not tell which of the two is durable.
+    pub fn reopen(&mut self, tail: Tail) -> io::Result<()> {
+        (self.size_bytes, self.start, self.marks) =
+            (tail.size_bytes, self.manifest.end, tail.marks);
+        if tail.are_both_marks_sound {
+            self.write_mark()?;
+        }
         self.sync_mark()
     }
 
@@ -211,7 +216,7 @@ impl<F: File> Segment<F> {
         if start + page_bytes + copy_bytes > tail.size_bytes {
             return Ok(None);
         }
-        self.reopen(tail.size_bytes, tail.marks)?;
+        self.reopen(tail)?;
         self.manifest.end = start;
         self.push_last(&Entry::Copy(synced_end));
         let stage = |record| self.stage(record).expect("they were found to fit");

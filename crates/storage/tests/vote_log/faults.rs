@@ -204,6 +204,27 @@ fn a_start_with_no_room_for_a_new_segment_goes_on_in_the_old_one_and_loses_nothi
 }
 
 #[test]
+fn starts_that_fail_on_a_full_disk_never_write_over_the_only_sound_mark() {
+    for seed in 0..200 {
+        let (mut history, rng) = (Vec::new(), &mut SmallRng::seed_from_u64(seed));
+        let fs = running_on_its_reserve(&mut history);
+        let records = Vec::from_iter((0..rng.random_range(0..2)).map(|_| vote(2, 1, 10)));
+        assert_eq!(run_until_failure(&fs, &records, seed), records.len());
+        history.extend(records);
+        reopened(&fs, rng);
+        let (path, mark) = (segments(&fs).pop().unwrap(), rng.random_range(1..=2));
+        fs.damage_page(&path, mark * fs.page_bytes(), PageFault::Garbled).unwrap();
+        fs.make_harsh(seed);
+        for _ in 0..3 {
+            fs.fail_sync_after(Some(rng.random_range(0..2)));
+            run_until_failure(&fs, &[], rng.random());
+        }
+        fs.crash(rng);
+        assert!(reopened(&fs, rng) == model(&history), "seed {seed}");
+    }
+}
+
+#[test]
 fn no_ruined_page_in_or_around_a_copy_is_read_as_not_having_voted() {
     let mut history = Vec::new();
     let fs = running_on_its_reserve(&mut history);

@@ -108,3 +108,92 @@ fn no_lost_file_or_ruined_page_is_read_as_not_having_voted_while_segments_overla
         assert!(!found.0.whole || found == model(&history[..count]), "{count} votes, seed {seed}");
     }
 }
+
+/// Runs one process, while the disk's speed and room change, until the disk fails or has had all the
+/// `records`. Says how many were acknowledged. Every load must give the votes so far.
+fn run_unevenly(fs: &MemFs, before: &[Record], records: &[Record], rng: &mut SmallRng) -> usize {
+    let Ok((mut log, _)) = open_slow(fs, rng.random()) else { return 0 };
+    let (mut given, mut acknowledged) = (0, 0);
+    while given < records.len() {
+        match rng.random_range(0..40) {
+            0 => log.observe_commit_time(Duration::ZERO),
+            1 => fs.set_capacity(Some(fs.used_bytes() + rng.random_range(0..3000))),
+            2..8 => log.observe_commit_time(Duration::from_secs(1)),
+            8..12 => fs.set_capacity(None),
+            _ => {}
+        }
+        let mut jobs = Vec::new();
+        for _ in 0..[0, 1, 1, 1, 1, 2][rng.random_range(0..6)] {
+            let from = given;
+            given = records.len().min(from + rng.random_range(1..=2));
+            jobs.push(DiskJob::Write(Ticket(given as u64), records[from..given].to_vec()));
+            if rng.random_bool(0.1) {
+                jobs.push(DiskJob::Load(Ticket(given as u64), (0..300).map(Slot).collect()));
+            }
+        }
+        for is_tending in [false, true] {
+            let events = if is_tending { log.tend() } else { log.run(jobs.drain(..)) };
+            assert!(!matches!(events, Err(VoteLogError::Damaged(_))));
+            let Ok(events) = events else { return acknowledged };
+            for event in events {
+                match event {
+                    DiskEvent::Synced(Ticket(count)) => acknowledged = count as usize,
+                    DiskEvent::Loaded(Ticket(count), votes) => {
+                        assert_eq!(votes, model(&[before, &records[..count as usize]].concat()).1);
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+    acknowledged
+}
+
+#[test]
+fn overlaps_lose_nothing_amid_full_disks_loads_failed_starts_and_lost_files() {
+    for seed in 0..1000 {
+        let (fs, rng) = (formatted(), &mut SmallRng::seed_from_u64(seed));
+        let mut history = Vec::new();
+        fs.make_harsh(seed);
+        for _ in 0..3 {
+            let mut records = records(rng, history.len() as u64, 95);
+            for (index, record) in (history.len() as u64..).zip(&mut records) {
+                let (incarnation, (epoch, home)) = Default::default();
+                let partners = Partners { acceptors: vec![NodeId(index as _)], epoch, home };
+                match rng.random_range(0..12) {
+                    0 => *record = Record::Partners(Some(partners)),
+                    1 => {
+                        *record = Record::EndOfWrite(WriteId { incarnation, ticket: Ticket(index) })
+                    }
+                    _ => {}
+                }
+            }
+            doom(&fs, 300, rng);
+            let acknowledged = history.len() + run_unevenly(&fs, &history, &records, rng);
+            history.extend(records);
+            interlude(&fs, rng);
+            while rng.random_bool(0.3) {
+                doom(&fs, 9, rng);
+                run_unevenly(&fs, &[], &[], rng);
+                interlude(&fs, rng);
+            }
+            fs.set_capacity(None);
+            let kept = |found: &_| {
+                (acknowledged..=history.len()).find(|&n| model(&history[..n]) == *found)
+            };
+
+            let without_newest = MemFs::new();
+            without_newest.restore(fs.snapshot());
+            without_newest.put_file(&segments(&fs).pop().unwrap(), None);
+            let found = contents(&without_newest);
+            assert!(!found.0.whole || kept(&found).is_some(), "seed {seed}: a loss was not seen");
+
+            let found = contents(&fs);
+            assert!(found.0.whole, "seed {seed}: a sound disk was taken for a damaged one");
+            let kept = kept(&found).unwrap_or_else(|| panic!("seed {seed}: a record was lost"));
+            history.truncate(kept);
+        }
+        fs.crash(rng);
+        assert_eq!(contents(&fs), model(&history), "seed {seed}");
+    }
+}
