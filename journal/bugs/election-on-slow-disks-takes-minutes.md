@@ -12,4 +12,9 @@ twelve at a time. Each twelve took three syncs, since a vote is read by the thre
 **Test.** The script `a_new_leader_recovers_all_that_slow_disks_left_in_flight_within_a_few_syncs`, in which 196 slots take six syncs, with the planted bug
 `recovery-ignores-slow-disks`. With real processes, writes came back 44 and 47 s after the start, where three runs had taken 65 to 100 s.
 
-**Cost.** One more field in that pong. On slow disks, acceptors and proxy leaders hold more recovered values in memory at once.
+**A bug in that fix.** An independent review found that the wider window counted only slots. After a power cut up to 256 committed slots are recovered too, and each may
+hold about 1 MiB. If the disks were then slow, one acceptor loaded them all at once and one proxy leader held them all, though each may take only 128 MiB.
+Phase 1 now reports each value's size, and beyond twelve slots the window ends at 8 MiB. The test is the script
+`a_proxy_holds_only_some_of_the_large_values_that_it_recovers_on_slow_disks`, with the planted bug `recovery-ignores-sizes`.
+
+**Cost.** One more field in that pong, and one in a vote's header, which an acceptor keeps in memory for each untrimmed slot. On slow disks, acceptors and proxy leaders hold up to 8 MiB of recovered values.

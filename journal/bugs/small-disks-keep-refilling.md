@@ -13,4 +13,8 @@ It still tries other proxy leaders, since its own may only be cut from an accept
 **Test.** `service_returns_on_disks_with_little_room_for_the_log` in `crates/sim/tests/lasting.rs`, with the planted bug `batches-move-on-a-full-log`.
 Seeds 0 to 239 of `--lasting --small-disks` pass.
 
+**A bug in that fix.** An independent review found that a full log made each batch's wait begin again, where it should only pause. So while the log filled at least every 0.4 s,
+a lost batch was never sent again to a proxy leader that seemed well. The wait now pauses. Only the wait before a move begins again, since some proxy leaders hear of room before others.
+The test is the script `a_lost_batch_is_sent_again_though_the_log_keeps_filling`, with the planted bug `full-log-restarts-the-wait`.
+
 **Cost.** A batch that is lost while the log is full is sent again up to 2 s after there is room.

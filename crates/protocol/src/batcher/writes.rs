@@ -52,6 +52,8 @@ pub(super) struct Writes {
     pub horizon: Duration,
     /// When each proxy last logged a batch.
     last_logged_by: BTreeMap<NodeId, Time>,
+    /// When the log was last seen to be full. Some proxies hear of room before others.
+    last_full: Time,
     next_review: Time,
     /// Nothing has been logged for so long that new writes are refused.
     pub is_stuck: bool,
@@ -101,7 +103,7 @@ impl Writes {
             latency: Duration::ZERO,
             longest_latency: Duration::ZERO,
             last_logged_by: BTreeMap::new(),
-
+            last_full: Time::default(),
             next_review: cx.now,
             is_stuck: false,
             broadcasts: 0,
@@ -318,7 +320,12 @@ impl Writes {
     fn resend(&mut self, cx: &mut Context) {
         // No proxy could log a copy now, and all the copies would take the room that a trim frees.
         if self.is_log_full(cx) {
-            return self.unlogged.values_mut().for_each(|unlogged| unlogged.sent = cx.now);
+            self.last_full = cx.now;
+            // The wait pauses. If it began again, a log that keeps filling would never let it end.
+            for unlogged in self.unlogged.values_mut() {
+                unlogged.sent = cx.now.min(unlogged.sent + timeouts::batch_review_period(cx));
+            }
+            return;
         }
         for (index, (&ticket, unlogged)) in self.unlogged.iter_mut().enumerate() {
             let waited = cx.now.since(unlogged.sent);
@@ -327,8 +334,8 @@ impl Writes {
             let is_down = self.proxies.delay(proxy, cx) >= DOWN;
             let stall = Backoff::unbounded(proxy_stall(self.longest_latency, cx));
             let stall = stall.after(if is_down { 0 } else { unlogged.moves.min(MAX_DOUBLINGS) });
-            let must_move =
-                waited.min(cx.now.since(moved)) > stall && !self.proxies.is_fit(proxy, cx);
+            let stalled = waited.min(cx.now.since(moved.max(self.last_full)));
+            let must_move = stalled > stall && !self.proxies.is_fit(proxy, cx);
             let may_be_lost = |cx: &mut Context| {
                 waited >= batch_resend(cx).after(unlogged.resends).max(self.horizon * 2)
                     && (!cx.may_pile_up(proxy, bytes) || cx.has_passed(proxy, unlogged.mark))

@@ -16,6 +16,9 @@ use crate::{Ballot, Context, Membership, NodeId, Note, Slot, Ticket, Time, timeo
 pub(crate) const WINDOW_SLOTS: u64 = 1024;
 /// Few enough that acceptors take all the fetches at once.
 const RECOVERY_WINDOW_SLOTS: usize = 12;
+/// A window that is wider than that takes no more once it holds this much. The values are all in the
+/// memory of one acceptor and one proxy, and must fit in the queues of their links.
+const WIDE_RECOVERY_BYTES: usize = 8 << 20;
 
 pub(super) struct Term {
     pub roll: Roll,
@@ -24,6 +27,8 @@ pub(super) struct Term {
     inherited: VecDeque<(Slot, Proposal)>,
     /// How many of those may be in flight.
     recovery_window: usize,
+    /// The sizes of the recovered values that are in flight.
+    recovering: BTreeMap<Slot, usize>,
     /// The last slot of those. Until it is committed, nothing new is given out.
     opening: Slot,
     /// The highest slot that is spoken for.
@@ -95,6 +100,7 @@ impl Term {
             roll,
             inherited,
             recovery_window: RECOVERY_WINDOW_SLOTS,
+            recovering: BTreeMap::new(),
             opening,
             last,
             last_given_at: began,
@@ -180,6 +186,7 @@ impl Term {
             return self.ending.clone();
         }
         self.in_flight.remove(&slot);
+        self.recovering.remove(&slot);
         None
     }
 
@@ -214,10 +221,14 @@ impl Term {
         self.recovery_window = self.recovery_window.max(window);
     }
 
+    fn recovery_slots(&self) -> usize {
+        let has_room = self.recovering.values().sum::<usize>() < WIDE_RECOVERY_BYTES;
+        if has_room { self.recovery_window } else { RECOVERY_WINDOW_SLOTS }
+    }
+
     /// Proposes more of what Phase 1 left. Until the log has an ID, that is only the first slot.
     pub fn recover(&mut self, proxy: NodeId, progress: Progress, cx: &mut Context) {
-        let window = if cx.log.is_some() { self.recovery_window } else { 1 };
-        while self.in_flight.len() < window
+        while self.in_flight.len() < if cx.log.is_some() { self.recovery_slots() } else { 1 }
             && let Some((slot, proposal)) = self.inherited.pop_front()
         {
             let (ballot, stamp) = (self.ballot(), self.stamp(None, cx));
@@ -226,6 +237,7 @@ impl Term {
                 Proposal::NoOp => propose(Value::no_op(stamp)),
                 Proposal::Membership(membership) => propose(Value::reconfigure(membership)),
                 Proposal::Recover(Sighting { vote, holder }) => {
+                    self.recovering.insert(slot, vote.size_bytes as usize);
                     ToProxy::Recover { ballot, slot, voted: vote.ballot, holder, progress }
                 }
             };

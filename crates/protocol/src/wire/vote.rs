@@ -23,13 +23,16 @@ pub struct VoteHeader {
     pub membership: Option<Arc<Membership>>,
     /// The ID that the log has if this value is chosen for its first slot.
     pub log_if_first: Option<LogId>,
+    /// Of the value, so that a new leader can bound how much it recovers at once.
+    pub size_bytes: u32,
 }
 
 impl Vote {
     pub fn header(&self) -> VoteHeader {
         let membership = self.value.membership().cloned();
         let log_if_first = LogId::beginning_with(self.value.stamp);
-        VoteHeader { slot: self.slot, ballot: self.ballot, membership, log_if_first }
+        let size_bytes = self.value.size_bytes() as u32;
+        VoteHeader { slot: self.slot, ballot: self.ballot, membership, log_if_first, size_bytes }
     }
 }
 

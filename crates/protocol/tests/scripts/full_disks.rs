@@ -5,7 +5,7 @@ use gridlog_protocol::wire::message::{Message, Progress, ToAcceptor, ToLeader};
 use gridlog_protocol::wire::vote::Vote;
 use gridlog_protocol::{Note, Slot};
 
-use crate::harness::{Cluster, MAJORITY};
+use crate::harness::{Cluster, MAJORITY, Reply, Shape};
 
 const ACCEPTORS: [&str; 3] = ["a1", "a2", "a3"];
 
@@ -162,4 +162,23 @@ fn a_full_disk_records_that_its_votes_are_committed() {
     fill(&mut c, &ACCEPTORS);
     c.run_ms(2000);
     assert!(c.node("a1").disk.recover().progress.committed >= applied);
+}
+
+#[test]
+fn a_lost_batch_is_sent_again_though_the_log_keeps_filling() {
+    let mut c = Cluster::new(Shape { proxies: 1, ..MAJORITY });
+    c.commit("x");
+    c.lose("b > p Submit");
+    let lost = c.write("y");
+    c.run_ms(10);
+    c.heal();
+    // Other writes soon use up the room that each trim leaves.
+    for is_full in [true, false].into_iter().cycle().take(40) {
+        ACCEPTORS.into_iter().for_each(|node| c.host(node).on_disk(DiskEvent::Full(is_full)));
+        for _ in 0..10 {
+            c.write("z");
+            c.run_ms(25);
+        }
+    }
+    assert_eq!(c.reply(lost), Some(Reply::Result("y".into())));
 }

@@ -1,8 +1,10 @@
 //! Disks whose syncs are slow, but take any amount at once.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use gridlog_protocol::Note;
+use gridlog_protocol::wire::message::{Message, ToLeader};
 
 use crate::harness::{Cluster, MAJORITY, Reply, Shape};
 
@@ -63,4 +65,34 @@ fn a_new_leader_recovers_all_that_slow_disks_left_in_flight_within_a_few_syncs()
         let recovered = c.count("l2", Note::VotesRecovered);
         assert!(recovered > 24 && syncs <= 8, "{recovered} votes took {syncs} syncs");
     }
+}
+
+#[test]
+fn a_proxy_holds_only_some_of_the_large_values_that_it_recovers_on_slow_disks() {
+    let mut c = Cluster::new(Shape { proxies_share_a_host: false, ..MAJORITY });
+    (0..150).for_each(|_| c.commit(&"x".repeat(250 << 10)));
+    // After a power cut, the disks do not say that those are committed.
+    let nodes = ["a1", "a2", "a3", "l1", "l2", "p1", "p2", "b1", "r1", "r2"];
+    nodes.into_iter().for_each(|name| c.crash(name));
+    ACCEPTORS.into_iter().for_each(|name| c.node(name).sync_ms = 1000);
+    nodes[..8].iter().for_each(|name| c.start(name));
+    let (mut held, mut most_held) = (BTreeSet::new(), 0);
+    for tenths in 0.. {
+        assert!(tenths < 600, "nobody leads");
+        if c.leads("l1") || c.leads("l2") {
+            break;
+        }
+        c.forget_sent();
+        c.run_ms(100);
+        for sent in c.sent("p > a,l Accept,Chosen") {
+            if let Message::Leader(ToLeader::Chosen { slot, .. }) = sent.message() {
+                held.remove(slot);
+            }
+            let large = sent.proposal().filter(|vote| vote.value.size_bytes() > 1000);
+            held.extend(large.map(|vote| vote.slot));
+            most_held = most_held.max(held.len());
+        }
+    }
+    assert!(c.count("l1", Note::VotesRecovered) + c.count("l2", Note::VotesRecovered) >= 150);
+    assert!((1..=40).contains(&most_held), "a proxy leader held {most_held} large values");
 }

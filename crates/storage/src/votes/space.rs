@@ -13,7 +13,7 @@ use super::VoteLog;
 use super::segment::Segment;
 use crate::Fs;
 
-/// Each untrimmed slot takes about 190 bytes of an acceptor's memory, however small its value is.
+/// Each untrimmed slot takes about 200 bytes of an acceptor's memory, however small its value is.
 const MAX_UNTRIMMED_SLOTS: usize = 300_000;
 /// A full log stays so until about one part in this many has been trimmed.
 const RELIEF_PARTS: u8 = 16;
