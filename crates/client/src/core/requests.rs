@@ -229,8 +229,8 @@ impl Requests {
             } else if let Some(pending) = self.window.get(tag) {
                 pending.deadline = now + timeout;
                 self.next_sweep = self.next_sweep.min(pending.deadline);
-                let destination = placement.and_then(|it| destination_of(pending.kind, it));
-                match destination.and_then(|it| self.pauses.end_of(it)) {
+                let destination = placement.and_then(|it| self.destination_of(tag, it));
+                match destination.and_then(|it| self.pauses.end_of(&it)) {
                     None => self.queue.push_back(tag),
                     Some(due) => self.refuse_unsent(tag, due, now, on_done),
                 }
@@ -265,7 +265,7 @@ impl Requests {
             return;
         }
         let patience = self.settings.patience;
-        let (first_due, watch) = (now + self.backoff.after_silence(0), now + patience);
+        let (first_due, watch) = (now + self.backoff.before_resend(0, now), now + patience);
         let (room, mut sent) = (self.send_window.room(batcher, self.window.len(), now), 0);
         while batcher.has_room() && sent < room {
             let Some(tag) = self.queue.pop_front() else { break };
@@ -286,7 +286,7 @@ impl Requests {
             }
             let due = match pending.silences {
                 0 => first_due,
-                silences => now + self.backoff.after_silence(silences.into()),
+                silences => now + self.backoff.before_resend(silences.into(), now),
             };
             pending.stage = Stage::Sent { at: now, due: due + pending.extra_wait(patience) };
             pending.waiting_since = pending.waiting_since.min(now);
@@ -503,7 +503,7 @@ impl Requests {
         let Some(pending) = self.window.get(tag) else { return };
         if tag == pending.first && pending.waiting_since != Time::NEVER {
             let is_read = matches!(pending.kind, Kind::Read(_));
-            self.backoff.observe(is_read, now.0.saturating_sub(pending.waiting_since.0));
+            self.backoff.observe(is_read, now.0.saturating_sub(pending.waiting_since.0), now);
         } else if tag != pending.first {
             self.budget.on_needed(1);
         }
@@ -529,12 +529,27 @@ impl Requests {
 
     /// Holds back new requests like the one that has been refused for load.
     pub fn slow_down(&mut self, refused: Tag, placement: &Placement, now: Time) {
-        if let Some(to) = self.window.get(refused).and_then(|it| destination_of(it.kind, placement))
-        {
+        if let Some(to) = self.destination_of(refused, placement) {
             self.pauses.update(now);
             self.pauses
                 .begin(to, now + self.backoff.after_refusal(Refusal::Overloaded, 0, &mut self.rng));
         }
+    }
+
+    /// `None` for a request about a session.
+    fn destination_of(&mut self, tag: Tag, placement: &Placement) -> Option<Destination> {
+        Some(match self.window.get(tag)?.kind {
+            Kind::Read(partition) => Destination::Reads(placement.shard_of(partition)),
+            Kind::Write { route: StoredRoute::One(partition), .. } => {
+                Destination::Writes(placement.shard_of(partition))
+            }
+            Kind::Write { .. } | Kind::ReadMany { .. } => {
+                let route = self.window.route_of(tag)?;
+                let shards = route.partitions().iter().map(|&it| placement.shard_of(it));
+                Destination::Several(shards.collect())
+            }
+            _ => return None,
+        })
     }
 
     pub fn on_refusal(&mut self, tag: Tag, why: Refusal, now: Time, on_done: &mut impl OnDone) {
@@ -674,14 +689,4 @@ fn stored_write<'a>(
         Route::Many(participants) => (StoredRoute::Many, Some(participants)),
     };
     (Kind::Write { route, width, number }, participants, command)
-}
-
-/// `None` for a request that is not for one partition. Its refusal may have any cause.
-fn destination_of(kind: Kind, placement: &Placement) -> Option<Destination> {
-    let (partition, is_write) = match kind {
-        Kind::Read(partition) => (partition, false),
-        Kind::Write { route: StoredRoute::One(partition), .. } => (partition, true),
-        _ => return None,
-    };
-    Some(Destination { shard: placement.shard_of(partition), is_write })
 }

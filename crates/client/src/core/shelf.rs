@@ -15,6 +15,12 @@ pub struct Span {
     end: u32,
 }
 
+impl Span {
+    pub fn size_bytes(self) -> u32 {
+        self.end - self.start
+    }
+}
+
 #[derive(Default)]
 pub struct Shelf {
     chunks: Vec<Chunk>,

@@ -285,9 +285,12 @@ impl Pending {
     pub fn extra_wait(&self, patience: Duration) -> Duration {
         /// A bulk write gets one `patience` for each so many of its positions.
         const WIDTH_PER_PATIENCE: u32 = 64;
+        /// Or for each so many of its bytes, if that is more. Every copy crosses the log's links again.
+        const BYTES_PER_PATIENCE: u32 = 16 << 10;
+        let by_size = self.bytes.size_bytes() / BYTES_PER_PATIENCE;
         match self.kind {
-            Kind::Write { width, .. } if width >= WIDTH_PER_PATIENCE => {
-                patience * (width / WIDTH_PER_PATIENCE)
+            Kind::Write { width, .. } if width >= WIDTH_PER_PATIENCE || by_size > 0 => {
+                patience * by_size.max(width / WIDTH_PER_PATIENCE)
             }
             _ => Duration::ZERO,
         }

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use gridlog_client::{Call, Failure, Options};
 use gridlog_cluster::Layout;
-use gridlog_protocol::PartitionId;
 use gridlog_protocol::wire::frontend::Refusal;
+use gridlog_protocol::{PartitionId, Route};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -157,6 +157,45 @@ fn a_write_that_becomes_the_oldest_while_it_waits_for_the_retry_budget_goes_at_o
     world.run_until(|world| count(world, Ok(())) == 2);
     world.run_for(20);
     assert!(world.attempts.iter().any(|it| (it.seq, it.floor) == (3, 3)));
+}
+
+#[test]
+fn a_refused_transaction_pauses_transactions_on_the_same_shards_and_nothing_else() {
+    let mut world = world(false);
+    world.call(WRITE).0.unwrap();
+    let shard_of = |id| world.membership.placement.shard_of(PartitionId(id));
+    let [near, far] = [true, false].map(|is_near| {
+        let other = (2..).find(|&id| (shard_of(id) == shard_of(1)) == is_near).unwrap();
+        Route::two(PartitionId(1), PartitionId(other))
+    });
+    let call = |route: &Route| Call::Write { route: route.clone(), width: 1, command: b"command" };
+    world.script = [Refused(Refusal::Overloaded, 1)].into();
+    assert_eq!(world.call(call(&far)).0, Err(Failure::Overloaded));
+
+    let before = world.attempts.len();
+    assert_eq!(world.call(call(&far)).0, Err(Failure::Overloaded));
+    assert_eq!(world.attempts.len(), before, "the session refused it by itself");
+    world.call(call(&near)).0.unwrap();
+    world.call(WRITE).0.unwrap();
+    world.run_for(20);
+    world.call(call(&far)).0.unwrap();
+}
+
+#[test]
+fn the_slowest_answers_of_a_busy_cluster_are_not_sent_again_but_a_later_loss_soon_is() {
+    let mut world = world(true);
+    let took_ms = |number| if number % 20 == 0 { 240 } else { 60 };
+    world.script = (0..3000).map(|number| Answered(took_ms(number))).collect();
+    offer(&mut world, 1, 1000);
+    let before = world.attempts.len();
+    offer(&mut world, 1, 1500);
+    assert_eq!(world.attempts.len() - before, 1500);
+
+    world.script.clear();
+    offer(&mut world, 1, 1500);
+    world.script = [Lost, Answered(1)].into();
+    let (outcome, took_ms) = world.call(READ);
+    assert!(outcome.is_ok() && took_ms < 250, "{outcome:?} after {took_ms} ms");
 }
 
 /// Offers 2,000 reads a second for 40 s, while the delay keeps taking another value within

@@ -159,6 +159,16 @@ fn the_largest_commands_are_framed_within_the_limit_and_larger_ones_are_invalid(
 }
 
 #[test]
+fn a_long_write_is_given_time_in_proportion_to_its_size() {
+    let mut world = World::new();
+    world.script = [Lost].into();
+    let (route, command) = (Route::One(PartitionId(1)), &[0; 160 << 10]);
+    world.call(Call::Write { route, width: 1, command }).0.unwrap();
+    let [first, second] = world.attempts[..] else { panic!("{:?}", world.attempts) };
+    assert_eq!(second.at_ms - first.at_ms, 1200);
+}
+
+#[test]
 fn a_bulk_write_is_given_time_in_proportion_to_its_width() {
     let mut world = World::new();
     world.script = [Lost].into();
