@@ -182,6 +182,12 @@ impl<B: Ord + Copy, K: Tenant> Allocator<B, K> {
         self.sharing
     }
 
+    /// About how much work the resource has done in the last `span`, as far as it remembers.
+    pub fn done_within(&self, span: Duration) -> Cost {
+        let done_secs = self.tenants.values().map(Account::true_secs).sum::<f64>();
+        Cost::from_secs(done_secs * span.div_duration_f64(self.memory).min(1.0))
+    }
+
     /// Charges for work that has been done, and that a batcher could not price.
     pub fn surcharge(&mut self, tenant: K, cost: Cost) {
         if let Some(account) = self.tenants.get_mut(&tenant) {

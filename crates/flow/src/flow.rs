@@ -141,7 +141,14 @@ impl<K: Ord + Copy, T> Flow<K, T> {
 
     /// Looks for an overload, and returns at `most` so many of the requests that have then waited too long. Those that
     /// joined a short queue are given the whole tolerated wait, since the window may have shrunk.
-    pub fn shed(&mut self, most: usize, now: Time) -> Vec<T> {
+    ///
+    /// Without an overload of its own, it returns only those that `is_refused_elsewhere`.
+    pub fn shed(
+        &mut self,
+        most: usize,
+        now: Time,
+        mut is_refused_elsewhere: impl FnMut(&T) -> bool,
+    ) -> Vec<T> {
         let lines: Vec<K> = self.held.keys().collect();
         let oldest =
             lines.iter().filter_map(|&line| self.held.front(line)).map(|it| it.since).min();
@@ -149,18 +156,27 @@ impl<K: Ord + Copy, T> Flow<K, T> {
         let estimate = self.wait().min(Overload::TOLERATED_WAIT * 2);
         let wait = now.since(oldest.unwrap_or(now)).max(estimate);
         let mut shed = Vec::new();
-        if self.overload.must_shed(wait, KEPT_WAIT, now) {
-            let is_late = |held: &Held<T>| now.since(held.since) > Overload::TOLERATED_WAIT;
-            for line in lines {
-                while shed.len() < most
-                    && let Some(held) = self.held.remove_front_if(line, is_late)
-                {
-                    self.held_cost -= held.cost;
-                    shed.push(held.request);
-                }
+        let must_shed = self.overload.must_shed(wait, KEPT_WAIT, now);
+        let mut must_go = |held: &Held<T>| {
+            now.since(held.since) > Overload::TOLERATED_WAIT
+                && (must_shed || is_refused_elsewhere(&held.request))
+        };
+        for line in lines {
+            while shed.len() < most
+                && let Some(held) = self.held.remove_front_if(line, &mut must_go)
+            {
+                self.held_cost -= held.cost;
+                shed.push(held.request);
             }
         }
         shed
+    }
+
+    /// Whether it must refuse a request that needs its resource too, and has waited too long in
+    /// another flow. That refusal keeps its overload going.
+    pub fn must_refuse_late(&mut self, now: Time) -> bool {
+        self.overload.is_standing(now)
+            && self.overload.must_shed(Overload::TOLERATED_WAIT, KEPT_WAIT, now)
     }
 
     /// Ends an `interval`, and says what to tell the resource about it.

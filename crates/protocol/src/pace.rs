@@ -17,6 +17,8 @@
 
 use std::time::Duration;
 
+use rand::Rng;
+
 use crate::{Context, Time, timeouts};
 
 /// A pause is at least this many times the usual lateness.
@@ -80,6 +82,17 @@ impl Pace {
         let cost = Duration::from_secs(messages as u64 * NETWORK_COST)
             / cx.settings.messages_per_second.max(1);
         self.pause_for(cost.min(timeouts::longest_pause_for_network(cx)), cx);
+    }
+
+    /// Lengthens a long pause by a random part of up to an eighth. Two busy senders that began together
+    /// would otherwise stay in step, and whatever has just missed one would have missed both. The
+    /// machine's own noise does the same for a short pause.
+    pub fn stagger(&mut self, cx: &mut Context) {
+        let cost = self.paid.since(self.sent);
+        if cost > timeouts::longest_pause_for_network(cx) {
+            self.paid = self.paid + cost.mul_f64(cx.rng.random_range(0.0..0.125));
+            self.next = self.next.max(self.paid);
+        }
     }
 
     /// Lengthens the pause that [`Self::spend`] has begun to at least this.

@@ -90,7 +90,7 @@ impl Model {
             let Sender { flow, arrived, .. } = sender;
             flow.window.get_or_insert(Window { size: QUEUE.least_window, round_trip: STEP * 10 });
             *arrived += load * CAPACITY as f64 / (batchers.len() * markup) as f64;
-            let mut refused = flow.shed(usize::MAX, self.now).len();
+            let mut refused = flow.shed(usize::MAX, self.now, |_| false).len();
             let mut send = |flow: &mut Flow<_, _>, markup| {
                 flow.on_sent(REQUEST);
                 self.queue.push_back((self.now, batcher, tenant, markup));

@@ -47,6 +47,13 @@ pub(super) enum Way {
     Logged(ShardId),
 }
 
+/// For how long work is in flight before and after a resource sees it.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Transit {
+    pub of_read: Duration,
+    pub of_write: Duration,
+}
+
 /// What a request will cost. Invariant: the first charge is to the resource that it reaches first.
 pub(super) struct Bill {
     pub line: Line,
@@ -78,6 +85,32 @@ pub(super) struct Admission {
 struct Tracked {
     flow: Flow<Line, Held>,
     last_used: Option<Time>,
+    mix: Mix,
+}
+
+/// The cost of what a flow has lately sent, and of the part of it that went through the log.
+#[derive(Default)]
+struct Mix {
+    all_secs: f64,
+    logged_secs: f64,
+}
+
+impl Mix {
+    #[inline]
+    fn add(&mut self, way: Way, cost: Cost) {
+        self.all_secs += cost.as_secs();
+        self.logged_secs += if way == Way::Read { 0.0 } else { cost.as_secs() };
+    }
+
+    /// Keeps no more than a window's worth.
+    fn fade(&mut self, window: Cost) {
+        let kept = (window.as_secs() / self.all_secs).min(1.0);
+        (self.all_secs, self.logged_secs) = (self.all_secs * kept, self.logged_secs * kept);
+    }
+
+    fn logged_share(&self) -> f64 {
+        if self.all_secs > 0.0 { (self.logged_secs / self.all_secs).min(1.0) } else { 1.0 }
+    }
 }
 
 /// What the batcher knows of one resource, for all tenants together.
@@ -127,6 +160,24 @@ impl Resource {
     }
 }
 
+impl Way {
+    /// The other resource that a request must have room in, while it waits for this one.
+    fn other_than(self, resource: Resource) -> Option<Resource> {
+        match (self, resource) {
+            (Way::Read, _) => None,
+            (Way::Logged(_), Resource::Shard(_)) => Some(Resource::Log),
+            (Way::Logged(shard), Resource::Log) => Some(Resource::Shard(shard)),
+        }
+    }
+}
+
+impl Transit {
+    /// The mean for a flow of which this share is writes.
+    fn mean(self, logged_share: f64) -> Duration {
+        self.of_write.mul_f64(logged_share) + self.of_read.mul_f64(1.0 - logged_share)
+    }
+}
+
 impl Held {
     fn size_bytes(&self) -> usize {
         HELD_OVERHEAD_BYTES + self.request.len()
@@ -145,8 +196,9 @@ impl Admission {
     #[inline]
     pub fn charge(&mut self, tenant: Principal, bill: &Bill, batch: u64, now: Time) {
         for &(resource, cost) in &bill.charges {
-            let (flow, outlet) = self.flow(tenant, resource);
+            let (Tracked { flow, mix, .. }, outlet) = self.tracked(tenant, resource);
             flow.on_sent(cost);
+            mix.add(bill.way, cost);
             outlet.is_pressed |= flow.is_pressed();
             match (resource, bill.way) {
                 (Resource::Log, _) => outlet.writes.push(batch, tenant, cost),
@@ -256,11 +308,7 @@ impl Admission {
     ) -> Option<Held> {
         let flows = self.tenants.get_mut(&tenant)?;
         let has_room = |it: Resource| flows.get(it.index()).is_none_or(|it| it.flow.has_room());
-        let can_go = |way: Way| match (way, resource) {
-            (Way::Read, _) => true,
-            (Way::Logged(_), Resource::Shard(_)) => has_room(Resource::Log),
-            (Way::Logged(shard), Resource::Log) => has_room(Resource::Shard(shard)),
-        };
+        let can_go = |way: Way| way.other_than(resource).is_none_or(has_room);
         let flow = Some(&flows[resource.index()].flow).filter(|it| it.has_room())?;
         let (line, _) = flow.fronts().find(|(_, it)| is_clear(it.way) && can_go(it.way))?;
         let held = flows[resource.index()].flow.release(line)?;
@@ -269,13 +317,22 @@ impl Admission {
     }
 
     /// At `most` so many of the flow's requests that have waited too long in an overload.
+    ///
+    /// For a write, an overload of its other resource counts too. The excess waits now for the log and
+    /// now for the shard, and would otherwise queue for another second after each change.
     pub fn shed(
         &mut self,
         (tenant, resource): (Principal, Resource),
         most: usize,
         now: Time,
     ) -> Vec<Held> {
-        let late = self.flow(tenant, resource).0.shed(most, now);
+        let mut own = std::mem::take(self.flow(tenant, resource).0);
+        let flows = self.tenants.get_mut(&tenant).expect("it has just been looked up");
+        let late = own.shed(most, now, |held| {
+            let other = held.way.other_than(resource).and_then(|it| flows.get_mut(it.index()));
+            other.is_some_and(|it| it.flow.must_refuse_late(now))
+        });
+        flows[resource.index()].flow = own;
         late.iter().for_each(|held| self.on_taken(tenant, resource, held));
         late
     }
@@ -292,7 +349,7 @@ impl Admission {
         outlet.is_pressed = false;
         let mut all = Vec::new();
         self.tenants.retain(|&tenant, flows| {
-            if let Some(Tracked { flow, last_used }) = flows.get_mut(resource.index()) {
+            if let Some(Tracked { flow, last_used, .. }) = flows.get_mut(resource.index()) {
                 let before = last_used.filter(|&at| now.since(at) < IDLE_FLOW);
                 *last_used = if flow.is_idle() { before } else { Some(now) };
                 outlet.is_pressed |= flow.is_pressed();
@@ -312,28 +369,32 @@ impl Admission {
     /// Sets the windows at a resource, for which these `nodes` are doing the work. The one with the
     /// shortest horizon is the busiest, and its grant holds. With no nodes there is no limit.
     ///
-    /// Work also counts as being in flight for `transit`, which the resource does not see.
+    /// Each window is widened for the `transit` of its own mix of reads and writes. If all of it were
+    /// widened for a slow log, reads would queue at the replicas for as long as the log takes.
     pub fn obey(
         &mut self,
         resource: Resource,
         nodes: impl Iterator<Item = NodeId>,
-        transit: Duration,
+        transit: Transit,
     ) {
         self.make_outlet(resource);
         let grants = nodes.filter_map(|node| self.grants.get(&(resource, node)));
         let grant = grants.min_by_key(|it| it.horizon);
-        let window = |size: Cost| {
+        let window = |size: Cost, logged_share: f64| {
+            let transit = transit.mean(logged_share);
             let (horizon, round_trip) =
                 grant.map(|it| (it.horizon, it.horizon.saturating_add(transit)))?;
             let size = Cost::from_secs(size.as_secs() * round_trip.div_duration_f64(horizon));
             Some(Window { size, round_trip })
         };
-        let default = grant.and_then(|it| window(it.others));
+        let default = grant.and_then(|it| window(it.others, 1.0));
         self.resources[resource.index()].default_window = default;
         let named: BTreeMap<_, _> = grant.iter().flat_map(|it| &it.windows).copied().collect();
         for (tenant, flows) in &mut self.tenants {
-            if let Some(Tracked { flow, .. }) = flows.get_mut(resource.index()) {
-                flow.window = named.get(tenant).map_or(default, |&size| window(size));
+            if let Some(Tracked { flow, mix, .. }) = flows.get_mut(resource.index()) {
+                flow.window =
+                    named.get(tenant).map_or(default, |&size| window(size, mix.logged_share()));
+                mix.fade(flow.window.map_or(Cost::ZERO, |it| it.size));
             }
         }
     }
@@ -380,12 +441,18 @@ impl Admission {
         tenant: Principal,
         resource: Resource,
     ) -> (&mut Flow<Line, Held>, &mut Outlet) {
+        let (tracked, outlet) = self.tracked(tenant, resource);
+        (&mut tracked.flow, outlet)
+    }
+
+    #[inline]
+    fn tracked(&mut self, tenant: Principal, resource: Resource) -> (&mut Tracked, &mut Outlet) {
         self.make_outlet(resource);
         let flows = self.tenants.entry(tenant).or_default();
         if flows.len() <= resource.index() {
             add_flows(flows, &self.resources[..=resource.index()]);
         }
-        (&mut flows[resource.index()].flow, &mut self.resources[resource.index()])
+        (&mut flows[resource.index()], &mut self.resources[resource.index()])
     }
 }
 

@@ -21,7 +21,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use gridlog_flow::{Bucket, Shares};
 
-use self::admission::{Admission, Resource};
+use self::admission::{Admission, Resource, Transit};
 use self::over_budget::OverBudget;
 
 use self::reads::Reads;
@@ -195,7 +195,8 @@ impl Batcher {
                 self.writes.proxies.set_onward(from, onward);
                 self.writes.proxies.on_pong(from, sent, backlog, cx);
                 self.admission.on_grant(Resource::Log, from, grant);
-                let transit = self.writes.proxies.round_trip();
+                let trip = self.writes.proxies.round_trip();
+                let transit = Transit { of_read: trip, of_write: trip };
                 self.admission.obey(Resource::Log, self.writes.proxies_in_use(cx), transit);
                 self.writes.horizon = self.admission.round_trip(Resource::Log);
             }
@@ -211,8 +212,9 @@ impl Batcher {
             } => {
                 self.shards.on_distances(from, onward, distant, &self.unbatchers, cx);
                 let pong = Pong { sent, backlog, unfinished, grant };
-                let log_latency = self.writes.latency;
-                self.shards.on_pong(from, pong, log_latency, &mut self.admission, cx);
+                let before =
+                    Transit { of_read: self.reads.round_time(cx), of_write: self.writes.latency };
+                self.shards.on_pong(from, pong, before, &mut self.admission, cx);
                 self.over_budget.on_report(from, over_budget, cx);
             }
         }

@@ -120,6 +120,11 @@ impl Reads {
         self.waited(cx) > read_quorum_outage(cx) / 2
     }
 
+    /// How long a read waits for its watermark. A round that met an outage says nothing of the next.
+    pub fn round_time(&self, cx: &Context) -> Duration {
+        self.last_round_took.min(self.acceptors.to_read_quorum(cx) * 2)
+    }
+
     fn waited(&self, cx: &Context) -> Duration {
         self.rounds.front().map_or(Duration::ZERO, |round| cx.now.since(round.began))
     }

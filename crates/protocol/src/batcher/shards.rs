@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use gridlog_flow::Shares;
 
-use super::admission::{Admission, Resource};
+use super::admission::{Admission, Resource, Transit};
 use crate::peers::{DOWN, OUT_OF_REACH, Pool};
 
 use crate::wire::builder::MAX_COPIES_BYTES;
@@ -214,12 +214,13 @@ impl Shards {
 
     /// Takes a replica's pong, and tells `admission` what its shard has finished and what it grants.
     ///
-    /// Writes reach a replica only after `log_latency`, so its backlog says nothing of the latest ones.
+    /// Requests reach a replica only after the time that they spend `before` it, in the log or waiting for
+    /// a watermark. So its backlog says nothing of the latest writes.
     pub fn on_pong(
         &mut self,
         from: NodeId,
         Pong { sent, backlog, unfinished, grant }: Pong,
-        log_latency: Duration,
+        before: Transit,
         admission: &mut Admission,
         cx: &mut Context,
     ) {
@@ -231,8 +232,9 @@ impl Shards {
         let replicas = &shard.replicas;
         admission.on_grant(Resource::Shard(id), from, grant);
         admission.on_reads_done(id, from, sent, &unfinished);
-        admission.on_writes_done(id, replicas.finished_before(cx).before(log_latency));
-        let transit = log_latency + replicas.round_trip() + replicas.hurried_period(cx);
+        admission.on_writes_done(id, replicas.finished_before(cx).before(before.of_write));
+        let news = replicas.round_trip() + replicas.hurried_period(cx);
+        let transit = Transit { of_read: before.of_read + news, of_write: before.of_write + news };
         admission.obey(Resource::Shard(id), replicas.keeping_up(cx), transit);
     }
 
@@ -262,7 +264,7 @@ impl Shards {
             if !shard.is_up {
                 // What waits for the shard is released, and is then told that the shard is unavailable.
                 admission.on_writes_done(id, Time::NEVER);
-                admission.obey(resource, [].into_iter(), Duration::ZERO);
+                admission.obey(resource, [].into_iter(), Transit::default());
             }
         }
     }

@@ -61,3 +61,20 @@ fn fan_out_over_the_network_lengthens_the_pause_within_a_bound_but_not_for_urgen
     };
     assert_eq!([0, 4, 18, 200].map(pause_us), [500, 1000, 4500, 5000]);
 }
+
+#[test]
+fn two_busy_senders_with_long_pauses_fall_out_of_step() {
+    let mut cx = two_proxies();
+    let began = cx.now;
+    let [one, other] = [(); 2].map(|()| {
+        let mut pace = Pace { next: began, ..Pace::default() };
+        for _ in 0..10 {
+            cx.now = pace.next;
+            pace.spend(MESSAGES * 200, Duration::ZERO, &cx);
+            pace.stagger(&mut cx);
+            assert!((COST * 200..=COST * 225).contains(&pace.pause()));
+        }
+        pace.next
+    });
+    assert_ne!(one, other);
+}

@@ -349,8 +349,7 @@ impl Pool {
 
     /// Whether `node` is not far behind the best. For work that cannot simply go to another.
     pub fn is_fit(&self, node: NodeId, cx: &Context) -> bool {
-        let best = self.best(cx).1;
-        is_within(self.delay(node, cx), best * 3 + timeouts::fitness_margin(cx), best)
+        is_fit(self.delay(node, cx), self.best(cx).1, cx)
     }
 
     /// Those that are [fit](Self::is_fit).
@@ -486,6 +485,11 @@ impl Peer {
 /// Whether `delay` is close enough to the `best` on offer.
 pub(crate) fn keeps_up(delay: Duration, best: Duration, cx: &Context) -> bool {
     is_within(delay, best * 2 + timeouts::keeping_up_margin(cx), best)
+}
+
+/// Whether `delay` is not far behind the `best` on offer.
+pub(crate) fn is_fit(delay: Duration, best: Duration, cx: &Context) -> bool {
+    is_within(delay, best * 3 + timeouts::fitness_margin(cx), best)
 }
 
 /// A peer that is down is within no limit while another is up, however slow the `best` is.

@@ -17,6 +17,8 @@ pub(super) struct Columns {
     turn: usize,
     /// For each column. See [`peers::take_turn`].
     credits: Vec<f32>,
+    /// For each column, as of the last [count](Self::count_voting).
+    voting_bytes: Vec<usize>,
     /// How long the last two rounds took that needed only one attempt.
     rounds: [Duration; 2],
     /// How often a new round's timeout is doubled, because rounds have been timing out.
@@ -41,6 +43,7 @@ impl Columns {
             retries: RetryBudget::new(cx.settings.resend_burst_bytes()),
             turn: cx.me.0 as usize,
             credits: vec![0.0; cx.membership.grid.columns.len()],
+            voting_bytes: vec![0; cx.membership.grid.columns.len()],
             rounds: Default::default(),
             doublings: 0,
             next_trials: vec![None; cx.membership.grid.columns.len()],
@@ -115,6 +118,23 @@ impl Columns {
         !cx.membership.grid.is_write_quorum(|acceptor| !cx.lags(acceptor))
     }
 
+    /// Takes the column and the size of each value that is in voting.
+    pub fn count_voting(&mut self, loads: impl Iterator<Item = (usize, usize)>) {
+        self.voting_bytes.fill(0);
+        loads.for_each(|(column, bytes)| self.voting_bytes[column] += bytes);
+    }
+
+    /// While values queue at the acceptors, the fit column that has the least to do. Pings show a
+    /// queue on a disk only after it has formed, and one on a link not at all. Columns that took turns
+    /// by them would be swamped and idle by turns.
+    fn least_loaded(&self, best: Duration, cx: &Context) -> Option<usize> {
+        let is_queueing = self.usual(cx) > timeouts::keeping_up_margin(cx)
+            && self.voting_bytes.iter().any(|&bytes| bytes > cx.settings.quantum_bytes());
+        let columns = (0..self.voting_bytes.len()).filter(|_| is_queueing);
+        let fit = columns.filter(|&column| peers::is_fit(self.delay(column, cx), best, cx));
+        fit.min_by_key(|&column| self.voting_bytes[column])
+    }
+
     /// The next column that keeps up; or, to back up a round that is late, simply the next.
     pub fn next(&mut self, late: Option<usize>, cx: &Context) -> usize {
         let count = cx.membership.grid.columns.len();
@@ -122,6 +142,9 @@ impl Columns {
             return (column + 1) % count;
         }
         let best = self.quickest(cx);
+        if let Some(column) = self.least_loaded(best, cx) {
+            return column;
+        }
         let keeps_up = |it: &Columns, column| peers::keeps_up(it.delay(column, cx), best, cx);
         let candidates = (0..count).filter(|&column| keeps_up(self, column));
         let usual_best = candidates.filter_map(|column| self.usual_delay(column, cx)).min();

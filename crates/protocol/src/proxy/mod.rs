@@ -51,6 +51,9 @@ const MAX_ROUNDS: usize = 16;
 const MAX_SLOW_ROUNDS: usize = 128;
 /// The window is between one quantum of work and this many.
 const MAX_WINDOW_QUANTA: usize = 24;
+/// A round is not light if the whole log got through more than this meanwhile. Windows that are too
+/// short for the disks shrink to below it, so a log that has become slower is measured again.
+const LIGHT_LOG_QUANTA: usize = 4;
 const MAX_OPEN_ASKS: usize = 64;
 
 pub(crate) struct Proxy {
@@ -263,6 +266,7 @@ impl Proxy {
         }
         round.is_light =
             self.voting_bytes() + round.vote.value.size_bytes() <= cx.settings.quantum_bytes();
+        self.columns.count_voting(self.rounds.values().filter_map(Round::load));
         round.poll(&mut self.columns, self.progress, cx);
         if let Some(outranked) = self.rounds.insert(slot, round) {
             self.requeue(outranked.submissions, cx);
@@ -302,6 +306,9 @@ impl Proxy {
         let Round { vote, submissions, is_relayed, is_light, .. } =
             self.rounds.remove(&slot).expect("just counted");
         cx.note(Note::SlotsChosen);
+        // It may also have waited for other proxies' rounds, or shared a sync with later ones.
+        let is_light =
+            is_light && self.allocator.done_within(took) <= cx.settings.quantum * LIGHT_LOG_QUANTA;
         self.light_rounds.on_chosen(took, is_light, cx);
         // A slot takes half the window, so a span of under two pauses could only shrink the window.
         // Nor could one of two syncs, since a slot that has waited for room just misses a sync.
@@ -402,6 +409,7 @@ impl Proxy {
         let queue = Queue { is_uneven: true, ..queue };
         let usual = queue.service + queue.target * 2;
         let queueing = age(self.queue.iter(), cx).max(queue.age.saturating_sub(usual));
+        let queueing = if self.is_waiting_for_disks(cx) { Duration::ZERO } else { queueing };
         let backlog = if self.draining { DOWN / 2 } else { voting + queueing };
         let pong = ToBatcher::Pong {
             role: Role::Proxy,
@@ -415,6 +423,16 @@ impl Proxy {
         };
         cx.send(from, Message::Batcher(pong));
         self.activity.tell(from, cx);
+    }
+
+    /// Whether its queue is there because the acceptors' disks are busy. Another proxy would wait for
+    /// the same disks. Batchers that turned to it would only split the disks' time between two windows,
+    /// and the batches that they moved would be logged twice.
+    fn is_waiting_for_disks(&self, cx: &Context) -> bool {
+        let disks = self.columns.quickest(cx).saturating_sub(self.columns.pool.round_trip());
+        let oldest = self.rounds.values().map(|round| round.age(cx.now)).max();
+        // A round waits for the sync that is under way and for its own, and syncs are uneven.
+        disks > timeouts::keeping_up_margin(cx) && oldest.is_some_and(|age| age <= disks * 3)
     }
 
     /// Only a voter answers. One that was down, or a witness, has dropped what it was sent, and the
@@ -557,6 +575,7 @@ impl Proxy {
             self.columns.pool.round_trip(),
             cx,
         );
+        self.pace.stagger(cx);
         // Every replica gets, and acknowledges, the slots of every active proxy.
         self.pace.spend_on_network(2 * self.activity.active_count(), cx);
         // On slow disks, the rounds that it may have would otherwise all begin at once.

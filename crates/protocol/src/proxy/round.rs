@@ -93,6 +93,11 @@ impl Round {
         now.since(self.began)
     }
 
+    /// The column that is voting on it, and its size.
+    pub fn load(&self) -> Option<(usize, usize)> {
+        Some((self.column?, self.vote.value.size_bytes()))
+    }
+
     /// The value has been chosen. Later rounds learn from how that went.
     pub fn teach(&self, columns: &mut Columns, cx: &Context) {
         if let Some(column) = self.ahead {

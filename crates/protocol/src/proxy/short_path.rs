@@ -17,6 +17,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::Proxy;
 use super::columns::Path;
+use super::round::Round;
 use crate::timeouts::{CONFIRMATION_REQUEST, rendezvous_lifetime};
 use crate::wire::assignment::Assignment;
 use crate::wire::message::{Message, ToAcceptor, ToReplica};
@@ -85,6 +86,7 @@ impl Proxy {
         if bytes > MAX_PAYLOAD_BYTES.min(self.window_bytes(cx)) || self.columns.are_lagging(cx) {
             return None;
         }
+        self.columns.count_voting(self.rounds.values().filter_map(Round::load));
         let column = self.columns.next(None, cx);
         let path = self.columns.path_to(column, cx);
         if path != Path::Relayed {

@@ -525,3 +525,53 @@ fn a_client_of_a_dead_unbatcher_does_not_make_a_dead_replica_hold_up_the_others(
     }
     assert_eq!(c.count("b1", Note::WritesAdmitted), 6000);
 }
+
+#[test]
+fn a_slow_log_does_not_widen_the_window_of_a_tenant_that_only_reads() {
+    let mut c = cluster(1);
+    let (reader, writer) = (connect(&mut c, NOISY, 0), connect(&mut c, QUIET, 0));
+    c.delay("p > b1 Logged", 40);
+    let windows = [NOISY, QUIET].map(|tenant| (tenant, window_of(10))).into();
+    let grant = Grant { windows, ..grant_of(10) };
+    for _ in 0..20 {
+        pong(&mut c, "r1", Duration::ZERO, &[], grant.clone());
+        _ = (c.read_as(reader), c.write_as(writer, "x"));
+        c.run_ms(PERIOD_MS);
+    }
+    pong(&mut c, "r1", Duration::ZERO, &[], grant);
+    let reads: Vec<_> = (0..1000).map(|_| c.read_as(reader)).collect();
+    let writes = writes(&mut c, writer, 1000);
+    c.run_ms(PERIOD_MS);
+    assert_within(20..=cost_of(10) / price::READ, answered(&c, &reads));
+    assert_within(35..=50, answered(&c, &writes));
+}
+
+#[test]
+fn writes_do_not_queue_for_another_second_when_their_overload_moves_from_the_shard_to_the_log() {
+    let mut c = cluster(1);
+    let client = connect(&mut c, NOISY, 0);
+    c.lose("p > b1 Pong");
+    let period = |c: &mut Cluster, in_log: usize, on_shard: usize| {
+        let as_proxy = ToBatcher::Pong {
+            unfinished: Default::default(),
+            role: Role::Proxy,
+            sent: c.host("b1").cx.now,
+            backlog: Duration::ZERO,
+            over_budget: Vec::new(),
+            onward: Duration::ZERO,
+            distant: Vec::new(),
+            grant: Grant { others: price::logged(1) * in_log, ..grant_of(0) },
+        };
+        c.inject("p1", "b1", Message::Batcher(as_proxy));
+        grant(c, "r1", on_shard);
+        let tags = writes(c, client, 40);
+        c.run_ms(PERIOD_MS);
+        tags
+    };
+    c.delay("p > b1 Logged", PERIOD_MS - 1);
+    (0..150).for_each(|_| _ = period(&mut c, 1000, 10));
+    let periods: Vec<_> = (0..40).map(|_| period(&mut c, 10, 1000)).collect();
+    let early = periods[..30].concat();
+    assert!(refused(&c, &early) > early.len() / 2);
+    assert_eq!(answered(&c, &early) + refused(&c, &early), early.len(), "some still wait");
+}

@@ -2,6 +2,7 @@
 
 mod admission;
 mod bad_links;
+mod busy_log;
 mod cut_links;
 mod disks;
 mod fencing;
