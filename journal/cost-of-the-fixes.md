@@ -59,6 +59,7 @@ These are the cases in which the cluster now waits, refuses or needs an operator
 | A rename that could add over 16,384 placeholders is refused. A directory with 480 holders moves at most 34 levels down at once | The same | [one-rename-overruns-the-memory-limit](bugs/one-rename-overruns-the-memory-limit.md) |
 | A repeat of an import that took several steps gets an error, and not the first answer | An import that runs twice | [import-runs-twice](bugs/import-runs-twice.md) |
 | Beyond half of a client's window, requests for a dead shard fail at once, where they waited | A dead shard that stalls the others | [dead-shard-stalls-the-others](bugs/dead-shard-stalls-the-others.md) |
+| A lost request is sent again up to 400 ms later if answers have lately been slow, and a lost write 100 ms later for each 16 KiB | Copies that deepen an overload | [flow-promise-is-not-kept](bugs/flow-promise-is-not-kept.md) |
 | In a process with thousands of busy sessions, some notice a frozen node up to a second later | Sessions that never reconnect | [reconnect-storm-never-ends](bugs/reconnect-storm-never-ends.md) |
 | After a restore or a second format, a running program needs a new client, and a gateway a restart | Writes that another cluster acknowledges | [seeded-client-changes-clusters](bugs/seeded-client-changes-clusters.md), [reformatted-cluster-keeps-its-clients](bugs/reformatted-cluster-keeps-its-clients.md) |
 | A restore needs `--generation` if its backup was moved, or any folder of records is out of reach | Fencing tokens that repeat | [second-restore-repeats-tokens](bugs/second-restore-repeats-tokens.md), [two-places-repeat-tokens](bugs/two-places-repeat-tokens.md) |

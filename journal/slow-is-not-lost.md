@@ -49,7 +49,7 @@ recent elections, but each of its timeouts would have needed its own rule, and p
 misjudge in the same way. Now the patience itself is at least three round trips to the *quickest* peer,
 so one slow node stretches nobody's but its own. Acceptors and replicas ping nobody and keep the
 configured value, which is probably why 400 ms still fails: set `patience_ms` for such a network. The
-starved real cluster was not run again.
+starved real cluster was not run again. Since then such a cluster [serves with the default setting](bugs/flow-promise-is-not-kept.md#the-other-limits-of-flow-control).
 
 The first version stretched every period, and one simulator seed in 70,000 (1017228) failed to mend: a
 node that was slow for a moment had put off its next compaction for a minute. Housekeeping now keeps

@@ -1,16 +1,28 @@
-# The sweep of overloaded lock queues fails in some seeds
-
-This bug is still open.
+# ignored-lock-queue-test-fails
 
 **How it showed.** With 100 messages a second, 24 clients and 4 partitions, about one seed in eight had not answered every transaction 30 s after the
 load ended. The test was ignored.
 
-**Cause.** The test's clients send each failed transaction again until it is answered, so the overload goes on until the whole backlog has
-passed through four locks, and the size of that backlog depends on the seed. A trip takes about 110 ms there. [Conflicting transactions](../../docs/sharding.md)
-run one for each trip, which is about 270 in 30 s, and the slowest of 30 runs had over 400. It answered 9 a second. The queues themselves stay short, since
-the excess is turned away.
+**Cause.** There were two.
 
-We tried to raise the rate, on 30 runs that ended after 8 to 44 s:
+- **The two proxy leaders were in step.** Each pauses for 110 ms after a slot there. In about half of the seeds both began at the same moment, and went on asking for slots
+  within a millisecond of each other. A vote that had just missed one had then missed both, so a trip through the log took 110 ms, where it took 55 ms in the other seeds.
+- **The test gave every backlog the same 30 s.** Its clients send each failed request again until it is answered, and how many that is depends on the seed.
+  [Conflicting transactions](../../docs/sharding.md) run one for each trip, which is about 270 in 30 s, and some runs have over 300 writes to make. Others have about 130,
+  and would have passed at half of that rate.
+
+**Fix.** A proxy leader lengthens a pause of over 5 ms by a random part of up to an eighth, as Floyd and Jacobson (1994) advise for periodic senders. That alone left
+one of 120 runs of the slowest shape over 30 s.
+
+The test now demands the documented rate: the backlog must be gone after 2 s and one trip for each write. The clusters, loads and seeds are the same, with 30 more runs of the slowest shape.
+
+| Of the sweep's 18 shapes | Runs | Most time for each write, in trips | The new limit is under 30 s in |
+| --- | --: | --: | --: |
+| Without the random part | 180 | 1.14, which fails | 162 runs |
+| With it | 540 | 0.84 | 469 runs |
+| With it, in four of the tightest shapes | 540 | 0.95 | |
+
+These changes were tried before, on 30 runs that ended after 8 to 44 s, and were not kept:
 
 | Change | Slowest run, in seconds |
 | --- | --: |
@@ -20,12 +32,10 @@ We tried to raise the rate, on 30 runs that ended after 8 to 44 s:
 | The client rests for as long as its refused attempt took, and doubles that | 39 |
 | Both of the last two | 32 |
 
-None made the limit certain, so none was kept. About half of the time for which locks are held goes to transactions that another participant has turned
-away. Avoiding that would need participants to know each other's queues.
+Counting waiting transactions against the window cannot help here. The lock queues are short, since the excess is turned away, and the backlog is in the clients.
 
-**What is left.** The system is unchanged, and `a_lock_queue_drains_in_every_cluster_of_a_sweep` is expected to fail. Its 370 runs all end if each
-transaction may take two trips, but that limit is looser than 30 s, so it does not replace it.
+**Test.** `a_lock_queue_drains_in_every_cluster_of_a_sweep`, and `two_busy_senders_with_long_pauses_fall_out_of_step`.
+`no_transaction_is_left_two_seconds_after_an_overload_in_any_cluster_of_a_sweep` silences the clients at the height of the overload, and demands that no transaction is undecided 2 s later.
 
-**Test.** `no_transaction_is_left_two_seconds_after_an_overload_in_any_cluster_of_a_sweep` is new, and passes. It silences the clients at the height
-of the overload, and demands that no transaction is undecided 2 s later. The timeout of transactions is enough for that: it also passes if no queue turns any away.
-Without the timeout it fails.
+**Cost.** A proxy leader with such long pauses fills about 6% fewer slots, each larger. The runs whose proxy leaders happened to alternate exactly are slower than they were.
+With the default `messages_per_second` the pause is under 5 ms unless the cluster has about 90 replicas, and nothing changes.

@@ -40,6 +40,7 @@ impl Client {
         };
         let options =
             env.lasting.as_ref().and_then(|it| it.client_options.clone()).unwrap_or(options);
+        let options = if env.scenario.has_default_clients { Options::default() } else { options };
         let principal = principal_of(if env.scenario.has_one_tenant { 0 } else { index });
         let own = Credentials { principal, rights: Rights::AllVolumes };
         let caller =
@@ -114,6 +115,11 @@ impl Client {
             env.count(name_of(outcome), 1);
             let is_logged_read = matches!(env.oracle.history.request(id), Request::ReadMany(_));
             env.count("logged_reads_answered", (is_logged_read && outcome.is_ok()).into());
+            let is_write = matches!(env.oracle.history.request(id), Request::Write(_));
+            env.count(
+                "writes_answered_in_calm",
+                (is_write && outcome.is_ok() && env.is_calm()).into(),
+            );
             judge(id, outcome, env)?;
             if let (Some(lasting), Ok(_)) = (&mut env.lasting, outcome) {
                 lasting.requests.on_answered(id, env.now);

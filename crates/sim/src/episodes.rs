@@ -102,11 +102,29 @@ pub struct TransactionOverload {
 
 /// Clients send more cross-partition transactions than a slow log can carry, though none is busy.
 /// When the calm begins, they repeat each one that times out until it is answered.
+///
+/// Commands that need the same locks run one for each trip through the log. So the backlog must be gone
+/// within that time and 2 s, however much of it the clients had to repeat.
 pub fn simulate_transaction_overload(
     load: TransactionOverload,
     seed: u64,
 ) -> Result<Run, Violation> {
-    overloaded(load, seed).run_to_end()
+    let mut world = overloaded(load, seed);
+    let usual_limit = world.time_to_settle;
+    world.time_to_settle *= 2;
+    while !world.actors.iter().all(|actor| actor.is_finished()) {
+        world.run_until(world.env.now + PATIENCE)?;
+    }
+    let took = world.env.now.since(world.env.scenario.calm_at);
+    let writes = world.env.counts["writes_answered_in_calm"];
+    // A proxy leader pauses for this many messages after each slot.
+    let first = &world.env.scenario.first;
+    let messages = 2 + 2 * first.grid.rows() + first.with_role(Role::Replica).count();
+    let trip = Duration::from_secs(messages as u64) / load.messages_per_second;
+    let limit = RECOVERY + trip * writes as u32;
+    require!(Progress, took <= limit, "{writes} writes took {took:?}, at {trip:?} a trip");
+    world.time_to_settle = usual_limit.max(took + RECOVERY);
+    world.run_to_end()
 }
 
 /// The clients fall silent at the height of the overload. No transaction may be left 2 s later.

@@ -49,4 +49,4 @@ pub use oracle::{Promise, Violation};
 pub use service::{simulate_collapse, simulate_service};
 pub use stutter::{Stutter, simulate_stutter};
 pub use tree::simulate_tree;
-pub use world::{Run, simulate, simulate_slow, simulate_upkeep};
+pub use world::{Run, simulate, simulate_distant, simulate_slow, simulate_upkeep};

@@ -64,6 +64,8 @@ pub struct Scenario {
     pub clients: usize,
     /// Whether the clients all have the same principal, instead of one each.
     pub has_one_tenant: bool,
+    /// Whether they have the library's default options, instead of random ones.
+    pub has_default_clients: bool,
     /// The longest that a client waits between bursts.
     pub think: Duration,
     /// Whether clients now and then close their sessions with requests in flight. They always close
@@ -133,6 +135,7 @@ impl Scenario {
             calm_at: Time::default() + PATIENCE * pick(rng, [15, 30, 30, 50, 100]).max(least_storm),
             clients: rng.random_range(1..=4),
             has_one_tenant: false,
+            has_default_clients: false,
             think: PATIENCE * pick(rng, [1, 2, 2, 8]),
             closes_early: true,
             read_share: pick(rng, [0.1, 0.5, 0.8]),
@@ -178,6 +181,7 @@ impl Scenario {
             calm_at: Time::NEVER,
             clients: if loaded { 4 * batchers } else { 0 },
             has_one_tenant: false,
+            has_default_clients: false,
             think: PATIENCE / 10,
             closes_early: false,
             read_share: 0.77,

@@ -68,6 +68,19 @@ pub fn simulate_slow(delay: Duration, length: Duration, seed: u64) -> Result<Run
     Ok(Run { counts: env.counts, fingerprint: env.fingerprint })
 }
 
+/// The same cluster, with clients that have the library's default options. It is given a minute to
+/// start, and the counts are of the minute after that.
+pub fn simulate_distant(delay: Duration, seed: u64) -> Result<Run, Violation> {
+    let (weather, minute) = (Weather { delay, ..Weather::FAIR }, Duration::from_secs(60));
+    let usual = Scenario::large(14, true);
+    let scenario = Scenario { weather, think: PATIENCE * 10, has_default_clients: true, ..usual };
+    let mut world = World::new(Env::new(scenario, SmallRng::seed_from_u64(seed), false));
+    world.run_until(Time::default() + minute)?;
+    world.env.counts.clear();
+    world.run_until(world.env.now + minute)?;
+    Ok(Run { counts: world.env.counts, fingerprint: world.env.fingerprint })
+}
+
 /// Runs a small cluster with no faults, whose nodes all have this patience, through its upkeep.
 pub fn simulate_upkeep(patience: Duration, seed: u64) -> Result<Run, Violation> {
     let mut scenario = Scenario { calm_at: Time::default(), ..Scenario::large(14, false) };
@@ -91,6 +104,8 @@ pub struct World {
     final_slot: Option<Slot>,
     upkeep: Upkeep,
     is_over: bool,
+    /// How long after the calm begins everything must have come right.
+    pub time_to_settle: Duration,
 }
 
 impl World {
@@ -117,6 +132,7 @@ impl World {
             final_slot: None,
             upkeep: Upkeep::Done,
             is_over: false,
+            time_to_settle: PATIENCE * CALM_PATIENCES,
         }
     }
 
@@ -257,7 +273,7 @@ impl World {
                 self.is_over = matches!(self.upkeep, Upkeep::Done);
             }
         }
-        let in_time = self.env.now < self.env.scenario.calm_at + PATIENCE * CALM_PATIENCES;
+        let in_time = self.env.now < self.env.scenario.calm_at + self.time_to_settle;
         require!(Progress, in_time, "{}", self.describe());
         Ok(())
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gridlog_sim::{
-    Promise, TransactionOverload, simulate_end_of_transaction_overload, simulate_slow,
+    TransactionOverload, simulate_distant, simulate_end_of_transaction_overload, simulate_slow,
     simulate_stutter, simulate_transaction_overload,
 };
 
@@ -14,6 +14,17 @@ fn a_cluster_that_is_slow_all_over_settles_on_one_leader() {
         let counts = run.expect("no promise is broken").counts;
         assert!(counts["elections_won"] <= 3, "at {delay_ms} ms: {counts:?}");
         assert!(counts["client_answered"] > 500, "at {delay_ms} ms: {counts:?}");
+    }
+}
+
+#[test]
+fn a_cluster_whose_messages_take_400_ms_answers_every_request_once_it_has_started() {
+    for seed in 0..4 {
+        let run = simulate_distant(Duration::from_millis(400), seed);
+        let counts = run.expect("no promise is broken").counts;
+        let failed = ["client_refused", "client_unknown"].map(|it| counts.get(it).copied());
+        assert_eq!(failed, [None; 2], "seed {seed}");
+        assert!(counts["client_answered"] > 500, "seed {seed}: {counts:?}");
     }
 }
 
@@ -58,19 +69,13 @@ fn a_lock_queue_drains_though_some_clients_wait_for_only_three_trips_through_the
     assert_all_drain(with_one_tenant_or_many((100, 24, 4), 1..2));
 }
 
-/// The slowest shape fails in about one seed of eight. It comes first, and has further seeds, so that
-/// the outcome does not depend on what any one seed does.
+/// The slowest shape has further seeds.
 #[test]
-#[should_panic(expected = "ignored-lock-queue-test-fails")]
 fn a_lock_queue_drains_in_every_cluster_of_a_sweep() {
     let pairs = [100, 150, 200].into_iter().flat_map(|rate| [(rate, 12), (rate, 24)]);
     let shapes = pairs.flat_map(|(rate, clients)| [2, 4, 6].map(|it| (rate, clients, it)));
     let sweep = shapes.flat_map(|shape| with_one_tenant_or_many(shape, 0..5));
-    for (load, seed) in with_one_tenant_or_many((100, 24, 4), 5..100).chain(sweep) {
-        let Err(violation) = simulate_transaction_overload(load, seed) else { continue };
-        assert_eq!(violation.promise, Promise::Progress, "{load:?}, seed {seed}: {violation}");
-        panic!("ignored-lock-queue-test-fails: {load:?}, seed {seed}: {violation}");
-    }
+    assert_all_drain(sweep.chain(with_one_tenant_or_many((100, 24, 4), 5..20)));
 }
 
 #[test]

@@ -1,0 +1,69 @@
+# flow-promise-is-not-kept (open)
+
+**How it showed.** Of the seeds from 0 to 399 of `gridlog-sim --service`, 48 missed some part of [the promise](../../docs/flow-control.md#the-promise).
+In 35 of those the log was the narrowest resource. The oracles are unchanged.
+
+## Causes that are mended
+
+| Cause | Fix | Test |
+| --- | --- | --- |
+| A proxy leader reported its queue for the acceptors' disks as its own delay. Batchers turned to the spare, which waited for the same disks. One window then starved the other, and moved batches were logged twice | The queue is left out of the delay while the disks explain it | `batches_that_queue_for_the_disks_stay_with_their_proxy` |
+| A small round that had waited behind another proxy's work passed for the time of a round without a queue. So the horizon grew with the queue that it caused | A round counts only if the whole log did little meanwhile | `a_small_round_that_waits_for_other_proxies_work_does_not_lengthen_the_horizon` |
+| Columns took turns by their pings, which show a queue late or never. So they were swamped and idle by turns | While values queue, the next goes to the fit column with the fewest bytes in voting | `a_column_that_has_a_queue_of_values_gets_no_more_while_another_has_none` |
+| A shard's window was widened by the log's latency for reads too, which then queued at the replicas for that long | It is widened by the writes' share | `a_slow_log_does_not_widen_the_window_of_a_tenant_that_only_reads` |
+| A tenant's excess waited now for the log and now for a shard. Each queue needed a second of its own to count as overloaded | A write is refused by an overload of either | `writes_do_not_queue_for_another_second_when_their_overload_moves_from_the_shard_to_the_log` |
+| A session sent a request again after 200 ms, which under load is sooner than its slowest answers come | It also waits for twice its slowest recent answer | `the_slowest_answers_of_a_busy_cluster_are_not_sent_again_but_a_later_loss_soon_is` |
+| A refused session paused its reads and writes, but never its transactions. In an overload those crowded out the cheaper requests | Transactions pause too, by the shards that they need | `a_refused_transaction_pauses_transactions_on_the_same_shards_and_nothing_else` |
+| A session gave a wide write more time, but not a long one. On thin links its copies kept the log full, in 2 of 120 seeds of `--lasting` with large writes | It waits 100 ms more for each 16 KiB. None of 240 seeds then failed | `a_long_write_is_given_time_in_proportion_to_its_size` |
+
+## What is left
+
+| Seeds that miss | Before | With an earlier form of the first seven fixes | Now |
+| --- | --: | --: | --: |
+| Of those from 0 to 399 | 48 | 25 | 45 |
+| Among them, where the log is narrowest | 35 | 14 | 18 |
+| Where the batchers are | 5 | 7 | 24 |
+| The goodput is under 90% of the capacity | 6 | 0 | 0 |
+| The quiet tenant has requests refused | 10 | 2 | 4 |
+
+The fixes were found on the seeds below 800. Of 600 fresh seeds, 50 missed with the first seven fixes, three of them for their goodput.
+
+**Most of the rise from 25 to 45 comes from the fix for [uneven-way-shrinks-the-window](uneven-way-shrinks-the-window.md),** which was made meanwhile. Sessions that overload a batcher together take each other's
+requests for an uneven way. They then allow a longer queue, and refuse nothing while their windows grow back, so the overload's p99 reaches 1.7 s.
+Of 16 such seeds, 13 pass without that allowance and that pause in refusing, 9 without the first alone, and 1 without the second alone.
+The simulator's batchers read a tenant's sessions in order of arrival, which is the worst case for this. The fix that is left to try is for the batcher to say in its welcome how long the ping waited there.
+
+No fix was kept for these other causes, which were found in the traces of a few seeds each:
+
+- **Two proxy leaders whose links are full** are swamped and idle by turns, as the columns were. The log then carries a quarter less, and a tenant with 80% of its share is refused.
+  Choosing the proxy by its unlogged bytes, and never moving a batch, each changed the count of misses by less than it varies.
+- **Two columns of full disks** still leave each other idle, so a lone tenant gets 73 to 93% of what it gets without windows.
+- **Sessions leave a busy batcher together.** The ping on a new connection does not wait behind requests, so any other batcher seems quicker, and the first stands idle for 300 ms.
+- **Reads that wait for their watermark count as finished,** so they pile up at a replica while the log is slow. Counting them removed most misses of the overload's latency.
+  We did not keep that, since it could close the window of every read on disks whose syncs take seconds.
+- **Beside a flood of large renames,** a quiet tenant waits up to five times as long as beside an honest tenant.
+
+Smaller batches and slots made more seeds miss. Less headroom in the log's horizon made fewer miss, but that was chosen on real disks, which the simulator does not imitate.
+
+The rare collapses were not looked for again, since that takes 100,000 seeds. Nothing was changed for the peers of a replica that is catching up.
+
+**Test.** `every_cluster_keeps_the_whole_promise_of_flow_control` is expected to fail.
+
+**Cost.** For up to a second after a slow answer, a lost request is sent again after up to 600 ms, and not 200. A lost write of 256 KiB is sent again 1.6 s later.
+A log that becomes slower under a heavy load is measured again only once its windows have shrunk. A column that is up to 25 ms slower than three times the best gets values while the others have a queue.
+The effect on the highest rate was not measured.
+
+## The other limits of flow control
+
+| [Limit](../../docs/flow-control.md#where-it-falls-short) | Does it break the promise? |
+| --- | --- |
+| A flood keeps the machines busy. Transactions that wait for locks count as finished. A backlog at the log | Yes. They are this bug |
+| Every batcher may have one request in flight | It could, with hundreds of batchers, which no test has. Without the rule, a request that is larger than a window would never be sent |
+| A shard of gigabytes does not serve 2 s after all its replicas restart | Yes. The state is in memory, and no disk loads any size in 2 s |
+| A tenant is not protected from itself | No. The promise is between tenants |
+| Shares follow the price list | No. That defines a share |
+| A client that does not read is cut off | No. That is how memory stays bounded, and no other client is affected |
+| A new TLS connection is not charged to its tenant | No. Its tenant is unknown until the handshake has ended, so handshakes have one limit between them |
+| No rate held for `rising-names` in `gridlog drill triggers` | No promise names a rate. The benchmark itself [held 400,000 a second](../../docs/performance.md). The drill was not run again |
+| A move under many renames causes an overload | No. The new boundary turns renames into transactions, which lowered the capacity from about 145,000 to 77,000 a second in an independent review. The excess was refused, and service was normal within a second of lowering the load |
+| With 400 ms of delay there was hardly any service | Not any more. A new cluster takes about 20 s to give its first answer, and then answers every request that has the default timeout: `a_cluster_whose_messages_take_400_ms_answers_every_request_once_it_has_started` |
