@@ -13,7 +13,7 @@ payloads now paces claims, and only a transaction whose claim was admitted is as
 still counts as an abort if an account has been stopped meanwhile. A transfer that adds over 4 KiB takes this way too, with the claim in its first vote.
 What it adds includes the placeholders for its directory, so empty transfers into a deep directory are paced as well.
 
-The source now takes 251 to 266 MiB in both bursts.
+The source now takes about 250 to 270 MiB in both bursts.
 
 **The other votes** are not paced, and need not be. Entries or routes travel in a first vote only if they add at most 4 KiB. All other facts
 have a fixed size, or have a few numbers for each directory on a path that the command names. So the votes are within a constant factor of the

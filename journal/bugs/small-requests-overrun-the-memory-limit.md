@@ -22,7 +22,7 @@ This covers waiting writes, stored results and small creates alike. It decides n
 
 The same room also paces the oldest writes, which had a pace only for each tenant and batcher.
 
-The case now takes 112 to 114 MiB.
+The case now takes about 115 MiB.
 
 **The sum,** for a limit of 64 MiB:
 
