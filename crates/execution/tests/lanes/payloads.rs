@@ -3,7 +3,9 @@
 use gridlog_execution::Submission;
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::{Answer, Error, Op, Reply as Answered, decode_reply, partition_of};
-use gridlog_protocol::log_format::{BULK_INTERVAL_MS, LEAST_BULK_INTERVAL_BYTES};
+use gridlog_protocol::log_format::{
+    BULK_INTERVAL_MS, LEAST_BULK_INTERVAL_BYTES, TRANSACTION_TIMEOUT_MS,
+};
 use gridlog_protocol::memory::{MemoryReport, Restriction};
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::value::{Body, Broadcast, Value};
@@ -172,6 +174,36 @@ fn a_payload_whose_claim_was_admitted_before_its_target_was_stopped_does_not_add
         assert_eq!(files.answer(tag), None);
         assert!(files.size_of("/to") < before + 4096);
     }
+}
+
+/// Whether a transaction commits on a log whose trips take this long, if its timeout is noticed at once.
+fn beats_timeout(send: fn(&mut Files, usize) -> Tag, trip_ms: u64) -> bool {
+    let mut files = Files::with_jobs(1);
+    files.split("/from");
+    let tag = send(&mut files, 0);
+    files.cluster.tick(0);
+    while !files.cluster.votes.is_empty() {
+        let timeouts = files.cluster.late().into_iter().filter(Submission::is_abort);
+        files.cluster.votes.splice(..0, timeouts);
+        files.cluster.trip(trip_ms);
+    }
+    files.answer(tag) == Some(DONE)
+}
+
+#[test]
+fn a_claim_takes_no_trip_of_its_own_towards_the_timeout() {
+    assert!(beats_timeout(Files::transfer, TRANSACTION_TIMEOUT_MS - 1));
+    // The target's owner needs a trip to reserve the room.
+    assert!(beats_timeout(Files::publish, TRANSACTION_TIMEOUT_MS / 2 - 1));
+}
+
+#[test]
+#[should_panic(expected = "slow-log-times-out-large-renames")]
+fn a_large_rename_commits_however_slow_the_log_is() {
+    assert!(
+        beats_timeout(Files::publish, TRANSACTION_TIMEOUT_MS),
+        "slow-log-times-out-large-renames"
+    );
 }
 
 #[test]

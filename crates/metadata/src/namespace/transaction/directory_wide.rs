@@ -110,7 +110,7 @@ impl Namespace {
             rows if is_paced(at, growth_bytes(top, rename, rows)) => {
                 vote.say(Fact::Work(rows.map_or(0, <[u8]>::len) / ENCODED_BYTES_PER_WORK));
                 let growth_bytes = growth_bytes(top, rename, rows);
-                vote.say(rows.map_or(Fact::HasPayload, |_| Fact::NeedsClaim { growth_bytes }));
+                vote.say(rows.map_or(Fact::HasPayload, |_| Fact::Claim { growth_bytes }));
             }
             Some(rows) => state_rows(top, rows, vote),
             None => {}

@@ -68,15 +68,12 @@ enum Halt {
     Ask(PartitionId, Question),
 }
 
-#[derive(Clone)]
 enum Question {
     /// To the target's owner: reserve exactly this much room.
     Reserve(Usage),
     /// To the target's home partition: grant this room.
     Grant(Vec<Shortfall>),
-    /// To the source's owner or home: have the log admit what a rename adds.
-    Claim { growth_bytes: u64 },
-    /// To the same: deliver what a rename or a range transfer adds.
+    /// To the source's owner or home: deliver what a rename or a range transfer adds.
     Payload,
 }
 
@@ -244,9 +241,6 @@ impl Namespace {
                     _ => None,
                 };
                 return payload.map_or(Voting::Abort, Statement::cast);
-            }
-            Err(Halt::Ask(_, Question::Claim { growth_bytes })) => {
-                vote.say(Fact::Claim { growth_bytes });
             }
             Err(Halt::Ask(_, Question::Reserve(need))) => {
                 vote.say(Fact::Room(self.reserve_for(transaction.position, request, need)));

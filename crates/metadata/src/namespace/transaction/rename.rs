@@ -5,8 +5,8 @@
 //! That is nearly always enough, and the rename then takes one vote from each.
 //!
 //! The log must pace a rename that adds more than a few kilobytes. Its entries then travel as a
-//! [payload](gridlog_machine::Payload) once it is known that it would succeed. That takes two more
-//! votes: a claim, which the log admits or not, and then the entries.
+//! [payload](gridlog_machine::Payload) once it is known that it would succeed. That takes one more
+//! vote. The source's first has only a claim, which the log admits or not.
 //!
 //! A larger directory is split first. Then it is renamed where it is, [directory-wide].
 //!
@@ -66,7 +66,7 @@ impl Namespace {
             (Some(from), None) => match self.export_small_directory(&from, most_carried_bytes) {
                 Some((exported, growth_bytes)) if is_paced(at, growth_bytes) => {
                     vote.say(Fact::Work(exported.len()));
-                    vote.say(Fact::NeedsClaim { growth_bytes });
+                    vote.say(Fact::Claim { growth_bytes });
                 }
                 Some((exported, _)) => vote.say(Fact::Subtrees(&exported)),
                 None => {}

@@ -69,10 +69,8 @@ pub enum Fact<'a> {
     Payload { growth_bytes: u64, reader: Option<PartitionId> },
     /// From a stopped partition: it would grow if the source were renamed as a split directory.
     WouldGrow,
-    /// From the source's owner or home, in place of `Subtrees` or `Rows`: those are large, so this
-    /// partition must be asked for a claim once nothing else stands in the way.
-    NeedsClaim { growth_bytes: u64 },
-    /// From the same, before all else but `Growth`: its payload will add this much. The log paces
+    /// From the source's owner or home, in place of `Subtrees` or `Rows`: those are large, and follow
+    /// as a payload that adds this much, once nothing else stands in the way. The log paces
     /// claims, so a burst of transactions cannot make their sources copy all their data at once.
     Claim { growth_bytes: u64 },
 }
@@ -253,14 +251,12 @@ pub fn extra_work(vote: &[u8]) -> usize {
 
 pub fn payload_of(vote: &[u8]) -> Payload {
     let mut rest = vote;
-    let mut first = codec::take(&mut rest);
-    if let Ok(Fact::Growth(_)) = first {
-        first = codec::take(&mut rest);
-    }
-    let (growth_bytes, reader) = match first {
-        Ok(Fact::Payload { growth_bytes, reader }) => (growth_bytes, reader),
-        Ok(Fact::Claim { growth_bytes }) => (growth_bytes, None),
-        _ => (0, None),
+    let Ok(Fact::Payload { growth_bytes, reader }) = codec::take(&mut rest) else {
+        let claimed = facts(vote).find_map(|fact| match fact {
+            Fact::Claim { growth_bytes } => Some(growth_bytes),
+            _ => None,
+        });
+        return Payload { growth_bytes: claimed.unwrap_or(0), private: None };
     };
     Payload { growth_bytes, private: reader.map(|reader| (reader, vote.len() - rest.len())) }
 }
@@ -283,8 +279,8 @@ pub struct Evidence<'a> {
     pub ancestors: Option<Ancestors>,
     pub range_owner: Option<Result<PartitionId, Refusal>>,
     pub rows: Option<&'a [u8]>,
-    /// The participant that has a payload, and what it must be asked next until it has delivered that.
-    payload: Option<(PartitionId, Option<Question>)>,
+    /// The participant that has a payload, and whether it has delivered that.
+    payload: Option<(PartitionId, bool)>,
     pub would_grow_when_stopped: bool,
     pub is_too_deep: bool,
     pub has_no_volume: bool,
@@ -361,13 +357,8 @@ impl<'a> Evidence<'a> {
                 Fact::Disputed => self.is_unusable = true,
                 Fact::NoVolume => self.has_no_volume = true,
                 Fact::Grant(grant) => self.grant = Some(grant),
-                Fact::HasPayload | Fact::Claim { .. } => {
-                    self.payload = Some((voter, Some(Question::Payload)))
-                }
-                Fact::NeedsClaim { growth_bytes } => {
-                    self.payload = Some((voter, Some(Question::Claim { growth_bytes })));
-                }
-                Fact::Payload { .. } => self.payload = Some((voter, None)),
+                Fact::HasPayload | Fact::Claim { .. } => self.payload = Some((voter, false)),
+                Fact::Payload { .. } => self.payload = Some((voter, true)),
                 Fact::WouldGrow => self.would_grow_when_stopped = true,
                 Fact::Work(_) => {}
             }
@@ -408,13 +399,13 @@ impl<'a> Evidence<'a> {
     /// The entries or rows that a vote has `stated`, or that a payload brings. The latter are empty
     /// until the payload is delivered, and stay so for all but its reader.
     pub fn or_payload(&self, stated: Option<&'a [u8]>) -> Option<&'a [u8]> {
-        stated.or(self.payload.as_ref().map(|_| &[][..]))
+        stated.or(self.payload.map(|_| &[][..]))
     }
 
     /// Checks that the payload, if there is one, has been delivered.
     pub fn check_payload(&self) -> Result<(), Halt> {
-        match &self.payload {
-            Some((voter, Some(question))) => Err(Halt::Ask(*voter, question.clone())),
+        match self.payload {
+            Some((voter, false)) => Err(Halt::Ask(voter, Question::Payload)),
             _ => Ok(()),
         }
     }
