@@ -10,7 +10,8 @@ use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use futures_util::future::{Either, select};
-use gridlog_client::{Reader, admin};
+use gridlog_client::Reader;
+use gridlog_client::admin::{self, ReplicaReader};
 use gridlog_protocol::wire::catch_up::{Answer, FileId, FileInfo, Question};
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{Epoch, LogId, Membership, NodeId, ShardId, Slot};
@@ -91,6 +92,36 @@ pub(crate) struct Copier<'a, S: Source> {
     /// Whether anything new has come over the present connection.
     has_advanced: bool,
     last_progress: Instant,
+    answer_wait: AnswerWait,
+}
+
+/// How long to wait for an answer before trying another replica. A short wait soon gets away from a
+/// hung disk. But if all the disks are slow, it drops every answer, and queues more work behind it.
+struct AnswerWait {
+    length: Duration,
+    longest: Duration,
+    /// How many waits of this length have run out.
+    run_out: usize,
+    /// Whether the latest wait ran out, and could have been longer.
+    was_cut_short: bool,
+    replicas: usize,
+}
+
+impl AnswerWait {
+    fn new(patience: Duration) -> AnswerWait {
+        let length = ReplicaReader::PATIENCE;
+        let longest = patience.max(length);
+        AnswerWait { length, longest, run_out: 0, was_cut_short: false, replicas: 0 }
+    }
+
+    /// Doubles the wait once each replica has had a turn, and the one that was delivering a second.
+    fn on_run_out(&mut self) {
+        self.was_cut_short = self.length < self.longest;
+        self.run_out += 1;
+        if self.run_out > self.replicas {
+            (self.length, self.run_out) = (self.longest.min(self.length * 2), 0);
+        }
+    }
 }
 
 /// The first `offset` bytes of a file, which are in the stored parts of `copy` and then in `part`.
@@ -140,6 +171,7 @@ impl<'a, S: Source> Copier<'a, S> {
             replicas_tried: 0,
             has_advanced: false,
             last_progress: shared.source.reader().now(),
+            answer_wait: AnswerWait::new(shared.patience),
         }
     }
 
@@ -170,8 +202,13 @@ impl<'a, S: Source> Copier<'a, S> {
                 }
                 Err(Setback::Replica(why)) => why,
             };
+            let was_cut_short = std::mem::take(&mut self.answer_wait.was_cut_short);
             if clock.now() - self.last_progress > self.shared.patience {
-                return Err(Error::Stalled { shard: self.copy.shard, why });
+                if !was_cut_short {
+                    return Err(Error::Stalled { shard: self.copy.shard, why });
+                }
+                // It may only be that no replica was waited for long enough.
+                self.answer_wait.length = self.answer_wait.longest;
             }
             (self.replica, tries) = (None, 0);
             clock.sleep(PAUSE).await;
@@ -194,7 +231,8 @@ impl<'a, S: Source> Copier<'a, S> {
                     && let Some(replica) = &mut self.replica
                 {
                     renewed = clock.now();
-                    if source.ask(replica, Question::Hold { snapshots: false }).await.is_err() {
+                    let renewal = Question::Hold { snapshots: false };
+                    if source.ask(replica, renewal, self.answer_wait.length).await.is_err() {
                         self.replica = None;
                     }
                 }
@@ -344,7 +382,7 @@ impl<'a, S: Source> Copier<'a, S> {
             }
             if clock.now() - self.last_progress < patience
                 && let Some(replica) = &mut self.replica
-                && source.ask(replica, renewal.clone()).await.is_err()
+                && source.ask(replica, renewal.clone(), self.answer_wait.length).await.is_err()
             {
                 self.replica = None;
             }
@@ -365,7 +403,12 @@ impl<'a, S: Source> Copier<'a, S> {
             Some(replica) => replica,
             None => self.call_next_replica().await?,
         };
-        self.shared.source.ask(self.replica.insert(replica), question).await
+        let replica = self.replica.insert(replica);
+        let answer = self.shared.source.ask(replica, question, self.answer_wait.length).await;
+        if matches!(answer, Err(admin::Error::TimedOut)) {
+            self.answer_wait.on_run_out();
+        }
+        answer
     }
 
     fn replicas_to_try(&self, membership: &Membership) -> Vec<NodeId> {
@@ -375,6 +418,7 @@ impl<'a, S: Source> Copier<'a, S> {
     async fn call_next_replica(&mut self) -> Result<S::Connection, admin::Error> {
         let membership = self.shared.source.membership().await?;
         let replicas = self.replicas_to_try(&membership);
+        self.answer_wait.replicas = replicas.len();
         // One that was delivering is called once more, since it alone has the rest of its file.
         self.replicas_tried -= usize::from(std::mem::take(&mut self.has_advanced));
         let turn = self.replicas_tried.checked_rem(replicas.len());

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use gridlog_client::admin::{self, ReplicaReader};
 use gridlog_client::{Client, Cluster, Reader};
@@ -33,10 +34,12 @@ pub trait Source {
         replica: NodeId,
     ) -> impl Future<Output = Result<Self::Connection, admin::Error>>;
 
+    /// Times out once nothing has come for `patience`.
     fn ask(
         &self,
         replica: &mut Self::Connection,
         question: Question,
+        patience: Duration,
     ) -> impl Future<Output = Result<Answer, admin::Error>>;
 
     /// Tells the cluster that it has a backup in `place`, and returns the addresses of all its
@@ -84,8 +87,9 @@ impl Source for Remote<'_> {
         &self,
         replica: &mut ReplicaReader,
         question: Question,
+        patience: Duration,
     ) -> Result<Answer, admin::Error> {
-        replica.ask(question).await
+        replica.ask(question, patience).await
     }
 
     async fn register(&self, place: &Place, manifest: &Manifest) -> BTreeSet<String> {

@@ -18,6 +18,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use gridlog_client::Cluster;
+use gridlog_client::admin::ReplicaReader;
 use gridlog_cluster::Config;
 use gridlog_protocol::{LogId, Membership, NodeId, ShardId, Slot};
 use indicatif::ProgressBar;
@@ -41,6 +42,13 @@ pub struct Salvage<'a> {
     pub patience: Duration,
     /// Is told the name of each replica that is waited for, and what it has yet to do.
     pub on_waiting: &'a dyn Fn(&str, &str),
+}
+
+impl Salvage<'_> {
+    /// How long a replica's disk may take over an answer. No other replica can answer for it.
+    fn answer_patience(&self) -> Duration {
+        self.patience.max(ReplicaReader::PATIENCE)
+    }
 }
 
 /// How far to copy the shards.
@@ -73,7 +81,7 @@ pub async fn salvage(
     check_machine(config, cluster).await?;
     place.check_empty().await?;
     let replicas = Replicas::find(config, cluster, order).await?;
-    let (&Salvage { extent, patience, .. }, &Replicas { log, ref last, ref found }) =
+    let (&Salvage { extent, patience, .. }, &Replicas { log, ref last, ref found, .. }) =
         (order, &replicas);
     let ends = find_ends(&replicas)?;
     let goals = match extent {

@@ -52,6 +52,7 @@ pub(super) struct Replicas {
     pub log: LogId,
     pub last: Arc<Membership>,
     pub found: BTreeMap<NodeId, Found>,
+    answer_patience: Duration,
 }
 
 /// What one replica has.
@@ -105,7 +106,7 @@ impl Replicas {
         }
         let log = log?;
         found.retain(|_, replica| replica.log == log);
-        let mut replicas = Replicas { log, last, found };
+        let mut replicas = Replicas { log, last, found, answer_patience: order.answer_patience() };
         replicas.wait_until_saved(cluster, order).await?;
         Ok(replicas)
     }
@@ -170,7 +171,8 @@ impl Replicas {
         let replica = &self.found[&node];
         let mut reader = ReplicaReader::call(cluster, &self.last, node).await?;
         while after < through {
-            let values = match reader.ask(Question::Between { after, through }).await? {
+            let question = Question::Between { after, through };
+            let values = match reader.ask(question, self.answer_patience).await? {
                 Answer::Slots { values, .. } if !values.is_empty() => values,
                 _ => return Ok(true),
             };
@@ -268,7 +270,10 @@ async fn report_of(
         (None, None) => Holding::Nothing,
         (None, Some(log)) => {
             let mut reader = ReplicaReader::call(cluster, known, node).await?;
-            match reader.ask(Question::Checkpoint).await? {
+            let is_wanted = !order.without.iter().any(|it| it == known.name_of(node));
+            let patience =
+                if is_wanted { order.answer_patience() } else { ReplicaReader::PATIENCE };
+            match reader.ask(Question::Checkpoint, patience).await? {
                 Answer::Files { files, .. } => {
                     let newest_file = needed(files).iter().map(|file| file.slot).max();
                     let newest_file = newest_file.unwrap_or_default();

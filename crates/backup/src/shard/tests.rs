@@ -1,6 +1,7 @@
 //! A copier between a model of a replica and a slow store, in simulated time.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -65,7 +66,12 @@ impl Source for BusyReplica {
         Ok(())
     }
 
-    async fn ask(&self, (): &mut (), question: Question) -> Result<Answer, admin::Error> {
+    async fn ask(
+        &self,
+        (): &mut (),
+        question: Question,
+        _: Duration,
+    ) -> Result<Answer, admin::Error> {
         let silence = self.now() - self.last_asked.replace(self.now());
         if silence > STATE_TRANSFER_HOLD.lifetime(Settings::default().patience) {
             self.slot.set(self.slot.get().next());
@@ -154,6 +160,7 @@ impl Source for DistantReplicas {
         &self,
         (node, shard, left): &mut Self::Connection,
         question: Question,
+        _: Duration,
     ) -> Result<Answer, admin::Error> {
         *left = left.checked_sub(1).ok_or(io::Error::other("the connection has broken"))?;
         let is_small = *shard == ShardId(0);
@@ -218,4 +225,109 @@ async fn a_shard_that_has_been_copied_is_held_until_the_others_have_been() {
     let (last, longest) = source.small_shard.get();
     let lifetime = STATE_TRANSFER_HOLD.lifetime(Settings::default().patience);
     assert!(longest.max(source.clock.now() - last) < lifetime);
+}
+
+const HUNG: Duration = Duration::from_secs(1_000_000);
+
+/// Replicas whose disks read one chunk at a time, even for an asker that has gone.
+struct SlowDisks {
+    clock: BusyReplica,
+    /// How long a chunk takes on each replica's disk, and when that disk will next be free.
+    disks: RefCell<BTreeMap<NodeId, (Duration, Instant)>>,
+}
+
+impl Source for SlowDisks {
+    type Connection = NodeId;
+
+    fn reader(&self) -> &impl Reader {
+        &self.clock
+    }
+
+    async fn membership(&self) -> Result<Arc<Membership>, admin::Error> {
+        self.clock.membership().await
+    }
+
+    async fn status(&self, all: &Membership, node: NodeId) -> Result<Status, admin::Error> {
+        self.clock.status(all, node).await
+    }
+
+    async fn connect(&self, _: &Membership, node: NodeId) -> Result<NodeId, admin::Error> {
+        Ok(node)
+    }
+
+    async fn ask(
+        &self,
+        node: &mut NodeId,
+        question: Question,
+        patience: Duration,
+    ) -> Result<Answer, admin::Error> {
+        let (now, (delay, free_at)) = (self.clock.now(), self.disks.borrow()[node]);
+        let is_read = matches!(question, Question::Chunk { .. });
+        let done_at = free_at.max(now) + delay * u32::from(is_read);
+        self.disks.borrow_mut().insert(*node, (delay, done_at));
+        self.clock.sleep_until(done_at.min(now + patience)).await;
+        if done_at > now + patience {
+            return Err(admin::Error::TimedOut);
+        }
+        let contents = [node.0 as u8; CHUNKS as usize];
+        Ok(match question {
+            Question::Checkpoint => {
+                let hash = xxh3_64(&contents);
+                let files =
+                    vec![FileInfo { id: FileId::Manifest, slot: Slot(1), bytes: CHUNKS, hash }];
+                let (placed_at, floors) = Default::default();
+                Answer::Files { files, chunk_bytes: 1, placed_at, floors }
+            }
+            Question::Chunk { .. } => Answer::Chunk(contents[..1].to_vec().into()),
+            _ => Answer::Held,
+        })
+    }
+}
+
+/// Also says how long the copy took.
+async fn copy_from_disks(
+    delays: [Duration; 3],
+    patience: Duration,
+) -> (Result<(), Error>, Duration) {
+    let began = tokio::time::Instant::now().into_std();
+    let membership = Layout::default().membership().unwrap();
+    let disks = membership.replicas_of(ShardId(0)).zip(delays.map(|delay| (delay, began)));
+    let source = SlowDisks {
+        clock: BusyReplica { slot: Cell::new(Slot(1)), last_asked: Cell::new(began) },
+        disks: RefCell::new(disks.collect()),
+    };
+    let shared = Shared {
+        id: "backup".into(),
+        log: LOG,
+        epoch: Epoch::default(),
+        since: Slot(0),
+        source: &source,
+        place: &Place::in_slow_memory(Duration::ZERO),
+        patience,
+        progress: &ProgressBar::hidden(),
+        goal: &Cell::new(Slot(1)),
+        later_files: LaterFiles::RaiseGoal,
+    };
+    let outcome = Copier::new(ShardId(0), &shared).reach_goal().await;
+    (outcome, source.clock.now() - began)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_ends_if_each_answer_comes_within_its_timeout() {
+    for patience in [15, 25, 40, 60, 600] {
+        for delay in 1..patience.min(100) {
+            let [delay, patience] = [delay, patience].map(Duration::from_secs);
+            let (outcome, _) = copy_from_disks([delay; 3], patience).await;
+            assert!(outcome.is_ok(), "answers of {delay:?} within {patience:?}: {outcome:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_soon_leaves_hung_disks_and_gives_up_if_all_are_hung() {
+    let patience = Duration::from_secs(60);
+    let (outcome, took) = copy_from_disks([HUNG, HUNG, Duration::ZERO], patience).await;
+    assert!(outcome.is_ok() && took < Duration::from_secs(21), "{outcome:?} after {took:?}");
+    let (outcome, took) = copy_from_disks([HUNG; 3], patience).await;
+    assert!(matches!(outcome, Err(Error::Stalled { .. })) && took < 3 * patience, "{took:?}");
 }

@@ -77,9 +77,8 @@ impl Line {
 pub struct ReplicaReader(Line);
 
 impl ReplicaReader {
-    /// The replica answers from its disk, which may be busy. This limits a wait in which no byte comes,
-    /// so a large answer may take as long as a thin link needs.
-    const PATIENCE: Duration = Duration::from_secs(10);
+    /// The least that a replica should be given, since it answers from its disk.
+    pub const PATIENCE: Duration = Duration::from_secs(10);
 
     pub async fn call(
         cluster: &Cluster,
@@ -91,12 +90,14 @@ impl ReplicaReader {
         Ok(ReplicaReader(opened.map_err(|_| Error::TimedOut)??))
     }
 
-    pub async fn ask(&mut self, question: Question) -> Result<Answer, Error> {
+    /// `patience` limits a wait in which no byte comes, so a large answer may take as long as a thin
+    /// link needs.
+    pub async fn ask(&mut self, question: Question, patience: Duration) -> Result<Answer, Error> {
         let request = Request::Admin { tag: Tag(0), order: Admin::AskReplica(question) };
-        let sent = tokio::time::timeout(ReplicaReader::PATIENCE, self.0.send(&request)).await;
+        let sent = tokio::time::timeout(patience, self.0.send(&request)).await;
         sent.map_err(|_| Error::TimedOut)??;
         loop {
-            let read = tokio::time::timeout(ReplicaReader::PATIENCE, self.0.read()).await;
+            let read = tokio::time::timeout(patience, self.0.read()).await;
             match read.map_err(|_| Error::TimedOut)?? {
                 Some(Response::ReplicaAnswer { answer, .. }) => return Ok(answer),
                 Some(_) => return Err(Error::Unexpected),

@@ -151,7 +151,12 @@ impl Source for Simulated<'_> {
         Ok(Line::open(self.io, replica).await)
     }
 
-    async fn ask(&self, replica: &mut Line, question: Question) -> Result<Answer, admin::Error> {
+    async fn ask(
+        &self,
+        replica: &mut Line,
+        question: Question,
+        _: Duration,
+    ) -> Result<Answer, admin::Error> {
         if self.io.env(|env| env.rng.random_bool(env.scenario.slow_upload_chance)).await {
             self.io.idle(SLOW_UPLOAD).await;
         }
