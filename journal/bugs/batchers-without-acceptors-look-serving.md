@@ -11,5 +11,5 @@ In three of the 51 cuts, all between the batchers and the acceptors, every read 
 
 **Cost.** None.
 
-Three other cuts gave exit status 2 although both requests succeeded, and those verdicts were kept. With nothing from the proxy leaders reaching the batchers, the batchers send their clients away.
-With nothing from them reaching the replicas, an idle shard gets no slots.
+Three other cuts gave exit status 2 although both requests succeeded. With nothing from the proxy leaders reaching the batchers that verdict is right: under load, `mkdir` then fails with `unavailable`.
+The other two are [`idle-shard-looks-down`](idle-shard-looks-down.md).

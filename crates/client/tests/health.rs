@@ -277,6 +277,25 @@ fn replicas_without_new_slots_are_cut_off_if_the_log_goes_on_and_otherwise_show_
 }
 
 #[test]
+fn an_idle_shard_that_hears_no_proxy_leader_is_not_down_while_it_can_fetch_slots() {
+    for (also_cut, severity) in [
+        (Role::Proxy, Severity::Warning),
+        (Role::Acceptor, Severity::Critical),
+        (Role::Leader, Severity::Critical),
+    ] {
+        let mut reports = Reports::new();
+        reports.status("leader-0").leader.as_mut().unwrap().progress.committed = Slot(100);
+        let all = reports.0.membership.clone();
+        for name in ["replica-1-0", "replica-1-1"] {
+            reports.replica(name).starved_for = LONG;
+            reports.status(name).process.silent_peers =
+                all.with_role(Role::Proxy).chain(all.with_role(also_cut)).collect();
+        }
+        assert_eq!(reports.health().severity, severity, "{also_cut}");
+    }
+}
+
+#[test]
 fn a_shard_that_no_batcher_or_no_unbatcher_hears_is_down() {
     for role in ["batcher", "unbatcher"] {
         let mut reports = Reports::new();
@@ -458,6 +477,22 @@ fn a_change_may_not_count_on_a_node_that_is_up_but_cut_off() {
         assert_eq!(reports.outage("replica-1-0", is_removed).unwrap(), "replica of shard 1");
         assert_eq!(reports.outage("replica-1-1", is_removed), None);
     }
+}
+
+#[test]
+fn the_last_running_node_of_a_role_is_kept_even_while_it_is_cut_off() {
+    for (role, is_removed) in [("batcher", true), ("batcher", false), ("unbatcher", true)] {
+        let mut reports = Reports::new();
+        reports.stop(&format!("{role}-1"));
+        reports.status(&format!("{role}-0")).is_cut_off = true;
+        assert_eq!(reports.outage(&format!("{role}-0"), is_removed).unwrap(), role);
+        assert_eq!(reports.outage(&format!("{role}-1"), is_removed), None);
+    }
+    let mut reports = Reports::new();
+    reports.stop("replica-1-1");
+    let batchers = reports.0.membership.with_role(Role::Batcher).collect();
+    reports.status("replica-1-0").process.silent_peers = batchers;
+    assert_eq!(reports.outage("replica-1-0", false).unwrap(), "replica of shard 1");
 }
 
 #[test]

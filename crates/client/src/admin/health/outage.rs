@@ -33,8 +33,9 @@ impl Part {
     }
 }
 
-/// The part that is at work now, and would not be under `next`. It is left out if the leader will
-/// refuse the change anyway, since the leader's reason is the better one.
+/// The part that is at work now, or at least running, and would not be under `next`. A node that is
+/// cut off will work again when the cut heals, but not if it has been removed. A part is left out if
+/// the leader will refuse the change anyway, since the leader's reason is the better one.
 ///
 /// A node that is moved stops, unless `is_restarted` says that a launcher will start it again.
 pub fn outage(
@@ -45,21 +46,25 @@ pub fn outage(
     let now = &*survey.membership;
     let is_moved = |node| now.nodes[&node].address != next.nodes[&node].address;
     let works = |node, role| is_at_work(survey, node, role);
-    let will_work =
-        |node, role| works(node, role) && (!is_moved(node) || is_restarted(&next.nodes[&node]));
-    // The leader knows whether nodes are up, and not whether they can work.
-    let satisfies_leader = |node, role| match role {
-        Role::Batcher | Role::Unbatcher => true,
-        Role::Acceptor => is(survey, node, |_| true) && !is_moved(node),
+    let runs = |node, role| match role {
         Role::Replica => is(survey, node, |it| it.replica.as_ref().is_some_and(|it| it.serving)),
         _ => is(survey, node, |_| true),
     };
+    let loses = |part: Part, counts: &dyn Fn(NodeId, Role) -> bool| {
+        let stays = |node| !is_moved(node) || is_restarted(&next.nodes[&node]);
+        part.is_staffed(now, counts)
+            && !part.is_staffed(next, |node, role| counts(node, role) && stays(node))
+    };
+    // The leader knows whether nodes are up, and not whether they can work.
+    let satisfies_leader = |node, role| match role {
+        Role::Batcher | Role::Unbatcher => true,
+        Role::Acceptor => runs(node, role) && !is_moved(node),
+        _ => runs(node, role),
+    };
     let roles = [Role::Batcher, Role::Unbatcher, Role::Leader, Role::Proxy].map(Part::Role);
     let shards = next.placement.shards().into_iter().map(Part::Shard);
-    let stopped = roles.into_iter().chain(shards).chain([Part::Acceptors]).find(|part| {
-        part.is_staffed(now, works)
-            && !part.is_staffed(next, will_work)
-            && part.is_staffed(next, satisfies_leader)
+    let stopped = roles.into_iter().chain(shards).chain([Part::Acceptors]).find(|&part| {
+        (loses(part, &works) || loses(part, &runs)) && part.is_staffed(next, satisfies_leader)
     });
     stopped.map(Part::name)
 }

@@ -46,11 +46,11 @@ pub fn is_at_work(survey: &Survey, node: NodeId, role: Role) -> bool {
 }
 
 /// A batcher finds out that it can serve no read only once a client has sent it one. If too many
-/// acceptors are down, that is not the batcher's trouble.
-fn reaches_acceptors(survey: &Survey, id: NodeId, batcher: &Status) -> bool {
+/// acceptors are down, that is not the asker's trouble.
+fn reaches_acceptors(survey: &Survey, id: NodeId, asker: &Status) -> bool {
     let grid = &survey.membership.grid;
     let is_linked = |node| {
-        is(survey, node, |it| !is_cut_from(survey, it, id)) && !is_cut_from(survey, batcher, node)
+        is(survey, node, |it| !is_cut_from(survey, it, id)) && !is_cut_from(survey, asker, node)
     };
     grid.is_read_quorum(is_linked) || !grid.is_read_quorum(|node| is(survey, node, |_| true))
 }
@@ -147,7 +147,12 @@ fn is_in_touch(survey: &Survey, id: NodeId, replica: &Status) -> bool {
     };
     let is_unheard = |_, peer: &Status| is_cut_from(survey, peer, id);
     let is_cut = |node, peer: &Status| is_unheard(node, peer) || is_cut_from(survey, replica, node);
-    replica.replica.as_ref().is_some_and(|it| !is_left_behind(survey, it))
+    // Without the proxy leaders it gets no slots while it is idle, but fetches those that requests need.
+    let is_deaf = |node, _: &Status| is_cut_from(survey, replica, node);
+    let fetches_slots = !has_link(Role::Proxy, &is_deaf)
+        && has_link(Role::Leader, &is_cut)
+        && reaches_acceptors(survey, id, replica);
+    replica.replica.as_ref().is_some_and(|it| fetches_slots || !is_left_behind(survey, it))
         && has_link(Role::Batcher, &is_cut)
         && has_link(Role::Unbatcher, &is_unheard)
 }
