@@ -76,6 +76,11 @@ impl<K: Ord + Copy, T> Flow<K, T> {
         !self.held.is_empty()
     }
 
+    /// What is in flight, what is held back, and what has lately been refused.
+    pub fn wanted(&self) -> Cost {
+        self.in_flight + self.held_cost + self.refused
+    }
+
     /// Whether it has nothing to report.
     pub fn is_idle(&self) -> bool {
         self.in_flight + self.done + self.refused + self.held_cost == Cost::ZERO
@@ -141,7 +146,14 @@ impl<K: Ord + Copy, T> Flow<K, T> {
 
     /// Looks for an overload, and returns at `most` so many of the requests that have then waited too long. Those that
     /// joined a short queue are given the whole tolerated wait, since the window may have shrunk.
-    pub fn shed(&mut self, most: usize, now: Time) -> Vec<T> {
+    ///
+    /// Without an overload of its own, it returns only those that `is_refused_elsewhere`.
+    pub fn shed(
+        &mut self,
+        most: usize,
+        now: Time,
+        mut is_refused_elsewhere: impl FnMut(&T) -> bool,
+    ) -> Vec<T> {
         let lines: Vec<K> = self.held.keys().collect();
         let oldest =
             lines.iter().filter_map(|&line| self.held.front(line)).map(|it| it.since).min();
@@ -149,25 +161,34 @@ impl<K: Ord + Copy, T> Flow<K, T> {
         let estimate = self.wait().min(Overload::TOLERATED_WAIT * 2);
         let wait = now.since(oldest.unwrap_or(now)).max(estimate);
         let mut shed = Vec::new();
-        if self.overload.must_shed(wait, KEPT_WAIT, now) {
-            let is_late = |held: &Held<T>| now.since(held.since) > Overload::TOLERATED_WAIT;
-            for line in lines {
-                while shed.len() < most
-                    && let Some(held) = self.held.remove_front_if(line, is_late)
-                {
-                    self.held_cost -= held.cost;
-                    shed.push(held.request);
-                }
+        let must_shed = self.overload.must_shed(wait, KEPT_WAIT, now);
+        let mut must_go = |held: &Held<T>| {
+            now.since(held.since) > Overload::TOLERATED_WAIT
+                && (must_shed || is_refused_elsewhere(&held.request))
+        };
+        for line in lines {
+            while shed.len() < most
+                && let Some(held) = self.held.remove_front_if(line, &mut must_go)
+            {
+                self.held_cost -= held.cost;
+                shed.push(held.request);
             }
         }
         shed
+    }
+
+    /// Whether it must refuse a request that needs its resource too, and has waited too long in
+    /// another flow. That refusal keeps its overload going.
+    pub fn must_refuse_late(&mut self, now: Time) -> bool {
+        self.overload.is_standing(now)
+            && self.overload.must_shed(Overload::TOLERATED_WAIT, KEPT_WAIT, now)
     }
 
     /// Ends an `interval`, and says what to tell the resource about it.
     pub fn report<N>(&mut self, tenant: N, interval: Duration) -> Usage<N> {
         let kept = kept_after(interval, Overload::TOLERATED_WAIT);
         self.refused = Cost::from_secs(self.refused.as_secs() * kept);
-        let wanted = self.in_flight + self.held_cost + self.refused;
+        let wanted = self.wanted();
         Usage {
             tenant,
             done: std::mem::take(&mut self.done),

@@ -6,23 +6,27 @@
 //!
 //! The log has finished a request when its batch is logged. A replica answers clients through an
 //! unbatcher, so the batcher learns what a shard has finished from the backlog in its replicas' pongs.
+//!
+//! A window bounds time, so the slower the log is, the more it holds. But a replica can react only to
+//! the writes that it has seen. So the log's windows together are also kept within what replicas have
+//! memory for.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use gridlog_flow::{Cost, Flow, Shares, Window};
+use gridlog_flow::{Cost, Flow, Shares, Window, fair_level};
 use smallvec::SmallVec;
 
 use crate::wire::frontend::Refusal;
 use crate::wire::grant::{Grant, Unfinished, Usage};
-use crate::{ConnId, NodeId, PartitionId, Principal, ShardId, Time};
+use crate::{ConnId, NodeId, PartitionId, Principal, ShardId, Time, price};
 
 /// For the requests that all tenants have waiting. One tenant may take half.
 const MAX_HELD_BYTES: usize = 64 << 20;
 /// About what a waiting request takes, apart from its own bytes.
 const HELD_OVERHEAD_BYTES: usize = 96;
-/// A flow that has been idle for this long is no longer reported.
+/// A flow that has been idle for this long is no longer reported. A replica's room counts as long.
 const IDLE_FLOW: Duration = Duration::from_secs(1);
 
 const KEPT: &str = "a tenant with work in flight is kept";
@@ -45,6 +49,13 @@ pub(super) enum Way {
     Read,
     /// Through the log, and then to this shard among others. Logged reads go this way too.
     Logged(ShardId),
+}
+
+/// For how long work is in flight before and after a resource sees it.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Transit {
+    pub of_read: Duration,
+    pub of_write: Duration,
 }
 
 /// What a request will cost. Invariant: the first charge is to the resource that it reaches first.
@@ -72,12 +83,40 @@ pub(super) struct Admission {
     held_bytes: Shares<Principal>,
     /// The latest grant of each proxy leader and replica. One node may be both.
     grants: BTreeMap<(Resource, NodeId), Grant>,
+    /// The memory that each replica has for this batcher's unlogged writes, and when it said so.
+    rooms: BTreeMap<NodeId, (u64, Time)>,
 }
 
 #[derive(Default)]
 struct Tracked {
     flow: Flow<Line, Held>,
     last_used: Option<Time>,
+    mix: Mix,
+}
+
+/// The cost of what a flow has lately sent, and of the part of it that went through the log.
+#[derive(Default)]
+struct Mix {
+    all_secs: f64,
+    logged_secs: f64,
+}
+
+impl Mix {
+    #[inline]
+    fn add(&mut self, way: Way, cost: Cost) {
+        self.all_secs += cost.as_secs();
+        self.logged_secs += if way == Way::Read { 0.0 } else { cost.as_secs() };
+    }
+
+    /// Keeps no more than a window's worth.
+    fn fade(&mut self, window: Cost) {
+        let kept = (window.as_secs() / self.all_secs).min(1.0);
+        (self.all_secs, self.logged_secs) = (self.all_secs * kept, self.logged_secs * kept);
+    }
+
+    fn logged_share(&self) -> f64 {
+        if self.all_secs > 0.0 { (self.logged_secs / self.all_secs).min(1.0) } else { 1.0 }
+    }
 }
 
 /// What the batcher knows of one resource, for all tenants together.
@@ -127,6 +166,24 @@ impl Resource {
     }
 }
 
+impl Way {
+    /// The other resource that a request must have room in, while it waits for this one.
+    fn other_than(self, resource: Resource) -> Option<Resource> {
+        match (self, resource) {
+            (Way::Read, _) => None,
+            (Way::Logged(_), Resource::Shard(_)) => Some(Resource::Log),
+            (Way::Logged(shard), Resource::Log) => Some(Resource::Shard(shard)),
+        }
+    }
+}
+
+impl Transit {
+    /// The mean for a flow of which this share is writes.
+    fn mean(self, logged_share: f64) -> Duration {
+        self.of_write.mul_f64(logged_share) + self.of_read.mul_f64(1.0 - logged_share)
+    }
+}
+
 impl Held {
     fn size_bytes(&self) -> usize {
         HELD_OVERHEAD_BYTES + self.request.len()
@@ -145,8 +202,9 @@ impl Admission {
     #[inline]
     pub fn charge(&mut self, tenant: Principal, bill: &Bill, batch: u64, now: Time) {
         for &(resource, cost) in &bill.charges {
-            let (flow, outlet) = self.flow(tenant, resource);
+            let (Tracked { flow, mix, .. }, outlet) = self.tracked(tenant, resource);
             flow.on_sent(cost);
+            mix.add(bill.way, cost);
             outlet.is_pressed |= flow.is_pressed();
             match (resource, bill.way) {
                 (Resource::Log, _) => outlet.writes.push(batch, tenant, cost),
@@ -256,11 +314,7 @@ impl Admission {
     ) -> Option<Held> {
         let flows = self.tenants.get_mut(&tenant)?;
         let has_room = |it: Resource| flows.get(it.index()).is_none_or(|it| it.flow.has_room());
-        let can_go = |way: Way| match (way, resource) {
-            (Way::Read, _) => true,
-            (Way::Logged(_), Resource::Shard(_)) => has_room(Resource::Log),
-            (Way::Logged(shard), Resource::Log) => has_room(Resource::Shard(shard)),
-        };
+        let can_go = |way: Way| way.other_than(resource).is_none_or(has_room);
         let flow = Some(&flows[resource.index()].flow).filter(|it| it.has_room())?;
         let (line, _) = flow.fronts().find(|(_, it)| is_clear(it.way) && can_go(it.way))?;
         let held = flows[resource.index()].flow.release(line)?;
@@ -269,13 +323,22 @@ impl Admission {
     }
 
     /// At `most` so many of the flow's requests that have waited too long in an overload.
+    ///
+    /// For a write, an overload of its other resource counts too. The excess waits now for the log and
+    /// now for the shard, and would otherwise queue for another second after each change.
     pub fn shed(
         &mut self,
         (tenant, resource): (Principal, Resource),
         most: usize,
         now: Time,
     ) -> Vec<Held> {
-        let late = self.flow(tenant, resource).0.shed(most, now);
+        let mut own = std::mem::take(self.flow(tenant, resource).0);
+        let flows = self.tenants.get_mut(&tenant).expect("it has just been looked up");
+        let late = own.shed(most, now, |held| {
+            let other = held.way.other_than(resource).and_then(|it| flows.get_mut(it.index()));
+            other.is_some_and(|it| it.flow.must_refuse_late(now))
+        });
+        flows[resource.index()].flow = own;
         late.iter().for_each(|held| self.on_taken(tenant, resource, held));
         late
     }
@@ -292,7 +355,7 @@ impl Admission {
         outlet.is_pressed = false;
         let mut all = Vec::new();
         self.tenants.retain(|&tenant, flows| {
-            if let Some(Tracked { flow, last_used }) = flows.get_mut(resource.index()) {
+            if let Some(Tracked { flow, last_used, .. }) = flows.get_mut(resource.index()) {
                 let before = last_used.filter(|&at| now.since(at) < IDLE_FLOW);
                 *last_used = if flow.is_idle() { before } else { Some(now) };
                 outlet.is_pressed |= flow.is_pressed();
@@ -309,31 +372,50 @@ impl Admission {
         self.grants.insert((resource, from), grant);
     }
 
+    pub fn on_room(&mut self, replica: NodeId, room_bytes: Option<u64>, now: Time) {
+        self.rooms.retain(|&node, &mut (_, at)| node != replica && now.since(at) < IDLE_FLOW);
+        self.rooms.extend(room_bytes.map(|bytes| (replica, (bytes, now))));
+    }
+
+    /// The largest window at the log with which the tenants keep within every replica's room. Any of
+    /// their writes may be for any shard.
+    fn largest_log_window(&self) -> Option<Cost> {
+        let room = price::logged_within(self.rooms.values().map(|&(bytes, _)| bytes).min()?);
+        let flows = self.tenants.values().map(|flows| &flows[Resource::Log.index()].flow);
+        let demands = flows.map(|flow| (flow.wanted().as_secs(), 1.0));
+        Some(Cost::from_secs(fair_level(room.as_secs(), demands)))
+    }
+
     /// Sets the windows at a resource, for which these `nodes` are doing the work. The one with the
     /// shortest horizon is the busiest, and its grant holds. With no nodes there is no limit.
     ///
-    /// Work also counts as being in flight for `transit`, which the resource does not see.
+    /// Each window is widened for the `transit` of its own mix of reads and writes. If all of it were
+    /// widened for a slow log, reads would queue at the replicas for as long as the log takes.
     pub fn obey(
         &mut self,
         resource: Resource,
         nodes: impl Iterator<Item = NodeId>,
-        transit: Duration,
+        transit: Transit,
     ) {
         self.make_outlet(resource);
+        let largest = (resource == Resource::Log).then(|| self.largest_log_window()).flatten();
         let grants = nodes.filter_map(|node| self.grants.get(&(resource, node)));
         let grant = grants.min_by_key(|it| it.horizon);
-        let window = |size: Cost| {
+        let window = |size: Cost, logged_share: f64| {
+            let transit = transit.mean(logged_share);
             let (horizon, round_trip) =
                 grant.map(|it| (it.horizon, it.horizon.saturating_add(transit)))?;
             let size = Cost::from_secs(size.as_secs() * round_trip.div_duration_f64(horizon));
-            Some(Window { size, round_trip })
+            Some(Window { size: size.min(largest.unwrap_or(size)), round_trip })
         };
-        let default = grant.and_then(|it| window(it.others));
+        let default = grant.and_then(|it| window(it.others, 1.0));
         self.resources[resource.index()].default_window = default;
         let named: BTreeMap<_, _> = grant.iter().flat_map(|it| &it.windows).copied().collect();
         for (tenant, flows) in &mut self.tenants {
-            if let Some(Tracked { flow, .. }) = flows.get_mut(resource.index()) {
-                flow.window = named.get(tenant).map_or(default, |&size| window(size));
+            if let Some(Tracked { flow, mix, .. }) = flows.get_mut(resource.index()) {
+                flow.window =
+                    named.get(tenant).map_or(default, |&size| window(size, mix.logged_share()));
+                mix.fade(flow.window.map_or(Cost::ZERO, |it| it.size));
             }
         }
     }
@@ -380,12 +462,18 @@ impl Admission {
         tenant: Principal,
         resource: Resource,
     ) -> (&mut Flow<Line, Held>, &mut Outlet) {
+        let (tracked, outlet) = self.tracked(tenant, resource);
+        (&mut tracked.flow, outlet)
+    }
+
+    #[inline]
+    fn tracked(&mut self, tenant: Principal, resource: Resource) -> (&mut Tracked, &mut Outlet) {
         self.make_outlet(resource);
         let flows = self.tenants.entry(tenant).or_default();
         if flows.len() <= resource.index() {
             add_flows(flows, &self.resources[..=resource.index()]);
         }
-        (&mut flows[resource.index()].flow, &mut self.resources[resource.index()])
+        (&mut flows[resource.index()], &mut self.resources[resource.index()])
     }
 }
 
