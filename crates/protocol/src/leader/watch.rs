@@ -15,6 +15,9 @@ use crate::{Context, NodeId, Role, Time};
 /// The leader gives way to a standby that is usually quicker by a quarter and by this much more, once
 /// that has lasted. An election stops the log for a few round trips, so it must be worth that.
 const CALMER_MARGIN: Duration = Duration::from_micros(500);
+/// Leader nodes whose delays are within this are in the first class of speed. It does not follow
+/// `patience_ms`, which may differ between nodes, since all of them must draw the same classes.
+const QUICKEST_CLASS: Duration = Duration::from_millis(10);
 
 /// How long a leader node would take to get a value chosen.
 #[derive(Clone, Copy)]
@@ -31,24 +34,24 @@ impl Delays {
         let is_much_quicker = other.now > self.now * 3 + timeouts::quicker_margin(cx);
         let is_clear =
             is_much_quicker || self.reach > other.reach || self.essentials() > other.essentials();
-        self.now < DOWN && is_clear && self.merit(cx) > other.merit(cx)
+        self.now < DOWN && is_clear && self.merit() > other.merit()
     }
 
-    /// Whether it would get requests, and trim the log. No speed makes up for those.
-    fn essentials(self) -> (bool, usize) {
-        (self.reach.has_batcher, self.reach.reporting_shards)
+    /// Whether it would get requests, feed the shards, and trim the log. No speed makes up for those.
+    fn essentials(self) -> (bool, usize, usize) {
+        (self.reach.has_batcher, self.reach.shards, self.reach.reporting_shards)
     }
 
     /// One order of all leader nodes. Invariant: no handover goes down in it, and one between equals
     /// lowers the usual delay. So while the nodes stay as they are, handovers come to an end.
-    fn merit(self, cx: &Context) -> impl Ord + use<> {
-        (self.now < OUT_OF_REACH, self.essentials(), Reverse(self.speed_class(cx)), self.reach)
+    fn merit(self) -> impl Ord {
+        (self.now < OUT_OF_REACH, self.essentials(), Reverse(self.speed_class()), self.reach)
     }
 
     /// Each class is about three times as slow as the last, so a much quicker node is in a lower one.
-    fn speed_class(self, cx: &Context) -> usize {
-        let first = timeouts::quickest_speed_class(cx);
-        let limits = iter::successors(Some(first), |&limit| Some(limit * 3 + first));
+    fn speed_class(self) -> usize {
+        let limits =
+            iter::successors(Some(QUICKEST_CLASS), |&limit| Some(limit * 3 + QUICKEST_CLASS));
         limits.take_while(|&limit| limit < self.now.min(DOWN)).count()
     }
 
@@ -148,7 +151,7 @@ impl Watch {
         let is_quicker = its.outdoes(own, cx);
         let is_calmer = its.usual.zip(own.usual).is_some_and(|(its, own)| {
             own > its + its / 4 + CALMER_MARGIN && cx.membership.spans_hosts([from, cx.me])
-        }) && its.merit(cx) >= own.merit(cx);
+        }) && its.merit() >= own.merit();
         let since = |holds: bool, before: Option<Time>| holds.then(|| before.unwrap_or(cx.now));
         let standby = Standby {
             heard: cx.now,

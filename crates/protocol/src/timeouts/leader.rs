@@ -96,12 +96,6 @@ pub(crate) fn quicker_margin(cx: &Context) -> Duration {
     cx.patience() / 10
 }
 
-/// Leader nodes whose delays are within this are in the first class of speed. It is not stretched, since
-/// all of them must draw the same classes.
-pub(crate) fn quickest_speed_class(cx: &Context) -> Duration {
-    (cx.settings.patience / 10).max(Duration::from_micros(1))
-}
-
 /// How long a standby must be quicker before it leads. This is not stretched, since the leader's
 /// timeouts stretch with the very slowness that is in question.
 pub(crate) fn quicker_standby_wait(cx: &Context) -> Duration {

@@ -249,6 +249,31 @@ fn leaders_settle_on_either_side_of_the_limit_between_two_classes_of_speed() {
     }
 }
 
+/// To the patient `l1`, the other is as quick and reaches more. To `l2`, the first is much quicker.
+#[test]
+fn leaders_with_different_timeouts_do_not_hand_over_to_each_other_for_ever() {
+    let mut c = warm(SHORT);
+    c.settings.patience *= 3;
+    c.start("l1");
+    cut(&mut c, "l1", "p2");
+    c.delay("a > l2", 20);
+    let elections = |c: &mut Cluster| ["l1", "l2"].map(|it| c.count(it, Note::ElectionsWon));
+    c.run_ms(5000);
+    let before = elections(&mut c);
+    c.run_ms(10_000);
+    assert_eq!(elections(&mut c), before);
+    c.commit("x");
+}
+
+#[test]
+fn a_leader_whose_only_proxy_reaches_no_replica_gives_way_even_to_a_slower_standby() {
+    let mut c = warm(SHORT);
+    c.delay("a > l2", 12);
+    cut(&mut c, "l1", "p2");
+    cut(&mut c, "p1", "r,l2");
+    assert_standby_takes_over(&mut c, 3000);
+}
+
 #[test]
 fn a_leader_whose_only_proxy_has_no_batcher_gives_way() {
     let mut c = warm(SHORT);
