@@ -85,6 +85,7 @@ A snapshot of a *running* acceptor [was never safe](replaced-host-wakes.md#what-
 
 - The scripts in `crates/protocol/tests/scripts/resuming.rs`. `a_word_for_a_moved_folder_holds_if_its_old_machine_starts_the_acceptor_again` and `a_machine_that_is_restored_with_its_memory_is_not_believed_a_second_time` are the two cases above. The planted bugs
   under "Restarts of a process alone" each take out one rule.
+- `crates/cli/tests/data/power_cuts.rs` follows the manual's steps for `--original-deleted` on real processes.
 - The simulator clones stopped machines with their memory, and rolls them back with it.
 - The model has the faults `Move` and `Restore`, and an operator's or a machine's word may now cross a change of membership. It finds a broken promise without each of five new rules, and finds the second limit above. With all the rules,
   no promise is broken in any state of these cases, which are on 3 × 1 unless marked. A fault may strike at any step, and "in turn" means that a ballot begins only once the last has won.

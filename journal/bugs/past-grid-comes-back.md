@@ -52,6 +52,7 @@ forged message stop every recovery from a power cut, even after its key had been
 
 **The tests.** The script `a_past_grid_stays_dead_for_as_long_as_it_hears_from_a_member_that_it_does_not_know` fails with the planted bug `strangers-word-lapses`, and
 `a_past_grid_with_a_vote_for_a_change_that_lost_stays_dead_while_a_new_member_disputes_it` with `any-change-answers-a-stranger`. `a_change_that_only_a_new_member_knows_of_is_found_after_a_power_cut` and its twin for a sidecar have the honest case.
+`crates/cli/tests/data/power_cuts.rs` plays both on real processes with TLS, beside a removed node that starts again.
 
 **The cost.** The holder of a sidecar's key, who could already stop the service, can keep a column that has lost its voters from recovering. So can the holder of a node's key that was issued and never added.
 `gridlog status` says so, and revoking the key or `gridlog vouch` ends it. A removed node's key [cannot](removed-key-stalls-recovery.md). Reports have three more fields, and the fingerprint is a new message.

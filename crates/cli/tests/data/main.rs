@@ -14,6 +14,7 @@ mod machines;
 mod moves;
 mod overload;
 mod places;
+mod power_cuts;
 mod readdressing;
 mod refusals;
 mod routing;
