@@ -72,6 +72,8 @@ pub struct Replica {
     pub(crate) state_bytes: u64,
     /// See [`ReplicaStatus::positions_left`].
     pub(crate) positions_left: Option<u64>,
+    /// See [`ReplicaStatus::state_limit_bytes`].
+    pub(crate) shard_limit_bytes: u64,
     pub(crate) is_shard_full: bool,
     pub(crate) memory: MemoryReporter,
     pub(crate) reads: Reads,
@@ -145,6 +147,7 @@ impl ReplicaRole for Replica {
             doubts: Doubts::default(),
             state_bytes: 0,
             positions_left: None,
+            shard_limit_bytes: cx.settings.state_limit_bytes,
             is_shard_full: false,
             memory: MemoryReporter::default(),
             reads: Reads::default(),
@@ -369,7 +372,7 @@ impl ReplicaRole for Replica {
             backlog: self.backlog(cx),
             state_bytes: self.state_bytes,
             positions_left: self.positions_left,
-            state_limit_bytes: cx.settings.state_limit_bytes,
+            state_limit_bytes: self.shard_limit_bytes,
             is_shard_full: self.is_shard_full,
             state_hashes: self.state_hashes.own.iter().copied().collect(),
             weights: self.statistics.weights.clone(),
@@ -420,6 +423,7 @@ impl Replica {
                 return self.discard_foreign_snapshots(cx);
             }
             State::Loaded => self.dispatch(cx),
+            State::Damaged(_) if self.has_imports(cx).is_none() => self.search_log_for_moves(cx),
             State::Damaged(_) if self.awaits_proof_of_copy(cx) => {}
             // If the acceptors have the next slot after all, the log can rebuild the state.
             State::Damaged(_) | State::Overtaken if self.learner.has_next() && !is_helped(self) => {
@@ -431,6 +435,9 @@ impl Replica {
         match self.is_loading() || is_helped(self) {
             true => self.learner.expire(cx),
             false => self.learner.poll(cx),
+        }
+        if self.is_searching_log() {
+            return;
         }
         if !self.is_loading() {
             self.poll_catch_up(cx);
@@ -560,7 +567,7 @@ impl Replica {
     }
 
     /// Empties the learner. It then takes any slot, since a load may end at any.
-    fn forget_tail(&mut self) {
+    pub(crate) fn forget_tail(&mut self) {
         self.learner = Learner::new(self.shard, Slot::default(), Epoch::default());
     }
 

@@ -198,6 +198,27 @@ fn a_large_partition_is_halved_unless_names_are_rising_and_then_only_its_tail_mo
 }
 
 #[test]
+fn a_partition_is_not_cut_for_a_second_shard_until_that_can_take_a_piece() {
+    let mut scene = Scene::new();
+    let (old, new) = (ShardId(0), ShardId(1));
+    let both = Placement::even(2);
+    scene.view.placement = Placement { target: Some(both.map.clone()), ..Placement::even(1) };
+    scene.view.shards.values_mut().for_each(|shard| shard.limit_bytes = 64 * MIB);
+    scene.view.shards.get_mut(&new).unwrap().is_open = false;
+    scene.view.shards.get_mut(&new).unwrap().state_bytes = 0;
+    scene.hold(home(), 25 * MIB, &[]);
+    let point = |number| Point { path: format!("/v/{number:03}"), weight: 1.0 };
+    scene.view.contents.insert(home(), (0..100).map(point).collect());
+    assert_eq!(scene.after(SECOND), None);
+
+    scene.view.placement = both;
+    scene.view.placement.map.put(home(), old);
+    scene.view.shards.get_mut(&new).unwrap().is_open = true;
+    let job = scene.after(SECOND).unwrap();
+    assert!(job.pieces.iter().any(|piece| piece.to == Destination::UnusedOn(new)), "{job:?}");
+}
+
+#[test]
 fn what_a_rename_has_split_is_merged_in_seconds_unless_it_is_large() {
     for (bytes, is_merged) in [(MIB, true), (600 * MIB, false)] {
         let mut scene = Scene::new();
@@ -300,12 +321,14 @@ fn a_busy_part_leaves_a_shard_whose_lanes_have_more_load() {
 
 #[test]
 fn the_more_rows_renames_leave_the_less_size_and_room_keep_them() {
-    // The rows, the size of each, how full the shard of their entries is, and whether they go.
+    // The rows, the size of each, how full the shards are, and whether they go.
     for (rows, bytes, fill, are_merged) in [
         (2000, 20 * MIB, 0.5, false),
         (2100, 20 * MIB, 0.5, true),
-        (16_000, 1000, 0.78, false),
-        (17_000, 1000, 0.78, true),
+        (2000, 1000, 0.78, false),
+        (2100, 1000, 0.78, true),
+        (16_000, 1000, 0.85, false),
+        (17_000, 1000, 0.85, true),
     ] {
         let mut scene = Scene::new();
         let paths = Vec::from_iter((0..rows).map(|row| format!("/v/{row}")));
@@ -313,8 +336,7 @@ fn the_more_rows_renames_leave_the_less_size_and_room_keep_them() {
         paths.iter().for_each(|path| scene.split(path, &[("", beside_home(1))]));
         scene.hold(beside_home(1), bytes, &Vec::from_iter(paths.iter().map(String::as_str)));
         scene.volume().parts.get_mut(&beside_home(1)).unwrap().bytes = 600 * MIB;
-        let shard = scene.shard_of(home());
-        shard.state_bytes += shard.bytes_below(fill);
+        scene.view.shards.values_mut().for_each(|it| it.state_bytes += it.bytes_below(fill));
         scene.after(SECOND);
         let reason = scene.after(10 * SECOND).map(|job| job.reason);
         assert_eq!(reason, are_merged.then_some(Reason::SpareDirectories), "{rows} rows");
