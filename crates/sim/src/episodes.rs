@@ -102,10 +102,16 @@ pub struct TransactionOverload {
 
 /// Clients send more cross-partition transactions than a slow log can carry, though none is busy.
 /// When the calm begins, they repeat each one that times out until it is answered.
-///
-/// Commands that need the same locks run one for each trip through the log. So the backlog must be gone
-/// within that time and 2 s, however much of it the clients had to repeat.
 pub fn simulate_transaction_overload(
+    load: TransactionOverload,
+    seed: u64,
+) -> Result<Run, Violation> {
+    overloaded(load, seed).run_to_end()
+}
+
+/// Commands that need the same locks run one for each trip through the log. So the backlog of
+/// [`simulate_transaction_overload`] must be gone within that time and 2 s.
+pub fn simulate_draining_of_transactions(
     load: TransactionOverload,
     seed: u64,
 ) -> Result<Run, Violation> {

@@ -39,9 +39,9 @@ pub use beginning_again::simulate_late_new_log;
 pub use campaign::{Campaign, Failed, Reach, Simulation, current_seed, run_seeds};
 pub use census::{Busiest, Census, census};
 pub use episodes::{
-    TransactionOverload, simulate_end_of_transaction_overload, simulate_full_session_table,
-    simulate_lapsed_sessions, simulate_overtaken_backup, simulate_overtaken_copy,
-    simulate_overtaken_half_copy, simulate_replacements, simulate_revival,
+    TransactionOverload, simulate_draining_of_transactions, simulate_end_of_transaction_overload,
+    simulate_full_session_table, simulate_lapsed_sessions, simulate_overtaken_backup,
+    simulate_overtaken_copy, simulate_overtaken_half_copy, simulate_replacements, simulate_revival,
     simulate_runaway_changes, simulate_transaction_overload,
 };
 pub use lasting::{simulate_lasting, simulate_small_disks};

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use gridlog_sim::{
-    TransactionOverload, simulate_distant, simulate_end_of_transaction_overload, simulate_slow,
-    simulate_stutter, simulate_transaction_overload,
+    TransactionOverload, simulate_distant, simulate_draining_of_transactions,
+    simulate_end_of_transaction_overload, simulate_slow, simulate_stutter,
+    simulate_transaction_overload,
 };
 
 #[test]
@@ -69,13 +70,23 @@ fn a_lock_queue_drains_though_some_clients_wait_for_only_three_trips_through_the
     assert_all_drain(with_one_tenant_or_many((100, 24, 4), 1..2));
 }
 
-/// The slowest shape has further seeds.
 #[test]
 fn a_lock_queue_drains_in_every_cluster_of_a_sweep() {
     let pairs = [100, 150, 200].into_iter().flat_map(|rate| [(rate, 12), (rate, 24)]);
     let shapes = pairs.flat_map(|(rate, clients)| [2, 4, 6].map(|it| (rate, clients, it)));
+    assert_all_drain(shapes.flat_map(|shape| with_one_tenant_or_many(shape, 0..5)));
+}
+
+/// The slowest shape has further seeds.
+#[test]
+fn a_lock_queue_drains_at_one_write_for_each_trip_in_every_cluster_of_a_sweep() {
+    let pairs = [100, 150, 200].into_iter().flat_map(|rate| [(rate, 12), (rate, 24)]);
+    let shapes = pairs.flat_map(|(rate, clients)| [2, 4, 6].map(|it| (rate, clients, it)));
     let sweep = shapes.flat_map(|shape| with_one_tenant_or_many(shape, 0..5));
-    assert_all_drain(sweep.chain(with_one_tenant_or_many((100, 24, 4), 5..20)));
+    for (load, seed) in sweep.chain(with_one_tenant_or_many((100, 24, 4), 5..20)) {
+        simulate_draining_of_transactions(load, seed)
+            .unwrap_or_else(|violation| panic!("{load:?}, seed {seed}: {violation}"));
+    }
 }
 
 #[test]
