@@ -49,6 +49,10 @@ impl Handler for Edge {
         self.host.cx.time(Stage::SocketWait, wait);
     }
 
+    fn on_read_wait(&mut self, wait: Duration) {
+        self.host.read_wait = wait;
+    }
+
     fn on_client_requests(&mut self, conn: ConnId, requests: &mut &[u8], budget: Cost) -> Served {
         self.host.on_client_requests(conn, requests, budget, |process| self.gauges.read(process))
     }

@@ -49,6 +49,8 @@ pub struct Link {
     /// How long the last ping took, and how many in a row have been slow.
     pub(super) round_trip: Duration,
     pub(super) slow_pongs: u32,
+    /// How long the last ping waited for the node to read it, at most.
+    pub(super) read_wait: Duration,
     /// The unbatcher that goes with this batcher.
     pub(super) unbatcher: Option<NodeId>,
     /// Since when the node has reported that the rest of the cluster is far from it.
@@ -86,6 +88,7 @@ impl Dialler {
             answered: now,
             round_trip: Duration::ZERO,
             slow_pongs: 0,
+            read_wait: Duration::ZERO,
             unbatcher: None,
             distant_since: None,
             last_cut_off: Time(0),
@@ -157,6 +160,7 @@ impl Link {
         self.welcome = Some(welcome);
         if tag == NO_TAG && std::mem::take(&mut self.awaits_pong) {
             (self.answered, self.round_trip) = (now, now.since(self.pinged));
+            self.read_wait = welcome.read_wait;
             // A sidecar is slow when its host is short of CPU, and TCP would only take more of that.
             let is_slow = self.round_trip > slow && !self.is_local;
             self.slow_pongs = if is_slow { self.slow_pongs + 1 } else { 0 };

@@ -9,8 +9,9 @@
 //! So if a smaller window has not made the ping quicker, one ping is sent behind the smallest window
 //! to measure the way again. BBR (Cardwell et al., 2016) measures its base round trip likewise.
 //!
-//! The way may also be uneven. Pings are then measured against the slowest that a smaller window did
-//! not mend, since against the quickest nearly all would be slow.
+//! The way may also be uneven. Pings are then measured against the slowest, since against the quickest
+//! nearly all would be slow. Other sessions' requests at the batcher would look the same, so its answer
+//! says how long the ping waited there, and nothing is allowed for while it is behind.
 
 use std::time::Duration;
 
@@ -22,8 +23,8 @@ use super::link::{Link, LinkId};
 /// However slow the pings, a session may send this many requests for each.
 const LEAST_REQUESTS: usize = 8;
 /// How much unevenness is allowed for, and for how long after it was last seen. That much may also be
-/// a queue at the batcher, so it is well below the time in which an overload is noticed.
-const MOST_SPREAD: Duration = Duration::from_millis(250);
+/// a queue in the network, so it is well below the time in which an overload is noticed.
+const MOST_SPREAD: Duration = Duration::from_millis(400);
 const SPREAD_MEMORY: Duration = Duration::from_secs(10);
 
 pub struct SendWindow {
@@ -34,8 +35,10 @@ pub struct SendWindow {
     answered: Time,
     /// That much of each ping is not spent behind this session's requests.
     base: Duration,
-    /// The slowest ping that a smaller window did not mend, and when one last bore that out.
+    /// The slowest ping that is put down to an uneven way, and when one last bore that out.
     slowest: (Duration, Time),
+    /// Until then the way may be a narrow one, on which the session's own requests queue.
+    narrow_until: Time,
     /// The link on which `base` was measured.
     link: LinkId,
     trend: Trend,
@@ -67,7 +70,7 @@ enum Trend {
 
 impl Default for SendWindow {
     fn default() -> SendWindow {
-        let (answered, slowest, link, emptied, overload) = Default::default();
+        let (answered, slowest, narrow_until, link, emptied, overload) = Default::default();
         let (size, base, trend) = (usize::MAX, Duration::MAX, Trend::Steady);
         SendWindow {
             size,
@@ -75,6 +78,7 @@ impl Default for SendWindow {
             answered,
             base,
             slowest,
+            narrow_until,
             link,
             trend,
             has_helped: false,
@@ -93,7 +97,7 @@ impl SendWindow {
         }
         if batcher.answered != self.answered {
             self.answered = batcher.answered;
-            self.on_pong(batcher.round_trip, in_flight);
+            self.on_pong(batcher.round_trip, batcher.read_wait, in_flight);
         }
         let is_late = batcher.awaits_pong && now.since(batcher.pinged) > self.target();
         if is_late { 0 } else { self.size.saturating_sub(self.sent) }
@@ -124,9 +128,13 @@ impl SendWindow {
         }
     }
 
-    fn on_pong(&mut self, took: Duration, in_flight: usize) {
+    fn on_pong(&mut self, took: Duration, read_wait: Duration, in_flight: usize) {
+        let is_behind = read_wait > Overload::TOLERATED_WAIT / 2;
+        if is_behind {
+            (self.slowest.0, self.is_regrowing) = (Duration::ZERO, false);
+        }
         let (sent, was_slow) = (std::mem::take(&mut self.sent), took > self.target());
-        let is_late = took > self.base.saturating_add(Overload::TOLERATED_WAIT);
+        let is_late = !is_behind && took > self.base.saturating_add(Overload::TOLERATED_WAIT);
         self.review_slowest(took, is_late);
         // A ping that is slow even with the smallest window shows that the way has become longer.
         self.base = if self.size == LEAST_REQUESTS { took } else { self.base.min(took) };
@@ -166,18 +174,32 @@ impl SendWindow {
         };
     }
 
-    /// Other sessions' requests can pass for an uneven way. But those cause an overload, so only the
-    /// pings of a session that has no backlog keep [`slowest`](Self::slowest) from being forgotten.
+    /// `is_late` says that the ping was held up on the way. That is put down to unevenness, unless it
+    /// was by more than [`MOST_SPREAD`], as a queue in the network soon is. From then on only a ping
+    /// behind the smallest window counts.
     fn review_slowest(&mut self, took: Duration, is_late: bool) {
-        let (now, (slowest, seen)) = (self.answered, &mut self.slowest);
+        let (now, was_slow) = (self.answered, took > self.target());
+        let (slowest, seen) = &mut self.slowest;
         if now.since(*seen) > SPREAD_MEMORY {
             *slowest = Duration::ZERO;
         }
-        if let Trend::Measuring { took: before, .. } = self.trend
-            && is_late
-        {
+        if !is_late {
+            return;
+        }
+        if now >= self.narrow_until {
+            if took <= self.base + Overload::TOLERATED_WAIT + MOST_SPREAD {
+                (*slowest, *seen) = (took.max(*slowest), now);
+                return;
+            }
+            *slowest = Duration::ZERO;
+        }
+        if was_slow {
+            self.narrow_until = now + SPREAD_MEMORY;
+        }
+        if let Trend::Measuring { took: before, .. } = self.trend {
             (*slowest, *seen) = (took.max(before).max(*slowest), now);
-        } else if is_late && now.since(self.emptied) <= took {
+        } else if now.since(self.emptied) <= took {
+            // Other sessions may queue in the same network. This one would then have a backlog.
             *seen = now;
         }
     }
@@ -197,7 +219,7 @@ mod tests {
         let mut window = SendWindow::default();
         for took_ms in [1, 400, 600, 200] {
             window.sent = window.size.min(1000);
-            window.on_pong(Duration::from_millis(took_ms), 10_000);
+            window.on_pong(Duration::from_millis(took_ms), Duration::from_millis(took_ms), 10_000);
         }
         assert!(window.size < 1000, "{}", window.size);
     }

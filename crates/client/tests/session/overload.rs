@@ -219,13 +219,51 @@ fn refused_over_an_uneven_way(delays_ms: &Range<u64>, seed: u64) -> usize {
 #[test]
 fn an_uneven_round_trip_makes_no_session_refuse_its_own_requests() {
     for delays_ms in [30..150, 0..200, 100..200, 200..400, 50..300] {
-        assert_eq!(refused_over_an_uneven_way(&delays_ms, 0), 0, "{delays_ms:?}");
+        for seed in 0..40 {
+            assert_eq!(refused_over_an_uneven_way(&delays_ms, seed), 0, "{delays_ms:?}, {seed}");
+        }
     }
 }
 
 #[test]
-#[should_panic(expected = "uneven-way-shrinks-the-window")]
 fn nor_does_one_that_varies_by_400_ms() {
-    let refuses = |seed| refused_over_an_uneven_way(&(0..400), seed) > 0;
-    assert!(!(0..20).any(refuses), "uneven-way-shrinks-the-window");
+    let refuses = |&seed: &u64| refused_over_an_uneven_way(&(0..400), seed) > 0;
+    assert_eq!(Vec::from_iter((0..40).filter(refuses)), [0; 0]);
+}
+
+/// Offers twice what is read for 2 s, and returns the longest wait to be read.
+fn longest_wait_in_an_overload(world: &mut World) -> u64 {
+    let wait = |_| {
+        offer(world, 20, 1);
+        world.longest_unread_ms()
+    };
+    (0..2000).map(wait).max().unwrap()
+}
+
+#[test]
+fn other_sessions_queue_at_the_batcher_is_not_taken_for_an_uneven_way() {
+    let world = &mut world(false);
+    world.reading_us = 100;
+    offer(world, 2, 1000);
+    for crowd_ms in (0..300).chain((0..300).rev()).cycle().take(1200) {
+        world.crowd_ms = crowd_ms;
+        offer(world, 20, 2);
+    }
+    offer(world, 20, 3000);
+    let wait_ms = longest_wait_in_an_overload(world);
+    assert!(wait_ms < 150, "{wait_ms} ms");
+}
+
+#[test]
+fn nor_is_a_queue_in_the_network() {
+    let world = &mut world(false);
+    (world.reading_us, world.is_way_narrow) = (100, true);
+    offer(world, 2, 1000);
+    offer(world, 20, 5000);
+    for _ in 0..12 {
+        let before = count(world, Err(Failure::Overloaded));
+        let wait_ms = longest_wait_in_an_overload(world);
+        let refused = count(world, Err(Failure::Overloaded)) - before;
+        assert!(wait_ms < 150 && refused > 18_000, "{wait_ms} ms, {refused} refused");
+    }
 }

@@ -78,6 +78,10 @@ pub struct World {
     pub stuck: Option<(ClientId, Seq)>,
     /// How long a batcher takes to read each request from a connection.
     pub reading_us: u64,
+    /// Its requests queue in the network instead, and the batcher reads each as it comes.
+    pub is_way_narrow: bool,
+    /// How long each request also waits at the batcher behind those of other sessions.
+    pub crowd_ms: u64,
     /// What the batchers say that a write takes to be logged.
     pub log_delay_ms: u64,
     pub now_ms: u64,
@@ -138,6 +142,8 @@ impl World {
             down: None,
             stuck: None,
             reading_us: 0,
+            is_way_narrow: false,
+            crowd_ms: 0,
             log_delay_ms: 0,
             now_ms: 0,
             attempts: Vec::new(),
@@ -399,13 +405,18 @@ impl World {
             distance_with_unbatcher: distance(node).max(distance(unbatcher.unwrap_or(node))),
             log_delay: Duration::from_millis(self.log_delay_ms),
             log: self.log,
+            read_wait: Duration::from_millis(if self.is_way_narrow {
+                0
+            } else {
+                self.unread_ms(link)
+            }),
         };
         self.respond(link, &Response::Welcome { tag, welcome }, 1 + self.unread_ms(link));
     }
 
     /// How long the last request on a connection waits to be read.
     fn unread_ms(&self, link: LinkId) -> u64 {
-        (self.conns[&link].read_at_us / 1000).saturating_sub(self.now_ms)
+        (self.conns[&link].read_at_us / 1000).saturating_sub(self.now_ms) + self.crowd_ms
     }
 
     pub fn longest_unread_ms(&self) -> u64 {

@@ -1,6 +1,8 @@
 //! A node's client connections: each request is authorized, handed to the role that serves it, and
 //! priced, so that the driver can share this node's time between tenants.
 
+use std::time::Duration;
+
 use super::{Host, ReplicaRole};
 use crate::access::{Credentials, Rights};
 use crate::batcher::Sender;
@@ -167,6 +169,7 @@ impl<R: ReplicaRole> Host<R> {
             distance_with_unbatcher: distance(unbatcher),
             log_delay: self.batcher.as_ref().map(|it| it.log_delay(cx)).unwrap_or_default(),
             log: cx.log,
+            read_wait: if tag == Tag::UNASKED { Duration::ZERO } else { self.read_wait },
         };
         cx.answer(conn, &Response::Welcome { tag, welcome });
         self.welcomed.insert(conn, unbatcher);

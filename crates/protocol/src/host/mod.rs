@@ -7,6 +7,7 @@ mod replica;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 pub use self::clients::Served;
 use self::gossip::Gossip;
@@ -53,6 +54,8 @@ pub struct Host<R: ReplicaRole> {
     clients: BTreeMap<ConnId, Credentials>,
     /// The clients that have been sent a welcome, each with the unbatcher that it named.
     welcomed: BTreeMap<ConnId, Option<NodeId>>,
+    /// How long the requests that the driver hands over next have waited to be read, at most.
+    pub read_wait: Duration,
     gate: Gate,
     /// The tenants whose names have been revoked. They could still come through a gateway.
     revoked: BTreeSet<Principal>,
@@ -94,6 +97,7 @@ impl<R: ReplicaRole> Host<R> {
             duplicates: Duplicates::new(&cx),
             clients: BTreeMap::new(),
             welcomed: BTreeMap::new(),
+            read_wait: Duration::ZERO,
             gate: NO_VOLUMES,
             revoked: BTreeSet::new(),
             gossip: Gossip::default(),

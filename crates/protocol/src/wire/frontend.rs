@@ -257,6 +257,9 @@ pub struct Welcome {
     /// The log that all later results on this connection are of. A node that joins another log first
     /// sends a new welcome.
     pub log: Option<LogId>,
+    /// The ping waited at most this long for the node to read it. The rest of its round trip was
+    /// spent on the way.
+    pub read_wait: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -38,6 +38,7 @@ struct Unread {
     conn: ConnId,
     requests: Bytes,
     is_begun: bool,
+    arrived: Time,
 }
 
 impl Process {
@@ -49,10 +50,9 @@ impl Process {
                 while let Some(requests) =
                     frame::take(&mut rest, MAX_REQUEST_FRAME_BYTES).expect("sound")
                 {
-                    self.busy.sockets.push(
-                        tenant,
-                        Unread { conn, requests: all.slice_ref(requests), is_begun: false },
-                    );
+                    let (requests, arrived) = (all.slice_ref(requests), env.now);
+                    let unread = Unread { conn, requests, is_begun: false, arrived };
+                    self.busy.sockets.push(tenant, unread);
                 }
             }
             packet => self.inbox.push_back(Input::Packet(packet)),
@@ -98,13 +98,14 @@ impl Process {
             it.host.cx.count(Note::ReadsAdmitted) + it.host.cx.count(Note::WritesAdmitted)
         };
         let mut took = Duration::ZERO;
-        while let Some((tenant, Unread { conn, requests, is_begun })) =
+        while let Some((tenant, Unread { conn, requests, is_begun, arrived })) =
             self.busy.sockets.pop(|_| took < ROUND_SHARE)
         {
             if !self.clients.contains(&conn) {
                 continue;
             }
             let (before, mut rest, costs) = (admitted(self), &requests[..], env.service().costs);
+            self.host.read_wait = env.now.since(arrived);
             let served = self.host.on_client_requests(conn, &mut rest, price::REQUEST, |_| {});
             served.outcome.expect("what was encoded can be decoded");
             let cost = costs.of_messages((!is_begun).into(), 0)
@@ -112,7 +113,7 @@ impl Process {
             if !rest.is_empty() {
                 self.busy.sockets.push_front(
                     tenant,
-                    Unread { conn, requests: requests.slice_ref(rest), is_begun: true },
+                    Unread { conn, requests: requests.slice_ref(rest), is_begun: true, arrived },
                 );
             }
             self.busy.sockets.charge(tenant, Cost::from_nanos(cost.as_nanos() as u64));

@@ -70,6 +70,9 @@ pub struct Client {
     pub tenant: Principal,
     pub state: ClientState,
     pub unserved: Unserved,
+    /// Nothing that is in its socket came before this, and likewise for `unserved`.
+    pub unread_since: Option<Instant>,
+    pub unserved_since: Option<Instant>,
 
     /// Its part of what its tenant holds, as last counted.
     pub counted_bytes: usize,

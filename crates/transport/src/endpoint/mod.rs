@@ -68,6 +68,9 @@ pub trait Handler {
     fn on_client_open(&mut self, conn: ConnId, holder: Option<Holder>);
     /// The socket that is read next has waited this long for its turn.
     fn on_client_backlog(&mut self, _wait: Duration) {}
+    /// The requests that are served next have been here for at most this long. That includes their
+    /// time behind the connection's own earlier requests.
+    fn on_read_wait(&mut self, _wait: Duration) {}
     /// Serves requests from the front of `requests`, which are a frame or the rest of one, until
     /// they have cost `budget`. Those that it leaves there come again in a later turn.
     fn on_client_requests(&mut self, conn: ConnId, requests: &mut &[u8], budget: Cost) -> Served;
@@ -116,6 +119,8 @@ pub struct Endpoint {
     book: AddressBook,
     /// When the round began.
     now: Instant,
+    /// How long the round before it took. No socket was watched meanwhile.
+    last_round: Duration,
 
     connections: Slab<Connection>,
     /// Oldest first.
@@ -168,6 +173,7 @@ impl Endpoint {
             coalescing: Coalescing::new(now),
             book,
             now,
+            last_round: Duration::ZERO,
             connections: Slab::new(),
             strangers: BTreeSet::new(),
             clients: HashMap::default(),
@@ -221,6 +227,7 @@ impl Endpoint {
 
     /// Sleeps until there may be something to receive, a [`Waker`] is used, or `until` comes.
     pub fn wait(&mut self, until: Option<Instant>) -> io::Result<()> {
+        self.last_round = self.now.elapsed();
         let is_idle = self.readable.is_empty() && self.notices.is_empty() && self.dirty.is_empty();
         let serve_at = (!self.tenants.waiting.is_empty()).then_some(self.serve_clients_at);
         let has_work = !is_idle || serve_at.is_some_and(|at| at <= self.now);

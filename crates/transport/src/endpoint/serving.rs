@@ -111,6 +111,10 @@ impl Endpoint {
         let Waiting { key, since, .. } = waiting;
         let count = self.read_socket(key, &mut wire[..READ_BYTES])?;
         self.coalescing.on_read();
+        let connection = &mut self.connections[key];
+        let arrived = connection.client.unread_since.unwrap_or(since);
+        connection.client.unread_since = connection.readable.then_some(arrived);
+        connection.client.unserved_since = Some(arrived);
         if count == 0 {
             return Ok(());
         }
@@ -118,6 +122,7 @@ impl Endpoint {
         let connection = &mut self.connections[key];
         let client = &mut connection.client;
         handler.on_client_backlog(self.now - since);
+        handler.on_read_wait(self.now - arrived);
         connection.frames.feed_owned(bytes, |payload| {
             let mut requests = &payload[..];
             if client.unserved.is_empty() && !turn.is_spent() {
@@ -140,7 +145,9 @@ impl Endpoint {
         turn: &mut Turn,
         handler: &mut impl Handler,
     ) -> Result<(), Hangup> {
-        let unserved = &mut self.connections[waiting.key].client.unserved;
+        let client = &mut self.connections[waiting.key].client;
+        handler.on_read_wait(self.now - client.unserved_since.unwrap_or(waiting.since));
+        let unserved = &mut client.unserved;
         while let Some(mut requests) = unserved.front().filter(|_| !turn.is_spent()) {
             turn.serve(waiting, &mut requests, handler)?;
             unserved.advance(requests.len());
@@ -154,6 +161,9 @@ impl Endpoint {
         let Party::Client(conn) = connection.party else { return };
         let has_requests = connection.has_requests();
         let client = &mut connection.client;
+        if connection.readable {
+            client.unread_since.get_or_insert_with(|| self.now - self.last_round);
+        }
         let takes_answers = connection.outbox.len() < UNREAD_ANSWER_BYTES;
         if client.state == ClientState::Idle && has_requests && takes_answers {
             client.state = ClientState::Queued;

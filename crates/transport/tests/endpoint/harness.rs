@@ -33,6 +33,8 @@ pub struct Heard {
     /// For each thing said, how long its socket last waited to be read.
     pub waits: Vec<Duration>,
     backlog: Duration,
+    /// The last that was reported.
+    pub read_wait: Duration,
     /// What a saying costs these tenants, in place of [`SAYING`].
     pub prices: BTreeMap<Principal, Cost>,
     /// Whom each connection acts for.
@@ -64,6 +66,10 @@ impl Handler for Heard {
 
     fn on_client_backlog(&mut self, wait: Duration) {
         self.backlog = wait;
+    }
+
+    fn on_read_wait(&mut self, wait: Duration) {
+        self.read_wait = wait;
     }
 
     fn on_client_requests(&mut self, conn: ConnId, requests: &mut &[u8], budget: Cost) -> Served {

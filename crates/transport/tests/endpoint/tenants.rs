@@ -117,6 +117,30 @@ fn a_tenant_whose_request_was_costly_is_not_read_until_another_has_had_as_much()
 }
 
 #[test]
+fn the_wait_to_be_read_counts_a_connections_own_queue_and_a_long_round_but_no_earlier_request() {
+    let mut node = Node::with(1, rounds_of(100), None);
+    let (mut caller, conn) = admit_for(&mut node, QUIET);
+    let pause = Duration::from_millis(20);
+    caller.write(&framed(&codec::encode("").repeat(1000)));
+    node.until(|node| said_by(node, conn) > 0);
+    thread::sleep(pause);
+    node.until(|node| said_by(node, conn) == 1000);
+    assert!(node.heard.read_wait >= pause);
+
+    let emptied = Instant::now();
+    node.turn();
+    caller.say("late");
+    node.until(|node| said_by(node, conn) == 1001);
+    assert!(node.heard.read_wait <= emptied.elapsed());
+
+    caller.say("while the node is busy");
+    thread::sleep(pause);
+    node.endpoint.wait(Some(Instant::now() + Duration::from_secs(10))).unwrap();
+    node.until(|node| said_by(node, conn) == 1002);
+    assert!(node.heard.read_wait >= pause);
+}
+
+#[test]
 fn a_tenant_with_many_connections_gets_no_more_than_a_tenant_with_one() {
     let mut node = Node::with(1, rounds_of(100), None);
     let mut hostile: Vec<_> = (0..100).map(|_| admit_for(&mut node, HOSTILE)).collect();
