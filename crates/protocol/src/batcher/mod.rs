@@ -208,14 +208,16 @@ impl Batcher {
                 distant,
                 unfinished,
                 grant,
+                room_bytes,
                 ..
             } => {
+                self.admission.on_room(from, room_bytes, cx.now);
                 self.shards.on_distances(from, onward, distant, &self.unbatchers, cx);
                 let pong = Pong { sent, backlog, unfinished, grant };
                 let before =
                     Transit { of_read: self.reads.round_time(cx), of_write: self.writes.latency };
                 self.shards.on_pong(from, pong, before, &mut self.admission, cx);
-                self.over_budget.on_report(from, over_budget, cx);
+                self.over_budget.on_report(from, over_budget, room_bytes, cx);
             }
         }
     }
@@ -238,7 +240,7 @@ impl Batcher {
         }
         self.shards = Shards::new(cx);
         self.admission.on_membership();
-        self.over_budget.on_membership(&cx.membership);
+        self.over_budget.on_membership(cx);
         self.writes.on_membership(cx);
         self.reads.on_membership(&mut self.shards, cx);
     }
