@@ -18,20 +18,16 @@ In 35 of those the log was the narrowest resource. The oracles are unchanged.
 
 ## What is left
 
-| Seeds that miss | Before | With an earlier form of the first seven fixes | Now |
+| Seeds that miss | Before | With the fixes above | Now |
 | --- | --: | --: | --: |
-| Of those from 0 to 399 | 48 | 25 | 45 |
-| Among them, where the log is narrowest | 35 | 14 | 18 |
-| Where the batchers are | 5 | 7 | 24 |
-| The goodput is under 90% of the capacity | 6 | 0 | 0 |
-| The quiet tenant has requests refused | 10 | 2 | 4 |
+| Of those from 0 to 399 | 48 | 45 | 16 |
+| Among them, where the log is narrowest | 35 | 18 | 13 |
+| Where the batchers are | 5 | 24 | 1 |
+| The quiet tenant has requests refused | 10 | 4 | 3 |
 
 The fixes were found on the seeds below 800. Of 600 fresh seeds, 50 missed with the first seven fixes, three of them for their goodput.
 
-**Most of the rise from 25 to 45 comes from the fix for [uneven-way-shrinks-the-window](uneven-way-shrinks-the-window.md),** which was made meanwhile. Sessions that overload a batcher together take each other's
-requests for an uneven way. They then allow a longer queue, and refuse nothing while their windows grow back, so the overload's p99 reaches 1.7 s.
-Of 16 such seeds, 13 pass without that allowance and that pause in refusing, 9 without the first alone, and 1 without the second alone.
-The simulator's batchers read a tenant's sessions in order of arrival, which is the worst case for this. The fix that is left to try is for the batcher to say in its welcome how long the ping waited there.
+The rise to 24 came from the first fix for [uneven-way-shrinks-the-window](uneven-way-shrinks-the-window.md), which was made meanwhile. It ended when batchers began to say how long a ping has waited there.
 
 No fix was kept for these other causes, which were found in the traces of a few seeds each:
 

@@ -39,7 +39,7 @@ fn a_seed_with_finite_capacity_replays_exactly() {
     }
 }
 
-/// About one seed in nine misses the promise, so this does not depend on what any one seed does.
+/// About one seed in 25 misses the promise, so this does not depend on what any one seed does.
 #[test]
 #[should_panic(expected = "flow-promise-is-not-kept")]
 fn every_cluster_keeps_the_whole_promise_of_flow_control() {

@@ -158,6 +158,11 @@ impl SendWindow {
         }
         let to =
             ((self.size.min(sent).min(in_flight) as f64 * factor) as usize).max(LEAST_REQUESTS);
+        // The way is no longer than it was, and measuring it would leave a busy batcher idle.
+        if is_behind && took.saturating_sub(read_wait) <= self.target() {
+            (self.size, self.has_helped) = (to, true);
+            return;
+        }
         (self.size, self.trend) = match trend {
             // The window shrank so that the ping would take no longer than the target.
             Trend::Shrinking { from, took: before } if took * 2 >= before + self.target() => {
@@ -219,8 +224,20 @@ mod tests {
         let mut window = SendWindow::default();
         for took_ms in [1, 400, 600, 200] {
             window.sent = window.size.min(1000);
-            window.on_pong(Duration::from_millis(took_ms), Duration::from_millis(took_ms), 10_000);
+            let took = Duration::from_millis(took_ms);
+            window.on_pong(took, took - Duration::from_millis(1), 10_000);
         }
         assert!(window.size < 1000, "{}", window.size);
+    }
+
+    #[test]
+    fn the_way_is_not_measured_again_while_the_batchers_queue_explains_the_pings() {
+        let mut window = SendWindow::default();
+        for wait_ms in [0, 70, 70, 70] {
+            let wait = Duration::from_millis(wait_ms);
+            window.sent = window.size.min(1000);
+            window.on_pong(wait + Duration::from_millis(1), wait, 10_000);
+        }
+        assert!((300..500).contains(&window.size), "{}", window.size);
     }
 }
