@@ -5,11 +5,10 @@ availability, and every change of format or protocol. Each bug's own page also h
 
 ## Speed
 
-At a moderate load, latency did not change. Replicas take 3 to 4% more CPU, and the largest takes about 10 MiB more memory.
-**The highest rate was lower:** its median fell from 2.45 to 1.67 million operations a second, though the runs vary widely.
+At a moderate load, the median latency rose by about 5% and the p99 by about 1 ms. Replicas take 2% more CPU, and the largest takes about 15 MiB more memory.
+**The highest rate is lower,** though the runs vary widely.
 
-Release builds of `6d81b22` and `b8b5f273` ran alternately, four times each, on a quiet virtual machine with 32 AMD EPYC cores.
-**The fourth run of `b8b5f273` passed the limit of 150 s for a run, and gave no figures.** The fixes after that commit were not measured.
+Release builds of `6d81b22` and `571385f9` ran alternately, three times each, on a quiet virtual machine with 32 AMD EPYC cores. The few fixes after that commit were not measured.
 
 ```sh
 layout='--shards 2 --replicas 2 --lanes 4 --batchers 3 --unbatchers 3'
@@ -18,16 +17,21 @@ scripts/measure.sh "$layout" "$load --rate 500000 --seconds 10"
 scripts/measure.sh "$layout" "$load --seconds 3 --warmup 1"        # finds the highest rate
 ```
 
-| In each run | Before, `6d81b22` | After, `b8b5f273` |
+| In each run | Before, `6d81b22` | After, `571385f9` |
 | --- | --- | --- |
 | **At 500,000 operations a second** | | |
-| Writes, p50 in ms | 3.12, 2.74, 2.76, 2.56 | 2.79, 2.79, 2.74 |
-| Writes, p99 in ms | 6.78, 4.29, 4.33, 3.75 | 4.36, 4.32, 4.45 |
-| Reads, p50 in ms | 1.82, 1.58, 1.58, 1.46 | 1.55, 1.55, 1.54 |
-| Reads, p99 in ms | 4.71, 2.98, 2.98, 2.54 | 2.98, 3.02, 3.17 |
-| The replicas' CPU, in µs an operation | 12.21, 12.87, 12.75, 12.66 | 13.07, 13.14, 13.14 |
-| The largest replica, in MiB | 135, 131, 131, 132 | 143, 141, 142 |
-| **The highest rate with p99 within 20 ms,** in millions a second | 2.17, 2.81, 2.34, 2.56 | 2.26, 1.46, 1.67 |
+| Writes, p50 in ms | 2.56, 2.61, 2.62 | 2.75, 3.00, 2.73 |
+| Writes, p99 in ms | 3.75, 3.93, 3.87 | 4.64, 5.31, 4.84 |
+| Reads, p50 in ms | 1.46, 1.49, 1.49 | 1.53, 1.67, 1.53 |
+| Reads, p99 in ms | 2.56, 2.67, 2.59 | 3.37, 3.74, 3.56 |
+| The replicas' CPU, in µs an operation | 12.91, 12.88, 12.97 | 13.16, 13.31, 13.20 |
+| The largest replica, in MiB | 131, 129, 133 | 146, 146, 141 |
+| **Writes' p99 in ms, during the search for the highest rate** | | |
+| At 1.6 million a second | 7.1, 5.6, 6.4 | 8.9, 31.9, 8.8 |
+| At 3.2 million a second | 39.3, 20.5, 20.1 | 47.6, not tried, 36.5 |
+
+The ends of those searches were not recorded. An earlier comparison, with `b8b5f273`, has them: the highest rate with p99 within 20 ms was 2.17, 2.81, 2.34 and 2.56 million a second before, and
+2.26, 1.46 and 1.67 after. A fourth run of `b8b5f273` passed its limit of 150 s, and gave no figures.
 
 We did not trace the cause of the lower peak. A likely one is that small shards now [write checkpoints more often](bugs/shard-restart-replays-too-long.md).
 Other workloads, other grids and TLS were not compared.
@@ -64,6 +68,16 @@ These are the cases in which the cluster now waits, refuses or needs an operator
 | After a restore or a second format, a running program needs a new client, and a gateway a restart | Writes that another cluster acknowledges | [seeded-client-changes-clusters](bugs/seeded-client-changes-clusters.md), [reformatted-cluster-keeps-its-clients](bugs/reformatted-cluster-keeps-its-clients.md) |
 | A restore needs `--generation` if its backup was moved, or any folder of records is out of reach | Fencing tokens that repeat | [second-restore-repeats-tokens](bugs/second-restore-repeats-tokens.md), [two-places-repeat-tokens](bugs/two-places-repeat-tokens.md) |
 | A backup from replicas waits for every replica, and needs a flag to leave out a replica or a write | A backup that silently lacks writes | [salvage-skips-loading-replica](bugs/salvage-skips-loading-replica.md), [salvage-drops-later-writes](bugs/salvage-drops-later-writes.md) |
+| A word for an acceptor's folder that was moved while another acceptor was down counts only with the acceptors that were up, or with `--original-deleted` | A moved folder and its original that both vote | [moved-folder-resumes-on-its-old-machine](bugs/moved-folder-resumes-on-its-old-machine.md) |
+| A damaged replica of a shard to which a move has begun waits for a peer, even where the log would have been enough | Wiping the only copy of a moved partition | [damaged-replica-wipes-a-moved-partition](bugs/damaged-replica-wipes-a-moved-partition.md) |
+| A node whose acceptor meets a bad sector restarts all its roles | A node that exits and stays down | [bad-vote-sector-kills-a-running-acceptor](bugs/bad-vote-sector-kills-a-running-acceptor.md) |
+| Range transfers are paced, and take one more trip through the log. Where a trip takes over 0.5 s, a large rename [can time out again and again](bugs/slow-log-times-out-large-renames.md) | A replica that passes its memory bound | [burst-of-votes-overruns-the-memory-limit](bugs/burst-of-votes-overruns-the-memory-limit.md) |
+| On a slow log, small replicas admit far fewer writes: 8,000 to 18,000 transactions in one case, where they admitted over 100,000 | The same | [small-requests-overrun-the-memory-limit](bugs/small-requests-overrun-the-memory-limit.md) |
+| A gateway holds about 40,000 calls and watches in all | A gateway whose memory grows with its tenants | [names-multiply-a-gateways-memory](bugs/names-multiply-a-gateways-memory.md) |
+| Any revocation makes a Python client repeat its calls that are under way | A revoked gateway that keeps its clients | [revoked-key-keeps-its-clients](bugs/revoked-key-keeps-its-clients.md) |
+| When all of a shard's replicas stall, requests are refused after 1 s, and not 1.3 s | Writes that end as `unknown` | [frozen-shard-is-refused-late](bugs/frozen-shard-is-refused-late.md) |
+| A queue in the network grows to 450 ms, and not 50 ms, before a session shrinks its window | A client that refuses its own requests | [uneven-way-shrinks-the-window](bugs/uneven-way-shrinks-the-window.md) |
+| If all of a shard's disks hang, a backup fails only after two to three times its timeout | Backups that fail on slow disks | [backup-stalls-on-slow-reads](bugs/backup-stalls-on-slow-reads.md) |
 
 One fix went the other way. An acceptor whose process restarts beside one that is down is now believed, and [one rare case](bugs/one-down-one-restarted.md#the-cost)
 that was safe before is not now.
@@ -75,7 +89,7 @@ that was safe before is not now.
 
 | What | Version | What changed | What happens to an older one |
 | --- | --- | --- | --- |
-| The wire protocol | 5 → 6 | Rosters, `Enrol`, `Believe` and their answers, `Fingerprint`, marks and their receipts, `Relay`, `PositionsLeft`, the places of backups, the log's ID in a welcome, and new fields in reports and statuses | An older node, gateway, command or Rust client is refused at the handshake, with both versions named |
+| The wire protocol | 5 → 6 | Rosters, `Enrol`, `Believe` and their answers, `Fingerprint`, marks and their receipts, `Relay`, `PositionsLeft`, the places of backups, the log's ID in a welcome, and new fields in pongs, welcomes, votes' headers, reports and statuses | An older node, gateway, command or Rust client is refused at the handshake, with both versions named |
 | A data folder's `identity` | 2 → 3 | Only the version, which stands for all the folder's files | The node refuses the folder, changes nothing, and says to use a backup |
 | The log's entries | 2 → 3 | A membership has a roster and the names of removed nodes. There are records for a rename's growth and for partly private votes, and limits on large transactions and on placeholders | Entries in an older backup are decoded, and replayed without the new limits |
 | The namespace's commands | Still 1 | Appended: `SetDirectory`, an import's `CallId`, the reply `Unfinished`, and the option `makes_room` | Older commands and stored results mean what they did |
@@ -83,8 +97,8 @@ that was safe before is not now.
 | A replica's journal | 2 → 3 | Saves are padded to pages. A segment names its cluster, shard and log, and has a new file name | Refused with its folder |
 | Snapshots, bundles and the manifest | 2 → 3 | Each names its cluster, its shard and itself. The manifest has floors, and the global state has the ledger of large transactions | Refused in a folder, and read in a backup |
 | The cached `membership` | 2 → 3 | As in the log | Refused with its folder |
-| A replica's `machine` and `state-hash` | 1 → 2 | `state-hash` names its owner and its log | Refused with their folder |
-| New files in a folder | | `first-membership` and `backup-places`. A replica also has `high-water`, and an empty file whose name is its verdict | |
+| A replica's `machine` and `state-hash` | 1 → 2 and 1 → 3 | `state-hash` names its owner and its log, and covers stored results and lock queues | Refused with their folder |
+| New files in a folder | | `copy-of-identity`, `first-membership` and `backup-places`. A replica also has `high-water`, and an empty file whose name is its verdict | |
 | The resume record | | A new file of one page in `/dev/shm` | Without one, an acceptor's disk is not believed |
 | A backup's `manifest.json` and parts | 2 → 3 | The formats above, and the addresses of the records of generations | Backups of formats 1 and 2 restore, with `--generation`. An older program refuses a new backup |
 | The records of generations | | An `anchor`, a note for each backup, and links to other places. A backup now needs conditional writes or hard links | Older records vouch for nothing, so a restore asks for `--generation` |
