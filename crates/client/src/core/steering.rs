@@ -509,7 +509,10 @@ impl Steering {
         // A node that welcomes us and then hangs up must not be dialled in a tight loop.
         let is_flapping = motive == Motive::Lost && now.since(self.adopted) < self.patience;
         (self.failures, self.failed) = (if is_flapping { self.failures + 1 } else { 0 }, now);
-        let was_brief = now.since(self.adopted) < self.silence() * BRIEF_STAY;
+        // The stay ended with the silence. Where nodes are far away, the search after it is long too.
+        let silences = self.active.iter().flat_map(Pair::links).filter_map(Link::silent_since);
+        let left = silences.min().filter(|_| motive == Motive::Silent).unwrap_or(now);
+        let was_brief = left.since(self.adopted) < self.silence() * BRIEF_STAY;
         self.retired = self.active.replace(pair).filter(|_| motive.is_orderly());
         let counts = match motive {
             Motive::Starved => ((self.starvations + 1).min(6), self.silences),
