@@ -114,10 +114,9 @@ async fn check_nothing_dropped(
     let Replicas { last, found, .. } = replicas;
     for (&shard, &goal) in goals {
         let best = sources(found, (shard, goal), extent, last).first().map(|node| &found[node]);
-        let copied = best.map_or(goal, |best| best.newest_file.max(goal));
         for (&node, replica) in found.iter().filter(|(_, it)| it.shard == shard) {
             let end = replica.end(last);
-            let is_ahead_of_journal = replica.newest_file > end.max(copied);
+            let is_ahead_of_journal = replica.has_file_beyond(end.max(goal), best);
             if is_ahead_of_journal || replicas.has_writes_between(cluster, node, goal, end).await? {
                 return Err(Error::LaterWrites { replica: last.name_of(node).into(), slot: goal });
             }

@@ -12,7 +12,7 @@ use futures_util::future::join_all;
 use gridlog_client::Cluster;
 use gridlog_client::admin::{self, ReplicaReader};
 use gridlog_cluster::Config;
-use gridlog_protocol::wire::catch_up::{Answer, Question};
+use gridlog_protocol::wire::catch_up::{Answer, FileId, Question};
 use gridlog_protocol::wire::status::ReplicaStatus;
 use gridlog_protocol::wire::value::{Batch, Broadcast, Value};
 use gridlog_protocol::{LogId, Membership, NodeId, ShardId, Slot, codec};
@@ -29,8 +29,8 @@ pub(super) struct Found {
     pub log: LogId,
     pub on_disk: Slot,
     applied: Slot,
-    /// The slot of its newest checkpoint file. It cannot be restored to an earlier one.
-    pub newest_file: Slot,
+    /// The slot of each of its checkpoint's files.
+    files: BTreeMap<FileId, Slot>,
 }
 
 impl Found {
@@ -43,7 +43,14 @@ impl Found {
     }
 
     pub fn can_be_restored_to(&self, slot: Slot, last: &Membership) -> bool {
-        (self.newest_file..=self.end(last)).contains(&slot)
+        self.files.values().all(|&file| file <= slot) && slot <= self.end(last)
+    }
+
+    /// Whether a file of its checkpoint is later than `slot`, and later than the same file of the
+    /// replica that is `copied`. Two checkpoints that were cut short may each be ahead in one file.
+    pub fn has_file_beyond(&self, slot: Slot, copied: Option<&Found>) -> bool {
+        let in_copy = |id| copied.and_then(|it| it.files.get(id)).copied().unwrap_or_default();
+        self.files.iter().any(|(id, &own)| own > slot.max(in_copy(id)))
     }
 }
 
@@ -275,9 +282,8 @@ async fn report_of(
                 if is_wanted { order.answer_patience() } else { ReplicaReader::PATIENCE };
             match reader.ask(Question::Checkpoint, patience).await? {
                 Answer::Files { files, .. } => {
-                    let newest_file = needed(files).iter().map(|file| file.slot).max();
-                    let newest_file = newest_file.unwrap_or_default();
-                    Holding::Log(Found { shard, log, on_disk, applied, newest_file })
+                    let files = needed(files).iter().map(|file| (file.id, file.slot)).collect();
+                    Holding::Log(Found { shard, log, on_disk, applied, files })
                 }
                 _ => Holding::Unknown("offers no checkpoint".into()),
             }
@@ -297,5 +303,26 @@ fn fault_of(status: &ReplicaStatus, order: &Salvage<'_>) -> Option<&'static str>
              what is left)",
         ),
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const END: Slot = Slot(10);
+
+    fn with_bundles_at(slots: [u64; 2]) -> Found {
+        let files = (0..).map(FileId::Bundle).zip(slots.map(Slot)).collect();
+        Found { shard: ShardId(0), log: LogId(1), on_disk: END, applied: END, files }
+    }
+
+    #[test]
+    fn a_replica_that_is_ahead_in_one_file_is_not_covered_by_one_that_is_further_in_another() {
+        let copied = with_bundles_at([20, 5]);
+        assert!(with_bundles_at([5, 15]).has_file_beyond(END, Some(&copied)));
+        assert!(with_bundles_at([21, 5]).has_file_beyond(END, Some(&copied)));
+        assert!(!with_bundles_at([15, 10]).has_file_beyond(END, Some(&copied)));
+        assert!(!copied.has_file_beyond(END, Some(&copied)));
     }
 }
