@@ -5,8 +5,8 @@
 
 **Cause.** The [check for later writes](salvage-drops-later-writes.md) compared the two replicas' newest files, although those may hold different partitions.
 
-**Fix.** Each file is compared with the same file of the replica that is copied.
+**Fix.** Each file is compared with the same file of the replica that is copied. A second review saw that the copier turns to another replica if the first fails, so it now uses only those that pass the same comparison.
 
-**Test.** `a_replica_that_is_ahead_in_one_file_is_not_covered_by_one_that_is_further_in_another`. It was not shown with real processes.
+**Test.** `a_replica_that_is_ahead_in_one_file_is_not_covered_by_one_that_is_further_in_another`. It tests the comparison alone. Neither case was shown with real processes.
 
 **Cost.** Such a backup needs `--allow-dropped`, even if the slots in question had no writes.

@@ -98,7 +98,7 @@ pub async fn salvage(
     let source = Remote { cluster, client: cluster.client(), last_membership: Some(last.clone()) };
     let plan =
         Plan { id: rand::random(), began: SystemTime::now(), config, place, patience, progress };
-    let manifest = copy(&source, &plan, (log, last), found, (goals, extent)).await?;
+    let manifest = copy(&source, &plan, (log, last), found, goals, order).await?;
     let manifest = finish(&source, place, manifest).await?;
     let replicas = found.iter().map(|(&node, it)| (last.name_of(node).into(), it.end(last)));
     Ok(Salvaged { manifest, log, replicas: replicas.collect(), ends })
@@ -165,7 +165,8 @@ async fn copy(
     plan: &Plan<'_>,
     (log, last): (LogId, &Membership),
     replicas: &BTreeMap<NodeId, Found>,
-    (goals, extent): (BTreeMap<ShardId, Slot>, Extent),
+    goals: BTreeMap<ShardId, Slot>,
+    &Salvage { extent, may_drop_writes, .. }: &Salvage<'_>,
 ) -> Result<Manifest, Error> {
     let later_files = match extent {
         Extent::CommonSlot => LaterFiles::Refuse,
@@ -175,7 +176,10 @@ async fn copy(
     let fixed = |goal| Shared { later_files, ..plan.shared(source, log, last, goal) };
     let shared: Vec<_> = cells.iter().map(fixed).collect();
     let copiers = goals.iter().zip(&shared).map(|((&shard, &goal), shared)| {
-        Copier::new(shard, shared).reading(sources(replicas, (shard, goal), extent, last))
+        let mut sources = sources(replicas, (shard, goal), extent, last);
+        // The copier turns to the next source if one fails, and must not lose writes by that.
+        sources.retain(|it| may_drop_writes || replicas[it].covers(replicas.values(), goal, last));
+        Copier::new(shard, shared).reading(sources)
     });
     let shards = run_copiers(copiers.collect()).await?;
 

@@ -52,6 +52,17 @@ impl Found {
         let in_copy = |id| copied.and_then(|it| it.files.get(id)).copied().unwrap_or_default();
         self.files.iter().any(|(id, &own)| own > slot.max(in_copy(id)))
     }
+
+    /// Whether a copy of it up to `goal` has all that its peers' files have beyond their journals.
+    pub fn covers<'a>(
+        &self,
+        replicas: impl Iterator<Item = &'a Found>,
+        goal: Slot,
+        last: &Membership,
+    ) -> bool {
+        let mut peers = replicas.filter(|it| it.shard == self.shard);
+        !peers.any(|it| it.has_file_beyond(it.end(last).max(goal), Some(self)))
+    }
 }
 
 /// The log to copy, its last membership, and those replicas of that membership which hold the log.

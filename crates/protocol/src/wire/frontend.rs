@@ -257,8 +257,8 @@ pub struct Welcome {
     /// The log that all later results on this connection are of. A node that joins another log first
     /// sends a new welcome.
     pub log: Option<LogId>,
-    /// The ping waited at most this long for the node to read it. The rest of its round trip was
-    /// spent on the way.
+    /// About how long the ping waited for the node to read it. Time for which the node's threads
+    /// were kept from running may be left out, and then looks like time on the way.
     pub read_wait: Duration,
 }
 
