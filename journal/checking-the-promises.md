@@ -1,14 +1,100 @@
 # Checking the promises
 
-An independent reviewer, who wrote none of the product's code, ran [the outside check](outside-check.md) against
-[the list of promises](../docs/promises.md) while the last fixes were being merged. Every node was its own process, and each
+Independent reviewers, who wrote none of the product's code, ran [the outside check](outside-check.md) against
+[the list of promises](../docs/promises.md). Every node was its own process, and each cluster had its own network. The latest check comes first.
+
+## The check of 212a8867 to 9ed27be7
+
+The list was first compared with the one that was drawn up for 6d81b22. All 75 of its promises and exceptions are there, word for word.
+
+**In 6.2 million recorded calls under 1,785 faults of 77 kinds, the check found no lost write and no wrong answer.** Two further runs were aimed at known bugs
+of 212a8867, and showed them. It also found two bugs that cost time. The machine was shared, with a load of 29 to 158 on 32 cores, and two or three clusters shared four cores.
+
+### What was run
+
+| Commit | Build | Layouts | Calls | Acknowledged writes | Faults |
+| --- | --- | --- | --- | --- | --- |
+| 212a8867 | Release | All but `upgrade` and `resuming`, and `bucket` and `tenants` twice | 2,067,170 | 1,015,941 | 589 |
+| 922a5e27 | Debug | `resuming` twice, and its faults on 2 × 2 | 274,952 | 146,566 | 44 |
+| 6fe5248e | Debug | Three aimed ones, `resuming`, `thieves`, `grid`, `plain`, `sidecars`, `mixed-settings` | 1,161,738 | 569,266 | 290 |
+| 571385f9 | Debug | `five-rows`, `resuming`, `spread`, `tenants` | 301,649 | 149,124 | 145 |
+| 571385f9 | Release | All but `upgrade` | 1,884,006 | 940,906 | 566 |
+| b1320b14 | Release | `one-tree` | 54,216 | 28,718 | 21 |
+| 9ed27be7 | Debug | `aimed-3x1`, `aimed-tree`, `resuming`, `spread`, `mixed-settings` | 501,482 | 246,353 | 130 |
+
+`interface` (15,436 expectations), `outages` (41) and `lifecycle` (90) passed on 212a8867 and on 571385f9, and the judges caught all 64 doctored records of each.
+Most runs were shorter than the default, and had a fifth to a half of its load.
+
+### What was found
+
+| Finding | Promises | What became of it |
+| --- | --- | --- |
+| [moved-folder-resumes-on-its-old-machine](bugs/moved-folder-resumes-on-its-old-machine.md), which was open at 212a8867, lost writes on real processes. A machine that was restored with its memory answered from an old disk | B1 to B8 | Neither showed from 922a5e27 on |
+| [frozen-shard-is-refused-late](bugs/frozen-shard-is-refused-late.md): writes to a frozen shard were left in doubt for 1,250 to 1,300 ms | D27 | 1,000 ms at 571385f9 |
+| [backup-stalls-on-slow-reads](bugs/backup-stalls-on-slow-reads.md): a backup gave up once, with every node running | D40 | A likely cause was fixed after 571385f9. No bucket was tried after that |
+| `one-down-one-rebooted`, once | B5, X1 | A known issue |
+| Three times in 123, a volume had not answered within 2 s of a fault's end. Each time every replica had restarted, with a full shard or a million files to load on busy cores | D24 | A known issue: see [large-shard-restarts-slowly](bugs/large-shard-restarts-slowly.md) |
+| In `one-tree` the planner made 18 splits and 94 transfers at 212a8867, and none of either at 571385f9 and b1320b14. It still merged, and it split in the layouts that force it to | D36 | **Not explained.** Those two runs had under half as many calls, so they may only have lacked CPU. They failed as proving too little |
+
+Three of the four runs of `tenants` also failed as proving too little, since the greedy tenant opened sessions too slowly to reach its share. In a trial by hand at 571385f9,
+a tenant opened 10,240 sessions and was refused the next 2,560, and another tenant could still open one.
+
+### The times
+
+`times` met all 132 expectations at 571385f9. Each figure is the median of three trials, with 2,000 operations a second beside them. The check allows 100 ms more than is promised.
+
+| | Event | Promised, in ms | Measured |
+| --- | --- | --: | --: |
+| D22 | The longest wait when the leader is killed, and when it is frozen | About 120 | 105, 114 |
+| D22 | The same for a proxy leader | 100 and an election | 64, 64 |
+| D20 | The same for a batcher | At once, 300 | 11, 310 |
+| D20 | The same for an unbatcher | At once, 300 | 13, 308 |
+| D20 | The longest wait when a batcher gives no results | 800 | 312 |
+| D21 | The longest wait when a sidecar is killed, and when it is frozen | About 100 | 13, 87 |
+| D23 | Until no call fails or takes 250 ms, for the worst of six kinds of cut link | About 2,000 | 929 |
+| D24 | The same after the worst of seven outages, in which every node was killed | 2,000 | 430 |
+| D27 | Until writes are refused, in the worst of four outages | 1,000 | 1,000 |
+| D33 | The longest wait in a rolling restart, in which no call failed | No outage | 66 |
+
+### What was added, and how it can fail
+
+| Addition | What it does | It failed when |
+| --- | --- | --- |
+| `times` | See above | The nodes had a `patience_ms` of 1,000, and a failover took over a second. Also for D27, on 212a8867 |
+| Recovery after every fault | Each volume must answer a new read and a new write within 2 s. It is judged only if the next fault begins later than that | See the findings |
+| The Go library | Its calls and its watch are recorded in every aimed layout. So is each library's word that it holds a lease | The library was changed to say that it always held one |
+| Layout `bucket` | Backups and restores through a stand-in for S3, which refuses, drops or cuts short up to a tenth of the requests. Commands race or are killed, and the leader and the sources restart | Two backups to one prefix both succeeded, on 6d81b22 |
+| Layout `thieves` | A member sidecar's or a removed node's key sends chosen values, votes, trims, ballots, memberships, questions for the log, and noise | The same messages were sent with a server's key, and the cluster was lost |
+| Layout `resuming` | Acceptors restart beside a dead one, on a disk of a moment ago, or with their machine's memory restored. Folders move to another machine, are vouched for, and start on both | `vouched_folder_starts_twice` and `restored_with_memory` ran on 212a8867 |
+
+The first trials showed these mistakes in the check itself, and are not counted above.
+
+- The forged messages named no log until the membership had changed once, so nodes ignored them. The trial with a server's key showed that.
+- A thief "changed" a setting to the value that it had, which needs no right. It now asks for another value.
+- A backup warned that its restore would need `--generation`, and the check gave none. It now follows that advice, but only after that warning or a killed backup.
+- A restored machine was first imitated by stepping its clock, which the resume record did not see. The record's times are now rewritten.
+- The timed clients used a sidecar, and so never met a frozen batcher.
+
+### What was not covered
+
+- Commits after 9ed27be7, and after 571385f9 all but six layouts.
+- An upgrade from release 0.1.0, a real S3 store, and real machines.
+- The times under a heavy load, with a large state or with thin links. The rates and the fairness of D25, D26 and D67.
+- A sidecar's forged batches, a thief that poses as a node to clients, and a node that has not heard of a removal.
+- `--original-deleted`, and the known issues that take an operator's word and a restored machine together, or a past grid.
+- Diverging replicas, `Q` bad disks in a column, a monotonic clock that runs fast, and the memory bounds outside `tenants`.
+- The promises for which the list says "None" under "Outside check". Their Rust tests were not run here.
+
+## The check of 565947c9 to c5afbf25
+
+It ran while an earlier set of fixes was being merged. Every node was its own process, and each
 cluster had its own network. The machine was shared, with a load of 50 to 290 on 32 cores.
 
 **In 5.9 million recorded calls under 1,511 faults of 68 kinds, the check found no lost write, no wrong answer and no new bug.**
 The same check fails on 6d81b22 within minutes. It is random testing: reviews that ran at the same time found
 bugs in some of these commits, and it showed none of those.
 
-## What was run
+### What was run
 
 | Commit | Layouts | Calls | Acknowledged writes | Faults | Outages of bugs that were open then |
 | --- | --- | --- | --- | --- | --- |
@@ -22,7 +108,7 @@ bugs in some of these commits, and it showed none of those.
 doctored records. The last row used a release build, and the others the optimised debug build. Runs after the second row were shorter than the
 default, and `heavy` and `one-tree` had two fifths of their usual load.
 
-## It fails on 6d81b22
+### It fails on 6d81b22
 
 Six short runs, with 311,260 calls and 51 faults, all failed.
 
@@ -38,7 +124,7 @@ Six short runs, with 311,260 calls and 51 faults, all failed.
 
 Those runs ended before they had dealt every fault. In particular, none dealt `pause_around_lease` or `race_backups`.
 
-## What was added
+### What was added
 
 - **Faults.** Killed, stopped and frozen gateways. Backups that meet a crash or a rotten source. Stepped wall clocks. Hung disks. Links that are cut
   between roles, or that flap. A restart with another acceptor down. A disk that goes back to a clean stop. Renewed certificates and a new authority.
@@ -49,7 +135,7 @@ Those runs ended before they had dealt every fault. In particular, none dealt `p
 - **The list.** Seven entries named a test or a case that did not exist. They are corrected, and `test_list.py` now fails CI for any other.
 - An outage is excused only while the README lists its bug. Only `one-down-one-rebooted` is left.
 
-## Where the check itself was wrong
+### Where the check itself was wrong
 
 Three runs reported an outage that was the check's own doing, and one demand had to follow a fix.
 
@@ -60,7 +146,7 @@ Three runs reported an outage that was the check's own doing, and one demand had
 - **An acceptor whose votes came to no harm may now serve at once.** A garbled sector or an old file may miss the votes. So after those faults the check demands
   silence only if the machine has also rebooted, which it does half of the time. The answers are judged either way, and a disk that was wiped or rolled back must always be silent.
 
-## What was not covered
+### What was not covered
 
 - Commits after c5afbf25, and the ordinary layouts after 01f39c53. Six of those ran only on 565947c9: `default`, `shards-tls`, `five-rows`, `mixed-settings`, `heavy` and `one-tree`.
 - The times of D20 to D25 and D27. The check allows 10 to 40 s, and a loaded machine could not judge less.
