@@ -34,7 +34,7 @@ Most runs were shorter than the default, and had a fifth to a half of its load.
 | [backup-stalls-on-slow-reads](bugs/backup-stalls-on-slow-reads.md): a backup gave up once, with every node running | D40 | A likely cause was fixed after 571385f9. No bucket was tried after that |
 | `one-down-one-rebooted`, once | B5, X1 | A known issue |
 | Three times in 123, a volume had not answered within 2 s of a fault's end. Each time every replica had restarted, with a full shard or a million files to load on busy cores | D24 | A known issue: see [large-shard-restarts-slowly](bugs/large-shard-restarts-slowly.md) |
-| In `one-tree` the planner made 18 splits and 94 transfers at 212a8867, and none of either at 571385f9 and b1320b14. It still merged, and it split in the layouts that force it to | D36 | **Not explained.** Those two runs had under half as many calls, so they may only have lacked CPU. They failed as proving too little |
+| In `one-tree` the planner made 18 splits and 94 transfers at 212a8867, and none of either at 571385f9 and b1320b14. It still merged, and it split in the layouts that force it to | D36 | Those two runs had under half as many calls, and failed as proving too little. A further run of 9ed27be7 on 16 cores had 253,189 calls and 58 faults. It counted 143 transfers, and every promise held. So they had probably lacked CPU |
 
 Three of the four runs of `tenants` also failed as proving too little, since the greedy tenant opened sessions too slowly to reach its share. In a trial by hand at 571385f9,
 a tenant opened 10,240 sessions and was refused the next 2,560, and another tenant could still open one.
