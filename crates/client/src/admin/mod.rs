@@ -67,7 +67,7 @@ impl Error {
 /// The membership that some server has, or a later one if that was known before.
 pub async fn membership(cluster: &Cluster) -> Result<Arc<Membership>, Error> {
     let directory = cluster.directory();
-    let known = directory.membership();
+    let known = Vec::from_iter(directory.membership().into_iter().chain(directory.disbelieved()));
     let members = known.iter().flat_map(|known| known.nodes.values());
     let servers = members.filter(|member| member.is_trusted()).map(|member| &member.address);
     let mut addresses: Vec<_> = servers.chain(&directory.seeds).cloned().collect();

@@ -9,6 +9,7 @@ use gridlog_protocol::{
 use gridlog_transport::handshake::{Greeting, Identity, Rejection};
 use rand::Rng;
 use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
 
 use super::dials::Dials;
 
@@ -54,9 +55,9 @@ struct State {
     revoked: Option<usize>,
     /// Whether a name has been revoked since the `view` was learned. Its holder may have made that up.
     may_be_forged: bool,
-    /// The last membership that has given way to an earlier one. It may have been true after all, and
-    /// then have the only servers that are left.
-    disbelieved: Option<Arc<Membership>>,
+    /// The memberships later than the `view` that have given way to an earlier one, at most one for each
+    /// revocation. Any of them may have been true after all, and then have the only servers that are left.
+    disbelieved: Vec<Arc<Membership>>,
     next_fetch: Time,
     next_sidecar_search: Time,
     trouble: Option<String>,
@@ -159,6 +160,11 @@ impl Directory {
         self.view().map(|view| view.membership.clone())
     }
 
+    /// The later memberships that it has given up after revocations. Their servers are still worth asking.
+    pub(crate) fn disbelieved(&self) -> Vec<Arc<Membership>> {
+        self.lock().disbelieved.clone()
+    }
+
     /// Takes note that so many names are revoked by now.
     pub fn note_revoked(&self, count: usize) {
         let mut state = self.lock();
@@ -173,9 +179,8 @@ impl Directory {
         if (is_news || state.may_be_forged) && membership.check().is_ok() {
             state.may_be_forged = false;
             let replaced = state.view.as_ref().map(|view| view.membership.clone());
-            let is_later = |it: &Arc<Membership>| it.epoch > membership.epoch;
-            state.disbelieved =
-                replaced.filter(is_later).or(state.disbelieved.take().filter(is_later));
+            state.disbelieved.extend(replaced);
+            state.disbelieved.retain(|it| it.epoch > membership.epoch);
             let batchers = membership.servers_with_role(Role::Batcher).collect();
             let unbatchers = membership.servers_with_role(Role::Unbatcher).collect();
             let has_stayed = |before: &View, node: &NodeId| {
@@ -243,7 +248,8 @@ impl Directory {
     pub(super) fn any_address(&self, rng: &mut SmallRng) -> Option<String> {
         // A forged membership may have any number of servers.
         let prefers_seed = self.lock().may_be_forged && !self.seeds.is_empty() && rng.random();
-        let disbelieved = self.lock().disbelieved.clone().filter(|_| rng.random_ratio(1, 4));
+        let disbelieved = self.disbelieved().choose(rng).cloned();
+        let disbelieved = disbelieved.filter(|_| rng.random_ratio(1, 4));
         let membership = disbelieved.or_else(|| self.membership()).filter(|_| !prefers_seed);
         let members = membership.iter().flat_map(|it| it.nodes.values());
         let servers = members.filter(|member| !member.roles.contains(&Role::Sidecar));

@@ -1,11 +1,13 @@
 //! A session that knows only seeds stays with the cluster that answers first.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use gridlog_client::core::Directory;
-use gridlog_client::{Failure, Options};
+use gridlog_client::{Cluster, Failure, Options, admin};
 use gridlog_cluster::Layout;
-use gridlog_protocol::{ClusterId, Epoch, LogId, Membership, Settings};
+use gridlog_protocol::{ClusterId, Epoch, LogId, MachineId, Membership, Settings};
+use tokio::net::TcpListener;
 
 use crate::world::*;
 
@@ -114,4 +116,45 @@ fn a_node_that_is_far_behind_cannot_strand_a_client_after_a_revocation() {
 
     let mut world = World::sharing(directory, present.into(), Options::default(), 0);
     assert!((0..10).any(|_| world.call(READ).0.is_ok()), "it has forgotten every live node");
+}
+
+#[test]
+fn a_second_revocation_does_not_make_a_client_forget_the_membership_that_the_first_put_in_doubt() {
+    let first = Layout::default().membership().unwrap();
+    let moved = |epoch, prefix| {
+        let mut later = Membership { epoch: Epoch(epoch), ..first.clone() };
+        later.nodes.values_mut().for_each(|member| member.address.insert_str(0, prefix));
+        Arc::new(later)
+    };
+    let (directory, present) = (directory(&first), moved(9, "new."));
+    directory.note_revoked(0);
+    directory.learn(present.clone());
+    for (revoked, stale) in [(1, moved(5, "old.")), (2, moved(3, "older."))] {
+        directory.note_revoked(revoked);
+        directory.learn(stale);
+    }
+
+    let mut world = World::sharing(directory, present, Options::default(), 0);
+    assert!((0..30).any(|_| world.call(READ).0.is_ok()), "it has forgotten every live node");
+}
+
+/// A gateway's health rests on that question, and its callers send nothing while it is unhealthy.
+#[tokio::test]
+async fn a_question_for_the_membership_goes_also_to_the_servers_that_a_revocation_put_in_doubt() {
+    let mut stale = Layout::default().membership().unwrap();
+    for (id, member) in &mut stale.nodes {
+        member.address = format!("127.77.0.{id}:1");
+    }
+    let live = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut present = Membership { epoch: Epoch(9), ..stale.clone() };
+    present.nodes.values_mut().next().unwrap().address = live.local_addr().unwrap().to_string();
+    let cluster = Cluster::from_seeds(MachineId::constant("test", 1), ["127.0.0.1:1"]);
+    cluster.directory().note_revoked(0);
+    cluster.directory().learn(present.into());
+    cluster.directory().note_revoked(1);
+    cluster.directory().learn(stale.into());
+
+    _ = admin::membership(&cluster).await;
+    let dialled = tokio::time::timeout(Duration::from_secs(10), live.accept()).await;
+    assert!(dialled.is_ok(), "the only live server was never asked");
 }

@@ -1,0 +1,16 @@
+# Stale answers after revocations could still strand a client
+
+**How it showed.** An independent review of [stale-answer-strands-a-client](stale-answer-strands-a-client.md) found two ways round that fix, by reading. Both need a client whose seeds have all been replaced.
+
+1. Two names were revoked, and after each the client's first answer came from a node that was further behind. It never reached the cluster again.
+2. One such answer was enough for a gateway. It reported `NOT_SERVING` for good, so the Go and Python clients sent it nothing.
+
+**Cause.** The client kept only the last membership that it had given up, so the first stale one pushed the true one out. And only sessions asked that
+membership's servers. `admin::membership`, on which a gateway's health rests, did not.
+
+**Fix.** It keeps every membership that it has given up, until it learns one that is as late. Each revocation adds at most one. `admin::membership` asks their servers too.
+
+**Tests.** `a_second_revocation_does_not_make_a_client_forget_the_membership_that_the_first_put_in_doubt` and
+`a_question_for_the_membership_goes_also_to_the_servers_that_a_revocation_put_in_doubt`.
+
+**Cost.** If a membership was indeed forged, `admin::membership` may try one of its addresses first, and then waits 50 ms before it asks the others.
