@@ -7,6 +7,8 @@ cluster for up to a millisecond less. A term of under a millisecond was called `
 
 **Fix.** It is rounded up. The Go and Python clients count the rounded term themselves, so they were right.
 
-**Test.** `a_lease_is_never_shorter_than_its_holder_asked`.
+An independent review later found the same rounding in `gridlog lease acquire` and `renew`, which now round up too.
+
+**Tests.** `a_lease_is_never_shorter_than_its_holder_asked` and `a_lease_is_never_shorter_than_the_command_line_asked`.
 
 **Cost.** None.

@@ -225,7 +225,8 @@ impl Command {
 
 impl LeaseCommand {
     fn op(&self) -> (Op<'_>, &Timeout) {
-        let ms = |ttl: Duration| ttl.as_millis() as u64;
+        // Rounded up, so that the lease is never shorter than its holder counts on.
+        let ms = |ttl: Duration| ttl.as_nanos().div_ceil(1_000_000) as u64;
         match *self {
             LeaseCommand::Acquire { ref target, ttl } => {
                 target.with(|path| Op::LeaseAcquire { path, ttl_ms: ms(ttl) })
@@ -324,4 +325,25 @@ fn show_entry(Entry { name, attributes }: &Entry, format: ListFormat) -> io::Res
         write!(out, "{mode:04o} {owner:>6} {size:>14} v{version:<4} ")?;
     }
     write!(out, "{name}{slash}{end}")
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    #[derive(Parser)]
+    struct Line {
+        #[command(subcommand)]
+        command: LeaseCommand,
+    }
+
+    #[test]
+    fn a_lease_is_never_shorter_than_the_command_line_asked() {
+        for (seconds, ms) in [("0.0019", 2), ("1.001", 1001), ("30", 30_000)] {
+            let line = Line::parse_from(["lease", "acquire", "/v/f", "--ttl", seconds]);
+            assert_eq!(line.command.op().0, Op::LeaseAcquire { path: "/v/f", ttl_ms: ms });
+        }
+    }
 }
