@@ -103,26 +103,34 @@ func attempt[Q, A any](ctx context.Context, g *gateway, method rpc[Q, A], reques
 	ctx, wasSent := trackSending(g.cluster.naming(ctx))
 	var header, trailer metadata.MD
 	answer, err := method(pb.NewNamespaceClient(l), ctx, request, grpc.Header(&header), grpc.Trailer(&trailer))
-	// A gateway that is too old to refuse the call shows itself by naming no cluster. It has run no
-	// write, since it knows none of this client's sessions.
-	id := clusterIn(header)
-	if id == unnamed && err != nil {
-		id = clusterIn(trailer)
-	}
-	// After a passing failure, the next call begins with a health check.
-	names := trailer.Get(errorTrailer)
-	isFinal := err == nil || len(names) > 0 && !Code(names[0]).isPassing()
-	if isFinal && !g.cluster.isOwn(id) {
-		return none, ErrOtherCluster, g.servesOther(id)
-	}
-	if isFinal {
-		g.cluster.noteLog(header, trailer)
+	if why := g.examine(header, trailer, err); why != nil {
+		return none, ErrOtherCluster, why
 	}
 	if err == nil {
 		return answer, "", nil
 	}
 	code, why := g.verdict(l, trailer, err, wasSent.Load())
 	return none, code, why
+}
+
+// examine says why an answer, or an error that would end a call, is not of this client's cluster.
+//
+// A gateway that is too old to refuse the call shows itself by naming no cluster. It has run no
+// write, since it knows none of this client's sessions.
+func (g *gateway) examine(header, trailer metadata.MD, err error) error {
+	// After a passing failure, the next call begins with a health check.
+	if names := trailer.Get(errorTrailer); err != nil && (len(names) == 0 || Code(names[0]).isPassing()) {
+		return nil
+	}
+	id := clusterIn(header)
+	if id == unnamed && err != nil {
+		id = clusterIn(trailer)
+	}
+	if !g.cluster.isOwn(id) {
+		return g.servesOther(id)
+	}
+	g.cluster.noteLog(header, trailer)
+	return nil
 }
 
 func (g *gateway) servesOther(id string) error {

@@ -139,6 +139,55 @@ func TestAGatewayThatIsTooOldToRefuseTheClientIsNotBelieved(t *testing.T) {
 	eventuallyRefused(t, func(ctx context.Context) error { return failure(writer.Create(ctx, file, none)) })
 }
 
+// A replacedGateway is of the client's cluster when a watch is opened, and too old to say by the time
+// that the stream is, which is every second call.
+type replacedGateway struct {
+	pb.UnimplementedNamespaceServer
+	calls atomic.Int64
+}
+
+var ownCluster = metadata.Pairs("gridlog-cluster", "0000000000000007")
+
+func (g *replacedGateway) Watch(request *pb.WatchRequest, stream pb.Namespace_WatchServer) error {
+	if g.calls.Add(1)%2 == 1 {
+		stream.SetHeader(ownCluster)
+		return stream.Send(&pb.WatchResponse{})
+	}
+	if request.Path == "/trimmed" {
+		stream.SetTrailer(metadata.Pairs("gridlog-error", "trimmed"))
+		return status.Error(codes.OutOfRange, "trimmed: those changes are gone")
+	}
+	return stream.Send(&pb.WatchResponse{Position: 9, Changes: []*pb.Change{{Position: 9}}})
+}
+
+func TestAWatchTakesNothingFromAStreamThatNamesNoCluster(t *testing.T) {
+	for _, path := range []string{"/changed", "/trimmed"} {
+		server := grpc.NewServer(grpc.UnaryInterceptor(func(
+			ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler,
+		) (any, error) {
+			grpc.SetHeader(ctx, ownCluster)
+			return handle(ctx, request)
+		}))
+		gateway := new(replacedGateway)
+		pb.RegisterNamespaceServer(server, gateway)
+		grpc_health_v1.RegisterHealthServer(server, health.NewServer())
+		listener := must(net.Listen("tcp", "127.0.0.1:0"))(t)
+		go server.Serve(listener)
+		t.Cleanup(server.Stop)
+		files := must(gridlog.New(gridlog.Config{Gateways: []string{listener.Addr().String()}, Timeout: time.Second}))(t)
+		t.Cleanup(func() { files.Close() })
+
+		watch := files.Resume(path, 0)
+		eventually(t, func() bool {
+			for _, err := range watch.Changes(t.Context()) {
+				equal(t, errors.Is(err, gridlog.ErrOtherCluster) || errors.Is(err, gridlog.ErrUnavailable), true)
+			}
+			return gateway.calls.Load() >= 2
+		})
+		equal(t, watch.Position(), 0)
+	}
+}
+
 // A forgettable connection drops all that it is sent once the network has forgotten it.
 type forgettable struct {
 	net.Conn

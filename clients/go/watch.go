@@ -97,6 +97,14 @@ func (w *Watch) follow(
 		var response *pb.WatchResponse
 		if response, err = stream.Recv(); err != nil {
 			trailer = stream.Trailer()
+		}
+		if isFirst {
+			header, _ := stream.Header()
+			if why := g.examine(header, trailer, err); why != nil {
+				return false, ErrOtherCluster, why
+			}
+		}
+		if err != nil {
 			break
 		}
 		silence.Stop()

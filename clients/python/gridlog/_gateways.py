@@ -176,6 +176,11 @@ class Gateway:
             return None
         return errors.OtherCluster(f"{self.address} serves another cluster, {name}")
 
+    def refuse_stranger(self, call: grpc.Call) -> None:
+        """Raises `OtherCluster` unless the call was answered for this client's cluster."""
+        if stranger := self._as_stranger(call.initial_metadata()):
+            raise stranger
+
     def attempt(self, method: str, request, deadline: float):
         """One call, or a stream's first message. What it raises speaks for this attempt alone."""
         link = self.check(deadline)
@@ -184,8 +189,7 @@ class Gateway:
                 raise errors.Unavailable("there was no time left to send it")
             answer, call = self._ask(link, method, request, timeout)
             self._disbelieve_if_revoked(link)
-            if stranger := self._as_stranger(call.initial_metadata()):
-                raise stranger
+            self.refuse_stranger(call)
             self._cluster.note_log(dict(call.initial_metadata()).get(LOG_HEADER))
             return answer
         except grpc.RpcError as error:

@@ -95,6 +95,7 @@ def _responses(gateway: Gateway, request: pb.WatchRequest) -> Iterator[pb.WatchR
                 return
             if response is None:
                 raise errors.Unavailable(f"{gateway.address} ended the watch")
+            gateway.refuse_stranger(stream)
             yield response
     except grpc.RpcError as error:
         raise gateway.verdict(error) from error

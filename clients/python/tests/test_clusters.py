@@ -13,6 +13,7 @@ import gridlog
 from gridlog import errors
 from gridlog.v1 import namespace_pb2 as pb
 from gridlog.v1 import namespace_pb2_grpc
+from gridlog.watch import Watch
 
 
 def eventually_refused(call, *args):
@@ -90,7 +91,7 @@ class OldGateway(namespace_pb2_grpc.NamespaceServicer):
         context.abort(grpc.StatusCode.NOT_FOUND, "not_found: there is no such name")
 
     def Watch(self, request, context):
-        yield pb.WatchResponse()
+        yield pb.WatchResponse(position=9, changes=[pb.Change(position=9)])
 
 
 def test_a_gateway_that_is_too_old_to_refuse_the_client_is_not_believed(new_cluster):
@@ -112,5 +113,25 @@ def test_a_gateway_that_is_too_old_to_refuse_the_client_is_not_believed(new_clus
             # As when gRPC has dialled again between two calls, and no health check is due.
             files._gateways.current().answering = True
             eventually_refused(call, "/acme/astray")
+    finally:
+        old.stop(None).wait()
+
+
+def test_a_watch_takes_nothing_from_a_stream_that_names_no_cluster(monkeypatch):
+    def open_elsewhere(watch, request):
+        """As when the address changes hands between a watch's opening and its stream."""
+        files._gateways.current().answering = True
+        return pb.WatchResponse()
+
+    old = grpc.server(ThreadPoolExecutor())
+    namespace_pb2_grpc.add_NamespaceServicer_to_server(OldGateway(), old)
+    port = old.add_insecure_port("127.0.0.1:0")
+    old.start()
+    files = gridlog.Client([f"127.0.0.1:{port}"], timeout=1, cluster="7")
+    monkeypatch.setattr(Watch, "_open", open_elsewhere)
+    try:
+        watch = files.watch("/acme")
+        eventually_refused(lambda: next(iter(watch)))
+        assert watch.position == 0
     finally:
         old.stop(None).wait()
