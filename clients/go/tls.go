@@ -4,30 +4,37 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"net"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/credentials"
 )
 
-// How often an open connection is verified again.
-const verifyingPeriod = time.Second
+const (
+	// Every gateway answers to this name, whatever its address.
+	gatewayName = "gateway.gridlog"
+	// How often an open connection is verified again.
+	verifyingPeriod = time.Second
+)
 
-// LoadTLS reads the ca.pem and NAME.pem that `gridlog certs` makes. The second is read afresh for
-// each connection, so it can be renewed in place. So are the revoked names in the first. A gateway
-// that has one of them gets no connection, and a [Client] closes those that it has.
+// LoadTLS reads the ca.pem and NAME.pem that `gridlog certs` makes. Both are read afresh for each
+// connection, so they can be renewed in place. A gateway whose name the first revokes gets no
+// connection, and a [Client] closes those that it has.
 func LoadTLS(authorityFile, identityFile string) (*tls.Config, error) {
 	authorities, err := os.ReadFile(authorityFile)
 	if err != nil {
 		return nil, err
 	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(authorities) {
+	roots := &trustedRoots{file: authorityFile}
+	if !roots.learn(authorities) {
 		return nil, fmt.Errorf("gridlog: %s holds no certificate", authorityFile)
 	}
 	identity := func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
@@ -41,11 +48,48 @@ func LoadTLS(authorityFile, identityFile string) (*tls.Config, error) {
 	revoked.learn(authorities)
 	return &tls.Config{
 		MinVersion:           tls.VersionTLS13,
-		ServerName:           "gateway.gridlog",
-		RootCAs:              roots,
+		ServerName:           gatewayName,
 		GetClientCertificate: identity,
-		VerifyConnection:     revoked.check,
+		// The built-in check takes only fixed roots, so VerifyPeerCertificate makes the same one.
+		InsecureSkipVerify:    true,
+		VerifyPeerCertificate: roots.verify,
+		VerifyConnection:      revoked.check,
 	}, nil
+}
+
+// trustedRoots are the authorities in ca.pem, as of the last time that it held any.
+type trustedRoots struct {
+	file string
+	pool atomic.Pointer[x509.CertPool]
+}
+
+func (r *trustedRoots) learn(authorities []byte) bool {
+	pool := x509.NewCertPool()
+	isUsable := pool.AppendCertsFromPEM(authorities)
+	if isUsable {
+		r.pool.Store(pool)
+	}
+	return isUsable
+}
+
+// verify accepts only a gateway's certificate, from one of the authorities.
+func (r *trustedRoots) verify(encoded [][]byte, _ [][]*x509.Certificate) error {
+	if authorities, err := os.ReadFile(r.file); err == nil {
+		r.learn(authorities)
+	}
+	chain, err := x509.ParseCertificates(slices.Concat(encoded...))
+	if err != nil {
+		return err
+	}
+	if len(chain) == 0 {
+		return errors.New("gridlog: the gateway has shown no certificate")
+	}
+	options := x509.VerifyOptions{DNSName: gatewayName, Roots: r.pool.Load(), Intermediates: x509.NewCertPool()}
+	for _, intermediate := range chain[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	_, err = chain[0].Verify(options)
+	return err
 }
 
 // revokedNames only grows, so an old or damaged ca.pem lets no gateway back in.

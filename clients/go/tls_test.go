@@ -6,6 +6,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -70,4 +72,31 @@ func TestAGatewayThatIsRevokedLosesItsOpenConnectionAndItsWatches(t *testing.T) 
 	}
 	_, err := files.Mkdir(t.Context(), "/acme/after", none)
 	equal(t, errors.Is(err, gridlog.ErrUnavailable), true)
+}
+
+func TestAClientFollowsAReplacementOfTheAuthority(t *testing.T) {
+	c := start(t)
+	certs, other := filepath.Join(c.dir, "certs"), t.TempDir()
+	c.run("certs", "--dir", other, "gateway")
+	theirs, unrelated := must(os.ReadFile(filepath.Join(certs, "ca.pem")))(t), must(os.ReadFile(filepath.Join(other, "ca.pem")))(t)
+	authorityFile := filepath.Join(other, "ca.pem")
+	security := must(gridlog.LoadTLS(authorityFile, filepath.Join(certs, "shop.pem")))(t)
+	trusts := func(address string, authorities []byte) bool {
+		check(t, os.WriteFile(authorityFile, authorities, 0o600))
+		conn, err := tls.Dial("tcp", address, security)
+		if err == nil {
+			conn.Close()
+		}
+		equal(t, err == nil || strings.Contains(err.Error(), "x509:"), true)
+		return err == nil
+	}
+
+	gateway := c.addresses[0]
+	equal(t, trusts(gateway, unrelated), false)
+	equal(t, trusts(gateway, slices.Concat(unrelated, theirs)), true)
+	equal(t, trusts(gateway, []byte("damaged")), true)
+	// A node's certificate is of the same authority, and has another name.
+	node := regexp.MustCompile(`(?m)^address = "(.+)"`).FindStringSubmatch(c.config())[1]
+	equal(t, trusts(node, theirs), false)
+	equal(t, trusts(gateway, unrelated), false)
 }

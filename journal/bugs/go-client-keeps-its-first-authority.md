@@ -1,0 +1,13 @@
+# A Go client kept the authority that it had started with
+
+**How it showed.** An independent review of [stolen-client-key-cannot-be-revoked](stolen-client-key-cannot-be-revoked.md) changed the authorities in a Go client's `ca.pem`, as
+[the guide](../../docs/security.md#renewal) says to do on every holder. The client refused gateways of the new authority, and went on trusting the one that had been removed. Promise D65 says that no restart is needed.
+
+**Cause.** `LoadTLS` read the revoked names for each connection, but the authorities only once.
+
+**Fix.** It reads both for each connection. A file that holds no authority changes nothing. Go's built-in check takes only fixed roots, so the configuration turns that off and makes the same
+check in `VerifyPeerCertificate`.
+
+**Test.** `TestAClientFollowsAReplacementOfTheAuthority`. It also shows that another authority's certificate, and a node's, are still refused.
+
+**Cost.** One more read of `ca.pem` for each connection. A program that changes `RootCAs` or `ServerName` in the result of `LoadTLS` no longer changes what is trusted.
