@@ -195,6 +195,15 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
         true
     }
 
+    /// Whether `command` is a later step of the write that has `stored` as its result here. It then
+    /// runs although its sequence number has been used, and its result takes that one's place. So a
+    /// write of many steps needs only its caller's number, and ends with its caller's session.
+    ///
+    /// Return false for the step that gave `stored` and for earlier ones, or they may run twice.
+    fn continues(_command: &[u8], _stored: &[u8]) -> bool {
+        false
+    }
+
     /// The first phase of a command for two partitions, as release 0.1 ran it. Returns whatever
     /// the other participant needs to know about this partition to decide the outcome. Only a
     /// restore calls this, and only for a state machine that was part of that release.

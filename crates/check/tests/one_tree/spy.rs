@@ -172,6 +172,10 @@ impl StateMachine for Spy {
         Namespace::is_stored(split(command).1, result)
     }
 
+    fn continues(command: &[u8], stored: &[u8]) -> bool {
+        Namespace::continues(split(command).1, stored)
+    }
+
     fn read_set_in_release_0_1(&self, _: Moment, _: Participant, _: &[u8]) -> Vec<u8> {
         unreachable!("these tests restore no backup of release 0.1")
     }

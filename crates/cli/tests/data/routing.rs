@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use gridlog_client::api::{self, Answer, Op};
-use gridlog_client::routing::{Limits, RouteCache};
+use gridlog_client::routing::{CallerNumber, Limits, Operation, RouteCache, Step};
 use gridlog_client::{Change, Cluster, Failure, Identity, Namespace, NamespacePipeline, Options};
 use gridlog_metadata::{ImportBatch, NewEntry};
-use gridlog_protocol::{PartitionId, Seq};
+use gridlog_protocol::wire::frontend::NO_FLOOR;
+use gridlog_protocol::{PartitionId, Seq, Time};
 
 use crate::site::{LONG, Site, sharded, small, succeed};
 
@@ -189,6 +190,33 @@ async fn a_large_directory_is_renamed_between_partitions_to_a_very_deep_path() {
     files.rename("/v/1", &deep).await.unwrap();
     let newcomer = Namespace::from(with_empty_cache(&site).client().with_timeout(LONG));
     assert_eq!(names_in(&newcomer, &deep).await, ["file"]);
+}
+
+#[tokio::test]
+async fn no_step_of_a_numbered_import_runs_after_its_session_is_closed() {
+    let site = spread_site().await;
+    let (client, routes) = (site.files.client(), site.files.routes());
+    let identity = Identity { client: client.open_session().await.unwrap(), seq: Seq(1) };
+    let number = CallerNumber { identity, floor: NO_FLOOR, call: api::CallId(1) };
+    // Two partitions take turns, so each has several steps.
+    let mut batch = ImportBatch::new("/v");
+    let names = ["1a", "2a", "1b", "2b", "1c", "2c"];
+    assert!(names.iter().all(|name| batch.push("/v", NewEntry::file(name, 1))));
+
+    let mut import = Operation::new(batch.op(), Some(number), Limits::default(), Time::NEVER);
+    let outcome = loop {
+        if names_in(&site.files, "/v").await.len() == 4 {
+            client.close_session(identity.client).await.unwrap();
+        }
+        let outcome = match import.next(routes, Time(0)) {
+            Step::Send(call) | Step::Try(call) => client.call(call).await,
+            Step::Pause(_) => continue,
+            Step::Done(outcome) => break outcome,
+        };
+        import.on_outcome(routes, outcome);
+    };
+    assert_eq!(names_in(&site.files, "/v").await, ["1a", "1b", "2a", "2b"]);
+    assert_eq!(outcome, Err(Failure::SessionExpired));
 }
 
 #[tokio::test]

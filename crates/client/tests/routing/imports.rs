@@ -57,7 +57,7 @@ fn an_import_that_has_created_something_never_says_that_nothing_was_done() {
 }
 
 #[test]
-fn a_numbered_import_uses_its_number_only_at_the_home_partition() {
+fn a_numbered_import_begins_at_the_home_partition_and_counts_its_steps_under_its_number() {
     let all = batch(&["/v/a"]);
     let mut script = Script::numbered(&cache(), all.op(), Some(NUMBER));
     let (sent, command) = script.send();
@@ -65,15 +65,25 @@ fn a_numbered_import_uses_its_number_only_at_the_home_partition() {
     let (op, options) = api::decode_command(&command).unwrap();
     assert_eq!((op, options.call), (all.op(), Some(NUMBER.call)));
     script.reply(MISROUTED.for_call(NUMBER.call));
-    assert_eq!(script.send(), (Write(1), codec::encode(&all.op())));
+
+    let whole = Reply::Ok(Answer::Imported(created(1)));
+    for (step, reply) in [(1, Reply::Redirect(Redirect::Busy)), (2, whole.clone())] {
+        let (sent, command) = script.send();
+        assert_eq!(sent, Numbered(Write(1).into()));
+        let options = api::Options { step, ..options };
+        assert_eq!(api::decode_command(&command), Ok((all.op(), options)));
+        script.reply(reply.under(options));
+    }
+    assert_eq!(script.outcome(), Ok(whole));
 }
 
 #[test]
 fn only_the_call_that_began_a_numbered_import_goes_on_with_it() {
     let all = batch(&["/v/a", "/v/z"]);
     let partly = Reply::PartlyImported(created(1), Some(Redirect::Misrouted));
+    let later = api::Options { call: Some(CallId(1)), step: 1, ..Default::default() };
     for reply in [MISROUTED, Reply::Redirect(Redirect::Busy), partly] {
-        for stored in [reply.clone().for_call(CallId(1)), reply] {
+        for stored in [reply.clone().for_call(CallId(1)), reply.clone().under(later), reply] {
             let mut script = Script::numbered(&cache(), all.op(), Some(NUMBER));
             script.expect(Numbered(Write(home()).into()), all.op(), stored);
             assert_eq!(script.outcome(), Err(Failure::ImportBegun));
@@ -88,7 +98,8 @@ fn the_fullest_batch_has_room_for_the_number_of_its_call() {
         while all.push("/v", NewEntry::file(&"x".repeat(length), 1)) {}
     }
     let (_, command) = Script::numbered(&cache(), all.op(), Some(NUMBER)).send();
-    assert!(command.len() <= MAX_COMMAND_BYTES);
+    let count_of_steps = codec::encode(&u32::MAX);
+    assert!(command.len() + count_of_steps.len() <= MAX_COMMAND_BYTES);
 }
 
 #[test]
@@ -111,4 +122,21 @@ fn a_large_import_that_lacks_escrow_from_the_start_sends_the_home_partition_only
     let one = Reply::Ok(Answer::Imported(created(1)));
     script.expect(Transaction(vec![2, home()]), batch(&paths[..1]).op(), one);
     script.expect_request(Write(2), batch(&paths[1..]).op());
+}
+
+/// A gateway gives a call at most 10 s, and a trip through the log takes about a millisecond at best.
+#[test]
+#[should_panic(expected = "unsorted-import-never-finishes")]
+fn sending_an_import_again_gets_past_the_entries_that_exist_within_a_gateways_time() {
+    const MOST_TRIPS: usize = 10_000;
+    let paths = (0..16_000).map(|number| format!("/v/{}{number}", ["a", "x"][number % 2]));
+    let paths = Vec::from_iter(paths);
+    let all = batch(&Vec::from_iter(paths.iter().map(String::as_str)));
+    let mut script = Script::new(&cache(), all.op());
+    // No partition owns two entries in a row.
+    let one = Imported { skipped: 1, ..created(0) };
+    let has_ended = (0..MOST_TRIPS).any(|_| {
+        script.try_send().map(|_| script.reply(Reply::PartlyImported(one, None))).is_err()
+    });
+    assert!(has_ended, "unsorted-import-never-finishes");
 }

@@ -18,6 +18,8 @@ pub struct Script {
     /// What some participants do instead of casting an empty vote.
     pub quirks: Vec<(u16, Quirk)>,
     pub is_not_stored: bool,
+    /// It continues a write whose result is of an earlier run than this.
+    pub step: u64,
     pub padding: Vec<u8>,
 }
 
@@ -141,6 +143,10 @@ impl StateMachine for Scripted {
 
     fn is_stored(command: &[u8], _: &[u8]) -> bool {
         !script(command).is_not_stored
+    }
+
+    fn continues(command: &[u8], stored: &[u8]) -> bool {
+        codec::decode::<Seen>(stored).unwrap().runs < script(command).step
     }
 
     fn read(&self, _: u64, _: &[u8], result: &mut Vec<u8>) {

@@ -14,10 +14,14 @@ pub struct Options {
     /// The largest directory that a rename carries between partitions, up to
     /// [`MAX_CARRIED_BYTES`]. Tests lower it to make every rename split.
     pub most_carried_bytes: u32,
-    /// On the first step of an import that its caller has numbered: which of the calls with that
-    /// number sent this. See [`Reply::Unfinished`]. It is encoded after the other fields, if at all.
+    /// On an import that its caller has numbered: which of the calls with that number sent this.
+    /// See [`Reply::Unfinished`]. It is encoded after the other fields, if at all.
     #[serde(skip)]
     pub call: Option<CallId>,
+    /// How many steps that call has sent before this one. See [`Reply::LaterStep`]. It is encoded
+    /// after `call`, unless it is zero.
+    #[serde(skip)]
+    pub step: u32,
     /// On a split or a transfer that makes room, and so must go on where a tenant's writes stop. The
     /// split may use the [reserve](super::RESERVED_SPLIT_DIRECTORIES) of the routing table, and needs
     /// no free memory. The transfer needs none if its source has none either, so the sender must
@@ -36,6 +40,7 @@ impl Default for Options {
             is_anchored: false,
             most_carried_bytes: MAX_CARRIED_BYTES,
             call: None,
+            step: 0,
             makes_room: false,
         }
     }
@@ -47,6 +52,9 @@ impl Options {
         if *self != Options::default() {
             codec::append(self, command);
             self.call.iter().for_each(|call| codec::append(call, command));
+            if self.step > 0 {
+                codec::append(&self.step, command);
+            }
             if self.makes_room {
                 codec::append(&true, command);
             }
@@ -63,7 +71,12 @@ pub fn decode_command(mut command: &[u8]) -> Result<(Op<'_>, Options), Malformed
     }
     let mut options: Options = codec::take(&mut command)?;
     match op {
-        Op::Import { .. } if !command.is_empty() => options.call = Some(codec::decode(command)?),
+        Op::Import { .. } if !command.is_empty() => {
+            options.call = Some(codec::take(&mut command)?);
+            if !command.is_empty() {
+                options.step = codec::decode(command)?;
+            }
+        }
         Op::Split { .. } | Op::Transfer { .. } if !command.is_empty() => {
             options.makes_room = codec::decode(command)?;
         }
@@ -94,9 +107,36 @@ pub enum Reply {
         step: Imported,
         redirect: Option<Redirect>,
     },
+    /// Any reply to a later step of such an import. Those have the import's number too, so they end
+    /// with its session. A partition stores only its latest, and runs only steps that come after that.
+    LaterStep {
+        call: CallId,
+        step: u32,
+        /// The encoded reply that the step would have had without a [`CallId`].
+        reply: Vec<u8>,
+    },
 }
 
 impl Reply {
+    /// The reply to a command that has these options.
+    #[inline]
+    pub fn under(self, options: Options) -> Reply {
+        match (options.call, options.step) {
+            (None, _) => self,
+            (Some(call), 0) => self.for_call(call),
+            (Some(call), step) => Reply::LaterStep { call, step, reply: codec::encode(&self) },
+        }
+    }
+
+    /// The call and the step of a numbered import that this answers, if it names them.
+    pub fn call_and_step(&self) -> Option<(CallId, u32)> {
+        match *self {
+            Reply::Unfinished { call, .. } => Some((call, 0)),
+            Reply::LaterStep { call, step, .. } => Some((call, step)),
+            _ => None,
+        }
+    }
+
     /// Names the call that may go on from an import's reply, unless that reply is final.
     pub fn for_call(self, call: CallId) -> Reply {
         match self {
@@ -108,13 +148,14 @@ impl Reply {
         }
     }
 
-    /// The reply as it was before [`for_call`](Self::for_call).
+    /// The reply as it was before [`under`](Self::under).
     pub fn without_call(self) -> Reply {
         match self {
             Reply::Unfinished { step, redirect: Some(why), .. } if step == Imported::default() => {
                 Reply::Redirect(why)
             }
             Reply::Unfinished { step, redirect, .. } => Reply::PartlyImported(step, redirect),
+            Reply::LaterStep { ref reply, .. } => decode_reply(reply).unwrap_or(self),
             other => other,
         }
     }

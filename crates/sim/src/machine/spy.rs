@@ -203,6 +203,10 @@ impl StateMachine for Spy {
         Namespace::is_stored(command, result)
     }
 
+    fn continues(command: &[u8], stored: &[u8]) -> bool {
+        Namespace::continues(command, stored)
+    }
+
     fn read_set_in_release_0_1(&self, _: Moment, _: Participant, _: &[u8]) -> Vec<u8> {
         unreachable!("the simulator restores no backup of release 0.1")
     }

@@ -5,8 +5,9 @@
 //! is *anchored* instead: every attempt has the same number and goes to the home partition first,
 //! which stores only the true result.
 //!
-//! An import may take many steps, and only the first has its caller's number. The reply that the home
-//! partition stores for that step names one call, and only that call takes the other steps.
+//! A numbered import may take many steps, and the first goes to the home partition. The reply that is
+//! stored there names one call, and only that call takes the other steps. They all have the caller's
+//! number, so that none runs once the caller's session has ended, and are told apart by a count.
 //!
 //! **Progress.** Once an operation has asked for routes, it goes by the answers that it got itself.
 //! So other operations cannot hold it back by evicting or overwriting the shared cache.
@@ -44,6 +45,8 @@ pub struct Operation {
     /// The encoded operation and its options. For an import, only the part that is being sent.
     command: Vec<u8>,
     number: Option<CallerNumber>,
+    /// How many steps of a numbered import have been sent.
+    steps: u32,
     limits: Limits,
     deadline: Time,
     needs: Needs,
@@ -120,7 +123,7 @@ impl Default for Limits {
 }
 
 impl Operation {
-    /// A read ignores `number`. An import uses it only for its first step, at the home partition.
+    /// A read ignores `number`.
     pub fn new(
         op: Op<'_>,
         number: Option<CallerNumber>,
@@ -131,10 +134,7 @@ impl Operation {
         let is_import = matches!(op, Op::Import { .. });
         let is_anchored = number.is_some() && !is_import;
         let mut command = codec::encode(&op);
-        if is_import {
-            let call = number.map(|number| number.call);
-            api::Options { call, ..Default::default() }.append_to(&mut command);
-        } else if !op.is_read() {
+        if !is_import && !op.is_read() {
             let most_carried_bytes = limits.most_carried_bytes;
             api::Options { is_anchored, most_carried_bytes, ..Default::default() }
                 .append_to(&mut command);
@@ -148,6 +148,7 @@ impl Operation {
         Operation {
             command,
             number: None,
+            steps: 0,
             limits: Limits::default(),
             deadline,
             needs: Needs::default(),
@@ -248,6 +249,12 @@ impl Operation {
             self.count(cache, Event::Transaction);
         }
         self.tried = Some(route.clone());
+        if let Some(call) = self.call_of_import() {
+            self.command = codec::encode(&op_of(&self.command));
+            api::Options { call: Some(call), step: self.steps, ..Default::default() }
+                .append_to(&mut self.command);
+            self.steps += 1;
+        }
         let (op, command) = (op_of(&self.command), &self.command[..]);
         self.kind_of_step()(match (route, self.number) {
             (Route::One(partition), _) if op.is_read() => Call::Read { partition, query: command },
@@ -258,12 +265,16 @@ impl Operation {
         })
     }
 
+    /// Is `None` unless this is an import that its caller has numbered.
+    fn call_of_import(&self) -> Option<CallId> {
+        self.number.filter(|_| !self.needs.is_anchored).map(|number| number.call)
+    }
+
     fn route(&self, cache: &RouteCache) -> Route {
         let op = op_of(&self.command);
         let is_split = |path| cache.may_be_split(partition_of(path));
         match &self.own_routes {
-            // An import under its caller's number.
-            _ if self.number.is_some() && !self.needs.is_anchored => op.route(),
+            _ if self.call_of_import().is_some() && self.steps == 0 => op.route(),
             Some(table) => destination::route(table, op, &self.needs),
             None if destination::paths_of(op).any(is_split) => {
                 destination::route(&cache.table(), op, &self.needs)
@@ -272,23 +283,22 @@ impl Operation {
         }
     }
 
-    fn on_result(&mut self, cache: &RouteCache, result: Vec<u8>) {
+    fn on_result(&mut self, cache: &RouteCache, mut result: Vec<u8>) {
+        if let Some(call) = self.call_of_import().filter(|_| self.steps > 1 || !is_outcome(&result))
+        {
+            let is_own = |reply: &Reply| reply.call_and_step() == Some((call, self.steps - 1));
+            let Some(reply) = decode_reply(&result).ok().filter(is_own) else {
+                return self.finish(Err(Failure::ImportBegun));
+            };
+            result = codec::encode(&reply.without_call());
+        }
         if matches!(self.progress, Progress::Page(_)) {
             return self.on_page_parts(cache, &result);
         }
         if matches!(self.progress, Progress::None) && is_outcome(&result) {
             return self.finish(Ok(result));
         }
-        let mut reply = decode_reply(&result);
-        if let Some(number) = self.number.take_if(|_| !self.needs.is_anchored) {
-            if !matches!(reply, Ok(Reply::Unfinished { call, .. }) if call == number.call) {
-                return self.finish(Err(Failure::ImportBegun));
-            }
-            // The later steps are ordinary writes, which name no call.
-            self.command = codec::encode(&op_of(&self.command));
-            reply = reply.map(Reply::without_call);
-        }
-        match reply {
+        match decode_reply(&result) {
             // A transaction imports only the first entry, so it should not carry a large batch.
             Ok(Reply::Redirect(why @ Redirect::NeedsHome))
                 if op_of(&self.command).width() > SMALL_IMPORT =>
