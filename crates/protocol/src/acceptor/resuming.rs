@@ -39,6 +39,11 @@ impl Resuming {
         self.partners.as_ref().filter(|it| it.epoch == cx.membership.epoch)
     }
 
+    /// Whether the disk has partners, and names this place as the one that may have a record for it.
+    fn has_partners_here(&self, cx: &Context) -> bool {
+        self.partners(cx).is_some_and(|it| Some(it.home) == self.home)
+    }
+
     /// The acceptors without which an operator's word does not count. If the disk has come from
     /// elsewhere, the machine there may still vouch for its own copy.
     pub fn partners_if_moved(&self, cx: &Context) -> Vec<NodeId> {
@@ -87,7 +92,7 @@ impl Acceptor {
         let home = self.resuming.home.filter(|_| !grid.acceptors().all(is_up));
         let partners = home.map(|home| Partners { acceptors, epoch, home });
         // A peer that comes and goes must not use up the end of the disk's reserve.
-        let has_room = !self.space.is_exhausted() || self.resuming.partners(cx).is_none();
+        let has_room = !self.space.is_exhausted() || !self.resuming.has_partners_here(cx);
         if partners != self.resuming.partners && has_room {
             // Until the write is synced, a copy of the disk may have either set. So there is no record.
             self.resuming.partners = None;
@@ -106,9 +111,11 @@ impl Acceptor {
     }
 
     /// The name for which the next process may be believed, and the ballots that have believed this one.
-    fn word_to_leave(&self) -> Option<(Ballot, Vec<Ballot>)> {
+    fn word_to_leave(&self, cx: &Context) -> Option<(Ballot, Vec<Ballot>)> {
         if let Some(ballot) = self.voter_in() {
-            return Some((self.name()?, vec![ballot]));
+            // Where the disk is at home, an operator's word needs no partners. So no other place may
+            // begin to keep a record.
+            return self.resuming.has_partners_here(cx).then_some((self.name()?, vec![ballot]));
         }
         let word = self.word_with_partners().filter(|_| self.resuming.is_machines_word)?;
         Some((word.through, word.ballots.clone()))
@@ -118,7 +125,7 @@ impl Acceptor {
     pub(super) fn update_resume_record(&mut self, cx: &mut Context) {
         let Resuming { last_synced, partners_write, .. } = self.resuming;
         let has_partners = self.resuming.partners(cx).is_some() && last_synced >= partners_write;
-        let word = has_partners.then(|| self.word_to_leave()).flatten();
+        let word = has_partners.then(|| self.word_to_leave(cx)).flatten();
         let record = word.zip(last_synced).map(|((name, ballots), ticket)| ResumeRecord {
             name,
             ballots,

@@ -408,6 +408,47 @@ fn a_word_for_a_moved_folder_counts_only_with_the_partners_that_its_old_machine_
     c.commit("x");
 }
 
+/// The folder still names its first machine, so the word for it there needs no partners.
+#[test]
+fn a_word_holds_for_a_folder_that_is_moved_back_before_it_has_named_its_second_machine() {
+    let (mut c, (folder, _)) = with_a1_stopped(true);
+    c.lose("l > a1 Enrol");
+    c.start_beside("a1", folder);
+    c.order("a1", Admin::Vouch).unwrap();
+    c.run_until("it votes", |c| c.is_voter("a1"));
+    c.crash("a1");
+
+    c.heal();
+    c.isolate("a2");
+    c.node("o1").disk = c.node("a1").disk.clone();
+    c.restart_process("o1");
+    c.order("o1", Admin::Vouch).unwrap();
+    c.commit("x");
+
+    c.restart_process("a1");
+    // No value must reach the replicas, or the harness would fail before the verdict.
+    c.crash("p1");
+    c.crash("p2");
+    assert_no_election_with(&mut c, ["a1", "a2"], "the second machine was believed");
+}
+
+#[test]
+fn an_exhausted_disk_that_has_moved_records_its_new_home() {
+    let (mut c, (folder, _)) = with_a1_stopped(true);
+    c.lose("l > a1 Enrol");
+    c.start_beside("a1", folder);
+    c.order("a1", Admin::Vouch).unwrap();
+    c.run_until("it votes", |c| c.is_voter("a1"));
+    c.host("a1").on_disk(DiskEvent::Full(true));
+    c.host("a1").on_disk(DiskEvent::Exhausted(true));
+    c.heal();
+    c.isolate("a3");
+    notice(&mut c);
+    assert_eq!(c.node("a1").disk.recover().partners.unwrap().home, c.node("a1").home);
+    c.restart_process("a1");
+    assert!(has_resumed(&mut c, "a1"));
+}
+
 #[test]
 fn a_word_for_a_folder_that_has_not_moved_counts_with_any_peer() {
     for has_rebooted in [false, true] {
