@@ -19,7 +19,7 @@ and a machine's memory can be restored. So there can be two successors, and each
 All the successors of a voter must go through the same peers, and must leave a trace there.
 
 1. **Partners.** The leader tells the voters which of them it hears from. While some acceptor is missing from that list, and the rest include a write quorum, a voter records the list on its disk as its *partners*, or only its own column's part if that has the write quorum. While none is
-   missing, it has no partners. It keeps a resume record only while it has partners, and not while a change to them is unsynced.
+   missing, it has no partners. It keeps a resume record only while it has partners that [it recorded in this place](folder-is-moved-back-too-soon.md), and not while a change to them is unsynced.
 2. **The record is a word for the disk,** as `gridlog vouch` gives one. The next process is no voter. An election must give it a new name and admit it, and it copies its column's votes before it casts any. As with
    [any word](vouch-outlives-its-seat.md), a candidate that learns of a later process in the seat does not believe it.
 3. **That word counts only in an election that every partner promises,** and only in its own epoch. A candidate that needs the word tells the process its ballot before it asks anybody to promise, so the process and its
@@ -68,9 +68,22 @@ C is down, A serves with B, and A is stopped. Two things are then promised.
 Take a snapshot of A's machine with its memory. Play the second history with B cut off, and choose a write. Restore the snapshot, and play the first with C cut off. Each pair sees just what it must serve on, so the write is lost. A clone
 that keeps the folder's inode and the machine's identity can stand in for the snapshot.
 
-A protocol must therefore give up one of the two, or accept this. Giving up the first brings back an outage at every crash beside a dead acceptor. Giving up the second leaves a cluster down for good although a quorum of its disks is intact. What is accepted needs all
-of these at once: one acceptor down, then its return while the partner is cut off, an operator's word, the machine restored with its memory or cloned exactly, and then the opposite partition. The script
-`a_word_holds_if_its_machine_is_then_restored_with_its_memory` is expected to fail.
+The argument needs no more than this. B may be stopped in place of cut off, and so may C. The other roles cannot bear witness, since each history needs only one running node of each, and on three hosts
+no node lies outside the three machines. A may be restored at any time after the write, and only B's clock shows how much later that is.
+
+So **no protocol is safe if the first promise still holds at some time after the second has been kept.** Giving up the first altogether brings back an outage at every crash beside a dead acceptor. Giving up the second altogether leaves a cluster down for
+good although a quorum of its disks is intact. These lie between, and none was built:
+
+| Idea | What it would do | Why not |
+| --- | --- | --- |
+| A time limit `T`. B believes a record only within `T` of last hearing the old process, and a word without B counts only `T` after that process stopped | It ends the loss, if B's clock keeps running and B remembers that time through its own restart | It gives up a part of each promise. A restart that takes longer than `T` needs an operator, and the operator's word takes `T` to work. No `T` is both long enough for the one and short enough for the other. A paused machine's clock may stand still, too |
+| Only the first half of that, with a long `T` | The loss would have to happen within `T` of the stop | It remains, and every longer stop needs an operator |
+| The successor looks for signs of a restore | It does. A record is refused if the wall clock has been stepped against the time since the boot | A machine whose clocks both went back, or were both put right, shows no sign |
+| It also compares its clock with B's, or reads the hypervisor's count of restores | More restores would be noticed, though not all | The loss remains, since a clone needs no restore: the copy sees a reboot, and the original sees nothing. A peer's clock that jumps would stop a restart. Few kernels show that count to a program |
+| Every word needs the partners, unless a flag says that the machine will never be restored | The same loss would follow a false word, and no longer a true one | It is the second promise under another name. Plain `vouch` and `trust_disks` would fail whenever a partner is gone, which is when they are needed |
+
+What is accepted needs all of these, in this order: one acceptor is down, and a second is stopped; that one's machine is saved with its memory, or cloned exactly; the first returns while the partner is away; an operator vouches for the second; and the saved
+machine then starts its acceptor, with the partner back and the first away again. The script `a_word_holds_if_its_machine_is_then_restored_with_its_memory` is expected to fail.
 
 A snapshot of a *running* acceptor [was never safe](replaced-host-wakes.md#what-no-protocol-survives).
 

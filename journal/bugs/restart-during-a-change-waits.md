@@ -5,11 +5,23 @@ membership or settings and its hearing of the outcome. The cluster then waits fo
 
 **Cause.** The change lists the name of the process that has ended, so the new one gives up its vote when it enters the epoch. Its machine's word ends there too.
 
-**The fix that is left to try.** The word could last into the next epoch if its partners still have their seats. That alone is unsafe: a copy may have been admitted, and have taken other partners, under a name that the next epoch ignores.
+**Why the obvious fix is unsafe.** The word could last into the next epoch if its partners still have their seats. That alone is unsafe: a copy may have been admitted, and have taken other partners, under a name that the next epoch ignores.
 So partners would also have to stay fixed while a change is undecided.
 
 **An attempt that was not kept.** Partners held for one more epoch if all kept their seats and `2Q - 2` of them were in the acceptor's column. A process remembered its predecessors' names, and kept its word
 if the change listed one. That served on three rows, and the model found no broken promise in eleven cases. But it still waited on 2 × 2, with five rows, and during two syncs. For `Q` of 3 or more its safety rested on an argument
-and a fuzzer alone. A wait in a window of about one round trip did not seem worth that risk to acknowledged writes. A change that carried the partners itself would be simpler, and has not been tried.
+and a fuzzer alone. A wait in a window of about one round trip did not seem worth that risk to acknowledged writes.
+
+**A second attempt, in the model only.** The change itself carried partners for the next epoch. A process whose machine vouched for it as the successor of the listed name entered that epoch with a word that needed
+those partners. It was checked on 3 × 1, with one election before the change was learned and two after it, in turn.
+
+| Which other words needed the change's partners | Result |
+| --- | --- |
+| An operator's, for a folder that had moved | A read missed an acknowledged write. A moved copy is admitted while the change is undecided, which makes its machine its home, and loses its vote to the change. An operator vouches for it, and it serves with one peer. The old machine serves with the other |
+| Any that an operator gives in the new epoch to a process that did not enter it as a voter | That case passed, in 28,906,506 states, and so did two others. But a read missed a write if the copy restarted and was vouched for *before* it learned of the change |
+
+The cause of both is that the new epoch ignores names that were given after the proposal, so the partners cannot show that such a copy exists. What is left is to make *every* word need the partners, `trust_disks` included, until the acceptor
+has been admitted in the new epoch. That was not built. After a power cut during a change, a plain `gridlog vouch` would then not work without them, so it trades one wait for another. It changes the log's format. And the cluster would still wait if the first acceptor
+went down after the proposal, or if the second was killed while its disk recorded the change.
 
 **Test.** The script `with_one_acceptor_down_a_second_can_restart_while_a_change_is_undecided`, which is expected to fail.
