@@ -31,4 +31,4 @@ The steps now share the limits of the caller's session:
 
 - An import stops with `session_expired` if its caller raises the floor above it, or lets 1,024 higher numbers overtake it.
 - Each partition that it reaches keeps one result for it, until the floor passes.
-- While a tenant is over its share of stored results, a session's oldest write may store a result in only one partition. A numbered import that needs several then stops, and ends as `unknown`.
+- While a tenant is over its share of stored results, a session's oldest write may store a result in only one partition. A numbered import that is that write, and needs several, then stops, and ends as `unknown`. One that is not waits, as before.

@@ -140,3 +140,16 @@ fn sending_an_import_again_gets_past_the_entries_that_exist_within_a_gateways_ti
     });
     assert!(has_ended, "unsorted-import-never-finishes");
 }
+
+#[test]
+fn a_numbered_import_that_has_created_something_waits_while_its_tenant_has_too_many_results() {
+    let all = batch(&["/v/a", "/v/z"]);
+    let mut script = Script::numbered(&cache(), all.op(), Some(NUMBER));
+    script.send();
+    script.reply(Reply::PartlyImported(created(1), None).for_call(NUMBER.call));
+    script.send();
+    script.deliver(Err(Failure::TooManyResults));
+    let options = api::decode_command(&script.send().1).unwrap().1;
+    script.reply(Reply::Ok(Answer::Imported(created(1))).under(options));
+    assert_eq!(script.outcome(), Ok(Reply::Ok(Answer::Imported(created(2)))));
+}

@@ -219,6 +219,11 @@ impl Operation {
             (None, Err(Failure::Invalid)) if self.is_directory_wide() => {
                 self.finish(Err(Failure::Overloaded));
             }
+            // A session hands this back for its caller to raise the floor, but no later call could go on.
+            (None, Err(Failure::TooManyResults)) if self.steps > 0 && self.is_in_doubt => {
+                self.tasks.push_back(Task::pause_after(self.setbacks));
+                self.setbacks += 1;
+            }
             (_, Err(failure)) => self.finish(Err(failure)),
         }
     }
