@@ -10,7 +10,11 @@ membership's servers. `admin::membership`, on which a gateway's health rests, di
 
 **Fix.** It keeps every membership that it has given up, until it learns one that is as late. Each revocation adds at most one. `admin::membership` asks their servers too.
 
-**Tests.** `a_second_revocation_does_not_make_a_client_forget_the_membership_that_the_first_put_in_doubt` and
+A session also took a membership that it had not asked for. A thief who sent those without pause could have had one read just before its key was revoked, and learned just after,
+as the first since. A session now takes one answer to each question. A single answer could still fall into that moment by chance, and the client would then need a restart or another revocation.
+
+**Tests.** `a_membership_that_nobody_asked_for_does_not_pass_for_the_first_since_a_revocation`,
+`a_second_revocation_does_not_make_a_client_forget_the_membership_that_the_first_put_in_doubt` and
 `a_question_for_the_membership_goes_also_to_the_servers_that_a_revocation_put_in_doubt`.
 
 **Cost.** If a membership was indeed forged, `admin::membership` may try one of its addresses first, and then waits 50 ms before it asks the others.

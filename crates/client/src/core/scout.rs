@@ -47,9 +47,13 @@ impl Scout {
         self.rumoured = self.rumoured.max(epoch);
     }
 
+    /// Takes one answer to each question. A thief could send others without pause, so that one has
+    /// just been read when its key is revoked, and passes for the first since.
     pub fn on_membership(&mut self, from: LinkId, membership: Arc<Membership>) {
-        self.directory.learn(membership);
-        self.links.retain(|link| link.id() != from);
+        if let Some(asked) = self.links.iter().position(|link| link.id() == from) {
+            self.directory.learn(membership);
+            self.links.remove(asked);
+        }
     }
 
     /// Takes up what the directory has learned, and says whether that is news.

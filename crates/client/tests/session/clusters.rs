@@ -158,3 +158,20 @@ async fn a_question_for_the_membership_goes_also_to_the_servers_that_a_revocatio
     let dialled = tokio::time::timeout(Duration::from_secs(10), live.accept()).await;
     assert!(dialled.is_ok(), "the only live server was never asked");
 }
+
+/// A thief could send them without pause, so that one has just been read when its key is revoked.
+#[test]
+fn a_membership_that_nobody_asked_for_does_not_pass_for_the_first_since_a_revocation() {
+    let membership = Arc::new(Layout::default().membership().unwrap());
+    let forged = Membership { epoch: Epoch(u32::MAX), ..Membership::clone(&membership) };
+    let directory = directory(&membership);
+    directory.note_revoked(0);
+    let mut world = World::sharing(directory.clone(), membership.clone(), Options::default(), 0);
+    world.call(READ).0.unwrap();
+
+    directory.note_revoked(1);
+    world.push_membership(forged.into());
+    world.run_for(10);
+    directory.learn(membership.clone());
+    assert_eq!(directory.membership().unwrap().epoch, membership.epoch);
+}

@@ -192,6 +192,13 @@ impl World {
         links.into_iter().for_each(|link| self.welcome(link, Tag::UNASKED));
     }
 
+    /// Makes every node that the session is connected to send `membership` unasked.
+    pub fn push_membership(&mut self, membership: Arc<Membership>) {
+        let response = Response::Membership { tag: Tag::UNASKED, membership };
+        let links: Vec<_> = self.conns.keys().copied().collect();
+        links.into_iter().for_each(|link| self.respond(link, &response, 1));
+    }
+
     /// Puts every node in `log`, which each says unasked.
     pub fn move_to_log(&mut self, log: Option<LogId>) {
         self.log = log;
