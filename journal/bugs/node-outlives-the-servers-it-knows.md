@@ -16,7 +16,7 @@ replaced therefore needs a restart, and its status says so.
 A survey that finds no leader now also asks the seeds that are not in its membership.
 
 **The tests.** `a_node_whose_servers_have_all_been_replaced_finds_the_cluster_through_its_seeds` in `cli/tests/node/seeds.rs`, with real processes, and
-`a_node_says_so_while_only_unknown_nodes_show_it_a_later_epoch`. The simulator has no seeds, so a wiped node there can still be left in this state.
+`a_node_says_so_while_only_unknown_nodes_show_it_a_later_epoch`. In the simulator, such a node is given the membership once the faults have ended.
 
 **The cost.** With `seeds`, one connection to each acceptor after a start. A survey without a leader can take a second longer if a retired seed does not answer.
 

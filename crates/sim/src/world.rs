@@ -263,6 +263,8 @@ impl World {
         if !self.env.is_calm() {
             return Ok(());
         }
+        let present = self.env.oracle.log.membership().clone();
+        self.nodes.values_mut().for_each(|node| node.follow_seeds(&present, &mut self.env));
         if self.actors.iter().all(|actor| actor.is_finished())
             && self.env.oracle.unfinished().is_none()
         {

@@ -165,10 +165,9 @@ fn misplace<'a>(
     };
     let is_inside = |path: &String| folder_of(path) == folder;
     let files = others.flat_map(|image| image.files_in_use().map(move |(path, _)| (image, path)));
-    let Some((image, chosen)) = files.filter(|(_, path)| is_inside(path)).choose(&mut env.rng)
-    else {
-        return false;
-    };
+    // Files that were themselves misplaced may be this node's own. That would be a rollback.
+    let files = files.filter(|(image, path)| is_inside(path) && !image.misplaced.contains(folder));
+    let Some((image, chosen)) = files.choose(&mut env.rng) else { return false };
     let is_whole = env.rng.random_bool(0.3);
     let is_replaced = |path: &&String| *path == chosen || (is_whole && is_inside(path));
     env.trace(format_args!(
@@ -230,5 +229,26 @@ pub fn damage_in_place(fs: &MemFs, path: &str, offset: u64, env: &mut Env) {
     for offset in (offset..size).step_by(fs.page_bytes() as usize).take(pages) {
         fs.damage_page(path, offset, fault).expect("as above");
         env.count("pages_ruined", 1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlog_protocol::Role;
+
+    use super::*;
+    use crate::episodes::{FEW_CLIENTS, warmed_up};
+
+    #[test]
+    fn a_node_never_gets_its_own_old_files_back_as_anothers() {
+        let mut world = warmed_up(0, FEW_CLIENTS).unwrap();
+        let acceptor = world.env.scenario.first.with_role(Role::Acceptor).next().unwrap();
+        let node = world.nodes.get_mut(&acceptor).unwrap();
+        // A peer that was given all of this node's files has such an image.
+        let mut image = DiskImage::of(node);
+        image.misplaced = image.files.0.keys().map(|path| folder_of(path).into()).collect();
+        assert!(!(0..20).any(|_| misplace([&image].into_iter(), node, &mut world.env)));
+        image.misplaced.clear();
+        assert!((0..20).any(|_| misplace([&image].into_iter(), node, &mut world.env)));
     }
 }

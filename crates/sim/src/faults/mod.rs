@@ -153,7 +153,7 @@ impl Nemesis {
                 let until = env.fault_end().max(env.fault_end());
                 env.agenda.add(until, Event::FreeSpace(node.id));
             }
-            Fault::Vouch if self.budget.allows_vouching(node.id) && node.is_up() => {
+            Fault::Vouch if self.budget.allows_vouching(node) && node.is_up() => {
                 // No protocol survives it if this machine's memory goes back to before the word.
                 self.images.entry(node.id).and_modify(|image| image.resume_record = None);
                 env.agenda.add(env.now, Event::Arrival(node.id, Packet::Order(Admin::Vouch)));

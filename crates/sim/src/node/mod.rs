@@ -227,6 +227,10 @@ impl Node {
         self.process.iter_mut().for_each(|process| process.drain(env));
     }
 
+    pub fn follow_seeds(&mut self, present: &Arc<Membership>, env: &mut Env) {
+        self.process.iter_mut().for_each(|process| process.follow_seeds(present, env));
+    }
+
     pub fn count(&self, note: Note) -> u64 {
         self.process.as_ref().map_or(0, |process| process.host.cx.count(note))
     }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_metadata::stays_within;
@@ -10,7 +11,9 @@ use gridlog_protocol::disk::{DiskEvent, DiskJob};
 
 use gridlog_protocol::wire::frontend::{Admin, MAX_REQUEST_FRAME_BYTES, Request, Response};
 use gridlog_protocol::wire::message::{Envelope, Message, ToLeader};
-use gridlog_protocol::{ConnId, Context, Effect, NodeId, Role, Tag, Time, codec, price};
+use gridlog_protocol::{
+    ConnId, Context, Effect, Membership, NodeId, Role, Tag, Time, codec, price,
+};
 use gridlog_replica::{Host, Job};
 use gridlog_storage::VoteLogError;
 use gridlog_transport::frame;
@@ -161,6 +164,21 @@ impl Process {
         self.set_clocks(env);
         self.host.drain();
         self.poll_at(env.now, env);
+    }
+
+    /// As the operator's seeds would, gives `present` to a member that has outlived all its servers.
+    pub fn follow_seeds(&mut self, present: &Arc<Membership>, env: &mut Env) {
+        let (me, own) = (self.me(), &self.host.cx.membership);
+        let mut servers = own.nodes.iter().filter(|&(&id, it)| id != me && it.is_trusted());
+        if own.epoch < present.epoch
+            && present.nodes.contains_key(&me)
+            && !servers.any(|(id, _)| present.nodes.contains_key(id))
+        {
+            env.trace(format_args!("{me} finds the membership at a seed"));
+            self.set_clocks(env);
+            self.host.on_membership_found(present.clone());
+            self.poll_at(env.now, env);
+        }
     }
 
     pub fn on_packet(

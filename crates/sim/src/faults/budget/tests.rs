@@ -89,3 +89,19 @@ fn a_disk_is_good_again_without_a_restart_once_its_damage_has_been_found_and_rep
         assert!(status.replica.unwrap().durable >= reported, "seed {seed}");
     }
 }
+
+#[test]
+fn a_second_format_gets_no_word_if_another_process_may_have_had_its_seat() {
+    let mut world = warmed_up(0, FEW_CLIENTS).unwrap();
+    let acceptor = world.env.scenario.first.with_role(Role::Acceptor).next().unwrap();
+    let (node, mut budget) = (world.nodes.get_mut(&acceptor).unwrap(), Budget::default());
+    budget.on_harm(node, &world.env.oracle.log);
+    budget.on_second_format(acceptor);
+    assert!(budget.allows_vouching(node));
+
+    node.replace(false, &mut world.env);
+    assert!(!budget.allows_vouching(node));
+    let old = node.end_old_process(&mut world.env).unwrap();
+    budget.on_old_process_ended(&old, &world.env.oracle.log);
+    assert!(!budget.allows_vouching(node));
+}
