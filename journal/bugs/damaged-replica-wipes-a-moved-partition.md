@@ -8,7 +8,7 @@ The replay would have waited for that snapshot for ever.
 
 **Fix.** In a cluster that has had two shards and a change of membership, a damaged replica first reads the log as far as the last change. If a move to its shard ever began,
 it keeps its files until a peer has answered it. Its own membership is recent enough for that, since acceptors supply slots only to nodes of their own epoch.
-A peer that is itself waiting for moved partitions no longer answers a replica that has no state. That also guards the same files when the log has been trimmed.
+A peer answers only [once it has saved the moved partitions](lagging-peer-passes-for-a-copy.md). That also guards the same files when the log has been trimmed.
 
 The first fix asked the manifest, and a second review broke it both ways. With a manifest from before the move, the files were still deleted.
 With an unreadable one, the only replica of a shard to which nothing had moved waited for ever, although the log could have rebuilt it.

@@ -63,7 +63,7 @@ pub struct Replica {
     /// See [`Loaded::whole_at`].
     pub(crate) whole_at: Slot,
     /// See [`Loaded::once_reached`].
-    once_reached: Slot,
+    pub(crate) once_reached: Slot,
     pub(crate) saved: Saved,
     /// When the last save ended, and when the last slot was applied. A load counts as both.
     saved_at: Time,
@@ -393,11 +393,13 @@ impl Replica {
         matches!(self.state, State::Loaded) && self.is_trusted()
     }
 
-    /// A peer that has no state gives up its damaged files for any answer. Those may have partitions
-    /// that this replica is still waiting for.
+    /// A peer gives up the files that it could not load for any answer. Having caught up once is no
+    /// proof that this replica has what is in them, since it may have been cut off from the log since.
     fn has_enough_for(&self, question: &Question) -> bool {
-        let has_no_state = matches!(question, Question::After(Slot(0)));
-        !(has_no_state && self.pending_imports.is_lacking)
+        match *question {
+            Question::Rebuild { saved, .. } => self.durable() >= saved,
+            _ => true,
+        }
     }
 
     /// Whether nothing has shown its state to be wrong.

@@ -121,6 +121,11 @@ impl Learner {
         self.repair.trimmed > self.delivered && !self.has_next()
     }
 
+    /// The furthest that an acceptor is known to have trimmed.
+    pub fn trimmed(&self) -> Slot {
+        self.repair.trimmed
+    }
+
     /// Whether more slots are left to deliver than one survey covers.
     pub fn is_far_behind(&self) -> bool {
         self.committed.since(self.delivered) > SLOTS_PER_SURVEY

@@ -35,6 +35,12 @@ pub enum Question {
     Hold {
         snapshots: bool,
     },
+    /// As `After(after)`, from a replica that will give up files which it could not load. The answer
+    /// is `Unable` unless the source's own disk can recreate the slot `saved`.
+    Rebuild {
+        after: Slot,
+        saved: Slot,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -146,6 +146,7 @@ impl Replica {
         }
         let (delivered, is_slow) = (self.learner.delivered(), self.is_slow(cx));
         let needs_peer = self.learner.is_trimmed_past() || self.awaits_proof_of_copy(cx);
+        let must_have_saved = self.source_must_have_saved(cx);
         let Some(CatchUp { asker, stage, .. }) = &mut self.catch_up else { return };
         let is_behind = needs_peer || self.learner.is_far_behind() || is_slow;
         let next_shortcut = cx.now + slow_catch_up(self.transfers, cx);
@@ -154,8 +155,12 @@ impl Replica {
             Stage::Asking if asker.is_waiting() => {}
             Stage::Asking => {
                 self.next_shortcut = next_shortcut;
-                let question = if is_slow { Question::QuickestAfter } else { Question::After };
-                asker.ask(question(delivered), cx);
+                let question = match must_have_saved {
+                    Some(saved) => Question::Rebuild { after: delivered, saved },
+                    None if is_slow => Question::QuickestAfter(delivered),
+                    None => Question::After(delivered),
+                };
+                asker.ask(question, cx);
             }
             Stage::LogCatchUp(log) => {
                 log.fill_window(delivered, asker, cx);
@@ -242,7 +247,9 @@ impl Replica {
         let Some(question) = catch_up.asker.settle(ticket, has_data, cx) else { return };
         match (question, answer, &mut catch_up.stage) {
             (
-                Question::After(after) | Question::QuickestAfter(after),
+                Question::After(after)
+                | Question::QuickestAfter(after)
+                | Question::Rebuild { after, .. },
                 Answer::Slots { values, more },
                 Stage::Asking,
             ) => {
@@ -263,7 +270,11 @@ impl Replica {
             }
             // The peer knows no quicker way than its journal.
             (Question::QuickestAfter(_), _, Stage::LogCatchUp(_)) => {}
-            (Question::After(slot), ..) if slot != self.learner.delivered() => self.catch_up = None,
+            (Question::After(slot) | Question::Rebuild { after: slot, .. }, ..)
+                if slot != self.learner.delivered() =>
+            {
+                self.catch_up = None
+            }
             (
                 Question::Chunk { file, offset },
                 Answer::Chunk(bytes),

@@ -100,6 +100,28 @@ impl Replica {
             && self.has_imports(cx) == Some(true)
     }
 
+    /// The slot that a peer must have on its disk to replace the files that could not be loaded, if
+    /// there are any. That disk and the log then have all that those files may hold.
+    ///
+    /// A slot counts as on a disk only with every partition that had begun to move there by then. No
+    /// move began after the last change of membership.
+    pub(crate) fn source_must_have_saved(&self, cx: &Context) -> Option<Slot> {
+        let (delivered, trimmed) = (self.learner.delivered(), self.learner.trimmed());
+        let is_damaged = matches!(self.state, State::Damaged(_));
+        let has_unused_snapshots = is_damaged || delivered < self.whole_at;
+        let beyond_log = match has_unused_snapshots && self.has_imports(cx) != Some(false) {
+            true => trimmed.max(cx.membership.since),
+            false => trimmed,
+        };
+        if is_damaged {
+            return Some(beyond_log);
+        }
+        // Otherwise the acceptors may not have said yet how far they have trimmed.
+        let is_known = self.learner.is_trimmed_past();
+        let needed = if is_known { beyond_log.min(self.once_reached) } else { self.once_reached };
+        (delivered < self.once_reached).then_some(needed)
+    }
+
     /// Whether a move to this shard has ever begun, if that is known. The damaged files cannot tell.
     ///
     /// The membership is recent enough, since acceptors of a later epoch would not supply any slot.

@@ -336,7 +336,9 @@ impl<F: Fs> JournalWriter<F> {
             Question::QuickestAfter(slot) if skipped_bytes(slot) > self.snapshot_bytes() => {
                 checkpoint()
             }
-            Question::After(slot) | Question::QuickestAfter(slot) => {
+            Question::After(slot)
+            | Question::QuickestAfter(slot)
+            | Question::Rebuild { after: slot, .. } => {
                 // A peer that is reading the journal repeats the latter, and has no use for its page.
                 let is_sample = matches!(question, Question::QuickestAfter(_));
                 let bytes = if is_sample { page_bytes / SAMPLES_PER_PAGE } else { page_bytes };

@@ -403,6 +403,118 @@ fn a_damaged_replica_keeps_partitions_that_were_moved_to_it_until_a_peer_has_the
     }
 }
 
+/// Starts a replica of [`after_a_move`], and tells it of the last membership.
+fn start_after_the_move(shard: &mut Shard, index: usize) {
+    shard.start(index);
+    let last = shard.log.value(shard.log.end()).membership().unwrap().clone();
+    shard.change_membership(index, |it| it.clone_from(&last));
+}
+
+/// Damages a bundle of the first replica, which is down, and returns all its files.
+fn damage_a_bundle(shard: &Shard) -> Snapshot {
+    let fs = &shard.nodes[0].fs;
+    fs.damage(&names(fs, "pack-")[0], 100).unwrap();
+    fs.snapshot()
+}
+
+#[track_caller]
+fn assert_keeps(shard: &mut Shard, files: &Snapshot) {
+    shard.run_for(Duration::from_secs(10));
+    let now = shard.nodes[0].fs.snapshot();
+    assert!(now.0 == files.0, "it has {:?}, and had {:?}", now.0.keys(), files.0.keys());
+}
+
+/// As [`after_a_move`], but the second replica is up, and was cut off before the last slots. The last
+/// two begin and end the move.
+fn with_a_peer_that_has_missed(slots: usize) -> Shard {
+    let mut shard = after_a_move(false);
+    let missed = shard.log.values.split_off(shard.log.values.len() - slots);
+    shard.nodes[1].fs.wipe();
+    shard.start(1);
+    shard.run_until(|shard| shard.replica(1).serving);
+    shard.nodes[1].is_cut_off = true;
+    shard.log.values.extend(missed);
+    shard
+}
+
+#[test]
+fn a_peer_that_has_not_applied_a_move_is_no_copy_of_what_was_moved() {
+    for slots_missed in [1, 2] {
+        let mut shard = with_a_peer_that_has_missed(slots_missed);
+        let files = damage_a_bundle(&shard);
+        start_after_the_move(&mut shard, 0);
+        assert_keeps(&mut shard, &files);
+    }
+}
+
+#[test]
+fn snapshots_that_have_lost_their_manifest_wait_for_a_peer_that_has_what_was_moved() {
+    let mut shard = with_a_peer_that_has_missed(2);
+    shard.trimmed = Slot(1);
+    let fs = shard.nodes[0].fs.clone();
+    names(&fs, "journal-").iter().for_each(|name| fs.put_file(name, None));
+    fs.put_file("base", None);
+    let files = fs.snapshot();
+    start_after_the_move(&mut shard, 0);
+    assert_keeps(&mut shard, &files);
+}
+
+#[test]
+fn a_peer_is_a_copy_of_what_was_moved_only_once_it_has_saved_that() {
+    let mut shard = after_a_move(false);
+    shard.nodes[1].checkpoints = false;
+    (0..2).for_each(|index| start_after_the_move(&mut shard, index));
+    shard.run_until(|shard| shard.replica(1).serving);
+    shard.crash(0);
+
+    let files = damage_a_bundle(&shard);
+    start_after_the_move(&mut shard, 0);
+    assert_keeps(&mut shard, &files);
+    shard.nodes[1].checkpoints = true;
+    shard.run_until(|shard| !shard.replica(0).is_damaged);
+}
+
+#[test]
+fn a_peer_that_does_not_know_that_it_is_behind_the_trimmed_log_is_no_copy() {
+    // With few slots the peer would offer its journal, and with many its checkpoint.
+    for slots_in_common in [3, 300] {
+        let mut shard = Shard::new(2);
+        shard.churn(slots_in_common);
+        shard.run_for(Duration::from_secs(1));
+        shard.nodes[1].is_cut_off = true;
+        shard.churn(300);
+        shard.run_until(|shard| shard.replica(0).durable == shard.log.end());
+        shard.trimmed = shard.log.end();
+        shard.crash(0);
+
+        let files = damage_a_bundle(&shard);
+        shard.start(0);
+        assert_keeps(&mut shard, &files);
+    }
+}
+
+#[test]
+fn the_rest_of_a_damaged_journal_is_not_given_up_for_a_peer_that_is_behind_the_trimmed_log() {
+    let mut shard = Shard::new(2);
+    shard.nodes.iter_mut().for_each(|node| node.checkpoints = false);
+    shard.churn(100);
+    shard.run_for(Duration::from_secs(1));
+    shard.nodes[1].is_cut_off = true;
+    shard.churn(100);
+    shard.run_until(|shard| shard.replica(0).durable == shard.log.end());
+    shard.trimmed = shard.log.end();
+    shard.crash(0);
+
+    let fs = shard.nodes[0].fs.clone();
+    let segments = names(&fs, "journal-");
+    fs.put_file(&segments[2], None);
+    shard.start(0);
+    shard.run_for(Duration::from_secs(10));
+    assert!(shard.replica(0).is_cut_short);
+    let left = names(&fs, "journal-");
+    assert!(segments[3..].iter().all(|name| left.contains(name)), "{left:?} of {segments:?}");
+}
+
 #[test]
 fn a_manifest_from_before_a_move_does_not_let_the_log_replace_the_moved_partitions() {
     let mut shard = after_a_move(false);

@@ -54,6 +54,8 @@ pub struct Node {
     pub tuning: Tuning,
     /// Keeps its jobs waiting, as lanes do that cannot keep up.
     pub stalled: bool,
+    /// Hears only from its peers, and so has no news of the log.
+    pub is_cut_off: bool,
     /// Until then the jobs that need its disk wait. Loads and rounds do not.
     pub disk_free_at: Time,
     /// After it has done those that were waiting, it is busy again for this long.
@@ -84,6 +86,7 @@ impl Shard {
             fs: MemFs::new(),
             tuning: Tuning::tiny(),
             stalled: false,
+            is_cut_off: false,
             disk_free_at: Time(0),
             sync_time: Duration::ZERO,
             saves: true,
@@ -284,6 +287,7 @@ impl Shard {
     fn deliver(&mut self, from: NodeId, to: NodeId, message: Message) {
         match (self.nodes.get_mut(to.0 as usize), message) {
             (Some(_), _) if from != HUB && self.rng.random_bool(self.loss) => {}
+            (Some(node), _) if from == HUB && node.is_cut_off => {}
             (Some(node), mut message) => {
                 if self.tamper_from.is_none_or(|only| only == from) {
                     (self.tamper)(&mut message);
