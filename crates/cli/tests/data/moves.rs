@@ -1,14 +1,16 @@
 //! A backup and a move of a volume exclude each other, whichever comes first. A move leaves
 //! no part of its volume behind.
 
+use std::fs;
+
 use gridlog_client::admin;
 use gridlog_cluster::Layout;
 use gridlog_metadata::api::{Op, partition_of};
 use gridlog_protocol::{Membership, PartitionId, ShardId};
 
-use crate::backup::{fill_bulk, wait_for_checkpoints};
+use crate::backup::fill_bulk;
 use crate::bucket::Bucket;
-use crate::site::{LONG, Site, sharded, succeed};
+use crate::site::{LONG, Site, eventually, sharded, succeed};
 
 const REFUSAL: &str = "volumes were moving";
 
@@ -22,6 +24,12 @@ async fn with_a_vacant_shard() -> Site {
 
 /// Takes only the first of a move's two steps.
 pub async fn begin_move(site: &Site) {
+    log_start_of_move(site).await;
+    wait_until_all_know(site).await;
+}
+
+/// The same without waiting for every node.
+pub async fn log_start_of_move(site: &Site) {
     let find = |survey: &admin::Survey| {
         Some((survey.membership.clone(), survey.membership.id_of(survey.leader_name()?)?))
     };
@@ -30,7 +38,6 @@ pub async fn begin_move(site: &Site) {
     next.epoch.0 += 1;
     next.placement.target.insert(now.placement.map.clone()).put(partition_of("/v"), ShardId(1));
     admin::reconfigure(&site.cluster, &now, leader, next, LONG).await.unwrap();
-    wait_until_all_know(site).await;
 }
 
 /// A backup may ask any node for the membership.
@@ -80,8 +87,12 @@ async fn a_backup_fails_if_a_move_begins_meanwhile() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_backup_fails_if_a_volume_goes_and_comes_back_meanwhile() {
     let site = with_a_vacant_shard().await;
+    // The drain has left a checkpoint of one file. A backup would have read all of that before its
+    // first upload, and would rightly succeed.
+    let manifest = site.nodes.data_dir(&site.replicas(0)[0]).join("replica/base");
+    let before = fs::read(&manifest).ok();
     fill_bulk(&site.files).await;
-    wait_for_checkpoints(&site).await;
+    eventually("a later checkpoint", || fs::read(&manifest).ok() != before).await;
     let there_and_back = async {
         site.move_volume("v", 1);
         site.move_volume("v", 0);
