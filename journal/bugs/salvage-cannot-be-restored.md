@@ -12,7 +12,8 @@ Only a replay shows which partitions a replica's files hold, and only the restor
 ## The fix
 
 After an uneven backup the command replays each shard that ends before the last change of membership, and
-applies the restore's own check. A shard that ends later has been through every move. The command cannot
+applies the restore's own check. A shard that ends later has saved every move,
+[unless another is under way](salvage-trusts-a-lacking-destination.md). The command cannot
 replay a state machine that it was not built with, so for those it warns, and `check_volumes` is public.
 
 ## The test

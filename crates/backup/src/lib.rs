@@ -174,17 +174,23 @@ pub enum Error {
     #[error(
         "the replica that was copied of shard {0} had not saved the volumes that were moved to it, \
          so this backup cannot be restored. Delete it, start another replica of that shard, and \
-         take it again"
+         take it again --without the one that went furthest"
     )]
     LacksVolumes(ShardId),
     #[error("no replica is named {0:?}; correct --without")]
     NoSuchReplica(String),
     #[error(
         "a backup up to slot {slot} would lack later writes that {replica} has. Copy each shard as \
-         far as it goes with --uneven, or give those writes up with --allow-dropped (see \
-         docs/backup.md)"
+         far as it goes with --uneven if you have not tried that, or give those writes up with \
+         --allow-dropped (see docs/backup.md)"
     )]
     LaterWrites { replica: String, slot: Slot },
+    #[error(
+        "shard {shard} would be copied up to slot {slot}, and {replica} may have later writes to \
+         volumes that moved between their shards, or were moving. Start a replica of shard {shard} \
+         that goes further, or give those writes up with --allow-dropped (see docs/backup.md)"
+    )]
+    MovedWrites { shard: ShardId, slot: Slot, replica: String },
     #[error(
         "{replica} has applied slot {applied}, but its shard is saved only up to slot {saved}, so \
          the backup could lack acknowledged writes. Do not stop that replica. If its disk is full, \

@@ -217,6 +217,16 @@ impl Manifest {
         config.restored = Some(Restored { backup, slot: self.slot, generation, origin });
     }
 
+    /// The shards that may lack volumes which were moved to them: those that end before the last change
+    /// of membership, and those to which a move was under way. The latter are copied to the end of
+    /// their journals, whether or not they had saved earlier moves.
+    pub fn unproven_shards(&self) -> BTreeSet<ShardId> {
+        let Membership { since, placement, .. } = self.membership();
+        let followers = placement.followers();
+        let shards = self.shards.iter().map(|copy| copy.shard);
+        shards.filter(|shard| self.end_of(*shard) < since || followers.contains(shard)).collect()
+    }
+
     /// The last slot that the backup has of `shard`.
     pub(crate) fn end_of(&self, shard: ShardId) -> Slot {
         self.uneven.as_ref().and_then(|it| it.ends.get(&shard).copied()).unwrap_or(self.slot)

@@ -96,21 +96,22 @@ pub(crate) async fn write_checkpoints<S: StateMachine>(
     replay.onto::<S, _>(recipients, &scratch.folder("shard")?).await
 }
 
-/// Fails if an uneven backup has a shard without the volumes that were moved to it, which no restore
-/// could make up for. It replays the shards that end before the last change of membership, in the
-/// empty folder `scratch`. No other can lack any.
+/// Fails if a backup from replicas has a shard without the volumes that were moved to it, which no
+/// restore could make up for. It replays the shards that [may lack any](Manifest::unproven_shards), in
+/// the empty folder `scratch`.
 pub async fn check_volumes<S: StateMachine>(
     place: &Place,
     manifest: &Manifest,
     scratch: &Path,
     progress: &ProgressBar,
 ) -> Result<(), Error> {
-    let Some(uneven) = &manifest.uneven else { return Ok(()) };
-    let (since, files) = (manifest.membership().since, RealFs::new(scratch)?);
+    let (unproven, files) = (manifest.unproven_shards(), RealFs::new(scratch)?);
+    let owners = manifest.uneven.as_ref().map(|uneven| uneven.owners.clone());
+    let owners = &owners.unwrap_or_else(|| manifest.membership().placement.map);
     let replay = Replay { place, manifest, old: &manifest.config(), lanes: 1, progress };
-    for copy in manifest.shards.iter().filter(|copy| manifest.end_of(copy.shard) < since) {
+    for copy in manifest.shards.iter().filter(|copy| unproven.contains(&copy.shard)) {
         progress.inc_length(copy.parts().map(|part| part.bytes).sum());
-        if load::<S, _>(replay, copy, files.clone()).await?.snapshots(&uneven.owners).is_none() {
+        if load::<S, _>(replay, copy, files.clone()).await?.snapshots(owners).is_none() {
             return Err(Error::LacksVolumes(copy.shard));
         }
         files.list()?.iter().try_for_each(|name| files.remove(name))?;

@@ -2,7 +2,7 @@
 //! trait, so the simulator runs the same code against simulated replicas.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use gridlog_client::admin::{self, ReplicaReader};
@@ -21,6 +21,15 @@ pub trait Source {
 
     /// Fetches the membership from some node. If a later one is already known, it returns that.
     fn membership(&self) -> impl Future<Output = Result<Arc<Membership>, admin::Error>>;
+
+    /// One node's own membership, which differs from the others' if it is of another log.
+    fn membership_of(
+        &self,
+        _: &Membership,
+        _: NodeId,
+    ) -> impl Future<Output = Result<Arc<Membership>, admin::Error>> {
+        self.membership()
+    }
 
     fn status(
         &self,
@@ -52,7 +61,8 @@ pub trait Source {
 /// A cluster that is reached over the network.
 pub(crate) struct Remote<'a> {
     pub cluster: &'a Cluster,
-    pub client: Client,
+    /// It is made when it is first needed, since it begins to call nodes at once.
+    pub client: OnceLock<Client>,
     /// The membership of a log that has stopped. Nodes that have left it would give another.
     pub last_membership: Option<Arc<Membership>>,
 }
@@ -61,7 +71,7 @@ impl Source for Remote<'_> {
     type Connection = ReplicaReader;
 
     fn reader(&self) -> &impl Reader {
-        &self.client
+        self.client.get_or_init(|| self.cluster.client())
     }
 
     async fn membership(&self) -> Result<Arc<Membership>, admin::Error> {
@@ -69,6 +79,14 @@ impl Source for Remote<'_> {
             Some(last) => Ok(last.clone()),
             None => admin::membership(self.cluster).await,
         }
+    }
+
+    async fn membership_of(
+        &self,
+        known: &Membership,
+        node: NodeId,
+    ) -> Result<Arc<Membership>, admin::Error> {
+        admin::node_membership(self.cluster, known, node).await
     }
 
     async fn status(&self, membership: &Membership, node: NodeId) -> Result<Status, admin::Error> {

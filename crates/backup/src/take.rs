@@ -80,8 +80,8 @@ pub async fn take(
     progress: &ProgressBar,
 ) -> Result<Manifest, Error> {
     check_machine(config, cluster).await?;
-    let source =
-        Remote { cluster, client: cluster.client().with_timeout(patience), last_membership: None };
+    let client = cluster.client().with_timeout(patience).into();
+    let source = Remote { cluster, client, last_membership: None };
     let (id, began) = (rand::random(), SystemTime::now());
     take_from(&source, Plan { id, began, config, place, patience, progress }).await
 }

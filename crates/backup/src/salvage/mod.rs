@@ -9,12 +9,17 @@
 //! during a checkpoint may therefore have no one slot at all. Only an uneven backup copies it.
 //!
 //! A migration that was under way is simply abandoned: its source holds the partitions until it ends.
+//! Each partition is copied from one shard only. Around a migration another shard may have later writes
+//! to it, and leaving those out also takes consent.
 
 mod replicas;
+#[cfg(test)]
+mod tests;
 
 use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 use std::time::{Duration, SystemTime};
 
 use gridlog_client::Cluster;
@@ -27,7 +32,7 @@ use self::replicas::{Found, Replicas};
 use crate::shard::{Copier, LaterFiles, Shared};
 use crate::source::Remote;
 use crate::take::{check_machine, finish, run_copiers};
-use crate::{Error, Manifest, Place, Plan, Uneven};
+use crate::{Error, Manifest, Place, Plan, Source, Uneven};
 
 /// What to copy, and what the operator agrees to do without.
 pub struct Salvage<'a> {
@@ -80,11 +85,24 @@ pub async fn salvage(
 ) -> Result<Salvaged, Error> {
     check_machine(config, cluster).await?;
     place.check_empty().await?;
-    let replicas = Replicas::find(config, cluster, order).await?;
-    let (&Salvage { extent, patience, .. }, &Replicas { log, ref last, ref found, .. }) =
-        (order, &replicas);
-    let ends = find_ends(&replicas)?;
-    let goals = match extent {
+    let source = Remote { cluster, client: OnceLock::new(), last_membership: None };
+    let replicas = Replicas::find(config, &source, order).await?;
+    let source = Remote { last_membership: Some(replicas.last.clone()), ..source };
+    let (id, began, patience) = (rand::random(), SystemTime::now(), order.patience);
+    let plan = Plan { id, began, config, place, patience, progress };
+    salvage_from(&source, &replicas, order, &plan).await
+}
+
+/// Copies replicas that have been found. `source` must give their last membership.
+async fn salvage_from(
+    source: &impl Source,
+    replicas: &Replicas,
+    order: &Salvage<'_>,
+    plan: &Plan<'_>,
+) -> Result<Salvaged, Error> {
+    let &Replicas { log, ref last, ref found, .. } = replicas;
+    let ends = find_ends(replicas)?;
+    let goals = match order.extent {
         Extent::EndOfEachShard => ends.clone(),
         Extent::CommonSlot => {
             let common = common_slot(found, last).ok_or(Error::NoCommonSlot)?;
@@ -92,21 +110,19 @@ pub async fn salvage(
         }
     };
     if !order.may_drop_writes {
-        check_nothing_dropped(cluster, &replicas, &goals, extent).await?;
+        check_nothing_dropped(source, replicas, &goals, order.extent).await?;
+        check_nothing_moved_is_dropped(source, replicas, &goals).await?;
     }
 
-    let source = Remote { cluster, client: cluster.client(), last_membership: Some(last.clone()) };
-    let plan =
-        Plan { id: rand::random(), began: SystemTime::now(), config, place, patience, progress };
-    let manifest = copy(&source, &plan, (log, last), found, goals, order).await?;
-    let manifest = finish(&source, place, manifest).await?;
+    let manifest = copy(source, plan, (log, last), found, goals, order).await?;
+    let manifest = finish(source, plan.place, manifest).await?;
     let replicas = found.iter().map(|(&node, it)| (last.name_of(node).into(), it.end(last)));
     Ok(Salvaged { manifest, log, replicas: replicas.collect(), ends })
 }
 
 /// Fails if a replica has writes that a backup up to `goals` would lack.
 async fn check_nothing_dropped(
-    cluster: &Cluster,
+    source: &impl Source,
     replicas: &Replicas,
     goals: &BTreeMap<ShardId, Slot>,
     extent: Extent,
@@ -117,8 +133,34 @@ async fn check_nothing_dropped(
         for (&node, replica) in found.iter().filter(|(_, it)| it.shard == shard) {
             let end = replica.end(last);
             let is_ahead_of_journal = replica.has_file_beyond(end.max(goal), best);
-            if is_ahead_of_journal || replicas.has_writes_between(cluster, node, goal, end).await? {
+            if is_ahead_of_journal || replicas.has_writes_between(source, node, goal, end).await? {
                 return Err(Error::LaterWrites { replica: last.name_of(node).into(), slot: goal });
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Fails if a shard may have writes to another's partitions from after that one's goal. It can have
+/// those from before the last change of placement, and from later only if it follows the partitions.
+async fn check_nothing_moved_is_dropped(
+    source: &impl Source,
+    replicas: &Replicas,
+    goals: &BTreeMap<ShardId, Slot>,
+) -> Result<(), Error> {
+    let (Replicas { last, found, .. }, placed_at) = (replicas, replicas.placed_at());
+    for (&shard, &goal) in goals {
+        let held = last.placement.map.held_by(shard);
+        for (&node, replica) in found.iter().filter(|(_, it)| it.shard != shard) {
+            let follows = !last.placement.seen_by(replica.shard).intersection(&held).is_empty();
+            let through = replica.reach(last).min(if follows { Slot::MAX } else { placed_at });
+            if goal < through
+                && replicas
+                    .has_writes_to(|it| held.contains(it), source, node, goal, through)
+                    .await?
+            {
+                let replica = last.name_of(node).into();
+                return Err(Error::MovedWrites { shard, slot: goal, replica });
             }
         }
     }
@@ -156,12 +198,15 @@ fn sources(
         Extent::EndOfEachShard => it.end(last) >= goal,
     };
     let mut fit = Vec::from_iter(replicas.iter().filter(|(_, it)| it.shard == shard && is_fit(it)));
-    fit.sort_by_key(|(_, it)| Reverse((it.can_be_restored_to(goal, last), it.on_disk)));
+    fit.sort_by_key(|(_, it)| {
+        let has_all = it.covers(replicas.values(), goal, last);
+        Reverse((has_all, it.can_be_restored_to(goal, last), it.on_disk))
+    });
     fit.into_iter().map(|(&node, _)| node).collect()
 }
 
 async fn copy(
-    source: &Remote<'_>,
+    source: &impl Source,
     plan: &Plan<'_>,
     (log, last): (LogId, &Membership),
     replicas: &BTreeMap<NodeId, Found>,

@@ -5,22 +5,23 @@
 //! replica acknowledges a write before it saves it, so that is waited for too.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ptr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use gridlog_client::Cluster;
 use gridlog_client::admin::{self, ReplicaReader};
 use gridlog_cluster::Config;
 use gridlog_protocol::wire::catch_up::{Answer, FileId, Question};
+use gridlog_protocol::wire::record::Entry;
 use gridlog_protocol::wire::status::ReplicaStatus;
 use gridlog_protocol::wire::value::{Batch, Broadcast, Value};
-use gridlog_protocol::{LogId, Membership, NodeId, ShardId, Slot, codec};
+use gridlog_protocol::{LogId, Membership, NodeId, PartitionId, ShardId, Slot, codec};
 use tokio::time::{Instant, sleep};
 
 use super::Salvage;
-use crate::Error;
 use crate::shard::{PAUSE, needed};
+use crate::{Error, Source};
 
 /// A replica that can be copied.
 #[derive(Clone)]
@@ -31,6 +32,8 @@ pub(super) struct Found {
     applied: Slot,
     /// The slot of each of its checkpoint's files.
     files: BTreeMap<FileId, Slot>,
+    /// See [`Answer::Files`].
+    placed_at: Slot,
 }
 
 impl Found {
@@ -42,14 +45,28 @@ impl Found {
         if is_destination { self.applied } else { self.on_disk }.max(Slot(1))
     }
 
+    /// The last slot that anything on its disk reflects.
+    pub fn reach(&self, last: &Membership) -> Slot {
+        self.files.values().copied().fold(self.end(last), Slot::max)
+    }
+
     pub fn can_be_restored_to(&self, slot: Slot, last: &Membership) -> bool {
         self.files.values().all(|&file| file <= slot) && slot <= self.end(last)
     }
 
     /// Whether a file of its checkpoint is later than `slot`, and later than the same file of the
     /// replica that is `copied`. Two checkpoints that were cut short may each be ahead in one file.
+    /// So may two versions of a bundle, whose slot is only that of its latest snapshot.
     pub fn has_file_beyond(&self, slot: Slot, copied: Option<&Found>) -> bool {
-        let in_copy = |id| copied.and_then(|it| it.files.get(id)).copied().unwrap_or_default();
+        let in_copy = |id: &FileId| {
+            let is_comparable =
+                |it: &&Found| ptr::eq(*it, self) || !matches!(id, FileId::Bundle(_));
+            copied
+                .filter(is_comparable)
+                .and_then(|it| it.files.get(id))
+                .copied()
+                .unwrap_or_default()
+        };
         self.files.iter().any(|(id, &own)| own > slot.max(in_copy(id)))
     }
 
@@ -93,10 +110,10 @@ type Reports = BTreeMap<(NodeId, String), Report>;
 impl Replicas {
     pub async fn find(
         config: &Config,
-        cluster: &Cluster,
+        source: &impl Source,
         order: &Salvage<'_>,
     ) -> Result<Replicas, Error> {
-        let reports = ask_all(config, cluster, order).await?;
+        let reports = ask_all(config, source, order).await?;
         let found = reports.values().filter_map(|report| match &report.holding {
             Holding::Log(found) => Some(found),
             _ => None,
@@ -125,7 +142,7 @@ impl Replicas {
         let log = log?;
         found.retain(|_, replica| replica.log == log);
         let mut replicas = Replicas { log, last, found, answer_patience: order.answer_patience() };
-        replicas.wait_until_saved(cluster, order).await?;
+        replicas.wait_until_saved(source, order).await?;
         Ok(replicas)
     }
 
@@ -134,17 +151,27 @@ impl Replicas {
         self.found.values().filter(|it| it.shard == shard).map(|it| it.end(&self.last)).max()
     }
 
+    /// A slot at or after the last change of placement.
+    pub fn placed_at(&self) -> Slot {
+        let has_seen_all = |it: &&Found| it.files.get(&FileId::Manifest) >= Some(&self.last.since);
+        self.found
+            .values()
+            .filter(has_seen_all)
+            .map(|it| it.placed_at)
+            .fold(self.last.since, Slot::min)
+    }
+
     /// Waits until every write that a replica has applied by now is on some replica's disk.
     async fn wait_until_saved(
         &mut self,
-        cluster: &Cluster,
+        source: &impl Source,
         order: &Salvage<'_>,
     ) -> Result<(), Error> {
         let (began, at_first) = (Instant::now(), self.found.clone());
         for (&node, &Found { shard, applied, .. }) in &at_first {
             let mut has_told = false;
             while let Some(saved) = self.end_of(shard).filter(|&saved| saved < applied)
-                && self.has_writes_between(cluster, node, saved, applied).await?
+                && self.has_writes_between(source, node, saved, applied).await?
             {
                 let replica = self.last.name_of(node);
                 if began.elapsed() >= order.patience {
@@ -157,17 +184,17 @@ impl Replicas {
                     (order.on_waiting)(replica, "save its latest writes");
                 }
                 sleep(PAUSE).await;
-                self.ask_again(cluster, order).await;
+                self.ask_again(source, order).await;
             }
         }
         // The other shards' slots without writes count towards the slot that all have.
-        self.ask_again(cluster, order).await;
+        self.ask_again(source, order).await;
         Ok(())
     }
 
     /// Keeps the earlier report of a replica that can no longer be copied.
-    async fn ask_again(&mut self, cluster: &Cluster, order: &Salvage<'_>) {
-        let reports = self.found.keys().map(|&node| report_of(cluster, &self.last, node, order));
+    async fn ask_again(&mut self, source: &impl Source, order: &Salvage<'_>) {
+        let reports = self.found.keys().map(|&node| report_of(source, &self.last, node, order));
         let reports = join_all(reports).await;
         for (earlier, report) in self.found.values_mut().zip(reports) {
             if let Ok((Report { holding: Holding::Log(found), .. }, _)) = report
@@ -181,20 +208,32 @@ impl Replicas {
     /// Whether `node` has a write in these slots, or may have one that its journal does not show.
     pub async fn has_writes_between(
         &self,
-        cluster: &Cluster,
+        source: &impl Source,
+        node: NodeId,
+        after: Slot,
+        through: Slot,
+    ) -> Result<bool, Error> {
+        self.has_writes_to(|_| true, source, node, after, through).await
+    }
+
+    /// The same for only some partitions.
+    pub async fn has_writes_to(
+        &self,
+        is_wanted: impl Fn(PartitionId) -> bool,
+        source: &impl Source,
         node: NodeId,
         mut after: Slot,
         through: Slot,
     ) -> Result<bool, Error> {
-        let replica = &self.found[&node];
-        let mut reader = ReplicaReader::call(cluster, &self.last, node).await?;
+        let shard = self.found[&node].shard;
+        let mut reader = source.connect(&self.last, node).await?;
         while after < through {
             let question = Question::Between { after, through };
-            let values = match reader.ask(question, self.answer_patience).await? {
+            let values = match source.ask(&mut reader, question, self.answer_patience).await? {
                 Answer::Slots { values, .. } if !values.is_empty() => values,
                 _ => return Ok(true),
             };
-            if values.iter().flat_map(Value::batches).any(|it| writes_to(replica.shard, it)) {
+            if values.iter().flat_map(Value::batches).any(|it| writes_to(&is_wanted, shard, it)) {
                 return Ok(true);
             }
             after = after.plus(values.len() as u64);
@@ -203,10 +242,14 @@ impl Replicas {
     }
 }
 
-fn writes_to(shard: ShardId, batch: &Batch) -> bool {
+fn writes_to(is_wanted: &impl Fn(PartitionId) -> bool, shard: ShardId, batch: &Batch) -> bool {
+    let mut entries = batch.records_for(shard).flat_map(|records| Entry::each(&records.commands));
     let mut broadcast = codec::decode_each(&batch.broadcast);
-    batch.records_for(shard).any(|records| !records.commands.is_empty())
-        || broadcast.any(|record| matches!(record, Ok(Broadcast::Moving { .. })))
+    entries.any(|entry| match entry {
+        Entry::Command(record) => is_wanted(record.partition),
+        Entry::Addressed(envelope) => envelope.recipients().any(is_wanted),
+    }) || broadcast
+        .any(|it| matches!(it, Ok(Broadcast::Moving { partition, .. }) if is_wanted(partition)))
 }
 
 fn choose_log(asked: Option<LogId>, replicas: &[&Found]) -> Result<LogId, Error> {
@@ -225,17 +268,17 @@ fn choose_log(asked: Option<LogId>, replicas: &[&Found]) -> Result<LogId, Error>
 /// Asks every replica in any membership that it comes upon, since those of two logs may differ.
 async fn ask_all(
     config: &Config,
-    cluster: &Cluster,
+    source: &impl Source,
     order: &Salvage<'_>,
 ) -> Result<Reports, Error> {
-    let mut leads = vec![config.membership(), admin::membership(cluster).await?];
+    let mut leads = vec![config.membership(), source.membership().await?];
     let (mut reports, mut names) = (Reports::new(), BTreeSet::new());
     while let Some(known) = leads.pop() {
         let replicas = known.nodes.iter().filter(|(_, member)| member.shard.is_some());
         names.extend(replicas.clone().map(|(_, member)| member.name.clone()));
         let keys = replicas.map(|(&node, member)| (node, member.address.clone()));
         let fresh = keys.filter(|key| !reports.contains_key(key));
-        let ask = async |key: (NodeId, String)| (ask(cluster, &known, key.0, order).await, key);
+        let ask = async |key: (NodeId, String)| (ask(source, &known, key.0, order).await, key);
         for (report, key) in join_all(fresh.map(ask)).await {
             leads.extend(report.membership.clone());
             reports.insert(key, report);
@@ -248,13 +291,18 @@ async fn ask_all(
 }
 
 /// Waits for as long as the replica says that it is loading, since a large one takes minutes.
-async fn ask(cluster: &Cluster, known: &Membership, node: NodeId, order: &Salvage<'_>) -> Report {
+async fn ask(
+    source: &impl Source,
+    known: &Membership,
+    node: NodeId,
+    order: &Salvage<'_>,
+) -> Report {
     let name = known.name_of(node);
     let is_wanted = !order.without.iter().any(|it| it == name);
     let patience = if is_wanted { order.patience } else { Duration::ZERO };
     let (mut heard, mut has_told) = (Instant::now(), false);
     loop {
-        match report_of(cluster, known, node, order).await {
+        match report_of(source, known, node, order).await {
             Ok((_, true)) if is_wanted => {
                 if !std::mem::replace(&mut has_told, true) {
                     (order.on_waiting)(name, "load");
@@ -274,27 +322,27 @@ async fn ask(cluster: &Cluster, known: &Membership, node: NodeId, order: &Salvag
 
 /// Also says whether the replica is loading.
 async fn report_of(
-    cluster: &Cluster,
+    source: &impl Source,
     known: &Membership,
     node: NodeId,
     order: &Salvage<'_>,
 ) -> Result<(Report, bool), admin::Error> {
-    let status = admin::node_status(cluster, known, node).await?.replica;
+    let status = source.status(known, node).await?.replica;
     let (status, shard) = status.zip(known.nodes[&node].shard).ok_or(admin::Error::Unexpected)?;
-    let membership = Some(admin::node_membership(cluster, known, node).await?);
+    let membership = Some(source.membership_of(known, node).await?);
     let ReplicaStatus { on_disk, applied, is_loading, .. } = status;
     let holding = match (fault_of(&status, order), status.log) {
         (Some(fault), _) => Holding::Unknown(fault.into()),
         (None, None) => Holding::Nothing,
         (None, Some(log)) => {
-            let mut reader = ReplicaReader::call(cluster, known, node).await?;
+            let mut reader = source.connect(known, node).await?;
             let is_wanted = !order.without.iter().any(|it| it == known.name_of(node));
             let patience =
                 if is_wanted { order.answer_patience() } else { ReplicaReader::PATIENCE };
-            match reader.ask(Question::Checkpoint, patience).await? {
-                Answer::Files { files, .. } => {
+            match source.ask(&mut reader, Question::Checkpoint, patience).await? {
+                Answer::Files { files, placed_at, .. } => {
                     let files = needed(files).iter().map(|file| (file.id, file.slot)).collect();
-                    Holding::Log(Found { shard, log, on_disk, applied, files })
+                    Holding::Log(Found { shard, log, on_disk, applied, files, placed_at })
                 }
                 _ => Holding::Unknown("offers no checkpoint".into()),
             }
@@ -323,17 +371,18 @@ mod tests {
 
     const END: Slot = Slot(10);
 
-    fn with_bundles_at(slots: [u64; 2]) -> Found {
-        let files = (0..).map(FileId::Bundle).zip(slots.map(Slot)).collect();
-        Found { shard: ShardId(0), log: LogId(1), on_disk: END, applied: END, files }
+    fn with_snapshots_at(slots: [u64; 2]) -> Found {
+        let files = (0..).map(PartitionId).map(FileId::Snapshot).zip(slots.map(Slot)).collect();
+        let (shard, log, placed_at) = (ShardId(0), LogId(1), Slot(0));
+        Found { shard, log, on_disk: END, applied: END, files, placed_at }
     }
 
     #[test]
     fn a_replica_that_is_ahead_in_one_file_is_not_covered_by_one_that_is_further_in_another() {
-        let copied = with_bundles_at([20, 5]);
-        assert!(with_bundles_at([5, 15]).has_file_beyond(END, Some(&copied)));
-        assert!(with_bundles_at([21, 5]).has_file_beyond(END, Some(&copied)));
-        assert!(!with_bundles_at([15, 10]).has_file_beyond(END, Some(&copied)));
+        let copied = with_snapshots_at([20, 5]);
+        assert!(with_snapshots_at([5, 15]).has_file_beyond(END, Some(&copied)));
+        assert!(with_snapshots_at([21, 5]).has_file_beyond(END, Some(&copied)));
+        assert!(!with_snapshots_at([15, 10]).has_file_beyond(END, Some(&copied)));
         assert!(!copied.has_file_beyond(END, Some(&copied)));
     }
 }

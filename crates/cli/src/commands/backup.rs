@@ -88,7 +88,7 @@ async fn from_replicas(
     for (shard, end) in ends.into_iter().filter(|&(_, end)| end > manifest.slot) {
         say!("shard {shard} goes on to slot {end}, but another shard lacks those slots")?;
     }
-    if manifest.uneven.is_some() {
+    if !manifest.unproven_shards().is_empty() {
         let scratch = tempfile::tempdir()?;
         let dir = scratch.path();
         match BuiltIn::find(config.machine) {

@@ -12,7 +12,7 @@ use gridlog_protocol::{PartitionId, Role};
 
 use crate::backup::{fill_bulk, wait_for_checkpoints};
 use crate::health::expect;
-use crate::moves::begin_move;
+use crate::moves::{begin_move, log_start_of_move};
 use crate::site::{LONG, Site, eventually, sharded};
 
 const VOLUMES: [&str; 4] = ["/a", "/b", "/c", "/d"];
@@ -38,6 +38,7 @@ async fn stopped_with_data() -> Site {
 pub async fn wait_until_saved(site: &Site) {
     let end = site.wait_for("a replica", |it| replicas(it).map(|it| it.known).max()).await;
     site.wait_for("the writes to be saved", |it| {
+        let end = end.max(it.membership.since);
         replicas(it).all(|it| it.durable >= end).then_some(())
     })
     .await;
@@ -211,6 +212,8 @@ async fn a_move_that_was_under_way_is_abandoned() {
     for path in ["/v/late", "/w/late"] {
         site.files.mkdir(path).await.unwrap();
     }
+    // The destination saves the volume by the first wait, and the source has that slot by the second.
+    wait_until_saved(&site).await;
     wait_until_saved(&site).await;
     leave_only_replicas_of(&[0, 1], &mut site).await;
 
@@ -262,5 +265,60 @@ async fn a_backup_fails_if_its_only_replica_of_a_shard_has_missed_a_move() {
     site.move_volume("v", to);
     wait_until_saved(&site).await;
     leave_only_replicas_of(&[0, 1], &mut site).await;
-    site.refuses(&format!("{FROM_SECOND_REPLICAS} --uneven --to saved"), "cannot be restored");
+    let backup = format!("{FROM_SECOND_REPLICAS} --uneven --allow-dropped --to saved");
+    site.refuses(&backup, "cannot be restored");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_fails_if_its_destination_of_one_move_lacks_the_volumes_of_an_earlier_one() {
+    let mut site = Site::with_tuning(&sharded(2), |tuning| tuning.trim_slack_s = 3600).await;
+    for volume in ["v", "w"] {
+        site.files.mkdir(&format!("/{volume}")).await.unwrap();
+        site.move_volume(volume, 0);
+    }
+    wait_until_saved(&site).await;
+    let lacking = site.replicas(1).remove(1);
+    site.nodes.kill(&lacking);
+    site.move_volume("w", 1);
+    log_start_of_move(&site).await;
+    site.wait_for("the move", |it| it.membership.placement.target.as_ref().map(drop)).await;
+
+    // It follows the log through both moves, with no replica to copy from.
+    site.nodes.names_with(Role::Replica).iter().for_each(|name| site.nodes.kill(name));
+    site.nodes.start(&lacking).unwrap();
+    let has_followed = |survey: &Survey| {
+        let is_moving = survey.membership.placement.target.is_some();
+        replicas(survey).find(|it| is_moving && it.applied >= survey.membership.since).map(drop)
+    };
+    site.wait_for("it to follow the log", has_followed).await;
+    site.nodes.names().iter().filter(|&name| *name != lacking).for_each(|it| site.nodes.kill(it));
+    site.nodes.start(&site.replicas(0)[1]).unwrap();
+
+    let backup = format!("{FROM_SECOND_REPLICAS} --uneven --allow-dropped --to saved");
+    site.wait_for("both to answer", |it| (replicas(it).count() == 2).then_some(())).await;
+    site.refuses(&backup, "cannot be restored");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_destination_that_ends_before_its_move_did_costs_writes_only_by_consent() {
+    let mut site = Site::new(&sharded(2)).await;
+    site.files.mkdir("/v").await.unwrap();
+    site.move_volume("v", 0);
+    begin_move(&site).await;
+    wait_until_saved(&site).await;
+    site.nodes.kill(&site.replicas(1)[1]);
+    site.files.mkdir("/v/late").await.unwrap();
+    site.run("shard finish");
+    wait_until_saved(&site).await;
+    leave_only_replicas_of(&[0, 1], &mut site).await;
+
+    let backup = format!("{FROM_SECOND_REPLICAS} --uneven");
+    site.refuses(&format!("{backup} --to refused"), "later writes to volumes that moved");
+    site.run(&format!("{backup} --allow-dropped --to early"));
+
+    site.nodes.start(&site.replicas(1)[0]).unwrap();
+    site.wait_for("it to answer", |it| (replicas(it).count() == 3).then_some(())).await;
+    site.run(&format!("{} --to saved", backup.replace("replica-1-0,", "")));
+    let new = Site::restored(site.command("restore --from saved"), "--plain").await;
+    new.files.stat("/v/late").await.unwrap();
 }
