@@ -71,7 +71,7 @@ These are the cases in which the cluster now waits, refuses or needs an operator
 | A word for an acceptor's folder that was moved while another acceptor was down counts only with the acceptors that were up, or with `--original-deleted` | A moved folder and its original that both vote | [moved-folder-resumes-on-its-old-machine](bugs/moved-folder-resumes-on-its-old-machine.md) |
 | A damaged replica of a shard to which a move has begun waits for a peer, even where the log would have been enough | Wiping the only copy of a moved partition | [damaged-replica-wipes-a-moved-partition](bugs/damaged-replica-wipes-a-moved-partition.md) |
 | A node whose acceptor meets a bad sector restarts all its roles | A node that exits and stays down | [bad-vote-sector-kills-a-running-acceptor](bugs/bad-vote-sector-kills-a-running-acceptor.md) |
-| Range transfers are paced, and take one more trip through the log. Where a trip takes over 0.5 s, a large rename [can time out again and again](bugs/slow-log-times-out-large-renames.md) | A replica that passes its memory bound | [burst-of-votes-overruns-the-memory-limit](bugs/burst-of-votes-overruns-the-memory-limit.md) |
+| Range transfers are paced, and take one more trip through the log. So where syncs take over 250 ms, [a timeout is longer than a second](bugs/slow-log-times-out-large-renames.md) | A replica that passes its memory bound | [burst-of-votes-overruns-the-memory-limit](bugs/burst-of-votes-overruns-the-memory-limit.md) |
 | On a slow log, small replicas admit far fewer writes: 8,000 to 18,000 transactions in one case, where they admitted over 100,000 | The same | [small-requests-overrun-the-memory-limit](bugs/small-requests-overrun-the-memory-limit.md) |
 | A gateway holds about 40,000 calls and watches in all | A gateway whose memory grows with its tenants | [names-multiply-a-gateways-memory](bugs/names-multiply-a-gateways-memory.md) |
 | Any revocation makes a Python client repeat its calls that are under way | A revoked gateway that keeps its clients | [revoked-key-keeps-its-clients](bugs/revoked-key-keeps-its-clients.md) |

@@ -10,7 +10,7 @@
 //! an interval to settle, so a small reserve lets light users past a burst that has just begun.
 //!
 //! A transaction adds what its votes [bring](gridlog_machine::Payload), which its command does not
-//! show. One more limiter counts that for the whole cluster, since all participants must decide alike.
+//! show. [One more limiter](crate::transaction::growth) counts that.
 //!
 //! Every lane counts every partition's commands, from the log alone, so all decide alike.
 

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use gridlog_protocol::log_format::{LARGEST_COUNTED_LIMIT_BYTES, VOTE_GROWTH_DIVISOR};
 use gridlog_protocol::memory::{MemoryReport, Restriction, ShardMemory};
 use gridlog_protocol::wire::frontend::{NO_FLOOR, Refusal};
-use gridlog_protocol::wire::value::{Body, Command, ShardRecords, Value};
+use gridlog_protocol::wire::value::{Body, Command, ShardRecords, Value, VoteGrowth};
 use gridlog_protocol::{
     ClientId, ClusterSettings, Epoch, Generation, Growth, LogId, Membership, Moment, NodeId,
     PartitionId, PartitionSet, Placement, Position, Principal, Rules, Seq, ShardId, Slot,
@@ -22,6 +22,7 @@ use crate::release_0_1::Replay;
 use crate::session::window::ResultLimit;
 use crate::session::{Sessions, Term};
 use crate::transaction::footprints::{Admission, Claim, Footprints};
+use crate::transaction::growth::GrowthLimiter;
 
 /// One lane's copy of the global state.
 ///
@@ -70,7 +71,7 @@ pub(crate) enum Era {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct TransactionLimits {
     footprints: Footprints,
-    growth: BulkLimiter,
+    growth: GrowthLimiter,
     /// The next position when a shard last stopped an account.
     restricted_at: Position,
 }
@@ -406,23 +407,17 @@ impl GlobalState {
         })
     }
 
-    /// Whether a transaction must abort at the vote by which it would add `bytes` to an account.
+    /// Whether a transaction must abort at the vote by which it would add to an account.
     /// Every lane of every shard must ask.
     ///
     /// Its participants stated their permission to grow as of its command. So it also aborts if
     /// that may have been withdrawn since, and its next attempt finds out. Only that
     /// applies to a vote whose growth an earlier one has stated, for which `bytes` is zero.
-    pub(crate) fn hold_back_vote(
-        &mut self,
-        transaction: Position,
-        account: PartitionId,
-        bytes: u64,
-    ) -> bool {
+    pub(crate) fn hold_back_vote(&mut self, vote: &VoteGrowth) -> bool {
         let Some(limits) = self.era.limits() else { return false };
         let limit_bytes = counted_limit_bytes(self.memory.values()) / VOTE_GROWTH_DIVISOR;
-        transaction < limits.restricted_at
-            || bytes > 0
-                && limits.growth.hold_back_one(account, bytes, self.clock.now_ms(), limit_bytes)
+        vote.transaction < limits.restricted_at
+            || vote.bytes > 0 && limits.growth.hold_back(vote, self.clock.now_ms(), limit_bytes)
     }
 
     pub(crate) fn apply_memory_report(&mut self, encoded: &[u8]) {

@@ -59,7 +59,8 @@ pub const MAX_TRANSACTION_VOTE_BYTES: usize = 4 << 20;
 pub const LONGEST_EXPECTED_WAIT_MS: u64 = 100;
 /// It is also refused if it would wait for one that has been undecided for longer than this.
 pub const LONGEST_JOINED_WAIT_MS: u64 = 250;
-/// Replicas submit an abort for a transaction that has been undecided for this much log time.
+/// Replicas submit an abort for a transaction that has been undecided for this much log time, unless
+/// the log is too slow to have carried its votes by then.
 pub const TRANSACTION_TIMEOUT_MS: u64 = 1000;
 
 // The memory of all the transactions on a shard. Version 2 had no such limits.
@@ -75,6 +76,9 @@ pub const LEAST_FOOTPRINT_POOL_BYTES: u64 = 4 << 20;
 /// So does a smaller one, once such transactions have added up to this fraction of the pool within
 /// one [timeout](TRANSACTION_TIMEOUT_MS).
 pub const FOOTPRINT_ALLOWANCE_DIVISOR: u64 = 2;
+/// Timeouts are longer on a slow log. So the allowance must also last this many times as long as a
+/// transaction has just taken.
+pub const FOOTPRINT_ALLOWANCE_TRIPS: u64 = 12;
 /// One transaction of up to this footprint may be undecided beside the pool. No batcher admits more.
 pub const MAX_OVERSIZE_FOOTPRINT_BYTES: u64 = 34 << 20;
 /// For transactions, a larger memory limit counts as this one. Replicas need not report such a limit.
@@ -82,6 +86,11 @@ pub const LARGEST_COUNTED_LIMIT_BYTES: u64 = 1 << 30;
 /// The growth that votes bring is paced like bulk commands under this fraction of the limit. A vote
 /// may be logged a whole timeout after the target has stated that it has room.
 pub const VOTE_GROWTH_DIVISOR: u64 = 4;
+/// A replica needs a trip through the log to stop that growth. So a longer trip than this admits only
+/// as much as this time would.
+pub const VOTE_GROWTH_TRIP_MS: u64 = 250;
+/// So many of the votes that were admitted are remembered, and their repeats are not counted again.
+pub const REMEMBERED_GROWTH_VOTES: usize = 1024;
 
 // Bulk commands, on a shard whose memory limit is in the log.
 
@@ -149,7 +158,9 @@ mod tests {
         assert_eq!((FOOTPRINT_ALLOWANCE_DIVISOR, TRANSACTION_TIMEOUT_MS), (2, 1000), "{ADVICE}");
         let most = (MAX_OVERSIZE_FOOTPRINT_BYTES, LARGEST_COUNTED_LIMIT_BYTES);
         assert_eq!(most, (35_651_584, 1 << 30), "{ADVICE}");
-        assert_eq!(VOTE_GROWTH_DIVISOR, 4, "{ADVICE}");
+        assert_eq!(FOOTPRINT_ALLOWANCE_TRIPS, 12, "{ADVICE}");
+        let growth = (VOTE_GROWTH_DIVISOR, VOTE_GROWTH_TRIP_MS, REMEMBERED_GROWTH_VOTES);
+        assert_eq!(growth, (4, 250, 1024), "{ADVICE}");
         let bulk = (GROWTH_PER_POSITION_BYTES, LEAST_BYTES_PER_POSITION, BULK_BYTES);
         assert_eq!(bulk, (64, 8, 4096), "{ADVICE}");
         let rate = (BULK_INTERVAL_MS, BULK_INTERVALS_TO_THE_LIMIT, LEAST_BULK_INTERVAL_BYTES);

@@ -2,6 +2,7 @@
 //! role assigns [`Job`]s, and the executor reports [`Event`]s.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use gridlog_execution::budget::{Budget, Charges};
@@ -87,6 +88,8 @@ pub struct Round {
     /// Asks for the votes, aborts and messages that were made in or before this slot, and have not
     /// yet appeared in the log.
     pub repeat_through: Option<Slot>,
+    /// For a repeat, how long the log now takes to choose a value. Timeouts allow for that.
+    pub log_delay: Duration,
     pub budget: Budget,
     /// The lanes have reads deferred from earlier rounds, so this one is more work than its size
     /// suggests.

@@ -115,7 +115,7 @@ impl Shards {
 
     pub fn repeat_submissions(&self, through: Slot, out: &mut Output) {
         let lanes = self.shards.iter().flat_map(|shard| &shard.lanes);
-        lanes.for_each(|lane| lane.repeat_submissions(through, out));
+        lanes.for_each(|lane| lane.repeat_submissions(through, Default::default(), out));
     }
 
     /// Whether any partition is waiting for a record to appear in the log.

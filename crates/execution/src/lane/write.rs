@@ -112,9 +112,9 @@ impl<S: StateMachine> Lane<S> {
                 self.apply_moving(partition, &command, position, responder, sink);
             }
             Broadcast::Memory(report) => self.global.apply_memory_report(report),
-            Broadcast::Growth { transaction, account, bytes } => {
-                if self.global.hold_back_vote(transaction, account, bytes) {
-                    self.held_back_votes.push(transaction);
+            Broadcast::Growth(vote) => {
+                if self.global.hold_back_vote(&vote) {
+                    self.held_back_votes.push(vote.transaction);
                 }
             }
             Broadcast::MemoryInRelease01 { shard, has_free_memory } => {

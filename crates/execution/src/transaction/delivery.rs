@@ -3,9 +3,9 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use gridlog_machine::Participants;
-use gridlog_protocol::log_format::TRANSACTION_TIMEOUT_MS;
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::value::Command;
 use gridlog_protocol::{NodeId, PartitionId, Position, Slot, StateMachine};
@@ -13,6 +13,7 @@ use gridlog_protocol::{NodeId, PartitionId, Position, Slot, StateMachine};
 use super::footprints::{Admission, Claim, pair_of};
 use super::outbox::Submission;
 use super::queued::{Kind, Queued, Stage};
+use super::timeout::Timeout;
 use crate::Output;
 use crate::lane::Lane;
 use crate::migration::pending::Record;
@@ -143,13 +144,15 @@ impl<S: StateMachine> Lane<S> {
 
     /// Outputs again the records that were made in or before the slot `through` and are not in the
     /// log yet, and an abort for each transaction that has timed out. Every replica should call this
-    /// periodically for as long as [`Output::take_has_unsettled`] says so.
-    pub fn repeat_submissions(&self, through: Slot, out: &mut Output) {
+    /// periodically for as long as [`Output::take_has_unsettled`] says so. `log_delay` is how long
+    /// the log now takes to choose a value.
+    pub fn repeat_submissions(&self, through: Slot, log_delay: Duration, out: &mut Output) {
+        let timeout = Timeout::new(self.global.log_ms(), log_delay);
         let mut repeated = BTreeMap::<_, u64>::new();
         let unsettled = self.partitions.iter().filter(|(_, partition)| partition.is_unsettled());
         for (_, partition) in unsettled.filter(|&(&id, _)| self.is_live(id)) {
             out.has_unsettled = true;
-            let late = partition.late_submissions(through, self.global.log_ms());
+            let late = partition.late_submissions(through, timeout);
             out.submissions.extend(late.filter(|submission| {
                 let bytes =
                     repeated.entry(submission.large_vote().map(|it| it.tenant)).or_default();
@@ -160,27 +163,33 @@ impl<S: StateMachine> Lane<S> {
         }
         if let Some(footprints) = self.global.footprints().filter(|_| self.has_footprints()) {
             out.has_unsettled = true;
-            out.submissions.extend(footprints.late_aborts(self.global.log_ms()));
+            out.submissions.extend(footprints.late_aborts(timeout));
         }
     }
 }
 
 impl<S: StateMachine> Partition<S> {
-    fn late_submissions(&self, through: Slot, now_ms: u64) -> impl Iterator<Item = Submission> {
+    fn late_submissions(
+        &self,
+        through: Slot,
+        timeout: Timeout,
+    ) -> impl Iterator<Item = Submission> {
         let late = self.ledger.outbox.iter().filter(move |(slot, _)| *slot <= through);
         let votes =
-            self.queued().filter_map(move |queued| queued.late_record::<S>(through, now_ms));
+            self.queued().filter_map(move |queued| queued.late_record::<S>(through, timeout));
         votes.chain(late.map(|(_, submission)| submission.clone()))
     }
 }
 
 impl Queued {
-    fn late_record<S: StateMachine>(&self, through: Slot, now_ms: u64) -> Option<Submission> {
+    fn late_record<S: StateMachine>(&self, through: Slot, timeout: Timeout) -> Option<Submission> {
         let has_timed_out = self.kind == Kind::Transaction
-            && now_ms.saturating_sub(self.arrival.at.log_ms) >= TRANSACTION_TIMEOUT_MS;
+            && timeout.has_passed(self.arrival.at.log_ms, self.turn());
         match &self.stage {
             _ if has_timed_out || self.wants_abort => Some(self.abort_record()),
-            Stage::Cast { vote, at } if at.slot <= through => Some(self.vote_record::<S>(vote)),
+            Stage::Cast { vote, at } if at.slot <= through => {
+                Some(self.vote_record::<S>(vote, at.log_ms))
+            }
             _ => None,
         }
     }

@@ -20,15 +20,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gridlog_machine::Participants;
 use gridlog_protocol::log_format::{
-    FOOTPRINT_ALLOWANCE_DIVISOR, FOOTPRINT_POOL_DIVISOR, LARGE_FOOTPRINT_BYTES,
-    LEAST_FOOTPRINT_POOL_BYTES, MAX_OVERSIZE_FOOTPRINT_BYTES, PARTICIPANT_PARTITION_BYTES,
-    QUEUED_COMMAND_BYTES, QUEUED_PARTICIPANT_BYTES, TRANSACTION_TIMEOUT_MS,
+    FOOTPRINT_ALLOWANCE_DIVISOR, FOOTPRINT_ALLOWANCE_TRIPS, FOOTPRINT_POOL_DIVISOR,
+    LARGE_FOOTPRINT_BYTES, LEAST_FOOTPRINT_POOL_BYTES, MAX_OVERSIZE_FOOTPRINT_BYTES,
+    PARTICIPANT_PARTITION_BYTES, QUEUED_COMMAND_BYTES, QUEUED_PARTICIPANT_BYTES,
+    TRANSACTION_TIMEOUT_MS,
 };
 use gridlog_protocol::{PartitionId, Placement, Position, Principal, ShardId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::outbox::Submission;
+use super::timeout::Timeout;
 
 /// The shard that holds a partition, and the one that will hold it. They differ while it moves.
 pub(crate) type Pair = [ShardId; 2];
@@ -163,9 +165,9 @@ impl Footprints {
     }
 
     /// An abort for each transaction that has been in the ledger for longer than it may take.
-    pub fn late_aborts(&self, now_ms: u64) -> impl Iterator<Item = Submission> {
+    pub(super) fn late_aborts(&self, timeout: Timeout) -> impl Iterator<Item = Submission> {
         let all = self.undecided.iter();
-        all.take_while(move |(_, it)| now_ms.saturating_sub(it.log_ms) >= TRANSACTION_TIMEOUT_MS)
+        all.take_while(move |(_, it)| timeout.has_passed_in_any_turn(it.log_ms))
             .map(|(&position, it)| Submission::abort(&it.participants, position))
     }
 }
@@ -204,8 +206,10 @@ impl Pool {
 
     /// Time alone renews nothing. A transaction ends only by a record that a replica submits, and on a
     /// slow log that takes longer than a timeout. So one that began after the last renewal must have ended.
+    /// That took at least a trip through the log, which shows how long a timeout may now be.
     fn renew_allowance(&mut self, began_ms: u64, now_ms: u64) {
-        if began_ms >= self.renewed_ms && now_ms >= self.renewed_ms + TRANSACTION_TIMEOUT_MS {
+        let period_ms = TRANSACTION_TIMEOUT_MS.max((now_ms - began_ms) * FOOTPRINT_ALLOWANCE_TRIPS);
+        if began_ms >= self.renewed_ms && now_ms >= self.renewed_ms + period_ms {
             (self.drawn_bytes, self.renewed_ms) = (0, now_ms);
         }
     }

@@ -12,16 +12,19 @@
 //!   a [`queued`] command. It finds conflicts among the [`granted`] locks and in an
 //!   [`interval_tree`] of the others, and divides its room between tenants by [`shares`].
 //! - [`footprints`] bounds the sum of the transactions in all of a shard's lock queues.
+//! - [`growth`] paces what transactions add to the state, and [`timeout`] says when to give one up.
 //! - [`votes`] has what has been logged for a transaction, which a lane's participants share.
 //! - [`outbox`] has what a partition wants logged.
 
 mod delivery;
 pub(crate) mod footprints;
 mod granted;
+pub(crate) mod growth;
 mod interval_tree;
 pub(crate) mod lock_queue;
 pub(crate) mod outbox;
 mod participant;
 pub(crate) mod queued;
 mod shares;
+mod timeout;
 pub(crate) mod votes;

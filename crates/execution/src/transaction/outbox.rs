@@ -9,7 +9,7 @@ use bytes::Bytes;
 use gridlog_machine::{MAX_PARTICIPANTS, MAX_VOTE_BYTES, Message, Participants, Payload};
 use gridlog_protocol::wire::addressed::{Addressed, FirstVote, PartlyPrivateVote};
 use gridlog_protocol::wire::builder::{BatchBuilder, MAX_COPIES_BYTES};
-use gridlog_protocol::wire::value::{Batch, Broadcast};
+use gridlog_protocol::wire::value::{Batch, Broadcast, VoteGrowth};
 use gridlog_protocol::{
     ClientId, Epoch, NodeId, PartitionId, Placement, Position, Principal, Slot, codec,
 };
@@ -46,8 +46,8 @@ enum Body {
         turn: u8,
         vote: Bytes,
         charge: Option<VoteCharge>,
-        /// With the account that grows.
-        payload: Option<(Payload, PartitionId)>,
+        /// With the account that grows, and the log time at which the vote was cast.
+        payload: Option<(Payload, PartitionId, u64)>,
     },
     Abort {
         transaction: Position,
@@ -102,16 +102,17 @@ impl Submission {
         mut self,
         described: Payload,
         account: impl FnOnce() -> PartitionId,
+        cast_ms: u64,
     ) -> Submission {
         if let Body::Vote { payload, .. } = &mut self.body {
-            *payload = (described != Payload::default()).then(|| (described, account()));
+            *payload = (described != Payload::default()).then(|| (described, account(), cast_ms));
         }
         self
     }
 
     /// The one reader of a vote's end, the rest of the vote, and that end.
     fn private_part(&self) -> Option<(PartitionId, &[u8], &[u8])> {
-        let Body::Vote { vote, payload: Some((payload, _)), .. } = &self.body else { return None };
+        let Body::Vote { vote, payload: Some((payload, ..)), .. } = &self.body else { return None };
         let (reader, start) = payload.private?;
         vote.split_at_checked(start).map(|(public, private)| (reader, public, private))
     }
@@ -176,9 +177,10 @@ impl Submission {
     /// Adds the record to a batch, with the notice that all shards need of a vote's growth.
     /// `placement` must be that of `epoch`.
     pub fn push_into(&self, batch: &mut BatchBuilder, placement: &Placement, epoch: Epoch) {
-        if let Body::Vote { transaction, payload: Some((payload, account)), .. } = self.body {
-            let bytes = payload.growth_bytes;
-            batch.push_broadcast(&Broadcast::Growth { transaction, account, bytes });
+        if let Body::Vote { transaction, voter, turn, payload: Some(payload), .. } = self.body {
+            let (Payload { growth_bytes: bytes, .. }, account, cast_ms) = payload;
+            let growth = VoteGrowth { transaction, account, bytes, voter, turn, cast_ms };
+            batch.push_broadcast(&Broadcast::Growth(growth));
         }
         batch.push_addressed(&self.recipients, &self.record(), placement, epoch);
     }

@@ -216,7 +216,7 @@ impl<S: StateMachine> Participant<'_, '_, S> {
 
     fn cast(&mut self, position: Position, vote: Bytes) {
         self.queue.update(position, |queued| {
-            self.sink.submit(|| queued.vote_record::<S>(&vote));
+            self.sink.submit(|| queued.vote_record::<S>(&vote, self.now.at.log_ms));
             queued.stage =
                 Stage::Cast { vote, at: Point { slot: self.now.slot, log_ms: self.now.at.log_ms } };
         });

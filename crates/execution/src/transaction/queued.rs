@@ -182,13 +182,13 @@ impl Queued {
     }
 
     /// The record that carries this partition's vote of the present turn.
-    pub fn vote_record<S: StateMachine>(&self, vote: &Bytes) -> Submission {
+    pub fn vote_record<S: StateMachine>(&self, vote: &Bytes, cast_ms: u64) -> Submission {
         let charge = self.charge_for::<S>(vote);
         let transaction = (self.position(), self.arrival.client);
         let record =
             Submission::vote(&self.participants, transaction, self.own, self.turn(), vote, charge);
         let account = || S::account_of(self.participants[usize::from(self.own)], &self.command);
-        record.with_payload(S::payload_of(vote), account)
+        record.with_payload(S::payload_of(vote), account, cast_ms)
     }
 
     pub fn charge_for<S: StateMachine>(&self, vote: &[u8]) -> Option<VoteCharge> {
@@ -216,7 +216,7 @@ impl Queued {
     }
 
     /// First votes are in turn 0, and each later one has a turn of its own.
-    fn turn(&self) -> u8 {
+    pub fn turn(&self) -> u8 {
         if self.has_all_first_votes() { self.later_votes() as u8 + 1 } else { 0 }
     }
 

@@ -3,15 +3,16 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use gridlog_execution::{GlobalState, Lane, Snapshot};
+use gridlog_execution::{GlobalState, Lane, Snapshot, Submission};
+use gridlog_machine::MAX_LATER_VOTES;
 use gridlog_protocol::log_format::{MAX_OVERSIZE_FOOTPRINT_BYTES, TRANSACTION_TIMEOUT_MS};
 use gridlog_protocol::memory::{MemoryReport, Restriction};
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::value::{Body, Broadcast, Value};
 use gridlog_protocol::{ClientId, PartitionId, Principal, ShardId, Slot, Tag, codec};
 
-use crate::harness::{Cluster, Write, lanes, replica_of, stamp};
-use crate::scripted::{Script, Scripted, many};
+use crate::harness::{Cluster, OWNER, Write, lanes, late_on_slow_log, replica_of, stamp};
+use crate::scripted::{Quirk, Script, Scripted, many};
 
 const LIMIT_BYTES: u64 = 64 << 20;
 const MOST_BYTES: u64 = LIMIT_BYTES / 8 + MAX_OVERSIZE_FOOTPRINT_BYTES;
@@ -152,6 +153,73 @@ fn small_transactions_that_end_give_their_room_back_at_once_and_a_few_need_no_re
     assert!(cluster.late().is_empty());
     cluster.tick(TRANSACTION_TIMEOUT_MS);
     assert_eq!([1, 100].map(|count| trips_of(&mut cluster, count)), [2, 1]);
+}
+
+/// Logs what has been submitted, and the aborts that are due on a log with syncs of this length.
+fn slow_trip(cluster: &mut Cluster<Scripted>, sync_ms: u64) {
+    let late = late_on_slow_log(&cluster.lanes, sync_ms);
+    cluster.votes.extend(late.into_iter().filter(Submission::is_abort));
+    cluster.trip(sync_ms);
+}
+
+#[test]
+fn a_wide_transaction_with_the_most_turns_commits_on_a_slow_log() {
+    let mut cluster = limited(2, 2);
+    cluster.set_session_ttl(1_000_000);
+    let client = cluster.open();
+    cluster.add_renew(client, 0);
+    let script = Script { later_voters: vec![2; MAX_LATER_VOTES], ..Script::on(5) };
+    let tag = cluster.write(&script.write(client, 1, many(1..=20)));
+    while !cluster.votes.is_empty() {
+        cluster.tick(2500);
+        slow_trip(&mut cluster, 2500);
+    }
+    assert_eq!(cluster.seen(tag).runs, 1);
+}
+
+#[test]
+fn a_transaction_that_needs_a_dead_shard_times_out_after_a_second_or_four_syncs() {
+    for (sync_ms, timeout_ms) in [(0, 1000), (10, 1000), (250, 1000), (700, 2800)] {
+        let mut cluster = limited(2, 1);
+        let tenant = tenant(&mut cluster, 1);
+        send(&mut cluster, tenant, 1, [2, 1], 0);
+        cluster.lanes.pop();
+        cluster.votes = cluster.late();
+        cluster.trip(timeout_ms - 1);
+        assert_eq!(late_on_slow_log(&cluster.lanes, sync_ms), []);
+        cluster.tick(1);
+        assert!(matches!(&late_on_slow_log(&cluster.lanes, sync_ms)[..], [it] if it.is_abort()));
+    }
+}
+
+#[test]
+fn small_transactions_are_bounded_on_a_slow_log_though_their_timeouts_are_long() {
+    const SYNC_MS: u64 = 2500;
+    let (mut cluster, mut partitions) = (limited(1, 1), (3..u16::MAX).cycle());
+    cluster.set_session_ttl(1_000_000);
+    let (principal, client) = tenant(&mut cluster, OWNER.0);
+    cluster.add_renew(client, 0);
+    let mut stuck = Vec::new();
+    for round in 0..16 {
+        // This one is aborted after a trip, which may renew the allowance.
+        let first = round * 5000 + 1;
+        cluster.write(&Script::on(5).with(2, Quirk::Aborts).write(client, first, many([1, 2])));
+        let aborts = std::mem::take(&mut cluster.votes);
+        stuck.extend(send_small(
+            &mut cluster,
+            (principal, client),
+            first + 1..first + 1000,
+            &mut partitions,
+        ));
+        // Only its abort is logged, as if the others waited in their last turns.
+        cluster.votes = aborts;
+        cluster.trip(SYNC_MS);
+    }
+    let count = admitted(&cluster, &stuck);
+    assert!(
+        count <= 4 * IN_ALLOWANCE,
+        "{count} are undecided, and an allowance holds {IN_ALLOWANCE}"
+    );
 }
 
 #[test]

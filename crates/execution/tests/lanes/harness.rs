@@ -1,6 +1,7 @@
 //! One replica of each shard, with the test as batcher, leader and unbatcher.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use gridlog_execution::budget::Budget;
 use gridlog_execution::{GlobalState, Lane, LaneConfig, Output, Submission};
@@ -350,8 +351,13 @@ pub fn replies(out: &mut Output) -> Vec<(Tag, Reply)> {
 }
 
 pub fn late<S: StateMachine>(lanes: &[Lane<S>]) -> Vec<Submission> {
+    late_on_slow_log(lanes, 0)
+}
+
+pub fn late_on_slow_log<S: StateMachine>(lanes: &[Lane<S>], sync_ms: u64) -> Vec<Submission> {
+    let log_delay = Duration::from_millis(sync_ms);
     let mut out = Output::default();
-    lanes.iter().for_each(|lane| lane.repeat_submissions(Slot::MAX, &mut out));
+    lanes.iter().for_each(|lane| lane.repeat_submissions(Slot::MAX, log_delay, &mut out));
     let mut late = out.take_submissions();
     late.sort_by_cached_key(codec::encode);
     late

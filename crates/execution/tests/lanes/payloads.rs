@@ -4,14 +4,14 @@ use gridlog_execution::Submission;
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::{Answer, Error, Op, Reply as Answered, decode_reply, partition_of};
 use gridlog_protocol::log_format::{
-    BULK_INTERVAL_MS, LEAST_BULK_INTERVAL_BYTES, TRANSACTION_TIMEOUT_MS,
+    BULK_INTERVAL_MS, LEAST_BULK_INTERVAL_BYTES, TRANSACTION_TIMEOUT_MS, VOTE_GROWTH_TRIP_MS,
 };
 use gridlog_protocol::memory::{MemoryReport, Restriction};
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::value::{Body, Broadcast, Value};
 use gridlog_protocol::{ClientId, NodeId, PartitionId, Route, Tag, codec};
 
-use crate::harness::{Cluster, Reply, Write, replica_of, stamp};
+use crate::harness::{Cluster, Reply, Write, late_on_slow_log, replica_of, stamp};
 
 const DONE: Answered = Answered::Ok(Answer::Done);
 const JOBS: usize = 40;
@@ -120,6 +120,20 @@ impl Files {
         assert_eq!(left, [0; 0]);
     }
 
+    fn outlast_slow_trips(&mut self) {
+        self.cluster.set_session_ttl(1_000_000);
+        self.cluster.add_renew(self.client, 0);
+        self.cluster.tick(0);
+    }
+
+    /// A trip of two syncs. Timeouts are noticed at once, and logged before the votes.
+    fn slow_trip(&mut self, sync_ms: u64) {
+        self.cluster.tick(2 * sync_ms - 1);
+        let late = late_on_slow_log(&self.cluster.lanes, sync_ms);
+        self.cluster.votes.splice(..0, late.into_iter().filter(Submission::is_abort));
+        self.cluster.trip(1);
+    }
+
     fn names_in(&mut self, path: &str) -> u64 {
         let query = codec::encode(&Op::QuotaGet { path });
         let tag = self.cluster.read_at(self.cluster.slot(), partition_of(path), &query);
@@ -198,12 +212,59 @@ fn a_claim_takes_no_trip_of_its_own_towards_the_timeout() {
 }
 
 #[test]
-#[should_panic(expected = "slow-log-times-out-large-renames")]
-fn a_large_rename_commits_however_slow_the_log_is() {
-    assert!(
-        beats_timeout(Files::publish, TRANSACTION_TIMEOUT_MS),
-        "slow-log-times-out-large-renames"
-    );
+fn a_large_rename_or_transfer_commits_however_slow_the_log_is() {
+    for sync_ms in [200, 400, 700, 2500, 10_000] {
+        for send in [Files::publish, Files::transfer] {
+            let mut files = Files::with_jobs(1);
+            files.outlast_slow_trips();
+            files.split("/from");
+            let tag = send(&mut files, 0);
+            files.cluster.tick(0);
+            while !files.cluster.votes.is_empty() {
+                files.slow_trip(sync_ms);
+            }
+            assert_eq!(files.answer(tag), Some(DONE), "with syncs of {sync_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn a_repeat_of_a_claim_that_was_admitted_aborts_nothing() {
+    let mut files = Files::with_jobs(JOBS);
+    files.outlast_slow_trips();
+    let tags = Vec::from_iter((0..JOBS).map(|job| files.publish(job)));
+    files.cluster.tick(0);
+    let first_votes = files.cluster.votes.clone();
+    files.slow_trip(2500);
+    let admitted =
+        Vec::from_iter(tags.into_iter().filter(|it| !files.cluster.replies.contains_key(it)));
+    assert!((1..JOBS).contains(&admitted.len()));
+    first_votes.iter().for_each(|vote| files.cluster.add_vote(vote));
+    files.cluster.tick(1);
+    files.cluster.settle();
+    admitted.into_iter().for_each(|tag| assert_eq!(files.answer(tag), Some(DONE)));
+}
+
+#[test]
+fn a_slow_log_admits_no_more_growth_in_one_trip_than_a_quick_one() {
+    const TRIP_MS: u64 = 5000;
+    let mut files = Files::with_jobs(JOBS);
+    files.outlast_slow_trips();
+    files.split("/from");
+    let (pause_ms, mut claims) = (TRIP_MS / JOBS as u64, Vec::new());
+    for job in 0..JOBS {
+        files.transfer(job);
+        files.cluster.tick(pause_ms);
+        claims.push(std::mem::take(&mut files.cluster.votes));
+    }
+    for votes in claims {
+        votes.iter().for_each(|vote| files.cluster.add_vote(vote));
+        files.cluster.tick(pause_ms);
+    }
+    let payloads = files.cluster.votes.iter().filter(|vote| vote.size_bytes() > 1000).count();
+    let bytes = (payloads * CHILDREN * 200) as u64;
+    let most_bytes = (VOTE_GROWTH_TRIP_MS / BULK_INTERVAL_MS + 1) * LEAST_BULK_INTERVAL_BYTES;
+    assert!((1..=most_bytes).contains(&bytes), "{payloads} payloads were admitted");
 }
 
 #[test]

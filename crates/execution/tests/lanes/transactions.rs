@@ -116,7 +116,10 @@ fn a_vote_or_abort_is_remembered_until_it_is_logged() {
         assert_eq!((cluster.late(), cluster.votes.len()), (cluster.votes.clone(), 2));
 
         let (mut out, before) = (Output::default(), cluster.slot().previous());
-        cluster.lanes.iter().for_each(|lane| lane.repeat_submissions(before, &mut out));
+        cluster
+            .lanes
+            .iter()
+            .for_each(|lane| lane.repeat_submissions(before, Default::default(), &mut out));
         assert!(
             out.take_submissions().is_empty() && out.take_has_unsettled(),
             "it is not late yet"

@@ -98,7 +98,7 @@ fn may_come_from_batcher(record: &Broadcast<'_>, membership: &Membership) -> boo
         | Broadcast::CloseSession { reply_to, .. } => reply_to.is_known_in(membership),
         Broadcast::Renew { .. } | Broadcast::Reserve { .. } | Broadcast::Watch(_) => true,
         Broadcast::Memory(_)
-        | Broadcast::Growth { .. }
+        | Broadcast::Growth(_)
         | Broadcast::SessionCapacity { .. }
         | Broadcast::TransactionInRelease01 { .. }
         | Broadcast::VoteInRelease01 { .. }

@@ -178,13 +178,21 @@ pub enum Broadcast<'a> {
         principal: Principal,
         client: ClientId,
     },
-    /// Precedes, in the same batch, a vote by which a transaction would add this much to an account.
-    /// If that is too much for now, every shard takes the vote for an abort.
-    Growth {
-        transaction: Position,
-        account: PartitionId,
-        bytes: u64,
-    },
+    /// Precedes, in the same batch, a vote that would make an account grow. If that is too much for
+    /// now, every shard takes the vote for an abort.
+    Growth(VoteGrowth),
+}
+
+/// By a vote, its transaction would add `bytes` to `account`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoteGrowth {
+    pub transaction: Position,
+    pub account: PartitionId,
+    pub bytes: u64,
+    pub voter: u16,
+    pub turn: u8,
+    /// The log time at which the vote was cast.
+    pub cast_ms: u64,
 }
 
 impl Broadcast<'_> {
@@ -202,7 +210,7 @@ impl Broadcast<'_> {
             | Broadcast::VoteInRelease01 { .. }
             | Broadcast::MemoryInRelease01 { .. }
             | Broadcast::Memory(_)
-            | Broadcast::Growth { .. }
+            | Broadcast::Growth(_)
             | Broadcast::Watch(_) => 0,
         }
     }

@@ -213,7 +213,9 @@ impl<S: StateMachine> Lanes<S> {
         done.charges.add(lane.charges(output));
         done.samples.extend(output.take_samples());
         let (submissions, state_hashes) = (output.take_submissions(), output.take_state_hashes());
-        round.repeat_through.inspect(|&through| lane.repeat_submissions(through, output));
+        round
+            .repeat_through
+            .inspect(|&through| lane.repeat_submissions(through, round.log_delay, output));
         let is_measured = gauge.is_due_after(&round.slots, lane.global().log_ms());
         Outcome {
             replies: done.replies,

@@ -71,6 +71,13 @@ impl Links {
         self.proxies.pick_preferring(&self.active, cx)
     }
 
+    /// How long the quickest proxy takes to have a value chosen, with a sync of the acceptors' disks.
+    /// Zero if those are full or down, since a log that has stopped is not a slow one.
+    pub fn log_delay(&self, cx: &Context) -> Duration {
+        let (quickest, delay) = self.proxies.best(cx);
+        delay.min(self.proxies.backlog(quickest))
+    }
+
     /// How late slots get here. If only the proxies or only the acceptors are out of reach, the others
     /// can still supply them. But nothing can stand in for a proxy to take this replica's votes.
     pub fn distance_from_log(&self, cx: &Context) -> Duration {

@@ -154,6 +154,9 @@ impl Replica {
             if is_empty && !self.should_resume_reads(cx) {
                 return;
             }
+            if is_repeat {
+                round.log_delay = self.links.log_delay(cx);
+            }
             round.budget = self.budgets.for_round(slot_bytes, cx);
             round.has_deferred_reads = self.budgets.has_deferred_reads();
             round.also_answers_for = self.second_answers.peer(self.shard, self.backlog(cx), cx);

@@ -109,7 +109,14 @@ fn no_record_that_only_replicas_write_passes() {
     let (responder, command) = (NodeId(1), command(1, b"x"));
     for record in [
         Broadcast::Memory(b"report"),
-        Broadcast::Growth { transaction: at, account: PartitionId(1), bytes: u64::MAX },
+        Broadcast::Growth(crate::wire::value::VoteGrowth {
+            transaction: at,
+            account: PartitionId(1),
+            bytes: u64::MAX,
+            voter: 0,
+            turn: 0,
+            cast_ms: 0,
+        }),
         Broadcast::SessionCapacity { replica: responder, sessions: 0 },
         Broadcast::MemoryInRelease01 { shard: ShardId(0), has_free_memory: false },
         Broadcast::TransactionInRelease01 { partitions, responder, command },
