@@ -81,6 +81,8 @@ pub const FOOTPRINT_ALLOWANCE_DIVISOR: u64 = 2;
 pub const FOOTPRINT_ALLOWANCE_TRIPS: u64 = 12;
 /// One transaction of up to this footprint may be undecided beside the pool. No batcher admits more.
 pub const MAX_OVERSIZE_FOOTPRINT_BYTES: u64 = 34 << 20;
+/// Tenants that compete for that place are ranked anew this often, which outlasts a holder that times out.
+pub const OVERSIZE_RANKING_MS: u64 = 2000;
 /// For transactions, a larger memory limit counts as this one. Replicas need not report such a limit.
 pub const LARGEST_COUNTED_LIMIT_BYTES: u64 = 1 << 30;
 /// The growth that votes bring is paced like bulk commands under this fraction of the limit. A vote
@@ -158,7 +160,7 @@ mod tests {
         assert_eq!((FOOTPRINT_ALLOWANCE_DIVISOR, TRANSACTION_TIMEOUT_MS), (2, 1000), "{ADVICE}");
         let most = (MAX_OVERSIZE_FOOTPRINT_BYTES, LARGEST_COUNTED_LIMIT_BYTES);
         assert_eq!(most, (35_651_584, 1 << 30), "{ADVICE}");
-        assert_eq!(FOOTPRINT_ALLOWANCE_TRIPS, 12, "{ADVICE}");
+        assert_eq!((FOOTPRINT_ALLOWANCE_TRIPS, OVERSIZE_RANKING_MS), (12, 2000), "{ADVICE}");
         let growth = (VOTE_GROWTH_DIVISOR, VOTE_GROWTH_TRIP_MS, REMEMBERED_GROWTH_VOTES);
         assert_eq!(growth, (4, 250, 1024), "{ADVICE}");
         let bulk = (GROWTH_PER_POSITION_BYTES, LEAST_BYTES_PER_POSITION, BULK_BYTES);

@@ -30,6 +30,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::outbox::Submission;
+use super::oversize::OversizePlace;
 use super::timeout::Timeout;
 
 /// The shard that holds a partition, and the one that will hold it. They differ while it moves.
@@ -78,7 +79,7 @@ struct Pool {
     total_bytes: u64,
     tenants: BTreeMap<Principal, u64>,
     /// One transaction that does not fit is admitted beside the pool, or it could never run.
-    oversize: Option<Position>,
+    oversize: OversizePlace,
     /// How much small transactions have drawn on the allowance, and when that was last renewed.
     drawn_bytes: u64,
     renewed_ms: u64,
@@ -150,7 +151,9 @@ impl Footprints {
         let Some(ended) = self.undecided.remove(&transaction) else { return };
         for (pair, bytes) in ended.charges {
             let pool = self.pools.get_mut(&pair).expect("it was charged");
-            pool.give_back(transaction, ended.tenant, bytes);
+            if !pool.oversize.give_back(transaction, now_ms - ended.log_ms) {
+                pool.give_back(ended.tenant, bytes);
+            }
             pool.renew_allowance(ended.log_ms, now_ms);
         }
     }
@@ -232,20 +235,13 @@ impl Pool {
             self.total_bytes += bytes;
             return true;
         }
-        let fits_beside = self.oversize.is_none()
-            && bytes <= MAX_OVERSIZE_FOOTPRINT_BYTES / self.sharers
+        bytes <= MAX_OVERSIZE_FOOTPRINT_BYTES / self.sharers
             && (claim.is_large() || 2 * bytes > size)
-            && is_widest();
-        if fits_beside {
-            self.oversize = Some(claim.position);
-        }
-        fits_beside
+            && is_widest()
+            && self.oversize.take(claim)
     }
 
-    fn give_back(&mut self, transaction: Position, tenant: Principal, bytes: u64) {
-        if self.oversize.take_if(|it| *it == transaction).is_some() {
-            return;
-        }
+    fn give_back(&mut self, tenant: Principal, bytes: u64) {
         let held = self.tenants.get_mut(&tenant).expect("it was charged");
         (*held, self.total_bytes) = (*held - bytes, self.total_bytes - bytes);
         if *held == 0 {

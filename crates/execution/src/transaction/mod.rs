@@ -11,7 +11,8 @@
 //! - [`lock_queue`] holds a partition's undecided transactions and waiting writes, each of which is
 //!   a [`queued`] command. It finds conflicts among the [`granted`] locks and in an
 //!   [`interval_tree`] of the others, and divides its room between tenants by [`shares`].
-//! - [`footprints`] bounds the sum of the transactions in all of a shard's lock queues.
+//! - [`footprints`] bounds the sum of the transactions in all of a shard's lock queues, with one
+//!   place for the [`oversize`].
 //! - [`growth`] paces what transactions add to the state, and [`timeout`] says when to give one up.
 //! - [`votes`] has what has been logged for a transaction, which a lane's participants share.
 //! - [`outbox`] has what a partition wants logged.
@@ -23,6 +24,7 @@ pub(crate) mod growth;
 mod interval_tree;
 pub(crate) mod lock_queue;
 pub(crate) mod outbox;
+mod oversize;
 mod participant;
 pub(crate) mod queued;
 mod shares;

@@ -9,9 +9,9 @@ use gridlog_protocol::log_format::{MAX_OVERSIZE_FOOTPRINT_BYTES, TRANSACTION_TIM
 use gridlog_protocol::memory::{MemoryReport, Restriction};
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::value::{Body, Broadcast, Value};
-use gridlog_protocol::{ClientId, PartitionId, Principal, ShardId, Slot, Tag, codec};
+use gridlog_protocol::{ClientId, PartitionId, Principal, Seq, ShardId, Slot, Tag, codec};
 
-use crate::harness::{Cluster, OWNER, Write, lanes, late_on_slow_log, replica_of, stamp};
+use crate::harness::{Cluster, Write, lanes, late_on_slow_log, replica_of, stamp};
 use crate::scripted::{Quirk, Script, Scripted, many};
 
 const LIMIT_BYTES: u64 = 64 << 20;
@@ -197,22 +197,16 @@ fn small_transactions_are_bounded_on_a_slow_log_though_their_timeouts_are_long()
     const SYNC_MS: u64 = 2500;
     let (mut cluster, mut partitions) = (limited(1, 1), (3..u16::MAX).cycle());
     cluster.set_session_ttl(1_000_000);
-    let (principal, client) = tenant(&mut cluster, OWNER.0);
-    cluster.add_renew(client, 0);
+    let (quick, (principal, client)) = (cluster.open(), tenant(&mut cluster, 1));
+    cluster.add_renew(quick, 0);
+    cluster.add_broadcast(Broadcast::Renew { principal, client, floor: Seq(0) });
     let mut stuck = Vec::new();
     for round in 0..16 {
-        // This one is aborted after a trip, which may renew the allowance.
-        let first = round * 5000 + 1;
-        cluster.write(&Script::on(5).with(2, Quirk::Aborts).write(client, first, many([1, 2])));
-        let aborts = std::mem::take(&mut cluster.votes);
-        stuck.extend(send_small(
-            &mut cluster,
-            (principal, client),
-            first + 1..first + 1000,
-            &mut partitions,
-        ));
-        // Only its abort is logged, as if the others waited in their last turns.
-        cluster.votes = aborts;
+        let seqs = round * 1200 + 1..round * 1200 + 1200;
+        stuck.extend(send_small(&mut cluster, (principal, client), seqs, &mut partitions));
+        // They stay undecided, as if they waited in their last turns. Another one ends after one trip.
+        cluster.votes.clear();
+        cluster.write(&Script::on(5).with(2, Quirk::Aborts).write(quick, round + 1, many([1, 2])));
         cluster.trip(SYNC_MS);
     }
     let count = admitted(&cluster, &stuck);
@@ -383,4 +377,41 @@ fn partitions_that_were_made_only_for_a_transaction_are_freed_when_it_ends() {
     cluster.settle();
     let left = cluster.lanes[0].weigh().len();
     assert!(left <= 1, "{left} partitions are still in memory");
+}
+
+#[test]
+fn a_tenant_that_always_asks_first_does_not_keep_the_place_beside_the_pool_from_another() {
+    for (shards, trip_ms, greedy_count) in [(1, 50, 1), (2, 50, 1), (1, 2500, 1), (2, 50, 3)] {
+        let mut cluster = limited(shards, 2);
+        cluster.set_session_ttl(1_000_000);
+        let tenants = Vec::from_iter((0..=greedy_count).map(|it| tenant(&mut cluster, it)));
+        for &(principal, client) in &tenants {
+            cluster.add_broadcast(Broadcast::Renew { principal, client, floor: Seq(0) });
+        }
+        let (quiet, greedy) = tenants.split_first().unwrap();
+        let mut has_run = |seq| {
+            for &tenant in greedy.iter().cycle().skip(seq as usize).take(greedy.len()) {
+                send(&mut cluster, tenant, seq, 1..=120 * shards, 64 << 10);
+            }
+            let tag = send(&mut cluster, *quiet, seq, 1001..=1000 + 120 * shards, 64 << 10);
+            (0..2).for_each(|_| cluster.trip(trip_ms));
+            cluster.refusal(tag).is_none() && cluster.seen(tag).runs == 1
+        };
+        let most_tries = if greedy_count == 1 { 50 } else { 200 };
+        assert!((1..=most_tries).any(&mut has_run), "{shards} shards, trips of {trip_ms} ms");
+    }
+}
+
+#[test]
+fn the_place_beside_the_pool_is_not_kept_for_a_tenant_that_has_stopped_asking() {
+    let mut cluster = limited(1, 1);
+    let tenants = Vec::from_iter((0..20).map(|it| tenant(&mut cluster, it)));
+    tenants.iter().for_each(|&it| _ = send(&mut cluster, it, 1, 1..=120, 64 << 10));
+    cluster.settle();
+    cluster.tick(TRANSACTION_TIMEOUT_MS);
+    for &tenant in &tenants {
+        let tag = send(&mut cluster, tenant, 2, 1..=120, 64 << 10);
+        cluster.settle();
+        cluster.seen(tag);
+    }
 }
