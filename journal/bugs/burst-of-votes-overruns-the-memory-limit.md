@@ -19,8 +19,8 @@ At first a rename's claim was a vote of its own, so that only a rename which wou
 timeout of a transaction. With syncs of 400 ms, three of four renames of a directory of 500 files were aborted again and again for 15 s.
 
 **The other votes** are not paced, and need not be. Entries or routes travel in a first vote only if they add at most 4 KiB. All other facts
-have a fixed size, or have a few numbers for each directory on a path that the command names. So the votes are within a constant factor of the
-footprint that [the ledger](small-requests-overrun-the-memory-limit.md) counts. They also count against their tenant's share of the memory for results.
+have a fixed size, or have a few numbers for each directory on a path that the command names. [The ledger](small-requests-overrun-the-memory-limit.md)
+counts [those too](deep-votes-outgrow-their-footprints.md). They also count against their tenant's share of the memory for results.
 
 **Tests.** `a_burst_of_range_transfers_grows_its_destination_at_a_bounded_pace_and_loses_nothing` and its twin for renames, which both bound the votes
 that wait to be logged, `a_payload_whose_claim_was_admitted_before_its_target_was_stopped_does_not_add_to_it`, `a_claim_takes_no_trip_of_its_own_towards_the_timeout`, the planted bug

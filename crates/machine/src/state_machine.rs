@@ -236,6 +236,13 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
         0
     }
 
+    /// How much memory each participant may need for a transaction's votes and reservations, if that
+    /// can be far more than its command takes. A shard admits only so much at once. It leaves out
+    /// [payloads](Self::payload_of), and must never change for a command that is in a log.
+    fn extra_footprint(_command: &[u8]) -> usize {
+        0
+    }
+
     /// Describes a vote that this partition has cast. Implement it if a short command can make a
     /// transaction move or add much data, since nothing else tells the log about that.
     fn payload_of(_vote: &[u8]) -> Payload {

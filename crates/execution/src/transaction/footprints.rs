@@ -51,6 +51,8 @@ pub(crate) struct Claim<'a> {
     pub tenant: Principal,
     pub participants: &'a Participants,
     pub command_bytes: usize,
+    /// For each participant. See [`gridlog_machine::StateMachine::extra_footprint`].
+    pub extra_bytes: usize,
 }
 
 /// What the ledger has made of a [`Claim`].
@@ -112,19 +114,22 @@ impl Footprints {
         placement: &Placement,
         limit_bytes: impl Fn(ShardId) -> u64,
     ) -> Admission {
-        let &Claim { position, log_ms, tenant, participants, command_bytes } = claim;
+        let &Claim { position, log_ms, tenant, participants, command_bytes, extra_bytes } = claim;
         let each = bytes_per_participant(participants.len(), command_bytes) as u64;
-        let mut footprints = SmallVec::<[(Pair, u64); 2]>::new();
+        let mut counts = SmallVec::<[(Pair, u64); 2]>::new();
         let pairs = participants.iter().map(|&it| pair_of(placement, it));
         for pair in pairs.filter(|pair| pair.contains(&shard)) {
-            match footprints.iter_mut().find(|(it, _)| *it == pair) {
-                Some((_, bytes)) => *bytes += each,
-                None => footprints.push((pair, each)),
+            match counts.iter_mut().find(|(it, _)| *it == pair) {
+                Some((_, count)) => *count += 1,
+                None => counts.push((pair, 1)),
             }
         }
         let (mut admission, mut charges) = (Admission::default(), Vec::new());
-        for (pair, bytes) in footprints {
+        for (pair, count) in counts {
             let pool = self.pools.entry(pair).or_insert_with(|| Pool::new(pair, placement));
+            // The extra bytes may make a transaction run alone, but must not keep it from ever running.
+            let with_extra = count * (each + extra_bytes as u64);
+            let bytes = with_extra.min(pool.most_oversize_bytes()).max(count * each);
             let size = pool.size_bytes(limit_bytes(pair[0]).min(limit_bytes(pair[1])));
             if !claim.is_large() && pool.draw(bytes, size) {
                 continue;
@@ -200,6 +205,10 @@ impl Pool {
         (limit_bytes / FOOTPRINT_POOL_DIVISOR).max(LEAST_FOOTPRINT_POOL_BYTES) / self.sharers
     }
 
+    fn most_oversize_bytes(&self) -> u64 {
+        MAX_OVERSIZE_FOOTPRINT_BYTES / self.sharers
+    }
+
     /// Takes a small transaction's footprint from the allowance, if that has enough left.
     fn draw(&mut self, bytes: u64, size: u64) -> bool {
         let fits = self.drawn_bytes + bytes <= size / FOOTPRINT_ALLOWANCE_DIVISOR;
@@ -235,8 +244,8 @@ impl Pool {
             self.total_bytes += bytes;
             return true;
         }
-        bytes <= MAX_OVERSIZE_FOOTPRINT_BYTES / self.sharers
-            && (claim.is_large() || 2 * bytes > size)
+        bytes <= self.most_oversize_bytes()
+            && (claim.is_large() || bytes > LARGE_FOOTPRINT_BYTES as u64 || 2 * bytes > size)
             && is_widest()
             && self.oversize.take(claim)
     }

@@ -1,6 +1,6 @@
 //! Renames and range transfers that move or add much more than their commands show.
 
-use gridlog_execution::Submission;
+use gridlog_execution::{Lane, Submission};
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::{Answer, Error, Op, Reply as Answered, decode_reply, partition_of};
 use gridlog_protocol::log_format::{
@@ -65,8 +65,12 @@ impl Files {
 
     /// Reports on the shard of `/to`.
     fn report(&mut self, measured_ms: u64, restriction: Restriction) {
+        self.report_limit(256 << 20, measured_ms, restriction);
+    }
+
+    fn report_limit(&mut self, limit_bytes: u64, measured_ms: u64, restriction: Restriction) {
         let shard = self.cluster.membership.placement.shard_of(partition_of("/to"));
-        let (replica, limit_bytes) = (replica_of(shard), 256 << 20);
+        let replica = replica_of(shard);
         let report = MemoryReport { shard, replica, measured_ms, limit_bytes, restriction };
         self.cluster.add_broadcast(Broadcast::Memory(&codec::encode(&report)));
         self.cluster.tick(0);
@@ -310,4 +314,46 @@ fn a_rename_with_the_most_routes_commits_on_many_shards() {
     }
     assert_eq!(files.answer(tag), Some(DONE));
     assert!(files.size_of("/to") > 1 << 20, "the new home has no routes");
+}
+
+/// A vote has a few numbers for each split directory on its path, and a name takes two bytes of a command.
+#[test]
+fn the_largest_unpaced_votes_are_bounded_with_the_footprints_of_their_transactions() {
+    const DEPTH: usize = 2000;
+    const LIMIT_BYTES: u64 = 64 << 20;
+    let mut files = Files::new(1, &["/to"]);
+    let (home, holder) = (partition_of("/to"), PartitionId(1));
+    let mut deep = String::from("/to");
+    for _ in 0..DEPTH {
+        let op = Op::QuotaSet { path: &deep, names: Some(1 << 40), bytes: Some(1 << 50) };
+        assert_eq!(files.run(Route::two(home, PartitionId(0)), op), DONE);
+        files.split(&deep);
+        deep += "/d";
+        files.mkdir(&deep);
+    }
+    files.split(&deep);
+    let op = Op::Transfer { path: &deep, start: "", end: None, to: holder };
+    assert_eq!(files.run(Route::two(home, holder), op), DONE);
+    files.report_limit(LIMIT_BYTES, 0, Restriction::None);
+    let size = |files: &Files| files.cluster.lanes.iter().map(Lane::size_bytes).sum::<u64>();
+    let before = size(&files);
+    let create = |file| {
+        let op = Op::Create {
+            path: &format!("{deep}/{file}"),
+            size: Some(1 << 35),
+            mode: None,
+            owner: None,
+        };
+        files.add(Route::two(holder, home), op)
+    };
+    let tags = Vec::from_iter((0..900).map(create));
+    files.cluster.tick(0);
+    assert!(files.cluster.votes.iter().any(|vote| vote.size_bytes() > 30_000));
+    while !files.cluster.votes.is_empty() {
+        let unlogged: u64 = files.cluster.votes.iter().map(Submission::size_bytes).sum();
+        let bytes = size(&files) - before + unlogged;
+        assert!(bytes <= LIMIT_BYTES / 8, "the transactions take {bytes} bytes");
+        files.cluster.trip(0);
+    }
+    assert!(matches!(files.answer(tags[0]), Some(Answered::Ok(_))));
 }

@@ -184,6 +184,10 @@ impl StateMachine for Namespace {
         transaction::payload_of(vote)
     }
 
+    fn extra_footprint(command: &[u8]) -> usize {
+        transaction::extra_footprint(command)
+    }
+
     fn extra_work(vote: &[u8]) -> usize {
         transaction::extra_work(vote)
     }

@@ -148,6 +148,10 @@ impl StateMachine for Spy {
         Namespace::payload_of(vote)
     }
 
+    fn extra_footprint(command: &[u8]) -> usize {
+        Namespace::extra_footprint(command)
+    }
+
     fn extra_work(vote: &[u8]) -> usize {
         Namespace::extra_work(vote)
     }

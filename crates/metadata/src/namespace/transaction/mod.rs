@@ -29,7 +29,7 @@ use gridlog_machine::{Actions, Moment, PartitionId, Position, Tally, Transaction
 
 use self::transfer::Transfer;
 use self::votes::{End, Evidence, Fact, Statement};
-pub use self::votes::{extra_work, payload_of, summarize};
+pub use self::votes::{extra_footprint, extra_work, payload_of, summarize};
 use super::Namespace;
 use super::command::{Command, Refusal};
 use super::import::{FirstEntry, Import};

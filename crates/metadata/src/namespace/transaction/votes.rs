@@ -244,6 +244,16 @@ pub fn summarize(transaction: &Transaction<'_>) -> Vec<u8> {
     codec::encode(&summary)
 }
 
+/// Votes and reservations have a few numbers for each split directory on a path, whose name may take
+/// only two bytes of the command. Counting slashes is quicker than decoding it, and never gives less.
+pub fn extra_footprint(command: &[u8]) -> usize {
+    const BYTES_PER_NAME: usize = 160;
+    /// What every participant counts for covers so many.
+    const FREE_NAMES: usize = 16;
+    let names = command.iter().filter(|&&byte| byte == b'/').count();
+    names.min(crate::api::MAX_SPLIT_DEPTH).saturating_sub(FREE_NAMES) * BYTES_PER_NAME
+}
+
 pub fn extra_work(vote: &[u8]) -> usize {
     let work = facts(vote).map(|fact| if let Fact::Work(bytes) = fact { bytes } else { 0 });
     work.fold(0, usize::saturating_add).min(u32::MAX as usize)
