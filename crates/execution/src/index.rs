@@ -154,8 +154,11 @@ fn is_for_every_lane(envelope: Envelope<'_>) -> bool {
 }
 
 /// It leaves out other shards' records, which a replica may or may not have been sent.
+/// It also leaves out the members' addresses. A leader proposes its epoch's membership again for
+/// replicas that lag, and may have [corrected](gridlog_protocol::Readdressing) those since.
 fn hash(value: &Value, shard: ShardId) -> u64 {
-    let mut summary = codec::encode(&(value.stamp, value.membership()));
+    let membership = value.membership().map(|it| it.without_addresses());
+    let mut summary = codec::encode(&(value.stamp, membership));
     for batch in value.batches() {
         codec::append(&(batch.width, batch.broadcast_width), &mut summary);
         let ours = batch.records_for(shard).map(|records| &records.commands);

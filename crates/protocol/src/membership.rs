@@ -180,6 +180,13 @@ impl Membership {
         names
     }
 
+    /// What all nodes' copies of this epoch's membership have in common.
+    pub fn without_addresses(&self) -> Membership {
+        let mut common = self.clone();
+        common.nodes.values_mut().for_each(|it| (it.address, it.http) = Default::default());
+        common
+    }
+
     /// It leaves out the addresses, since a node may [correct](crate::Readdressing) those.
     pub fn fingerprint(&self) -> Fingerprint {
         let Membership { log, epoch, since, grid, placement, settings, .. } = self;

@@ -79,6 +79,22 @@ async fn a_cluster_serves_at_new_addresses_whatever_its_nodes_had_cached() {
     start_all(&mut site).await;
 }
 
+/// The next leader proposes the last change again, with the addresses that it has corrected.
+#[tokio::test]
+async fn a_replica_that_missed_the_last_change_agrees_with_its_peer_at_new_addresses() {
+    let mut site = Site::new(&Layout { replicas: Some(2), lanes: Some(1), ..sharded(1) }).await;
+    site.run("mkdir /v");
+    site.run("create /v/kept");
+    let behind = site.replicas(0).remove(0);
+    site.nodes.kill(&behind);
+    site.run("settings set session-ttl 5m");
+    site.run("create /v/later");
+    wait_until_saved(&site).await;
+    readdress(&mut site);
+    start_all(&mut site).await;
+    site.run("verify");
+}
+
 #[tokio::test]
 async fn replicas_give_a_backup_at_new_addresses() {
     let mut site = with_later_members().await;

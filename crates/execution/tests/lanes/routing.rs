@@ -114,6 +114,21 @@ fn reading_a_partition_does_not_create_it() {
 }
 
 #[test]
+fn the_log_digest_covers_a_membership_but_not_its_addresses() {
+    let digest_with = |edit: fn(&mut Membership)| {
+        let (mut cluster, mut next) = (Cluster::<Store>::new(1, 1), membership(1));
+        next.epoch = Epoch(1);
+        edit(&mut next);
+        cluster.apply(Value::reconfigure(Arc::new(next)));
+        cluster.lanes[0].global().log_digest()
+    };
+    let plain = digest_with(|_| {});
+    assert_eq!(digest_with(|it| it.nodes.values_mut().for_each(|it| it.address += "x")), plain);
+    assert_eq!(digest_with(|it| it.nodes.values_mut().for_each(|it| it.http += "x")), plain);
+    assert_ne!(digest_with(|it| it.settings.session_ttl_ms += 1), plain);
+}
+
+#[test]
 fn the_log_digest_covers_a_shards_own_records_and_no_others() {
     let mut cluster = Cluster::<Store>::new(2, 1);
     play(&mut cluster, 0, |_| {});

@@ -231,7 +231,8 @@ impl Value {
         Value { stamp, body: Body::Batches(Vec::new()) }
     }
 
-    /// It has no stamp of its own, so every leader that proposes it makes the same bytes.
+    /// It has no stamp of its own, so every leader that proposes it makes the same bytes, except for
+    /// addresses that it has [corrected](crate::Readdressing).
     pub fn reconfigure(membership: Arc<Membership>) -> Value {
         Value { stamp: Stamp::default(), body: Body::Reconfigure(membership) }
     }
