@@ -268,6 +268,12 @@ impl Pool {
         peer.map_or(DOWN, |it| it.samples[0].saturating_sub(it.round_trips.unwrap_or_default()[0]))
     }
 
+    /// The least backlog that any peer reports. Zero if they are all down or refuse all work.
+    pub fn least_backlog(&self, cx: &Context) -> Duration {
+        let least = self.peers.iter().map(|peer| self.reported_backlog(peer.id, cx)).min();
+        least.filter(|&it| it < FULL_DISK_DELAY).unwrap_or_default()
+    }
+
     /// Each peer's distance without what it reports onwards. It is zero until it has been measured.
     pub fn links(&self, cx: &Context) -> impl Iterator<Item = (NodeId, Duration)> {
         self.peers.iter().map(|peer| (peer.id, peer.link(cx)))

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::patience_with_disks;
+use super::{longest_light_round, patience_with_disks};
 use crate::Context;
 
 /// A source that hangs must not be waited for ever longer.
@@ -18,9 +18,10 @@ pub fn read_sweep_period(cx: &Context) -> Duration {
     cx.patience()
 }
 
-/// A read that has waited this long for its watermark or for the lanes is given up.
-pub fn longest_read_wait(cx: &Context) -> Duration {
-    cx.patience() * 10
+/// A read that has waited this long for its watermark or for the lanes is given up. A watermark may be
+/// a quick acceptor's vote, which is chosen two slow syncs later, so the limit follows the `voting` delay.
+pub fn longest_read_wait(voting: Duration, cx: &Context) -> Duration {
+    (cx.patience() * 10).max(voting.min(longest_light_round(cx)) * 3)
 }
 
 /// How often a replica submits a memory report again while the log does not show it.

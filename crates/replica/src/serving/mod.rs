@@ -132,7 +132,8 @@ impl Replica {
         if !self.reads.is_empty() && cx.every(&mut self.next_sweep, timeouts::read_sweep_period(cx))
         {
             let serving = self.is_serving(cx);
-            let stale = |read: &Read| cx.now.since(read.arrived) > timeouts::longest_read_wait(cx);
+            let limit = timeouts::longest_read_wait(self.links.proxies.least_backlog(cx), cx);
+            let stale = |read: &Read| cx.now.since(read.arrived) > limit;
             for read in self.reads.take_if(|read| !serving || stale(read)) {
                 read.refuse(Refusal::Again, cx);
             }

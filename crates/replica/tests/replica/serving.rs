@@ -93,6 +93,34 @@ fn a_read_whose_watermark_never_comes_is_given_up() {
 }
 
 #[test]
+fn a_read_waits_for_as_long_as_slow_disks_need_to_choose_its_watermark_but_not_for_ever() {
+    let sync = Duration::from_millis(2500);
+    let run_with_slow_votes = |shard: &mut Shard, span: Duration| {
+        let end = shard.now() + span;
+        while shard.now() < end {
+            let (sent, onward) = (shard.now(), Duration::ZERO);
+            for proxy in PROXIES {
+                let pong = ToReplica::Pong { sent, backlog: sync, onward, active: None };
+                shard.network.push_back((proxy, NodeId(0), Message::Replica(pong)));
+            }
+            shard.tick();
+        }
+    };
+    let mut shard = Shard::new(1);
+    shard.read(shard.log.end().next());
+    run_with_slow_votes(&mut shard, sync * 2);
+    assert_eq!(shard.outcome_of_read(), None);
+    shard.log.write(Op::Put { key: b"key", value: b"new" });
+    shard.run_for(PATIENCE);
+    assert_eq!(shard.outcome_of_read(), Some(Ok(Answer::Value(Some(b"new")))));
+
+    shard.outbox.clear();
+    shard.read(Slot(1000));
+    run_with_slow_votes(&mut shard, sync * 4);
+    assert_eq!(shard.outcome_of_read(), Some(Err(Refusal::Again)));
+}
+
+#[test]
 fn a_read_from_an_epoch_that_ends_while_it_waits_is_sent_back() {
     let mut shard = Shard::new(1);
     let since = shard.log.end().next();
