@@ -20,15 +20,18 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gridlog_machine::Participants;
 use gridlog_protocol::log_format::{
-    FOOTPRINT_ALLOWANCE_DIVISOR, FOOTPRINT_POOL_DIVISOR, LARGE_FOOTPRINT_BYTES,
-    LEAST_FOOTPRINT_POOL_BYTES, MAX_OVERSIZE_FOOTPRINT_BYTES, PARTICIPANT_PARTITION_BYTES,
-    QUEUED_COMMAND_BYTES, QUEUED_PARTICIPANT_BYTES, TRANSACTION_TIMEOUT_MS,
+    FOOTPRINT_ALLOWANCE_DIVISOR, FOOTPRINT_ALLOWANCE_TRIPS, FOOTPRINT_POOL_DIVISOR,
+    LARGE_FOOTPRINT_BYTES, LEAST_FOOTPRINT_POOL_BYTES, MAX_OVERSIZE_FOOTPRINT_BYTES,
+    PARTICIPANT_PARTITION_BYTES, QUEUED_COMMAND_BYTES, QUEUED_PARTICIPANT_BYTES,
+    TRANSACTION_TIMEOUT_MS,
 };
 use gridlog_protocol::{PartitionId, Placement, Position, Principal, ShardId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::outbox::Submission;
+use super::oversize::OversizePlace;
+use super::timeout::Timeout;
 
 /// The shard that holds a partition, and the one that will hold it. They differ while it moves.
 pub(crate) type Pair = [ShardId; 2];
@@ -48,6 +51,8 @@ pub(crate) struct Claim<'a> {
     pub tenant: Principal,
     pub participants: &'a Participants,
     pub command_bytes: usize,
+    /// For each participant. See [`gridlog_machine::StateMachine::extra_footprint`].
+    pub extra_bytes: usize,
 }
 
 /// What the ledger has made of a [`Claim`].
@@ -76,7 +81,7 @@ struct Pool {
     total_bytes: u64,
     tenants: BTreeMap<Principal, u64>,
     /// One transaction that does not fit is admitted beside the pool, or it could never run.
-    oversize: Option<Position>,
+    oversize: OversizePlace,
     /// How much small transactions have drawn on the allowance, and when that was last renewed.
     drawn_bytes: u64,
     renewed_ms: u64,
@@ -109,19 +114,22 @@ impl Footprints {
         placement: &Placement,
         limit_bytes: impl Fn(ShardId) -> u64,
     ) -> Admission {
-        let &Claim { position, log_ms, tenant, participants, command_bytes } = claim;
+        let &Claim { position, log_ms, tenant, participants, command_bytes, extra_bytes } = claim;
         let each = bytes_per_participant(participants.len(), command_bytes) as u64;
-        let mut footprints = SmallVec::<[(Pair, u64); 2]>::new();
+        let mut counts = SmallVec::<[(Pair, u64); 2]>::new();
         let pairs = participants.iter().map(|&it| pair_of(placement, it));
         for pair in pairs.filter(|pair| pair.contains(&shard)) {
-            match footprints.iter_mut().find(|(it, _)| *it == pair) {
-                Some((_, bytes)) => *bytes += each,
-                None => footprints.push((pair, each)),
+            match counts.iter_mut().find(|(it, _)| *it == pair) {
+                Some((_, count)) => *count += 1,
+                None => counts.push((pair, 1)),
             }
         }
         let (mut admission, mut charges) = (Admission::default(), Vec::new());
-        for (pair, bytes) in footprints {
+        for (pair, count) in counts {
             let pool = self.pools.entry(pair).or_insert_with(|| Pool::new(pair, placement));
+            // The extra bytes may make a transaction run alone, but must not keep it from ever running.
+            let with_extra = count * (each + extra_bytes as u64);
+            let bytes = with_extra.min(pool.most_oversize_bytes()).max(count * each);
             let size = pool.size_bytes(limit_bytes(pair[0]).min(limit_bytes(pair[1])));
             if !claim.is_large() && pool.draw(bytes, size) {
                 continue;
@@ -148,7 +156,9 @@ impl Footprints {
         let Some(ended) = self.undecided.remove(&transaction) else { return };
         for (pair, bytes) in ended.charges {
             let pool = self.pools.get_mut(&pair).expect("it was charged");
-            pool.give_back(transaction, ended.tenant, bytes);
+            if !pool.oversize.give_back(transaction, now_ms - ended.log_ms) {
+                pool.give_back(ended.tenant, bytes);
+            }
             pool.renew_allowance(ended.log_ms, now_ms);
         }
     }
@@ -163,9 +173,9 @@ impl Footprints {
     }
 
     /// An abort for each transaction that has been in the ledger for longer than it may take.
-    pub fn late_aborts(&self, now_ms: u64) -> impl Iterator<Item = Submission> {
+    pub(super) fn late_aborts(&self, timeout: Timeout) -> impl Iterator<Item = Submission> {
         let all = self.undecided.iter();
-        all.take_while(move |(_, it)| now_ms.saturating_sub(it.log_ms) >= TRANSACTION_TIMEOUT_MS)
+        all.take_while(move |(_, it)| timeout.has_passed_in_any_turn(it.log_ms))
             .map(|(&position, it)| Submission::abort(&it.participants, position))
     }
 }
@@ -195,6 +205,10 @@ impl Pool {
         (limit_bytes / FOOTPRINT_POOL_DIVISOR).max(LEAST_FOOTPRINT_POOL_BYTES) / self.sharers
     }
 
+    fn most_oversize_bytes(&self) -> u64 {
+        MAX_OVERSIZE_FOOTPRINT_BYTES / self.sharers
+    }
+
     /// Takes a small transaction's footprint from the allowance, if that has enough left.
     fn draw(&mut self, bytes: u64, size: u64) -> bool {
         let fits = self.drawn_bytes + bytes <= size / FOOTPRINT_ALLOWANCE_DIVISOR;
@@ -204,8 +218,10 @@ impl Pool {
 
     /// Time alone renews nothing. A transaction ends only by a record that a replica submits, and on a
     /// slow log that takes longer than a timeout. So one that began after the last renewal must have ended.
+    /// That took at least a trip through the log, which shows how long a timeout may now be.
     fn renew_allowance(&mut self, began_ms: u64, now_ms: u64) {
-        if began_ms >= self.renewed_ms && now_ms >= self.renewed_ms + TRANSACTION_TIMEOUT_MS {
+        let period_ms = TRANSACTION_TIMEOUT_MS.max((now_ms - began_ms) * FOOTPRINT_ALLOWANCE_TRIPS);
+        if began_ms >= self.renewed_ms && now_ms >= self.renewed_ms + period_ms {
             (self.drawn_bytes, self.renewed_ms) = (0, now_ms);
         }
     }
@@ -228,20 +244,13 @@ impl Pool {
             self.total_bytes += bytes;
             return true;
         }
-        let fits_beside = self.oversize.is_none()
-            && bytes <= MAX_OVERSIZE_FOOTPRINT_BYTES / self.sharers
-            && (claim.is_large() || 2 * bytes > size)
-            && is_widest();
-        if fits_beside {
-            self.oversize = Some(claim.position);
-        }
-        fits_beside
+        bytes <= self.most_oversize_bytes()
+            && (claim.is_large() || bytes > LARGE_FOOTPRINT_BYTES as u64 || 2 * bytes > size)
+            && is_widest()
+            && self.oversize.take(claim)
     }
 
-    fn give_back(&mut self, transaction: Position, tenant: Principal, bytes: u64) {
-        if self.oversize.take_if(|it| *it == transaction).is_some() {
-            return;
-        }
+    fn give_back(&mut self, tenant: Principal, bytes: u64) {
         let held = self.tenants.get_mut(&tenant).expect("it was charged");
         (*held, self.total_bytes) = (*held - bytes, self.total_bytes - bytes);
         if *held == 0 {
