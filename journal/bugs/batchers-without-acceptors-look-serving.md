@@ -7,7 +7,8 @@ In three of the 51 cuts, all between the batchers and the acceptors, every read 
 
 **Fix.** A batcher counts as at work only if its links to a read quorum are not cut. The nodes reported those links already.
 
-**Test.** `batchers_that_reach_no_read_quorum_are_down_before_any_client_has_tried_them` in `client/tests/health.rs`.
+**Test.** `batchers_that_reach_no_read_quorum_are_down_before_any_client_has_tried_them` in `client/tests/health.rs`, and on real processes
+`batchers_that_are_cut_from_the_acceptors_of_an_idle_cluster_are_an_outage` in `cli/tests/faults/health.rs`. Both fail without the fix.
 
 **Cost.** None.
 

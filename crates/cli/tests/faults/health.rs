@@ -6,7 +6,7 @@ use gridlog_check::rig::network::End;
 use gridlog_cluster::Layout;
 use gridlog_protocol::Role;
 
-use crate::trial::{gridlog, relayed_trial};
+use crate::trial::{gridlog, idle_relayed_trial, relayed_trial};
 
 /// Neither of these two pings the other, and an acceptor's votes go only one way.
 #[test]
@@ -20,6 +20,28 @@ fn a_link_that_is_cut_one_way_is_named_until_it_heals() {
                 (health(rig), "replica-0-2: a link is cut: nothing arrives from acceptor-0-1\n");
             output.status.code() == Some(1)
                 && String::from_utf8_lossy(&output.stdout).contains(line)
+        })?;
+        rig.heal()?;
+        rig.wait_until("all to be well", |rig| health(rig).status.success())
+    });
+}
+
+/// No client sends a read, so no batcher has found out for itself.
+#[test]
+fn batchers_that_are_cut_from_the_acceptors_of_an_idle_cluster_are_an_outage() {
+    idle_relayed_trial(Layout::default(), |rig| {
+        let (membership, health) =
+            (rig.nodes.membership().clone(), |rig: &Rig| gridlog(rig, &["health"]).unwrap());
+        rig.wait_until("all to be well", |rig| health(rig).status.success())?;
+        for batcher in membership.with_role(Role::Batcher).map(End::Node) {
+            for acceptor in membership.with_role(Role::Acceptor).map(End::Node) {
+                rig.network.cut(acceptor, batcher);
+            }
+        }
+        rig.wait_until("the batchers to be down", |rig| {
+            let output = health(rig);
+            output.status.code() == Some(2)
+                && String::from_utf8_lossy(&output.stdout).contains("critical: the batchers")
         })?;
         rig.heal()?;
         rig.wait_until("all to be well", |rig| health(rig).status.success())

@@ -14,6 +14,7 @@ use gridlog_protocol::wire::status::Status;
 
 pub const GRIDLOG: &str = env!("CARGO_BIN_EXE_gridlog");
 const CORES_PER_CLUSTER: usize = 4;
+const LOAD: Size = Size { teams: 2, counters: 2, splits: false };
 
 static CLUSTERS: Mutex<usize> = Mutex::new(0);
 static CLUSTER_ENDED: Condvar = Condvar::new();
@@ -38,24 +39,29 @@ impl Drop for Turn {
 }
 
 pub fn trial(layout: Layout, faults: impl FnOnce(&mut Rig) -> Result<()>) {
-    run(layout, false, false, faults);
+    run(layout, false, LOAD, faults);
 }
 
 /// A trial in which `rig.network` can cut links.
 pub fn relayed_trial(layout: Layout, faults: impl FnOnce(&mut Rig) -> Result<()>) {
-    run(layout, true, false, faults);
+    run(layout, true, LOAD, faults);
+}
+
+/// The same, but no client sends anything.
+pub fn idle_relayed_trial(layout: Layout, faults: impl FnOnce(&mut Rig) -> Result<()>) {
+    run(layout, true, Size { teams: 0, counters: 0, ..LOAD }, faults);
 }
 
 /// A trial in which the volumes are split, moved and merged all the time.
 pub fn splitting_trial(layout: Layout, faults: impl FnOnce(&mut Rig) -> Result<()>) {
-    run(layout, false, true, faults);
+    run(layout, false, Size { splits: true, ..LOAD }, faults);
 }
 
-fn run(layout: Layout, relayed: bool, splits: bool, faults: impl FnOnce(&mut Rig) -> Result<()>) {
+fn run(layout: Layout, relayed: bool, load: Size, faults: impl FnOnce(&mut Rig) -> Result<()>) {
     let (_turn, dir) = (Turn::wait(), tempfile::TempDir::with_prefix("gridlog-trial-").unwrap());
     let plan = Plan {
         layout,
-        load: Size { teams: 2, counters: 2, splits },
+        load,
         seed: 1,
         relayed,
         memory_limit_mib: None,
