@@ -15,3 +15,6 @@ the cut, during which no request is delayed.
 `a_replica_that_returns_and_reports_to_the_standby_first_causes_no_election`, and the fault suite's case of this name.
 
 **Cost.** One more number in a standby's ping.
+
+**The simulator's oracle.** With `--service`, any election later than 2 s after a lasting fault counted as a failure, and seed 676 failed so. Its one fault cut the leader from one of a shard's two replicas. The log
+could not be trimmed, and the leader gave way 3.8 s later, as this fix intends. No request failed. The oracle now allows one such election, and only if the cuts let the new leader hear more shards than the old one.

@@ -140,6 +140,11 @@ impl Network {
         self.departure(from, to, None, now).0 + resent + self.weather.delay.mul_f64(rng.random())
     }
 
+    /// Whether a cut drops every message from one node to the other.
+    pub fn drops_all(&self, from: NodeId, to: NodeId, now: Time) -> bool {
+        self.departure(from, to, None, now).1
+    }
+
     /// When the way is clear, and whether a message would be dropped until then.
     fn departure(&self, from: NodeId, to: NodeId, topic: Option<Topic>, now: Time) -> (Time, bool) {
         let applies = |cut: &&Cut| {

@@ -31,6 +31,12 @@ fn no_trigger_flood_or_lasting_fault_makes_a_cluster_lose_most_of_its_load() {
     assert!(missed.is_empty(), "no seed reached {missed:?}");
 }
 
+/// In this seed the leader is cut from one of a shard's two replicas.
+#[test]
+fn a_leader_that_cannot_trim_may_give_way_after_the_grace_period() {
+    simulate_collapse(676, false).unwrap();
+}
+
 #[test]
 fn a_seed_with_finite_capacity_replays_exactly() {
     for seed in 0..3 {

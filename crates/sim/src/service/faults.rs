@@ -124,15 +124,31 @@ impl Trial {
     /// Cuts the node that leads off from every acceptor, for good, unless it is in the core. Chance
     /// alone seldom draws this, since it needs one node, one role and one direction.
     pub fn cut_off_leader(&mut self, core: &BTreeSet<NodeId>) {
-        let leads =
-            |node: &&Node| node.status().and_then(|it| it.leader).is_some_and(|it| it.leading);
-        let leader = self.world.nodes.values().find(leads).map(|node| node.id);
-        if let Some(leader) = leader.filter(|it| !core.contains(it)) {
+        if let Some(leader) = self.leader().filter(|it| !core.contains(it)) {
             let acceptors = self.all(Role::Acceptor);
             self.trace(format!("lasting fault 1 at {leader}, towards {acceptors:?}"));
             self.world.env.count("leaders_cut_off", 1);
             self.cut(&[leader], &acceptors, true, CutEffect::Drop, Time::NEVER);
         }
+    }
+
+    fn leader(&self) -> Option<NodeId> {
+        let leads =
+            |node: &&Node| node.status().and_then(|it| it.leader).is_some_and(|it| it.leading);
+        self.world.nodes.values().find(leads).map(|node| node.id)
+    }
+
+    /// Of how many shards the cuts let the leader hear as many replicas as a trim needs.
+    pub fn shards_heard_by_leader(&self) -> Option<usize> {
+        let (leader, membership) = (self.leader()?, self.membership());
+        let is_heard = |&&replica: &&NodeId| {
+            self.world.nodes[&replica].is_up()
+                && !self.world.env.network.drops_all(replica, leader, self.now())
+        };
+        let is_enough = |all: &Vec<NodeId>| {
+            all.iter().filter(is_heard).count() >= all.len().min(membership.grid.write_quorum)
+        };
+        Some(membership.replicas_by_shard().into_values().filter(is_enough).count())
     }
 
     pub fn crash(&mut self, node: NodeId) {

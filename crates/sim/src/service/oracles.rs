@@ -136,13 +136,17 @@ pub fn liveness(seed: u64, standard: Standard, trace: bool) -> Outcome {
     let earlier = forced_elections(&trial);
     trial.run(HANDOVER)?;
     let elections = forced_elections(&trial).max(earlier);
+    let heard = trial.shards_heard_by_leader();
     let seconds = [trial.replay_second()?, trial.replay_second()?];
     trial.run(STRAGGLERS)?;
     for second in seconds {
         let after = trial.summary(0, second.span);
         require!(Liveness, standard.is_within(3.0, after, usual), "{after}, against {usual}");
     }
-    let elections = forced_elections(&trial) - elections;
+    // A leader that cannot trim the log must give way to one that can. It finds that out only once
+    // the replicas' reports have expired, which is after the grace period.
+    let now_trims = heard.is_some() && trial.shards_heard_by_leader() > heard;
+    let elections = forced_elections(&trial) - elections - i64::from(now_trims);
     require!(Liveness, elections <= 0, "there were {elections} more elections");
     Ok(trial.finish("liveness_judged"))
 }
