@@ -49,6 +49,7 @@ pub fn membership() -> Arc<Membership> {
         plain: false,
         settings: Default::default(),
         former_names: Default::default(),
+        moved: Default::default(),
     })
 }
 

@@ -12,7 +12,7 @@ The file must not simply overrule the log, or an old file would undo a `member m
 an edit counts. It applies while the log has the address that was edited away. A member that was added or moved has no such line in the file, and goes in the new table `[addresses]`.
 That does overrule the log, so the commands refuse to give a listed member another address. [The procedure](../../docs/operating.md#new-addresses) is in the guide.
 
-What is left is [undecided-change-has-old-addresses](undecided-change-has-old-addresses.md).
+Two later fixes complete this one: [undecided-change-has-old-addresses](undecided-change-has-old-addresses.md) and [new-addresses-make-replicas-diverge](new-addresses-make-replicas-diverge.md).
 
 **The tests.** `cli/tests/data/readdressing.rs` follows the procedure twice, with a quorum of later members, two stale caches and an empty folder. It also takes a backup from replicas,
 and moves a node back to its old address. The case `readdressed-cluster-cannot-start` of the fault suite failed before.

@@ -1,10 +1,16 @@
-# undecided-change-has-old-addresses (open)
+# undecided-change-has-old-addresses
 
-**How it shows.** By reading. A change of membership is undecided when a cluster is stopped and [given new addresses](readdressed-cluster-cannot-start.md). The first election finds the change and makes it, and it has the old addresses. A node that has started
-once since the edit corrects them. One that has started twice, or with an empty folder, takes them, and cannot listen or be reached. No data is lost, and `[addresses]` with every member ends it.
+**How it showed.** By reading. A change of membership is undecided when a cluster is stopped and [given new addresses](readdressed-cluster-cannot-start.md). The first election finds the change and makes it, and it has the old addresses. A node that had started
+once since the edit corrected them. One that had started twice, or with an empty folder, took them, and could not listen or be reached. No data was lost.
 
-**Cause.** A node keeps an edit only until its next start. It cannot simply keep it for good, since it could not tell this change from a later `member move` back to an old address.
+**Cause.** A change repeats every member's address, and did not say which of them it meant to change. So a node that no longer remembered the edit could not tell this change from a `member move` back to an old address.
 
-**The fix that is left to try.** A membership could list the corrections that have been applied to it. They would then last, and reach an empty node, and a change that lacks one would be known to be from before it. That changes the log's format.
+**Fix.** The leader lists in each change the members that it moves. A change comes out of the log in two places: at the leader that has it chosen, and at a replica that applies it. There, every other member keeps its
+address, if the node's membership and its file agree on that address. The leader announces the corrected membership, so the other nodes need no rule. Nothing has to be remembered, so it holds for an empty folder too.
 
-**Test.** `a_change_that_was_undecided_does_not_undo_new_addresses_after_another_restart`, in `crates/node/src/joining.rs`, which is expected to fail.
+A member that was added or moved has no line in the file to agree with. Its entry in `[addresses]` overrules the log, as before.
+
+**Test.** The script `a_change_that_was_undecided_gives_its_addresses_only_to_the_members_that_it_moves` fails if either place is left out. `a_change_that_was_undecided_does_not_undo_new_addresses_after_another_restart`, in `crates/node/src/joining.rs`,
+was the open bug's test. Neither runs real processes.
+
+**Cost.** A membership has one more field. A replica that was never given the edited file used to learn the new addresses from the next change. It may now keep the old ones until it has the file.

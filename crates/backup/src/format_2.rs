@@ -94,6 +94,7 @@ impl Membership {
             plain,
             settings,
             former_names: _,
+            moved: _,
         } = present.clone();
         let gridlog_protocol::Grid { columns, write_quorum, seated, known_runs, roster: _ } = grid;
         let grid = Grid { columns, write_quorum, seated, known_runs };
@@ -124,6 +125,7 @@ impl Membership {
             plain: self.plain,
             settings: self.settings,
             former_names: Default::default(),
+            moved: Default::default(),
         }
     }
 }

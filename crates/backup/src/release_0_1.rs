@@ -126,6 +126,7 @@ impl Membership {
             plain,
             settings,
             former_names: Default::default(),
+            moved: Default::default(),
         }
     }
 }

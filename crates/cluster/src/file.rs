@@ -198,6 +198,7 @@ impl File {
             plain: self.plain,
             settings: self.first_settings,
             former_names: Default::default(),
+            moved: Default::default(),
             nodes,
         };
         first.check().map_err(|unsound| unsound.to_string())?;

@@ -135,6 +135,7 @@ impl Layout {
             plain: self.plain,
             settings: Default::default(),
             former_names: Default::default(),
+            moved: Default::default(),
         };
         membership.check()?;
         Ok(membership)

@@ -52,6 +52,7 @@ fn run(log: &[(Slot, Value)], index: usize, count: usize) -> Lane<Store> {
         plain: false,
         settings: Default::default(),
         former_names: Default::default(),
+        moved: Default::default(),
     };
     let config = LaneConfig { me: ME, shard: SHARD, index, count };
     let (mut lane, mut out) =

@@ -119,7 +119,8 @@ mod tests {
         for _ in 0..starts {
             (cached, corrections) = readdress(&new, cached, &dir).unwrap();
         }
-        corrections.apply(logged(Epoch(2))).nodes == new.first.nodes
+        corrections.apply(corrections.carry_over(&cached, logged(Epoch(2)))).nodes
+            == new.first.nodes
     }
 
     #[test]
@@ -128,8 +129,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "undecided-change-has-old-addresses")]
     fn a_change_that_was_undecided_does_not_undo_new_addresses_after_another_restart() {
-        assert!(keeps_new_addresses_after(2), "undecided-change-has-old-addresses");
+        assert!(keeps_new_addresses_after(2));
     }
 }

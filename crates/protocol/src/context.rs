@@ -184,6 +184,7 @@ impl Context {
 
     /// Tells every node of the epoch that is ending about the next one, this node first.
     pub(crate) fn announce(&mut self, next: Arc<Membership>) {
+        let next = self.readdressing.carry_over(&self.membership, next);
         for &node in self.membership.clone().nodes.keys() {
             self.send(node, Message::Membership(next.clone()));
         }

@@ -86,6 +86,9 @@ pub struct Membership {
     /// The names of the nodes that have been removed. A key with such a name is not taken for that
     /// of a member from a later epoch. Filled in by the leader.
     pub former_names: BTreeSet<String>,
+    /// The members to which this change gives other addresses. It only repeats those of the rest, which
+    /// may have been [corrected](crate::Readdressing) since it was proposed. Filled in by the leader.
+    pub moved: BTreeSet<NodeId>,
 }
 
 /// Why a membership could not work.
@@ -178,6 +181,14 @@ impl Membership {
         let mut names: BTreeSet<_> = present.chain(&self.former_names).cloned().collect();
         next.nodes.values().for_each(|node| _ = names.remove(&node.name));
         names
+    }
+
+    /// The members that have other addresses in `next`.
+    pub fn members_moved_by(&self, next: &Membership) -> BTreeSet<NodeId> {
+        let is_moved = |(id, now): &(&NodeId, &Member)| {
+            next.nodes.get(id).is_some_and(|it| it.address != now.address || it.http != now.http)
+        };
+        self.nodes.iter().filter(is_moved).map(|(&id, _)| id).collect()
     }
 
     /// What all nodes' copies of this epoch's membership have in common.

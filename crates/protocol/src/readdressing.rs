@@ -15,6 +15,8 @@ pub type Addresses = [String; 2];
 #[derive(Clone, Debug, Default)]
 pub struct Readdressing {
     edits: Vec<Edit>,
+    /// Where the file has the first members.
+    in_file: BTreeMap<NodeId, Addresses>,
     /// Where these members are, whatever the log says.
     listed: BTreeMap<String, Addresses>,
 }
@@ -49,7 +51,31 @@ impl Readdressing {
                 Edit { member, which, old, new }
             })
         });
-        Readdressing { edits: edits.filter(|edit| edit.old != edit.new).collect(), listed }
+        let in_file = now.nodes.iter().map(|(&id, it)| (id, addresses_of(it).map(String::clone)));
+        Readdressing {
+            edits: edits.filter(|edit| edit.old != edit.new).collect(),
+            in_file: in_file.collect(),
+            listed,
+        }
+    }
+
+    /// Corrects the `change` that follows `held`, as it comes out of the log. It may have been proposed
+    /// before the file was edited, and this process may not have seen that edit. So a member stays where
+    /// both `held` and the file have it, unless the change moves it.
+    pub fn carry_over(&self, held: &Membership, change: Arc<Membership>) -> Arc<Membership> {
+        if change.epoch.0.checked_sub(1) != Some(held.epoch.0) {
+            return change;
+        }
+        let mut corrected = change.clone();
+        for id in held.members_moved_by(&change).difference(&change.moved) {
+            let now = addresses_of(&held.nodes[id]).map(String::clone);
+            if self.in_file.get(id) == Some(&now) {
+                let member = Arc::make_mut(&mut corrected).nodes.get_mut(id).expect("it stays");
+                [member.address, member.http] = now;
+            }
+        }
+        // No node would take a membership that gives two nodes one address.
+        if corrected.check().is_ok() { corrected } else { change }
     }
 
     /// Corrects the next membership that a node takes. An edit lapses once a membership no longer has

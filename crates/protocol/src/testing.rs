@@ -27,6 +27,7 @@ pub fn proxies(count: u32) -> Context {
         plain: false,
         settings: Default::default(),
         former_names: Default::default(),
+        moved: Default::default(),
     };
     Context::new(NodeId(count + 1), Arc::new(membership), Settings::default(), 1)
 }

@@ -260,6 +260,7 @@ pub fn unstaffed(shards: u16, write_quorum: usize, plain: bool) -> Membership {
         plain,
         settings: Default::default(),
         former_names: Default::default(),
+        moved: Default::default(),
     }
 }
 

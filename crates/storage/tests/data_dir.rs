@@ -138,6 +138,7 @@ fn a_cached_membership_comes_back_unless_it_is_damaged() {
         plain: false,
         settings: Default::default(),
         former_names: Default::default(),
+        moved: Default::default(),
     };
     dir.cache_membership(&membership).unwrap();
     assert_eq!(dir.cached_membership().unwrap(), Some(membership));

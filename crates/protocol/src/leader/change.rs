@@ -311,6 +311,7 @@ impl Change {
             log: cx.log,
             since: term.committed().next(),
             former_names: cx.membership.names_missing_from(&self.next),
+            moved: cx.membership.members_moved_by(&self.next),
             ..Membership::clone(&self.next)
         };
         let (mut seated, mut known_runs) =
@@ -351,6 +352,7 @@ impl Change {
         asked.grid.known_runs = membership.grid.known_runs.clone();
         asked.grid.roster = membership.grid.roster.clone();
         asked.former_names = membership.former_names.clone();
+        asked.moved = membership.moved.clone();
         asked == *membership
     }
 

@@ -16,6 +16,7 @@ mod membership;
 mod missed_epochs;
 mod node_keys;
 mod over_budget;
+mod readdressing;
 mod reads;
 mod replaced;
 mod resuming;

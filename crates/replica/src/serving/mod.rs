@@ -247,8 +247,9 @@ impl Replica {
             assert_eq!(slot, self.progress.dispatched.next(), "slots are applied in order");
             if let Some(membership) = value.membership() {
                 self.epoch = self.epoch.max(membership.epoch);
-                let me = cx.me;
-                cx.send(me, Message::Membership(membership.clone()));
+                let (me, next) =
+                    (cx.me, cx.readdressing.carry_over(&cx.membership, membership.clone()));
+                cx.send(me, Message::Membership(next));
             }
             self.progress.dispatched = slot;
             bytes += value.size_bytes();

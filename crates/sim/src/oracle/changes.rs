@@ -46,6 +46,7 @@ fn asks_for(asked: &Membership, made: &Membership) -> bool {
         filled.grid.known_runs = made.grid.known_runs.clone();
         filled.grid.roster = made.grid.roster.clone();
         filled.former_names = made.former_names.clone();
+        filled.moved = made.moved.clone();
         filled
     };
     asked.epoch == made.epoch && filled_in() == *made

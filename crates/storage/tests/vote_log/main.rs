@@ -60,6 +60,7 @@ fn membership(since: u64) -> Record {
         plain: false,
         settings: Default::default(),
         former_names: Default::default(),
+        moved: Default::default(),
     };
     Record::Membership(membership.into())
 }

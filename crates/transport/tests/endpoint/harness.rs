@@ -167,6 +167,7 @@ pub fn membership_of(peer: NodeId, address: impl ToString) -> Membership {
         plain: false,
         settings: Default::default(),
         former_names: Default::default(),
+        moved: Default::default(),
     }
 }
 

@@ -22,8 +22,8 @@ use gridlog_protocol::wire::status::AcceptorStatus;
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::wire::vote::Vote;
 use gridlog_protocol::{
-    Ballot, Context, Effect, HomeId, LogId, Membership, NodeId, Note, Role, Settings, Slot, Tag,
-    Time, codec,
+    Ballot, Context, Effect, HomeId, LogId, Membership, NodeId, Note, Readdressing, Role, Settings,
+    Slot, Tag, Time, codec,
 };
 use gridlog_replica::{Event, Host, Saved};
 
@@ -167,11 +167,18 @@ impl Cluster {
         let me = self.id(name);
         let mut cx = Context::new(me, self.first.clone(), self.settings.clone(), self.starts);
         cx.now = self.now;
+        cx.readdressing = Readdressing::new(&self.first, &self.first, BTreeMap::new());
         let votes = self.first.has_role(me, Role::Acceptor).then(|| self.node(name).disk.recover());
         let resume = self.node(name).resume_record.take();
         let home = Some(self.node(name).home);
         let votes = votes.map(|disk| Recovered { resume, home, ..disk });
         self.node(name).host = Some(Host::new(cx, votes).with_gate(|_, _, _| true));
+    }
+
+    /// Edits the configuration, and starts every node as if it had already started once since.
+    pub fn restart_all_with(&mut self, edit: impl FnOnce(&mut Membership)) {
+        edit(Arc::make_mut(&mut self.first));
+        self.first.clone().nodes.values().for_each(|member| self.start(&member.name));
     }
 
     pub fn start_on(&mut self, name: &str, disk: Disk) {

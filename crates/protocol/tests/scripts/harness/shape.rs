@@ -79,6 +79,7 @@ impl Shape {
             plain: false,
             settings: Default::default(),
             former_names: Default::default(),
+            moved: Default::default(),
         }
     }
 }
