@@ -28,6 +28,8 @@ pub(crate) enum Expect {
 pub(crate) struct Sighting {
     pub vote: VoteHeader,
     pub holder: NodeId,
+    /// Whether no other acceptor has listed this vote.
+    pub is_lone: bool,
 }
 
 pub(crate) struct Survey {
@@ -163,7 +165,9 @@ impl Survey {
 
         for vote in page.votes {
             if self.highest.get(&vote.slot).is_none_or(|seen| seen.vote.ballot < vote.ballot) {
-                self.highest.insert(vote.slot, Sighting { vote, holder });
+                self.highest.insert(vote.slot, Sighting { vote, holder, is_lone: true });
+            } else if let Some(seen) = self.highest.get_mut(&vote.slot) {
+                seen.is_lone &= seen.holder == holder || seen.vote.ballot != vote.ballot;
             }
         }
     }

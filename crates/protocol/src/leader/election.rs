@@ -276,6 +276,10 @@ impl Roll {
             .is_election_quorum(|node| standing_among(&self.reports, node, is_present))
     }
 
+    pub fn is_quorum_without(&self, acceptor: NodeId, cx: &Context) -> bool {
+        self.is_quorum(|node| node != acceptor, cx)
+    }
+
     /// Whether there were too few voters, so that restarted disks had to stand in.
     pub fn needed_disks(&self, cx: &Context) -> bool {
         !self.is_quorum(|node| self.reports[&node].standing == Standing::Voter, cx)
@@ -293,6 +297,11 @@ pub(super) struct Campaign {
     unaware: BTreeSet<NodeId>,
     /// Asks the acceptors why the campaign has stalled.
     pub inquiry: Option<Probe>,
+    /// Its listings are dropped, because the last ballot could not fetch a vote that only it had shown.
+    /// That is as safe as losing them: the others must then make a quorum, which shows any chosen value.
+    pub passed_over: Option<NodeId>,
+    /// Whether it began so. Its term then waits for any vote, or two holders could be passed over in turn.
+    pub is_second_try: bool,
 }
 
 /// What an inquiry shows of a campaign that has stalled.
@@ -336,6 +345,8 @@ impl Campaign {
             survey,
             resend: cx.now,
             inquiry: None,
+            passed_over: None,
+            is_second_try: false,
         }
     }
 
@@ -373,7 +384,9 @@ impl Campaign {
     }
 
     pub fn on_listing(&mut self, from: NodeId, page: Listing, cx: &Context) {
-        self.survey.on_listing(from, page, cx);
+        if self.passed_over != Some(from) {
+            self.survey.on_listing(from, page, cx);
+        }
     }
 
     /// How far the listings show the log to be chosen.

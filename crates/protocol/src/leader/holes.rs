@@ -81,6 +81,11 @@ impl Leader {
         // Later slots may only have caught an earlier sync. But a full disk is not a slow one.
         let voting = Some(self.proxies.best(cx).1).filter(|&delay| delay < FULL_DISK_DELAY);
         let mut wait = (timeout + voting.unwrap_or_default()) * 4;
+        let may_pass_over = |term: &Term| term.dispensable_holder(cx).is_some();
+        if given.in_transit.is_some() && self.term.as_ref().is_some_and(may_pass_over) {
+            // The vote may never arrive, and the next ballot can do without its holder.
+            return first_since + wait;
+        }
         if self.chosen.is_empty() && is_fit && !self.is_log_full(cx) {
             wait = wait.max(timeout * 20);
         }

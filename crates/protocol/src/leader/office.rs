@@ -238,6 +238,11 @@ impl Leader {
         if !cx.due(campaign.survey.heard + timeout) {
             return campaign.inquiry = None;
         }
+        if campaign.passed_over.take().is_some() {
+            // The others have not been enough.
+            campaign.survey.heard = cx.now;
+            return cx.wake_soon();
+        }
         let mut inquiry = campaign.inquiry.take().unwrap_or_else(|| Probe::new(cx));
         let could_campaign = inquiry.poll(cx);
         if !cx.due(inquiry.began + timeout) {
@@ -311,7 +316,9 @@ impl Leader {
     fn campaign(&mut self, probe: Probe, cx: &mut Context) {
         probe.record_disks(&mut self.disk_history);
 
-        let campaign = Campaign::new(probe, self.ballot, &mut self.progress, cx);
+        let mut campaign = Campaign::new(probe, self.ballot, &mut self.progress, cx);
+        campaign.passed_over = self.term.as_ref().and_then(|term| term.dispensable_holder(cx));
+        campaign.is_second_try = campaign.passed_over.is_some();
         (self.ballot, self.active_at) = (campaign.roll.ballot, cx.now);
         self.strikes += 1;
         self.term = None;

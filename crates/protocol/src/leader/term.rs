@@ -29,7 +29,9 @@ pub(super) struct Term {
     recovery_window: usize,
     /// The sizes of the recovered values that are in flight.
     recovering: BTreeMap<Slot, usize>,
-    /// The last slot of those. Until it is committed, nothing new is given out.
+    /// The recovered slots whose votes only one acceptor has shown, and that acceptor.
+    lone_holders: BTreeMap<Slot, NodeId>,
+    /// The last slot that Phase 1 left. Until it is committed, nothing new is given out.
     opening: Slot,
     /// The highest slot that is spoken for.
     last: Slot,
@@ -74,6 +76,8 @@ impl Term {
         let current = cx.membership.clone();
         // An earlier epoch's votes beyond its own end are void.
         highest.retain(|_, seen| seen.vote.ballot.epoch == current.epoch);
+        let lone = highest.iter().filter(|(_, seen)| seen.is_lone && !won.is_second_try);
+        let lone_holders = lone.map(|(&slot, seen)| (slot, seen.holder)).collect();
         let top = highest.keys().copied().chain([committed, current.since]).max().expect("some");
         let (mut inherited, mut ending, mut slot) = (VecDeque::new(), None, committed);
         while slot <= top && ending.is_none() {
@@ -101,6 +105,7 @@ impl Term {
             inherited,
             recovery_window: RECOVERY_WINDOW_SLOTS,
             recovering: BTreeMap::new(),
+            lone_holders,
             opening,
             last,
             last_given_at: began,
@@ -156,6 +161,13 @@ impl Term {
     /// The slot that all later ones are waiting for.
     pub fn oldest(&self) -> Option<(Slot, Given)> {
         self.in_flight.first_key_value().map(|(&slot, &given)| (slot, given))
+    }
+
+    /// The only acceptor that has shown the vote which the log waits for, if an election can do without
+    /// it. That election would find the vote elsewhere, or show that it was never chosen.
+    pub fn dispensable_holder(&self, cx: &Context) -> Option<NodeId> {
+        let holder = *self.lone_holders.get(&self.oldest()?.0)?;
+        self.roll.is_quorum_without(holder, cx).then_some(holder)
     }
 
     /// A proxy works through its slots in order, so its word on one covers those after it. And its
@@ -236,7 +248,7 @@ impl Term {
             let order = match proposal {
                 Proposal::NoOp => propose(Value::no_op(stamp)),
                 Proposal::Membership(membership) => propose(Value::reconfigure(membership)),
-                Proposal::Recover(Sighting { vote, holder }) => {
+                Proposal::Recover(Sighting { vote, holder, .. }) => {
                     self.recovering.insert(slot, vote.size_bytes as usize);
                     ToProxy::Recover { ballot, slot, voted: vote.ballot, holder, progress }
                 }

@@ -113,7 +113,7 @@ impl Download {
     }
 
     pub fn extend(&mut self, wanted: impl IntoIterator<Item = Sighting>) {
-        for Sighting { vote, holder } in wanted {
+        for Sighting { vote, holder, .. } in wanted {
             let holder = self.holders.entry(holder).or_insert_with(|| Holder::new(holder));
             holder.unasked.insert(vote.slot, vote);
         }

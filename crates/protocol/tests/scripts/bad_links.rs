@@ -197,3 +197,88 @@ fn batchers_find_the_only_proxy_that_works() {
         }
     }
 }
+
+/// The proxy leader and one acceptor share a host, which no large packet enters or leaves. That
+/// acceptor alone votes for a large value, and no write quorum can get a copy.
+#[test]
+fn a_lone_vote_behind_a_bad_link_does_not_stop_the_log() {
+    for shape in on_both_paths(APART) {
+        for acceptor in ACCEPTORS {
+            let mut c = Cluster::new(shape);
+            let [sick, spare] = active_and_spare(&mut c);
+            let mut others = vec![spare, "b1", "r1", "r2"];
+            others.extend(ACCEPTORS.into_iter().filter(|&it| it != acceptor));
+            c.drop_large_packets(&[sick, acceptor], &others[3..]);
+            c.write(&"y".repeat(8000));
+            c.run_ms(10);
+            c.drop_large_packets(&[sick, acceptor], &others);
+            c.drop_large_packets(&others, &[sick, acceptor]);
+            late_writes(&mut c, 8000, 4000);
+            assert_eq!(late_writes(&mut c, 8000, 4000), 0, "beside {acceptor}, {shape:?}");
+        }
+    }
+}
+
+/// `holders` have voted for a large value, and the proxy and the leader that knew of it are gone.
+fn with_a_large_vote_at(holders: &[&str]) -> (Cluster, String) {
+    let (mut c, large) = (Cluster::new(Shape { proxies: 1, ..MAJORITY }), "y".repeat(250_000));
+    let others = ACCEPTORS.into_iter().filter(|it| !holders.contains(it));
+    others.for_each(|it| c.lose(&format!("p > {it} Accept")));
+    c.lose("a > p Accepted");
+    c.propose(&large);
+    ["b1", "p1", "l1"].into_iter().for_each(|name| c.crash(name));
+    c.heal();
+    c.start("p1");
+    (c, large)
+}
+
+#[test]
+fn a_lone_vote_at_an_acceptor_that_only_the_leader_hears_does_not_stop_the_log() {
+    for holder in ACCEPTORS {
+        let (mut c, _) = with_a_large_vote_at(&[holder]);
+        c.lose(&format!("{holder} > p"));
+        c.run_ms(3000);
+        assert!(c.leads("l2"), "beside {holder}");
+    }
+}
+
+/// Any quorum may show only one of the two votes, and it is slow to fetch from either.
+#[test]
+fn a_chosen_value_is_recovered_though_its_first_holder_is_passed_over() {
+    for holders in [["a1", "a2"], ["a1", "a3"], ["a2", "a3"]] {
+        for (slow, sync_ms) in ACCEPTORS.into_iter().flat_map(|it| [(it, 0), (it, 300)]) {
+            let (mut c, large) = with_a_large_vote_at(&holders);
+            c.narrow("a > p", THIN / 4);
+            c.node(slow).sync_ms = sync_ms;
+            c.limit_ms = 20_000;
+            c.run_until("it is recovered", |c| c.writes("r1") == [large.as_str()]);
+            assert!(c.count("l2", Note::ElectionsWon) <= 2, "{holders:?}, {slow}, {sync_ms}");
+        }
+    }
+}
+
+#[test]
+fn a_lone_vote_is_waited_for_if_there_is_no_quorum_without_its_holder() {
+    let (mut c, large) = with_a_large_vote_at(&["a1"]);
+    c.crash("a3");
+    c.narrow("a > p", THIN / 4);
+    c.run_until("it is recovered", |c| c.writes("r1") == [large.as_str()]);
+    assert_eq!(c.count("l2", Note::ElectionsWon), 1);
+}
+
+/// They fill the window of recovery, so no later slot shows the leader that the log could move.
+#[test]
+fn many_lone_votes_behind_a_bad_link_hold_up_the_log_only_briefly() {
+    let mut c = Cluster::new(Shape { proxies: 1, ..MAJORITY });
+    c.lose("p > a2,a3 Accept");
+    for _ in 0..20 {
+        c.propose(&"y".repeat(2000));
+    }
+    assert!(c.node("a1").disk.votes.len() > c.node("a2").disk.votes.len() + 12);
+    ["b1", "p1", "l1"].into_iter().for_each(|name| c.crash(name));
+    c.heal();
+    c.drop_large_packets(&["a1"], &["p1"]);
+    c.start("p1");
+    c.run_ms(1500);
+    assert!(c.leads("l2"));
+}

@@ -15,7 +15,11 @@ fn vote(slot: u64, round: u64) -> Vote {
 
 /// Wants slots 1 and 2, which [`HOLDER`] has listed in round 5.
 fn want(download: &mut Download) {
-    download.extend([1, 2].map(|slot| Sighting { vote: vote(slot, 5).header(), holder: HOLDER }));
+    download.extend([1, 2].map(|slot| Sighting {
+        vote: vote(slot, 5).header(),
+        holder: HOLDER,
+        is_lone: true,
+    }));
 }
 
 fn begin() -> (Download, Context) {
