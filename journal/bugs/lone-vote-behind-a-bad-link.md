@@ -15,3 +15,5 @@ Two rules keep this from going round in circles. A campaign that stalls takes th
 **Test.** The last five scripts of `crates/protocol/tests/scripts/bad_links.rs`. Three of them fail without the fix, and two show that a vote which is needed is still waited for.
 
 **Cost.** A large value that only one acceptor has shown, and that is slow to fetch, may cost one more election. If it was not chosen, its batcher sends it again.
+
+**What is left.** On real processes a lone vote now holds up the log for 0.8 s. But the first election came 4 to 5 s after the fault began, and in one of nine such faults a client's writes were still unanswered for 4 s after the log had moved on. Neither was traced.
