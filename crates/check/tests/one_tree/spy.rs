@@ -172,6 +172,10 @@ impl StateMachine for Spy {
         Namespace::is_stored(split(command).1, result)
     }
 
+    fn continues(command: &[u8], stored: &[u8]) -> bool {
+        Namespace::continues(split(command).1, stored)
+    }
+
     fn read_set_in_release_0_1(&self, _: Moment, _: Participant, _: &[u8]) -> Vec<u8> {
         unreachable!("these tests restore no backup of release 0.1")
     }
@@ -215,6 +219,10 @@ impl StateMachine for Spy {
 
     fn payload_of(vote: &[u8]) -> gridlog_machine::Payload {
         Namespace::payload_of(vote)
+    }
+
+    fn extra_footprint(command: &[u8]) -> usize {
+        Namespace::extra_footprint(command)
     }
 
     fn extra_work(vote: &[u8]) -> usize {

@@ -1,17 +1,17 @@
 //! Renames and range transfers that move or add much more than their commands show.
 
-use gridlog_execution::Submission;
+use gridlog_execution::{Lane, Submission};
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::{Answer, Error, Op, Reply as Answered, decode_reply, partition_of};
 use gridlog_protocol::log_format::{
-    BULK_INTERVAL_MS, LEAST_BULK_INTERVAL_BYTES, TRANSACTION_TIMEOUT_MS,
+    BULK_INTERVAL_MS, LEAST_BULK_INTERVAL_BYTES, TRANSACTION_TIMEOUT_MS, VOTE_GROWTH_TRIP_MS,
 };
 use gridlog_protocol::memory::{MemoryReport, Restriction};
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::value::{Body, Broadcast, Value};
 use gridlog_protocol::{ClientId, NodeId, PartitionId, Route, Tag, codec};
 
-use crate::harness::{Cluster, Reply, Write, replica_of, stamp};
+use crate::harness::{Cluster, Reply, Write, late_on_slow_log, replica_of, stamp};
 
 const DONE: Answered = Answered::Ok(Answer::Done);
 const JOBS: usize = 40;
@@ -65,8 +65,12 @@ impl Files {
 
     /// Reports on the shard of `/to`.
     fn report(&mut self, measured_ms: u64, restriction: Restriction) {
+        self.report_limit(256 << 20, measured_ms, restriction);
+    }
+
+    fn report_limit(&mut self, limit_bytes: u64, measured_ms: u64, restriction: Restriction) {
         let shard = self.cluster.membership.placement.shard_of(partition_of("/to"));
-        let (replica, limit_bytes) = (replica_of(shard), 256 << 20);
+        let replica = replica_of(shard);
         let report = MemoryReport { shard, replica, measured_ms, limit_bytes, restriction };
         self.cluster.add_broadcast(Broadcast::Memory(&codec::encode(&report)));
         self.cluster.tick(0);
@@ -118,6 +122,20 @@ impl Files {
             check(self, left.len());
         }
         assert_eq!(left, [0; 0]);
+    }
+
+    fn outlast_slow_trips(&mut self) {
+        self.cluster.set_session_ttl(1_000_000);
+        self.cluster.add_renew(self.client, 0);
+        self.cluster.tick(0);
+    }
+
+    /// A trip of two syncs. Timeouts are noticed at once, and logged before the votes.
+    fn slow_trip(&mut self, sync_ms: u64) {
+        self.cluster.tick(2 * sync_ms - 1);
+        let late = late_on_slow_log(&self.cluster.lanes, sync_ms);
+        self.cluster.votes.splice(..0, late.into_iter().filter(Submission::is_abort));
+        self.cluster.trip(1);
     }
 
     fn names_in(&mut self, path: &str) -> u64 {
@@ -198,12 +216,59 @@ fn a_claim_takes_no_trip_of_its_own_towards_the_timeout() {
 }
 
 #[test]
-#[should_panic(expected = "slow-log-times-out-large-renames")]
-fn a_large_rename_commits_however_slow_the_log_is() {
-    assert!(
-        beats_timeout(Files::publish, TRANSACTION_TIMEOUT_MS),
-        "slow-log-times-out-large-renames"
-    );
+fn a_large_rename_or_transfer_commits_however_slow_the_log_is() {
+    for sync_ms in [200, 400, 700, 2500, 10_000] {
+        for send in [Files::publish, Files::transfer] {
+            let mut files = Files::with_jobs(1);
+            files.outlast_slow_trips();
+            files.split("/from");
+            let tag = send(&mut files, 0);
+            files.cluster.tick(0);
+            while !files.cluster.votes.is_empty() {
+                files.slow_trip(sync_ms);
+            }
+            assert_eq!(files.answer(tag), Some(DONE), "with syncs of {sync_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn a_repeat_of_a_claim_that_was_admitted_aborts_nothing() {
+    let mut files = Files::with_jobs(JOBS);
+    files.outlast_slow_trips();
+    let tags = Vec::from_iter((0..JOBS).map(|job| files.publish(job)));
+    files.cluster.tick(0);
+    let first_votes = files.cluster.votes.clone();
+    files.slow_trip(2500);
+    let admitted =
+        Vec::from_iter(tags.into_iter().filter(|it| !files.cluster.replies.contains_key(it)));
+    assert!((1..JOBS).contains(&admitted.len()));
+    first_votes.iter().for_each(|vote| files.cluster.add_vote(vote));
+    files.cluster.tick(1);
+    files.cluster.settle();
+    admitted.into_iter().for_each(|tag| assert_eq!(files.answer(tag), Some(DONE)));
+}
+
+#[test]
+fn a_slow_log_admits_no_more_growth_in_one_trip_than_a_quick_one() {
+    const TRIP_MS: u64 = 5000;
+    let mut files = Files::with_jobs(JOBS);
+    files.outlast_slow_trips();
+    files.split("/from");
+    let (pause_ms, mut claims) = (TRIP_MS / JOBS as u64, Vec::new());
+    for job in 0..JOBS {
+        files.transfer(job);
+        files.cluster.tick(pause_ms);
+        claims.push(std::mem::take(&mut files.cluster.votes));
+    }
+    for votes in claims {
+        votes.iter().for_each(|vote| files.cluster.add_vote(vote));
+        files.cluster.tick(pause_ms);
+    }
+    let payloads = files.cluster.votes.iter().filter(|vote| vote.size_bytes() > 1000).count();
+    let bytes = (payloads * CHILDREN * 200) as u64;
+    let most_bytes = (VOTE_GROWTH_TRIP_MS / BULK_INTERVAL_MS + 1) * LEAST_BULK_INTERVAL_BYTES;
+    assert!((1..=most_bytes).contains(&bytes), "{payloads} payloads were admitted");
 }
 
 #[test]
@@ -249,4 +314,46 @@ fn a_rename_with_the_most_routes_commits_on_many_shards() {
     }
     assert_eq!(files.answer(tag), Some(DONE));
     assert!(files.size_of("/to") > 1 << 20, "the new home has no routes");
+}
+
+/// A vote has a few numbers for each split directory on its path, and a name takes two bytes of a command.
+#[test]
+fn the_largest_unpaced_votes_are_bounded_with_the_footprints_of_their_transactions() {
+    const DEPTH: usize = 2000;
+    const LIMIT_BYTES: u64 = 64 << 20;
+    let mut files = Files::new(1, &["/to"]);
+    let (home, holder) = (partition_of("/to"), PartitionId(1));
+    let mut deep = String::from("/to");
+    for _ in 0..DEPTH {
+        let op = Op::QuotaSet { path: &deep, names: Some(1 << 40), bytes: Some(1 << 50) };
+        assert_eq!(files.run(Route::two(home, PartitionId(0)), op), DONE);
+        files.split(&deep);
+        deep += "/d";
+        files.mkdir(&deep);
+    }
+    files.split(&deep);
+    let op = Op::Transfer { path: &deep, start: "", end: None, to: holder };
+    assert_eq!(files.run(Route::two(home, holder), op), DONE);
+    files.report_limit(LIMIT_BYTES, 0, Restriction::None);
+    let size = |files: &Files| files.cluster.lanes.iter().map(Lane::size_bytes).sum::<u64>();
+    let before = size(&files);
+    let create = |file| {
+        let op = Op::Create {
+            path: &format!("{deep}/{file}"),
+            size: Some(1 << 35),
+            mode: None,
+            owner: None,
+        };
+        files.add(Route::two(holder, home), op)
+    };
+    let tags = Vec::from_iter((0..900).map(create));
+    files.cluster.tick(0);
+    assert!(files.cluster.votes.iter().any(|vote| vote.size_bytes() > 30_000));
+    while !files.cluster.votes.is_empty() {
+        let unlogged: u64 = files.cluster.votes.iter().map(Submission::size_bytes).sum();
+        let bytes = size(&files) - before + unlogged;
+        assert!(bytes <= LIMIT_BYTES / 8, "the transactions take {bytes} bytes");
+        files.cluster.trip(0);
+    }
+    assert!(matches!(files.answer(tags[0]), Some(Answered::Ok(_))));
 }

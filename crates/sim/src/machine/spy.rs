@@ -148,6 +148,10 @@ impl StateMachine for Spy {
         Namespace::payload_of(vote)
     }
 
+    fn extra_footprint(command: &[u8]) -> usize {
+        Namespace::extra_footprint(command)
+    }
+
     fn extra_work(vote: &[u8]) -> usize {
         Namespace::extra_work(vote)
     }
@@ -201,6 +205,10 @@ impl StateMachine for Spy {
 
     fn is_stored(command: &[u8], result: &[u8]) -> bool {
         Namespace::is_stored(command, result)
+    }
+
+    fn continues(command: &[u8], stored: &[u8]) -> bool {
+        Namespace::continues(command, stored)
     }
 
     fn read_set_in_release_0_1(&self, _: Moment, _: Participant, _: &[u8]) -> Vec<u8> {
