@@ -29,6 +29,20 @@ impl Leader {
         }
     }
 
+    /// A new term has no ticks until its recovered votes are chosen, which on slow disks takes long.
+    /// A standby that cannot ask this node would take that for its death.
+    pub(super) fn show_life_without_ticks(&mut self, cx: &mut Context) {
+        let Some(term) = self.term.as_ref().filter(|term| !term.has_room()) else { return };
+        let period = timeouts::tick_period(cx);
+        if !self.proxies.is_down(cx)
+            && self.is_effective(cx)
+            && cx.due(term.last_given_at() + period)
+            && cx.every(&mut self.next_heartbeat, period)
+        {
+            self.tell_acceptors_of_progress(cx);
+        }
+    }
+
     /// Called once in each trim period, with whether the trim point `has_moved`.
     pub(super) fn announce_trim_without_slots(&self, has_moved: bool, cx: &mut Context) {
         if self.is_log_full(cx) {

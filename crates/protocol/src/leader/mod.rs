@@ -286,6 +286,7 @@ impl Leader {
         }
         self.poll_change(cx);
         self.give_out_slots(cx);
+        self.show_life_without_ticks(cx);
         self.look_for_holes(cx);
     }
 

@@ -149,7 +149,7 @@ impl Leader {
     }
 
     /// Whether the log is moving, or waits for something that another leader would wait for too.
-    fn is_effective(&self, cx: &Context) -> bool {
+    pub(super) fn is_effective(&self, cx: &Context) -> bool {
         let oldest = self.term.as_ref().and_then(Term::oldest);
         let confirmed = oldest.filter(|(_, given)| given.confirmed > given.at);
         let active_at =

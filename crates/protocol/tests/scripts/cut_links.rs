@@ -409,3 +409,19 @@ fn a_shard_that_is_silent_for_less_than_a_second_has_no_request_refused() {
     let late = c.read();
     assert_eq!(c.wait_for(late), Reply::Refused(Refusal::Unavailable));
 }
+
+#[test]
+fn leaders_that_cannot_reach_each_other_do_not_depose_each_other_on_slow_disks() {
+    for sync_ms in [100, 300, 1000, 2500] {
+        let mut c = warm(SHORT);
+        ["a1", "a2", "a3"].into_iter().for_each(|name| c.node(name).sync_ms = sync_ms);
+        c.run_ms(sync_ms * 4);
+        cut(&mut c, "l1,p1", "l2,p2,b,u,r");
+        c.run_ms(2000 + sync_ms * 12);
+        let elections = c.count("l1", Note::ElectionsWon) + c.count("l2", Note::ElectionsWon);
+        assert!(
+            c.leads("l2") && elections <= 3,
+            "{elections} elections with syncs of {sync_ms} ms"
+        );
+    }
+}
