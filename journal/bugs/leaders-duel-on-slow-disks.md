@@ -1,6 +1,6 @@
 # leaders-duel-on-slow-disks
 
-**How it showed.** An independent review repeated [stranded-leader](stranded-leader.md) with slow syncs at the acceptors. The two leaders, which could not reach each other, deposed each other every 0.6 s
+**How it showed.** An independent review repeated [stranded-leader-keeps-its-office](stranded-leader-keeps-its-office.md) with slow syncs at the acceptors. The two leaders, which could not reach each other, deposed each other every 0.6 s
 for as long as the fault lasted, and nothing was read or written. That happened in 5 of 5 runs with syncs of 300 and 1,000 ms, and in none of 4 with 20 and 100 ms.
 
 **Cause.** A standby that cannot ask the leader asks the acceptors when they last heard from it. A new leader gives out no ticks until the votes that it has recovered are chosen, so it was silent for a sync. The standby took that for its death.
