@@ -16,6 +16,8 @@ Only the shards over which partitions are dealt are asked for an unused one, by 
 `gridlog split`. A volume can still use the partitions that it has on another shard. A piece for which no partition is found, or
 whose split is refused, is left out, and the other pieces move.
 
+That left [a shard with room unused](pinned-shard-relieves-no-other.md), which has since been fixed.
+
 ## The test
 
 `a_volume_spreads_beside_a_shard_that_has_only_a_pinned_volume`,

@@ -12,7 +12,10 @@ the layout shows in an answer, against promise D14. The same answer comes if a s
 
 | Way | Why not |
 | --- | --- |
-| A higher limit, or one that follows the memory limit | The largest rename adds a million placeholders, which is 1 GiB. Smaller replicas would still have to refuse it |
+| A higher limit | The largest rename adds a million placeholders, which is 1 GiB. Smaller replicas would still have to refuse it |
+| A limit that follows the replicas' memory limit, which the log has | A small volume may grow until its shard is all but full, whatever the shard's size. Only the grace of 32 MiB is then left for the other tenants, and the present limit takes half of it |
+| A limit that follows their free memory | The log does not have that, since replicas report only whom they stop. They would have to report it as it changes, and each rename would have to reserve its share until it ends |
+| Count only the placeholders that are really new | That helps only if the same partitions already hold something below the target's ancestors. In the case above all 25,000 are new. The pace of such renames would have to be counted anew as well |
 | Answer `overloaded`, and let the planner merge the holders | They may be too large or too busy to merge. A caller would then wait for ever, where `cross_volume` makes `mv` copy |
 | Let the library make several renames | Others would see the directory on its way, and a rename must be atomic |
 | Let holders do without placeholders | That would fix it, but changes how every operation on a split directory finds its path and its quotas |

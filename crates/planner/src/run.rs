@@ -97,6 +97,8 @@ struct Ended {
     job: Job,
     /// The share of the volume's entries that moved.
     moved: f32,
+    /// For each of the job's pieces, whether any of it moved.
+    have_moved: Vec<bool>,
     outcome: Result<(), Error>,
 }
 
@@ -156,7 +158,8 @@ impl Planner {
     }
 
     fn on_ended(&mut self, env: &impl Observer, ended: Ended, shared: &Shared) {
-        let (Ended { job, moved, outcome }, limits, now) = (ended, self.limits(), env.now());
+        let Ended { job, moved, have_moved, outcome } = ended;
+        let (limits, now) = (self.limits(), env.now());
         let running = self.moving.remove(&job.volume).expect("the job was started");
         self.history.on_job_ended(&job, moved, &limits, now);
         self.reporter.on_job_ended(&job, outcome, now);
@@ -166,8 +169,19 @@ impl Planner {
                 .counts
                 .update(|it| PlannerCounts { unfinished_moves: it.unfinished_moves + 1, ..it });
         }
-        if outcome.is_err() || !job.pieces.is_empty() && running.fell_short() {
+        let has_failed = outcome.is_err() || !job.pieces.is_empty() && running.fell_short();
+        if has_failed {
             self.history.on_job_failed(&job, &limits, now);
+        }
+        // A failure is charged to the pieces that did not move at all, or else to every piece.
+        let blames_all = has_failed && !have_moved.contains(&false);
+        let pieces = || job.pieces.iter().zip(&have_moved);
+        for (piece, _) in pieces().filter(|&(_, &has_moved)| has_moved && !blames_all) {
+            self.history.on_piece_moved(piece);
+        }
+        for (piece, _) in pieces().filter(|&(_, &has_moved)| blames_all || has_failed && !has_moved)
+        {
+            self.history.on_piece_failed(piece, now);
         }
     }
 }
@@ -202,6 +216,7 @@ impl Order {
         (mover.can_wait, mover.progress) = (self.can_wait, self.progress.clone());
         mover.scope = self.volume.table.scope.clone();
         mover.placement = job.reason.is_tidying().then_some(&self.placement);
+        let moves = self.moves(env).await;
         let outcome = async {
             if job.reason == Reason::ManyRanges {
                 let may_take = |to, from| {
@@ -210,16 +225,18 @@ impl Order {
                 };
                 return mover.join_small_ranges(&job.merges, may_take).await;
             }
-            let moves = self.moves(env).await;
             let made = mover.make(&Vec::from_iter(moves.iter().flatten().cloned())).await;
             if !job.merges.is_empty() {
                 mover.merge_below(&job.merges).await?;
             }
-            moves.into_iter().find_map(Result::err).map_or(made, Err)
+            moves.iter().find_map(|it| it.as_ref().err().copied()).map_or(made, Err)
         };
         let outcome = outcome.await;
         let moved = self.progress.moved_entries.get() as f32 / self.volume.entries().max(1) as f32;
-        Ended { job: self.job, moved, outcome }
+        let proven = self.progress.proven.take();
+        let has_moved = |it: &Move| it.from.is_some_and(|from| proven.contains(&(from, it.to)));
+        let have_moved = moves.iter().map(|it| it.as_ref().is_ok_and(has_moved)).collect();
+        Ended { job: self.job, moved, have_moved, outcome }
     }
 
     /// The job's pieces, each with a partition to go to if one can be found.

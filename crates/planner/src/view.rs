@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use gridlog_metadata::api::{Op, decode_command};
+use gridlog_metadata::api::{Op, ROOT_PARTITION, decode_command};
 use gridlog_protocol::wire::load::Sample;
 use gridlog_protocol::wire::status::ReplicaStatus;
 use gridlog_protocol::{NodeId, PartitionId, Placement, ShardId, codec};
@@ -141,6 +141,18 @@ impl View {
     pub fn shard_of(&self, partition: PartitionId) -> Option<(ShardId, &Shard)> {
         let id = self.placement.shard_of(partition);
         Some((id, self.shards.get(&id)?)).filter(|_| !self.placement.is_moving(partition))
+    }
+
+    /// The partitions that are pinned to a shard, and could take part of any volume. There are none
+    /// while partitions are moving, since the shard may be being drained.
+    pub fn pinned_to(&self, shard: ShardId) -> impl Iterator<Item = PartitionId> {
+        let pins = self.placement.map.pinned.iter().filter(|_| self.placement.target.is_none());
+        pins.filter(move |&(&id, &to)| to == shard && id != ROOT_PARTITION).map(|(&id, _)| id)
+    }
+
+    /// Whether a volume that has no part on a shard could be given one there.
+    pub fn can_host(&self, shard: ShardId) -> bool {
+        self.shards[&shard].is_open || self.pinned_to(shard).next().is_some()
     }
 
     pub fn lanes(&self) -> u32 {

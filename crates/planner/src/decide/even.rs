@@ -7,10 +7,11 @@ use std::cmp::Reverse;
 
 use gridlog_protocol::{PartitionId, ShardId};
 
+use super::history::Suspicion;
 use super::merge::has_boundary;
 use super::shards::{CROWDED_FILL, Flow, Holders, MOST_FILL, Purpose, RELIEF_FILL, Shards};
 use super::split::PIECE_SHARE;
-use super::{Destination, Facts, Job, Reason};
+use super::{Destination, Facts, History, Job, Reason};
 use crate::Limits;
 use crate::cuts::Profile;
 use crate::interval::Interval;
@@ -85,14 +86,15 @@ fn relief_bytes(giver: &Shard, taker: &Shard) -> Option<u64> {
 }
 
 /// Whether the shard is nearly full, while another has room for any volume.
-pub(super) fn can_be_relieved(shard: &Shard, shards: &Shards) -> bool {
-    shards.iter().any(|(_, taker)| taker.is_open && relief_bytes(shard, taker).is_some())
+pub(super) fn can_be_relieved(view: &View, shard: &Shard, shards: &Shards) -> bool {
+    shards.iter().any(|(id, taker)| relief_bytes(shard, taker).is_some() && view.can_host(id))
 }
 
 /// The larger partitions of the shards that can be relieved. Their volumes must be in the view.
 pub fn on_full_shards(view: &View) -> impl Iterator<Item = PartitionId> {
     let shards = Shards::of(view);
-    let is_due = move |&id: &_| view.shard_of(id).is_some_and(|it| can_be_relieved(it.1, &shards));
+    let is_due =
+        move |&id: &_| view.shard_of(id).is_some_and(|it| can_be_relieved(view, it.1, &shards));
     view.sizes.keys().copied().filter(is_due)
 }
 
@@ -131,14 +133,28 @@ pub fn to_cut(facts: Facts<'_>, shards: &Shards) -> impl Iterator<Item = Partiti
 }
 
 /// The largest parts come first, so that few volumes are disturbed, each with the emptiest shard.
+/// A shard that an operator has given to other volumes is the last resort.
 pub fn reliefs<'a>(facts: Facts<'a>, shards: &Shards) -> Vec<Relief<'a>> {
     let mut all = all_reliefs(facts, shards);
     all.sort_by(|a, b| shards[a.to].fill().total_cmp(&shards[b.to].fill()));
-    all.sort_by_cached_key(|it| (facts.history.suspicion(it.source, it.place), Reverse(it.bytes)));
+    all.sort_by_cached_key(|it| {
+        (facts.history.suspicion(it.source, it.place), it.intrudes(facts.view), Reverse(it.bytes))
+    });
     all
 }
 
 impl Relief<'_> {
+    /// Whether it would put the volume in a partition that is pinned for another.
+    fn intrudes(&self, view: &View) -> bool {
+        let parts = &view.volumes[self.volume].parts;
+        matches!(self.place, Destination::Partition(id) if !parts.contains_key(&id))
+    }
+
+    /// Whether no move has failed lately with either of its ends.
+    pub fn is_above_suspicion(&self, history: &History) -> bool {
+        history.suspicion(self.source, self.place) == Suspicion::default()
+    }
+
     fn most_bytes(&self, view: &View, limits: &Limits, shards: &Shards) -> Option<u64> {
         let bytes = relief_bytes(shards.giver(self.from), &shards[self.to])?;
         Some(bytes.min(view.partition_bytes(limits)))

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use gridlog_metadata::api::Range;
 use gridlog_protocol::PartitionId;
 
-use super::{Destination, Job, Reason, too_busy};
+use super::{Destination, Job, Piece, Reason, too_busy};
 use crate::Limits;
 use crate::interval::{ancestors, name_in};
 use crate::table::Table;
@@ -25,7 +25,22 @@ const FAILURE_MEMORY: Duration = Duration::from_secs(600);
 /// The most times that are kept for the split directories of all volumes. Each takes about 50 bytes.
 const MAX_REMEMBERED: usize = 1 << 17;
 
-pub type Suspicion = [Option<Instant>; 3];
+/// Why a move might fail. Choices are ordered by this first. So each is tried before any is tried
+/// again, and those whose ends have failed with the fewest others are tried soonest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Suspicion {
+    /// When this very move last failed.
+    pub failed_at: Option<Instant>,
+    /// The [strikes](FailedEnd::strikes) of both its ends.
+    strikes: u32,
+}
+
+/// A source or a destination with which a move has failed, and none has succeeded since.
+struct FailedEnd {
+    at: Instant,
+    /// How many different moves have failed with it. Either end may be at fault for any one.
+    strikes: u32,
+}
 
 #[derive(Default)]
 pub struct History {
@@ -34,9 +49,9 @@ pub struct History {
     peaks: BTreeMap<PartitionId, f32>,
     /// The samples of the partitions that have stayed busy since they were taken, with their serial numbers.
     requests: BTreeMap<PartitionId, (u64, Vec<Request>)>,
-    /// When each move last failed, and when any move to or from each end did.
+    /// When each move last failed.
     failures: BTreeMap<(PartitionId, Destination), Instant>,
-    failed_ends: BTreeMap<Destination, Instant>,
+    failed_ends: BTreeMap<Destination, FailedEnd>,
     volumes: BTreeMap<String, VolumeHistory>,
 }
 
@@ -111,7 +126,7 @@ impl History {
         }
         self.peaks.retain(|_, peak| *peak > NEGLIGIBLE_LOAD);
         self.failures.retain(|_, at| now - *at < FAILURE_MEMORY);
-        self.failed_ends.retain(|_, at| now - *at < FAILURE_MEMORY);
+        self.failed_ends.retain(|_, end| now - end.at < FAILURE_MEMORY);
 
         let remembered = self.volumes.values().map(VolumeHistory::remembered).sum();
         let mut room = MAX_REMEMBERED.saturating_sub(remembered);
@@ -182,27 +197,38 @@ impl History {
         if job.reason != Reason::SpareDirectories {
             let volume = self.volumes.entry(job.volume.clone()).or_default();
             volume.rests_until.insert(job.reason, now + limits.rest_after_failure);
-            for (from, to) in job.pieces.iter().filter_map(|piece| Some((piece.from?, piece.to))) {
-                self.failures.insert((from, to), now);
-                self.failed_ends.extend([(Destination::Partition(from), now), (to, now)]);
-            }
         }
+    }
+
+    pub fn on_piece_failed(&mut self, &Piece { from, to, .. }: &Piece, now: Instant) {
+        let Some(from) = from else { return };
+        let is_new = self.failures.insert((from, to), now).is_none();
+        for end in [Destination::Partition(from), to] {
+            let strikes = self.failed_ends.get(&end).map_or(1, |it| it.strikes + u32::from(is_new));
+            self.failed_ends.insert(end, FailedEnd { at: now, strikes });
+        }
+    }
+
+    /// A piece that has moved shows that earlier failures were not the fault of its two ends.
+    pub fn on_piece_moved(&mut self, &Piece { from, to, .. }: &Piece) {
+        let Some(from) = from else { return };
+        self.failures.remove(&(from, to));
+        self.failed_ends.remove(&Destination::Partition(from));
+        self.failed_ends.remove(&to);
     }
 
     pub fn is_resting(&self, volume: &str, reason: Reason) -> bool {
         self.volumes.get(volume).is_some_and(|it| it.rests_until.contains_key(&reason))
     }
 
-    /// When a move last failed, and then when one from its source did, and one to its destination.
-    /// Choices are ordered by this first. So each is tried before any is tried again, and those that
-    /// share no end with a failure are tried soonest.
     pub fn suspicion(&self, from: PartitionId, to: Destination) -> Suspicion {
-        let source = self.last_failure(Destination::Partition(from));
-        [self.failures.get(&(from, to)).copied(), source, self.last_failure(to)]
+        let strikes = |end| self.failed_ends.get(&end).map_or(0, |it| it.strikes);
+        let strikes = strikes(Destination::Partition(from)) + strikes(to);
+        Suspicion { failed_at: self.failures.get(&(from, to)).copied(), strikes }
     }
 
     pub fn last_failure(&self, end: Destination) -> Option<Instant> {
-        self.failed_ends.get(&end).copied()
+        self.failed_ends.get(&end).map(|it| it.at)
     }
 
     pub fn last_turn(&self, volume: &str, reason: Reason) -> Option<Instant> {

@@ -224,8 +224,8 @@ fn has_too_many_holders(Facts { view, .. }: Facts<'_>, volume: &Volume, shards: 
     let owners = volume.table.directories.values().flatten().map(|range| range.owner);
     let held =
         BTreeSet::from_iter(volume.parts.keys().filter_map(|&id| Some(view.shard_of(id)?.0)));
-    let needs_another = held.iter().any(|&id| can_be_relieved(shards.giver(id), shards))
-        && shards.iter().any(|(id, shard)| shard.is_open && !held.contains(&id));
+    let needs_another = held.iter().any(|&id| can_be_relieved(view, shards.giver(id), shards))
+        && shards.iter().any(|(id, _)| !held.contains(&id) && view.can_host(id));
     BTreeSet::from_iter(owners).len() > MAX_HOLDERS
         || volume.parts.len() >= MAX_HOLDERS && needs_another
 }

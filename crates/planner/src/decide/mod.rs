@@ -114,7 +114,10 @@ pub fn to_cut(facts: Facts<'_>, shards: &Shards) -> Vec<PartitionId> {
 pub fn jobs(facts: Facts<'_>, shards: Shards, running: Vec<Reason>) -> Vec<Job> {
     let mut plan = Plan { facts, shards, running, jobs: Vec::new() };
     for relief in even::reliefs(facts, &plan.shards) {
-        plan.consider(relief.volume, Reason::FullShard, |shards| relief.job(facts, shards));
+        let is_resting = facts.history.is_resting(relief.volume, Reason::FullShard);
+        if !is_resting || relief.is_above_suspicion(facts.history) {
+            plan.consider(relief.volume, Reason::FullShard, |shards| relief.job(facts, shards));
+        }
     }
     use Reason::*;
     let reasons = [Busy, Large, UnevenShards, SpareDirectories, SmallAndCold, ManyRanges];
@@ -138,6 +141,9 @@ impl Plan<'_> {
     fn give_turn(&mut self, path: &str, volume: &Volume, reason: Reason) {
         use Reason::*;
         let facts = self.facts;
+        if facts.history.is_resting(path, reason) {
+            return;
+        }
         // Loads are measured late, and say little while load is being moved.
         let trusts_loads = !self.running.iter().any(|it| matches!(it, Busy | UnevenShards));
         self.consider(path, reason, |shards| match reason {
@@ -160,9 +166,7 @@ impl Plan<'_> {
         decide: impl FnOnce(&Shards) -> Option<Job>,
     ) {
         let alike = self.running.iter().filter(|it| it.is_tidying() == reason.is_tidying());
-        let is_due = alike.count() < MAX_JOBS
-            && self.jobs.iter().all(|job| job.volume != path)
-            && !self.facts.history.is_resting(path, reason);
+        let is_due = alike.count() < MAX_JOBS && self.jobs.iter().all(|job| job.volume != path);
         if is_due && let Some(job) = decide(&self.shards) {
             job.flows.iter().for_each(|&flow| self.shards.shift(flow));
             self.running.push(reason);

@@ -184,12 +184,30 @@ impl<'a> Holders<'a> {
         }
     }
 
-    /// The same for a piece that must leave its shard, however large a partition that makes.
+    /// The same for a piece that must leave its shard, however large a partition that makes. If the
+    /// volume has no partition there, or moves have failed with all that it has, it gets another.
     pub fn any_place_for(&self, source: PartitionId, shard: ShardId) -> Option<Destination> {
-        match self.place_for(source, shard, 0, Purpose::Room) {
-            unused @ Some(Destination::UnusedOn(_)) => unused,
-            _ => self.smallest_on(shard, source, |_, _| true).map(Destination::Partition),
+        let Facts { view, history, .. } = self.facts;
+        let is_open = view.shards[&shard].is_open;
+        if is_open && self.spare() > 0 {
+            return Some(Destination::UnusedOn(shard));
         }
+        let own = self.smallest_on(shard, source, |_, _| true).map(Destination::Partition);
+        let another = match is_open {
+            _ if self.count >= MAX_HOLDERS => None,
+            true => Some(Destination::UnusedOn(shard)),
+            false => self.shared_on(shard, source).map(Destination::Partition),
+        };
+        own.into_iter().chain(another).min_by_key(|&it| history.suspicion(source, it))
+    }
+
+    /// A shard that has only pinned volumes has no unused partition, so a piece must share one of theirs.
+    fn shared_on(&self, shard: ShardId, source: PartitionId) -> Option<PartitionId> {
+        let Facts { view, history, .. } = self.facts;
+        let others = view.pinned_to(shard).filter(|id| !self.volume.parts.contains_key(id));
+        others.min_by_key(|&id| {
+            (history.suspicion(source, Destination::Partition(id)), view.size_of(id))
+        })
     }
 
     /// The smallest that `fits` with its size, but those with which a move has failed come last.
@@ -201,8 +219,8 @@ impl<'a> Holders<'a> {
     ) -> Option<PartitionId> {
         let all = self.by_shard.get(&shard)?.iter();
         let others = all.filter(|&(&id, &size)| id != beside && fits(id, size));
-        let failure = |id| self.facts.history.last_failure(Destination::Partition(id));
-        others.min_by_key(|&(&id, &size)| (failure(id), size)).map(|(&id, _)| id)
+        let suspicion = |id| self.facts.history.suspicion(beside, Destination::Partition(id));
+        others.min_by_key(|&(&id, &size)| (suspicion(id), size)).map(|(&id, _)| id)
     }
 
     pub fn add(&mut self, shard: ShardId, to: Destination, bytes: u64) {

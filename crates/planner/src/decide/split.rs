@@ -145,7 +145,7 @@ fn deal(
             let to = to.filter(|_| !is_stopped && (id == from || grown.fill() <= most_fill))?;
             // A cut for load often fails for the load itself, which says nothing about a shard.
             let suspicion =
-                (purpose == Purpose::Room).then(|| facts.history.suspicion(source, to)[0]);
+                (purpose == Purpose::Room).then(|| facts.history.suspicion(source, to).failed_at);
             Some((suspicion, purpose.of(&grown), (id, to)))
         });
         let best = places.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|it| it.2);

@@ -9,7 +9,8 @@ mod destinations;
 
 mod transfers;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use futures_util::{StreamExt, stream};
@@ -63,6 +64,8 @@ pub struct Mover<'a, W> {
 pub struct Progress {
     pub transfers: Cell<u64>,
     pub moved_entries: Cell<u64>,
+    /// The source and the destination of each transfer that has succeeded.
+    pub proven: RefCell<BTreeSet<(PartitionId, PartitionId)>>,
 }
 
 impl<'a, W: Writer> Mover<'a, W> {

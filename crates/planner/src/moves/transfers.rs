@@ -235,6 +235,7 @@ impl<W: Writer> Mover<'_, W> {
         requests::write(self.env, &[span.owner, to], op, on_one_shard).await?;
         self.progress.transfers.update(|count| count + 1);
         self.progress.moved_entries.update(|count| count + survey.entries);
+        self.progress.proven.borrow_mut().insert((span.owner, to));
         self.count(|counts| {
             counts.transfers += 1;
             counts.moved_bytes += survey.bytes;

@@ -5,6 +5,7 @@
 //! `SEEDS=100..2000` runs other seeds.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -46,20 +47,23 @@ struct Case {
     volumes: Vec<String>,
     busy: Vec<String>,
     directories: Vec<String>,
+    /// Whether the room on a shard that has only pinned volumes must be used too.
+    counts_pinned_room: bool,
 }
 
 impl Case {
     fn new(seed: u64) -> Case {
         let mut rng = StdRng::seed_from_u64(seed);
-        let shards = rng.random_range(1..=5);
+        let (shards, is_last_closed) = Case::shards_of(&mut rng);
         let world = Rc::new(World::with_shards(seed, shards));
-        if shards > 1 && rng.random_ratio(1, 3) {
+        if is_last_closed {
             world.close_last_shard();
         }
         let count = *[1, 1, 2, 3, 8, 24].choose(&mut rng).unwrap();
         let volumes = Vec::from_iter((0..count).map(|number| format!("/volume{number}")));
         let busy = world.busy_volumes(*[0, 0, 0, 1, 20].choose(&mut rng).unwrap());
-        let mut case = Case { world, rng, volumes, busy, directories: Vec::new() };
+        let (directories, counts_pinned_room) = Default::default();
+        let mut case = Case { world, rng, volumes, busy, directories, counts_pinned_room };
         case.volumes.clone().iter().for_each(|volume| case.add_volume(volume, 24_000 / count));
         case.add_renames();
         for volume in &case.volumes {
@@ -70,6 +74,12 @@ impl Case {
         case.break_partitions();
         case.set_limits();
         case
+    }
+
+    /// How many shards there are, and whether the last has only pinned volumes.
+    fn shards_of(rng: &mut StdRng) -> (u16, bool) {
+        let shards = rng.random_range(1..=5);
+        (shards, shards > 1 && rng.random_ratio(1, 3))
     }
 
     /// The boundaries come first, since entries that exist could be too many for one transfer.
@@ -194,6 +204,12 @@ impl Case {
         self.world.membership.borrow().placement.map.spread.contains(&shard)
     }
 
+    fn can_take(&self, shard: ShardId) -> bool {
+        let pins = &self.world.membership.borrow().placement.map.pinned;
+        let has_pin = pins.iter().any(|(&id, &to)| to == shard && !self.has_broken([id]));
+        self.is_open(shard) || self.counts_pinned_room && has_pin
+    }
+
     fn shards(&self) -> Vec<ShardId> {
         self.world.shards.borrow().keys().copied().collect()
     }
@@ -209,7 +225,7 @@ impl Case {
     /// No shard that could give entries to one with room is nearly full, or has stopped a volume.
     fn check_room(&self) -> Result<(), String> {
         let shards = self.world.shards.borrow().clone();
-        let has_room = |&id: &ShardId| self.is_open(id) && self.fill(id) < 0.8 - SLACK;
+        let has_room = |&id: &ShardId| self.can_take(id) && self.fill(id) < 0.8 - SLACK;
         let Some(taker) = self.shards().into_iter().find(has_room) else { return Ok(()) };
         for (id, bytes, entries) in self.sound_partitions() {
             let shard = self.world.shard_of(id);
@@ -355,17 +371,34 @@ impl Case {
 }
 
 fn fails(&seed: &u64) -> bool {
+    fails_in(seed, Case::new)
+}
+
+fn fails_in(seed: u64, case: fn(u64) -> Case) -> bool {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     let runtime = runtime.enable_time().start_paused(true).build().unwrap();
     let named = std::thread::Builder::new().name(format!("seed {seed}"));
-    named.spawn(move || runtime.block_on(Case::new(seed).run())).unwrap().join().is_err()
+    named.spawn(move || runtime.block_on(case(seed).run())).unwrap().join().is_err()
+}
+
+fn seeds(usual: &str) -> Range<u64> {
+    let seeds = std::env::var("SEEDS").unwrap_or(usual.into());
+    let (first, end) = seeds.split_once("..").expect("SEEDS is a range such as 0..100");
+    first.parse().unwrap()..end.parse().unwrap()
 }
 
 #[test]
 fn the_planner_comes_to_rest_and_only_in_a_good_state() {
-    let seeds = std::env::var("SEEDS").unwrap_or("0..60".into());
-    let (first, end) = seeds.split_once("..").expect("SEEDS is a range such as 0..100");
-    let failed = Vec::from_iter((first.parse().unwrap()..end.parse().unwrap()).filter(fails));
+    let failed = Vec::from_iter(seeds("0..60").filter(fails));
+    assert!(failed.is_empty(), "these seeds failed: {failed:?}");
+}
+
+#[test]
+fn the_room_on_a_shard_that_has_only_pinned_volumes_is_used_too() {
+    let has_such_a_shard = |&seed: &u64| Case::shards_of(&mut StdRng::seed_from_u64(seed)).1;
+    let case = |seed| Case { counts_pinned_room: true, ..Case::new(seed) };
+    let seeds = seeds("140..190").filter(has_such_a_shard);
+    let failed = Vec::from_iter(seeds.filter(|&it| fails_in(it, case)));
     assert!(failed.is_empty(), "these seeds failed: {failed:?}");
 }
 
@@ -377,7 +410,6 @@ fn an_uneven_piece_does_not_pass_between_two_partitions_for_ever() {
 
 /// In each of these layouts, some partitions on the shards that matter fail every transfer.
 #[test]
-#[should_panic(expected = "failing-partitions-delay-relief")]
 fn partitions_that_always_fail_keep_no_tenant_waiting_for_a_minute() {
-    assert!(![3635, 4130, 4381].iter().any(fails), "failing-partitions-delay-relief");
+    assert!(![3635, 4130, 4381, 10920].iter().any(fails));
 }

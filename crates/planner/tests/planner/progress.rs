@@ -77,6 +77,21 @@ async fn a_volume_spreads_beside_a_shard_that_has_only_a_pinned_volume() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_shard_that_has_only_a_pinned_volume_takes_what_no_other_has_room_for() {
+    for holders in [1, MAX_HOLDERS] {
+        let world = World::with_shards(0, 2);
+        world.close_last_shard();
+        world.fill("/v/data", 20_000);
+        add_empty_holders(&world, holders - 1);
+        world.fill("/small", 10);
+        world.pin("/small", 1);
+        world.limit_to(0, 0.96);
+        assert_is_relieved(&world, &[]).await;
+        assert!(world.holders("/small").iter().all(|&it| world.shard_of(it) == ShardId(1)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn imports_and_operators_place_nothing_on_a_shard_that_has_only_a_pinned_volume() {
     let world = World::with_shards(0, 3);
     world.close_last_shard();

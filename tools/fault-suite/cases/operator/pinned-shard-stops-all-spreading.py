@@ -4,7 +4,7 @@ A shard is added for one small volume, with `volume move`. Another volume then o
 though not two.
 
 CONTROL=1 adds the shard but moves nothing to it. LISTING=1 imports from a file, so that `import`
-places boundaries itself.
+places boundaries itself. ALONE=1 begins with one shard, so that only the added one has room.
 """
 
 import json
@@ -26,7 +26,8 @@ def listing(directories):
 
 
 def scenario():
-    cluster = Launched("--shards", "2", "--replicas", "2", "--lanes", "1", "--unbatchers", "0", name="cluster")
+    shards = "1" if os.environ.get("ALONE") else "2"
+    cluster = Launched("--shards", shards, "--replicas", "2", "--lanes", "1", "--unbatchers", "0", name="cluster")
     cluster.down()
     cluster.tune(memory_limit_mib=64)
     cluster.up()
@@ -35,6 +36,8 @@ def scenario():
     shard = cluster.run("shard", "add").strip()
     if not CONTROL:
         cluster.run("volume", "move", "small", shard)
+    elif shards == "1":
+        cluster.run("shard", "rebalance")
 
     def report():
         sizes = cluster.shard_sizes()
