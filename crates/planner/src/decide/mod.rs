@@ -79,6 +79,11 @@ impl Job {
         let pieces = vec![Piece { interval, from: Some(flow.source), to }];
         Job { pieces, flows: vec![flow], ..Job::new(volume, reason) }
     }
+
+    fn repeats_a_failure(&self, history: &History) -> bool {
+        let failure = |it: &Piece| history.suspicion(it.from?, it.to).failed_at;
+        self.pieces.iter().any(|it| failure(it).is_some())
+    }
 }
 
 /// An interval that is to move, or the part of it that `from` owns.
@@ -112,7 +117,7 @@ pub fn to_cut(facts: Facts<'_>, shards: &Shards) -> Vec<PartitionId> {
 
 /// The jobs to start. `running` has the reason of each that is under way, and `shards` allows for them.
 pub fn jobs(facts: Facts<'_>, shards: Shards, running: Vec<Reason>) -> Vec<Job> {
-    let mut plan = Plan { facts, shards, running, jobs: Vec::new() };
+    let mut plan = Plan { facts, shards, running, jobs: Vec::new(), queued: BTreeSet::new() };
     for relief in even::reliefs(facts, &plan.shards) {
         let is_resting = facts.history.is_resting(relief.volume, Reason::FullShard);
         if !is_resting || relief.is_above_suspicion(facts.history) {
@@ -135,6 +140,9 @@ struct Plan<'a> {
     shards: Shards,
     running: Vec<Reason>,
     jobs: Vec<Job>,
+    /// The volumes that have been refused a job because too many like it are running. They repeat no
+    /// failure meanwhile, or they might be busy with one whenever a place is free.
+    queued: BTreeSet<String>,
 }
 
 impl Plan<'_> {
@@ -166,8 +174,12 @@ impl Plan<'_> {
         decide: impl FnOnce(&Shards) -> Option<Job>,
     ) {
         let alike = self.running.iter().filter(|it| it.is_tidying() == reason.is_tidying());
-        let is_due = alike.count() < MAX_JOBS && self.jobs.iter().all(|job| job.volume != path);
-        if is_due && let Some(job) = decide(&self.shards) {
+        let (has_place, is_queued) = (alike.count() < MAX_JOBS, self.queued.contains(path));
+        let is_due = (has_place || !is_queued) && self.jobs.iter().all(|job| job.volume != path);
+        let Some(job) = is_due.then(|| decide(&self.shards)).flatten() else { return };
+        if !has_place {
+            self.queued.insert(job.volume);
+        } else if !is_queued || !job.repeats_a_failure(self.facts.history) {
             job.flows.iter().for_each(|&flow| self.shards.shift(flow));
             self.running.push(reason);
             self.jobs.push(job);

@@ -408,6 +408,12 @@ fn an_uneven_piece_does_not_pass_between_two_partitions_for_ever() {
     assert!(!fails(&1644));
 }
 
+/// In this layout three kinds of move always fail for one volume, and twenty others always need merges.
+#[test]
+fn moves_that_always_fail_do_not_make_a_volume_miss_every_turn_to_merge() {
+    assert!(!fails(&22945));
+}
+
 /// In each of these layouts, some partitions on the shards that matter fail every transfer.
 #[test]
 fn partitions_that_always_fail_keep_no_tenant_waiting_for_a_minute() {
