@@ -132,13 +132,15 @@ pub fn to_cut(facts: Facts<'_>, shards: &Shards) -> impl Iterator<Item = Partiti
     all.filter(move |it| Some(it.bytes) > it.most_bytes(view, limits, shards)).map(|it| it.source)
 }
 
-/// The largest parts come first, so that few volumes are disturbed, each with the emptiest shard.
-/// A shard that an operator has given to other volumes is the last resort.
+/// Shards that have stopped volumes come first. Then the largest parts do, so that few volumes are
+/// disturbed, each with the emptiest shard. A shard that an operator has given to other volumes is
+/// the last resort.
 pub fn reliefs<'a>(facts: Facts<'a>, shards: &Shards) -> Vec<Relief<'a>> {
     let mut all = all_reliefs(facts, shards);
     all.sort_by(|a, b| shards[a.to].fill().total_cmp(&shards[b.to].fill()));
     all.sort_by_cached_key(|it| {
-        (facts.history.suspicion(it.source, it.place), it.intrudes(facts.view), Reverse(it.bytes))
+        let need = Reverse((shards.giver(it.from).is_full, it.bytes));
+        (facts.history.suspicion(it.source, it.place), it.intrudes(facts.view), need)
     });
     all
 }
@@ -161,7 +163,8 @@ impl Relief<'_> {
     }
 
     /// `None` if the jobs before it have brought relief enough, or the part cannot be cut.
-    pub fn job(&self, Facts { view, limits, .. }: Facts<'_>, shards: &Shards) -> Option<Job> {
+    pub fn job(&self, facts: Facts<'_>, shards: &Shards) -> Option<Job> {
+        let Facts { view, history, limits, .. } = facts;
         let &Relief { volume, source, bytes, from, to, place } = self;
         let most_bytes = self.most_bytes(view, limits, shards)?;
         let (interval, share) = if bytes <= most_bytes {
@@ -171,7 +174,13 @@ impl Relief<'_> {
             view.largest_in(source).filter(|(largest, _)| *largest == volume)?;
             let piece_bytes = view.partition_bytes(limits) as f64 * PIECE_SHARE;
             let most_share = piece_bytes.min(most_bytes as f64) / bytes as f64;
-            Profile::new(points.clone()).tail_within(volume, most_share)?
+            let profile = Profile::new(points.clone());
+            // A piece's size is only a guess from its entries. If the last relief went the other way, it
+            // may have overshot, and one of the same size would do so again.
+            let undone = history.last_relief(volume).filter(|it| (it.from, it.to) == (to, from));
+            let half = undone.map(|it| it.bytes as f64 / bytes as f64 / 2.0);
+            let damped = half.map(|it| it.clamp(most_share / 4.0, most_share));
+            damped.into_iter().chain([most_share]).find_map(|it| profile.tail_within(volume, it))?
         };
         let (bytes, load) = ((bytes as f64 * share) as u64, view.load_of(source) * share as f32);
         let flow = Flow { source, from, to, bytes, load };

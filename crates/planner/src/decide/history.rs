@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use gridlog_metadata::api::Range;
 use gridlog_protocol::PartitionId;
 
-use super::{Destination, Job, Piece, Reason, too_busy};
+use super::{Destination, Flow, Job, Piece, Reason, too_busy};
 use crate::Limits;
 use crate::interval::{ancestors, name_in};
 use crate::table::Table;
@@ -68,6 +68,8 @@ struct VolumeHistory {
     /// When its last job for each reason ended, and until when it gets no other for that reason.
     turns: BTreeMap<Reason, Instant>,
     rests_until: BTreeMap<Reason, Instant>,
+    /// What it last gave to relieve a shard.
+    last_relief: Option<Flow>,
 }
 
 /// Stands for a name in a directory, whose path may take 4 KiB. A collision can only make a merge
@@ -175,6 +177,7 @@ impl History {
                 let known = splits.filter(|split| volume.kept_until.contains_key(split));
                 volume.last_merges.extend(known.map(|split| (split, now)));
             }
+            Reason::FullShard if moved > 0.0 => volume.last_relief = job.flows.first().copied(),
             // The view does not show whether another look would find more.
             Reason::ManyRanges => {
                 volume.rests_until.insert(job.reason, now + limits.keep_own_boundary);
@@ -233,6 +236,10 @@ impl History {
 
     pub fn last_turn(&self, volume: &str, reason: Reason) -> Option<Instant> {
         self.volumes.get(volume)?.turns.get(&reason).copied()
+    }
+
+    pub fn last_relief(&self, volume: &str) -> Option<Flow> {
+        self.volumes.get(volume)?.last_relief
     }
 
     pub fn may_move_for_load(&self, volume: &str) -> bool {

@@ -408,6 +408,12 @@ fn an_uneven_piece_does_not_pass_between_two_partitions_for_ever() {
     assert!(!fails(&1644));
 }
 
+/// In this layout two shards are near 80%, and a piece of either is over twice its estimate.
+#[test]
+fn a_relief_that_overshoots_does_not_pass_between_two_shards_for_ever() {
+    assert!(!fails(&24734));
+}
+
 /// In this layout three kinds of move always fail for one volume, and twenty others always need merges.
 #[test]
 fn moves_that_always_fail_do_not_make_a_volume_miss_every_turn_to_merge() {
