@@ -116,7 +116,10 @@ fn a_vote_or_abort_is_remembered_until_it_is_logged() {
         assert_eq!((cluster.late(), cluster.votes.len()), (cluster.votes.clone(), 2));
 
         let (mut out, before) = (Output::default(), cluster.slot().previous());
-        cluster.lanes.iter().for_each(|lane| lane.repeat_submissions(before, &mut out));
+        cluster
+            .lanes
+            .iter()
+            .for_each(|lane| lane.repeat_submissions(before, Default::default(), &mut out));
         assert!(
             out.take_submissions().is_empty() && out.take_has_unsettled(),
             "it is not late yet"
@@ -209,6 +212,21 @@ fn a_result_that_is_not_stored_leaves_its_number_free() {
             cluster.seen(tag).runs
         });
         assert_eq!(runs, [1, 2, 3, 3]);
+    }
+}
+
+#[test]
+fn each_step_under_one_number_runs_once_and_none_after_a_later_one() {
+    for route in [one(1), many([1]), two(1, 2)] {
+        let mut cluster = Cluster::<Scripted>::new(2, 1);
+        let client = cluster.open();
+        let runs = [1, 1, 2, 2, 1, 3, 2].map(|step| {
+            let script = Script { step, ..Script::on(5) };
+            let tag = cluster.write(&script.write(client, 1, route.clone()));
+            cluster.settle();
+            cluster.seen(tag).runs
+        });
+        assert_eq!(runs, [1, 1, 2, 2, 2, 3, 3]);
     }
 }
 
