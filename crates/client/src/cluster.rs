@@ -38,6 +38,7 @@ impl Cluster {
     /// With a certificate of the caller's choosing.
     pub fn with_tls(config: &Config, tls: Option<Tls>) -> Cluster {
         let directory = Directory::new(Some(config.cluster), config.seeds(), config.settings())
+            .preferring(config.extra_seeds.clone())
             .with_sidecars(local::is_listening)
             .staying_with_one_log()
             .with_machine(config.machine)

@@ -31,6 +31,8 @@ pub struct Directory {
     /// The state machine whose commands this process sends. Nodes that run another refuse it.
     pub machine: Option<MachineId>,
     pub seeds: Vec<String>,
+    /// Those that an operator has listed as present. The others may all have left.
+    preferred_seeds: Vec<String>,
     /// A client's timeouts are multiples of the cluster's own.
     pub settings: Settings,
     find_sidecar: Option<FindSidecar>,
@@ -59,6 +61,8 @@ struct State {
     /// revocation. Any of them may have been true after all, and then have the only servers that are left.
     disbelieved: Vec<Arc<Membership>>,
     next_fetch: Time,
+    /// How many addresses have been chosen to fetch the membership from.
+    fetches: usize,
     next_sidecar_search: Time,
     trouble: Option<String>,
 }
@@ -82,7 +86,22 @@ impl Directory {
         let (state, dials) = (Mutex::new(State { cluster, ..State::default() }), Dials::default());
         let rate = SPARE_PINGS / settings.patience.as_secs_f64();
         let spare_pings = Mutex::new(Bucket::full(rate, SPARE_PINGS, Time(0)));
-        Directory { machine: None, seeds, settings, find_sidecar: None, state, dials, spare_pings }
+        let (machine, preferred_seeds, find_sidecar) = Default::default();
+        Directory {
+            machine,
+            seeds,
+            preferred_seeds,
+            settings,
+            find_sidecar,
+            state,
+            dials,
+            spare_pings,
+        }
+    }
+
+    /// Gives these seeds every second request for the membership, however many other addresses it has.
+    pub fn preferring(self, preferred_seeds: Vec<String>) -> Directory {
+        Directory { preferred_seeds, ..self }
     }
 
     /// Without this, its sessions use no sidecar.
@@ -244,8 +263,20 @@ impl Directory {
         is_turn
     }
 
+    /// Where to ask for the membership next. The preferred seeds take turns with all the other addresses.
+    pub(super) fn next_address(&self, rng: &mut SmallRng) -> Option<String> {
+        let turn = {
+            let fetches = &mut self.lock().fetches;
+            std::mem::replace(fetches, fetches.wrapping_add(1))
+        };
+        match (turn / 2).checked_rem(self.preferred_seeds.len()) {
+            Some(index) if turn % 2 == 0 => Some(self.preferred_seeds[index].clone()),
+            _ => self.any_address(rng),
+        }
+    }
+
     /// A seed or a known server, at random.
-    pub(super) fn any_address(&self, rng: &mut SmallRng) -> Option<String> {
+    fn any_address(&self, rng: &mut SmallRng) -> Option<String> {
         // A forged membership may have any number of servers.
         let prefers_seed = self.lock().may_be_forged && !self.seeds.is_empty() && rng.random();
         let disbelieved = self.disbelieved().choose(rng).cloned();

@@ -102,7 +102,7 @@ impl Scout {
         if !self.directory.claim_fetch(now) {
             return;
         }
-        let Some(address) = self.directory.any_address(rng) else { return };
+        let Some(address) = self.directory.next_address(rng) else { return };
         if self.links.len() == MAX_LINKS {
             self.links.remove(0);
         }

@@ -1,4 +1,4 @@
-//! A session that knows only seeds stays with the cluster that answers first.
+//! A session finds its cluster through seeds, and stays with the one that answers first.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use gridlog_client::core::Directory;
 use gridlog_client::{Cluster, Failure, Options, admin};
 use gridlog_cluster::Layout;
-use gridlog_protocol::{ClusterId, Epoch, LogId, MachineId, Membership, Settings};
+use gridlog_protocol::{ClusterId, Epoch, LogId, MachineId, Membership, NodeId, Settings};
 use tokio::net::TcpListener;
 
 use crate::world::*;
@@ -157,4 +157,24 @@ async fn a_question_for_the_membership_goes_also_to_the_servers_that_a_revocatio
     _ = admin::membership(&cluster).await;
     let dialled = tokio::time::timeout(Duration::from_secs(10), live.accept()).await;
     assert!(dialled.is_ok(), "the only live server was never asked");
+}
+
+/// The file's membership is the first, and all its servers have since been moved or replaced.
+#[test]
+fn a_cluster_that_has_left_all_its_first_addresses_is_soon_found_through_one_listed_seed() {
+    let first = Layout { shards: Some(8), ..Layout::default() }.membership().unwrap();
+    let mut present = Membership { epoch: Epoch(first.epoch.0 + 1), ..first.clone() };
+    present.nodes.values_mut().for_each(|it| it.address = format!("new-{}", it.address));
+    let listed = ["retired:7400".into(), present.nodes.values().next().unwrap().address.clone()];
+    for seed in 0..20 {
+        let seeds = listed.iter().chain(first.nodes.values().map(|it| &it.address)).cloned();
+        let directory = Directory::new(None, seeds.collect(), Settings::default());
+        let directory = Arc::new(directory.preferring(listed.to_vec()));
+        directory.learn(first.clone().into());
+        let mut world = World::sharing(directory, present.clone().into(), Options::default(), seed);
+        // The world takes an address that it does not know for this node's.
+        world.health.insert(NodeId(0), Health::Dead);
+        let (outcome, took_ms) = world.call(WRITE);
+        assert!(outcome.is_ok() && took_ms < 2000, "seed {seed}: {outcome:?} after {took_ms} ms");
+    }
 }
