@@ -178,3 +178,20 @@ fn a_cluster_that_has_left_all_its_first_addresses_is_soon_found_through_one_lis
         assert!(outcome.is_ok() && took_ms < 2000, "seed {seed}: {outcome:?} after {took_ms} ms");
     }
 }
+
+/// A thief could send them without pause, so that one has just been read when its key is revoked.
+#[test]
+fn a_membership_that_nobody_asked_for_does_not_pass_for_the_first_since_a_revocation() {
+    let membership = Arc::new(Layout::default().membership().unwrap());
+    let forged = Membership { epoch: Epoch(u32::MAX), ..Membership::clone(&membership) };
+    let directory = directory(&membership);
+    directory.note_revoked(0);
+    let mut world = World::sharing(directory.clone(), membership.clone(), Options::default(), 0);
+    world.call(READ).0.unwrap();
+
+    directory.note_revoked(1);
+    world.push_membership(forged.into());
+    world.run_for(10);
+    directory.learn(membership.clone());
+    assert_eq!(directory.membership().unwrap().epoch, membership.epoch);
+}
