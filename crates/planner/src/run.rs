@@ -175,14 +175,17 @@ impl Planner {
         }
         // A failure is charged to the pieces that did not move at all, or else to every piece.
         let blames_all = has_failed && !have_moved.contains(&false);
-        let pieces = || job.pieces.iter().zip(&have_moved);
-        for (piece, _) in pieces().filter(|&(_, &has_moved)| has_moved && !blames_all) {
-            self.history.on_piece_moved(piece);
+        let mut blamed = Vec::new();
+        for (piece, has_moved) in job.pieces.iter().zip(have_moved) {
+            if blames_all || has_failed && !has_moved {
+                blamed.push(piece);
+            } else if has_moved {
+                self.history.on_piece_moved(piece);
+            }
         }
-        for (piece, _) in pieces().filter(|&(_, &has_moved)| blames_all || has_failed && !has_moved)
-        {
-            self.history.on_piece_failed(piece, now);
-        }
+        // The source that had the first choice of holders and of room is to have the last next time.
+        blamed.sort_by_key(|piece| piece.from == job.pieces[0].from);
+        blamed.into_iter().for_each(|piece| self.history.on_piece_failed(piece, now));
     }
 }
 

@@ -38,6 +38,8 @@ pub struct Suspicion {
 /// A source or a destination with which a move has failed, and none has succeeded since.
 struct FailedEnd {
     at: Instant,
+    /// The number of that failure among all, which also orders those of one job.
+    serial: u64,
     /// How many different moves have failed with it. Either end may be at fault for any one.
     strikes: u32,
 }
@@ -52,6 +54,7 @@ pub struct History {
     /// When each move last failed.
     failures: BTreeMap<(PartitionId, Destination), Instant>,
     failed_ends: BTreeMap<Destination, FailedEnd>,
+    failed_pieces: u64,
     volumes: BTreeMap<String, VolumeHistory>,
 }
 
@@ -206,9 +209,11 @@ impl History {
     pub fn on_piece_failed(&mut self, &Piece { from, to, .. }: &Piece, now: Instant) {
         let Some(from) = from else { return };
         let is_new = self.failures.insert((from, to), now).is_none();
+        self.failed_pieces += 1;
         for end in [Destination::Partition(from), to] {
             let strikes = self.failed_ends.get(&end).map_or(1, |it| it.strikes + u32::from(is_new));
-            self.failed_ends.insert(end, FailedEnd { at: now, strikes });
+            self.failed_ends
+                .insert(end, FailedEnd { at: now, serial: self.failed_pieces, strikes });
         }
     }
 
@@ -230,8 +235,9 @@ impl History {
         Suspicion { failed_at: self.failures.get(&(from, to)).copied(), strikes }
     }
 
-    pub fn last_failure(&self, end: Destination) -> Option<Instant> {
-        self.failed_ends.get(&end).map(|it| it.at)
+    /// A number that is higher for a later failure.
+    pub fn last_failure(&self, end: Destination) -> Option<u64> {
+        self.failed_ends.get(&end).map(|it| it.serial)
     }
 
     pub fn last_turn(&self, volume: &str, reason: Reason) -> Option<Instant> {

@@ -414,6 +414,12 @@ fn a_relief_that_overshoots_does_not_pass_between_two_shards_for_ever() {
     assert!(!fails(&24734));
 }
 
+/// In this layout two partitions are too large, one of them always fails, and one holder is spare.
+#[test]
+fn partitions_whose_cuts_failed_together_take_turns_at_the_last_spare_holder() {
+    assert!(!fails(&31600));
+}
+
 /// In this layout three kinds of move always fail for one volume, and twenty others always need merges.
 #[test]
 fn moves_that_always_fail_do_not_make_a_volume_miss_every_turn_to_merge() {
