@@ -41,3 +41,7 @@ It found these faults in the first version of the new rules.
 One more was found by reading. A job that succeeded without moving anything was planned again at once, and counted as the relief of
 its shard. Entries that a rename has taken beyond the reach of any path have that effect, so one tenant could keep a shard full. Such a
 job is now put off as a failure is. `entries_that_no_path_reaches_keep_no_other_volume_on_a_full_shard` tests it.
+
+Later runs of thousands of further layouts found these, each in about one of several thousand:
+[partitions that delay a relief](bugs/failing-partitions-delay-relief.md), [a relief that passes between two shards](bugs/relief-passes-between-two-shards.md),
+[a volume that misses every turn to merge](bugs/failing-moves-miss-every-merge.md), and [a cut that keeps the last spare holder](bugs/failing-cut-keeps-the-last-holder.md).
