@@ -246,11 +246,11 @@ fn a_lone_vote_at_an_acceptor_that_only_the_leader_hears_does_not_stop_the_log()
 #[test]
 fn a_chosen_value_is_recovered_though_its_first_holder_is_passed_over() {
     for holders in [["a1", "a2"], ["a1", "a3"], ["a2", "a3"]] {
-        for (slow, sync_ms) in ACCEPTORS.into_iter().flat_map(|it| [(it, 0), (it, 300)]) {
+        for (slow, sync_ms) in ACCEPTORS.into_iter().flat_map(|it| [(it, 0), (it, 20), (it, 300)]) {
             let (mut c, large) = with_a_large_vote_at(&holders);
-            c.narrow("a > p", THIN / 4);
+            c.narrow("a > p", THIN / 12);
             c.node(slow).sync_ms = sync_ms;
-            c.limit_ms = 20_000;
+            c.limit_ms = 40_000;
             c.run_until("it is recovered", |c| c.writes("r1") == [large.as_str()]);
             assert!(c.count("l2", Note::ElectionsWon) <= 2, "{holders:?}, {slow}, {sync_ms}");
         }

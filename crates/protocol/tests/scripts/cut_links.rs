@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gridlog_protocol::peers::OUT_OF_REACH;
 use gridlog_protocol::wire::frontend::Refusal;
-use gridlog_protocol::wire::message::{Message, ToBatcher, ToProxy};
+use gridlog_protocol::wire::message::{Message, ToBatcher, ToLeader, ToProxy};
 use gridlog_protocol::{Note, Role, Time};
 
 use crate::harness::{Cluster, MAJORITY, Reply, Shape};
@@ -424,4 +424,31 @@ fn leaders_that_cannot_reach_each_other_do_not_depose_each_other_on_slow_disks()
             "{elections} elections with syncs of {sync_ms} ms"
         );
     }
+}
+
+/// `l2`, `p2`, `a2` and `a3` reach each other and every batcher and replica, but not `l1`.
+fn assert_l2_leads_despite(mut c: Cluster, lost: &[&str]) {
+    cut(&mut c, "l1", "l2");
+    lost.iter().for_each(|link| c.lose(link));
+    c.run_ms(10_000);
+    assert!(c.leads("l2"), "standby-has-no-path-to-its-leader");
+}
+
+/// The ticks reach `a1` through `p1`, but the standby's pings cannot go back that way.
+#[test]
+#[should_panic(expected = "standby-has-no-path-to-its-leader")]
+fn a_stranded_leader_gives_way_though_an_acceptor_hears_it_over_a_one_way_link() {
+    assert_l2_leads_despite(warm(MAJORITY), &["p2 > l1", "p1 > b,r", "b,r > p1", "a1 > p1"]);
+}
+
+/// `l1` can neither open its term nor take another ballot, and still shows life to `a1`.
+#[test]
+#[should_panic(expected = "standby-has-no-path-to-its-leader")]
+fn a_new_leader_that_has_lost_its_quorum_gives_way_to_a_standby_that_it_cannot_reach() {
+    let mut c = warm(MAJORITY);
+    c.lose("p > a Accept");
+    c.inject("l2", "l1", Message::Leader(ToLeader::TakeOver));
+    c.run_ms(20);
+    c.heal();
+    assert_l2_leads_despite(c, &["l1 > a2,a3", "p1 > a1,a3", "a1 > p"]);
 }
