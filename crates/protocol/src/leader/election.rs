@@ -168,6 +168,15 @@ impl Probe {
         latest.map(|(&acceptor, report)| (acceptor, report.promised.leader))
     }
 
+    /// All the acceptors that have lately heard from `leader`.
+    pub fn hearers_of(&self, leader: NodeId, cx: &Context) -> Vec<NodeId> {
+        let hears = |Report { promised, last_heard, .. }: &Report| {
+            promised.leader == leader
+                && last_heard.is_some_and(|ago| ago < leader_silence(leader, cx))
+        };
+        self.reports.iter().filter(|(_, report)| hears(report)).map(|(&node, _)| node).collect()
+    }
+
     /// Why there is no quorum, in words for an operator.
     pub fn obstacle(&self, cx: &Context) -> Option<String> {
         if cx.has_heard_of_later_epoch() {

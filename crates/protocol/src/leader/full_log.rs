@@ -30,11 +30,13 @@ impl Leader {
     }
 
     /// A new term has no ticks until its recovered votes are chosen, which on slow disks takes long.
-    /// A standby that cannot ask this node would take that for its death.
+    /// A standby that cannot ask this node would take that for its death. But if this node's last probe
+    /// found no quorum, it could not mend the term, and must let the standby in.
     pub(super) fn show_life_without_ticks(&mut self, cx: &mut Context) {
         let Some(term) = self.term.as_ref().filter(|term| !term.has_room()) else { return };
         let period = timeouts::tick_period(cx);
-        if !self.proxies.is_down(cx)
+        if self.obstacle.is_none()
+            && !self.proxies.is_down(cx)
             && self.is_effective(cx)
             && cx.due(term.last_given_at() + period)
             && cx.every(&mut self.next_heartbeat, period)

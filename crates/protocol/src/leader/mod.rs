@@ -56,6 +56,8 @@ pub(crate) struct Leader {
     obstacle: Option<String>,
     /// The standby that was last asked to take over because this node could not.
     last_invited: NodeId,
+    /// The acceptor through which it last pinged a leader that does not answer.
+    last_relay: NodeId,
     /// All that acceptors have reported to this process, and all that it has sent them.
     disk_history: DiskHistory,
     progress: Progress,
@@ -92,6 +94,7 @@ impl Leader {
             active_at: cx.now,
             obstacle: None,
             last_invited: cx.me,
+            last_relay: cx.me,
             disk_history: DiskHistory::default(),
             progress: Progress::default(),
             chosen: BTreeSet::new(),

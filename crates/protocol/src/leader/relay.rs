@@ -13,9 +13,14 @@ use crate::wire::message::{Relay, ToLeader};
 use crate::{Context, Role};
 
 impl Leader {
-    /// Only the acceptor knows which proxy the leader uses, so one ping goes through each.
-    pub(super) fn ping_rival(&self, probe: &Probe, cx: &mut Context) {
-        let Some((acceptor, rival)) = probe.rival(cx) else { return };
+    /// Only the acceptor knows which proxy the leader uses, so one ping goes through each. The acceptors
+    /// take turns, since one may hear a proxy that it cannot send to.
+    pub(super) fn ping_rival(&mut self, probe: &Probe, cx: &mut Context) {
+        let Some((_, rival)) = probe.rival(cx) else { return };
+        let hearers = probe.hearers_of(rival, cx);
+        let next = hearers.into_iter().min_by_key(|&node| (node <= self.last_relay, node));
+        let Some(acceptor) = next else { return };
+        self.last_relay = acceptor;
         let Delays { now: delay, reach, .. } = self.delays(cx);
         for proxy in cx.membership.clone().with_role(Role::Proxy) {
             let message = ToLeader::Ping { delay, usual: None, reach };

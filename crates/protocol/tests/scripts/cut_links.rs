@@ -431,19 +431,17 @@ fn assert_l2_leads_despite(mut c: Cluster, lost: &[&str]) {
     cut(&mut c, "l1", "l2");
     lost.iter().for_each(|link| c.lose(link));
     c.run_ms(10_000);
-    assert!(c.leads("l2"), "standby-has-no-path-to-its-leader");
+    assert!(c.leads("l2"));
 }
 
 /// The ticks reach `a1` through `p1`, but the standby's pings cannot go back that way.
 #[test]
-#[should_panic(expected = "standby-has-no-path-to-its-leader")]
 fn a_stranded_leader_gives_way_though_an_acceptor_hears_it_over_a_one_way_link() {
     assert_l2_leads_despite(warm(MAJORITY), &["p2 > l1", "p1 > b,r", "b,r > p1", "a1 > p1"]);
 }
 
-/// `l1` can neither open its term nor take another ballot, and still shows life to `a1`.
+/// `l1` can neither open its term nor take another ballot, and only `a1` hears it.
 #[test]
-#[should_panic(expected = "standby-has-no-path-to-its-leader")]
 fn a_new_leader_that_has_lost_its_quorum_gives_way_to_a_standby_that_it_cannot_reach() {
     let mut c = warm(MAJORITY);
     c.lose("p > a Accept");
