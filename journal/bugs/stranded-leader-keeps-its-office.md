@@ -8,7 +8,7 @@ leader gives way to a standby that would do better, but it learnt of that only f
 too. The comparison also ignored the batchers, so a proxy that no batcher could reach counted as much as any other.
 
 **Fix.** A standby that is held back by an acceptor sends its ping through that acceptor and the proxies, and the leader's
-invitation returns by the same path. That is the path that the ticks take, so it exists unless [links are cut one way](standby-has-no-path-to-its-leader.md). It also serves a leader
+invitation returns by the same path. That is the path that the ticks take. A link on it may work only one way, so [the acceptors take turns](standby-has-no-path-to-its-leader.md). It also serves a leader
 that is cut from the acceptors, which a comparison through the acceptors alone would not. Each proxy now says whether a batcher
 pings it, and that counts first.
 

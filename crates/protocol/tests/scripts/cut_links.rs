@@ -450,3 +450,13 @@ fn a_new_leader_that_has_lost_its_quorum_gives_way_to_a_standby_that_it_cannot_r
     c.heal();
     assert_l2_leads_despite(c, &["l1 > a2,a3", "p1 > a1,a3", "a1 > p"]);
 }
+
+/// Each leader has one proxy. That of `l1` hears the batchers, and takes that for a working link.
+#[test]
+#[should_panic(expected = "unheard-proxy-keeps-its-leader")]
+fn a_leader_gives_way_if_no_batcher_hears_its_only_proxy() {
+    let mut c = warm(MAJORITY);
+    ["p2 > l1", "l2 > p1", "p1 > b"].into_iter().for_each(|link| c.lose(link));
+    c.run_ms(10_000);
+    assert!(c.leads("l2"), "unheard-proxy-keeps-its-leader");
+}
