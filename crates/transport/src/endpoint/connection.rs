@@ -7,7 +7,7 @@ use gridlog_protocol::wire::frontend::MAX_REQUEST_FRAME_BYTES;
 use gridlog_protocol::{ConnId, NodeId, Principal};
 
 use super::outbox::Outbox;
-use super::stream::Stream;
+use super::stream::{LINK_TLS_BUFFER_BYTES, Stream};
 use super::unserved::Unserved;
 use crate::frame::Deframer;
 use crate::handshake::{Class, MAX_NODE_FRAME_BYTES, WireError};
@@ -47,6 +47,8 @@ pub struct Connection {
     outsiders_credit: Bucket,
     pub outbox: Outbox,
     pub frames: Deframer,
+    /// Whether it was a member sidecar's link when it was last read.
+    pub is_sidecar: bool,
     /// Unused unless the party is a client.
     pub client: Client,
     /// The part of a greeting or a reply that has arrived.
@@ -101,6 +103,7 @@ impl Connection {
             client: Client::default(),
             frames: Deframer::new(0),
             opening: Vec::new(),
+            is_sidecar: false,
             picked_up: false,
             readable: false,
             ending: false,
@@ -144,6 +147,11 @@ impl Connection {
     pub fn held_bytes(&self) -> usize {
         let requests = self.frames.held_bytes() + self.client.unserved.held_bytes();
         requests + self.outbox.held_bytes() + self.stream.held_bytes()
+    }
+
+    /// The most that TLS may be keeping for a link because its socket is full. That has left the outbox.
+    pub fn stalled_tls_bytes(&self) -> usize {
+        if self.blocked && self.stream.wants_write() { LINK_TLS_BUFFER_BYTES } else { 0 }
     }
 
     /// Whether anything waits to be served, in its socket or in its buffer.

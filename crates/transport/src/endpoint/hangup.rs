@@ -29,6 +29,10 @@ pub enum Hangup {
     Replaced,
     #[error("it held too much memory; a client must read its answers")]
     Hoarding,
+    #[error(
+        "the unfinished frames of all sidecars held too much memory, and its own was the largest"
+    )]
+    LargestFrame,
     #[error("its file descriptor is needed for a link between nodes, or for another tenant")]
     Crowded,
 }

@@ -28,6 +28,9 @@ pub struct Limits {
     /// has three times as much as is free. So one can take three quarters, and leaves room for others.
     pub urgent_queue_bytes: usize,
     pub bulky_queue_bytes: usize,
+    /// When the unfinished frames of all sidecars come to more than this, the link with the largest is
+    /// closed. The largest frame that a node accepts fits.
+    pub sidecar_frames_bytes: usize,
     /// A client with this many bytes of answers unread is cut off.
     pub client_queue_bytes: usize,
     /// When the buffers of a tenant that may use only some volumes come to this, it loses its
@@ -60,6 +63,7 @@ impl Limits {
             redial: patience / 2,
             urgent_queue_bytes: 6 << 20,
             bulky_queue_bytes: 32 << 20,
+            sidecar_frames_bytes: 24 << 20,
             client_queue_bytes: 64 << 20,
             tenant_bytes: 64 << 20,
             all_clients_bytes: 512 << 20,

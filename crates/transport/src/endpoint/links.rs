@@ -35,6 +35,12 @@ pub struct Link {
     not_before: Option<Instant>,
 }
 
+impl Link {
+    pub fn keys(&self) -> impl Iterator<Item = Key> + Clone + use<> {
+        [self.dialled, self.accepted].into_iter().flatten()
+    }
+}
+
 impl Endpoint {
     /// Queues a message until the next [`flush`](Self::flush). It is dropped if the link is full,
     /// or cannot be brought up.
@@ -51,7 +57,8 @@ impl Endpoint {
         let key = preferred.or(link.accepted).or(dialled);
         let most = if link.failures > 0 { QUEUED_WHILE_DOWN_BYTES } else { usize::MAX };
         let waiting = self.outbox(id, key).len();
-        if waiting > ALWAYS_QUEUED_BYTES && waiting >= most.min(self.free_queue_bytes(class) * 3) {
+        let held = waiting + key.map_or(0, |key| self.connections[key].stalled_tls_bytes());
+        if held > ALWAYS_QUEUED_BYTES && held >= most.min(self.free_queue_bytes(class) * 3) {
             self.traffic.messages_dropped += 1;
             return;
         }
@@ -82,9 +89,9 @@ impl Endpoint {
         let queued = self.queued_bytes[class as usize].get_or_insert_with(|| {
             let links = self.links.iter().filter(|(id, _)| id.class == class);
             let queued = |(_, link): (_, &Link)| {
-                let keys = [link.dialled, link.accepted].into_iter().flatten();
-                let outboxes = keys.map(|key| &self.connections[key].outbox).chain([&link.waiting]);
-                outboxes.map(Outbox::filled_bytes).sum::<usize>()
+                let connections = link.keys().map(|key| &self.connections[key]);
+                let held = connections.map(|it| it.outbox.filled_bytes() + it.stalled_tls_bytes());
+                link.waiting.filled_bytes() + held.sum::<usize>()
             };
             links.map(queued).sum()
         });

@@ -7,6 +7,7 @@ use gridlog_protocol::{Cost, price};
 
 use super::connection::{Key, Party};
 use super::hangup::Hangup;
+use super::links::Link;
 use super::{Endpoint, Handler};
 use crate::frame::FULL_BYTES;
 use crate::handshake::{Class, Rejection};
@@ -121,19 +122,44 @@ impl Endpoint {
         }
         let bytes = self.peel(key, &wire[..count], plain)?;
         self.deliver_notices(handler);
+        let held_before = self.connections[key].frames.held_bytes();
         self.deliver(key, bytes, handler)?;
         let connection = &mut self.connections[key];
-        // Nobody is banned: a member that this node has yet to hear of calls again.
-        if let Party::Node(id) = connection.party
-            && handler.trust_in(id.node, connection.name.as_deref()).is_outsider()
-            && !connection.charge_outsider(count, self.now)
-        {
-            return Err(Hangup::NotAMember);
+        if let Party::Node(id) = connection.party {
+            let trust = handler.trust_in(id.node, connection.name.as_deref());
+            connection.is_sidecar = trust == Trust::Sidecar;
+            // Nobody is banned: a member that this node has yet to hear of calls again.
+            if trust.is_outsider() && !connection.charge_outsider(count, self.now) {
+                return Err(Hangup::NotAMember);
+            }
         }
-        if connection.has_requests() {
+        if connection.is_sidecar && connection.frames.held_bytes() > held_before.max(FULL_BYTES) {
+            self.bound_sidecars_frames(key)?;
+        }
+        if self.connections[key].has_requests() {
             self.mark_readable(key);
         }
         Ok(())
+    }
+
+    /// Closes sidecars' links until their unfinished frames fit, now that the one at `grown` has grown.
+    /// Of equal frames that one goes, since it has got least far. Its sidecar calls and sends it again.
+    fn bound_sidecars_frames(&mut self, grown: Key) -> Result<(), Hangup> {
+        loop {
+            let keys = self.links.values().flat_map(Link::keys);
+            let held = keys
+                .filter(|&key| self.connections[key].is_sidecar)
+                .map(|key| (self.connections[key].frames.held_bytes(), key == grown, key));
+            if held.clone().map(|(bytes, ..)| bytes).sum::<usize>()
+                <= self.limits.sidecar_frames_bytes
+            {
+                return Ok(());
+            }
+            match held.max().expect("some link holds those bytes") {
+                (_, true, _) => return Err(Hangup::LargestFrame),
+                (_, false, largest) => self.close(largest, Hangup::LargestFrame),
+            }
+        }
     }
 
     /// Reads once, and notes whether the socket may have more.

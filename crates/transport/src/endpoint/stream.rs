@@ -11,7 +11,7 @@ use crate::local::Verdict;
 use crate::tls::Holder;
 
 /// Enough that one write carries a good-sized batch.
-const LINK_TLS_BUFFER_BYTES: usize = 256 << 10;
+pub const LINK_TLS_BUFFER_BYTES: usize = 256 << 10;
 /// There are many more clients than links.
 const CLIENT_TLS_BUFFER_BYTES: usize = 64 << 10;
 /// TLS holds back the start of a record until it has all of it, and no record is larger.

@@ -8,7 +8,7 @@ use super::Endpoint;
 use super::connection::{Key, Party};
 use super::stream::Stream;
 
-/// A busy link keeps a buffer of this size between rounds. A client keeps none.
+/// A busy link keeps a buffer of this size between rounds. A client or a stalled link keeps none.
 const LINK_BUFFER_BYTES: usize = 256 << 10;
 /// A round writes all of its own answers, but only this much of those that earlier rounds could
 /// not. Otherwise a client could save up answers and then have a round encrypt them all at once.
@@ -49,8 +49,8 @@ impl Endpoint {
             }
             connection.picked_up |= *sent > sent_before;
             self.traffic.writes += 1;
-            let is_link = matches!(connection.party, Party::Node(_));
-            connection.outbox.release(if is_link { LINK_BUFFER_BYTES } else { 0 });
+            let is_busy_link = matches!(connection.party, Party::Node(_)) && !connection.blocked;
+            connection.outbox.release(if is_busy_link { LINK_BUFFER_BYTES } else { 0 });
         }
         let has_more = !connection.blocked && connection.has_output();
         if let Party::Client(_) = connection.party {

@@ -7,7 +7,8 @@ use std::thread;
 use std::time::Duration;
 
 use gridlog_protocol::wire::message::{Envelope, MAX_MESSAGE_BYTES, Message};
-use gridlog_protocol::{NodeId, Role, codec};
+use gridlog_protocol::{Member, NodeId, Role, codec};
+use gridlog_transport::Limits;
 use gridlog_transport::frame::FULL_BYTES;
 use gridlog_transport::handshake::{Class, Greeting, Speaker};
 use gridlog_transport::tls::{self, Authority, Holder, Kind, Tls, TlsError, TlsFiles};
@@ -84,7 +85,11 @@ fn an_outsiders_flood_of_small_frames_ends_its_link() {
 
 /// A plain link to `host` under the ID 1, on which a test makes its own frames.
 fn raw_link(host: &Node) -> Caller {
-    let speaker = Speaker::Node { id: NodeId(1), class: Class::Urgent };
+    raw_link_as(NodeId(1), host)
+}
+
+fn raw_link_as(id: NodeId, host: &Node) -> Caller {
+    let speaker = Speaker::Node { id, class: Class::Urgent };
     let (cluster, machine, genesis) = (Some(CLUSTER), Some(MACHINE), Some(Default::default()));
     let callee = Some(host.id);
     Caller::greet(host.address, Greeting { cluster, machine, genesis, speaker, callee })
@@ -118,6 +123,30 @@ fn a_sidecars_messages_are_refused_beyond_a_full_frame() {
     sidecar.write(&framed(&message.repeat(allowed + 1)));
     host.until(|host| !host.heard.messages.is_empty());
     assert_eq!((host.heard.messages.len(), host.heard.denied), (allowed, 1));
+}
+
+#[test]
+fn the_unfinished_frames_of_all_sidecars_are_bounded_and_the_largest_gives_way() {
+    const BEGUN_BYTES: usize = 40 << 10;
+    let mut host = Node::with(2, Limits { sidecar_frames_bytes: 1 << 20, ..limits() }, None);
+    let mut membership = membership_of(NodeId(1), "");
+    let server = membership.nodes[&NodeId(1)].clone();
+    let sidecar = Member { roles: Role::OF_SIDECAR.into(), ..server };
+    membership.nodes.extend((10..20).map(|id| (NodeId(id), sidecar.clone())));
+    host.heard.host = Some((host.id, membership));
+    let mut links = Vec::new();
+    for (id, kib) in [(1, 2000), (10, 600), (11, 400), (12, 400), (13, 400), (14, 100)] {
+        let mut link = raw_link_as(NodeId(id), &host);
+        let before = host.endpoint.traffic().bytes_in;
+        link.write(&framed(&vec![0; kib << 10])[..BEGUN_BYTES]);
+        host.until(|host| {
+            host.endpoint.traffic().bytes_in > before + BEGUN_BYTES as u64
+                || host.heard.down.contains(&NodeId(id))
+        });
+        links.push(link);
+    }
+    host.turn();
+    assert_eq!(host.heard.down, [NodeId(10), NodeId(13)]);
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::thread;
 use std::time::Duration;
 
+use gridlog_transport::Limits;
 use gridlog_transport::handshake::{Greeting, Rejection};
 use gridlog_transport::tls::{Authority, Grant, Holder, Kind, Tls, TlsFiles};
 use rustls::{ClientConnection, StreamOwned};
@@ -163,4 +164,26 @@ fn a_key_holds_links_under_only_one_id_that_is_not_a_members() {
         assert!(gets_through(impostor, &mut b));
     }
     both_until(&mut impostors[0], &mut b, |first, _| !first.heard.down.is_empty());
+}
+
+#[test]
+fn what_waits_in_a_stalled_links_tls_buffer_counts_against_the_budget_of_all_links() {
+    const BUDGET: usize = 256 << 10;
+    const MESSAGE_BYTES: usize = 10_000;
+    let dir = tempdir().unwrap();
+    let tls = |name| Some(certified(dir.path(), name, Kind::Node));
+    let mut a = Node::with(1, Limits { bulky_queue_bytes: BUDGET, ..limits() }, tls("node-1"));
+    let mut b = Node::with(2, limits(), tls("node-2"));
+    a.knows(b.id, b.address);
+    a.endpoint.send(b.id, &bulky(0, MESSAGE_BYTES));
+    both_until(&mut a, &mut b, |_, b| !b.heard.messages.is_empty());
+
+    a.until(|a| {
+        a.endpoint.send(b.id, &bulky(1, MESSAGE_BYTES));
+        a.endpoint.traffic().messages_dropped > 0
+    });
+    let traffic = a.endpoint.traffic();
+    let taken_bytes = traffic.messages_out as usize * MESSAGE_BYTES;
+    let held_bytes = taken_bytes.saturating_sub(traffic.bytes_out as usize);
+    assert!(held_bytes <= BUDGET, "the link holds {held_bytes} bytes");
 }
