@@ -10,6 +10,8 @@ At `6d81b22` such a rename took fewer trips, but clients could not even make a d
 **Fix.** The timeout is a second, or as long as the log needs for the turns so far if that is longer: four syncs for each turn, and twenty at most.
 A replica takes the length of a sync from the proxy leaders' answers to its pings. Those follow the acceptors' disks, so the timeout is a second again as soon as they are quick.
 
+The planner and `gridlog split` gave up on a write after 10 s, which is less than the three trips of a transfer. They now wait for 40 s. Scaling that by how long their reads took was tried, but reads are often quick on a slow log.
+
 Starting the second afresh in each turn would not do. On a quick log a transaction could then hold its locks for nine seconds. On a slow one the abort of one turn would be logged in the next.
 
 Two memory bounds had relied on the second, and one more fault would have aborted the same transactions.
@@ -32,5 +34,5 @@ Two memory bounds had relied on the second, and one more fault would have aborte
 `a_slow_log_admits_no_more_growth_in_one_trip_than_a_quick_one`, `a_repeat_of_a_claim_that_was_admitted_aborts_nothing`, the planted bugs `allowance-ignores-a-slow-log` and
 `growth-ignores-a-slow-log`, and the case of this name. There the renames now take 5.6 s with syncs of 700 ms, and about 20 s with 2.5 s.
 
-**Cost.** With syncs of over 250 ms, a transaction that needs a dead shard holds its locks for four syncs. While trips take over 250 ms, large renames and transfers add 10 to 40 MiB
+**Cost.** With syncs of over 250 ms, a transaction that needs a dead shard holds its locks for four syncs. On any log, a step of the planner whose shard dies is given up after 40 s, and not 10. While trips take over 250 ms, large renames and transfers add 10 to 40 MiB
 in each trip. While transactions take over 83 ms, more of the small ones need a record after their answer. The notice of a vote's growth has three more fields.

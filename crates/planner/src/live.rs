@@ -13,6 +13,9 @@ use crate::{Observer, Statistics, Writer};
 
 /// These connections must fit in the file descriptors that a node reserves.
 const REPLICAS_AT_ONCE: usize = 32;
+/// Long enough to open a session and send a transfer twice where syncs take 2.5 s. A transfer takes three
+/// trips through the log, of two syncs each, so a client's usual timeout would give every one of them up.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(40);
 
 type Report = Box<dyn Fn(&PlannerStatus) + Send + Sync>;
 
@@ -65,7 +68,7 @@ impl Reader for Live {
 
 impl Writer for Live {
     async fn write(&self, route: Route, command: &[u8]) -> Result<Vec<u8>, Failure> {
-        self.client().write(route, command).await
+        self.client().with_timeout(WRITE_TIMEOUT).write(route, command).await
     }
 }
 
