@@ -169,7 +169,7 @@ fn a_key_holds_links_under_only_one_id_that_is_not_a_members() {
 #[test]
 fn what_waits_in_a_stalled_links_tls_buffer_counts_against_the_budget_of_all_links() {
     const BUDGET: usize = 256 << 10;
-    const MESSAGE_BYTES: usize = 10_000;
+    const MESSAGE_BYTES: usize = 250_000;
     let dir = tempdir().unwrap();
     let tls = |name| Some(certified(dir.path(), name, Kind::Node));
     let mut a = Node::with(1, Limits { bulky_queue_bytes: BUDGET, ..limits() }, tls("node-1"));
