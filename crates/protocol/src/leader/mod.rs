@@ -339,6 +339,8 @@ impl Leader {
             let other = awaited.and_then(|proxy| self.proxies.best_but(&[proxy], cx));
             let other =
                 other.filter(|&it| self.active_proxies.is_spare(it) && self.proxies.is_fit(it, cx));
+            // On slow disks the log always waits, and replicas would have to fetch every such tick.
+            let other = other.filter(|&it| !self.reaches.falls_short(it, cx));
             term.tick(other.unwrap_or(quickest), self.progress, cx);
         }
     }

@@ -135,6 +135,20 @@ fn a_proxy_that_is_cut_off_from_a_replica_or_the_leaders_gets_no_work_until_that
 }
 
 #[test]
+fn on_slow_disks_a_proxy_that_is_cut_off_from_the_replicas_gets_no_ticks_either() {
+    for sick in ["p1", "p2"] {
+        let mut c = warm(SHORT);
+        ["a1", "a2", "a3"].into_iter().for_each(|name| c.node(name).sync_ms = 1000);
+        cut(&mut c, sick, "r");
+        c.run_ms(8000);
+        c.forget_sent();
+        c.run_ms(3000);
+        assert!(!c.sent("l > p Propose").is_empty());
+        assert!(c.sent(&format!("l > {sick} Propose")).is_empty(), "{sick} got ticks");
+    }
+}
+
+#[test]
 fn a_dead_replica_counts_against_no_proxy_and_no_batcher() {
     let mut c = warm(SHORT);
     let changes = c.count("l1", Note::ActiveProxiesChanged);
