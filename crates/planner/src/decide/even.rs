@@ -7,10 +7,11 @@ use std::cmp::Reverse;
 
 use gridlog_protocol::{PartitionId, ShardId};
 
+use super::history::Suspicion;
 use super::merge::has_boundary;
 use super::shards::{CROWDED_FILL, Flow, Holders, MOST_FILL, Purpose, RELIEF_FILL, Shards};
 use super::split::PIECE_SHARE;
-use super::{Destination, Facts, Job, Reason};
+use super::{Destination, Facts, History, Job, Reason};
 use crate::Limits;
 use crate::cuts::Profile;
 use crate::interval::Interval;
@@ -85,14 +86,15 @@ fn relief_bytes(giver: &Shard, taker: &Shard) -> Option<u64> {
 }
 
 /// Whether the shard is nearly full, while another has room for any volume.
-pub(super) fn can_be_relieved(shard: &Shard, shards: &Shards) -> bool {
-    shards.iter().any(|(_, taker)| taker.is_open && relief_bytes(shard, taker).is_some())
+pub(super) fn can_be_relieved(view: &View, shard: &Shard, shards: &Shards) -> bool {
+    shards.iter().any(|(id, taker)| relief_bytes(shard, taker).is_some() && view.can_host(id))
 }
 
 /// The larger partitions of the shards that can be relieved. Their volumes must be in the view.
 pub fn on_full_shards(view: &View) -> impl Iterator<Item = PartitionId> {
     let shards = Shards::of(view);
-    let is_due = move |&id: &_| view.shard_of(id).is_some_and(|it| can_be_relieved(it.1, &shards));
+    let is_due =
+        move |&id: &_| view.shard_of(id).is_some_and(|it| can_be_relieved(view, it.1, &shards));
     view.sizes.keys().copied().filter(is_due)
 }
 
@@ -130,22 +132,39 @@ pub fn to_cut(facts: Facts<'_>, shards: &Shards) -> impl Iterator<Item = Partiti
     all.filter(move |it| Some(it.bytes) > it.most_bytes(view, limits, shards)).map(|it| it.source)
 }
 
-/// The largest parts come first, so that few volumes are disturbed, each with the emptiest shard.
+/// Shards that have stopped volumes come first. Then the largest parts do, so that few volumes are
+/// disturbed, each with the emptiest shard. A shard that an operator has given to other volumes is
+/// the last resort.
 pub fn reliefs<'a>(facts: Facts<'a>, shards: &Shards) -> Vec<Relief<'a>> {
     let mut all = all_reliefs(facts, shards);
     all.sort_by(|a, b| shards[a.to].fill().total_cmp(&shards[b.to].fill()));
-    all.sort_by_cached_key(|it| (facts.history.suspicion(it.source, it.place), Reverse(it.bytes)));
+    all.sort_by_cached_key(|it| {
+        let need = Reverse((shards.giver(it.from).is_full, it.bytes));
+        (facts.history.suspicion(it.source, it.place), it.intrudes(facts.view), need)
+    });
     all
 }
 
 impl Relief<'_> {
+    /// Whether it would put the volume in a partition that is pinned for another.
+    fn intrudes(&self, view: &View) -> bool {
+        let parts = &view.volumes[self.volume].parts;
+        matches!(self.place, Destination::Partition(id) if !parts.contains_key(&id))
+    }
+
+    /// Whether no move has failed lately with either of its ends.
+    pub fn is_above_suspicion(&self, history: &History) -> bool {
+        history.suspicion(self.source, self.place) == Suspicion::default()
+    }
+
     fn most_bytes(&self, view: &View, limits: &Limits, shards: &Shards) -> Option<u64> {
         let bytes = relief_bytes(shards.giver(self.from), &shards[self.to])?;
         Some(bytes.min(view.partition_bytes(limits)))
     }
 
     /// `None` if the jobs before it have brought relief enough, or the part cannot be cut.
-    pub fn job(&self, Facts { view, limits, .. }: Facts<'_>, shards: &Shards) -> Option<Job> {
+    pub fn job(&self, facts: Facts<'_>, shards: &Shards) -> Option<Job> {
+        let Facts { view, history, limits, .. } = facts;
         let &Relief { volume, source, bytes, from, to, place } = self;
         let most_bytes = self.most_bytes(view, limits, shards)?;
         let (interval, share) = if bytes <= most_bytes {
@@ -155,7 +174,13 @@ impl Relief<'_> {
             view.largest_in(source).filter(|(largest, _)| *largest == volume)?;
             let piece_bytes = view.partition_bytes(limits) as f64 * PIECE_SHARE;
             let most_share = piece_bytes.min(most_bytes as f64) / bytes as f64;
-            Profile::new(points.clone()).tail_within(volume, most_share)?
+            let profile = Profile::new(points.clone());
+            // A piece's size is only a guess from its entries. If the last relief went the other way, it
+            // may have overshot, and one of the same size would do so again.
+            let undone = history.last_relief(volume).filter(|it| (it.from, it.to) == (to, from));
+            let half = undone.map(|it| it.bytes as f64 / bytes as f64 / 2.0);
+            let damped = half.map(|it| it.clamp(most_share / 4.0, most_share));
+            damped.into_iter().chain([most_share]).find_map(|it| profile.tail_within(volume, it))?
         };
         let (bytes, load) = ((bytes as f64 * share) as u64, view.load_of(source) * share as f32);
         let flow = Flow { source, from, to, bytes, load };
