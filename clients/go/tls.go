@@ -4,37 +4,33 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"net"
 	"net/url"
 	"os"
-	"slices"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+	"weak"
 
 	"google.golang.org/grpc/credentials"
 )
 
-const (
-	// Every gateway answers to this name, whatever its address.
-	gatewayName = "gateway.gridlog"
-	// How often an open connection is verified again.
-	verifyingPeriod = time.Second
-)
+// How often an open connection is verified again.
+const verifyingPeriod = time.Second
 
-// LoadTLS reads the ca.pem and NAME.pem that `gridlog certs` makes. Both are read afresh for each
-// connection, so they can be renewed in place. A gateway whose name the first revokes gets no
-// connection, and a [Client] closes those that it has.
+// LoadTLS reads the ca.pem and NAME.pem that `gridlog certs` makes. A [Client] reads both afresh for
+// each connection, so they can be renewed in place. If you change RootCAs, it keeps to yours. A gateway
+// whose name the first file revokes gets no connection, and a [Client] closes those that it has.
 func LoadTLS(authorityFile, identityFile string) (*tls.Config, error) {
 	authorities, err := os.ReadFile(authorityFile)
 	if err != nil {
 		return nil, err
 	}
-	roots := &trustedRoots{file: authorityFile}
-	if !roots.learn(authorities) {
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(authorities) {
 		return nil, fmt.Errorf("gridlog: %s holds no certificate", authorityFile)
 	}
 	identity := func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
@@ -46,50 +42,48 @@ func LoadTLS(authorityFile, identityFile string) (*tls.Config, error) {
 	}
 	revoked := &revokedNames{file: authorityFile}
 	revoked.learn(authorities)
+	noteSource(roots, authorityFile)
 	return &tls.Config{
 		MinVersion:           tls.VersionTLS13,
-		ServerName:           gatewayName,
+		ServerName:           "gateway.gridlog",
+		RootCAs:              roots,
 		GetClientCertificate: identity,
-		// The built-in check takes only fixed roots, so VerifyPeerCertificate makes the same one.
-		InsecureSkipVerify:    true,
-		VerifyPeerCertificate: roots.verify,
-		VerifyConnection:      revoked.check,
+		VerifyConnection:     revoked.check,
 	}, nil
 }
 
-// trustedRoots are the authorities in ca.pem, as of the last time that it held any.
-type trustedRoots struct {
+// sources has a *rootSource for a weak pointer to each pool that LoadTLS has made. A tls.Config has
+// no callback for its roots, and a check of our own would be lost if a program set the same field.
+var sources sync.Map
+
+// A rootSource is the ca.pem that a pool was read from.
+type rootSource struct {
 	file string
-	pool atomic.Pointer[x509.CertPool]
+	// What the file had at first, and the last time that it held any authority.
+	first  *x509.CertPool
+	latest atomic.Pointer[x509.CertPool]
 }
 
-func (r *trustedRoots) learn(authorities []byte) bool {
+func noteSource(roots *x509.CertPool, file string) {
+	source := &rootSource{file: file, first: roots.Clone()}
+	source.latest.Store(source.first)
+	key := weak.Make(roots)
+	sources.Store(key, source)
+	runtime.AddCleanup(roots, func(key weak.Pointer[x509.CertPool]) { sources.Delete(key) }, key)
+}
+
+// renewed is what the file of these roots has now. Roots that a program has made or changed stay.
+func renewed(roots *x509.CertPool) *x509.CertPool {
+	found, _ := sources.Load(weak.Make(roots))
+	source, isLoaded := found.(*rootSource)
+	if !isLoaded || !roots.Equal(source.first) {
+		return roots
+	}
 	pool := x509.NewCertPool()
-	isUsable := pool.AppendCertsFromPEM(authorities)
-	if isUsable {
-		r.pool.Store(pool)
+	if authorities, err := os.ReadFile(source.file); err == nil && pool.AppendCertsFromPEM(authorities) {
+		source.latest.Store(pool)
 	}
-	return isUsable
-}
-
-// verify accepts only a gateway's certificate, from one of the authorities.
-func (r *trustedRoots) verify(encoded [][]byte, _ [][]*x509.Certificate) error {
-	if authorities, err := os.ReadFile(r.file); err == nil {
-		r.learn(authorities)
-	}
-	chain, err := x509.ParseCertificates(slices.Concat(encoded...))
-	if err != nil {
-		return err
-	}
-	if len(chain) == 0 {
-		return errors.New("gridlog: the gateway has shown no certificate")
-	}
-	options := x509.VerifyOptions{DNSName: gatewayName, Roots: r.pool.Load(), Intermediates: x509.NewCertPool()}
-	for _, intermediate := range chain[1:] {
-		options.Intermediates.AddCert(intermediate)
-	}
-	_, err = chain[0].Verify(options)
-	return err
+	return source.latest.Load()
 }
 
 // revokedNames only grows, so an old or damaged ca.pem lets no gateway back in.
@@ -127,32 +121,32 @@ func (r *revokedNames) check(state tls.ConnectionState) error {
 	return nil
 }
 
-// reverifying closes a connection once it no longer passes the check that it passed at its start.
+// reverifying gives each connection the present roots, and closes it once it no longer passes the
+// VerifyConnection that it passed at its start.
 type reverifying struct {
 	credentials.TransportCredentials
-	verify func(tls.ConnectionState) error
+	config *tls.Config
 }
 
 func credentialsOf(config *tls.Config) credentials.TransportCredentials {
-	if config.VerifyConnection == nil {
-		return credentials.NewTLS(config)
-	}
-	return reverifying{credentials.NewTLS(config), config.VerifyConnection}
+	return reverifying{credentials.NewTLS(config), config.Clone()}
 }
 
 func (r reverifying) Clone() credentials.TransportCredentials {
-	return reverifying{r.TransportCredentials.Clone(), r.verify}
+	return credentialsOf(r.config)
 }
 
 func (r reverifying) ClientHandshake(ctx context.Context, authority string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	conn, info, err := r.TransportCredentials.ClientHandshake(ctx, authority, raw)
-	if err != nil {
-		return nil, nil, err
+	config := r.config.Clone()
+	config.RootCAs = renewed(config.RootCAs)
+	conn, info, err := credentials.NewTLS(config).ClientHandshake(ctx, authority, raw)
+	if err != nil || config.VerifyConnection == nil {
+		return conn, info, err
 	}
 	open, end := context.WithCancel(context.Background())
 	go func() {
 		for sleep(open, verifyingPeriod) {
-			if r.verify(info.(credentials.TLSInfo).State) != nil {
+			if config.VerifyConnection(info.(credentials.TLSInfo).State) != nil {
 				// Closing conn would first wait to say goodbye to a peer that need not listen.
 				raw.Close()
 				return

@@ -3,7 +3,9 @@ package gridlog_test
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -74,29 +76,72 @@ func TestAGatewayThatIsRevokedLosesItsOpenConnectionAndItsWatches(t *testing.T) 
 	equal(t, errors.Is(err, gridlog.ErrUnavailable), true)
 }
 
+// trusts says whether a client with this configuration would accept the server at address.
+func trusts(t *testing.T, security *tls.Config, address string) bool {
+	raw := must(net.Dial("tcp", address))(t)
+	defer raw.Close()
+	conn, _, err := gridlog.CredentialsOf(security).ClientHandshake(t.Context(), security.ServerName, raw)
+	if err != nil {
+		equal(t, strings.Contains(err.Error(), "x509:"), true)
+		return false
+	}
+	defer conn.Close()
+	// A gateway speaks first, and any ticket for resuming the session comes before that.
+	must(conn.Read(make([]byte, 1)))(t)
+	return true
+}
+
 func TestAClientFollowsAReplacementOfTheAuthority(t *testing.T) {
 	c := start(t)
 	certs, other := filepath.Join(c.dir, "certs"), t.TempDir()
 	c.run("certs", "--dir", other, "gateway")
 	theirs, unrelated := must(os.ReadFile(filepath.Join(certs, "ca.pem")))(t), must(os.ReadFile(filepath.Join(other, "ca.pem")))(t)
 	authorityFile := filepath.Join(other, "ca.pem")
-	security := must(gridlog.LoadTLS(authorityFile, filepath.Join(certs, "shop.pem")))(t)
-	trusts := func(address string, authorities []byte) bool {
+	security := must(gridlog.LoadTLS(authorityFile, filepath.Join(certs, "shop.pem")))(t).Clone()
+	trustsWith := func(address string, authorities []byte) bool {
 		check(t, os.WriteFile(authorityFile, authorities, 0o600))
-		conn, err := tls.Dial("tcp", address, security)
-		if err == nil {
-			conn.Close()
-		}
-		equal(t, err == nil || strings.Contains(err.Error(), "x509:"), true)
-		return err == nil
+		return trusts(t, security, address)
 	}
 
 	gateway := c.addresses[0]
-	equal(t, trusts(gateway, unrelated), false)
-	equal(t, trusts(gateway, slices.Concat(unrelated, theirs)), true)
-	equal(t, trusts(gateway, []byte("damaged")), true)
+	equal(t, trustsWith(gateway, unrelated), false)
+	equal(t, trustsWith(gateway, slices.Concat(unrelated, theirs)), true)
+	equal(t, trustsWith(gateway, []byte("damaged")), true)
+	equal(t, trustsWith(gateway, unrelated), false)
 	// A node's certificate is of the same authority, and has another name.
 	node := regexp.MustCompile(`(?m)^address = "(.+)"`).FindStringSubmatch(c.config())[1]
-	equal(t, trusts(node, theirs), false)
-	equal(t, trusts(gateway, unrelated), false)
+	equal(t, trustsWith(node, theirs), false)
+
+	// A gateway of the removed authority cannot get back in by resuming its session.
+	identity := filepath.Join(other, "gateway.pem")
+	own := &tls.Config{Certificates: []tls.Certificate{must(tls.LoadX509KeyPair(identity, identity))(t)}, NextProtos: []string{"h2"}}
+	resuming := must(tls.Listen("tcp", "127.0.0.1:0", own))(t)
+	defer resuming.Close()
+	go func() {
+		for conn, err := resuming.Accept(); err == nil; conn, err = resuming.Accept() {
+			conn.Write([]byte{0})
+			conn.Close()
+		}
+	}()
+	security.ClientSessionCache = tls.NewLRUClientSessionCache(1)
+	equal(t, trustsWith(resuming.Addr().String(), unrelated), true)
+	equal(t, trustsWith(resuming.Addr().String(), theirs), false)
+}
+
+func TestAProgramMayChangeTheConfigurationThatItHasLoaded(t *testing.T) {
+	c := start(t)
+	certs, other := filepath.Join(c.dir, "certs"), t.TempDir()
+	c.run("certs", "--dir", other, "gateway")
+	trustsAfter := func(authorities string, change func(*tls.Config)) bool {
+		security := must(gridlog.LoadTLS(filepath.Join(authorities, "ca.pem"), filepath.Join(certs, "shop.pem")))(t)
+		change(security)
+		return trusts(t, security, c.addresses[0])
+	}
+	theirs := must(os.ReadFile(filepath.Join(certs, "ca.pem")))(t)
+	ownCheck := func([][]byte, [][]*x509.Certificate) error { return nil }
+
+	equal(t, trustsAfter(other, func(it *tls.Config) { it.VerifyPeerCertificate = ownCheck }), false)
+	equal(t, trustsAfter(certs, func(it *tls.Config) { it.RootCAs = x509.NewCertPool() }), false)
+	equal(t, trustsAfter(certs, func(it *tls.Config) { it.ServerName = "another.gridlog" }), false)
+	equal(t, trustsAfter(other, func(it *tls.Config) { it.RootCAs.AppendCertsFromPEM(theirs) }), true)
 }

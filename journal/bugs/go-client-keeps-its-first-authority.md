@@ -5,9 +5,10 @@
 
 **Cause.** `LoadTLS` read the revoked names for each connection, but the authorities only once.
 
-**Fix.** It reads both for each connection. A file that holds no authority changes nothing. Go's built-in check takes only fixed roots, so the configuration turns that off and makes the same
-check in `VerifyPeerCertificate`.
+**Fix.** A client reads both for each connection, and gives the authorities to Go's built-in check. A file that holds no authority changes nothing. Roots that a program has set or changed are left alone.
+
+The first fix turned the built-in check off, and [was less strict](go-check-is-easily-lost.md).
 
 **Test.** `TestAClientFollowsAReplacementOfTheAuthority`. It also shows that another authority's certificate, and a node's, are still refused.
 
-**Cost.** One more read of `ca.pem` for each connection. A program that changes `RootCAs` or `ServerName` in the result of `LoadTLS` no longer changes what is trusted.
+**Cost.** One more read of `ca.pem` for each connection. A program that dials with the result of `LoadTLS` itself, and not through a `Client`, keeps the first authorities.

@@ -1,0 +1,3 @@
+package gridlog
+
+var CredentialsOf = credentialsOf
