@@ -17,4 +17,4 @@ as the first since. A session now takes one answer to each question. A single an
 `a_second_revocation_does_not_make_a_client_forget_the_membership_that_the_first_put_in_doubt` and
 `a_question_for_the_membership_goes_also_to_the_servers_that_a_revocation_put_in_doubt`.
 
-**Cost.** If a membership was indeed forged, `admin::membership` may try one of its addresses first, and then waits 50 ms before it asks the others.
+**Cost.** If its first question is not answered within 50 ms, `admin::membership` also dials [some addresses](forged-servers-crowd-out-the-true-ones.md) of a membership that may have been forged.

@@ -6,6 +6,7 @@ mod slow_hosts;
 mod survey;
 mod verify;
 
+use std::collections::HashSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,6 +25,7 @@ pub use self::line::ReplicaReader;
 pub use self::slow_hosts::SlowHost;
 pub use self::survey::{NodeReport, Survey, status, status_in_turns};
 pub use self::verify::{ShardVerdict, Verdict, verify};
+use crate::core::Directory;
 use crate::{Cluster, Failure};
 
 /// How long a node may take over a question.
@@ -67,13 +69,7 @@ impl Error {
 /// The membership that some server has, or a later one if that was known before.
 pub async fn membership(cluster: &Cluster) -> Result<Arc<Membership>, Error> {
     let directory = cluster.directory();
-    let known = Vec::from_iter(directory.membership().into_iter().chain(directory.disbelieved()));
-    let members = known.iter().flat_map(|known| known.nodes.values());
-    let servers = members.filter(|member| member.is_trusted()).map(|member| &member.address);
-    let mut addresses: Vec<_> = servers.chain(&directory.seeds).cloned().collect();
-    addresses.sort_unstable();
-    addresses.dedup();
-    addresses.shuffle(&mut rand::rng());
+    let addresses = addresses_to_ask(directory);
     // Usually the first answers, and the rest are never asked.
     let hedge = Instant::now() + directory.settings.patience / 2;
     let mut answers = stream::iter(addresses.into_iter().enumerate())
@@ -93,6 +89,28 @@ pub async fn membership(cluster: &Cluster) -> Result<Arc<Membership>, Error> {
         }
     }
     Err(failure)
+}
+
+/// The known servers, the seeds and the servers of each disbelieved membership take turns, because a
+/// forged membership may list any number that never answer. Of a disbelieved one, only a sample is asked.
+fn addresses_to_ask(directory: &Directory) -> Vec<String> {
+    let servers = |known: Arc<Membership>| {
+        let servers = known.nodes.values().filter(|member| member.is_trusted());
+        Vec::from_iter(servers.map(|member| member.address.clone()))
+    };
+    let shuffled = |mut addresses: Vec<String>| {
+        addresses.shuffle(&mut rand::rng());
+        addresses
+    };
+    let believed = directory.membership().map(servers).unwrap_or_default();
+    let mut lists = vec![shuffled(believed), shuffled(directory.seeds.to_vec())];
+    for disbelieved in directory.disbelieved() {
+        lists.push_mut(shuffled(servers(disbelieved))).truncate(SEEDS_AT_ONCE);
+    }
+    let turns = 0..lists.iter().map(Vec::len).max().unwrap_or(0);
+    let in_turns = turns.flat_map(|turn| lists.iter().filter_map(move |list| list.get(turn)));
+    let mut seen = HashSet::new();
+    in_turns.filter(|&address| seen.insert(address)).cloned().collect()
 }
 
 /// Asks one node for its membership, and teaches it to the cluster's directory.
@@ -243,4 +261,38 @@ async fn ask(
 ) -> Result<Response<'static>, Error> {
     let exchange = async { Line::open(cluster, address, node).await?.ask(request).await };
     tokio::time::timeout(timeout, exchange).await.unwrap_or(Err(Error::TimedOut))
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlog_cluster::Layout;
+    use gridlog_protocol::{Epoch, MachineId, Member, Role};
+
+    use super::*;
+
+    /// A gateway's health rests on this question, and each address that is silent takes a second.
+    #[test]
+    fn a_forged_membership_of_many_servers_does_not_crowd_out_the_true_ones() {
+        let present = Arc::new(Layout::default().membership().unwrap());
+        let mut forged = Membership { epoch: Epoch(u32::MAX), ..Membership::clone(&present) };
+        let mut model = forged.nodes.values().next().unwrap().clone();
+        (model.roles, model.shard) = ([Role::Proxy].into(), None);
+        for id in 1000..6000 {
+            let [name, address, http] = ["a", "b", "c"].map(|it| format!("{it}{id}"));
+            forged.nodes.insert(NodeId(id), Member { name, address, http, ..model.clone() });
+        }
+        forged.next_id = NodeId(6000);
+        let cluster = Cluster::from_seeds(MachineId::constant("test", 1), ["seed:1"]);
+        let directory = cluster.directory();
+        directory.note_revoked(0);
+        directory.learn(forged.into());
+        assert_eq!(directory.membership().unwrap().epoch, Epoch(u32::MAX));
+        directory.note_revoked(1);
+        assert!(addresses_to_ask(directory)[..SEEDS_AT_ONCE].contains(&"seed:1".into()));
+
+        directory.learn(present.clone());
+        let addresses = addresses_to_ask(directory);
+        assert!(addresses.len() <= 2 * SEEDS_AT_ONCE);
+        assert!(present.nodes.values().all(|it| addresses[..SEEDS_AT_ONCE].contains(&it.address)));
+    }
 }
