@@ -263,8 +263,11 @@ impl World {
         if !self.env.is_calm() {
             return Ok(());
         }
-        let present = self.env.oracle.log.membership().clone();
-        self.nodes.values_mut().for_each(|node| node.follow_seeds(&present, &mut self.env));
+        let at_seeds = self.nodes.values().filter_map(Node::membership_as_seed);
+        let of_this_log = at_seeds.filter(|it| self.env.oracle.log.memberships().contains(it));
+        if let Some(present) = of_this_log.max_by_key(|it| it.epoch).cloned() {
+            self.nodes.values_mut().for_each(|node| node.follow_seeds(&present, &mut self.env));
+        }
         if self.actors.iter().all(|actor| actor.is_finished())
             && self.env.oracle.unfinished().is_none()
         {

@@ -227,6 +227,13 @@ impl Node {
         self.process.iter_mut().for_each(|process| process.drain(env));
     }
 
+    /// What it would answer as a seed, if it is a running server. A change that is chosen, but that
+    /// no server has learned of, is for the protocol to find.
+    pub fn membership_as_seed(&self) -> Option<&Arc<Membership>> {
+        let own = &self.process.as_ref()?.host.cx.membership;
+        own.nodes.get(&self.id)?.is_trusted().then_some(own)
+    }
+
     pub fn follow_seeds(&mut self, present: &Arc<Membership>, env: &mut Env) {
         self.process.iter_mut().for_each(|process| process.follow_seeds(present, env));
     }
