@@ -62,7 +62,7 @@ These are the cases in which the cluster now waits, refuses or needs an operator
 | A shard runs its very largest transactions one at a time, and renames that add much memory are paced | A replica that passes its memory bound | [wide-transactions](bugs/wide-transactions.md), [burst-of-renames-overruns-the-memory-limit](bugs/burst-of-renames-overruns-the-memory-limit.md) |
 | A rename that could add over 16,384 placeholders is refused. A directory with 480 holders moves at most 34 levels down at once | The same | [one-rename-overruns-the-memory-limit](bugs/one-rename-overruns-the-memory-limit.md) |
 | A repeat of an import that took several steps gets an error, and not the first answer | An import that runs twice | [import-runs-twice](bugs/import-runs-twice.md) |
-| A numbered import of several steps stops if its session's floor passes it, or while its tenant is over its share of stored results | An import that goes on after its session was closed | [import-outlives-its-session](bugs/import-outlives-its-session.md) |
+| A numbered import of several steps stops if it outlasts a session that nothing else renews | An import that goes on after its session was closed | [import-outlives-its-session](bugs/import-outlives-its-session.md) |
 | Beyond half of a client's window, requests for a dead shard fail at once, where they waited | A dead shard that stalls the others | [dead-shard-stalls-the-others](bugs/dead-shard-stalls-the-others.md) |
 | A lost request is sent again up to 400 ms later if answers have lately been slow, and a lost write 100 ms later for each 16 KiB | Copies that deepen an overload | [flow-promise-is-not-kept](bugs/flow-promise-is-not-kept.md) |
 | In a process with thousands of busy sessions, some notice a frozen node up to a second later | Sessions that never reconnect | [reconnect-storm-never-ends](bugs/reconnect-storm-never-ends.md) |
@@ -93,7 +93,7 @@ that was safe before is not now.
 | The wire protocol | 5 → 6 | Rosters, `Enrol`, `Believe` and their answers, `Fingerprint`, marks and their receipts, `Relay`, `PositionsLeft`, the places of backups, the log's ID in a welcome, and new fields in pongs, welcomes, votes' headers, reports and statuses | An older node, gateway, command or Rust client is refused at the handshake, with both versions named |
 | A data folder's `identity` | 2 → 3 | Only the version, which stands for all the folder's files | The node refuses the folder, changes nothing, and says to use a backup |
 | The log's entries | 2 → 3 | A membership has a roster and the names of removed nodes. There are records for a rename's growth and for partly private votes, and limits on large transactions and on placeholders | Entries in an older backup are decoded, and replayed without the new limits |
-| The namespace's commands | Still 1 | Appended: `SetDirectory`, an import's `CallId` and count of steps, the replies `Unfinished` and `LaterStep`, and the option `makes_room` | Older commands and stored results mean what they did |
+| The namespace's commands | Still 1 | Appended: `SetDirectory`, an import's `CallId` and its caller's session, the reply `Unfinished`, and the option `makes_room` | Older commands and stored results mean what they did |
 | Vote segments | 2 → 3 | Commits are padded to pages. A segment has two marks, and names its owner and the older segments. New records hold rosters, partners and each write's ID | Refused with its folder |
 | A replica's journal | 2 → 3 | Saves are padded to pages. A segment names its cluster, shard and log, and has a new file name | Refused with its folder |
 | Snapshots, bundles and the manifest | 2 → 3 | Each names its cluster, its shard and itself. The manifest has floors, and the global state has the ledger of large transactions | Refused in a folder, and read in a backup |

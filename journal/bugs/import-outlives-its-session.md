@@ -6,29 +6,20 @@ That breaks promise D51. Closing the session is how a caller makes sure that a w
 
 **Cause.** Only the first step had the caller's identity. The others ran under the session of the library or the gateway, which the close did not touch.
 
-**Fix.** Every step has the caller's identity, and says how many steps came before it. So the replicas refuse a step, or drop one that waits for a lock or a vote,
-exactly as they do any write of a session that has ended.
+**Fix.** The later steps keep the library's own numbers, and each also names the caller's session. The new method `StateMachine::on_behalf_of` reads that name from a command.
+A replica refuses the command unless that session is open and belongs to the same tenant. If the command must wait for a lock or a vote, its votes name that session, and so become an abort once the session has ended.
+The session table is the same in every shard, so all participants agree. The import then fails as `session_expired`.
 
-One number has one stored result in each partition, and a partition may get many steps. So the new method `StateMachine::continues` says whether a command is a
-later step of the write whose result is stored. Such a command runs, and its result takes the place of the earlier one. The namespace stores it as `Reply::LaterStep`, with the call and the count.
+Nothing that existed could serve, since the log knew of only one session for each command. Four other designs lost.
 
-Each step still runs at most once. The library sends a step only when the one before has been answered or has certainly had no effect. A copy of a step goes to the same first partition,
-where it finds that step's result or a later one, and does not run. Other calls with the identity send only a first step, which continues nothing.
-
-Three other designs lost.
-
+- **Giving every step the caller's number** was the first fix, and [caused two bugs](steps-under-one-number.md).
 - **Asking before each step whether the session lives** leaves the step that is in flight.
-- **A new number for each step** would collide with the caller's own numbers, or raise the floor above them.
+- **A new number of the caller's session for each step** would collide with the caller's own numbers, or raise the floor above them.
 - **A session that ends with its parent** needs a new format of the session table, and three more trips through the log for each import.
 
-`is_stored` could not serve, since a step whose result is not stored would run again when it is resent.
+**Tests.** `no_step_of_a_numbered_import_runs_after_its_session_is_closed` with real processes, `no_write_runs_after_the_session_that_it_acts_for_has_ended` and
+`no_write_acts_for_the_session_of_another_tenant` in `execution`, and the planted bug `import-outlives-its-session`.
 
-**Tests.** `no_step_of_a_numbered_import_runs_after_its_session_is_closed` with real processes, `each_step_under_one_number_runs_once_and_none_after_a_later_one` in `execution`,
-and the planted bug `step-of-an-import-runs-twice`. The simulator and the model test of split trees repeat and reorder the steps of numbered imports.
-
-**Cost.** `Op::Import` may be followed by a count, `Reply` has a new last variant, and `StateMachine` has one more method, with a default. Old commands and stored results decode as before.
-The steps now share the limits of the caller's session:
-
-- An import stops with `session_expired` if its caller raises the floor above it, or lets 1,024 higher numbers overtake it.
-- Each partition that it reaches keeps one result for it, until the floor passes.
-- While a tenant is over its share of stored results, a session's oldest write may store a result in only one partition. A numbered import that is that write, and needs several, then stops, and ends as `unknown`. One that is not waits, as before.
+**Cost.** `Op::Import` may be followed by a session's ID, and `StateMachine` has one more method, with a default. Old commands and stored results decode as before.
+Only the first step renews the caller's session. An import that takes longer than the session TTL, which is 90 s by default, therefore stops unless the session has other writes meanwhile.
+A gateway gives a call at most 10 s.

@@ -13,7 +13,7 @@ most once. A flag for "this is a repeat" would not do, since the library's own r
 fails as `Failure::ImportBegun` (`session_expired`), which says that part may have been imported. An import that takes one
 step still gives every repeat the first answer.
 
-The other steps have since been given the caller's number too: see [import-outlives-its-session](import-outlives-its-session.md).
+The other steps now also name the caller's session: see [import-outlives-its-session](import-outlives-its-session.md).
 
 The Go and Python clients give each attempt at an import the whole deadline, after checking the gateway's health. After a
 definite failure with no attempt in doubt, they take a new sequence number, since the old one may be used up.

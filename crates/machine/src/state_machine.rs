@@ -195,13 +195,14 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
         true
     }
 
-    /// Whether `command` is a later step of the write that has `stored` as its result here. It then
-    /// runs although its sequence number has been used, and its result takes that one's place. So a
-    /// write of many steps needs only its caller's number, and ends with its caller's session.
+    /// The ID of the session that `command` acts for, if that is not the one that numbered it. The
+    /// command is refused as denied unless that session is open and its sender's, and is dropped if
+    /// that session ends while it waits for a lock or a vote. So a write that a client library carries
+    /// out in steps, each with a number of its own, still ends with its caller's session.
     ///
-    /// Return false for the step that gave `stored` and for earlier ones, or they may run twice.
-    fn continues(_command: &[u8], _stored: &[u8]) -> bool {
-        false
+    /// It is asked of every write, so it should be cheap.
+    fn on_behalf_of(_command: &[u8]) -> Option<u64> {
+        None
     }
 
     /// The first phase of a command for two partitions, as release 0.1 ran it. Returns whatever

@@ -115,10 +115,7 @@ impl Oracle {
             Reply::Err(error) => format!("{error:?}"),
             Reply::Redirect(why) => format!("{why:?}"),
             Reply::PartlyImported(_, why) => format!("partly {why:?}"),
-            Reply::PagePart(_)
-            | Reply::PageCounts(_)
-            | Reply::Unfinished { .. }
-            | Reply::LaterStep { .. } => unreachable!(),
+            Reply::PagePart(_) | Reply::PageCounts(_) | Reply::Unfinished { .. } => unreachable!(),
         };
         let place = if execution.is_transaction { "transaction" } else { "local" };
         self.reach(format!("{place} {verb} {how}"));

@@ -172,8 +172,8 @@ impl StateMachine for Spy {
         Namespace::is_stored(split(command).1, result)
     }
 
-    fn continues(command: &[u8], stored: &[u8]) -> bool {
-        Namespace::continues(split(command).1, stored)
+    fn on_behalf_of(command: &[u8]) -> Option<u64> {
+        Namespace::on_behalf_of(split(command).1)
     }
 
     fn read_set_in_release_0_1(&self, _: Moment, _: Participant, _: &[u8]) -> Vec<u8> {

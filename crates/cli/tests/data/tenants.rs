@@ -2,9 +2,10 @@
 
 use futures_util::{StreamExt, future, stream};
 use gridlog_client::{Client, Error, Failure, Identity, Namespace, Options};
-use gridlog_metadata::api::Op;
+use gridlog_metadata::api::{Answer, Imported, MAX_SPLIT_DIRECTORIES, Op};
+use gridlog_metadata::{ImportBatch, NewEntry};
 use gridlog_protocol::wire::status::ReplicaStatus;
-use gridlog_protocol::{ClientId, Seq, client_memory};
+use gridlog_protocol::{ClientId, PartitionId, Seq, client_memory};
 
 use crate::site::{LONG, Site, sharded};
 
@@ -68,6 +69,31 @@ async fn a_tenant_that_never_collects_its_results_is_refused_long_before_the_sha
     }
     wait_for_replicas(&site, "the results to be freed", |it| it.state_bytes < share / 10).await;
     site.check_replicas_agree().await;
+}
+
+#[tokio::test]
+async fn a_numbered_import_goes_through_several_partitions_while_its_tenant_is_over_its_share() {
+    let site = Site::with_memory_limit(&sharded(1), LIMIT_MIB).await;
+    site.run("mkdir /v");
+    let split = Op::Split { path: "/v", most_split_directories: MAX_SPLIT_DIRECTORIES };
+    let transfer = Op::Transfer { path: "/v", start: "m", end: None, to: PartitionId(1) };
+    site.files.execute(split).await.unwrap();
+    site.files.execute(transfer).await.unwrap();
+    let open = async || site.files.client().open_session().await.unwrap();
+    let hoarder = Namespace::from(impatient(&site));
+    while !hoard(&hoarder, open().await).await {}
+
+    let mut batch = ImportBatch::new("/v");
+    assert!(["a", "x", "b", "y"].iter().all(|name| batch.push("/v", NewEntry::file(name, 1))));
+    let oldest = Identity { client: open().await, seq: Seq(1) };
+    // Oldest writes are paced, and a refused one has had no effect.
+    let outcome = loop {
+        match site.files.execute_above(oldest.seq, Some(oldest), batch.op()).await {
+            Err(Error::Failed(Failure::TooManyResults)) => {}
+            outcome => break outcome,
+        }
+    };
+    assert_eq!(outcome, Ok(Answer::Imported(Imported { created: 4, ..Imported::default() })));
 }
 
 #[tokio::test]

@@ -57,8 +57,8 @@ fn an_import_that_has_created_something_never_says_that_nothing_was_done() {
 }
 
 #[test]
-fn a_numbered_import_begins_at_the_home_partition_and_counts_its_steps_under_its_number() {
-    let all = batch(&["/v/a"]);
+fn a_numbered_import_uses_its_number_at_the_home_partition_and_then_names_its_session() {
+    let all = batch(&["/v/a", "/v/z"]);
     let mut script = Script::numbered(&cache(), all.op(), Some(NUMBER));
     let (sent, command) = script.send();
     assert_eq!(sent, Numbered(Write(home()).into()));
@@ -66,24 +66,28 @@ fn a_numbered_import_begins_at_the_home_partition_and_counts_its_steps_under_its
     assert_eq!((op, options.call), (all.op(), Some(NUMBER.call)));
     script.reply(MISROUTED.for_call(NUMBER.call));
 
-    let whole = Reply::Ok(Answer::Imported(created(1)));
-    for (step, reply) in [(1, Reply::Redirect(Redirect::Busy)), (2, whole.clone())] {
+    let session = Some(NUMBER.identity.client.0);
+    let later = api::Options { on_behalf_of: session, ..Default::default() };
+    let last = batch(&["/v/z"]);
+    for (route, rest, outcome) in [
+        (Write(1), &all, Ok(Reply::Redirect(Redirect::Busy))),
+        (Write(1), &all, Ok(Reply::PartlyImported(created(1), None))),
+        (Write(2), &last, Err(Failure::Denied)),
+    ] {
         let (sent, command) = script.send();
-        assert_eq!(sent, Numbered(Write(1).into()));
-        let options = api::Options { step, ..options };
-        assert_eq!(api::decode_command(&command), Ok((all.op(), options)));
-        script.reply(reply.under(options));
+        assert_eq!((sent, api::decode_command(&command)), (route, Ok((rest.op(), later))));
+        assert_eq!(api::on_behalf_of(&command), session);
+        script.deliver(outcome.map(|reply| codec::encode(&reply)));
     }
-    assert_eq!(script.outcome(), Ok(whole));
+    assert_eq!(script.outcome(), Err(Failure::SessionExpired));
 }
 
 #[test]
 fn only_the_call_that_began_a_numbered_import_goes_on_with_it() {
     let all = batch(&["/v/a", "/v/z"]);
     let partly = Reply::PartlyImported(created(1), Some(Redirect::Misrouted));
-    let later = api::Options { call: Some(CallId(1)), step: 1, ..Default::default() };
     for reply in [MISROUTED, Reply::Redirect(Redirect::Busy), partly] {
-        for stored in [reply.clone().for_call(CallId(1)), reply.clone().under(later), reply] {
+        for stored in [reply.clone().for_call(CallId(1)), reply] {
             let mut script = Script::numbered(&cache(), all.op(), Some(NUMBER));
             script.expect(Numbered(Write(home()).into()), all.op(), stored);
             assert_eq!(script.outcome(), Err(Failure::ImportBegun));
@@ -98,8 +102,9 @@ fn the_fullest_batch_has_room_for_the_number_of_its_call() {
         while all.push("/v", NewEntry::file(&"x".repeat(length), 1)) {}
     }
     let (_, command) = Script::numbered(&cache(), all.op(), Some(NUMBER)).send();
-    let count_of_steps = codec::encode(&u32::MAX);
-    assert!(command.len() + count_of_steps.len() <= MAX_COMMAND_BYTES);
+    let mut later = codec::encode(&all.op());
+    api::Options { on_behalf_of: Some(u64::MAX), ..Default::default() }.append_to(&mut later);
+    assert!(command.len().max(later.len()) <= MAX_COMMAND_BYTES);
 }
 
 #[test]
@@ -139,17 +144,4 @@ fn sending_an_import_again_gets_past_the_entries_that_exist_within_a_gateways_ti
         script.try_send().map(|_| script.reply(Reply::PartlyImported(one, None))).is_err()
     });
     assert!(has_ended, "unsorted-import-never-finishes");
-}
-
-#[test]
-fn a_numbered_import_that_has_created_something_waits_while_its_tenant_has_too_many_results() {
-    let all = batch(&["/v/a", "/v/z"]);
-    let mut script = Script::numbered(&cache(), all.op(), Some(NUMBER));
-    script.send();
-    script.reply(Reply::PartlyImported(created(1), None).for_call(NUMBER.call));
-    script.send();
-    script.deliver(Err(Failure::TooManyResults));
-    let options = api::decode_command(&script.send().1).unwrap().1;
-    script.reply(Reply::Ok(Answer::Imported(created(1))).under(options));
-    assert_eq!(script.outcome(), Ok(Reply::Ok(Answer::Imported(created(2)))));
 }

@@ -234,7 +234,7 @@ impl<S: StateMachine> Lane<S> {
         }
         let account = || S::account_of(partition, command.bytes);
         let at = self.global.moment(holder, partition, account, position, width);
-        let floor = self.global.sessions.judge(command, home, at.log_ms)?;
+        let floor = self.global.sessions.judge_for::<S>(command, home, at.log_ms)?;
         let (slot, watched) = (self.global.slot(), !self.global.watches.is_empty());
         let result_limit = self.global.result_limit(floor);
         Ok(Arrival {

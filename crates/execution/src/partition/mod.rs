@@ -252,7 +252,7 @@ impl<S: StateMachine> Partition<S> {
         self.count_write();
         self.run_bytes += command.len() as u64;
         let mut window = self.ledger.results.window(arrival.client, arrival.tenant);
-        match admit::<S>(&mut window, arrival, command) {
+        match window.admit(arrival.seq, arrival.floor, arrival.result_limit) {
             Verdict::Repeat(result) => sink.repeat(arrival, Ok(result)),
             Verdict::Refuse(why) => sink.answer(arrival, Err(why)),
             Verdict::Run => {
@@ -266,14 +266,9 @@ impl<S: StateMachine> Partition<S> {
     }
 
     /// Answers a command that is a repeat or must be refused. Returns false if it should run.
-    pub fn answer_without_running(
-        &mut self,
-        arrival: &Arrival,
-        command: &[u8],
-        sink: &mut Sink<'_>,
-    ) -> bool {
+    pub fn answer_without_running(&mut self, arrival: &Arrival, sink: &mut Sink<'_>) -> bool {
         let mut window = self.ledger.results.window(arrival.client, arrival.tenant);
-        let outcome = match admit::<S>(&mut window, arrival, command) {
+        let outcome = match window.admit(arrival.seq, arrival.floor, arrival.result_limit) {
             Verdict::Run => return false,
             Verdict::Repeat(result) => Ok(result),
             Verdict::Refuse(why) => Err(why),
@@ -289,16 +284,6 @@ impl<S: StateMachine> Partition<S> {
     }
 }
 
-#[inline]
-fn admit<'a, S: StateMachine>(
-    window: &'a mut Window,
-    arrival: &Arrival,
-    command: &[u8],
-) -> Verdict<'a> {
-    let continues = |stored: &[u8]| S::continues(command, stored);
-    window.admit(arrival.seq, arrival.floor, arrival.result_limit, continues)
-}
-
 /// Answers with the result in `sink.scratch`, and stores it unless the state machine says not to.
 #[inline]
 fn keep_and_answer<S: StateMachine>(
@@ -308,8 +293,7 @@ fn keep_and_answer<S: StateMachine>(
     sink: &mut Sink<'_>,
 ) {
     if S::is_stored(command, sink.scratch) {
-        let continues = |stored: &[u8]| S::continues(command, stored);
-        sink.answer(arrival, Ok(window.keep(arrival.seq, arrival.floor, sink.scratch, continues)));
+        sink.answer(arrival, Ok(window.keep(arrival.seq, arrival.floor, sink.scratch)));
     } else {
         let result = std::mem::take(sink.scratch);
         sink.answer(arrival, Ok(&result));

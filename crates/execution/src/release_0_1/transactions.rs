@@ -215,7 +215,7 @@ impl<S: StateMachine> Partition<S> {
         let (at, participant) = (arrival.at, participation.participant);
         let is_first = participant == Participant::First;
         if participation.ours.is_none() {
-            if is_first && self.answer_without_running(arrival, command, sink) {
+            if is_first && self.answer_without_running(arrival, sink) {
                 queue.cast(at.position, participation, &Vote::Abort);
                 return true;
             }

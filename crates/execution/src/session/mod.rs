@@ -21,7 +21,7 @@ use std::collections::{BTreeSet, HashMap};
 use gridlog_protocol::log_format::REVIEWS_PER_SLOT;
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::value::Command;
-use gridlog_protocol::{ClientId, Membership, NodeId, PartitionId, Principal, Seq};
+use gridlog_protocol::{ClientId, Membership, NodeId, PartitionId, Principal, Seq, StateMachine};
 use serde::{Deserialize, Serialize};
 
 use self::shares::Shares;
@@ -156,6 +156,24 @@ impl Sessions {
                 Err(Refusal::Again)
             }
             Some(session) => Ok(session.floor.max(command.floor.min(command.seq))),
+        }
+    }
+
+    /// As [`judge`](Self::judge), and also checks the session that the command
+    /// [acts for](StateMachine::on_behalf_of). Its end is no `SessionExpired`, for which the client
+    /// would give up the session that numbered the command.
+    #[inline]
+    pub fn judge_for<S: StateMachine>(
+        &self,
+        command: &Command<'_>,
+        home: PartitionId,
+        now_ms: u64,
+    ) -> Result<Seq, Refusal> {
+        let floor = self.judge(command, home, now_ms)?;
+        let owner = |session| self.alive(ClientId(session), now_ms).map(|it| it.principal);
+        match S::on_behalf_of(command.bytes) {
+            Some(session) if owner(session) != Some(command.principal) => Err(Refusal::Denied),
+            _ => Ok(floor),
         }
     }
 

@@ -21,7 +21,7 @@ type Kept = (Seq, SmallVec<[u8; INLINE_RESULT_BYTES]>);
 ///
 /// Invariant: `kept` is sorted by sequence number, and `long_bytes` and `digest` are the sums of
 /// [`long_bytes()`] and [`digest()`] over it. A command that has run is either in `kept` or below
-/// `floor`, so it cannot run again. Of a write that has several steps, only the latest is kept.
+/// `floor`, so it cannot run again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Window {
     /// Results below this may be gone, so commands below it must never run.
@@ -114,21 +114,13 @@ impl Window {
         self.floor > floor || !self.kept.is_empty()
     }
 
-    /// Looks up the command numbered `seq`, after raising the floor to `floor`. `continues` says
-    /// whether the command is a later step of the write that has a given result.
+    /// Looks up the command numbered `seq`, after raising the floor to `floor`.
     #[inline]
-    pub fn admit(
-        &mut self,
-        seq: Seq,
-        floor: Seq,
-        limit: ResultLimit,
-        continues: impl Fn(&[u8]) -> bool,
-    ) -> Verdict<'_> {
+    pub fn admit(&mut self, seq: Seq, floor: Seq, limit: ResultLimit) -> Verdict<'_> {
         self.raise(floor);
         match self.find(seq) {
-            Ok(index) if !continues(&self.kept[index].1) => Verdict::Repeat(&self.kept[index].1),
-            _ if seq < self.floor => Verdict::Refuse(Refusal::SessionExpired),
-            Ok(_) => Verdict::Run,
+            Ok(index) => Verdict::Repeat(&self.kept[index].1),
+            Err(_) if seq < self.floor => Verdict::Refuse(Refusal::SessionExpired),
             // The oldest command always runs: until it has, the client cannot raise its floor.
             Err(_) if self.has_room(limit) || seq == self.floor => Verdict::Run,
             Err(_) => Verdict::Refuse(Refusal::Again),
@@ -136,22 +128,9 @@ impl Window {
     }
 
     /// Stores the result of a command that carried `floor`, and returns the stored copy.
-    /// `continues` is as for [`admit`](Self::admit).
     #[inline]
-    pub fn keep(
-        &mut self,
-        seq: Seq,
-        floor: Seq,
-        result: &[u8],
-        continues: impl Fn(&[u8]) -> bool,
-    ) -> &[u8] {
-        let mut index = match self.find(seq) {
-            Err(index) => index,
-            Ok(index) => {
-                assert!(continues(&self.kept[index].1), "a command runs once");
-                return self.replace(index, result);
-            }
-        };
+    pub fn keep(&mut self, seq: Seq, floor: Seq, result: &[u8]) -> &[u8] {
+        let mut index = self.find(seq).expect_err("a command runs once");
         if floor == NO_FLOOR {
             self.grow_by_little();
         }
@@ -162,17 +141,6 @@ impl Window {
             self.count(seq);
             index = self.find(seq).expect("the newest is kept");
         }
-        &self.kept[index].1
-    }
-
-    /// The write keeps its place among the newest, since its steps count as one.
-    #[cold]
-    fn replace(&mut self, index: usize, result: &[u8]) -> &[u8] {
-        let seq = self.kept[index].0;
-        let earlier = std::mem::replace(&mut self.kept[index].1, SmallVec::from_slice(result));
-        self.discount(seq, &earlier);
-        self.long_bytes += long_bytes(result);
-        self.digest = self.digest.wrapping_add(digest(seq, result));
         &self.kept[index].1
     }
 
@@ -276,21 +244,10 @@ mod tests {
     fn a_window_with_no_floor_has_little_room_to_spare() {
         let mut window = Window::new(Principal(0));
         for seq in 1..=3 * REMEMBERED_WRITES as u64 {
-            window.keep(Seq(seq), NO_FLOOR, b"done", |_| false);
+            window.keep(Seq(seq), NO_FLOOR, b"done");
         }
         assert_eq!(window.kept.len(), REMEMBERED_WRITES);
         assert!(window.kept.capacity() < REMEMBERED_WRITES * 9 / 8, "{}", window.kept.capacity());
-    }
-
-    #[test]
-    fn a_write_of_several_steps_leaves_the_window_as_its_last_step_alone_would() {
-        let [mut stepwise, mut direct] = [(); 2].map(|()| Window::new(Principal(0)));
-        for result in [&[1; 40][..], b"short", &[3; 20]] {
-            stepwise.keep(Seq(1), NO_FLOOR, result, |_| true);
-        }
-        direct.keep(Seq(1), NO_FLOOR, &[3; 20], |_| false);
-        let state = |it: &Window| (codec::encode(it), it.long_bytes, it.digest);
-        assert_eq!(state(&stepwise), state(&direct));
     }
 
     #[test]

@@ -85,7 +85,7 @@ impl<S: StateMachine> Lane<S> {
         position: Position,
     ) -> Admission {
         let (log_ms, command_bytes) = (self.global.log_ms(), command.bytes.len());
-        if self.global.sessions.judge(command, participants[0], log_ms).is_err() {
+        if self.global.sessions.judge_for::<S>(command, participants[0], log_ms).is_err() {
             return Admission::default();
         }
         let (tenant, extra_bytes) = (command.principal, S::extra_footprint(command.bytes));

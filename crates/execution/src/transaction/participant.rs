@@ -67,7 +67,7 @@ impl<S: StateMachine> Partition<S> {
     fn refuse_if_abandoned(&mut self, queued: &Queued, sink: &mut Sink<'_>) -> bool {
         queued.is_first()
             && queued.arrival.floor != NO_FLOOR
-            && self.answer_without_running(&queued.arrival, &queued.command, sink)
+            && self.answer_without_running(&queued.arrival, sink)
     }
 }
 
@@ -79,9 +79,7 @@ impl<S: StateMachine> Participant<'_, '_, S> {
         locks.clear();
         S::locks(&queued.command, kind == Kind::Transaction, &mut locks);
         let is_free = self.queue.would_be_free(kind, position, &locks);
-        if queued.is_first()
-            && self.partition.answer_without_running(arrival, &queued.command, self.sink)
-        {
+        if queued.is_first() && self.partition.answer_without_running(arrival, self.sink) {
             self.submit_abort(&queued);
         } else if !self.admits(&queued, &locks, is_free) {
             self.submit_abort(&queued);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use gridlog_machine::{MAX_LATER_VOTES, Participants, Transaction};
 use gridlog_protocol::log_format::{QUEUED_COMMAND_BYTES, QUEUED_PARTICIPANT_BYTES};
-use gridlog_protocol::{PartitionId, Position, StateMachine};
+use gridlog_protocol::{ClientId, PartitionId, Position, StateMachine};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -181,10 +181,12 @@ impl Queued {
         self.asked.is_some()
     }
 
-    /// The record that carries this partition's vote of the present turn.
+    /// The record that carries this partition's vote of the present turn. It names the session whose
+    /// end drops the command.
     pub fn vote_record<S: StateMachine>(&self, vote: &Bytes, cast_ms: u64) -> Submission {
         let charge = self.charge_for::<S>(vote);
-        let transaction = (self.position(), self.arrival.client);
+        let session = S::on_behalf_of(&self.command).map_or(self.arrival.client, ClientId);
+        let transaction = (self.position(), session);
         let record =
             Submission::vote(&self.participants, transaction, self.own, self.turn(), vote, charge);
         let account = || S::account_of(self.participants[usize::from(self.own)], &self.command);

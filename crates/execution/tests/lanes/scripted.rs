@@ -18,8 +18,7 @@ pub struct Script {
     /// What some participants do instead of casting an empty vote.
     pub quirks: Vec<(u16, Quirk)>,
     pub is_not_stored: bool,
-    /// It continues a write whose result is of an earlier run than this.
-    pub step: u64,
+    pub on_behalf_of: Option<u64>,
     pub padding: Vec<u8>,
 }
 
@@ -145,8 +144,8 @@ impl StateMachine for Scripted {
         !script(command).is_not_stored
     }
 
-    fn continues(command: &[u8], stored: &[u8]) -> bool {
-        codec::decode::<Seen>(stored).unwrap().runs < script(command).step
+    fn on_behalf_of(command: &[u8]) -> Option<u64> {
+        codec::decode::<Script>(command).ok()?.on_behalf_of
     }
 
     fn read(&self, _: u64, _: &[u8], result: &mut Vec<u8>) {

@@ -7,6 +7,7 @@ use gridlog_protocol::{ClusterSettings, NodeId, Principal};
 
 use crate::harness::{Cluster, OWNER, SESSION_TTL_MS, Write, membership, one, two};
 use crate::probe::Probe;
+use crate::scripted::{Script, Scripted};
 
 fn with_capacity(sessions: u32) -> Cluster<Probe> {
     let mut cluster = Cluster::new(2, 2);
@@ -46,6 +47,44 @@ fn no_write_runs_after_its_session_is_closed() {
     assert_eq!([1, 2, 3].map(|partition| cluster.runs(partition)), [1, 0, 0]);
     assert_eq!([undecided, waiting].map(|tag| cluster.refusal(tag)), [Some(Refusal::Again); 2]);
     assert!(cluster.late().is_empty());
+}
+
+#[test]
+fn no_write_runs_after_the_session_that_it_acts_for_has_ended() {
+    for is_closed in [true, false] {
+        let mut cluster = Cluster::<Scripted>::new(2, 2);
+        let (caller, library) = (cluster.open(), cluster.open());
+        let step = Script { on_behalf_of: Some(caller.0), ..Script::on(5) };
+        cluster.tick(SESSION_TTL_MS - 100);
+        cluster.write(&step.write(library, 1, one(1)));
+        let undecided = cluster.write(&step.write(library, 2, two(2, 3)));
+        let waiting = cluster.write(&step.write(library, 3, one(3)));
+        cluster.add_renew(library, 0);
+        cluster.tick(1);
+        if is_closed {
+            cluster.add_close(OWNER, caller);
+        }
+        cluster.tick(if is_closed { 1 } else { 200 });
+
+        let late = [(4, one(1)), (5, two(1, 2))]
+            .map(|(seq, route)| cluster.write(&step.write(library, seq, route)));
+        assert_eq!(late.map(|tag| cluster.refusal(tag)), [Some(Refusal::Denied); 2]);
+        cluster.settle();
+        assert_eq!([undecided, waiting].map(|tag| cluster.refusal(tag)), [Some(Refusal::Again); 2]);
+        cluster.write(&Script::on(5).write(library, 6, one(4)));
+        assert_eq!(cluster.runs_of([1, 2, 3, 4]), [1, 0, 0, 1]);
+        assert!(cluster.holds_nothing(1..=4));
+    }
+}
+
+#[test]
+fn no_write_acts_for_the_session_of_another_tenant() {
+    let mut cluster = Cluster::<Scripted>::new(1, 1);
+    let opening = cluster.add_open_as(Principal(99));
+    let (victim, thief) = (cluster.open(), cluster.opened(opening));
+    let step = Script { on_behalf_of: Some(victim.0), ..Script::on(5) };
+    let tag = cluster.write(&Write { principal: Principal(99), ..step.write(thief, 1, one(1)) });
+    assert_eq!(cluster.refusal(tag), Some(Refusal::Denied));
 }
 
 #[test]

@@ -216,21 +216,6 @@ fn a_result_that_is_not_stored_leaves_its_number_free() {
 }
 
 #[test]
-fn each_step_under_one_number_runs_once_and_none_after_a_later_one() {
-    for route in [one(1), many([1]), two(1, 2)] {
-        let mut cluster = Cluster::<Scripted>::new(2, 1);
-        let client = cluster.open();
-        let runs = [1, 1, 2, 2, 1, 3, 2].map(|step| {
-            let script = Script { step, ..Script::on(5) };
-            let tag = cluster.write(&script.write(client, 1, route.clone()));
-            cluster.settle();
-            cluster.seen(tag).runs
-        });
-        assert_eq!(runs, [1, 1, 2, 2, 2, 3, 3]);
-    }
-}
-
-#[test]
 fn a_sole_participant_may_answer_without_a_vote_once_it_has_its_locks() {
     let (mut cluster, client, _) = locked();
     let asking = Script::on(5).with(1, Quirk::Answers).write(client, 2, many([1]));

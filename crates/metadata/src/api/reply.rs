@@ -14,14 +14,14 @@ pub struct Options {
     /// The largest directory that a rename carries between partitions, up to
     /// [`MAX_CARRIED_BYTES`]. Tests lower it to make every rename split.
     pub most_carried_bytes: u32,
-    /// On an import that its caller has numbered: which of the calls with that number sent this.
-    /// See [`Reply::Unfinished`]. It is encoded after the other fields, if at all.
+    /// On the first step of an import that its caller has numbered: which of the calls with that
+    /// number sent this. See [`Reply::Unfinished`]. It is encoded after the other fields, if at all.
     #[serde(skip)]
     pub call: Option<CallId>,
-    /// How many steps that call has sent before this one. See [`Reply::LaterStep`]. It is encoded
-    /// after `call`, unless it is zero.
+    /// On the later steps of such an import: the ID of its caller's session, with which they end.
+    /// It is encoded with `call`.
     #[serde(skip)]
-    pub step: u32,
+    pub on_behalf_of: Option<u64>,
     /// On a split or a transfer that makes room, and so must go on where a tenant's writes stop. The
     /// split may use the [reserve](super::RESERVED_SPLIT_DIRECTORIES) of the routing table, and needs
     /// no free memory. The transfer needs none if its source has none either, so the sender must
@@ -40,7 +40,7 @@ impl Default for Options {
             is_anchored: false,
             most_carried_bytes: MAX_CARRIED_BYTES,
             call: None,
-            step: 0,
+            on_behalf_of: None,
             makes_room: false,
         }
     }
@@ -51,9 +51,8 @@ impl Options {
     pub fn append_to(&self, command: &mut Vec<u8>) {
         if *self != Options::default() {
             codec::append(self, command);
-            self.call.iter().for_each(|call| codec::append(call, command));
-            if self.step > 0 {
-                codec::append(&self.step, command);
+            if self.call.is_some() || self.on_behalf_of.is_some() {
+                codec::append(&(self.call, self.on_behalf_of), command);
             }
             if self.makes_room {
                 codec::append(&true, command);
@@ -72,10 +71,7 @@ pub fn decode_command(mut command: &[u8]) -> Result<(Op<'_>, Options), Malformed
     let mut options: Options = codec::take(&mut command)?;
     match op {
         Op::Import { .. } if !command.is_empty() => {
-            options.call = Some(codec::take(&mut command)?);
-            if !command.is_empty() {
-                options.step = codec::decode(command)?;
-            }
+            (options.call, options.on_behalf_of) = codec::decode(command)?;
         }
         Op::Split { .. } | Op::Transfer { .. } if !command.is_empty() => {
             options.makes_room = codec::decode(command)?;
@@ -83,6 +79,16 @@ pub fn decode_command(mut command: &[u8]) -> Result<(Op<'_>, Options), Malformed
         _ => codec::decode::<()>(command)?,
     }
     Ok((op, options))
+}
+
+/// The command's [`Options::on_behalf_of`]. Only an import is decoded.
+#[inline]
+pub fn on_behalf_of(command: &[u8]) -> Option<u64> {
+    const IMPORT: u8 = 12;
+    if command.first() != Some(&IMPORT) {
+        return None;
+    }
+    decode_command(command).ok()?.1.on_behalf_of
 }
 
 /// A partition's result for a command or a query. The first two variants are encoded as an
@@ -107,36 +113,9 @@ pub enum Reply {
         step: Imported,
         redirect: Option<Redirect>,
     },
-    /// Any reply to a later step of such an import. Those have the import's number too, so they end
-    /// with its session. A partition stores only its latest, and runs only steps that come after that.
-    LaterStep {
-        call: CallId,
-        step: u32,
-        /// The encoded reply that the step would have had without a [`CallId`].
-        reply: Vec<u8>,
-    },
 }
 
 impl Reply {
-    /// The reply to a command that has these options.
-    #[inline]
-    pub fn under(self, options: Options) -> Reply {
-        match (options.call, options.step) {
-            (None, _) => self,
-            (Some(call), 0) => self.for_call(call),
-            (Some(call), step) => Reply::LaterStep { call, step, reply: codec::encode(&self) },
-        }
-    }
-
-    /// The call and the step of a numbered import that this answers, if it names them.
-    pub fn call_and_step(&self) -> Option<(CallId, u32)> {
-        match *self {
-            Reply::Unfinished { call, .. } => Some((call, 0)),
-            Reply::LaterStep { call, step, .. } => Some((call, step)),
-            _ => None,
-        }
-    }
-
     /// Names the call that may go on from an import's reply, unless that reply is final.
     pub fn for_call(self, call: CallId) -> Reply {
         match self {
@@ -148,14 +127,13 @@ impl Reply {
         }
     }
 
-    /// The reply as it was before [`under`](Self::under).
+    /// The reply as it was before [`for_call`](Self::for_call).
     pub fn without_call(self) -> Reply {
         match self {
             Reply::Unfinished { step, redirect: Some(why), .. } if step == Imported::default() => {
                 Reply::Redirect(why)
             }
             Reply::Unfinished { step, redirect, .. } => Reply::PartlyImported(step, redirect),
-            Reply::LaterStep { ref reply, .. } => decode_reply(reply).unwrap_or(self),
             other => other,
         }
     }

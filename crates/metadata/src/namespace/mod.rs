@@ -54,9 +54,7 @@ pub use self::invariants::check_invariants;
 use self::quota::{Counts, Pending};
 use self::rename::Rename;
 use self::spread::SpreadHistory;
-use crate::api::{
-    Error, Op, Redirect, Reply, decode_command, decode_reply, redirect_in, volume_of,
-};
+use crate::api::{Error, Op, Redirect, Reply, decode_command, redirect_in, volume_of};
 use crate::change::{self, Change};
 use crate::layout::Layout;
 use crate::search::count_slashes;
@@ -117,13 +115,7 @@ impl StateMachine for Namespace {
         actions: &mut Actions,
     ) {
         let commit = |it: &mut Self| it.commit_transaction(at, transaction, actions);
-        let reply = self.tracking_spread(transaction.command, at.commit, commit);
-        // Only a numbered import's later steps are sent as transactions.
-        let reply = match decode_command(transaction.command) {
-            Ok((_, options)) if options.step > 0 => reply.under(options),
-            _ => reply,
-        };
-        codec::append(&reply, result);
+        codec::append(&self.tracking_spread(transaction.command, at.commit, commit), result);
     }
 
     fn abort(&mut self, transaction: &Transaction<'_>, _: &mut Actions) {
@@ -148,12 +140,9 @@ impl StateMachine for Namespace {
             || !decode_command(command).is_ok_and(|(_, options)| options.is_anchored)
     }
 
-    fn continues(command: &[u8], stored: &[u8]) -> bool {
-        let Ok((_, options)) = decode_command(command) else { return false };
-        let stored = || decode_reply(stored).ok()?.call_and_step();
-        options.step > 0
-            && stored()
-                .is_some_and(|(call, step)| options.call == Some(call) && step < options.step)
+    #[inline]
+    fn on_behalf_of(command: &[u8]) -> Option<u64> {
+        crate::api::on_behalf_of(command)
     }
 
     fn read_set_in_release_0_1(
@@ -314,7 +303,11 @@ impl Namespace {
         let answer = match op {
             Op::Import { count, items, .. } => {
                 let import = Import::parse(path, count, items)?;
-                return Ok(self.import(at, &import).unwrap_or_else(Reply::from).under(options));
+                let reply = self.import(at, &import).unwrap_or_else(Reply::from);
+                return Ok(match options.call {
+                    Some(call) => reply.for_call(call),
+                    None => reply,
+                });
             }
             Op::Rename { .. } => self.rename(at, &Rename::parse(op, path)?),
             Op::QuotaSet { names, bytes, .. } => {

@@ -1,6 +1,6 @@
-use gridlog_machine::{Growth, MAX_COMMAND_BYTES, StateMachine, codec};
-use gridlog_metadata::api::{Answer, CallId, Error, Imported, Op, Options, Redirect, Reply};
-use gridlog_metadata::{ImportBatch, Namespace, NewEntry};
+use gridlog_machine::{Growth, MAX_COMMAND_BYTES, codec};
+use gridlog_metadata::api::{Answer, Error, Imported, Op, Reply};
+use gridlog_metadata::{ImportBatch, NewEntry};
 
 use crate::service::*;
 
@@ -71,24 +71,4 @@ fn a_full_batch_fits_in_one_command() {
     let length = codec::encode(&batch.op()).len();
     assert!((MAX_COMMAND_BYTES - 40..=MAX_COMMAND_BYTES).contains(&length));
     assert_eq!(Service::with(&["/v/"]).run(batch.op()), imported(batch.len() as u32, 0, None));
-}
-
-#[test]
-fn only_a_later_step_of_the_same_call_continues_a_numbered_import() {
-    let options = |call, step| Options { call: Some(CallId(call)), step, ..Options::default() };
-    let continues = |sent: Options, stored: Reply| {
-        let mut command = codec::encode(&small_tree().op());
-        sent.append_to(&mut command);
-        Namespace::continues(&command, &codec::encode(&stored))
-    };
-    let busy = Reply::Redirect(Redirect::Busy);
-    for stored in 0..3 {
-        let reply = busy.clone().under(options(7, stored));
-        for sent in 0..4 {
-            assert_eq!(continues(options(7, sent), reply.clone()), sent > stored);
-            assert!(!continues(options(8, sent), reply.clone()));
-        }
-        assert_eq!(reply.without_call(), busy);
-    }
-    assert!(!continues(options(7, 1), busy));
 }

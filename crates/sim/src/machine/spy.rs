@@ -207,8 +207,8 @@ impl StateMachine for Spy {
         Namespace::is_stored(command, result)
     }
 
-    fn continues(command: &[u8], stored: &[u8]) -> bool {
-        Namespace::continues(command, stored)
+    fn on_behalf_of(command: &[u8]) -> Option<u64> {
+        Namespace::on_behalf_of(command)
     }
 
     fn read_set_in_release_0_1(&self, _: Moment, _: Participant, _: &[u8]) -> Vec<u8> {

@@ -5,9 +5,9 @@
 //! is *anchored* instead: every attempt has the same number and goes to the home partition first,
 //! which stores only the true result.
 //!
-//! A numbered import may take many steps, and the first goes to the home partition. The reply that is
-//! stored there names one call, and only that call takes the other steps. They all have the caller's
-//! number, so that none runs once the caller's session has ended, and are told apart by a count.
+//! An import may take many steps, and only the first has its caller's number. The reply that the home
+//! partition stores for that step names one call, and only that call takes the other steps. Each of
+//! those names the caller's session, so that none runs once that has ended.
 //!
 //! **Progress.** Once an operation has asked for routes, it goes by the answers that it got itself.
 //! So other operations cannot hold it back by evicting or overwriting the shared cache.
@@ -22,7 +22,7 @@ use gridlog_metadata::api::{
     self, Answer, CallId, MAX_CARRIED_BYTES, MAX_SPLIT_DIRECTORIES, Op, Outcome, Redirect, Reply,
     decode_reply, partition_of,
 };
-use gridlog_protocol::{Route, Seq, Time, codec};
+use gridlog_protocol::{ClientId, Route, Seq, Time, codec};
 
 use self::dead_shards::Rerouting;
 use self::tasks::Task;
@@ -45,8 +45,8 @@ pub struct Operation {
     /// The encoded operation and its options. For an import, only the part that is being sent.
     command: Vec<u8>,
     number: Option<CallerNumber>,
-    /// How many steps of a numbered import have been sent.
-    steps: u32,
+    /// The caller's session, once a numbered import has taken its first step.
+    on_behalf_of: Option<ClientId>,
     limits: Limits,
     deadline: Time,
     needs: Needs,
@@ -123,7 +123,7 @@ impl Default for Limits {
 }
 
 impl Operation {
-    /// A read ignores `number`.
+    /// A read ignores `number`. An import uses it only for its first step, at the home partition.
     pub fn new(
         op: Op<'_>,
         number: Option<CallerNumber>,
@@ -134,7 +134,10 @@ impl Operation {
         let is_import = matches!(op, Op::Import { .. });
         let is_anchored = number.is_some() && !is_import;
         let mut command = codec::encode(&op);
-        if !is_import && !op.is_read() {
+        if is_import {
+            let call = number.map(|number| number.call);
+            api::Options { call, ..Default::default() }.append_to(&mut command);
+        } else if !op.is_read() {
             let most_carried_bytes = limits.most_carried_bytes;
             api::Options { is_anchored, most_carried_bytes, ..Default::default() }
                 .append_to(&mut command);
@@ -148,7 +151,7 @@ impl Operation {
         Operation {
             command,
             number: None,
-            steps: 0,
+            on_behalf_of: None,
             limits: Limits::default(),
             deadline,
             needs: Needs::default(),
@@ -219,10 +222,9 @@ impl Operation {
             (None, Err(Failure::Invalid)) if self.is_directory_wide() => {
                 self.finish(Err(Failure::Overloaded));
             }
-            // A session hands this back for its caller to raise the floor, but no later call could go on.
-            (None, Err(Failure::TooManyResults)) if self.steps > 0 && self.is_in_doubt => {
-                self.tasks.push_back(Task::pause_after(self.setbacks));
-                self.setbacks += 1;
+            // The first step was permitted, so the caller's session has ended since.
+            (None, Err(Failure::Denied)) if self.on_behalf_of.is_some() => {
+                self.finish(Err(Failure::SessionExpired));
             }
             (_, Err(failure)) => self.finish(Err(failure)),
         }
@@ -254,11 +256,10 @@ impl Operation {
             self.count(cache, Event::Transaction);
         }
         self.tried = Some(route.clone());
-        if let Some(call) = self.call_of_import() {
+        if let Some(ClientId(session)) = self.on_behalf_of {
             self.command = codec::encode(&op_of(&self.command));
-            api::Options { call: Some(call), step: self.steps, ..Default::default() }
+            api::Options { on_behalf_of: Some(session), ..Default::default() }
                 .append_to(&mut self.command);
-            self.steps += 1;
         }
         let (op, command) = (op_of(&self.command), &self.command[..]);
         self.kind_of_step()(match (route, self.number) {
@@ -270,16 +271,12 @@ impl Operation {
         })
     }
 
-    /// Is `None` unless this is an import that its caller has numbered.
-    fn call_of_import(&self) -> Option<CallId> {
-        self.number.filter(|_| !self.needs.is_anchored).map(|number| number.call)
-    }
-
     fn route(&self, cache: &RouteCache) -> Route {
         let op = op_of(&self.command);
         let is_split = |path| cache.may_be_split(partition_of(path));
         match &self.own_routes {
-            _ if self.call_of_import().is_some() && self.steps == 0 => op.route(),
+            // An import under its caller's number.
+            _ if self.number.is_some() && !self.needs.is_anchored => op.route(),
             Some(table) => destination::route(table, op, &self.needs),
             None if destination::paths_of(op).any(is_split) => {
                 destination::route(&cache.table(), op, &self.needs)
@@ -288,22 +285,22 @@ impl Operation {
         }
     }
 
-    fn on_result(&mut self, cache: &RouteCache, mut result: Vec<u8>) {
-        if let Some(call) = self.call_of_import().filter(|_| self.steps > 1 || !is_outcome(&result))
-        {
-            let is_own = |reply: &Reply| reply.call_and_step() == Some((call, self.steps - 1));
-            let Some(reply) = decode_reply(&result).ok().filter(is_own) else {
-                return self.finish(Err(Failure::ImportBegun));
-            };
-            result = codec::encode(&reply.without_call());
-        }
+    fn on_result(&mut self, cache: &RouteCache, result: Vec<u8>) {
         if matches!(self.progress, Progress::Page(_)) {
             return self.on_page_parts(cache, &result);
         }
         if matches!(self.progress, Progress::None) && is_outcome(&result) {
             return self.finish(Ok(result));
         }
-        match decode_reply(&result) {
+        let mut reply = decode_reply(&result);
+        if let Some(number) = self.number.take_if(|_| !self.needs.is_anchored) {
+            if !matches!(reply, Ok(Reply::Unfinished { call, .. }) if call == number.call) {
+                return self.finish(Err(Failure::ImportBegun));
+            }
+            self.on_behalf_of = Some(number.identity.client);
+            reply = reply.map(Reply::without_call);
+        }
+        match reply {
             // A transaction imports only the first entry, so it should not carry a large batch.
             Ok(Reply::Redirect(why @ Redirect::NeedsHome))
                 if op_of(&self.command).width() > SMALL_IMPORT =>
