@@ -20,9 +20,11 @@ pub const RESUME: &str = "run `gridlog shard finish` or `gridlog shard cancel`";
 const GRACE: Duration = Duration::from_secs(20);
 
 impl Operator {
-    /// Waits for a fresh weighing from every serving replica.
+    /// Waits for a fresh weighing from every serving replica. It also waits a while for a shard that is
+    /// only behind, as an overloaded one is now and then, since a move is the remedy for that.
     pub async fn census(&self) -> anyhow::Result<(Survey, Census)> {
         let (first, deadline) = (self.survey().await?.0, self.deadline());
+        let waits_for_lag_until = deadline.min(Instant::now() + GRACE);
         let serial = |survey: &Survey, node| {
             let status = survey.nodes.get(&node)?.status.as_ref().ok()?;
             status.replica.as_ref().filter(|it| it.serving).map(|it| it.weights.serial)
@@ -32,6 +34,9 @@ impl Operator {
             let survey = self.survey().await?.0;
             let is_fresh =
                 |&node| serial(&survey, node).is_none_or(|now| Some(now) != serial(&first, node));
+            if Instant::now() < waits_for_lag_until && has_lagging_shard(&survey) {
+                continue;
+            }
             if survey.nodes.keys().all(is_fresh) {
                 let census = self.census_for_plan(&survey);
                 return Ok((survey, census));
@@ -118,6 +123,16 @@ impl Operator {
             }
         }
     }
+}
+
+/// Whether some shard has no serving replica, but one that will serve once it has caught up.
+fn has_lagging_shard(survey: &Survey) -> bool {
+    let is_behind = |it: &ReplicaStatus| {
+        it.applied < it.known && !(it.diverged || it.of_another_log || it.is_damaged)
+    };
+    survey.membership.shards().into_iter().any(|shard| {
+        replicas(survey, shard).all(|it| !it.serving) && replicas(survey, shard).any(is_behind)
+    })
 }
 
 pub fn census_of(survey: &Survey) -> Census {

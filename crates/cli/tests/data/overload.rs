@@ -24,6 +24,9 @@ const PERIOD: Duration = Duration::from_micros(6250);
 /// A smaller one would run on the node's main thread, which must not sleep.
 const REQUEST: &[u8] = &[0; 3000];
 
+/// A request that begins so lasts for as long as the file that it names exists.
+const STALL: &str = "stall ";
+
 #[derive(Clone)]
 struct Sleeper;
 
@@ -41,6 +44,10 @@ impl StateMachine for Sleeper {
 
     fn read(&self, _: u64, query: &[u8], _: &mut Vec<u8>) {
         if query == REQUEST {
+            thread::sleep(WORK);
+        }
+        let file = str::from_utf8(query).ok().and_then(|it| it.trim_end().strip_prefix(STALL));
+        while file.is_some_and(|path| Path::new(path).exists()) {
             thread::sleep(WORK);
         }
     }
@@ -203,4 +210,22 @@ fn more_replicas_end_an_overload_of_reads_and_more_shards_one_of_writes() {
         scope.spawn(|| runtime.block_on(add_replicas()));
         scope.spawn(|| runtime.block_on(add_shards()));
     });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rebalance_waits_for_a_shard_that_has_fallen_behind() {
+    let mut sleepers = Sleepers::new(1000).await;
+    sleepers.change("shard add").await;
+    let file = sleepers.dir.path().join("stall");
+    fs::write(&file, "").unwrap();
+    let request = format!("{STALL}{:1$}", file.display().to_string(), REQUEST.len());
+    let client = sleepers.cluster.client();
+    tokio::spawn(async move { client.write(Route::One(PartitionId(1)), request.as_bytes()).await });
+    let is_down = |said: &str| said.contains("shard_down") || said.contains("replica_not_serving");
+    sleepers.wait_for_health(|_, said| is_down(said)).await;
+
+    let mut rebalance = sleepers.command("shard rebalance --dry-run --timeout 60").spawn().unwrap();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    fs::remove_file(file).unwrap();
+    assert!(rebalance.wait().unwrap().success());
 }
