@@ -221,8 +221,8 @@ async fn a_rebalance_waits_for_a_shard_that_has_fallen_behind() {
     let request = format!("{STALL}{:1$}", file.display().to_string(), REQUEST.len());
     let client = sleepers.cluster.client();
     tokio::spawn(async move { client.write(Route::One(PartitionId(1)), request.as_bytes()).await });
-    let is_down = |said: &str| said.contains("shard_down") || said.contains("replica_not_serving");
-    sleepers.wait_for_health(|_, said| is_down(said)).await;
+
+    sleepers.wait_for_health(|_, said| said.contains("shard_down")).await;
 
     let mut rebalance = sleepers.command("shard rebalance --dry-run --timeout 60").spawn().unwrap();
     tokio::time::sleep(Duration::from_secs(2)).await;
