@@ -12,8 +12,8 @@ Two rules keep this from going round in circles. A campaign that stalls takes th
 
 **Why it is safe.** The election still needs the complete listings of a quorum. To drop a listing is what the network may do at any time, and the rest only decides when to take a new ballot.
 
-**Test.** The last five scripts of `crates/protocol/tests/scripts/bad_links.rs`. Three of them fail without the fix, and two show that a vote which is needed is still waited for.
+**Test.** Five scripts of `crates/protocol/tests/scripts/bad_links.rs`, from `a_lone_vote_behind_a_bad_link_does_not_stop_the_log` on. Three of them fail without the fix, and two show that a vote which is needed is still waited for.
 
 **Cost.** A large value that only one acceptor has shown, and that is slow to fetch, may cost one more election. If it was not chosen, its batcher sends it again.
 
-**What is left.** On real processes a lone vote now holds up the log for 0.8 s. But the first election came 4 to 5 s after the fault began, and in one of nine such faults a client's writes were still unanswered for 4 s after the log had moved on. Neither was traced.
+**What is left.** On real processes a lone vote now holds up the log for 0.8 s. But the first election came 4 to 5 s after the fault began, and in one of nine such faults a client's writes were still unanswered for 4 s after the log had moved on. For the first, see [returning-bad-link-is-waited-out](returning-bad-link-is-waited-out.md). The second was not traced.

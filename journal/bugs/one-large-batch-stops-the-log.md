@@ -10,7 +10,7 @@ with each commit, so a value that needed longer was begun again for ever.
 **Fix.** A *mark* is a small message behind the large one, which the peer returns on the same connection (`marks.rs`). Each of the first four
 timers now repeats a message of over 16 KiB only once a later mark has come back. A proxy says in its pong that a value is still crossing a link.
 The leader then waits for up to a minute, and does not hand over. If another proxy seems better, the leader tries that after 400 ms as before, but
-its waits grow with each ballot in which a value was slow to cross, and that count fades only with time (`leader/holes.rs`). A batch waits twice as
+its waits grow with each ballot in which a value was slow to cross, and that count fades only with time, [unless waiting has never helped](returning-bad-link-is-waited-out.md) (`leader/holes.rs`). A batch waits twice as
 long before each further move to another proxy. A payload that is larger than the proxy's window takes the relayed path, since its assignment would
 expire on the way and it would be sent twice.
 

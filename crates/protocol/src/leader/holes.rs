@@ -25,12 +25,33 @@ const MAX_SLOW_BALLOTS: u32 = 9;
 pub(super) struct SlowBallots {
     latest: Ballot,
     strikes: Strikes,
+    /// Whether the log has waited long for a value that did then cross.
+    has_waiting_helped: bool,
+    last_commit: Time,
+    /// Since when the log has moved with no long pause, and no new strike.
+    moving_since: Time,
 }
 
 impl SlowBallots {
     pub fn on_transit(&mut self, ballot: Ballot, cx: &Context) {
         if ballot > self.latest {
+            self.has_waiting_helped &= self.strikes.count(cx) > 0;
             (self.latest, self.strikes) = (ballot, self.strikes.and_another(MAX_SLOW_BALLOTS, cx));
+            self.moving_since = cx.now;
+        }
+    }
+
+    /// Forgets the strikes if it was a new ballot that helped, and not waiting. The same fault may come
+    /// back, and must then be left as quickly.
+    pub fn on_commit(&mut self, was_in_transit: bool, cx: &Context) {
+        let pause = cx.now.since(std::mem::replace(&mut self.last_commit, cx.now));
+        if pause > timeouts::long_pause(cx) {
+            self.has_waiting_helped |= was_in_transit;
+            self.moving_since = cx.now;
+        }
+        let is_mended = cx.now.since(self.moving_since) > timeouts::steady_progress(cx);
+        if is_mended && !self.has_waiting_helped {
+            self.strikes = Strikes::default();
         }
     }
 

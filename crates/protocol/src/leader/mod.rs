@@ -179,6 +179,7 @@ impl Leader {
 
     fn on_chosen(&mut self, ballot: Ballot, slot: Slot, cx: &mut Context) {
         let Some(term) = self.term.as_mut().filter(|term| term.ballot() == ballot) else { return };
+        let was_in_transit = term.oldest().is_some_and(|(_, given)| given.in_transit.is_some());
         if let Some(next) = term.on_chosen(slot) {
             cx.note(Note::Reconfigurations);
             return cx.announce(next);
@@ -187,6 +188,7 @@ impl Leader {
         if term.committed() > self.progress.committed {
             self.progress.committed = term.committed();
             (self.active_at, self.strikes) = (cx.now, 0);
+            self.slow_ballots.on_commit(was_in_transit, cx);
             if matches!(self.election, Some(Election::Probing(Motive::Hole, _))) {
                 // The slot was late, and not lost.
                 (self.election, self.obstacle) = (None, None);

@@ -36,6 +36,16 @@ pub(crate) fn longest_transit(cx: &Context) -> Duration {
     cx.settings.patience * 600
 }
 
+/// A log that has stood still for this long has waited for as long as a leader usually does.
+pub(crate) fn long_pause(cx: &Context) -> Duration {
+    cx.patience() * 4
+}
+
+/// Once the log has moved for this long with no [`long_pause`], the last new ballot has helped.
+pub(crate) fn steady_progress(cx: &Context) -> Duration {
+    cx.patience() * 20
+}
+
 /// How much longer a proxy leader may be silent, once new ballots have not helped values to cross.
 pub(crate) fn silence_in_transit(cx: &Context) -> Backoff {
     Backoff { first: cx.patience() * 5, longest: cx.patience() * 20 }

@@ -282,3 +282,31 @@ fn many_lone_votes_behind_a_bad_link_hold_up_the_log_only_briefly() {
     c.run_ms(1500);
     assert!(c.leads("l2"));
 }
+
+#[test]
+fn a_bad_link_that_keeps_coming_back_is_left_as_quickly_as_the_first_time() {
+    for shape in on_both_paths(APART) {
+        let mut c = Cluster::new(shape);
+        for fault in 0..8 {
+            let [sick, _] = active_and_spare(&mut c);
+            c.drop_large_packets(&[sick], &ACCEPTORS);
+            late_writes(&mut c, 8000, 1500);
+            assert_eq!(late_writes(&mut c, 8000, 2000), 0, "fault {fault}, {shape:?}");
+            c.mend_links();
+        }
+    }
+}
+
+#[test]
+fn large_batches_that_keep_coming_over_thin_links_do_not_each_cost_elections() {
+    let mut c = Cluster::new(APART);
+    ["p1 > *", "p2 > *"].into_iter().for_each(|link| c.narrow(link, THIN));
+    let counts = ["u", "v", "w", "y"].map(|letter| {
+        let large = letter.repeat(250_000);
+        c.write(&large);
+        late_writes(&mut c, 100, 12_000);
+        assert!(c.writes("r1").contains(&large), "batch {letter}");
+        elections(&mut c)
+    });
+    assert!(counts[3] <= counts[0] + 3, "{counts:?}");
+}
