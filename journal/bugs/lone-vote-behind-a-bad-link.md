@@ -16,4 +16,5 @@ Two rules keep this from going round in circles. A campaign that stalls takes th
 
 **Cost.** A large value that only one acceptor has shown, and that is slow to fetch, may cost one more election. If it was not chosen, its batcher sends it again.
 
-**What is left.** On real processes a lone vote now holds up the log for 0.8 s. But the first election came 4 to 5 s after the fault began, and in one of nine such faults a client's writes were still unanswered for 4 s after the log had moved on. Neither was traced.
+**What is left.** On real processes a lone vote now holds up the log for 0.8 s. In one of nine such faults a client's writes were still unanswered for 4 s after the log had moved on, which was not traced.
+A host with acceptors of several columns is [still a bug](votes-behind-a-bad-host.md).

@@ -282,3 +282,19 @@ fn many_lone_votes_behind_a_bad_link_hold_up_the_log_only_briefly() {
     c.run_ms(1500);
     assert!(c.leads("l2"));
 }
+
+/// As with a lone vote, but the host has an acceptor of each column, and both vote for the value.
+#[test]
+#[should_panic(expected = "votes-behind-a-bad-host")]
+fn votes_of_two_columns_behind_one_bad_link_do_not_stop_the_log() {
+    let mut c = Cluster::new(Shape { columns: 2, ..APART });
+    let [sick, spare] = active_and_spare(&mut c);
+    let (host, others) = ([sick, "a1", "a4"], ["a2", "a3", "a5", "a6", spare, "b1", "r1", "r2"]);
+    c.drop_large_packets(&host, &others[..4]);
+    c.write(&"y".repeat(8000));
+    c.run_ms(10);
+    c.drop_large_packets(&host, &others);
+    c.drop_large_packets(&others, &host);
+    late_writes(&mut c, 8000, 4000);
+    assert_eq!(late_writes(&mut c, 8000, 4000), 0, "votes-behind-a-bad-host");
+}
