@@ -99,7 +99,7 @@ impl Leader {
             wanted: Slot::default(),
             proxies: all_proxies(cx),
             reaches: Reaches::default(),
-            acceptors: Pool::of_acceptors(Role::Leader, cx),
+            acceptors: all_acceptors(cx),
             active_proxies: ActiveProxies::default(),
             watch: Watch::new(cx),
             checkpoints: Checkpoints::default(),
@@ -254,7 +254,7 @@ impl Leader {
         (self.term, self.election, self.proxies) = (None, None, all_proxies(cx));
         self.chosen.clear();
         self.asks.clear();
-        (self.reaches, self.acceptors) = (Reaches::default(), Pool::of_acceptors(Role::Leader, cx));
+        (self.reaches, self.acceptors) = (Reaches::default(), all_acceptors(cx));
         if !cx.membership.has_role(cx.me, Role::Leader) {
             self.drain(was_in_office, cx);
         } else if was_in_office {
@@ -366,4 +366,14 @@ impl Leader {
 
 fn all_proxies(cx: &Context) -> Pool {
     Pool::new(cx.membership.with_role(Role::Proxy), 1, cx).setting_patience().for_small_messages()
+}
+
+/// In plain MultiPaxos the leader's own proxy and replica do all the work. So a link that loses or
+/// delays large messages counts towards its distance from the acceptors, and it gives way.
+fn all_acceptors(cx: &Context) -> Pool {
+    let acceptors = cx.membership.grid.acceptors();
+    match cx.membership.plain {
+        true => Pool::new(acceptors, cx.membership.with_role(Role::Leader).count(), cx),
+        false => Pool::of_acceptors(Role::Leader, cx),
+    }
 }

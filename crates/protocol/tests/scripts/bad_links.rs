@@ -298,3 +298,34 @@ fn votes_of_two_columns_behind_one_bad_link_do_not_stop_the_log() {
     late_writes(&mut c, 8000, 4000);
     assert_eq!(late_writes(&mut c, 8000, 4000), 0, "votes-behind-a-bad-host");
 }
+
+/// Gives whichever node leads a write of 8,000 bytes every 20 ms. Returns how many ballots have won.
+fn write_at_plain_leader(c: &mut Cluster, ms: u64) -> u64 {
+    let (clients, text) = (ACCEPTORS.map(|name| c.connect(name, 0)), "x".repeat(8000));
+    for _ in 0..ms / 20 {
+        if let Some(leader) = ACCEPTORS.into_iter().position(|name| c.leads(name)) {
+            c.write_as(clients[leader], &text);
+        }
+        c.forget_sent();
+        c.run_ms(20);
+    }
+    ACCEPTORS.into_iter().map(|name| c.count(name, Note::ElectionsWon)).sum()
+}
+
+#[test]
+fn a_plain_leader_behind_a_bad_link_gives_way_for_good() {
+    let mut c = Cluster::plain();
+    c.drop_large_packets(&["a2", "a3"], &["a1"]);
+    c.drop_large_packets(&["a1"], &["a2", "a3"]);
+    let elections = write_at_plain_leader(&mut c, 4000);
+    assert!(c.leads("a2") || c.leads("a3"));
+    assert_eq!(write_at_plain_leader(&mut c, 8000), elections);
+}
+
+#[test]
+fn a_plain_leader_stays_though_one_other_node_has_a_bad_link() {
+    let mut c = Cluster::plain();
+    c.drop_large_packets(&["a1", "a2"], &["a3"]);
+    c.drop_large_packets(&["a3"], &["a1", "a2"]);
+    assert_eq!(write_at_plain_leader(&mut c, 8000), 1);
+}

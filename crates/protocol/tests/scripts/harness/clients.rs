@@ -35,7 +35,8 @@ impl Cluster {
         batcher: &'static str,
         partition: u16,
     ) -> Client {
-        let (conn, unbatcher) = (ConnId(self.tag().0), self.id("u1"));
+        let unbatcher = self.id(if self.first.plain { batcher } else { "u1" });
+        let conn = ConnId(self.tag().0);
         self.host(batcher).on_client_open(conn, credentials);
         self.host(batcher).on_request(conn, Request::Attach { unbatcher, conn });
         Client { batcher, conn, partition: PartitionId(partition) }

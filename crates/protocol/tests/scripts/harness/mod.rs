@@ -23,7 +23,7 @@ use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::wire::vote::Vote;
 use gridlog_protocol::{
     Ballot, Context, Effect, HomeId, LogId, Membership, NodeId, Note, Readdressing, Role, Settings,
-    Slot, Tag, Time, codec,
+    ShardId, Slot, Tag, Time, codec,
 };
 use gridlog_replica::{Event, Host, Saved};
 
@@ -115,6 +115,23 @@ impl Cluster {
         assert_eq!(cluster.leader(), "l1");
         cluster.after_tick();
         cluster.history.clear();
+        cluster
+    }
+
+    /// Plain MultiPaxos, in which `a1`, `a2` and `a3` each have every role, and `a1` leads.
+    pub fn plain() -> Cluster {
+        let mut cluster = Cluster::formatted(MAJORITY);
+        let first = Arc::make_mut(&mut cluster.first);
+        first.plain = true;
+        first.nodes.retain(|_, member| member.roles.contains(&Role::Acceptor));
+        for member in first.nodes.values_mut() {
+            let roles = [Role::Batcher, Role::Leader, Role::Proxy, Role::Replica, Role::Unbatcher];
+            member.roles.extend(roles);
+            member.shard = Some(ShardId(0));
+        }
+        cluster.first.clone().nodes.values().for_each(|member| cluster.start(&member.name));
+        cluster.run_ms(1500);
+        assert!(cluster.leads("a1"));
         cluster
     }
 
