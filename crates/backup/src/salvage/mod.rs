@@ -152,7 +152,7 @@ async fn check_nothing_moved_is_dropped(
     for (&shard, &goal) in goals {
         let held = last.placement.map.held_by(shard);
         for (&node, replica) in found.iter().filter(|(_, it)| it.shard != shard) {
-            let follows = !last.placement.seen_by(replica.shard).intersection(&held).is_empty();
+            let follows = replica.may_follow(&held, last);
             let through = replica.reach(last).min(if follows { Slot::MAX } else { placed_at });
             if goal < through
                 && replicas

@@ -16,7 +16,9 @@ use gridlog_protocol::wire::catch_up::{Answer, FileId, Question};
 use gridlog_protocol::wire::record::Entry;
 use gridlog_protocol::wire::status::ReplicaStatus;
 use gridlog_protocol::wire::value::{Batch, Broadcast, Value};
-use gridlog_protocol::{LogId, Membership, NodeId, PartitionId, ShardId, Slot, codec};
+use gridlog_protocol::{
+    LogId, Membership, NodeId, PartitionId, PartitionSet, ShardId, Slot, codec,
+};
 use tokio::time::{Instant, sleep};
 
 use super::Salvage;
@@ -48,6 +50,12 @@ impl Found {
     /// The last slot that anything on its disk reflects.
     pub fn reach(&self, last: &Membership) -> Slot {
         self.files.values().copied().fold(self.end(last), Slot::max)
+    }
+
+    /// Whether it may follow any of `partitions`. Its checkpoint may be of a placement after `last`.
+    pub fn may_follow(&self, partitions: &PartitionSet, last: &Membership) -> bool {
+        self.placed_at > last.since
+            || !last.placement.seen_by(self.shard).intersection(partitions).is_empty()
     }
 
     pub fn can_be_restored_to(&self, slot: Slot, last: &Membership) -> bool {
@@ -113,7 +121,22 @@ impl Replicas {
         source: &impl Source,
         order: &Salvage<'_>,
     ) -> Result<Replicas, Error> {
-        let reports = ask_all(config, source, order).await?;
+        let mut replicas = Replicas::find_with(None, config, source, order).await?;
+        while let Some(later) = replicas.later_membership(source).await {
+            replicas = Replicas::find_with(Some(later), config, source, order).await?;
+        }
+        replicas.wait_until_saved(source, order).await?;
+        Ok(replicas)
+    }
+
+    /// `logged` is a membership that was found in a journal.
+    async fn find_with(
+        logged: Option<Arc<Membership>>,
+        config: &Config,
+        source: &impl Source,
+        order: &Salvage<'_>,
+    ) -> Result<Replicas, Error> {
+        let reports = ask_all(logged.clone(), config, source, order).await?;
         let found = reports.values().filter_map(|report| match &report.holding {
             Holding::Log(found) => Some(found),
             _ => None,
@@ -122,7 +145,8 @@ impl Replicas {
         // A node whose membership is not of this log was in the first epoch when it left the log.
         let memberships = reports.values().filter_map(|report| report.membership.as_ref());
         let own = memberships.filter(|it| log.as_ref().map_or(true, |&log| it.log == Some(log)));
-        let last = own.max_by_key(|it| it.epoch).cloned().unwrap_or_else(|| config.membership());
+        let last = logged.iter().chain(own).max_by_key(|it| it.epoch).cloned();
+        let last = last.unwrap_or_else(|| config.membership());
 
         let (mut found, mut faults, mut names) = (BTreeMap::new(), Vec::new(), Vec::new());
         for (&node, member) in last.nodes.iter().filter(|(_, member)| member.shard.is_some()) {
@@ -141,9 +165,38 @@ impl Replicas {
         }
         let log = log?;
         found.retain(|_, replica| replica.log == log);
-        let mut replicas = Replicas { log, last, found, answer_patience: order.answer_patience() };
-        replicas.wait_until_saved(source, order).await?;
-        Ok(replicas)
+        Ok(Replicas { log, last, found, answer_patience: order.answer_patience() })
+    }
+
+    /// The latest membership in any journal, if it is later than `last`. A node saves its membership
+    /// apart from its journal, and all may have stopped in between. Each slot is read only once.
+    async fn later_membership(&self, source: &impl Source) -> Option<Arc<Membership>> {
+        let start_of = |it: &Found| it.files.get(&FileId::Manifest).copied().unwrap_or_default();
+        let mut replicas = Vec::from_iter(&self.found);
+        replicas.sort_by_key(|(_, it)| start_of(it));
+        let (mut latest, mut searched) = (self.last.clone(), self.last.since);
+        for (&node, replica) in replicas {
+            // What one replica cannot give is asked of the next.
+            let Ok(mut reader) = source.connect(&self.last, node).await else { continue };
+            let mut after = searched.max(start_of(replica));
+            while after < replica.applied
+                && let Ok(Answer::Slots { values, .. }) =
+                    source.ask(&mut reader, Question::After(after), self.answer_patience).await
+                && !values.is_empty()
+            {
+                latest = values.iter().rev().find_map(Value::membership).cloned().unwrap_or(latest);
+                after = after.plus(values.len() as u64);
+                searched = after;
+            }
+        }
+        // A node is still where it was before the change, and the log may have older addresses.
+        let mut latest = Arc::unwrap_or_clone(latest);
+        for (id, member) in &mut latest.nodes {
+            if let Some(known) = self.last.nodes.get(id) {
+                (member.address, member.http) = (known.address.clone(), known.http.clone());
+            }
+        }
+        (latest.epoch > self.last.epoch).then(|| Arc::new(latest))
     }
 
     /// The furthest slot that any replica of `shard` has saved.
@@ -267,11 +320,13 @@ fn choose_log(asked: Option<LogId>, replicas: &[&Found]) -> Result<LogId, Error>
 
 /// Asks every replica in any membership that it comes upon, since those of two logs may differ.
 async fn ask_all(
+    logged: Option<Arc<Membership>>,
     config: &Config,
     source: &impl Source,
     order: &Salvage<'_>,
 ) -> Result<Reports, Error> {
     let mut leads = vec![config.membership(), source.membership().await?];
+    leads.extend(logged);
     let (mut reports, mut names) = (Reports::new(), BTreeSet::new());
     while let Some(known) = leads.pop() {
         let replicas = known.nodes.iter().filter(|(_, member)| member.shard.is_some());

@@ -317,3 +317,59 @@ async fn a_slow_disk_is_given_the_whole_timeout_for_each_question_before_the_cop
     let refused = with(2 * PATIENCE).back_up(Extent::CommonSlot, false).await.map(drop);
     assert!(matches!(refused, Err(Error::Unaccounted { .. })), "{refused:?}");
 }
+
+impl Stopped {
+    /// The journals have this change of membership, but no node had saved it when they stopped.
+    fn with_unsaved_change(mut self, slot: u64, change: impl FnOnce(&mut Membership)) -> Self {
+        let mut next = Membership { epoch: Epoch(2), since: Slot(slot), ..self.last.clone() };
+        change(&mut next);
+        let body = Body::Reconfigure(Arc::new(next));
+        self.writes.insert(Slot(slot), Value { stamp: Stamp::default(), body });
+        self
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_whose_start_only_the_destinations_disk_shows_costs_writes_only_by_consent() {
+    let compacted = Disk { manifest: 25, placed_at: 20, ..journal_to(30) };
+    for destination in [journal_to(30), compacted] {
+        let mut cluster = Stopped::new([[journal_to(10)], [destination]]);
+        cluster.last.placement.map.spread = vec![SOURCE];
+        let cluster = cluster.with_unsaved_change(20, |Membership { placement, .. }| {
+            placement.target.insert(placement.map.clone()).put(MOVED, DESTINATION);
+        });
+        let cluster = cluster.with_write(22, write_during_move);
+        cluster.assert_needs_consent(Extent::EndOfEachShard).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_whose_end_only_the_journals_show_is_taken_from_its_destination() {
+    let mut cluster = Stopped::new([[journal_to(30)], [journal_to(30)]]);
+    cluster.last.placement.map.spread = vec![SOURCE];
+    let cluster = cluster.with_move_begun_at(5).with_unsaved_change(20, |next| {
+        next.placement = next.placement.finished();
+    });
+    let manifest = cluster.back_up(Extent::CommonSlot, false).await.unwrap();
+    let shards = Vec::from_iter(manifest.shards.iter().map(|copy| copy.shard));
+    assert_eq!((manifest.slot, shards), (Slot(30), vec![SOURCE, DESTINATION]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_change_that_only_the_journals_show_does_not_bring_back_old_addresses() {
+    let cluster = Stopped::new([[journal_to(30)]]).with_unsaved_change(20, |next| {
+        next.nodes.values_mut().for_each(|member| member.address.insert_str(0, "old-"));
+    });
+    let last = cluster.back_up(Extent::CommonSlot, false).await.unwrap().membership();
+    assert_eq!((last.epoch, &last.nodes), (Epoch(2), &cluster.last.nodes));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_that_ended_long_ago_costs_nothing_after_another_change_of_membership() {
+    for manifest in [25, 45] {
+        let disk = |end| Disk { manifest, placed_at: 20, ..journal_to(end) };
+        let cluster = Stopped::new([[disk(60)], [disk(50)]]).with_move_ended_at(40);
+        assert_eq!(cluster.back_up(Extent::CommonSlot, false).await.unwrap().slot, Slot(50));
+        cluster.with_write(55, write_to(STAYING)).back_up_unevenly().await.unwrap();
+    }
+}

@@ -322,3 +322,27 @@ async fn a_destination_that_ends_before_its_move_did_costs_writes_only_by_consen
     let new = Site::restored(site.command("restore --from saved"), "--plain").await;
     new.files.stat("/v/late").await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_move_that_no_node_has_saved_as_its_membership_is_found_in_the_journals() {
+    let mut site = Site::new(&sharded(2)).await;
+    site.files.mkdir("/v").await.unwrap();
+    site.move_volume("v", 0);
+    site.nodes.kill_all();
+    let file_of = |name: &String| site.nodes.data_dir(name).join("membership");
+    let files = Vec::from_iter(site.nodes.names_with(Role::Replica).iter().map(file_of));
+    let earlier = Vec::from_iter(files.iter().map(|file| fs::read(file).unwrap()));
+    site.recover().await;
+    begin_move(&site).await;
+    site.files.mkdir("/v/late").await.unwrap();
+    // As in `a_move_that_was_under_way_is_abandoned`.
+    wait_until_saved(&site).await;
+    wait_until_saved(&site).await;
+    site.nodes.kill_all();
+    files.iter().zip(earlier).for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
+    leave_only_replicas_of(&[0, 1], &mut site).await;
+
+    site.run(&format!("{FROM_SECOND_REPLICAS} --uneven --to saved"));
+    let new = Site::restored(site.command("restore --from saved"), "--plain").await;
+    new.files.stat("/v/late").await.unwrap();
+}
