@@ -32,5 +32,7 @@ Two memory bounds had relied on the second, and one more fault would have aborte
 `a_slow_log_admits_no_more_growth_in_one_trip_than_a_quick_one`, `a_repeat_of_a_claim_that_was_admitted_aborts_nothing`, the planted bugs `allowance-ignores-a-slow-log` and
 `growth-ignores-a-slow-log`, and the case of this name. There the renames now take 5.6 s with syncs of 700 ms, and about 20 s with 2.5 s.
 
-**Cost.** With syncs of over 250 ms, a transaction that needs a dead shard holds its locks for four syncs. While trips take over 250 ms, large renames and transfers add 10 to 40 MiB
+**Cost.** With syncs of over 250 ms, a transaction that needs a dead shard holds its locks for four syncs. A sync counts from when a vote reaches the acceptor, so on a busy disk it includes the one before.
+An independent review timed a write that waited for such a lock: 1.1 s on quick disks, 2.9 s before and after the fix with syncs of 240 ms, and 4.4 s where it had been 3.2 s with syncs of 400 ms.
+While trips take over 250 ms, large renames and transfers add 10 to 40 MiB
 in each trip. While transactions take over 83 ms, more of the small ones need a record after their answer. The notice of a vote's growth has three more fields.
