@@ -10,14 +10,17 @@ import math
 from collections import defaultdict
 from dataclasses import replace
 
+from faults import NORMAL_SECONDS
 from feed_check import check_feed, check_library_watch
+from forged_batches import check_forged_batches
 from forgery import check_forgeries
-from history import DOUBTS, READS, REFUSALS, grouped
-from imports import check_imports
+from history import DOUBTS, READS, REFUSALS, grouped, service_of
+from imports import check_closed_imports, check_imports
 from key_faults import check_withdrawn_keys
 from lease_check import check_claims, check_leases, check_library_leases
 from order_check import check_register, check_rising
 from restores import check_restores
+from salvages import check_salvages
 from session_check import check_sessions, check_sessions_were_tried
 from tenant import check_tenants
 from tree import ROOMY
@@ -26,8 +29,6 @@ from workloads import FILE_BYTES, REMEMBERED, ROOM, VOLUMES
 
 # How long a busy machine may keep a client, or this check, from running.
 LATE_SECONDS = 3
-# How soon after a fault the service must be back.
-NORMAL_SECONDS = 2
 # Faults that may miss, and the line of the record that shows that one did not.
 SIGNS = [(["fail_acceptors_syncs", "fail_replicas_syncs"], lambda line: line.get("note") == "syncs-failed" and line["names"]),
          (["pause_around_lease"], lambda line: line.get("note") == "paused")]
@@ -259,18 +260,16 @@ def check_timeouts(history):
 
 
 def check_recoveries(history):
-    """Within two seconds of a fault's end, and unless the next has begun, every volume has answered a new read and a new write."""
-    answered = [call for call in history.calls if call.settled and not call.copy and call.work in ("register", "names", "shuttle")]
-    starts, ends = [call.t0 for call in answered], [note["t"] for note in history.notes("fault")]
-    kind = lambda call: (call.path.split("/")[1], "read" if call.op in READS else "write")
-    kinds = set(map(kind, answered))
+    """Within two seconds of a fault's end, every volume has answered a new read and a new write."""
+    kind = lambda call: service_of(call.work, call.req)
+    answered = [call for call in history.calls if call.settled and not call.copy and kind(call)]
+    starts, kinds = [call.t0 for call in answered], set(map(kind, answered))
     for over in history.notes("over"):
         since, until = over["t"], over["t"] + NORMAL_SECONDS
-        if any(since < end < until for end in ends) or until > ends[-1]:
-            continue
         in_time = (call for call in answered[bisect.bisect(starts, since):bisect.bisect(starts, until)] if call.t1 < until)
         if missing := kinds.difference(map(kind, in_time)):
-            yield "recovers in time", f"at {since:.1f}: {NORMAL_SECONDS} s after {over['what']}, there had been no answer for {sorted(missing)}"
+            breach = "recovers from an overload" if over["what"] == "flood" else "recovers in time"
+            yield breach, f"at {since:.1f}: {NORMAL_SECONDS} s after {over['what']}, there had been no answer for {sorted(missing)}"
 
 
 def check_silences(history):
@@ -309,7 +308,8 @@ CHECKS = [check_order, check_registers, check_names, check_shuttles, check_once,
           check_leases, check_claims, check_feed, check_silences, check_notes,
           check_sessions, check_sessions_were_tried, check_tenants, *TREE_CHECKS,
           check_refused_repeats, check_reads_are_never_in_doubt, check_timeouts, check_library_watch,
-          check_imports, check_restores, check_withdrawn_keys, check_forgeries, check_library_leases, check_recoveries]
+          check_imports, check_restores, check_withdrawn_keys, check_forgeries, check_library_leases, check_recoveries,
+          check_forged_batches, check_salvages, check_closed_imports]
 
 
 def violations(history):

@@ -10,6 +10,8 @@ from program import Pipe
 from recording import verify
 
 RECOVERY_SECONDS = 40
+# How soon after a fault the service must be back. The next fault waits for that, so that each recovery can be judged.
+NORMAL_SECONDS = 2
 # The documents promise that work moves round a bad link in about two seconds. This allows for a busy machine.
 SETTLING_SECONDS = 10
 PAUSE_ADVICE, PAUSE_SECONDS = "run `gridlog split --pause`", 5
@@ -25,7 +27,7 @@ class Faults:
         self.cluster, self.recorder, self.places = cluster, recording.recorder, recording.places
         self.probe = Pipe(cluster.program, self.recorder, 1)
         self.backups, self.load, self.clients, self.gateways = [], load, recording.clients, gateways
-        self.is_planner_paused = False
+        self.is_planner_paused, self.uneven = False, []
 
     def deck(self):
         cluster = self.cluster
@@ -52,7 +54,9 @@ class Faults:
             self.recorder.note("fault", what=fault.__name__)
             fault()
             self.recorder.note("over", what=fault.__name__)
+            over = self.recorder.now()
             is_whole = self.recovers(fault.__name__)
+            wait_for(lambda: self.recorder.has_served_all(over), over + NORMAL_SECONDS - self.recorder.now())
             time.sleep(0.3)
         self.probe.close()
         if not is_whole:
@@ -95,13 +99,13 @@ class Faults:
         except TimeoutError as error:
             self.trouble(f"stopped serving for want of {despite} alone: {error}")
 
-    def must_serve_slowly(self, despite, promise):
+    def must_serve_slowly(self, despite, promise, seconds=SETTLING_SECONDS):
         """A new client gives each request one long attempt, since the usual probe gives up before a slow answer can come."""
         requests = [{"op": "stat", "path": volume} for volume in self.places.volumes] + [{"op": "open_session"}]
-        with contextlib.closing(Pipe(self.cluster.program, self.recorder, SETTLING_SECONDS)) as pipe:
+        with contextlib.closing(Pipe(self.cluster.program, self.recorder, seconds)) as pipe:
             for request in requests:
                 if not (answer := pipe.call("setup", **request))["ok"]:
-                    return self.trouble(f"with {despite}, {request} got no answer in {SETTLING_SECONDS} s: {answer}", promise)
+                    return self.trouble(f"with {despite}, {request} got no answer in {seconds} s: {answer}", promise)
 
     def must_trim(self):
         """Whatever the nodes' settings, the log is trimmed past where it is now."""
@@ -297,6 +301,21 @@ class Faults:
         self.restart_spoiled(old)
         time.sleep(2)
         cluster.send(peers, signal.SIGCONT)
+
+    def damaged_beside_laggard(self):
+        """A replica with damaged files can reach only a peer that was cut off while the log was trimmed."""
+        cluster, (damaged, laggard, *others) = self.cluster, self.a_shard()
+        cluster.cut(cluster.nodes.keys() - {laggard}, self.say("cut off", [laggard]))
+        time.sleep(3)
+        cluster.send(others, signal.SIGSTOP)
+        cluster.kill([damaged])
+        cluster.damage(self.say("damage", [damaged])[0])
+        cluster.heal()
+        cluster.cut(cluster.nodes.keys() - {laggard, damaged}, [laggard])
+        cluster.start(damaged)
+        time.sleep(2)
+        cluster.heal()
+        cluster.send(others, signal.SIGCONT)
 
     def strike_compaction(self):
         """A replica dies half way through overwriting an image, with its shard, and is the first back.

@@ -22,7 +22,7 @@ from program import Pipe
 ROOT = Path(__file__).resolve().parents[2]
 BATCHER, LEADER, PROXY, ACCEPTOR, REPLICA, UNBATCHER, FOUND, MEMBERSHIP, HELLO = range(9)
 KINDS = 16
-# A member sidecar may submit batches and reads, and so change any file. The clients' record could not be judged then.
+# A member sidecar may submit batches and reads, and so change any file. The thief in forged_batches.py does that with care.
 SIDECARS_WORK = [(PROXY, 0), (REPLICA, 2)]
 # An answer carries its question's ticket, by which the thief knows it.
 LAWFUL_TICKET, FORBIDDEN_TICKET = 0x1A2B3C4D5E6F7081, 0x2B3C4D5E6F708192
@@ -158,11 +158,15 @@ class ForgeryFaults(KeyFaults):
         self.recorder.note("forged", name=thief.name, is_member=is_member, frames=thief.sent, was_heard=LAWFUL_TICKET in thief.heard,
                            was_answered=FORBIDDEN_TICKET in thief.heard, was_obeyed="forged" in cluster.look())
 
+    def name_the_log(self):
+        """A message must name the log, which the first membership does not tell."""
+        if not self.cluster.status["epoch"]:
+            self.order("settings", "set", "session-ttl", "91s")
+
     def forge_as_sidecar(self):
         """The thief takes the place of a sidecar that is still a member. It also tries the IDs of servers."""
         cluster = self.cluster
-        if not cluster.status["epoch"]:  # A message must name the log, which the first membership does not tell.
-            self.order("settings", "set", "session-ttl", "91s")
+        self.name_the_log()
         name = random.choice(cluster.named("proxy" if self.steals_server_keys else "sidecar"))
         program = self.steal(name)
         thief = Thief(cluster, name, Path(program.config).with_name("certs"))

@@ -22,6 +22,12 @@ def is_settled(answer):
     return answer.get("error") not in REFUSALS | DOUBTS
 
 
+def service_of(work, request):
+    """What an answer to this request shows to be served: a volume's reads or its writes. None if its workload does not show that."""
+    if work in ("register", "names", "shuttle"):
+        return (request.get("path") or request["from"]).split("/")[1], "read" if request["op"] in READS else "write"
+
+
 def grouped(items, key):
     groups = defaultdict(list)
     for item in items:
@@ -58,6 +64,8 @@ class Recorder:
         self.lock = threading.Lock()
         # The longest that any client insists. It is lowered once the run has failed for a cluster that does not recover.
         self.patience = math.inf
+        # For each service, when the latest of its answered calls began.
+        self.served = {}
 
     def now(self):
         return time.monotonic() - self.origin
@@ -65,6 +73,12 @@ class Recorder:
     def write(self, **line):
         with self.lock:
             self.file.write(json.dumps(line, separators=(",", ":")) + "\n")
+            if "req" in line and is_settled(line["ans"]) and (service := service_of(line["work"], line["req"])):
+                self.served[service] = max(line["t0"], self.served.get(service, 0))
+
+    def has_served_all(self, since):
+        with self.lock:
+            return all(t0 > since for t0 in self.served.values())
 
     def note(self, kind, **fields):
         self.write(note=kind, t=self.now(), **fields)

@@ -5,7 +5,9 @@ Some have an entry in a directory that does not exist, and must stop exactly the
 """
 
 import itertools
+import random
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from history import grouped
@@ -32,6 +34,8 @@ class Importer:
             with ThreadPoolExecutor(2) as pool:
                 for number in itertools.takewhile(lambda _: not self.clients.done.wait(0.05), itertools.count()):
                     self.import_and_repeat(pool, self.volumes[number % 2], number)
+                    if number % 4 == 0:
+                        self.import_and_close(pool, self.volumes[1], number)
         except Exception as error:
             self.recorder.note("trouble", what=f"the importing client failed: {error!r}")
 
@@ -48,6 +52,25 @@ class Importer:
         patient.call("import", "delete", path=f"{volume}/{names[number // 4 % len(names)]}")
         send(patient)
         look()
+
+    def import_and_close(self, pool, volume, number):
+        """The session is closed while an import goes to and fro between two partitions. What is missing then must stay missing."""
+        patient, names = self.pipes[0], [f"{prefix}-closed-{number}-{n}" for n, prefix in enumerate(PREFIXES * 2)]
+        client = self.clients.open_long_session(patient)
+        entries = [{"directory": volume, "name": name, "kind": "KIND_FILE"} for name in names]
+        racing = pool.submit(patient.call, "setup", "import", path=volume, entries=entries, client=client, seq=1)
+        time.sleep(random.uniform(0, 0.02))
+        if patient.call("setup", "close_session", client=client)["ok"]:
+            patient.call("closed-import", "stat", path=f"{volume}/{names[-1]}")
+            racing.result()
+            patient.call("closed-import", "stat", path=f"{volume}/{names[-1]}")
+        racing.result()
+
+
+def check_closed_imports(history):
+    for looks in grouped(history.of("closed-import"), lambda call: call.path).values():
+        if looks[0].error == "not_found" and looks[-1].ok:
+            yield "sessions", f"{looks[-1]}\n  was made after its session had been closed: see {looks[0]}"
 
 
 def check_imports(history):

@@ -18,6 +18,8 @@ from program import Pipe
 PROMISE = "withdrawn keys"
 # Nodes read the folder of certificates every second. This allows for a busy machine.
 NOTICE_SECONDS = 5
+# Nobody else sets this. To ask for the value that a setting has takes no right.
+THIEFS_TTL_SECONDS = 123
 
 
 def put_in_place(path, text):
@@ -43,10 +45,15 @@ class KeyFaults(Faults):
         register = random.choice(self.places.registers)
         pipe.call("withdrawn", "stat", path=register)
         pipe.call("withdrawn", "delete", path=f"{register}-missing")
-        for command in (["create", f"{self.places.volumes[1]}/once-stolen"], ["backup", "--to", f"{thief.config}.backup"], ["settings", "set", "session-ttl", "123s"],
-                        ["vouch", self.cluster.named("acceptor")[0]]):
-            said = thief.run(*command, "--timeout", 1)
-            self.recorder.note("withdrawn", name=thief.tenant, command=command[0], status=said.returncode)
+        stolen, limit = f"{self.places.volumes[1]}/once-stolen", ["--timeout", 1]
+        for command in (["create", stolen, *limit], ["backup", "--to", f"{thief.config}.backup", *limit],
+                        ["settings", "set", "session-ttl", f"{THIEFS_TTL_SECONDS}s", *limit], ["vouch", self.cluster.named("acceptor")[0]]):
+            said = thief.run(*command)
+            self.recorder.note("withdrawn", name=thief.tenant, command=command[0], status=said.returncode, is_misspelt="--help" in said.stderr)
+        # A command that failed may have taken effect all the same.
+        self.cluster.look()
+        if self.probe.insist("setup", "stat", path=stolen)["ok"] or self.cluster.status["settings"]["session_ttl_ms"] == THIEFS_TTL_SECONDS * 1000:
+            self.trouble(f"the key of {thief.tenant} made a file or changed a setting", PROMISE)
 
     def revoke(self, name):
         said = self.cluster.program.run("certs", "revoke", name)
@@ -134,3 +141,5 @@ def check_withdrawn_keys(history):
     for note in history.notes("withdrawn"):
         if note["status"] == 0:
             yield PROMISE, f"at {note['t']:.1f}: `gridlog {note['command']}` succeeded with the withdrawn key of {note['name']}"
+        if note.get("is_misspelt"):
+            yield "untried", f"the thief's `gridlog {note['command']}` had a bad command line, and so could not have succeeded"

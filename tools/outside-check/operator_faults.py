@@ -2,10 +2,12 @@
 
 import contextlib
 import random
+import re
 import shutil
 import subprocess
 import tempfile
 import time
+from pathlib import Path
 
 from cluster import wait_for
 from faults import RECOVERY_SECONDS, Faults
@@ -18,6 +20,8 @@ NEWCOMER_SECONDS = 10
 
 
 class OperatorFaults(Faults):
+    greedy = None
+
     def set_ttl(self, seconds):
         since, order = self.recorder.now(), ("settings", "set", "session-ttl", f"{seconds}s")
         if not self.order(*order, crash=random.random() < 0.3):
@@ -93,6 +97,25 @@ class OperatorFaults(Faults):
         if self.recovers("racing orders") and shard in self.shards():
             self.trouble(f"shard {shard} was drained, and is still there")
 
+    def readdress(self):
+        """A replica misses a change. Then all stop, and start at new addresses, but for those by which the clients find the cluster."""
+        cluster, late = self.cluster, random.choice(self.cluster.named("replica"))
+        change = lambda: ("settings", "set", "session-ttl", f"{cluster.status['settings']['session_ttl_ms'] // 1000 % 9 + 91}s")
+        cluster.kill(self.say("down", [late]))
+        self.order(*change())
+        cluster.look()
+        racing = cluster.program.spawn(*change(), "--timeout", 1)
+        time.sleep(random.uniform(0, 0.05))
+        cluster.kill(list(cluster.processes))
+        racing.communicate()
+        config, host = Path(cluster.program.config), f"127.0.7.{random.randrange(1, 255)}"
+        moved = lambda node: node[0] if "batcher" in node[0] else re.sub(r"127[.\d]+:", f"{host}:", node[0])
+        config.write_text(re.sub(r"\[\[node]]\n(?:.+\n)+", moved, config.read_text()))
+        for name in random.sample(list(cluster.nodes), len(cluster.nodes)):
+            cluster.start(name, is_untouched=True)
+        if self.recovers("new addresses") and random.random() < 0.5:
+            self.order(*change())
+
     def import_tree(self):
         """An import meets a crash, and is run again if it stops. Each entry must be there once."""
         volume, listing = f"/imported-{self.recorder.now():.0f}", self.cluster.folder / f"{self.recorder.now():.0f}.list"
@@ -106,6 +129,7 @@ class OperatorFaults(Faults):
 
     def welcome_newcomer(self):
         """With every node up, a new client of another tenant makes a volume and a file at its first try."""
+        self.greedy.reach_limits(NEWCOMER_SECONDS)
         volume = f"/newcomer-{self.recorder.now():.3f}"
         with contextlib.closing(Pipe(self.cluster.program, self.recorder, NEWCOMER_SECONDS)) as pipe:
             for op, path in [("mkdir", volume), ("create", f"{volume}/file"), ("stat", f"{volume}/file"), ("list", "/")]:

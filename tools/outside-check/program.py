@@ -37,9 +37,12 @@ class Pipe:
         self.process = program.spawn("pipe", "--timeout", timeout, stderr=None)
 
     def exchange(self, request):
-        self.process.stdin.write(json.dumps(request) + "\n")
+        return self.exchange_all([request])[0]
+
+    def exchange_all(self, requests):
+        self.process.stdin.write("".join(json.dumps(request) + "\n" for request in requests))
         self.process.stdin.flush()
-        return json.loads(self.process.stdout.readline())
+        return [json.loads(self.process.stdout.readline()) for _ in requests]
 
     def call(self, work, op, **fields):
         request = {"op": op, **fields}

@@ -10,7 +10,7 @@ import uuid
 from dataclasses import replace
 
 from disk_faults import DiskFaults
-from faults import linger
+from faults import SETTLING_SECONDS, linger
 from forgery import wire
 from hooks import Moment
 from program import Pipe
@@ -111,13 +111,13 @@ class ResumeFaults(TwinFaults, DiskFaults, SlowFaults):
         linger()
         self.go_back(victim, record and as_if_written_now(record), absent, frozen)
 
-    def start_elsewhere(self, name):
+    def start_elsewhere(self, name, *flags):
         cluster, data = self.cluster, self.cluster.folder / f"{name}.twin"
         shutil.copytree(cluster.folder / name, data)
         cluster.hand_over(name, data)
         uid = cluster.uids[name]
         wrapper = ["unshare", "--mount", "--uts", "sh", "-c", ON_ANOTHER_MACHINE, "-", str(uuid.uuid4()), str(uid), str(uid + TWIN_GROUPS)]
-        return cluster.launch(name, data, None, *self.twin_addresses(name), wrapper=wrapper)
+        return cluster.launch(name, data, None, *self.twin_addresses(name), *flags, wrapper=wrapper)
 
     def move_folder(self, is_vouched, keeps_old_folder):
         """An acceptor is stopped, and its folder is moved to another machine. The old machine starts it again, beside those that are cut off."""
@@ -146,6 +146,32 @@ class ResumeFaults(TwinFaults, DiskFaults, SlowFaults):
                 cluster.wipe(name)
             cluster.start(name, is_untouched=keeps_old_folder)
             time.sleep(5)
+        self.keep_one_machine({name: twin}, keeps_new=True)
+
+    def original_is_deleted(self):
+        """An acceptor serves with some of its column, and is moved while those are cut off. On the operator's true word it must serve with the others."""
+        cluster, (absent, (name, *partners)) = self.cluster, self.spare_and_needed()
+        new_side, old_side = (replace(cluster.program, group=group) for group in (NEW_SIDE, OLD_SIDE))
+        beside = partners + [other for other in self.old_side([name]) if "acceptor" not in cluster.roles[other]]
+        cluster.kill(self.say("down", absent))
+        time.sleep(1)
+        self.must_serve(absent)
+        cluster.kill(self.say("move", [name]), random.choice([signal.SIGTERM, signal.SIGKILL]))
+        self.divide([name], self.say("beside the old machine", beside), [name])
+        twin = self.start_elsewhere(name, "--original-deleted")
+        cluster.wipe(name)
+        for other in absent:
+            cluster.start(other, is_untouched=True)
+        time.sleep(2)
+        said = new_side.run("vouch", name, *absent)
+        self.recorder.note("vouched", status=said.returncode, said=said.stdout + said.stderr)
+        with self.clients.more(new_side), self.clients.more(old_side):
+            with contextlib.closing(Pipe(new_side, self.recorder, SETTLING_SECONDS)) as pipe:
+                if not pipe.call("setup", "open_session")["ok"]:
+                    self.trouble(f"{name} and {absent} do not serve on an operator's word: {new_side.run('status').stdout}", "serves with a quorum alive")
+            linger()
+            cluster.start(name)
+            time.sleep(3)
         self.keep_one_machine({name: twin}, keeps_new=True)
 
     def moved_folder_starts_twice(self):

@@ -13,12 +13,13 @@ from buckets import BucketFaults
 from cluster import MIXED_SETTINGS, Cluster, bring_up, prepare_network
 from disks import Ext4Disk, MemoryDisk
 from edge_faults import EdgeFaults
-from forgery import ForgeryFaults
+from forged_batches import BatchFaults
 from history import grouped
 from imports import Importer
 from program import Pipe, Program
 from recording import END_SECONDS, Recording
 from resume_faults import ResumeFaults
+from salvages import UNEVEN_WORKS, SalvageFaults
 from tree_faults import TreeFaults
 
 WORKLOADS = Path(__file__).resolve().parents[2] / "workloads"
@@ -41,7 +42,7 @@ JUDGED_BACKUPS = 12
 AIMED_SETTINGS = {"journal_floor_kib": [16, 64]}
 
 
-class AllFaults(ResumeFaults, EdgeFaults, ForgeryFaults, BucketFaults, TreeFaults):
+class AllFaults(ResumeFaults, EdgeFaults, BatchFaults, BucketFaults, SalvageFaults, TreeFaults):
     pass
 
 
@@ -56,7 +57,7 @@ class Layout:
     gateway: bool = False
     settings: dict = None  # The values from which each start of a node draws its settings.
     greedy_tenant: bool = False
-    old_release: bool = False  # Release 0.1.0 runs it, and this release restores its backup.
+    old_release: bool = False  # An earlier release runs it, and this one restores its backups.
     auto_split: str = None  # If given, the clients of tree.py take part, and the load is all in one volume.
     own_hosts: bool = False  # Each node has a loopback address of its own.
     counters: list = field(default_factory=list)  # What the cluster must have counted, or the run proves too little.
@@ -85,6 +86,7 @@ LAYOUTS = {
     "tenants": Layout("--lanes 2 --tls", ["change_ttl"] + ["welcome_newcomer"] * 4, length=2, gateway=True,
                       settings={"memory_limit_mib": [tenant.MEMORY_LIMIT_MIB]}, greedy_tenant=True),
     "upgrade": Layout("--lanes 2 --shards 2", length=0.3, old_release=True),
+    "upgrade-tree": Layout("--lanes 2 --shards 3", ["take_backup"] * 5, length=0.5, old_release=True, auto_split="stress", counters=STRESS_COUNTERS),
     "spread": Layout("--lanes 2 --shards 3", TREE_FAULTS, length=2, auto_split="stress", counters=STRESS_COUNTERS),
     "sidecars": Layout("--lanes 2 --shards 2 --proxies 3 --sidecars 2 --tls", TREE_FAULTS + HOST_FAULTS, length=2, auto_split="stress",
                        own_hosts=True, counters=[*STRESS_COUNTERS, "reads_hedged", "duplicate_results_dropped"]),
@@ -94,9 +96,12 @@ LAYOUTS = {
     "aimed-2x2": aimed("--lanes 2 --shards 2 --grid 2x2", GRID_FAULTS, salvages=True),
     "aimed-tls": aimed("--lanes 2 --shards 2 --grid 5x1 --tls", KEY_FAULTS + GRID_FAULTS, gateway=True),
     "aimed-tree": aimed("--lanes 2 --shards 3", TREE_FAULTS[:2], auto_split="stress", counters=STRESS_COUNTERS),
-    "resuming": narrow("--lanes 2", RESUME_FAULTS),
-    "thieves": narrow("--lanes 2 --shards 2 --sidecars 2 --tls", ["forge_as_sidecar", "forge_as_removed"]),
+    "resuming": narrow("--lanes 2", [*RESUME_FAULTS, "original_is_deleted"]),
+    "thieves": narrow("--lanes 2 --shards 2 --sidecars 2 --tls", ["forge_as_sidecar", "forge_as_removed", "forge_batches"]),
     "bucket": narrow("--lanes 2 --shards 2", ["backup_to_bucket"] * 5),
+    "bad-hosts": narrow("--lanes 2 --shards 2", ["thin_host", "thin_host", "uneven_disks", "readdress", "damaged_beside_laggard"]),
+    "salvage": narrow("--lanes 2 --shards 3", ["salvage_in_move"] * 5),
+    "slow-tree": narrow("--lanes 2 --shards 3", ["move_on_slow_syncs"] * 3, auto_split="stress", counters=STRESS_COUNTERS),
 }
 
 
@@ -149,7 +154,9 @@ def run(options):
         cleanup.callback(bench.kill)
         cluster.wait_until_whole(30)
         faults = AllFaults(cluster, recording, load, layout.extra_faults + ["fill_acceptors", "fill_replicas"] * bool(disks), gateway)
-        faults.steals_server_keys = options.steal_server_keys
+        faults.steals_server_keys, faults.greedy = options.steal_server_keys, greedy
+        if greedy:
+            greedy.reach_limits(60)
         is_whole = faults.run(seconds, options.only, extras_first=layout.is_aimed)
         if layout.old_release or layout.is_aimed and is_whole and not faults.backups:
             faults.take_backup()
@@ -167,10 +174,11 @@ def run(options):
     for peak in cluster.peaks if greedy else []:
         recording.recorder.note("peak", **peak)
     restore = faults.restore_from_bucket if faults.bucket else functools.partial(restores.restore, options.gridlog)
-    for place, t0, t1 in faults.backups[-(JUDGED_BACKUPS if layout.is_aimed else 1):]:
+    for generation, (place, t0, t1) in enumerate(faults.backups[-(JUDGED_BACKUPS if layout.is_aimed or layout.old_release else 1):], 1):
         restored = folder / f"{Path(place).name}-restored"
-        if (said := restore(place, restored)).returncode == 0:
-            read_backup(options.gridlog, recording, restored, t0, t1)
+        # A backup of an earlier release does not say where its generations are recorded.
+        if (said := restore(place, restored, *["--generation", str(generation)] * layout.old_release)).returncode == 0:
+            read_backup(options.gridlog, recording, restored, t0, t1, is_uneven=place in faults.uneven)
         else:
             recording.recorder.note("trouble", what=f"{place} succeeded, but cannot be restored: {said.stderr}", promise="backup")
     if faults.backups and layout.is_aimed and not faults.bucket:
@@ -196,7 +204,7 @@ def salvage(cluster, recorder):
 
 
 def workload_of(layout, folder):
-    if layout.old_release:  # It refuses the settings that have been added since. Its defaults are the same mix.
+    if layout.old_release and not layout.auto_split:  # Release 0.1.0 refuses the settings that have been added since. Its defaults are the same mix.
         (folder / "defaults.toml").touch()
         return folder / "defaults.toml"
     return WORKLOADS / ("one-volume.toml" if layout.auto_split else "larchmont.toml")
@@ -211,7 +219,7 @@ def open_gateway(cluster, cleanup):
     return cleanup.enter_context(contextlib.closing(Gateways(cluster)))
 
 
-def read_backup(binary, recording, folder, t0, t1):
+def read_backup(binary, recording, folder, t0, t1, is_uneven):
     """A backup is a read of everything, made while the command ran, and is judged as one."""
     up = bring_up(binary, folder)
     try:
@@ -220,6 +228,8 @@ def read_backup(binary, recording, folder, t0, t1):
         def ask(work, op, **fields):
             request = {"op": op, **fields}
             answer = pipe.exchange(request)
+            if is_uneven and work not in UNEVEN_WORKS:
+                return answer
             recording.recorder.write(work=work, t0=t0, t1=t1, req=request, ans=answer, copy=True)
             if not answer["ok"]:
                 recording.recorder.note("trouble", what=f"the restored cluster answered {answer} to {request}", promise="backup")

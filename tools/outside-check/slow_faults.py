@@ -7,7 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster import wait_for
-from faults import RECOVERY_SECONDS, Faults, linger
+from faults import RECOVERY_SECONDS, SETTLING_SECONDS, Faults, linger
 from hooks import Moment
 from program import Pipe
 
@@ -73,6 +73,31 @@ class SlowFaults(Faults):
             cluster.start(restarted)
             if not wait_for(cluster.is_whole, RECOVERY_SECONDS / 2):
                 self.trouble(f"with syncs of {delay_ms} ms at {names}, {restarted} did not rejoin: {self.waiting()}", "serves on slow disks")
+
+    def uneven_disks(self):
+        """A column has no acceptor to spare, and one of those that it needs takes seconds for a sync."""
+        cluster, grid = self.cluster, self.cluster.status["grid"]
+        column = random.choice(grid["columns"])
+        slow, *down = self.say("slow, down", random.sample(column, 1 + len(column) - grid["write_quorum"]))
+        cluster.kill(down)
+        with cluster.hooks.ordering([slow], sync_delay_us=2_500_000):
+            time.sleep(4)
+            self.must_serve_slowly(f"{down} down and syncs of 2.5 s at {slow}", "serves on slow disks", 2 * SETTLING_SECONDS)
+        for name in down:
+            cluster.start(name, is_untouched=True)
+        time.sleep(2.5)  # The last slow sync is part of the fault.
+
+    def thin_host(self):
+        """A host with one node of every role drops large packets in both directions, while some writes are large."""
+        cluster, firewall = self.cluster, self.cluster.firewall
+        host = {random.choice(cluster.named(role)) for role in ("leader", "proxy", "acceptor", "replica", "batcher", "unbatcher")}
+        inside, outside = ([cluster.uids[name] for name in names] for names in (host, cluster.nodes.keys() - host))
+        with self.clients.more(cluster.program, ["write_pages"] * 2):
+            firewall.apply(firewall.between(inside, outside, "meta length > 1400 drop"))
+            self.say("drop large packets", sorted(host))
+            time.sleep(3)
+            self.must_serve_slowly(f"no large packets to or from {sorted(host)}", "serves beside a thin link")
+            firewall.apply()
 
     def thin_link(self):
         """One node's links pass pings but little else. Every role has a spare, so the cluster must serve."""

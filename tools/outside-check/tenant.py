@@ -13,6 +13,7 @@ import subprocess
 import threading
 import time
 
+from cluster import wait_for
 from history import DOUBTS, REFUSALS
 from program import Pipe
 
@@ -22,6 +23,11 @@ MEMORY_LIMIT_MIB = 64
 NAMES_PER_IMPORT = 200_000
 # No node has more client connections than this in a run.
 CONNECTIONS = 128
+# A pipe has one call in flight, so it takes many to open a tenant's share of sessions before the first ones expire.
+HOARDERS, OPENS_AT_ONCE = 16, 32
+LIMITS = ("create no_space", "open_session beyond its share")
+# The share that docs/guarantees.md gives for this memory limit and two lanes is about 10,000, or half of this table.
+SESSION_TABLE = MEMORY_LIMIT_MIB * 2**20 // 8 // (192 * 2)
 
 
 def most_resident_mib(roles):
@@ -40,7 +46,7 @@ class GreedyTenant:
         for volume in VOLUMES:
             self.program.run("mkdir", volume).check_returncode()
         self.answers, self.done = collections.Counter(), threading.Event()
-        attacks = [self.hoard_sessions] * 3 + [self.hoard_results, self.lengthen_names, self.list_pages, self.trespass]
+        attacks = [self.hoard_sessions] * HOARDERS + [self.hoard_results, self.lengthen_names, self.list_pages, self.trespass]
         attacks += [self.cross_volumes] * 4 + [self.fill]
         self.threads = [threading.Thread(target=self.run, args=(attack,), daemon=True) for attack in attacks]
         self.watch = self.program.spawn("watch", VOLUMES[0], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
@@ -66,18 +72,33 @@ class GreedyTenant:
         self.recorder.note("greedy", answers=self.answers)
 
     def ask(self, pipe, op, **fields):
-        answer = pipe.exchange({"op": op, **fields})
+        return self.count(op, pipe.exchange({"op": op, **fields}))
+
+    def count(self, op, answer):
         is_share = op == "open_session" and answer.get("error") == "overloaded" and "sessions" in answer["message"]
         self.answers[f"{op} {'beyond its share' if is_share else answer.get('error', 'ok')}"] += 1
         return answer
 
     def hoard_sessions(self, pipe):
-        self.ask(pipe, "open_session")
+        """Begins once the shard is full, since an import needs a session of its own."""
+        if self.answers[LIMITS[0]]:
+            answers = [self.count("open_session", answer) for answer in pipe.exchange_all([{"op": "open_session"}] * OPENS_AT_ONCE)]
+            if all(answer["ok"] for answer in answers):
+                return
+        self.done.wait(1)
+
+    def reach_limits(self, seconds):
+        """Waits until the tenant has been refused both memory and a session once more."""
+        before = self.answers.copy()
+        has_reached = wait_for(lambda: all(self.answers[limit] > before[limit] for limit in LIMITS), seconds)
+        self.recorder.note("greedy-limits", has_reached=has_reached, opened=self.answers["open_session ok"])
 
     def hoard_results(self, pipe):
-        if client := self.ask(pipe, "open_session").get("client"):
-            for seq in itertools.takewhile(lambda _: not self.done.is_set(), range(1, 1025)):
-                self.ask(pipe, "set_attr", path=f"{VOLUMES[1]}/missing", client=client, seq=seq)
+        """Its sessions are opened while the tenant may still have some, and are used in turn so that they last."""
+        clients = [answer["client"] for answer in pipe.exchange_all([{"op": "open_session"}] * OPENS_AT_ONCE) if self.count("open_session", answer)["ok"]]
+        for seq in itertools.takewhile(lambda _: clients and not self.done.is_set(), itertools.count(1)):
+            for answer in pipe.exchange_all([{"op": "set_attr", "path": f"{VOLUMES[1]}/missing", "client": client, "seq": seq} for client in clients]):
+                self.count("set_attr", answer)
 
     def fill(self, pipe):
         """Imports long names until there is no room, and goes on creating."""
@@ -126,7 +147,13 @@ def check_tenants(history):
     for peak in history.notes("peak"):
         if peak["mib"] > (bound := most_resident_mib(peak["roles"])):
             yield "memory is bounded", f"{peak['name']} took {peak['mib']} MiB of {bound:.0f}"
+    reached = history.notes("greedy-limits")
+    # No session has expired by the first time, so all that were opened are held.
+    if reached and reached[0]["opened"] > SESSION_TABLE / 2:
+        yield "tenants are isolated", f"the greedy tenant opened {reached[0]['opened']} sessions, in a table of {SESSION_TABLE}"
+    if reached and not any(note["has_reached"] for note in reached[1:]):
+        yield "untried", "no newcomer came while the greedy tenant was at its limits"
     for note in history.notes("greedy"):
-        for limit in ("create no_space", "open_session beyond its share"):
+        for limit in LIMITS:
             if not note["answers"].get(limit):
                 yield "untried", f"the greedy tenant never met `{limit}`, so that is untried: {json.dumps(note['answers'])}"

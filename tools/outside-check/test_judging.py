@@ -7,9 +7,10 @@ from pathlib import Path
 import promises
 from checks import check_reads_are_never_in_doubt, check_recoveries, check_refused_repeats, check_timeouts
 from feed_check import check_library_watch
+from forged_batches import check_forged_batches
 from forgery import check_forgeries
 from history import Call, History
-from imports import check_imports
+from imports import check_closed_imports, check_imports
 from key_faults import check_withdrawn_keys
 from lease_check import check_library_leases
 from restores import check_restores
@@ -62,6 +63,10 @@ class Imports(unittest.TestCase):
         self.assertEqual(judge(stopped, {"ok": True, "id": 9}), {"imports run once"})
         self.assertEqual(judge(stopped | {"stopped": ""}, error("not_found")), {"imports run once"})
 
+    def test_an_import_makes_nothing_after_its_session_is_closed(self):
+        judge = lambda then: breaches(check_closed_imports, calls("closed-import", (STAT, error("not_found")), (STAT, then)))
+        self.assertEqual((judge(error("not_found")), judge({"ok": True, "id": 9})), (set(), {"sessions"}))
+
 
 class Reads(unittest.TestCase):
     def test_a_read_may_be_refused_but_is_never_in_doubt(self):
@@ -110,6 +115,7 @@ class Keys(unittest.TestCase):
     def test_a_withdrawn_key_runs_no_command(self):
         note = {"note": "withdrawn", "t": 1, "name": "thief", "command": "backup", "status": 0}
         self.assertEqual(breaches(check_withdrawn_keys, [note]), {"withdrawn keys"})
+        self.assertEqual(breaches(check_withdrawn_keys, [note | {"status": 2, "is_misspelt": True}]), {"untried"})
 
 
 class Forgeries(unittest.TestCase):
@@ -126,6 +132,11 @@ class Forgeries(unittest.TestCase):
     def test_forgeries_that_no_node_could_read_prove_nothing(self):
         self.assertEqual(self.judge(was_heard=False), {"untried"})
 
+    def test_forged_batches_must_run_and_may_repeat_no_id(self):
+        made = calls("names", ({"op": "create", "path": "/v/a"}, {"ok": True, "id": 10}))
+        judge = lambda *ids: breaches(check_forged_batches, [*made, {"note": "forged-batches", "t": 1, "ids": ids, "new": len(ids)}])
+        self.assertEqual((judge(8, 9), judge(9, 9), judge(10), judge()), (set(), {"withdrawn keys"}, {"withdrawn keys"}, {"untried"}))
+
 
 class LibraryLeases(unittest.TestCase):
     def test_a_lease_is_not_called_held_after_the_next_grant(self):
@@ -135,12 +146,12 @@ class LibraryLeases(unittest.TestCase):
 
 
 class Times(unittest.TestCase):
-    def test_a_volume_must_answer_within_two_seconds_unless_the_next_fault_has_begun(self):
-        def judge(answered_at, next_fault):
+    def test_a_volume_must_answer_within_two_seconds_and_only_a_flood_counts_as_an_overload(self):
+        def judge(answered_at, fault):
             call = calls("names", (STAT, error("not_found")))[0] | {"t0": 10.5, "t1": answered_at}
-            return breaches(check_recoveries, [call, {"note": "over", "t": 10, "what": "pause"}, {"note": "fault", "t": next_fault}])
+            return breaches(check_recoveries, [call, {"note": "over", "t": 10, "what": fault}])
 
-        self.assertEqual((judge(11.9, 20), judge(12.1, 20), judge(12.1, 11)), (set(), {"recovers in time"}, set()))
+        self.assertEqual((judge(11.9, "pause"), judge(12.1, "pause"), judge(12.1, "flood")), (set(), {"recovers in time"}, {"recovers from an overload"}))
 
     def test_a_slow_or_failed_call_counts_from_the_fault(self):
         slow, quick, failed = Call("", 0.5, 2, STAT, {"ok": True}), Call("", 3, 3.125, STAT, {"ok": True}), Call("", 4, 4.125, STAT, error("overloaded"))

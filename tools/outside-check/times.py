@@ -1,6 +1,6 @@
 """Times failovers and recoveries under a light load, against the times that the documents give.
 
-Every node has a host of its own. Each trial is made several times, and the median counts, so one stall of this machine decides nothing.
+Every node has a host of its own. Each trial is made several times, and each must keep its time. A stall of this machine is measured, and allowed for.
 It needs root and namespaces of its own, and a machine with cores to spare.
 """
 
@@ -8,7 +8,6 @@ import contextlib
 import itertools
 import random
 import signal
-import statistics
 import subprocess
 import tempfile
 import threading
@@ -25,8 +24,9 @@ from program import Pipe
 from scenario import WORKLOADS, Load
 
 REPEATS, RATE = 3, 2000
-# Added to each promised time. A call's own round trip is in what is measured, and so are this check's threads.
-SLACK_SECONDS = 0.1
+# A failover's time is promised up to the move. What is measured also has a new connection and the call's own trip.
+TRIP_SECONDS = 0.025
+FAILOVERS = {"D20", "D21", "D22", "D33"}
 # A call that takes longer than this is not normal service.
 SLOW_SECONDS = 0.25
 RECOVERY = 2
@@ -62,6 +62,17 @@ class Probes:
             thread.join()
 
 
+def with_stall(trial):
+    """Gives the trial's time, and the longest that this machine meanwhile kept a sleeper from waking."""
+    with ThreadPoolExecutor(1) as pool:
+        running, stall = pool.submit(trial), 0
+        while not running.done():
+            due = time.monotonic() + 0.002
+            time.sleep(0.002)
+            stall = max(stall, time.monotonic() - due)
+    return running.result(), stall
+
+
 def longest_wait(calls, since):
     return max(call.t1 - max(call.t0, since) if call.ok else call.timeout for call in calls if call.t1 > since)
 
@@ -80,11 +91,12 @@ class Trials(Expectations):
             return
         times = []
         for _ in range(REPEATS):
-            times.append(trial())
+            times.append(with_stall(trial))
             self.holds(self.cluster.wait_until_whole(RECOVERY_SECONDS), f"not whole after {what}")
-        shown = ", ".join(f"{seconds * 1000:.0f}" for seconds in sorted(times))
+        shown = ", ".join(f"{seconds * 1000:.0f} (stalled {stall * 1000:.0f})" for seconds, stall in sorted(times))
+        limit = promised + TRIP_SECONDS * (promise in FAILOVERS)
         print(f"  {promise}, {what}: {shown} ms, against {promised * 1000:.0f}", flush=True)
-        self.holds(statistics.median(times) <= promised + SLACK_SECONDS, f"{promise}, {what}: {shown} ms, where {promised * 1000:.0f} are promised")
+        self.holds(all(seconds <= limit + stall for seconds, stall in times), f"{promise}, {what}: {shown} ms, where {promised * 1000:.0f} are promised")
 
     @contextlib.contextmanager
     def killed(self, names, number=signal.SIGKILL):

@@ -1,19 +1,27 @@
 """Faults for spread volumes, sidecars and slow machines."""
 
+import contextlib
 import random
 import signal
 import time
 
 from cluster import wait_for
 from faults import RECOVERY_SECONDS, linger
-from history import grouped
+from history import DOUBTS, grouped
 from operator_faults import OperatorFaults
+from program import Pipe
+from tree import scattered
 
 # An undecided transaction is aborted after a second, so a longer freeze makes late votes.
 LONG_FREEZE_SECONDS = 1.5
+# From the second figure on, a trip through the log takes over half a second.
+SLOW_SYNCS_MS, SLOWEST_SYNCS_MS = [40, 120, 240, 400, 700, 1100], 500
+SLOW_MOVE_SECONDS = 30
 
 
 class TreeFaults(OperatorFaults):
+    sync_delays = None
+
     def during_split(self, fault):
         """Strikes while `gridlog split` is moving the names of one of the largest directories."""
         name = str(random.randrange(10, 100))
@@ -49,6 +57,33 @@ class TreeFaults(OperatorFaults):
     def freeze_planner(self):
         """The planner runs on the leader. It wakes in the middle of a move that its successor has overtaken."""
         self.during_split(self.pause_leader)
+
+    def move_on_slow_syncs(self):
+        """While every acceptor's syncs are slow, a large directory is renamed to another volume and then split. It must arrive whole, or stay whole."""
+        self.sync_delays = self.sync_delays or random.sample(SLOW_SYNCS_MS, len(SLOW_SYNCS_MS))
+        cluster, delay_ms = self.cluster, self.sync_delays.pop()
+        source, target = (f"{volume}/once-large-{self.recorder.now():.0f}" for volume in random.sample(self.places.volumes, 2))
+        paths = [f"{source}/{scattered(n, 200)}" for n in range(random.choice([40, 200, 500]))]
+        self.probe.insist("setup", "mkdir", path=source)
+        for path in paths:
+            self.probe.insist("setup", "create", path=path)
+        entries = lambda path: self.probe.insist("setup", "list", path=path, limit=1000).get("entries")
+        before, is_slowest = entries(source), delay_ms >= SLOWEST_SYNCS_MS
+        with cluster.hooks.ordering(self.say(f"syncs of {delay_ms} ms", cluster.named("acceptor")), sync_delay_us=delay_ms * 1000):
+            linger()
+            with contextlib.closing(Pipe(cluster.program, self.recorder, SLOW_MOVE_SECONDS)) as pipe:
+                renamed = pipe.call("setup", "rename", **{"from": source, "to": target})
+            split = cluster.program.run("split", target if renamed["ok"] else source, "--at", "8", "--timeout", SLOW_MOVE_SECONDS)
+        self.recorder.note("slow-move", delay_ms=delay_ms, files=len(before), renamed=renamed, split=split.returncode)
+        if not renamed["ok"] or split.returncode != 0:
+            self.trouble(f"with syncs of {delay_ms} ms, a rename of {len(before)} files gave {renamed}, and a split said: {split.stderr}",
+                         "moves large directories on the slowest disks" if is_slowest else "moves large directories on slow disks")
+        # A rename that is in doubt may yet take effect, and so the source is looked at again.
+        while (places := [entries(source), entries(target)])[0] != entries(source):
+            pass
+        allowed = [[None, before]] * (renamed["ok"] or renamed["error"] in DOUBTS) + [[before, None]] * (not renamed["ok"])
+        if places not in allowed:
+            self.trouble(f"a rename of {source} gave {renamed}, and left {[place and len(place) for place in places]} of {len(before)} files", "directories move whole")
 
     def stutter(self):
         """A node of each role keeps stalling, too briefly to be taken for dead."""
