@@ -195,6 +195,15 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
         true
     }
 
+    /// Whether `command` is a later step of the write that has `stored` as its result here. It then
+    /// runs although its sequence number has been used, and its result takes that one's place. So a
+    /// write of many steps needs only its caller's number, and ends with its caller's session.
+    ///
+    /// Return false for the step that gave `stored` and for earlier ones, or they may run twice.
+    fn continues(_command: &[u8], _stored: &[u8]) -> bool {
+        false
+    }
+
     /// The first phase of a command for two partitions, as release 0.1 ran it. Returns whatever
     /// the other participant needs to know about this partition to decide the outcome. Only a
     /// restore calls this, and only for a state machine that was part of that release.
@@ -233,6 +242,13 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
     /// The work of making and committing a vote beyond what its size suggests, in bytes of a vote that
     /// would take as long. A byte stands for about 25 ns. It only sets the pace of a tenant's votes.
     fn extra_work(_vote: &[u8]) -> usize {
+        0
+    }
+
+    /// How much memory each participant may need for a transaction's votes and reservations, if that
+    /// can be far more than its command takes. A shard admits only so much at once. It leaves out
+    /// [payloads](Self::payload_of), and must never change for a command that is in a log.
+    fn extra_footprint(_command: &[u8]) -> usize {
         0
     }
 
