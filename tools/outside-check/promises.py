@@ -50,7 +50,6 @@ OUTAGES = {
     "recovers in time": ("D24", ""),
     "recovers from an overload": ("D24", "flow-promise-is-not-kept"),
     "moves large directories on slow disks": ("D12 D17 D36", ""),
-    "moves large directories on the slowest disks": ("D12 D17 D36", "slow-log-times-out-large-renames"),
     "backups finish": ("D40", ""),
     "calls end in time": ("D53", ""),
     "gateways stop in time": ("D69", ""),

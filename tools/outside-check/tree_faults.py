@@ -14,8 +14,7 @@ from tree import scattered
 
 # An undecided transaction is aborted after a second, so a longer freeze makes late votes.
 LONG_FREEZE_SECONDS = 1.5
-# From the second figure on, a trip through the log takes over half a second.
-SLOW_SYNCS_MS, SLOWEST_SYNCS_MS = [40, 120, 240, 400, 700, 1100], 500
+SLOW_SYNCS_MS = [40, 120, 240, 400, 700, 1100]
 SLOW_MOVE_SECONDS = 30
 
 
@@ -68,7 +67,7 @@ class TreeFaults(OperatorFaults):
         for path in paths:
             self.probe.insist("setup", "create", path=path)
         entries = lambda path: self.probe.insist("setup", "list", path=path, limit=1000).get("entries")
-        before, is_slowest = entries(source), delay_ms >= SLOWEST_SYNCS_MS
+        before = entries(source)
         with cluster.hooks.ordering(self.say(f"syncs of {delay_ms} ms", cluster.named("acceptor")), sync_delay_us=delay_ms * 1000):
             linger()
             with contextlib.closing(Pipe(cluster.program, self.recorder, SLOW_MOVE_SECONDS)) as pipe:
@@ -77,7 +76,7 @@ class TreeFaults(OperatorFaults):
         self.recorder.note("slow-move", delay_ms=delay_ms, files=len(before), renamed=renamed, split=split.returncode)
         if not renamed["ok"] or split.returncode != 0:
             self.trouble(f"with syncs of {delay_ms} ms, a rename of {len(before)} files gave {renamed}, and a split said: {split.stderr}",
-                         "moves large directories on the slowest disks" if is_slowest else "moves large directories on slow disks")
+                         "moves large directories on slow disks")
         # A rename that is in doubt may yet take effect, and so the source is looked at again.
         while (places := [entries(source), entries(target)])[0] != entries(source):
             pass
