@@ -99,7 +99,7 @@ LAYOUTS = {
     "resuming": narrow("--lanes 2", [*RESUME_FAULTS, "original_is_deleted"]),
     "thieves": narrow("--lanes 2 --shards 2 --sidecars 2 --tls", ["forge_as_sidecar", "forge_as_removed", "forge_batches"]),
     "bucket": narrow("--lanes 2 --shards 2", ["backup_to_bucket"] * 5),
-    "bad-hosts": narrow("--lanes 2 --shards 2", ["thin_host", "thin_host", "uneven_disks", "readdress", "damaged_beside_laggard"]),
+    "bad-hosts": narrow("--lanes 2 --shards 2", ["thin_host", "cut_links_on_slow_disks", "uneven_disks", "readdress", "damaged_beside_laggard"]),
     "salvage": narrow("--lanes 2 --shards 3", ["salvage_in_move"] * 5),
     "slow-tree": narrow("--lanes 2 --shards 3", ["move_on_slow_syncs"] * 3, auto_split="stress", counters=STRESS_COUNTERS),
 }

@@ -112,17 +112,26 @@ class SlowFaults(Faults):
         linger()
         firewall.apply()
 
-    def cut_links(self):
+    def cut_links(self, name=None, lost=None, seconds=SETTLING_SECONDS):
         """One node loses its links to some roles, and keeps the others. Every role has a spare, so the cluster must serve."""
         cluster, roles = self.cluster, ["leader", "proxy", "batcher", "acceptor", "replica", "unbatcher"]
-        name = random.choice([self.leader(), self.leader(), *(random.choice(cluster.named(role) or [self.leader()]) for role in roles[1:])])
-        lost = random.sample(roles, random.randint(1, 3))
+        name = name or random.choice([self.leader(), self.leader(), *(random.choice(cluster.named(role) or [self.leader()]) for role in roles[1:])])
+        lost = lost or random.sample(roles, random.randint(1, 3))
         others = [other for role in lost for other in cluster.named(role) if other != name] or cluster.named("acceptor")
         cluster.firewall.apply(cluster.firewall.between([cluster.uids[name]], [cluster.uids[other] for other in others if other != name], "drop"))
         self.say(f"cut from {lost}", [name])
         time.sleep(3)
-        self.must_serve_slowly(f"{name} cut off from {lost}", "serves beside cut links")
+        self.must_serve_slowly(f"{name} cut off from {lost}", "serves beside cut links", seconds)
         cluster.firewall.apply()
+
+    def cut_links_on_slow_disks(self):
+        """Elections and routes must also settle while a vote takes longer than it takes to suspect a leader."""
+        cluster, delay_ms = self.cluster, random.choice([300, 700])
+        cuts = [(self.leader(), ["leader", "proxy"]), (self.leader(), ["leader", "replica"]), *((name, ["replica"]) for name in cluster.named("proxy")), ()]
+        with cluster.hooks.ordering(self.say(f"syncs of {delay_ms} ms", cluster.named("acceptor")), sync_delay_us=delay_ms * 1000):
+            linger()
+            self.cut_links(*random.choice(cuts), seconds=2 * SETTLING_SECONDS)
+        time.sleep(delay_ms / 1000)  # The last slow sync is part of the fault.
 
     def flap_links(self):
         """Links between any nodes are cut and mended several times a second, so that leaders and routes keep changing."""
