@@ -17,3 +17,6 @@ ends a move on the same evidence. A replica that has loaded part of its files as
 
 **Cost.** One more question in wire version 6. In a cluster that has had several shards, a damaged replica waits until a peer has saved the last change of membership. During a move to its shard, that is when the peer has saved
 the moving partitions, or the move has been cancelled. A replica with an empty folder waits for none of this.
+
+**What is left.** The replica goes by the highest trim point that it has heard of. If it reaches only an acceptor that lags in trimming, a peer that is behind can still pass. The replicas on whose word the log was trimmed
+then have what it gives up, unless more disks are bad than the grid tolerates. This was found by reading.

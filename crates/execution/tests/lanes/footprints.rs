@@ -193,6 +193,19 @@ fn a_transaction_that_needs_a_dead_shard_times_out_after_a_second_or_four_syncs(
 }
 
 #[test]
+#[should_panic(expected = "slow-log-holds-locks-too-long")]
+fn a_transaction_that_needs_a_dead_shard_is_given_up_after_a_second_on_a_slow_log() {
+    let mut cluster = limited(2, 1);
+    let tenant = tenant(&mut cluster, 1);
+    send(&mut cluster, tenant, 1, [2, 1], 0);
+    cluster.lanes.pop();
+    cluster.votes = cluster.late();
+    cluster.trip(1000);
+    let late = late_on_slow_log(&cluster.lanes, 700);
+    assert!(late.iter().any(|it| it.is_abort()), "slow-log-holds-locks-too-long");
+}
+
+#[test]
 fn small_transactions_are_bounded_on_a_slow_log_though_their_timeouts_are_long() {
     const SYNC_MS: u64 = 2500;
     let (mut cluster, mut partitions) = (limited(1, 1), (3..u16::MAX).cycle());
