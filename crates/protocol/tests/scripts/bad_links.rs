@@ -283,6 +283,53 @@ fn many_lone_votes_behind_a_bad_link_hold_up_the_log_only_briefly() {
     assert!(c.leads("l2"));
 }
 
+/// As with a lone vote, but the host has an acceptor of each column, and both vote for the value.
+#[test]
+#[should_panic(expected = "votes-behind-a-bad-host")]
+fn votes_of_two_columns_behind_one_bad_link_do_not_stop_the_log() {
+    let mut c = Cluster::new(Shape { columns: 2, ..APART });
+    let [sick, spare] = active_and_spare(&mut c);
+    let (host, others) = ([sick, "a1", "a4"], ["a2", "a3", "a5", "a6", spare, "b1", "r1", "r2"]);
+    c.drop_large_packets(&host, &others[..4]);
+    c.write(&"y".repeat(8000));
+    c.run_ms(10);
+    c.drop_large_packets(&host, &others);
+    c.drop_large_packets(&others, &host);
+    late_writes(&mut c, 8000, 4000);
+    assert_eq!(late_writes(&mut c, 8000, 4000), 0, "votes-behind-a-bad-host");
+}
+
+/// Gives whichever node leads a write of 8,000 bytes every 20 ms. Returns how many ballots have won.
+fn write_at_plain_leader(c: &mut Cluster, ms: u64) -> u64 {
+    let (clients, text) = (ACCEPTORS.map(|name| c.connect(name, 0)), "x".repeat(8000));
+    for _ in 0..ms / 20 {
+        if let Some(leader) = ACCEPTORS.into_iter().position(|name| c.leads(name)) {
+            c.write_as(clients[leader], &text);
+        }
+        c.forget_sent();
+        c.run_ms(20);
+    }
+    ACCEPTORS.into_iter().map(|name| c.count(name, Note::ElectionsWon)).sum()
+}
+
+#[test]
+fn a_plain_leader_behind_a_bad_link_gives_way_for_good() {
+    let mut c = Cluster::plain();
+    c.drop_large_packets(&["a2", "a3"], &["a1"]);
+    c.drop_large_packets(&["a1"], &["a2", "a3"]);
+    let elections = write_at_plain_leader(&mut c, 4000);
+    assert!(c.leads("a2") || c.leads("a3"));
+    assert_eq!(write_at_plain_leader(&mut c, 8000), elections);
+}
+
+#[test]
+fn a_plain_leader_stays_though_one_other_node_has_a_bad_link() {
+    let mut c = Cluster::plain();
+    c.drop_large_packets(&["a1", "a2"], &["a3"]);
+    c.drop_large_packets(&["a3"], &["a1", "a2"]);
+    assert_eq!(write_at_plain_leader(&mut c, 8000), 1);
+}
+
 #[test]
 fn a_bad_link_that_keeps_coming_back_is_left_as_quickly_as_the_first_time() {
     for shape in on_both_paths(APART) {
