@@ -7,6 +7,6 @@ in 13 s, and nothing was read or written meanwhile. It was never in a release.
 
 **Fix.** The leader forgets them all once the log has moved for 2 s with no pause of 0.4 s. It does not if it has waited out a slow value that then arrived, since that shows that the links are thin, and not broken.
 
-**Test.** The script `a_bad_link_that_keeps_coming_back_is_left_as_quickly_as_the_first_time`. `large_batches_that_keep_coming_over_thin_links_do_not_each_cost_elections` shows that the waits still last where they help.
+**Test.** The script `a_bad_link_that_keeps_coming_back_is_left_as_quickly_as_the_first_time`. The unit test in `leader/holes.rs` shows that the waits still last where they have helped.
 
 **Cost.** None that is known. Faults that follow each other within 2 s still lengthen the wait, and so does one that ends while the leader is waiting for it.

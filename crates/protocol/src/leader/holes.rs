@@ -118,3 +118,25 @@ impl Leader {
         crossed.min(first_since + timeouts::longest_transit(cx)).max(first_since + wait)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing;
+
+    #[test]
+    fn steady_progress_ends_the_long_waits_unless_one_has_helped() {
+        for has_crossed in [false, true] {
+            let (mut slow, mut cx) = (SlowBallots::default(), testing::two_proxies());
+            (1..=4).for_each(|round| slow.on_transit(Ballot { round, ..Ballot::default() }, &cx));
+            cx.now = cx.now + Duration::from_secs(3);
+            slow.on_commit(has_crossed, &cx);
+            assert_eq!(slow.in_vain(&cx), 3);
+            for _ in 0..30 {
+                cx.now = cx.now + Duration::from_millis(100);
+                slow.on_commit(false, &cx);
+            }
+            assert_eq!(slow.in_vain(&cx), if has_crossed { 3 } else { 0 });
+        }
+    }
+}

@@ -343,17 +343,3 @@ fn a_bad_link_that_keeps_coming_back_is_left_as_quickly_as_the_first_time() {
         }
     }
 }
-
-#[test]
-fn large_batches_that_keep_coming_over_thin_links_do_not_each_cost_elections() {
-    let mut c = Cluster::new(APART);
-    ["p1 > *", "p2 > *"].into_iter().for_each(|link| c.narrow(link, THIN));
-    let counts = ["u", "v", "w", "y"].map(|letter| {
-        let large = letter.repeat(250_000);
-        c.write(&large);
-        late_writes(&mut c, 100, 12_000);
-        assert!(c.writes("r1").contains(&large), "batch {letter}");
-        elections(&mut c)
-    });
-    assert!(counts[3] <= counts[0] + 3, "{counts:?}");
-}
