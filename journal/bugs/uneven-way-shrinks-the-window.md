@@ -27,5 +27,5 @@ So sessions that overloaded a batcher together let its queue grow, and the simul
 `the_way_is_not_measured_again_while_the_batchers_queue_explains_the_pings`, and `the_wait_to_be_read_counts_a_connections_own_queue_and_a_long_round_but_no_earlier_request`.
 
 **Cost.** A welcome has one more field, and a node reads the clock once more in each round. A queue in the network grows to 450 ms, and not 50 ms, before a session first shrinks its window.
-Sessions that fill one narrow network together can still take each other's requests for unevenness, and so keep a longer queue there. Neither was measured with real processes.
+Sessions that fill one narrow network together can still take each other's requests for unevenness, and so keep a longer queue there. Neither was measured with real processes. [An overloaded batcher was](read-wait-omits-a-stall.md).
 A round trip that varies by more than 450 ms is treated as an overload of the network, so a session may refuse requests then.

@@ -122,7 +122,7 @@ impl Endpoint {
         let connection = &mut self.connections[key];
         let client = &mut connection.client;
         handler.on_client_backlog(self.now - since);
-        handler.on_read_wait(self.now - arrived);
+        handler.on_read_wait(arrived.elapsed());
         connection.frames.feed_owned(bytes, |payload| {
             let mut requests = &payload[..];
             if client.unserved.is_empty() && !turn.is_spent() {
@@ -146,7 +146,7 @@ impl Endpoint {
         handler: &mut impl Handler,
     ) -> Result<(), Hangup> {
         let client = &mut self.connections[waiting.key].client;
-        handler.on_read_wait(self.now - client.unserved_since.unwrap_or(waiting.since));
+        handler.on_read_wait(client.unserved_since.unwrap_or(waiting.since).elapsed());
         let unserved = &mut client.unserved;
         while let Some(mut requests) = unserved.front().filter(|_| !turn.is_spent()) {
             turn.serve(waiting, &mut requests, handler)?;

@@ -141,6 +141,20 @@ fn the_wait_to_be_read_counts_a_connections_own_queue_and_a_long_round_but_no_ea
 }
 
 #[test]
+fn the_wait_to_be_read_counts_a_stall_in_the_round_that_reads() {
+    let mut node = Node::with(1, rounds_of(100), None);
+    let (mut caller, conn) = admit_for(&mut node, QUIET);
+    let pause = Duration::from_millis(50);
+    caller.say("just before the node loses its core");
+    while said_by(&node, conn) == 0 {
+        node.endpoint.wait(Some(Instant::now() + Duration::from_secs(10))).unwrap();
+        thread::sleep(pause);
+        node.endpoint.receive(&mut node.heard);
+    }
+    assert!(node.heard.read_wait >= pause, "{:?}", node.heard.read_wait);
+}
+
+#[test]
 fn a_tenant_with_many_connections_gets_no_more_than_a_tenant_with_one() {
     let mut node = Node::with(1, rounds_of(100), None);
     let mut hostile: Vec<_> = (0..100).map(|_| admit_for(&mut node, HOSTILE)).collect();
