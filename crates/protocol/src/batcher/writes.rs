@@ -19,8 +19,9 @@ use crate::wire::value::{Batch, Broadcast, Command};
 use crate::{Context, Mark, NodeId, Note, PartitionId, Role, Route, ShardId, Stage, Ticket, Time};
 
 const MAX_BATCH_BYTES: usize = 512 << 10;
-/// A slot must be chosen within its timeouts, so slow machines need smaller batches too.
-const MAX_BATCH_QUANTA: usize = 8;
+/// A batch goes to one proxy and one column, and cannot be divided. If it were much of a window, the
+/// others would be idle, and all later slots would wait for it.
+const MAX_BATCH_QUANTA: usize = 2;
 const MAX_UNLOGGED_BYTES: usize = 16 << 20;
 /// A batcher deals with only a few proxies, so that links do not multiply as the cluster grows.
 const PROXIES_PER_BATCHER: usize = 3;
@@ -54,6 +55,8 @@ pub(super) struct Writes {
     last_logged_by: BTreeMap<NodeId, Time>,
     /// When the log was last seen to be full. Some proxies hear of room before others.
     last_full: Time,
+    /// Until then its batches may queue at a proxy for want of that proxy's own capacity.
+    queueing_until: Time,
     next_review: Time,
     /// Nothing has been logged for so long that new writes are refused.
     pub is_stuck: bool,
@@ -104,6 +107,7 @@ impl Writes {
             longest_latency: Duration::ZERO,
             last_logged_by: BTreeMap::new(),
             last_full: Time::default(),
+            queueing_until: Time::default(),
             next_review: cx.now,
             is_stuck: false,
             broadcasts: 0,
@@ -170,7 +174,7 @@ impl Writes {
     /// batcher then names itself, which no replica of that shard is expected to match.
     fn seal(&mut self, shards: &mut Shards, cx: &mut Context) {
         let batch = self.open.seal(|shard| shards.pick(shard, cx).unwrap_or(cx.me));
-        let (ticket, proxy) = (cx.ticket(), self.proxies.pick_preferring(&self.active, cx));
+        let (ticket, proxy) = (cx.ticket(), self.pick_proxy(cx));
         cx.send(proxy, Message::Proxy(ToProxy::Submit { ticket, batch: batch.clone() }));
         let messages = (2 + 2 * batch.by_shard.len()).max(shards.fan_in);
         self.pace.spend(messages, self.proxies.round_trip(), cx);
@@ -186,6 +190,27 @@ impl Writes {
             ticket,
             Unlogged { batch, number, sealed, first_proxy, proxy, sent, mark, resends, moves },
         );
+    }
+
+    /// The next active proxy, or while batches queue at a proxy, the one that has the fewest bytes of
+    /// them. Pings show a queue only after it has formed, so by those alone the proxies would be
+    /// swamped and idle by turns. A queue for the disks does not count, since no proxy reports it.
+    fn pick_proxy(&mut self, cx: &Context) -> NodeId {
+        let next = self.proxies.pick_preferring(&self.active, cx);
+        let at = |proxy| self.unlogged.values().filter(move |it| it.proxy == proxy);
+        let has_queue = |proxy| !self.proxies.keeps_up(proxy, cx) && at(proxy).next().is_some();
+        if self.proxies.equally_near(cx).any(has_queue) {
+            self.queueing_until = cx.now + timeouts::pool_use_memory(cx);
+        }
+        let is_queueing = cx.now < self.queueing_until
+            && self.latency > timeouts::fitness_margin(cx)
+            && at(next).next().is_some();
+        if !is_queueing {
+            return next;
+        }
+        let fit = self.proxies.equally_near(cx).filter(|&proxy| self.proxies.is_fit(proxy, cx));
+        let bytes_at = |&proxy: &_| at(proxy).map(|it| it.batch.size_bytes()).sum::<usize>();
+        fit.min_by_key(bytes_at).unwrap_or(next)
     }
 
     pub fn on_logged(

@@ -305,6 +305,12 @@ impl Pool {
         self.peers.iter().map(|peer| peer.distance(cx)).min().unwrap_or(OUT_OF_REACH)
     }
 
+    /// The peers that are hardly further away than the nearest, however busy they are.
+    pub fn equally_near(&self, cx: &Context) -> impl Iterator<Item = NodeId> {
+        let limit = self.nearest(cx) + timeouts::keeping_up_margin(cx);
+        self.peers.iter().filter(move |peer| peer.distance(cx) <= limit).map(|peer| peer.id)
+    }
+
     /// The peers that have answered, and whose links are neither cut nor slow.
     pub fn near(&self, cx: &Context) -> impl Iterator<Item = NodeId> {
         let measured = self.peers.iter().filter(|peer| peer.round_trips.is_some());

@@ -51,13 +51,15 @@ const MAX_ROUNDS: usize = 16;
 const MAX_SLOW_ROUNDS: usize = 128;
 /// The window is between one quantum of work and this many.
 const MAX_WINDOW_QUANTA: usize = 24;
+/// A slot takes this fraction of the window. With fewer slots, a column waits while its next is sent.
+const SLOTS_PER_WINDOW: u32 = 4;
 /// A round is not light if the whole log got through more than this meanwhile. Windows that are too
 /// short for the disks shrink to below it, so a log that has become slower is measured again.
 const LIGHT_LOG_QUANTA: usize = 4;
 const MAX_OPEN_ASKS: usize = 64;
 
 pub(crate) struct Proxy {
-    /// In order of arrival, so that neither batchers nor replicas can starve the others.
+    /// In order of arrival, but for those that [go first](Submission::goes_first).
     queue: VecDeque<Submission>,
     queued_bytes: usize,
     /// Each of these may be exchanged for one slot, once. That is what keeps a ballot from
@@ -95,6 +97,16 @@ struct Submission {
 impl Submission {
     fn size_bytes(&self) -> usize {
         self.batch.size_bytes()
+    }
+
+    /// Whether it is a small batch of a replica's. Transactions hold their locks until those are logged,
+    /// so behind a queue they would refuse each other. They cannot starve the batchers, whose
+    /// transactions they answer. Large votes would delay other tenants, and so wait their turn.
+    fn goes_first(&self, cx: &Context) -> bool {
+        let has = |role| cx.membership.has_role(self.from, role);
+        self.size_bytes() <= cx.settings.quantum_bytes()
+            && has(Role::Replica)
+            && !has(Role::Batcher)
     }
 }
 
@@ -183,7 +195,12 @@ impl Proxy {
             let is_votes = batch.width == 0 && cx.membership.has_role(from, Role::Replica);
             self.has_transaction_votes |= is_votes;
             let (order, arrived) = (cx.ticket(), cx.now);
-            self.queue.push_back(Submission { from, ticket, batch, order, arrived });
+            let submission = Submission { from, ticket, batch, order, arrived };
+            let place = match submission.goes_first(cx) {
+                true => self.queue.iter().take_while(|it| it.goes_first(cx)).count(),
+                false => self.queue.len(),
+            };
+            self.queue.insert(place, submission);
         }
     }
 
@@ -235,7 +252,7 @@ impl Proxy {
     /// The queued submissions that go in the slot for `ask`. They must have been here before it:
     /// under an earlier stamp, a lease would start before it was asked for, and so end early.
     fn payload_for(&self, ask: Ticket, cx: &Context) -> SentAhead {
-        let (mut bytes, full) = (0, self.window_bytes(cx) / 2);
+        let (mut bytes, full) = (0, self.window_bytes(cx).div_ceil(SLOTS_PER_WINDOW as usize));
         let fits = |next: &&Submission| {
             let fits = bytes < full;
             bytes += next.size_bytes();
@@ -310,9 +327,10 @@ impl Proxy {
         let is_light =
             is_light && self.allocator.done_within(took) <= cx.settings.quantum * LIGHT_LOG_QUANTA;
         self.light_rounds.on_chosen(took, is_light, cx);
-        // A slot takes half the window, so a span of under two pauses could only shrink the window.
+        // A span with fewer pauses than the window has slots could only shrink the window.
         // Nor could one of two syncs, since a slot that has waited for room just misses a sync.
-        let span = (timeouts::window_span(cx) + self.service(cx) * 2).max(self.pace.pause() * 4);
+        let pauses = self.pace.pause() * SLOTS_PER_WINDOW * 2;
+        let span = (timeouts::window_span(cx) + self.service(cx) * 2).max(pauses);
         // One long sync chooses many values at once, but did not get through them within the span.
         let bytes = vote.value.size_bytes() as f32 * span.div_duration_f32(took.max(span));
         self.chosen.add(bytes as usize, span, cx.now);
