@@ -87,6 +87,8 @@ pub struct Scenario {
     pub scripts: Vec<ScriptKind>,
     /// The most memory that a replica gives to the change feed. `None` is enough for every change.
     pub feed_bytes: Option<u64>,
+    /// How much a replica may queue for its journal, in place of what its tuning allows.
+    pub backlog_bytes: Option<usize>,
     /// How often a backup stalls before a question, as if its storage were slow.
     pub slow_upload_chance: f64,
     /// The slot of the backup that the cluster begins from, or else zero.
@@ -147,6 +149,7 @@ impl Scenario {
             judges_service: false,
             scripts: draw_scripts(rng),
             feed_bytes: pick(rng, [None, None, Some(600), Some(12_000)]),
+            backlog_bytes: None,
             slow_upload_chance: 0.05,
             restored_at: Slot::default(),
         }
@@ -193,6 +196,7 @@ impl Scenario {
             judges_service: false,
             scripts: Vec::new(),
             feed_bytes: None,
+            backlog_bytes: None,
             slow_upload_chance: 0.0,
             restored_at: Slot::default(),
         }

@@ -58,6 +58,7 @@ pub fn draw_tuning(env: &mut Env) -> Tuning {
     let mut usual = if rng.random_bool(scenario.tiny_share) { tiny } else { large };
     // A run is too short for a rest between two searches for damage.
     usual.scrub_rest_steps = 0;
+    usual.backlog_bytes = scenario.backlog_bytes.unwrap_or(usual.backlog_bytes);
     if let Some(most) = scenario.feed_bytes {
         usual.feed_bytes = rng.random_range(most / 2..=most);
     }

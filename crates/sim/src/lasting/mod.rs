@@ -180,6 +180,8 @@ fn world(fault: Fault, proxies: usize, rng: SmallRng, trace: bool) -> World {
     let mut scenario = Scenario {
         calm_at: Time::default() + length,
         tiny_share: if fills_disks { 1.0 } else { 0.0 },
+        // As on a node, it holds all that is written between two saves. The tiny one holds 16 writes.
+        backlog_bytes: fills_disks.then_some(1 << 20),
         clients: 3,
         think: PATIENCE.max(fault.time_limit() / 10),
         read_share: 0.5,
