@@ -65,6 +65,7 @@ These are the cases in which the cluster now waits, refuses or needs an operator
 | A numbered import of several steps stops if it outlasts a session that nothing else renews | An import that goes on after its session was closed | [import-outlives-its-session](bugs/import-outlives-its-session.md) |
 | Beyond half of a client's window, requests for a dead shard fail at once, where they waited | A dead shard that stalls the others | [dead-shard-stalls-the-others](bugs/dead-shard-stalls-the-others.md) |
 | A lost request is sent again up to 400 ms later if answers have lately been slow, and a lost write 100 ms later for each 16 KiB | Copies that deepen an overload | [flow-promise-is-not-kept](bugs/flow-promise-is-not-kept.md) |
+| A batch holds about 170 KB at most, and not 512 KiB. A slot takes a quarter of a proxy leader's window, and not half, so a full log has more slots | Columns and proxy leaders that are idle in an overload | [flow-promise-is-not-kept](bugs/flow-promise-is-not-kept.md) |
 | In a process with thousands of busy sessions, some notice a frozen node up to a second later | Sessions that never reconnect | [reconnect-storm-never-ends](bugs/reconnect-storm-never-ends.md) |
 | After a restore or a second format, a running program needs a new client, and a gateway a restart | Writes that another cluster acknowledges | [seeded-client-changes-clusters](bugs/seeded-client-changes-clusters.md), [reformatted-cluster-keeps-its-clients](bugs/reformatted-cluster-keeps-its-clients.md) |
 | A restore needs `--generation` if its backup was moved, or any folder of records is out of reach | Fencing tokens that repeat | [second-restore-repeats-tokens](bugs/second-restore-repeats-tokens.md), [two-places-repeat-tokens](bugs/two-places-repeat-tokens.md) |

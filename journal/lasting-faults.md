@@ -103,7 +103,7 @@ The uncapped distance came after these runs, and cured one of the three.
 
 - Eleven of the 13 have the log as their narrowest resource. A failover leaves a backlog there, batches are logged again, and the queue
   takes more than two seconds to drain. That is a matter for flow control.
-- After a replica has been away for a second at 80% load, its peers stay overloaded until it has caught up.
+- After a replica has been away for a second at 80% load, its peers stay overloaded until it has caught up. That is [catching-up-delays-recovery](bugs/catching-up-delays-recovery.md).
 - A client blames its unbatcher if the replicas that its batcher reaches cannot reach that unbatcher. If that is so for every
   unbatcher, the client never tried another batcher. It took two faults, and was seen once in 4,000 seeds (203756). It now
   leaves the batcher too, once it has tried as many times as there are unbatchers.

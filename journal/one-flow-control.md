@@ -127,7 +127,7 @@ given easier workloads. Those have their old workloads back.
 
 [The document](../docs/flow-control.md#where-it-falls-short) lists what a user can meet. Apart from that:
 
-- A proxy leader serves votes in order of arrival. They were meant to go first, but the test that told them from other batches never matched.
+- A proxy leader serves votes in order of arrival. They were meant to go first, but the test that told them from other batches never matched. [Small ones now do](bugs/flow-promise-is-not-kept.md).
 - Nothing here has run on more than one real machine at a time, or with more than a few real batchers.
 
 ## Wrong guesses

@@ -13,8 +13,8 @@ use the real library, with a sidecar, two tenants, default pages and the planner
 judges recovery, liveness under lasting faults, overload or fairness. A second under test repeats the requests of a second before the fault,
 so their tails can be compared. Records are 100 to 200 times as slow as real ones, so that a seed takes about a second.
 
-With `--collapse`, a seed fails only if more than half of its load is lost. CI runs 200 seeds in that way. We added it because a tenth of
-the seeds still miss the full promise.
+With `--collapse`, a seed fails only if a third of its load is lost. We added it because a tenth of the seeds missed the full promise.
+For the figures below, the limit was a half. [What CI demands now, and later figures](bugs/flow-promise-is-not-kept.md), are on the bug's page.
 
 ## How many seeds pass
 

@@ -1,7 +1,7 @@
 # flow-promise-is-not-kept (open)
 
 **How it showed.** Of the seeds from 0 to 399 of `gridlog-sim --service`, 48 missed some part of [the promise](../../docs/flow-control.md#the-promise).
-In 35 of those the log was the narrowest resource. The oracles are unchanged.
+In 35 of those the log was the narrowest resource. No oracle was loosened.
 
 ## Causes that are mended
 
@@ -15,10 +15,13 @@ In 35 of those the log was the narrowest resource. The oracles are unchanged.
 | A session sent a request again after 200 ms, which under load is sooner than its slowest answers come | It also waits for twice its slowest recent answer | `the_slowest_answers_of_a_busy_cluster_are_not_sent_again_but_a_later_loss_soon_is` |
 | A refused session paused its reads and writes, but never its transactions. In an overload those crowded out the cheaper requests | Transactions pause too, by the shards that they need | `a_refused_transaction_pauses_transactions_on_the_same_shards_and_nothing_else` |
 | A session gave a wide write more time, but not a long one. On thin links its copies kept the log full, in 2 of 120 seeds of `--lasting` with large writes | It waits 100 ms more for each 16 KiB. None of 240 seeds then failed | `a_long_write_is_given_time_in_proportion_to_its_size` |
+| Two proxy leaders whose links were full were swamped and idle by turns, as the columns had been | While batches queue at a proxy, the next goes to the one that has the fewest bytes of them | `proxies_whose_links_are_full_are_kept_evenly_busy` |
+| A batch could be most of a tenant's window, and a slot was half of a proxy's. Too few were under way to keep two columns busy, and all later slots waited for a large one | A batch is at most two quanta of work, and not eight. A slot is a quarter of the window | `a_burst_is_cut_into_enough_batches_and_slots_to_keep_several_columns_busy` |
+| Transactions' votes waited behind the whole queue at a proxy, and their locks were held meanwhile | Small batches of votes go first. Letting large ones do so too delayed other tenants | `a_replicas_small_votes_overtake_the_queue_at_a_proxy_and_its_large_ones_do_not` |
 
 ## What is left
 
-| Seeds that miss | Before | With the fixes above | Now |
+| Seeds that miss | Before | With the first seven fixes | With eight |
 | --- | --: | --: | --: |
 | Of those from 0 to 399 | 48 | 45 | 16 |
 | Among them, where the log is narrowest | 35 | 18 | 13 |
@@ -29,32 +32,52 @@ The fixes were found on the seeds below 800. Of 600 fresh seeds, 50 missed with 
 
 The rise to 24 came from the first fix for [uneven-way-shrinks-the-window](uneven-way-shrinks-the-window.md), which was made meanwhile. It ended when batchers began to say how long a ping has waited there.
 
+The last three fixes help only together, which is why each had been tried alone and dropped. They were found on other seeds than these:
+
+| Of the seeds from 3000 to 3499, the 177 in which the log is narrowest | Without them | With them |
+| --- | --: | --: |
+| Miss the promise | 31 | 16 |
+| Of those, because a lone tenant cannot use the cluster | 10 | 1 |
+| Or for an overload's goodput or latency | 4 | 0 |
+| Capacity in requests a second, as a geometric mean | 4,211 | 4,531 |
+
+Of 400 fresh seeds of every kind, from 700000 on, 35 missed without them and 20 with them. Of those 20, 15 are a quiet tenant beside a flood.
+
+On real processes, with two proxy leaders held to 50 Mbit/s each and an overload of renames between volumes, three alternating runs gave 3,263, 3,696 and 3,866 writes a second without
+them. With them, as first written, they gave 3,434, 4,572 and 3,554. The machine was busy, so that shows no harm, and does not show a gain.
+
 No fix was kept for these other causes, which were found in the traces of a few seeds each:
 
-- **Two proxy leaders whose links are full** are swamped and idle by turns, as the columns were. The log then carries a quarter less, and a tenant with 80% of its share is refused.
-  Choosing the proxy by its unlogged bytes, and never moving a batch, each changed the count of misses by less than it varies.
-- **Two columns of full disks** still leave each other idle, so a lone tenant gets 73 to 93% of what it gets without windows.
 - **Sessions leave a busy batcher together.** The ping on a new connection does not wait behind requests, so any other batcher seems quicker, and the first stands idle for 300 ms.
 - **Reads that wait for their watermark count as finished,** so they pile up at a replica while the log is slow. Counting them removed most misses of the overload's latency.
-  We did not keep that, since it could close the window of every read on disks whose syncs take seconds.
+  We did not keep that, since it could close the window of every read on disks whose syncs take seconds. Beside the last three fixes it no longer helped.
 - **Beside a flood of large renames,** a quiet tenant waits up to five times as long as beside an honest tenant.
 
-Smaller batches and slots made more seeds miss. Less headroom in the log's horizon made fewer miss, but that was chosen on real disks, which the simulator does not imitate.
+Less headroom in the log's horizon made fewer seeds miss, but that was chosen on real disks, which the simulator does not imitate.
 
-The rare collapses were not looked for again, since that takes 100,000 seeds. Nothing was changed for the peers of a replica that is catching up.
+## The rare collapses
 
-**Test.** `every_cluster_keeps_the_whole_promise_of_flow_control` is expected to fail.
+[Six of 100,000 seeds](../simulating-service.md#how-many-seeds-pass) once lost over half of their load in a second under test. The oracles did not look at what followed.
+- **One kind did last for good.** Large votes were sent again and again on a link that was still sending the first copy. That was [one-large-batch-stops-the-log](one-large-batch-stops-the-log.md), which is fixed.
+- **In five of the six,** the log was narrowest, and a flood renamed the same files as the quiet tenant. A trip through the log then takes hundreds of milliseconds, and so the lock queues refuse both tenants.
+  The oracle of fairness now goes on after the flood, and demands of every seed that no request fails from 2 s later. We ran 630 fresh seeds of this kind, which is one seed in 60.
+  All of them recovered. None lost half of its load during the flood, and the worst lost 38% for a second. That is too few seeds to show that none ever loses half, and what is left is part of this bug.
+- **In the sixth,** long pages piled up at the replicas after a burst. It was not looked for again. The oracle of recovery would show it.
+
+**Test.** `every_cluster_keeps_the_whole_promise_of_flow_control` is expected to fail. `nearly_every_cluster_keeps_the_promise_of_flow_control_and_none_collapses` must pass.
+It demands the whole promise of 180 of 200 seeds, and of the rest that they answer two thirds of their load. It used to demand only half of the load of each.
 
 **Cost.** For up to a second after a slow answer, a lost request is sent again after up to 600 ms, and not 200. A lost write of 256 KiB is sent again 1.6 s later.
 A log that becomes slower under a heavy load is measured again only once its windows have shrunk. A column that is up to 25 ms slower than three times the best gets values while the others have a queue.
-The effect on the highest rate was not measured.
+A full log has more and smaller slots, and spare proxy leaders get work while an active one has a queue. The effect on the highest rate was not measured.
 
 ## The other limits of flow control
 
 | [Limit](../../docs/flow-control.md#where-it-falls-short) | Does it break the promise? |
 | --- | --- |
 | A flood keeps the machines busy. Transactions that wait for locks count as finished. A backlog at the log | Yes. They are this bug |
-| Every batcher may have one request in flight | It could, with hundreds of batchers, which no test has. Without the rule, a request that is larger than a window would never be sent |
+| Every batcher may have one request in flight | Yes, with hundreds of batchers. That is [many-batchers-overdraw-a-window](many-batchers-overdraw-a-window.md) |
+| A replica that is catching up serves nothing | Yes. That is [catching-up-delays-recovery](catching-up-delays-recovery.md) |
 | A shard of gigabytes does not serve 2 s after all its replicas restart | Yes. The state is in memory, and no disk loads any size in 2 s |
 | A tenant is not protected from itself | No. The promise is between tenants |
 | Shares follow the price list | No. That defines a share |

@@ -46,7 +46,7 @@ pub use episodes::{
 };
 pub use lasting::{simulate_lasting, simulate_small_disks};
 pub use oracle::{Promise, Violation};
-pub use service::{simulate_collapse, simulate_service};
+pub use service::{simulate_absent_replica, simulate_collapse, simulate_service};
 pub use stutter::{Stutter, simulate_stutter};
 pub use tree::simulate_tree;
 pub use world::{Run, simulate, simulate_distant, simulate_slow, simulate_upkeep};

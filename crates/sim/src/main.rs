@@ -40,7 +40,7 @@ struct Args {
     /// With --lasting, only let the log fill disks that hold little more than is in flight
     #[arg(long, requires = "lasting")]
     small_disks: bool,
-    /// With --service, fail only where more than half of the load is lost
+    /// With --service, fail only where a third of the load is lost
     #[arg(long, requires = "service")]
     collapse: bool,
     /// Replay this seed alone

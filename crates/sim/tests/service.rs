@@ -2,7 +2,9 @@
 
 use std::thread;
 
-use gridlog_sim::{Promise, run_seeds, simulate_collapse, simulate_service};
+use gridlog_sim::{
+    Failed, Promise, run_seeds, simulate_absent_replica, simulate_collapse, simulate_service,
+};
 
 /// The oracles and the triggers that the seeds must reach between them.
 const REQUIRED: &[&str] = &[
@@ -21,11 +23,18 @@ const REQUIRED: &[&str] = &[
     "trigger_move",
 ];
 
+/// About 10 of 200 seeds miss the promise, and which ones changes with every change to the code.
+const MOST_MISSES: usize = 20;
+
 #[test]
-fn no_trigger_flood_or_lasting_fault_makes_a_cluster_lose_most_of_its_load() {
+fn nearly_every_cluster_keeps_the_promise_of_flow_control_and_none_collapses() {
     let threads = thread::available_parallelism().map_or(1, usize::from);
-    let campaign = run_seeds(simulate_collapse, 0..200, threads, |_| {});
-    assert!(campaign.failed.is_empty(), "{campaign}");
+    let campaign = run_seeds(simulate_service, 0..200, threads, |_| {});
+    assert!(campaign.failed.len() <= MOST_MISSES, "{campaign}");
+    for &Failed { seed, .. } in &campaign.failed {
+        simulate_collapse(seed, false)
+            .unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
     let is_missed = |what: &&&str| campaign.reach.get(**what).is_none_or(|it| it.seeds == 0);
     let missed: Vec<_> = REQUIRED.iter().filter(is_missed).collect();
     assert!(missed.is_empty(), "no seed reached {missed:?}");
@@ -45,7 +54,7 @@ fn a_seed_with_finite_capacity_replays_exactly() {
     }
 }
 
-/// About one seed in 25 misses the promise, so this does not depend on what any one seed does.
+/// About one seed in 20 misses the promise, so this does not depend on what any one seed does.
 #[test]
 #[should_panic(expected = "flow-promise-is-not-kept")]
 fn every_cluster_keeps_the_whole_promise_of_flow_control() {
@@ -55,5 +64,18 @@ fn every_cluster_keeps_the_whole_promise_of_flow_control() {
         let of_service = [Liveness, Recovery, Amplification, Overload, Fairness, WorkConservation];
         assert!(of_service.contains(&violation.promise), "seed {seed}: {violation}");
         panic!("flow-promise-is-not-kept: seed {seed}: {violation}");
+    }
+}
+
+/// Most seeds whose replicas are the narrowest resource show this.
+#[test]
+#[should_panic(expected = "catching-up-delays-recovery")]
+fn service_is_normal_2_s_after_a_replica_is_back_from_a_long_absence() {
+    for seed in 0..20 {
+        if let Err(violation) = simulate_absent_replica(seed, false)
+            && violation.promise == Promise::Recovery
+        {
+            panic!("catching-up-delays-recovery: seed {seed}: {violation}");
+        }
     }
 }

@@ -183,6 +183,22 @@ fn a_tenant_under_its_share_is_served_promptly_beside_a_flood_on_other_batchers(
     }
 }
 
+/// The quiet tenant's longest wait beside a flood of requests that take 2 ms each.
+fn wait_beside_large_requests_through(batchers: usize) -> Duration {
+    let (quiet, mut model) = (source('q', 0..1, 0.1), Model::default());
+    let both = [quiet, Source { markup: 2 * CAPACITY, ..source('f', 1..1 + batchers, 5.0) }];
+    model.run(3000, &both);
+    model.run(1000, &both).longest
+}
+
+#[test]
+#[should_panic(expected = "many-batchers-overdraw-a-window")]
+fn large_requests_delay_a_quiet_tenant_no_longer_through_hundreds_of_batchers_than_through_few() {
+    let [few, many] = [3, 300].map(wait_beside_large_requests_through);
+    assert!(few <= STEP * 30, "{few:?}");
+    assert!(many <= STEP * 100, "many-batchers-overdraw-a-window: {many:?}, against {few:?}");
+}
+
 #[test]
 fn heavy_tenants_get_equal_shares_at_true_cost_through_any_number_of_batchers() {
     for (batchers, markup) in [(3, 1), (300, 1), (3, 10)] {

@@ -81,6 +81,15 @@ impl Trial {
         Ok(())
     }
 
+    /// Keeps one replica down for this long, and returns as it starts again.
+    pub fn keep_replica_down(&mut self, span: Duration) -> Verdict {
+        let replica = self.any(Role::Replica);
+        self.crash(replica);
+        self.run(span)?;
+        self.restart(replica);
+        Ok(())
+    }
+
     /// The fewest nodes that can serve: a quorum of each column, a replica of each shard, and one
     /// node of each other role. A sidecar serves only its own host, so it is not among them.
     pub fn draw_core(&mut self) -> BTreeSet<NodeId> {

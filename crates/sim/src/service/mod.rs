@@ -28,6 +28,7 @@ use self::meter::Meter;
 pub use self::meter::Resource;
 use self::oracles::Standard;
 pub use self::traffic::operate;
+use self::trial::{SECOND, Trial};
 use crate::oracle::Violation;
 use crate::scenario::{Scenario, enrol, pick, unstaffed};
 use crate::scripts::ScriptKind;
@@ -70,6 +71,12 @@ pub fn simulate_service(seed: u64, trace: bool) -> Result<Run, Violation> {
 /// Runs the same world, and fails only if it collapses.
 pub fn simulate_collapse(seed: u64, trace: bool) -> Result<Run, Violation> {
     judge(seed, Standard::NoCollapse, trace)
+}
+
+/// Runs the world of `seed`, and judges its recovery after a replica has been down for 8 s.
+pub fn simulate_absent_replica(seed: u64, trace: bool) -> Result<Run, Violation> {
+    let absence = |trial: &mut Trial, _| trial.keep_replica_down(SECOND * 8);
+    oracles::recovery_from(absence, seed, Standard::Promise, trace)
 }
 
 fn judge(seed: u64, standard: Standard, trace: bool) -> Result<Run, Violation> {

@@ -12,7 +12,7 @@ use super::costs::Narrowest;
 use super::meter::Summary;
 use super::traffic::Mix;
 use super::trial::{SECOND, Second, Trial};
-use crate::oracle::{Violation, require};
+use crate::oracle::{Verdict, Violation, require};
 use crate::scenario::pick;
 use crate::world::Run;
 
@@ -31,21 +31,21 @@ type Outcome = Result<Run, Violation>;
 pub enum Standard {
     /// All that the oracles describe.
     Promise,
-    /// Only that it does not collapse: it answers more than half of what it should, however slowly.
+    /// Only that it does not collapse: it answers more than two thirds of what it should, however slowly.
     NoCollapse,
 }
 
 impl Standard {
     /// The least share of some capacity that must be reached.
     fn least(self, promised: f64) -> f64 {
-        if self == Standard::Promise { promised } else { 0.5 }
+        if self == Standard::Promise { promised } else { 2.0 / 3.0 }
     }
 
     /// Whether nothing failed, and the p99 is within so many times the usual one.
     fn is_within(self, times: f64, second: Summary, usual: Summary) -> bool {
         match self {
             Standard::Promise => second.failed == 0 && second.p99 <= usual.p99.mul_f64(times),
-            Standard::NoCollapse => second.failed * 2 < second.due,
+            Standard::NoCollapse => second.failed * 3 < second.due,
         }
     }
 
@@ -80,6 +80,16 @@ fn measured(seed: u64, standard: Standard, trace: bool) -> Result<Trial, Violati
 /// **Recovery:** at 80% load, service is normal 2 s after any trigger. **Amplification:** so is the
 /// traffic that each answer takes.
 pub fn recovery(seed: u64, standard: Standard, trace: bool) -> Outcome {
+    recovery_from(Trial::apply_trigger, seed, standard, trace)
+}
+
+/// The same for one kind of `trigger`, which is told the load and returns once it has ended.
+pub fn recovery_from(
+    trigger: fn(&mut Trial, f64) -> Verdict,
+    seed: u64,
+    standard: Standard,
+    trace: bool,
+) -> Outcome {
     const LOAD: f64 = 0.8;
     let mut trial = measured(seed, standard, trace)?;
     let is_shared = trial.rng.random();
@@ -88,7 +98,7 @@ pub fn recovery(seed: u64, standard: Standard, trace: bool) -> Outcome {
     trial.run(SECOND)?;
     let twin = trial.replay_second()?;
     trial.run(STRAGGLERS)?;
-    trial.apply_trigger(LOAD)?;
+    trigger(&mut trial, LOAD)?;
     trial.run(GRACE)?;
     let seconds = [trial.replay_second()?, trial.replay_second()?];
     trial.run(STRAGGLERS)?;
@@ -176,7 +186,8 @@ pub fn overload(seed: u64, standard: Standard, trace: bool) -> Outcome {
 }
 
 /// **Fairness:** a tenant under its share is never refused, and from 500 ms into a flood it waits
-/// about as long as it does beside an honest tenant that fills the cluster.
+/// about as long as it does beside an honest tenant that fills the cluster. Whatever the standard,
+/// none of its requests fails from 2 s after the flood.
 ///
 /// Shares are equal at list prices. So a tenant has 80% of its share only beside a flood of its own
 /// mix. Beside another mix, whose true costs may be three times off, it has 20%.
@@ -199,9 +210,15 @@ pub fn fairness(seed: u64, standard: Standard, trace: bool) -> Outcome {
     let whole = began..trial.now();
     trial.run(STRAGGLERS)?;
     let (usual, whole) = (trial.summary(0, twin.span), trial.summary(0, whole));
+    let seconds = seconds.map(|second| trial.summary(0, second.span));
+    trial.offer(1, 0.0);
+    trial.run(GRACE)?;
+    let later = trial.replay_second()?;
+    trial.run(STRAGGLERS)?;
+    let later = trial.summary(0, later.span);
+    require!(Recovery, later.failed == 0, "after the flood, the quiet tenant had {later}");
     require!(Fairness, standard.excuses(whole.failed == 0), "the quiet tenant had {whole}");
-    for second in seconds {
-        let beside = trial.summary(0, second.span);
+    for beside in seconds {
         require!(Fairness, standard.is_within(1.5, beside, usual), "{beside}, against {usual}");
     }
     Ok(trial.finish("fairness_judged"))

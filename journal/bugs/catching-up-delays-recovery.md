@@ -1,0 +1,19 @@
+# catching-up-delays-recovery (open)
+
+**How it showed.** In the simulator, [at 80% of a cluster's capacity](../lasting-faults.md#what-remains), service was not normal 2 s after a replica had returned.
+We then kept a replica down for 8 s, in 45 seeds in which the replicas are the narrowest resource.
+
+| Time since the replica was started again | Seeds in which requests fail, or the p99 is over twice the usual | Those in which requests fail |
+| --- | --: | --: |
+| 2 s | 25 | 11 |
+| 20 s | 5 | 0 |
+
+So the overload ends by itself, and the excess is refused with a definite error meanwhile.
+
+**Cause.** A replica cannot answer a linearizable read until it has applied every write that it missed. It gains on the log only with the time that new writes leave it, so that takes
+longer the longer it was away. Until then its peers have all the reads. With two replicas at 80% of their capacity, that is more than one can carry.
+
+**What was considered.** Nothing was changed. The work has to be done, so no rule of flow control can keep the 2 s for every absence and every load. Refusing writes would shorten the catching up,
+but would itself be abnormal service. A replica [already copies a peer's checkpoint](../always-catching-up.md) where that is quicker. A shard whose other replicas can carry its load is not overloaded.
+
+**Test.** `service_is_normal_2_s_after_a_replica_is_back_from_a_long_absence` is expected to fail.
