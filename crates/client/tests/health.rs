@@ -480,6 +480,39 @@ fn a_change_may_not_count_on_a_node_that_is_up_but_cut_off() {
 }
 
 #[test]
+fn a_change_may_not_count_on_a_node_whose_cut_shows_only_in_silent_links() {
+    for (stopped, spare, peers, part) in [
+        ("unbatcher-0", "unbatcher-1", "replica-1", "unbatcher"),
+        ("batcher-0", "batcher-1", "replica-1", "batcher"),
+        ("batcher-0", "batcher-1", "proxy", "batcher"),
+        ("proxy-0", "proxy-1", "acceptor", "proxy"),
+        ("proxy-0", "proxy-1", "leader", "proxy"),
+        ("proxy-0", "proxy-1", "batcher", "proxy"),
+        ("leader-0", "leader-1", "acceptor", "leader"),
+        ("leader-0", "leader-1", "proxy", "leader"),
+        ("acceptor-0-0", "acceptor-0-1", "proxy", "quorum of acceptors"),
+    ] {
+        for is_deaf in [false, true] {
+            let mut reports = Reports::new();
+            let membership = reports.0.membership.clone();
+            let spare_id = membership.id_of(spare).unwrap();
+            let peers = membership.nodes.iter().filter(|(_, it)| it.name.starts_with(peers));
+            for (cuts, (&id, peer)) in peers.enumerate() {
+                if cuts <= 1 {
+                    assert_eq!(reports.outage(stopped, false), None, "one cut link is no outage");
+                }
+                match is_deaf {
+                    true => reports.status(spare).process.silent_peers.push(id),
+                    false => reports.status(&peer.name).process.silent_peers.push(spare_id),
+                }
+            }
+            assert_eq!(reports.outage(stopped, false).as_deref(), Some(part), "{spare}");
+            assert_eq!(reports.outage(spare, false), None, "{spare}");
+        }
+    }
+}
+
+#[test]
 fn the_last_running_node_of_a_role_is_kept_even_while_it_is_cut_off() {
     for (role, is_removed) in [("batcher", true), ("batcher", false), ("unbatcher", true)] {
         let mut reports = Reports::new();

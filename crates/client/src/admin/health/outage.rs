@@ -2,6 +2,7 @@
 
 use gridlog_protocol::{Member, Membership, NodeId, Role, ShardId};
 
+use super::nodes::is_cut_from;
 use super::redundancy::{is, is_at_work};
 use crate::admin::Survey;
 
@@ -46,6 +47,7 @@ pub fn outage(
     let now = &*survey.membership;
     let is_moved = |node| now.nodes[&node].address != next.nodes[&node].address;
     let works = |node, role| is_at_work(survey, node, role);
+    let works_alone = |node, role| works(node, role) && has_links(survey, node, role);
     let runs = |node, role| match role {
         Role::Replica => is(survey, node, |it| it.replica.as_ref().is_some_and(|it| it.serving)),
         _ => is(survey, node, |_| true),
@@ -64,7 +66,38 @@ pub fn outage(
     let roles = [Role::Batcher, Role::Unbatcher, Role::Leader, Role::Proxy].map(Part::Role);
     let shards = next.placement.shards().into_iter().map(Part::Shard);
     let stopped = roles.into_iter().chain(shards).chain([Part::Acceptors]).find(|&part| {
-        (loses(part, &works) || loses(part, &runs)) && part.is_staffed(next, satisfies_leader)
+        (loses(part, &works_alone) || loses(part, &works) || loses(part, &runs))
+            && part.is_staffed(next, satisfies_leader)
     });
     stopped.map(Part::name)
+}
+
+/// Whether the node has the links that it would need to do this role's work without its fellows.
+/// While they do that work, the node may have had no occasion to find out that it is cut off.
+fn has_links(survey: &Survey, id: NodeId, role: Role) -> bool {
+    let membership = &*survey.membership;
+    let hears = |one, other| is(survey, one, |it| !is_cut_from(survey, it, other));
+    let is_linked = |peer| hears(id, peer) && hears(peer, id);
+    // If they are all down, that is not this node's trouble.
+    let reaches_any = |mut peers: Vec<NodeId>| {
+        peers.retain(|&peer| is(survey, peer, |_| true));
+        peers.is_empty() || peers.into_iter().any(is_linked)
+    };
+    let reaches = |role| reaches_any(membership.servers_with_role(role).collect());
+    let reaches_shards = || {
+        let mut shards = membership.placement.shards().into_iter();
+        shards.all(|shard| reaches_any(membership.replicas_of(shard).collect()))
+    };
+    match role {
+        Role::Batcher => reaches(Role::Proxy) && reaches_shards(),
+        Role::Unbatcher => reaches_shards(),
+        Role::Leader => reaches(Role::Proxy) && membership.grid.is_read_quorum(is_linked),
+        Role::Proxy => {
+            reaches(Role::Leader)
+                && reaches(Role::Batcher)
+                && membership.grid.is_write_quorum(is_linked)
+        }
+        Role::Acceptor => reaches(Role::Proxy) && reaches(Role::Leader) && reaches(Role::Batcher),
+        _ => true,
+    }
 }
