@@ -34,5 +34,5 @@ Two memory bounds had relied on the second, and one more fault would have aborte
 `a_slow_log_admits_no_more_growth_in_one_trip_than_a_quick_one`, `a_repeat_of_a_claim_that_was_admitted_aborts_nothing`, the planted bugs `allowance-ignores-a-slow-log` and
 `growth-ignores-a-slow-log`, and the case of this name. There the renames now take 5.6 s with syncs of 700 ms, and about 20 s with 2.5 s.
 
-**Cost.** With syncs of over 250 ms, a transaction that needs a dead shard holds its locks for four syncs. On any log, a step of the planner whose shard dies is given up after 40 s, and not 10. While trips take over 250 ms, large renames and transfers add 10 to 40 MiB
+**Cost.** With syncs of over 250 ms, a transaction that needs a dead shard holds its locks for four syncs. On any log, a write of the planner that gets no answer is given up after 40 s, and not 10, unless [its shard is silent](dead-destination-holds-up-relief.md). While trips take over 250 ms, large renames and transfers add 10 to 40 MiB
 in each trip. While transactions take over 83 ms, more of the small ones need a record after their answer. The notice of a vote's growth has three more fields.

@@ -15,7 +15,8 @@ pub const MAX_CUT_DEPTH: usize = 128;
 pub struct Limits {
     /// How often the planner looks at the cluster.
     pub round: Duration,
-    /// How long a volume gets no job for the same reason, after one has failed.
+    /// How long a volume gets no job for the same reason, after one has failed. A job fails once one
+    /// of its shards has been silent for as long.
     pub rest_after_failure: Duration,
 
     /// The planner's memory for routing tables: for one volume's, and for all together.

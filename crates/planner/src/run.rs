@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::rc::Rc;
+use std::time::Instant;
 
 use futures_util::StreamExt;
-use futures_util::future::{Either, select};
+use futures_util::future::{AbortHandle, AbortRegistration, Abortable, Either, select};
 use futures_util::stream::FuturesUnordered;
+use gridlog_client::Failure;
 use gridlog_protocol::wire::planner::PlannerCounts;
 use gridlog_protocol::{AutoSplit, Placement, ShardId};
 
@@ -75,6 +77,9 @@ struct Running {
     flows: Vec<Flow>,
     bytes_per_entry: f64,
     progress: Rc<Progress>,
+    /// Since when every view has lacked one of the shards in `flows`.
+    stranded_since: Option<Instant>,
+    abort: AbortHandle,
 }
 
 enum Round {
@@ -91,6 +96,7 @@ struct Order {
     limits: Limits,
     can_wait: bool,
     progress: Rc<Progress>,
+    abort: AbortRegistration,
 }
 
 struct Ended {
@@ -114,6 +120,7 @@ impl Planner {
         self.mode = Some(statistics.membership.settings.auto_split());
         let (limits, mut view) = (self.limits(), View::of(&statistics));
         let is_paused = self.mode == Some(AutoSplit::Paused);
+        self.moving.values_mut().for_each(|it| it.abort_if_stranded(&view, &limits, env.now()));
         let mut shards = Shards::of(&view);
         self.moving.values().for_each(|running| running.expect_the_rest(&mut shards));
 
@@ -148,13 +155,30 @@ impl Planner {
         }
         let bytes: u64 = volume.parts.values().map(|part| part.bytes).sum();
         let bytes_per_entry = bytes as f64 / volume.entries().max(1) as f64;
-        let running = Running { reason, flows, bytes_per_entry, progress: progress.clone() };
+        let (handle, abort) = AbortHandle::new_pair();
+        let running = Running {
+            reason,
+            flows,
+            bytes_per_entry,
+            progress: progress.clone(),
+            stranded_since: None,
+            abort: handle,
+        };
         self.moving.insert(job.volume.clone(), running);
         let has_room = view.shards.values().all(|shard| shard.fill() <= decide::MOST_FILL);
         let can_wait = reason != Reason::Busy && has_room;
         let full_shards =
             view.shards.iter().filter(|(_, it)| it.is_full).map(|(&id, _)| id).collect();
-        Order { job, volume, placement, full_shards, limits: self.limits(), can_wait, progress }
+        Order {
+            job,
+            volume,
+            placement,
+            full_shards,
+            limits: self.limits(),
+            can_wait,
+            progress,
+            abort,
+        }
     }
 
     fn on_ended(&mut self, env: &impl Observer, ended: Ended, shared: &Shared) {
@@ -203,6 +227,17 @@ impl Running {
         self.progress.transfers.get() == 0 || self.reason == Reason::FullShard && self.left() > 0.75
     }
 
+    /// Ends the job once a shard that it needs has been silent for a while. It would wait in vain for
+    /// each of its transfers in turn, and what it has yet to move would pass for relief meanwhile.
+    fn abort_if_stranded(&mut self, view: &View, limits: &Limits, now: Instant) {
+        let mut needed = self.flows.iter().flat_map(|flow| [flow.from, flow.to]);
+        if needed.all(|shard| view.shards.contains_key(&shard)) {
+            self.stranded_since = None;
+        } else if now - *self.stranded_since.get_or_insert(now) >= limits.rest_after_failure {
+            self.abort.abort();
+        }
+    }
+
     /// Counts what is still to move, so that no other job takes its room or does its work.
     fn expect_the_rest(&self, shards: &mut Shards) {
         let left = self.left();
@@ -234,7 +269,8 @@ impl Order {
             }
             moves.iter().find_map(|it| it.as_ref().err().copied()).map_or(made, Err)
         };
-        let outcome = outcome.await;
+        let outcome = Abortable::new(outcome, self.abort).await;
+        let outcome = outcome.unwrap_or(Err(Failure::Unavailable.into()));
         let moved = self.progress.moved_entries.get() as f32 / self.volume.entries().max(1) as f32;
         let proven = self.progress.proven.take();
         let has_moved = |it: &Move| it.from.is_some_and(|from| proven.contains(&(from, it.to)));

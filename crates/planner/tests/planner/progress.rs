@@ -63,6 +63,30 @@ async fn a_full_volume_with_hundreds_of_split_directories_spreads() {
     assert_is_relieved(&world, &[]).await;
 }
 
+/// The volume that was moving must then wait for the dead shard, but the other can still make room.
+#[tokio::test(start_paused = true)]
+async fn a_destination_that_dies_during_a_relief_does_not_hold_up_the_next() {
+    let world = World::with_shards(0, 3);
+    for (volume, files) in [("/v", 24_000), ("/w", 16_000)] {
+        world.fill(&format!("{volume}/data"), files);
+        world.pin(volume, 0);
+    }
+    world.limit_to(0, 1.0);
+    let kill_the_destination = async {
+        // The holder appears with the first transfer, and this sees it before the next.
+        let destination = loop {
+            let mut shards = world.holders("/v").into_iter().map(|it| world.shard_of(it));
+            match shards.find(|&it| it != ShardId(0)) {
+                Some(shard) => break shard,
+                None => sleep(SECOND / 1000).await,
+            }
+        };
+        world.dead.set(Some(destination));
+    };
+    tokio::join!(biased; kill_the_destination, assert_is_relieved(&world, &[]));
+    assert!(world.shards.borrow().values().all(|it| it.state_bytes > 0), "{:?}", world.shards);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_volume_spreads_beside_a_shard_that_has_only_a_pinned_volume() {
     let world = World::with_shards(0, 3);

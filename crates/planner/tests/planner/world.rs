@@ -25,6 +25,7 @@ use gridlog_protocol::{AutoSplit, Membership, NodeId, ShardId};
 use rand::prelude::*;
 
 pub const VOLUME: &str = "/v";
+const WRITE_TIMEOUT: Duration = Duration::from_secs(40);
 const MAX_DELAY_MS: u64 = 4;
 
 pub struct World {
@@ -40,6 +41,8 @@ pub struct World {
     pub shards: RefCell<BTreeMap<ShardId, Memory>>,
     /// No transfer from or to these partitions ever succeeds.
     pub broken: RefCell<BTreeSet<PartitionId>>,
+    /// A shard whose replicas report nothing. A write that needs it waits, and then fails.
+    pub dead: Cell<Option<ShardId>>,
     /// When the planner last tried to change each volume, by its home.
     pub last_tried: RefCell<BTreeMap<PartitionId, Instant>>,
 }
@@ -76,6 +79,7 @@ impl World {
             status: RefCell::default(),
             shards: RefCell::new((0..shards).map(memory).collect()),
             broken: RefCell::default(),
+            dead: Cell::default(),
             last_tried: RefCell::default(),
         };
         let mkdir = codec::encode(&Op::Mkdir { path: VOLUME, mode: None, owner: None });
@@ -223,6 +227,10 @@ impl Writer for World {
         let (op, broken) = (decode_command(command).unwrap().0, self.broken.borrow().clone());
         let home = partition_of(op.path());
         self.last_tried.borrow_mut().insert(home, self.now());
+        if route.partitions().iter().any(|&it| Some(self.shard_of(it)) == self.dead.get()) {
+            self.sleep(WRITE_TIMEOUT).await;
+            return Err(Failure::Unknown);
+        }
         if matches!(op, Op::Transfer { .. })
             && route.partitions().iter().any(|it| broken.contains(it))
         {
@@ -260,8 +268,8 @@ impl Observer for World {
                 ..Default::default()
             }
         };
-        let replicas =
-            membership.nodes.iter().filter_map(|(&id, it)| Some((id, status(it.shard?))));
+        let live = membership.nodes.iter().filter(|(_, it)| it.shard != self.dead.get());
+        let replicas = live.filter_map(|(&id, it)| Some((id, status(it.shard?))));
         Some(Statistics { replicas: replicas.collect(), membership: membership.clone() })
     }
 
