@@ -1,14 +1,16 @@
-# Hundreds of hostile sidecars can take a small replica past its memory (open)
+# Hundreds of hostile sidecars took a small replica past its memory
 
 **How it showed.** The keys of 240 member sidecars flooded a full replica with reads. They ignored their windows, named 1,680 tenants, and read no answer.
 Under a limit of 64 MiB the replica took 208 to 215 MiB in three runs, against a stated 192. Four such sidecars took it to 154 MiB.
 
-**Cause.** It is only partly known. The flood fills every shared buffer at once, and a link that is nearly empty takes one more message whatever the others hold.
-Naming one tenant in place of 1,680 saves about 50 MiB, and where those go has not been found.
+**Cause.** A heap profile showed 56 MiB in the links' outgoing buffers, whose budgets come to 38. A budget counts the bytes that wait, but a buffer kept the room of those that
+its socket had taken: up to 256 KiB once it was empty, and 4 MiB while anything was left. Each of the links did so.
 
-**What was tried.** [Bounding unfinished frames and counting TLS's buffers](sidecars-frames-overrun-a-node.md) saved about 20 MiB. Making idle links keep smaller buffers saved nothing, and was undone.
-Closing stalled links once the budget is spent was not tried, since it would also cut off honest sidecars in an overload.
+**Fix.** After each write, a sidecar's link frees its unused room if that is more than half of its buffer. Servers' links are as they were.
 
-It takes the keys of many sidecars, and [any one of those](../../docs/security.md#sidecars) can already delete every file.
+The replica now takes 170 to 176 MiB. It took 179 with 480 such sidecars, 188 with 960, and up to 178 with 240 or 480 that read slowly to keep their links alive.
+So each link still costs a little, and more than 960 sidecars were not tried.
 
-**Test.** The case of this name, which is expected to fail.
+**Tests.** `a_sidecars_link_keeps_no_room_for_what_it_has_written` in `transport/tests/endpoint/memory.rs`, and the case of this name.
+
+**Cost.** A node allocates a buffer in each round in which it writes to a sidecar, as it does for a client. That was not measured.

@@ -9,7 +9,7 @@ The outgoing budget also missed up to 256 KiB for each link whose socket was ful
 **Fix.** Sidecars' unfinished frames share 24 MiB. Beyond that the link with the largest is closed, and its sidecar calls and sends again. To stop reading instead would let
 one sidecar that never finishes its frames hold up the others. Servers' links are never closed for this. A stalled link's TLS buffer counts against the outgoing budget, and the link keeps no empty buffer.
 
-The acceptor now takes 51 MiB, and the proxy leader 100 MiB beside 240 such senders. [One attack still passes a bound](deaf-sidecars-overrun-a-replica.md).
+The acceptor now takes 51 MiB, and the proxy leader 100 MiB beside 240 such senders. [Another attack needed one more fix](deaf-sidecars-overrun-a-replica.md).
 
 **Tests.** `the_unfinished_frames_of_all_sidecars_are_bounded_and_the_largest_gives_way`, `what_waits_in_a_stalled_links_tls_buffer_counts_against_the_budget_of_all_links`, and the case of this name.
 

@@ -72,6 +72,13 @@ impl Outbox {
         }
     }
 
+    /// Frees the room that the buffer does not use, if that is most of it.
+    pub fn fit(&mut self) {
+        if self.bytes.capacity() > self.bytes.len() * 2 {
+            self.bytes.shrink_to_fit();
+        }
+    }
+
     fn seal(&mut self) {
         if let Some(start) = self.open_frame.take() {
             frame::finish(&mut self.bytes, start);

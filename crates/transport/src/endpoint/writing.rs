@@ -8,7 +8,7 @@ use super::Endpoint;
 use super::connection::{Key, Party};
 use super::stream::Stream;
 
-/// A busy link keeps a buffer of this size between rounds. A client or a stalled link keeps none.
+/// A server's busy link keeps a buffer of this size between rounds. No other connection keeps any.
 const LINK_BUFFER_BYTES: usize = 256 << 10;
 /// A round writes all of its own answers, but only this much of those that earlier rounds could
 /// not. Otherwise a client could save up answers and then have a round encrypt them all at once.
@@ -51,6 +51,10 @@ impl Endpoint {
             self.traffic.writes += 1;
             let is_busy_link = matches!(connection.party, Party::Node(_)) && !connection.blocked;
             connection.outbox.release(if is_busy_link { LINK_BUFFER_BYTES } else { 0 });
+            // There may be hundreds of these, and the budget counts only what waits in their buffers.
+            if connection.is_sidecar {
+                connection.outbox.fit();
+            }
         }
         let has_more = !connection.blocked && connection.has_output();
         if let Party::Client(_) = connection.party {

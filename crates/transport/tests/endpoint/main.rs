@@ -4,6 +4,7 @@ mod clients;
 mod harness;
 mod io_threads;
 mod links;
+mod memory;
 mod rights;
 mod tenants;
 mod tls;
