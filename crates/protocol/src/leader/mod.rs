@@ -56,6 +56,8 @@ pub(crate) struct Leader {
     obstacle: Option<String>,
     /// The standby that was last asked to take over because this node could not.
     last_invited: NodeId,
+    /// The acceptor through which it last pinged a leader that does not answer.
+    last_relay: NodeId,
     /// All that acceptors have reported to this process, and all that it has sent them.
     disk_history: DiskHistory,
     progress: Progress,
@@ -92,6 +94,7 @@ impl Leader {
             active_at: cx.now,
             obstacle: None,
             last_invited: cx.me,
+            last_relay: cx.me,
             disk_history: DiskHistory::default(),
             progress: Progress::default(),
             chosen: BTreeSet::new(),
@@ -340,6 +343,8 @@ impl Leader {
             let other = awaited.and_then(|proxy| self.proxies.best_but(&[proxy], cx));
             let other =
                 other.filter(|&it| self.active_proxies.is_spare(it) && self.proxies.is_fit(it, cx));
+            // On slow disks the log always waits, and replicas would have to fetch every such tick.
+            let other = other.filter(|&it| !self.reaches.falls_short(it, cx));
             term.tick(other.unwrap_or(quickest), self.progress, cx);
         }
     }
