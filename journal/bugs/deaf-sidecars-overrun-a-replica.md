@@ -8,7 +8,7 @@ its socket had taken: up to 256 KiB once it was empty, and 4 MiB while anything 
 
 **Fix.** After each write, a sidecar's link frees its unused room if that is more than half of its buffer. Servers' links are as they were.
 
-The replica now takes 170 to 176 MiB. It took 179 with 480 such sidecars, 188 with 960, and up to 178 with 240 or 480 that read slowly to keep their links alive.
+The replica now takes 168 to 180 MiB. It took 179 with 480 such sidecars, 188 with 960, and up to 178 with 240 or 480 that read slowly to keep their links alive.
 So each link still costs a little, and more than 960 sidecars were not tried.
 
 **Tests.** `a_sidecars_link_keeps_no_room_for_what_it_has_written` in `transport/tests/endpoint/memory.rs`, and the case of this name.
