@@ -36,5 +36,5 @@ Two memory bounds had relied on the second, and one more fault would have aborte
 
 **Cost.** With syncs of over 250 ms, a transaction that needs a dead shard holds its locks for four syncs. A sync counts from when a vote reaches the acceptor, so on a busy disk it includes the one before.
 An independent review timed a write that waited for such a lock: 1.1 s on quick disks, 2.9 s before and after the fix with syncs of 240 ms, and 4.4 s where it had been 3.2 s with syncs of 400 ms.
-On any log, a step of the planner whose shard dies is given up after 40 s, and not 10. While trips take over 250 ms, large renames and transfers add 10 to 40 MiB
+On any log, a write of the planner that gets no answer is given up after 40 s, and not 10, unless [its shard is silent](dead-destination-holds-up-relief.md). While trips take over 250 ms, large renames and transfers add 10 to 40 MiB
 in each trip. While transactions take over 83 ms, more of the small ones need a record after their answer. The notice of a vote's growth has three more fields.
