@@ -92,7 +92,7 @@ that was safe before is not now.
 | --- | --- | --- | --- |
 | The wire protocol | 5 → 6 | Rosters, `Enrol`, `Believe` and their answers, `Fingerprint`, marks and their receipts, `Relay`, `PositionsLeft`, the places of backups, the log's ID in a welcome, and new fields in pongs, welcomes, votes' headers, reports and statuses | An older node, gateway, command or Rust client is refused at the handshake, with both versions named |
 | A data folder's `identity` | 2 → 3 | Only the version, which stands for all the folder's files | The node refuses the folder, changes nothing, and says to use a backup |
-| The log's entries | 2 → 3 | A membership has a roster, the names of removed nodes, and the members that it moves. There are records for a rename's growth and for partly private votes, and limits on large transactions and on placeholders | Entries in an older backup are decoded, and replayed without the new limits |
+| The log's entries | 2 → 3 | A membership has a roster, the names of removed nodes, and the members that it moves. There are records for a rename's growth, for the session that an import's step acts for and for partly private votes, and limits on large transactions and on placeholders | Entries in an older backup are decoded, and replayed without the new limits |
 | The namespace's commands | Still 1 | Appended: `SetDirectory`, an import's `CallId` and its caller's session, the reply `Unfinished`, and the option `makes_room` | Older commands and stored results mean what they did |
 | Vote segments | 2 → 3 | Commits are padded to pages. A segment has two marks, and names its owner and the older segments. New records hold rosters, partners and each write's ID | Refused with its folder |
 | A replica's journal | 2 → 3 | Saves are padded to pages. A segment names its cluster, shard and log, and has a new file name | Refused with its folder |

@@ -7,7 +7,7 @@ That breaks promise D51. Closing the session is how a caller makes sure that a w
 **Cause.** Only the first step had the caller's identity. The others ran under the session of the library or the gateway, which the close did not touch.
 
 **Fix.** The later steps keep the library's own numbers, and each also names the caller's session. The new method `StateMachine::on_behalf_of` reads that name from a command.
-A replica refuses the command unless that session is open and belongs to the same tenant. If the command must wait for a lock or a vote, its votes name that session, and so become an abort once the session has ended.
+A replica refuses the command unless that session is open and belongs to the same tenant. If the command must wait for a lock or a vote, its votes name that session [as well as its own](step-outlives-its-own-session.md), and so become an abort once either has ended.
 The session table is the same in every shard, so all participants agree. The import then fails as `session_expired`.
 
 Nothing that existed could serve, since the log knew of only one session for each command. Four other designs lost.

@@ -100,8 +100,8 @@ impl<S: StateMachine> Lane<S> {
         }
     }
 
-    /// A queued command takes effect at a vote, and must not once its session has ended, or if
-    /// it would add too much for now.
+    /// A queued command takes effect at a vote, and must not once its session has ended, or the one
+    /// that it acts for, or if it would add too much for now.
     fn apply_votes(
         &mut self,
         recipients: impl Iterator<Item = PartitionId>,
@@ -110,7 +110,9 @@ impl<S: StateMachine> Lane<S> {
         votes: &LoggedVotes,
         sink: &mut Sink<'_>,
     ) {
-        if self.is_open(client) && !self.held_back_votes.contains(&transaction) {
+        let caller = self.votes_on_behalf.get(&transaction);
+        let are_open = self.is_open(client) && caller.is_none_or(|&it| self.is_open(it));
+        if are_open && !self.held_back_votes.contains(&transaction) {
             let record = |now| Record::Vote { now, transaction, votes: Cow::Borrowed(votes) };
             self.apply_submitted(recipients, position, record, sink);
         } else {

@@ -28,7 +28,7 @@ use gridlog_protocol::memory::Usage;
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{
-    Epoch, NodeId, PartitionId, PartitionSet, Position, ShardId, Slot, StateMachine,
+    ClientId, Epoch, NodeId, PartitionId, PartitionSet, Position, ShardId, Slot, StateMachine,
 };
 use indexmap::IndexMap;
 
@@ -101,6 +101,8 @@ pub struct Lane<S> {
     pub(crate) partition_map: (Option<Epoch>, Vec<u8>),
     /// The transactions whose votes in the present batch count as aborts.
     pub(crate) held_back_votes: Vec<Position>,
+    /// The sessions that the commands act for whose votes are in the present batch.
+    pub(crate) votes_on_behalf: BTreeMap<Position, ClientId>,
     pub(crate) scratch: Vec<u8>,
 }
 
@@ -128,6 +130,7 @@ impl<S: StateMachine> Lane<S> {
             untrimmed_bytes: 0,
             partition_map: Default::default(),
             held_back_votes: Vec::new(),
+            votes_on_behalf: BTreeMap::new(),
             scratch: Vec::new(),
         }
     }

@@ -36,6 +36,7 @@ impl<S: StateMachine> Lane<S> {
         let broadcast_end = end.min(start + u64::from(batch.broadcast_width));
 
         self.held_back_votes.clear();
+        self.votes_on_behalf.clear();
         let mut next = start;
         for record in codec::decode_each::<Broadcast>(&batch.broadcast).map_while(Result::ok) {
             let after = next + u64::from(record.width());
@@ -116,6 +117,9 @@ impl<S: StateMachine> Lane<S> {
                 if self.global.hold_back_vote(&vote) {
                     self.held_back_votes.push(vote.transaction);
                 }
+            }
+            Broadcast::OnBehalf { transaction, session } => {
+                self.votes_on_behalf.insert(transaction, session);
             }
             Broadcast::MemoryInRelease01 { shard, has_free_memory } => {
                 self.global.apply_memory_of_release_0_1(shard, has_free_memory);

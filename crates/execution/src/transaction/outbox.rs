@@ -42,6 +42,8 @@ enum Body {
     Vote {
         transaction: Position,
         client: ClientId,
+        /// The session that the command acts for, if any.
+        caller: Option<ClientId>,
         voter: u16,
         turn: u8,
         vote: Bytes,
@@ -59,6 +61,7 @@ enum Body {
     FirstVotes {
         transaction: Position,
         client: ClientId,
+        caller: Option<ClientId>,
         votes: Vec<u8>,
     },
 }
@@ -87,14 +90,15 @@ pub(crate) struct Outbox {
 impl Submission {
     pub(super) fn vote(
         participants: &Participants,
-        (transaction, client): (Position, ClientId),
+        (transaction, client, caller): (Position, ClientId, Option<ClientId>),
         voter: u16,
         turn: u8,
         vote: &Bytes,
         charge: Option<VoteCharge>,
     ) -> Submission {
         let vote = vote.clone();
-        let body = Body::Vote { transaction, client, voter, turn, vote, charge, payload: None };
+        let body =
+            Body::Vote { transaction, client, caller, voter, turn, vote, charge, payload: None };
         Submission { recipients: participants.clone(), body }
     }
 
@@ -164,7 +168,7 @@ impl Submission {
                     private,
                 })
             }
-            Body::FirstVotes { transaction, client, ref votes } => {
+            Body::FirstVotes { transaction, client, ref votes, .. } => {
                 Addressed::FirstVotes { transaction, client, votes }
             }
             Body::Abort { transaction } => Addressed::Abort { transaction },
@@ -174,13 +178,18 @@ impl Submission {
         }
     }
 
-    /// Adds the record to a batch, with the notice that all shards need of a vote's growth.
+    /// Adds the record to a batch, with the notices of a vote's growth and of its caller's session.
     /// `placement` must be that of `epoch`.
     pub fn push_into(&self, batch: &mut BatchBuilder, placement: &Placement, epoch: Epoch) {
         if let Body::Vote { transaction, voter, turn, payload: Some(payload), .. } = self.body {
             let (Payload { growth_bytes: bytes, .. }, account, cast_ms) = payload;
             let growth = VoteGrowth { transaction, account, bytes, voter, turn, cast_ms };
             batch.push_broadcast(&Broadcast::Growth(growth));
+        }
+        if let Body::Vote { transaction, caller: Some(session), .. }
+        | Body::FirstVotes { transaction, caller: Some(session), .. } = self.body
+        {
+            batch.push_broadcast(&Broadcast::OnBehalf { transaction, session });
         }
         batch.push_addressed(&self.recipients, &self.record(), placement, epoch);
     }
@@ -204,11 +213,19 @@ impl Submission {
         for Submission { recipients, body } in submissions {
             let is_wide = recipients.len() > FEW_PARTICIPANTS;
             match body {
-                Body::Vote { transaction, client, voter, turn: 0, vote, payload: None, .. }
-                    if is_wide && vote.len() <= MOST_COMBINED_VOTE_BYTES =>
-                {
+                Body::Vote {
+                    transaction,
+                    client,
+                    caller,
+                    voter,
+                    turn: 0,
+                    vote,
+                    payload: None,
+                    ..
+                } if is_wide && vote.len() <= MOST_COMBINED_VOTE_BYTES => {
                     let index = *filling.entry(transaction).or_insert_with(|| {
-                        let body = Body::FirstVotes { transaction, client, votes: Vec::new() };
+                        let body =
+                            Body::FirstVotes { transaction, client, caller, votes: Vec::new() };
                         records.push(Submission { recipients, body });
                         records.len() - 1
                     });

@@ -181,12 +181,12 @@ impl Queued {
         self.asked.is_some()
     }
 
-    /// The record that carries this partition's vote of the present turn. It names the session whose
+    /// The record that carries this partition's vote of the present turn. It names the sessions whose
     /// end drops the command.
     pub fn vote_record<S: StateMachine>(&self, vote: &Bytes, cast_ms: u64) -> Submission {
         let charge = self.charge_for::<S>(vote);
-        let session = S::on_behalf_of(&self.command).map_or(self.arrival.client, ClientId);
-        let transaction = (self.position(), session);
+        let caller = S::on_behalf_of(&self.command).map(ClientId);
+        let transaction = (self.position(), self.arrival.client, caller);
         let record =
             Submission::vote(&self.participants, transaction, self.own, self.turn(), vote, charge);
         let account = || S::account_of(self.participants[usize::from(self.own)], &self.command);

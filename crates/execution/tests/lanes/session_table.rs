@@ -1,5 +1,6 @@
 //! Sessions are freed when they are closed, and no tenant can fill the table.
 
+use gridlog_execution::Submission;
 use gridlog_protocol::log_format::MAX_SESSIONS;
 use gridlog_protocol::wire::frontend::{PROVISIONAL_TTL_MS, Refusal};
 use gridlog_protocol::wire::value::{Broadcast, Value};
@@ -7,7 +8,7 @@ use gridlog_protocol::{ClusterSettings, NodeId, Principal};
 
 use crate::harness::{Cluster, OWNER, SESSION_TTL_MS, Write, membership, one, two};
 use crate::probe::Probe;
-use crate::scripted::{Script, Scripted};
+use crate::scripted::{Script, Scripted, many};
 
 fn with_capacity(sessions: u32) -> Cluster<Probe> {
     let mut cluster = Cluster::new(2, 2);
@@ -74,6 +75,29 @@ fn no_write_runs_after_the_session_that_it_acts_for_has_ended() {
         cluster.write(&Script::on(5).write(library, 6, one(4)));
         assert_eq!(cluster.runs_of([1, 2, 3, 4]), [1, 0, 0, 1]);
         assert!(cluster.holds_nothing(1..=4));
+    }
+}
+
+#[test]
+fn a_waiting_write_that_acts_for_another_session_runs_only_if_both_stay_open() {
+    // The votes of a wide transaction are combined.
+    for route in [two(2, 3), many(2..40)] {
+        for closed in [None, Some(0), Some(1)] {
+            let mut cluster = Cluster::<Scripted>::new(2, 2);
+            let sessions @ [caller, library] = [cluster.open(), cluster.open()];
+            let step = Script { on_behalf_of: Some(caller.0), ..Script::on(5) };
+            cluster.write(&step.write(library, 1, route.clone()));
+            cluster.write(&step.write(library, 2, one(3)));
+            cluster.votes = Submission::combine(cluster.votes.drain(..));
+            if let Some(index) = closed {
+                cluster.add_close(OWNER, sessions[index]);
+                cluster.tick(1);
+            }
+            cluster.settle();
+            let runs = if closed.is_some() { [0, 0] } else { [1, 2] };
+            assert_eq!(cluster.runs_of([2, 3]), runs, "{closed:?}");
+            assert!(cluster.holds_nothing(2..=39));
+        }
     }
 }
 

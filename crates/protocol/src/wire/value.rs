@@ -181,6 +181,12 @@ pub enum Broadcast<'a> {
     /// Precedes, in the same batch, a vote that would make an account grow. If that is too much for
     /// now, every shard takes the vote for an abort.
     Growth(VoteGrowth),
+    /// Precedes, in the same batch, votes on a command that
+    /// [acts for](crate::StateMachine::on_behalf_of) `session`. If that has ended, they count as an abort.
+    OnBehalf {
+        transaction: Position,
+        session: ClientId,
+    },
 }
 
 /// By a vote, its transaction would add `bytes` to `account`.
@@ -211,6 +217,7 @@ impl Broadcast<'_> {
             | Broadcast::MemoryInRelease01 { .. }
             | Broadcast::Memory(_)
             | Broadcast::Growth(_)
+            | Broadcast::OnBehalf { .. }
             | Broadcast::Watch(_) => 0,
         }
     }

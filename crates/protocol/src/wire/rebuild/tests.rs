@@ -117,6 +117,7 @@ fn no_record_that_only_replicas_write_passes() {
             turn: 0,
             cast_ms: 0,
         }),
+        Broadcast::OnBehalf { transaction: at, session: client },
         Broadcast::SessionCapacity { replica: responder, sessions: 0 },
         Broadcast::MemoryInRelease01 { shard: ShardId(0), has_free_memory: false },
         Broadcast::TransactionInRelease01 { partitions, responder, command },
