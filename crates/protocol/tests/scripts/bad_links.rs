@@ -283,6 +283,17 @@ fn many_lone_votes_behind_a_bad_link_hold_up_the_log_only_briefly() {
     assert!(c.leads("l2"));
 }
 
+/// The campaign that passes over `a1` stalls on the sync of `a3`, and takes the listings of `a1` after all.
+#[test]
+#[should_panic(expected = "lone-vote-beside-a-slow-disk")]
+fn a_lone_vote_is_passed_over_though_another_acceptor_has_a_slow_disk() {
+    let (mut c, _) = with_a_large_vote_at(&["a1"]);
+    c.node("a3").sync_ms = 1000;
+    c.drop_large_packets(&["a1"], &["p1"]);
+    c.run_ms(30_000);
+    assert!(c.leads("l2"), "lone-vote-beside-a-slow-disk");
+}
+
 /// As with a lone vote, but the host has an acceptor of each column, and both vote for the value.
 #[test]
 #[should_panic(expected = "votes-behind-a-bad-host")]
