@@ -18,6 +18,7 @@ class SalvageFaults(Faults):
         rest = [name for name in cluster.nodes if name not in replicas]
         cluster.wait_until_whole(RECOVERY_SECONDS)
         epoch, shard = cluster.status["epoch"], random.choice(self.shards())
+        memberships = {path: path.read_bytes() for name in replicas for path in (cluster.folder / name).glob("membership")}
         order = random.choice([("volume", "move", random.choice(self.places.volumes), shard), ("shard", "drain", shard, "--keep")])
         with cluster.hooks.ordering(replicas, read_delay_us=random.choice([0, 20_000])):
             command = cluster.program.spawn(*self.say("order", order), "--timeout", RECOVERY_SECONDS)
@@ -33,8 +34,12 @@ class SalvageFaults(Faults):
         command.communicate()
         if random.random() < 0.4:  # What they had not saved is then only on the acceptors' disks.
             cluster.kill(self.say("restart", replicas))
+            if random.random() < 0.5:  # A node whose disk is full keeps its older membership.
+                self.say("put back their memberships", replicas)
+                for path, older in memberships.items():
+                    path.write_bytes(older)
             for name in replicas:
-                cluster.start(name, is_untouched=True)
+                cluster.start(name)
             wait_for(lambda: cluster.look() and all(cluster.nodes[name]["up"] for name in replicas), RECOVERY_SECONDS)
             t0 = all_saved
         self.salvage(t0, was_moving)
