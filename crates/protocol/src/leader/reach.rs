@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use crate::acceptor::FULL_DISK_DELAY;
 use crate::peers::Pool;
 use crate::wire::message::{ProxyDistances, Reach};
 use crate::{Ballot, Context, NodeId, Time, timeouts};
@@ -44,7 +45,10 @@ impl Reaches {
     pub fn distances(&self, ballot: Ballot, pool: &Pool, cx: &Context) -> ProxyDistances {
         let mut distant = pool.distant(cx);
         let short = pool.near(cx).filter(|&proxy| self.falls_short(proxy, cx));
-        distant.extend(short.map(|proxy| (proxy, timeouts::repair_delay(cx))));
+        // Replicas fetch from the acceptors' disks, and any proxy within twice the best delay gets work.
+        let voting = Some(pool.best(cx).1).filter(|&delay| delay < FULL_DISK_DELAY);
+        let charge = timeouts::repair_delay(cx).max(voting.unwrap_or_default() * 2);
+        distant.extend(short.map(|proxy| (proxy, charge)));
         ProxyDistances { ballot, distant, lifetime: timeouts::peer_silence(cx) }
     }
 }

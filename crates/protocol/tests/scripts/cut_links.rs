@@ -474,3 +474,17 @@ fn a_leader_gives_way_if_no_batcher_hears_its_only_proxy() {
     c.run_ms(10_000);
     assert!(c.leads("l2"), "unheard-proxy-keeps-its-leader");
 }
+
+#[test]
+fn on_slow_disks_a_proxy_that_is_cut_off_from_the_replicas_gets_no_batches() {
+    for sick in ["p1", "p2"] {
+        let mut c = warm(Shape { proxies_share_a_host: true, ..SHORT });
+        ["a1", "a2", "a3"].into_iter().for_each(|name| c.node(name).sync_ms = 700);
+        run_load(&mut c, 4000);
+        cut(&mut c, sick, "r");
+        run_load(&mut c, 5000);
+        run_load(&mut c, 3000);
+        assert!(!c.sent("b > p Submit").is_empty());
+        assert!(c.sent(&format!("b > {sick} Submit")).is_empty(), "{sick} got batches");
+    }
+}
