@@ -73,8 +73,8 @@ impl Reporter {
         if self.sampled.take().is_some() {
             self.status.hot_directories = hot_directories(view);
         }
-        self.volumes
-            .extend(view.volumes.iter().map(|(path, it)| (path.clone(), summary(view, path, it))));
+        let known = view.volumes.iter().filter(|(_, it)| view.knows_all_of(it));
+        self.volumes.extend(known.map(|(path, it)| (path.clone(), summary(view, path, it))));
         self.volumes.retain(|path, volume| {
             volume.is_moving = moving.contains_key(path);
             let is_split =

@@ -66,7 +66,7 @@ impl Scanner {
         let unread: Vec<_> = holders.into_iter().filter(|id| !summaries.contains_key(id)).collect();
         summaries.append(&mut read_summaries(env, view, unread).await);
         view.sizes.extend(summaries.iter().map(|(&id, &(_, bytes))| (id, bytes)));
-        for (path, mut volume) in read_parts(env, tables, &summaries, limits).await {
+        for (path, mut volume) in read_parts(env, view, tables, &summaries, limits).await {
             let (table, parts) = (&mut volume.table, volume.parts.values());
             let slack_bytes = table.size_bytes / JOB_SLACK_DIVISOR + JOB_SLACK_BYTES;
             table.scope.most_bytes = table.scope.most_bytes.min(table.size_bytes + slack_bytes);
@@ -129,14 +129,16 @@ struct Unfinished {
     directories: BTreeMap<Arc<str>, Cell<bool>>,
 }
 
-/// Leaves out a volume if any of its holders cannot be read.
+/// Leaves out a volume if any of its holders cannot be read. One whose shard is down counts as empty.
 async fn read_parts(
     env: &impl Reader,
+    view: &View,
     mut tables: BTreeMap<String, Table>,
     summaries: &Summaries,
     limits: &Limits,
 ) -> Vec<(String, Volume)> {
-    tables.retain(|_, table| table.holders().iter().all(|id| summaries.contains_key(id)));
+    let is_known = |&id: &PartitionId| summaries.contains_key(&id) || view.is_down(id);
+    tables.retain(|_, table| table.holders().iter().all(is_known));
     let unfinished = |(path, table): (String, Table)| {
         let directories = table.directories.keys().map(|it| (Arc::from(&**it), Cell::new(false)));
         (path, Unfinished { directories: directories.collect(), table })
@@ -149,8 +151,9 @@ async fn read_parts(
     let pairs =
         all.iter().flat_map(|(path, it)| it.table.holders().into_iter().map(move |id| (path, id)));
     let read = async |&(path, id): &(&String, PartitionId)| {
+        let Some(summary) = summaries.get(&id) else { return Some(Part::default()) };
         let has_room = || [&rooms[path], spare].into_iter().any(|room| take(room, 1));
-        read_part(env, (path, &all[path]), (id, &summaries[&id]), has_room).await.ok()
+        read_part(env, (path, &all[path]), (id, summary), has_room).await.ok()
     };
     let parts = each(pairs, read).await.into_iter();
     let mut parts: BTreeMap<_, _> =

@@ -143,6 +143,16 @@ impl View {
         Some((id, self.shards.get(&id)?)).filter(|_| !self.placement.is_moving(partition))
     }
 
+    /// Whether no replica of the partition's shard has answered, and the partition is not leaving it.
+    pub fn is_down(&self, partition: PartitionId) -> bool {
+        !self.placement.is_moving(partition) && self.shard_of(partition).is_none()
+    }
+
+    /// Whether all of the volume's parts have been read. If not, it is fit only to relieve a shard.
+    pub fn knows_all_of(&self, volume: &Volume) -> bool {
+        !volume.parts.keys().any(|&id| self.is_down(id))
+    }
+
     /// The partitions that are pinned to a shard, and could take part of any volume. There are none
     /// while partitions are moving, since the shard may be being drained.
     pub fn pinned_to(&self, shard: ShardId) -> impl Iterator<Item = PartitionId> {

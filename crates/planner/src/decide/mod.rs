@@ -149,7 +149,7 @@ impl Plan<'_> {
     fn give_turn(&mut self, path: &str, volume: &Volume, reason: Reason) {
         use Reason::*;
         let facts = self.facts;
-        if facts.history.is_resting(path, reason) {
+        if facts.history.is_resting(path, reason) || !facts.view.knows_all_of(volume) {
             return;
         }
         // Loads are measured late, and say little while load is being moved.

@@ -63,15 +63,12 @@ async fn a_full_volume_with_hundreds_of_split_directories_spreads() {
     assert_is_relieved(&world, &[]).await;
 }
 
-/// The volume that was moving must then wait for the dead shard, but the other can still make room.
 #[tokio::test(start_paused = true)]
 async fn a_destination_that_dies_during_a_relief_does_not_hold_up_the_next() {
     let world = World::with_shards(0, 3);
-    for (volume, files) in [("/v", 24_000), ("/w", 16_000)] {
-        world.fill(&format!("{volume}/data"), files);
-        world.pin(volume, 0);
-    }
-    world.limit_to(0, 1.0);
+    world.fill("/v/data", 40_000);
+    world.pin("/v", 0);
+    world.limit_to(0, 0.96);
     let kill_the_destination = async {
         // The holder appears with the first transfer, and this sees it before the next.
         let destination = loop {
