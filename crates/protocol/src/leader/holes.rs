@@ -25,12 +25,33 @@ const MAX_SLOW_BALLOTS: u32 = 9;
 pub(super) struct SlowBallots {
     latest: Ballot,
     strikes: Strikes,
+    /// Whether the log has waited long for a value that did then cross.
+    has_waiting_helped: bool,
+    last_commit: Time,
+    /// Since when the log has moved with no long pause, and no new strike.
+    moving_since: Time,
 }
 
 impl SlowBallots {
     pub fn on_transit(&mut self, ballot: Ballot, cx: &Context) {
         if ballot > self.latest {
+            self.has_waiting_helped &= self.strikes.count(cx) > 0;
             (self.latest, self.strikes) = (ballot, self.strikes.and_another(MAX_SLOW_BALLOTS, cx));
+            self.moving_since = cx.now;
+        }
+    }
+
+    /// Forgets the strikes if it was a new ballot that helped, and not waiting. The same fault may come
+    /// back, and must then be left as quickly.
+    pub fn on_commit(&mut self, was_in_transit: bool, cx: &Context) {
+        let pause = cx.now.since(std::mem::replace(&mut self.last_commit, cx.now));
+        if pause > timeouts::long_pause(cx) {
+            self.has_waiting_helped |= was_in_transit;
+            self.moving_since = cx.now;
+        }
+        let is_mended = cx.now.since(self.moving_since) > timeouts::steady_progress(cx);
+        if is_mended && !self.has_waiting_helped {
+            self.strikes = Strikes::default();
         }
     }
 
@@ -95,5 +116,27 @@ impl Leader {
             Some(_) => first_since + wait * (1 << self.slow_ballots.in_vain(cx).saturating_sub(1)),
         };
         crossed.min(first_since + timeouts::longest_transit(cx)).max(first_since + wait)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing;
+
+    #[test]
+    fn steady_progress_ends_the_long_waits_unless_one_has_helped() {
+        for has_crossed in [false, true] {
+            let (mut slow, mut cx) = (SlowBallots::default(), testing::two_proxies());
+            (1..=4).for_each(|round| slow.on_transit(Ballot { round, ..Ballot::default() }, &cx));
+            cx.now = cx.now + Duration::from_secs(3);
+            slow.on_commit(has_crossed, &cx);
+            assert_eq!(slow.in_vain(&cx), 3);
+            for _ in 0..30 {
+                cx.now = cx.now + Duration::from_millis(100);
+                slow.on_commit(false, &cx);
+            }
+            assert_eq!(slow.in_vain(&cx), if has_crossed { 3 } else { 0 });
+        }
     }
 }

@@ -340,3 +340,17 @@ fn a_plain_leader_stays_though_one_other_node_has_a_bad_link() {
     c.drop_large_packets(&["a3"], &["a1", "a2"]);
     assert_eq!(write_at_plain_leader(&mut c, 8000), 1);
 }
+
+#[test]
+fn a_bad_link_that_keeps_coming_back_is_left_as_quickly_as_the_first_time() {
+    for shape in on_both_paths(APART) {
+        let mut c = Cluster::new(shape);
+        for fault in 0..8 {
+            let [sick, _] = active_and_spare(&mut c);
+            c.drop_large_packets(&[sick], &ACCEPTORS);
+            late_writes(&mut c, 8000, 1500);
+            assert_eq!(late_writes(&mut c, 8000, 2000), 0, "fault {fault}, {shape:?}");
+            c.mend_links();
+        }
+    }
+}
