@@ -45,9 +45,9 @@ impl Reaches {
     pub fn distances(&self, ballot: Ballot, pool: &Pool, cx: &Context) -> ProxyDistances {
         let mut distant = pool.distant(cx);
         let short = pool.near(cx).filter(|&proxy| self.falls_short(proxy, cx));
-        // Replicas fetch from the acceptors' disks, and any proxy within twice the best delay gets work.
-        let voting = Some(pool.best(cx).1).filter(|&delay| delay < FULL_DISK_DELAY);
-        let charge = timeouts::repair_delay(cx).max(voting.unwrap_or_default() * 2);
+        // However slow the disks are, it must not pass for fit, which is within three times the best.
+        let voting = Some(pool.best(cx).1).filter(|&delay| delay * 4 < FULL_DISK_DELAY);
+        let charge = timeouts::repair_delay(cx).max(voting.unwrap_or_default() * 4);
         distant.extend(short.map(|proxy| (proxy, charge)));
         ProxyDistances { ballot, distant, lifetime: timeouts::peer_silence(cx) }
     }
