@@ -80,6 +80,14 @@ These are the cases in which the cluster now waits, refuses or needs an operator
 | When all of a shard's replicas stall, requests are refused after 1 s, and not 1.3 s | Writes that end as `unknown` | [frozen-shard-is-refused-late](bugs/frozen-shard-is-refused-late.md) |
 | A queue in the network grows to 450 ms, and not 50 ms, before a session shrinks its window | A client that refuses its own requests | [uneven-way-shrinks-the-window](bugs/uneven-way-shrinks-the-window.md) |
 | If all of a shard's disks hang, a backup fails only after two to three times its timeout | Backups that fail on slow disks | [backup-stalls-on-slow-reads](bugs/backup-stalls-on-slow-reads.md) |
+| A damaged replica waits until a peer has saved the last change of membership, or a move that is under way | Wiping the only copy on the word of a peer that is behind | [lagging-peer-passes-for-a-copy](bugs/lagging-peer-passes-for-a-copy.md) |
+| A backup from replicas around a move may need `--allow-dropped` although nothing is lost, and reads a journal twice | A backup that silently lacks writes | [salvage-drops-writes-to-moved-volumes](bugs/salvage-drops-writes-to-moved-volumes.md), [salvage-trusts-an-old-membership](bugs/salvage-trusts-an-old-membership.md) |
+| If a disk that every write quorum needs hangs, waiting reads are refused after up to 15 s, and not one | Reads that fail while writes go on | [reads-refused-on-uneven-disks](bugs/reads-refused-on-uneven-disks.md) |
+| Beside a spare proxy leader that is cut from the replicas, a stuck slot is given up after 2 s, and not 400 ms | Reads that fail on slow disks | [ticks-go-to-a-cut-off-proxy](bugs/ticks-go-to-a-cut-off-proxy.md) |
+| A plain cluster whose links are all overloaded changes its leader more often: 14 elections in 20 s in one run, against 4 | A leader that keeps a bad link | [plain-leader-keeps-a-bad-link](bugs/plain-leader-keeps-a-bad-link.md) |
+| A volume that was given a shard may come to share its partition with part of another | `no_space` beside a shard with room | [pinned-shard-relieves-no-other](bugs/pinned-shard-relieves-no-other.md) |
+| When about a hundred sidecars are in the middle of their largest batches, some lose their link and send again | A node that passes its memory bound | [sidecars-frames-overrun-a-node](bugs/sidecars-frames-overrun-a-node.md) |
+| Removing or moving a node needs `--force` if its fellows are cut off | A change that stops all service | [change-counts-on-a-silent-node](bugs/change-counts-on-a-silent-node.md) |
 
 One fix went the other way. An acceptor whose process restarts beside one that is down is now believed, and [one rare case](bugs/one-down-one-restarted.md#the-cost)
 that was safe before is not now.
@@ -91,7 +99,7 @@ that was safe before is not now.
 
 | What | Version | What changed | What happens to an older one |
 | --- | --- | --- | --- |
-| The wire protocol | 5 → 6 | Rosters, `Enrol`, `Believe` and their answers, `Fingerprint`, marks and their receipts, `Relay`, `PositionsLeft`, the places of backups, the log's ID in a welcome, and new fields in pongs, welcomes, votes' headers, reports and statuses | An older node, gateway, command or Rust client is refused at the handshake, with both versions named |
+| The wire protocol | 5 → 6 | Rosters, `Enrol`, `Believe` and their answers, `Fingerprint`, `Rebuild`, marks and their receipts, `Relay`, `PositionsLeft`, the places of backups, the log's ID in a welcome, and new fields in pongs, welcomes, votes' headers, reports and statuses | An older node, gateway, command or Rust client is refused at the handshake, with both versions named |
 | A data folder's `identity` | 2 → 3 | Only the version, which stands for all the folder's files | The node refuses the folder, changes nothing, and says to use a backup |
 | The log's entries | 2 → 3 | A membership has a roster, the names of removed nodes, and the members that it moves. There are records for a rename's growth, for the session that an import's step acts for and for partly private votes, and limits on large transactions and on placeholders | Entries in an older backup are decoded, and replayed without the new limits |
 | The namespace's commands | Still 1 | Appended: `SetDirectory`, an import's `CallId` and its caller's session, the reply `Unfinished`, and the option `makes_room` | Older commands and stored results mean what they did |
