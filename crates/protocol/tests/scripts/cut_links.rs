@@ -488,3 +488,31 @@ fn on_slow_disks_a_proxy_that_is_cut_off_from_the_replicas_gets_no_batches() {
         assert!(c.sent(&format!("b > {sick} Submit")).is_empty(), "{sick} got batches");
     }
 }
+
+/// How many of 50 reads are answered under load, after `ms` with both links cut.
+fn reads_beside_crossed_cuts(sync_ms: u64, ms: u64) -> usize {
+    let mut c = warm(SHORT);
+    ["a1", "a2", "a3"].into_iter().for_each(|name| c.node(name).sync_ms = sync_ms);
+    run_load(&mut c, 4000);
+    cut(&mut c, "p1", "r1");
+    cut(&mut c, "p2", "r2");
+    run_load(&mut c, ms);
+    let read = |_| {
+        run_load(&mut c, 40);
+        c.read()
+    };
+    let reads: Vec<_> = (0..50).map(read).collect();
+    run_load(&mut c, 6000);
+    reads.into_iter().filter(|&it| matches!(c.reply(it), Some(Reply::Result(_)))).count()
+}
+
+#[test]
+fn reads_are_served_though_each_proxy_is_cut_from_another_replica() {
+    assert_eq!(reads_beside_crossed_cuts(50, 5000), 50);
+}
+
+#[test]
+#[should_panic(expected = "fetching-replicas-refuse-reads")]
+fn on_slow_disks_reads_are_served_though_each_proxy_is_cut_from_another_replica() {
+    assert_eq!(reads_beside_crossed_cuts(700, 10_000), 50, "fetching-replicas-refuse-reads");
+}
