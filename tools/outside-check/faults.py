@@ -442,7 +442,7 @@ class Faults:
                 return
 
     def take_backup(self):
-        place = self.cluster.folder / f"backup-{self.recorder.now():.0f}"
+        place = self.cluster.folder / f"backup-{self.recorder.now():.2f}"
         t0 = self.recorder.now()
         if self.order("backup", "--to", place.as_posix()):
             self.backups.append((place, t0, self.recorder.now()))
