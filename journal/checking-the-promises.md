@@ -3,6 +3,75 @@
 Independent reviewers, who wrote none of the product's code, ran [the outside check](outside-check.md) against
 [the list of promises](../docs/promises.md). Every node was its own process, and each cluster had its own network. The latest check comes first.
 
+## The check of c0a098c4 to 106c2c14
+
+**In 3.6 million recorded calls under 673 faults of 86 kinds, the check showed two breaches of safety, both on c0a098c4, and neither after its fix.** It also showed six outages that are now fixed, two of which
+nobody had found before. One cluster ran at a time, on four cores of a machine with a load of 17 to 134. Most runs had a third to a half of the default length.
+
+### What was run
+
+| Commit | Build | Layouts | Calls | Acknowledged writes | Faults |
+| --- | --- | --- | --: | --: | --: |
+| c0a098c4 | Release | The four aimed ones, `salvage`, `slow-tree`, `bad-hosts`, `resuming`, `thieves`, `tenants`, `bucket`, `one-tree`, `sidecars`, `heavy`, `five-rows`, `mixed-settings` | 1,468,508 | 706,606 | 236 |
+| 8ee6161d | Release | `salvage`, `slow-tree`, `bad-hosts`, `aimed-3x1` | 313,033 | 135,515 | 35 |
+| ffd7b9d8 | Release | `default`, `plain`, `shards-tls`, `grid`, `spread`, `tenants`, `thieves`, `resuming`, `aimed-tls`, and `bad-hosts` twice | 732,413 | 325,941 | 177 |
+| cdd044ee | Release | `salvage`, `bad-hosts`, `aimed-tree`, `plain`, `thieves`, `one-tree`, `sidecars` | 422,360 | 192,081 | 84 |
+| 5455a083 | Release | `bad-hosts`, `aimed-2x2`, `five-rows` | 139,503 | 66,142 | 34 |
+| b240055d | Debug | `bad-hosts`, `aimed-tree`, `default` | 225,024 | 103,739 | 43 |
+| 106c2c14 | Debug | `bad-hosts` twice, and `aimed-tls` with removed keys alone | 123,004 | 23,623 | 15 |
+| 0.1.0, restored by c0a098c4 | | `upgrade` | 31,014 | 14,047 | 10 |
+| 6d81b22, restored by c0a098c4, ffd7b9d8, b240055d and 106c2c14 | | `upgrade-tree` | 147,444 | 67,670 | 39 |
+
+In all, 86 backups were restored and judged, of which 15 were of the two earlier releases. On ffd7b9d8 `interface` (15,436 expectations), `outages` (41) and `lifecycle` (93) passed, and the judges
+caught all 64 doctored records. `times` met all 132 expectations on c0a098c4. Every volume answered a read and a write within 2 s of the end of each of the 673 faults.
+
+### What was found
+
+| Finding | Promises | How it showed | After its fix |
+| --- | --- | --- | --- |
+| [salvage-drops-writes-to-moved-volumes](bugs/salvage-drops-writes-to-moved-volumes.md), which had been known only from reading | B8, D56 | One of six backups from replicas lacked acknowledged writes | Of 17 tries, 10 gave a backup that had every write. The rest refused |
+| [import-outlives-its-session](bugs/import-outlives-its-session.md) | D51 | 256 of 280 imports that a close had overtaken went on | None of 508 |
+| [slow-log-times-out-large-renames](bugs/slow-log-times-out-large-renames.md) | D12, D17 | A rename and a split failed with syncs of 1.1 s | Both succeeded at each of six delays, from 40 ms to 1.1 s |
+| [lone-vote-behind-a-bad-link](bugs/lone-vote-behind-a-bad-link.md) | D5, D23 | No service in 4 faults of 4 | See the next row |
+| [returning-bad-link-is-waited-out](bugs/returning-bad-link-is-waited-out.md), which was new | D5, D23 | No service in 11 faults of 22 | Service in 13 of 13, after 2.4 s at most |
+| [reads-refused-on-uneven-disks](bugs/reads-refused-on-uneven-disks.md) | D25 | No read in 2 faults of 2 | Service in 2 of 2 |
+| [ticks-go-to-a-cut-off-proxy](bugs/ticks-go-to-a-cut-off-proxy.md), and then [batches-go-to-a-cut-off-proxy](bugs/batches-go-to-a-cut-off-proxy.md), which was new | D5, D23 | No read in 7 faults of 7. The first fix alone did not help | Service in 8 of 8, of which three had the same syncs of 700 ms |
+| `one-down-one-rebooted`, once | B5, X1 | | A known issue |
+
+Other reviews found the second to fourth and the sixth of these, and the bug of the ticks. Faults were then added for them, and were seen to fail before the fixes.
+
+**A bad link can still cost more than the "about two seconds" of D23.** With syncs of 700 ms, a cut stopped reads for up to 7.0 s and writes for up to 8.4 s. Outside `times`, the check allows 13 s, and 23 s on slow disks.
+
+### A second reading of four changes to the check
+
+| Change | Verdict | What was done |
+| --- | --- | --- |
+| The thief asks for a TTL of 123 s, and vouches | The first is sound. **The second could not fail:** it gave `vouch` a flag that the command does not have | The flag is gone, and a bad command line fails the run. The check also looks whether a command that failed has had an effect |
+| Only a layout that asks for sidecars gets a host for them | As strict. The one layout that had them still does | Nothing |
+| `times` allowed 100 ms more than each promise, and judged the median | **Weaker than the promises** | Every trial counts. It allows the longest stall of the machine that it measured, and for a failover 25 ms for the new connection and the call |
+| A late recovery was excused while `flow-promise-is-not-kept` was open | **Too wide.** It excused every fault, and most faults were not judged at all | Only a flood is excused. The next fault waits, so that each recovery is judged |
+
+The previous check put three late recoveries down to `large-shard-restarts-slowly`. Their shards were far smaller than that issue says, so they would now fail the run. None recurred.
+
+### What was added
+
+- **`tenants` now proves its promise.** Three clients with one call in flight each could not open 10,000 sessions before the first expired. Sixteen now do, and each newcomer waits until the greedy tenant has just been refused both memory and a session.
+- **`forge_batches`.** A sidecar's key submitted 5,549 batches with repeated offsets, wrong shards, votes and extreme fields. No node crashed, no ID was repeated, and the backups restored. This fault has not been seen to fail.
+- **`original_is_deleted`** ran four times, and `readdress` four times. Neither has been seen to fail.
+- **Layouts** `salvage`, `slow-tree`, `bad-hosts` and `upgrade-tree`, and imports whose session is closed.
+
+Two runs reported a mistake of the check's own, and both are mended. One took an import that it had made itself for a wrong change in the feed. The other gave two backups the same place.
+
+### What was not covered
+
+- Commits after 106c2c14, and on that one all but three layouts. `heavy`, `mixed-settings`, `bucket` and `times` ran only on c0a098c4.
+- A real S3 store, real machines, and a restored upgrade under further load. Release 0.1.0 gave only one backup.
+- Backups from replicas with `--allow-dropped`, or of split volumes. In an uneven one, commands that span volumes are not judged.
+- The time for which a transaction holds its locks (D11), a tenant's share of stored results, and the rates and fairness of D25, D26 and D67.
+- The faults behind the latest fixes to the planner, to gateways' certificates and to sidecars' memory, and behind `folder-is-moved-back-too-soon` and `plain-leader-keeps-a-bad-link`.
+- The known issues other than the one above, diverging replicas, `Q` bad disks in a column, and a thief that poses as a node to clients.
+- The promises for which the list says "None" under "Outside check". Their Rust tests were not run here.
+
 ## The check of 212a8867 to 9ed27be7
 
 The list was first compared with the one that was drawn up for 6d81b22. All 75 of its promises and exceptions are there, word for word.
