@@ -5,10 +5,9 @@ availability, and every change of format or protocol. Each bug's own page also h
 
 ## Speed
 
-At a moderate load, the median latency rose by about 5% and the p99 by about 1 ms. Replicas take 2% more CPU, and the largest takes about 15 MiB more memory.
-**The highest rate is lower,** though the runs vary widely.
+**The highest rate is about a fifth lower, and the p99 at a moderate load is higher.** The largest replica takes about 15 MiB more memory. The runs vary widely.
 
-Release builds of `6d81b22` and `571385f9` ran alternately, three times each, on a quiet virtual machine with 32 AMD EPYC cores. The few fixes after that commit were not measured.
+Release builds of `6d81b22` and `c1b724c3` ran alternately, three times each, on a virtual machine with 32 AMD EPYC cores. Only tests and documents have changed since.
 
 ```sh
 layout='--shards 2 --replicas 2 --lanes 4 --batchers 3 --unbatchers 3'
@@ -17,21 +16,20 @@ scripts/measure.sh "$layout" "$load --rate 500000 --seconds 10"
 scripts/measure.sh "$layout" "$load --seconds 3 --warmup 1"        # finds the highest rate
 ```
 
-| In each run | Before, `6d81b22` | After, `571385f9` |
+| In each run | Before, `6d81b22` | After, `c1b724c3` |
 | --- | --- | --- |
 | **At 500,000 operations a second** | | |
-| Writes, p50 in ms | 2.56, 2.61, 2.62 | 2.75, 3.00, 2.73 |
-| Writes, p99 in ms | 3.75, 3.93, 3.87 | 4.64, 5.31, 4.84 |
-| Reads, p50 in ms | 1.46, 1.49, 1.49 | 1.53, 1.67, 1.53 |
-| Reads, p99 in ms | 2.56, 2.67, 2.59 | 3.37, 3.74, 3.56 |
-| The replicas' CPU, in µs an operation | 12.91, 12.88, 12.97 | 13.16, 13.31, 13.20 |
-| The largest replica, in MiB | 131, 129, 133 | 146, 146, 141 |
-| **Writes' p99 in ms, during the search for the highest rate** | | |
-| At 1.6 million a second | 7.1, 5.6, 6.4 | 8.9, 31.9, 8.8 |
-| At 3.2 million a second | 39.3, 20.5, 20.1 | 47.6, not tried, 36.5 |
+| Writes, p50 in ms | 2.81, 3.12, 2.56 | 3.56, 2.93, 3.90 |
+| Writes, p99 in ms | 4.64, 6.20, 3.92 | 9.84, 5.46, 8.26 |
+| Reads, p50 in ms | 1.63, 1.83, 1.46 | 2.04, 1.64, 2.18 |
+| Reads, p99 in ms | 3.25, 4.20, 2.63 | 6.73, 3.95, 5.65 |
+| The replicas' CPU, in µs an operation | 12.74, 11.84, 12.78 | 11.85, 13.08, 11.03 |
+| The largest replica, in MiB | 130, 135, 132 | 149, 147, 145 |
+| **The highest rate with p99 within 20 ms,** in millions a second | 2.34, 2.58, 2.81 | 1.60, 2.27, 2.06 |
+| Seconds for which the machine's cores waited for its host, in the whole run | 40, 106, 3 | 181, 29, 55 |
 
-The ends of those searches were not recorded. An earlier comparison, with `b8b5f273`, has them: the highest rate with p99 within 20 ms was 2.17, 2.81, 2.34 and 2.56 million a second before, and
-2.26, 1.46 and 1.67 after. A fourth run of `b8b5f273` passed its limit of 150 s, and gave no figures.
+The host was busy with other work, and for each build the runs that waited longest had the highest p99. An earlier comparison on a quieter host, with `571385f9`, gave a p99 for writes of 3.75 to 3.93 ms before and
+4.64 to 5.31 ms after. One with `b8b5f273` gave highest rates of 2.17 to 2.81 million before, and 1.46 to 2.26 million after.
 
 We did not trace the cause of the lower peak. A likely one is that small shards now [write checkpoints more often](bugs/shard-restart-replays-too-long.md).
 Other workloads, other grids and TLS were not compared.

@@ -22,9 +22,9 @@ pings every 10 s, or when an answer is late and it has heard nothing for a secon
 The gateway's sessions share one set of permits. The Go and Python clients have one connection for each gateway, and give a dial
 gRPC's own 20 s.
 
-**What is left.** The case passed 7 of 9 runs on a machine whose load average was about ten times its number of cores. In the other two, 62% and
+**How it was checked.** The case passed ten times in a row on an otherwise quiet machine, with every request answered. It passed 7 of 9 runs on a machine whose load average was about ten times its number of cores. In the other two, 62% and
 73% of the requests were answered, where the case demands 80%. Without the fix a run on that machine answered none. It is not known whether those two
-were only short of CPU, so the bug stays open until the case has passed ten times in a row on a quiet machine.
+were only short of CPU.
 
 **Tests.** `crates/client/tests/session/crowds.rs`, and the case of this name.
 
