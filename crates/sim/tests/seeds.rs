@@ -134,3 +134,12 @@ fn changes_of_membership_that_set_off_ever_more_come_to_an_end() {
         assert_eq!(run.counts["epochs"], u64::from(limit), "the limit is not what stopped them");
     }
 }
+
+/// Any change that shifts the seeds will need a scripted history in place of this one.
+#[test]
+#[should_panic(expected = "restored-segment-is-forgotten")]
+fn an_acceptor_remembers_a_promise_that_it_has_read_from_a_restored_segment() {
+    if let Err(violation) = simulate(44_094_261, false) {
+        panic!("restored-segment-is-forgotten: {violation}");
+    }
+}
