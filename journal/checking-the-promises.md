@@ -3,6 +3,169 @@
 Independent reviewers, who wrote none of the product's code, ran [the outside check](outside-check.md) against
 [the list of promises](../docs/promises.md). Every node was its own process, and each cluster had its own network. The latest check comes first.
 
+## The check of d2ec0578
+
+The maintainers ran the reviewers' tool, unchanged. Every promise held in 18 layouts, with 2,185,717 calls, 1,057,060 acknowledged writes and 370 faults, but for the known outage `one-down-one-rebooted`.
+They were the four aimed ones, `bad-memory`, `bucket`, `five-rows`, `grid`, `mixed-settings`, `plain`, `restored-machines`, `resuming`, `salvage`, `shards-tls`, `sidecars`, `slow-tree`, `thieves` and `upgrade`, each shortened to 40 or 50 s.
+On a quiet machine `times` met all its 132 expectations.
+
+100,000 fresh seeds of the simulator passed on 1bcaacd5. On d2ec0578, 3,000 passed with `--tree`. Of 5,000 more without it, one missed its deadline, which was [fetch-waits-for-a-vote-that-is-gone](bugs/fetch-waits-for-a-vote-that-is-gone.md).
+Its fix, 80fe6e9d, is the only later change to the product's code. With it those 5,000 seeds passed, as did 1,000 more, 500 with `--replacements` and 200 with `--lasting`. The outside check was not run again.
+
+Two tests each failed once on an overloaded machine, for no known reason. The fault case `short-lease` could not make a file, and passed its 187 other runs. The gateway's test of a planned stop then passed 926 runs.
+
+## The check of 7b81fb1e to 42f4c212
+
+**In 3.1 million recorded calls under 796 faults of 90 kinds, no acknowledged write was lost. The only wrong answers were those of a known bug, and there were none after its fix.**
+The check led to two new bugs that cost service, and both are open. Two to five clusters ran at once on 16 shared cores, with a load of 30 to 770. All builds were release builds.
+
+### What was run
+
+| Commit | Layouts | Calls | Acknowledged writes | Faults |
+| --- | --- | --: | --: | --: |
+| 7b81fb1e | The four aimed ones, `restored-machines`, `salvage`, `resuming`, `imports` | 793,955 | 399,342 | 173 |
+| 6e06dcde | The other 18, without `grid` and `shards-tls`. The two upgrades restored backups of 766c1b1c | 848,437 | 385,088 | 266 |
+| 1bcaacd5 | `grid`, `shards-tls` | 39,198 | 17,998 | 26 |
+| 0813f5dd | `bad-memory` | 42,579 | 22,204 | 12 |
+| 42f4c212 | `imports`, `aimed-tree`, `one-tree`, `spread`, `upgrade-tree`, `heavy`, `tenants`, `default` | 1,373,089 | 645,725 | 319 |
+
+Most runs had four to seven tenths of the default length. `outages` (41 expectations) passed on 6e06dcde, and `interface` (15,436) and `lifecycle` (90) on 1bcaacd5.
+
+### What was found
+
+| Finding | Promises | How it showed | State |
+| --- | --- | --- | --- |
+| [altered-entry-is-answered](bugs/altered-entry-is-answered.md), which was known | D38 | On 6e06dcde a replica gave a wrong size after 8 flips of 9 | Fixed. On 0813f5dd it noticed all 9 flips, and gave no wrong size |
+| [client-alternates-between-bad-pairs](bugs/client-alternates-between-bad-pairs.md), which is new | D5, D20, D23 | In one `thin_host` fault, a new client got no answer for 10 s while others were served. Further trials showed it on 7b81fb1e too | **Open,** with tests that are expected to fail |
+| [half-sent-slot-delays-failover](bugs/half-sent-slot-delays-failover.md), which is new | D22 | A script that looked for the cause of the 149 ms below took up to 164 ms | **Open,** with a test that is expected to fail |
+| [lone-vote-beside-a-slow-disk](bugs/lone-vote-beside-a-slow-disk.md) | D5, D23 | No service for 20 s in one fault of 5 | A known issue |
+
+### Promises of time that were missed
+
+Each of these failed its run on 6e06dcde, at a load of 300 to 480. All those layouts but `upgrade` ran again on 42f4c212, at a load of 50 to 130, and every promise held. That points to a starved machine, but does not prove it.
+
+| Miss | Layouts | What the record shows |
+| --- | --- | --- |
+| D24: nine times, a volume had not answered within 2 s of a fault's end | `tenants`, `spread`, `upgrade`, `default` | In the two of `tenants`, replicas took 1.9 to 3.7 s to replay about 20,000 slots. The other seven were not traced |
+| Six clients got no rename or no session through in 120 s | `one-tree`, `spread` | In `one-tree` the client had a timeout of 0.3 s for a large directory, and a plain rename took 0.13 to 0.21 s. In `spread` 1,154 attempts at a session timed out after 0.3 s, and patient ones took 0.7 s |
+| `shard drain` gave up before the move had been saved | `heavy` | The first replica of one destination finished a checkpoint 48 s after the move began |
+
+### Where the check itself was wrong
+
+On 42f4c212 `aimed-tree` failed because an acceptor said for 40 s that its disk was full. The check had deleted the file that filled that disk, without a sync, and had cut the power 3.6 s later.
+In a trial such a file came back 3 times of 3, and never once the deletion was synced. The check now syncs it, and a further run with 22 restarts on full disks and 22 power cuts held every promise. A second review read that change, and found the check as strict as before.
+
+### A second reading of changed tests
+
+| Change | Verdict |
+| --- | --- |
+| fed7a15f blocks the first packet of a cut too | As strict. No judge changed, and on 766c1b1c the fault still showed 5 harmful removals in 26 |
+| d8a70fcc ends the order's case with 1,000 connections | As strict, and it still fails on 1d9572c3. But the case tries 1 to 8 connections, and the command now needs 13. Three runs by hand of 1 to 24 showed no breach |
+| `bad-memory` allows no wrong answer | Stricter about answers. **Its proof that a flip had struck was weaker,** since a copy in any buffer counted. The replica must now log the alteration. The layout no longer sees `verify` fail, which the case `altered-memory-passes-verify` covers |
+| Imports no longer go in steps | Stricter about atomicity and repeats. **Weaker about service:** the widest imports had to succeed, and must now be refused. That is the open bug `widest-import-is-refused` |
+| The cases' client retries `unavailable` for 2 s as it opens a session | As strict. D24 and D27 allow that refusal, and the loads and verdicts are the same |
+| The set-ups of `damaged-last-sector-passes-for-torn`, of `shard-restart-replays-too-long`, of the test of a failing planner, and of the tests that wait for a node to end | As strict. Each had assumed something that is not promised |
+| The random tests of participants and of overlapping imports go on in split trees | Stricter. Their earlier steps and seeds are unchanged |
+
+### What was not covered
+
+- `times`, since the machine was never quiet, and the doctored records.
+- Twenty layouts on 42f4c212. [A later check](#the-check-of-d2ec0578) ran most of them.
+- Imports that are too wide for one transaction, altered memory other than one file's size, and a damaged vote log on a disk with no room.
+- Backups of 6d81b22 and of release 0.1.0, an upgrade of folders in place, a real S3 store, and real machines.
+- The rates and fairness of D25, D26 and D67, the other known issues, and the promises for which the list says "None" under "Outside check".
+
+## The check of 0af7b01c
+
+The maintainers ran the reviewers' tool, unchanged, on the last code. Every promise held in `aimed-3x1`, `one-tree`, `tenants`, `imports`, `restored-machines` and `bad-memory`, with 981,496 calls and 238 faults.
+8,000 fresh seeds of the simulator passed, and so did 1,000 with `--tree`.
+
+`times` ran twice, and failed both times. Beside those runs, at a load of up to 100, it met 127 expectations of 132, and missed D20 and D22. On a nearly quiet machine it met 131:
+one failover from a frozen leader took 149 ms, where D22 promises about 120. The other two took 112 and 117 ms. A [likely cause](bugs/half-sent-slot-delays-failover.md) was found later.
+
+## The check of 766c1b1c to d0c6322b
+
+**In 7.4 million recorded calls under 1,991 faults of 96 kinds, the check found one new wrong answer, which is now fixed. New faults also showed four known breaches of safety on 766c1b1c, and none after their fixes.**
+No acknowledged write was lost after 766c1b1c. Several promises of time were missed, and are listed below. Three to eight clusters ran at once, on 32 cores with a load of 50 to 400 and one shared disk. All builds were release builds.
+
+### What was run
+
+| Commit | Layouts | Calls | Acknowledged writes | Faults |
+| --- | --- | --: | --: | --: |
+| 766c1b1c | All but `default`, `plain`, `shards-tls`, `grid` and the two upgrades | 2,146,155 | 990,464 | 626 |
+| 5f264991 | `restored-machines`, `resuming`, `aimed-tree`, and the faults with an operator's word on `aimed-2x2` and `aimed-tls` | 549,663 | 268,384 | 99 |
+| fdd2961e | `aimed-3x1`, `bad-hosts`, `bad-hosts-3x2`, `bad-links` | 377,786 | 157,286 | 81 |
+| 944146b8 | `imports`, `aimed-tree`, `mixed-settings`, `salvage`, `grid`, removals after a cut, and `readdress` | 758,845 | 379,805 | 233 |
+| 8cd742e2 | `bad-memory`, `heavy`, `aimed-tls`, `tenants`, `one-tree`, `bucket` | 709,272 | 366,857 | 161 |
+| 1d9572c3 | All 28. The two upgrades restored backups of 766c1b1c | 1,805,421 | 883,672 | 586 |
+| d0c6322b | `aimed-3x1`, `aimed-tree`, `mixed-settings`, `one-tree`, `sidecars`, `tenants`, and `upgrade-tree` from 766c1b1c | 1,048,425 | 466,795 | 205 |
+
+Most runs after the first row had a half to seven tenths of the default length. `interface` (15,436 expectations), `outages` (41) and `lifecycle` (90) passed on 1d9572c3, and the last two also on d0c6322b.
+
+### What was found
+
+| Finding | Promises | How it showed | After its fix |
+| --- | --- | --- | --- |
+| [order-trusts-an-old-membership](bugs/order-trusts-an-old-membership.md), which was new | D9, D34, D50 | On 1d9572c3 a change of the session TTL exited 0 and was not made. Then 71 calls were refused as expired | Its new case in the fault suite passed 4 times of 4. A review then found [order-trusts-a-deposed-leader](bugs/order-trusts-a-deposed-leader.md) |
+| [vouched-machine-is-restored](bugs/vouched-machine-is-restored.md) | B1 to B8 | The first fault lost acknowledged writes, and a replica diverged | No breach in 14 faults of its own layout on 5f264991, nor in any later |
+| [split-import-is-seen-half-done](bugs/split-import-is-seen-half-done.md) | D14 | In 7 imports of 8 | In none of 51 |
+| [repeated-import-loses-its-answer](bugs/repeated-import-loses-its-answer.md) | D9, D45 | 11 repeats of those 8 were refused as expired | None |
+| [altered-memory-passes-verify](bugs/altered-memory-passes-verify.md) | D38 | `verify` passed in 6 faults of 6 | Of 20, `verify` failed in 15, and the replica had mended itself in 5. It gave a wrong answer first in 16, which is the open bug `altered-memory-is-read-before-its-audit` |
+| [votes-behind-a-bad-host](bugs/votes-behind-a-bad-host.md), and then [broken-link-is-waited-for](bugs/broken-link-is-waited-for.md), which was new | D5, D23 | No service in 4 faults of 5, and in 8 of 11 after the first fix alone | Service in 9 of 9 |
+| [lone-vote-beside-a-slow-disk](bugs/lone-vote-beside-a-slow-disk.md) | D5, D23 | No service in 4 faults of 4 | **Still open.** With syncs of 1 s there was none for 23 s in 2 faults of 3 |
+| [fresh-cut-lets-a-harmful-change-pass](bugs/fresh-cut-lets-a-harmful-change-pass.md) | D34 | One removal of 11 was made, and stopped all writes | None of 19 on 944146b8 did harm. See the check's own mistakes for 1d9572c3 |
+| `one-down-one-rebooted`, twice | B5, X1 | | A known issue |
+
+### Promises of time that were missed
+
+Each of these failed its run. A starved machine is the likely cause, **but none was repeated on a quiet one, so that is not proved.**
+
+| Miss | Commits | What the record shows |
+| --- | --- | --- |
+| D24: seven times, a volume had not answered within 2 s of a fault's end | 766c1b1c, 8cd742e2, 1d9572c3 | The load was 150 to 400. Four followed a restart of every node. In the two that were traced, replicas took 1.7 s to replay 15,000 to 26,000 slots |
+| Three times, a client with a timeout of 0.3 s did not get a large directory renamed in 120 s | 766c1b1c, 1d9572c3 | A plain rename then took 0.1 to 0.3 s, and this one needs several trips. The same layouts held on d0c6322b |
+| With syncs of 1.1 s, a rename of 500 files took just over the 30 s that the check allows | 1d9572c3 | It took 25.4 s on 766c1b1c. There is one trial of each |
+| D31: a replica with an old disk had not saved its state after 40 s, and said that its disk was too slow | d0c6322b | The shared disk was busy: a write took 243 ms where it had taken 36, and a read 8 ms. The replicas agreed at the end |
+| D20: `times` met 130 expectations of 132 | 766c1b1c | A killed batcher or unbatcher cost up to 53 ms, where 25 ms and the machine's stall are allowed |
+| `one-tree` proved too little, since the planner moved nothing | 1d9572c3 | At a load of 350. It counted 143 transfers on d0c6322b |
+
+### What was added
+
+The layouts `restored-machines`, `imports`, `bad-memory`, `bad-hosts-3x2` and `bad-links` deal the faults of the table above, and each was seen to fail on 766c1b1c. Two faults of `bad-links` never failed,
+and so prove little: `unheard_proxy` and `cut_replicas_on_slow_disks`. Where an operator's word must not count, the check now gives the strongest one, `--only-copy`.
+
+The new faults had three mistakes of their own.
+
+- The first flips of a bit missed the state, and that run failed as proving too little.
+- The judge demanded that `verify` fail although the replica had already mended itself. Now `verify` may pass only if the replica then answers rightly. A second reviewer read that change, and the same records were judged again.
+- On 1d9572c3 a harmful removal was accepted just after a cut. A trial showed that the firewall passes the first packet of an idle connection, which would be true evidence of a working link.
+  The fault now blocks that packet too, and a further run of the same commit had no harmful removal.
+
+### A second reading of changed tests
+
+The last five changes to the check (6bc1e86b to 7a77f66f) weakened no judge. They removed two excuses, and the longer limits apply only to new faults. Every line that an existing test
+had lost between 6d81b22 and 766c1b1c was read too. Most follow a renamed function or a new format. These did more:
+
+| Test | Verdict | What was done |
+| --- | --- | --- |
+| `one_tree/world.rs` let a repeated import fail as `ImportBegun` | **Weaker than D9** | The fix of imports demands the first answer, except in runs that force an import into steps. That remainder was `widest-import-goes-in-steps`, whose fix removed the exception |
+| `import.rs` no longer bounded what a second run reads | Rightly, since that bound caused [a bug](bugs/import-resumes-over-nothing.md). But nothing showed any more that the first run's work is kept | The second run must create exactly what is missing, which is at most 50,000 entries |
+| `earlier_log.rs` gave `--allow-dropped` to two backups that have nothing to drop | **Weaker than D56:** a needless refusal would have passed | The flag is gone. Both tests passed 112 runs of 112 on a busy machine |
+| `sidecars.rs` expects TLS to stay for the user `nobody` | As strict. Any other user meets the old demand | Nothing |
+| `transactions.rs` allows one more trip | As strict. The commit and the release of the locks take the same trips as before, and the new one only frees memory | Nothing |
+| `service.rs`, `triggers.rs`, `reads.rs`, the test of empty frames | Stricter, or as strict | Nothing |
+
+The changes that the fixes of voting, links, imports and flow control made to existing tests were read as they came, and none is weaker. One follows a withdrawn promise: a plain `vouch` no longer works with any peer.
+
+### What was not covered
+
+- Commits after d0c6322b, and on that one all but seven layouts. `times` ran only on 766c1b1c, and nothing ran on a quiet machine.
+- The doctored records were not run. The new judges have unit tests in `test_judging.py`.
+- Backups of 6d81b22 and of release 0.1.0, an upgrade or a rollback of folders in place, a real S3 store, and real machines.
+- Imports that are too wide for one transaction, altered memory other than one file's size, and `member move` just after a cut.
+- The rates and fairness of D25, D26 and D67, the other known issues, and `Q` bad disks in a column.
+- The promises for which the list says "None" under "Outside check". Their Rust tests were not run here.
+
 ## The check of c0a098c4 to 106c2c14
 
 **In 3.6 million recorded calls under 673 faults of 86 kinds, the check showed two breaches of safety, both on c0a098c4, and neither after its fix.** It also showed six outages that are now fixed, two of which

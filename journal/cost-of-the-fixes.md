@@ -7,7 +7,7 @@ availability, and every change of format or protocol. Each bug's own page also h
 
 **The highest rate is about a fifth lower, and the p99 at a moderate load is higher.** The largest replica takes about 15 MiB more memory. The runs vary widely.
 
-Release builds of `6d81b22` and `c1b724c3` ran alternately, three times each, on a virtual machine with 32 AMD EPYC cores. Only tests and documents have changed since.
+Release builds of `6d81b22` and `c1b724c3` ran alternately, three times each, on a virtual machine with 32 AMD EPYC cores. [Later fixes](#the-last-fixes) were measured apart.
 
 ```sh
 layout='--shards 2 --replicas 2 --lanes 4 --batchers 3 --unbatchers 3'
@@ -34,6 +34,34 @@ The host was busy with other work, and for each build the runs that waited longe
 We did not trace the cause of the lower peak. A likely one is that small shards now [write checkpoints more often](bugs/shard-restart-replays-too-long.md).
 Other workloads, other grids and TLS were not compared.
 
+### The last fixes
+
+The fixes after `766c1b1c` include the audits of memory and the atomic imports. That commit and `de63b4a1` ran alternately in the same way, on a quiet host, at 500,000 operations a second.
+The p99 is about 0.3 ms higher, and the replicas take 2% more CPU. The highest rate was not measured again.
+
+| In each run | Before, `766c1b1c` | After, `de63b4a1` |
+| --- | --- | --- |
+| Writes, p50 in ms | 2.84, 2.83, 2.73 | 2.79, 2.77, 2.75 |
+| Writes, p99 in ms | 4.79, 4.74, 4.55 | 5.07, 5.05, 5.09 |
+| Reads, p50 in ms | 1.58, 1.58, 1.52 | 1.56, 1.53, 1.52 |
+| Reads, p99 in ms | 3.52, 3.47, 3.40 | 3.75, 3.86, 3.78 |
+| The replicas' CPU, in µs an operation | 13.14, 13.17, 13.18 | 13.46, 13.42, 13.47 |
+| The largest replica, in MiB | 149, 146, 145 | 147, 146, 146 |
+
+Since those runs, each acceptor also [keeps up to 8 MiB of its latest votes](bugs/fetching-replicas-refuse-reads.md) in memory.
+
+The comparison was repeated with `42f4c212`, which has that and also [checks each page of entries as it uses it](bugs/altered-entry-is-answered.md). The replicas take about 3% more CPU than at `766c1b1c`.
+In its third run writes paused once for 43 ms, which was not traced. The highest rate was not recorded, and the checks may well have lowered it.
+
+| In each run | Before, `766c1b1c` | After, `42f4c212` |
+| --- | --- | --- |
+| Writes, p50 in ms | 2.68, 2.72, 2.67 | 2.75, 2.69, 2.72 |
+| Writes, p99 in ms | 4.42, 4.41, 4.80 | 4.99, 4.71, 6.76 |
+| Reads, p50 in ms | 1.50, 1.51, 1.50 | 1.52, 1.48, 1.51 |
+| Reads, p99 in ms | 3.22, 3.28, 3.34 | 3.67, 3.44, 4.01 |
+| The replicas' CPU, in µs an operation | 13.12, 13.24, 13.18 | 13.62, 13.51, 13.49 |
+| The largest replica, in MiB | 145, 148, 145 | 146, 147, 144 |
+
 ## Availability
 
 These are the cases in which the cluster now waits, refuses or needs an operator where it did not before.
@@ -49,18 +77,23 @@ These are the cases in which the cluster now waits, refuses or needs an operator
 | They also stop at 300,000 untrimmed slots, however large the disks are. That is a minute at 5,000 slots a second | An acceptor that outgrows its memory | [untrimmed-log-fills-memory](bugs/untrimmed-log-fills-memory.md) |
 | On a tight disk a replica's journal gets half of the room, and beyond that the replica saves by checkpoints alone | A checkpoint that can never fit | [log-takes-a-large-snapshots-room](bugs/log-takes-a-large-snapshots-room.md) |
 | Each sync of the vote log takes at least 4 KiB, so an idle log that is not trimmed grows by 80 KB a second, where it grew by 1.4 | A power cut that ruins acknowledged votes | [damaged-last-sector-passes-for-torn](bugs/damaged-last-sector-passes-for-torn.md) |
+| An acceptor whose newest segment has a damaged head, on a disk with no room and no spare segment, may have to wait for space before it can catch up | The loss of votes that it could still read | [full-log-recycles-its-last-head](bugs/full-log-recycles-its-last-head.md) |
 | While the log is full, log time stands still, so no lease or session ends | Ticks that use up the last room | [full-acceptors-never-recover](bugs/full-acceptors-never-recover.md) |
 | A replica that was outvoted stays out of service through restarts, until an operator acts | Answers from a wrong state | [verdict-forgotten-at-restart](bugs/verdict-forgotten-at-restart.md) |
 | A replica with a damaged disk of an earlier log, or with another shard's files, stops and needs an operator | Wiping the only copy, or serving the wrong one | [earlier-log-is-wiped](bugs/earlier-log-is-wiped.md), [another-shards-files-are-served](bugs/another-shards-files-are-served.md) |
 | A replica is no copy while it repairs its disk, which can hold up trimming for one checkpoint | Trimming on the word of a damaged disk | [damaged-journal-is-kept](bugs/damaged-journal-is-kept.md) |
 | On slow disks a change of membership pauses writes for several syncs, and for up to 30 s if a disk then hangs | A replacement that never ends | [acceptor-never-takes-its-seat](bugs/acceptor-never-takes-its-seat.md) |
 | After large values have been slow to cross a link, a frozen proxy leader is given up after up to 2 s, and not 100 ms | A log that one large value stops for good | [one-large-batch-stops-the-log](bugs/one-large-batch-stops-the-log.md) |
+| A vote that is slow to fetch may cost an election for each acceptor that the grid can do without. A disk that hangs during one of those holds it up for 10 s | A log that waits for a vote behind a bad link | [votes-behind-a-bad-host](bugs/votes-behind-a-bad-host.md), [lone-vote-beside-a-slow-disk](bugs/lone-vote-beside-a-slow-disk.md) |
 | On slow disks an outage is reported later, after about four rounds of voting | Refusing writes that are only slow | [slow-syncs-refuse-writes](bugs/slow-syncs-refuse-writes.md) |
 | A source that falls silent holds up a replica for 4.5 to 10 s, where it took 0.5 to 3 s to turn to another | Copies that never finish on slow links and disks | [slow-link](bugs/slow-link.md), [shard-never-catches-up](bugs/shard-never-catches-up.md) |
+| An order that changes nothing fails while the operator cannot reach a write quorum, and `status` fails if it cannot fetch the membership in use | An order that exits 0 and has no effect | [order-trusts-a-deposed-leader](bugs/order-trusts-a-deposed-leader.md), [order-trusts-an-old-membership](bugs/order-trusts-an-old-membership.md) |
 | A shard runs its very largest transactions one at a time, and renames that add much memory are paced | A replica that passes its memory bound | [wide-transactions](bugs/wide-transactions.md), [burst-of-renames-overruns-the-memory-limit](bugs/burst-of-renames-overruns-the-memory-limit.md) |
 | A rename that could add over 16,384 placeholders is refused. A directory with 480 holders moves at most 34 levels down at once | The same | [one-rename-overruns-the-memory-limit](bugs/one-rename-overruns-the-memory-limit.md) |
-| A repeat of an import that took several steps gets an error, and not the first answer | An import that runs twice | [import-runs-twice](bugs/import-runs-twice.md) |
-| A numbered import of several steps stops if it outlasts a session that nothing else renews | An import that goes on after its session was closed | [import-outlives-its-session](bugs/import-outlives-its-session.md) |
+| An import for several partitions, or one that lacks escrow, takes three trips through the log, and holds up the volume's other writes at its home and its owners for two of them. If an owner's shard hangs, each attempt does so for a second. Near a full quota it needs all the holders' shards. A batcher admits about six full batches a second from a tenant if each has 10 owners on one shard, and less than one with 100. Loaders that send more are told `overloaded` at their deadline | An import that is seen half done, and a repeat that gets no answer | [split-import-is-seen-half-done](bugs/split-import-is-seen-half-done.md) |
+| An import that is too large for a transaction, such as a full batch for over 120 partitions on one shard, is refused as `overloaded` until its caller divides it. It used to succeed in steps. The Go and Python clients report that only at their deadline | An import that is seen half done, and a repeat that gets no answer | [widest-import-goes-in-steps](bugs/widest-import-goes-in-steps.md) |
+| In the first second of an outage of all shards, a request to open, confirm or close a session is logged, where it was refused. A session whose opening gets no answer stays unused until it expires | A session that is refused though every node is up | [brief-outage-refuses-sessions](bugs/brief-outage-refuses-sessions.md) |
+| `gridlog demo` fails 30 s later if its cluster has no leader | A demo that fails between two leaders | [demo-looks-between-two-leaders](bugs/demo-looks-between-two-leaders.md) |
 | Beyond half of a client's window, requests for a dead shard fail at once, where they waited | A dead shard that stalls the others | [dead-shard-stalls-the-others](bugs/dead-shard-stalls-the-others.md) |
 | A lost request is sent again up to 400 ms later if answers have lately been slow, and a lost write 100 ms later for each 16 KiB | Copies that deepen an overload | [flow-promise-is-not-kept](bugs/flow-promise-is-not-kept.md) |
 | A batch holds about 170 KB at most, and not 512 KiB. A slot takes a quarter of a proxy leader's window, and not half, so a full log has more slots | Columns and proxy leaders that are idle in an overload | [flow-promise-is-not-kept](bugs/flow-promise-is-not-kept.md) |
@@ -68,7 +101,7 @@ These are the cases in which the cluster now waits, refuses or needs an operator
 | After a restore or a second format, a running program needs a new client, and a gateway a restart | Writes that another cluster acknowledges | [seeded-client-changes-clusters](bugs/seeded-client-changes-clusters.md), [reformatted-cluster-keeps-its-clients](bugs/reformatted-cluster-keeps-its-clients.md) |
 | A restore needs `--generation` if its backup was moved, or any folder of records is out of reach | Fencing tokens that repeat | [second-restore-repeats-tokens](bugs/second-restore-repeats-tokens.md), [two-places-repeat-tokens](bugs/two-places-repeat-tokens.md) |
 | A backup from replicas waits for every replica, and needs a flag to leave out a replica or a write | A backup that silently lacks writes | [salvage-skips-loading-replica](bugs/salvage-skips-loading-replica.md), [salvage-drops-later-writes](bugs/salvage-drops-later-writes.md) |
-| A word for an acceptor's folder that was moved while another acceptor was down counts only with the acceptors that were up, or with `--original-deleted` | A moved folder and its original that both vote | [moved-folder-resumes-on-its-old-machine](bugs/moved-folder-resumes-on-its-old-machine.md) |
+| A word for an acceptor that last served while another was down counts only with the acceptors that were up, or with `--only-copy`, which is a new order in the protocol. `gridlog node` refuses `--original-deleted` | A folder and its copy, or a machine and its saved image, that both vote | [moved-folder-resumes-on-its-old-machine](bugs/moved-folder-resumes-on-its-old-machine.md), [vouched-machine-is-restored](bugs/vouched-machine-is-restored.md) |
 | A damaged replica of a shard to which a move has begun waits for a peer, even where the log would have been enough | Wiping the only copy of a moved partition | [damaged-replica-wipes-a-moved-partition](bugs/damaged-replica-wipes-a-moved-partition.md) |
 | A node whose acceptor meets a bad sector restarts all its roles | A node that exits and stays down | [bad-vote-sector-kills-a-running-acceptor](bugs/bad-vote-sector-kills-a-running-acceptor.md) |
 | Range transfers are paced, and take one more trip through the log. So where syncs take over 250 ms, [a timeout is longer than a second](bugs/slow-log-times-out-large-renames.md) | A replica that passes its memory bound | [burst-of-votes-overruns-the-memory-limit](bugs/burst-of-votes-overruns-the-memory-limit.md) |
@@ -86,6 +119,12 @@ These are the cases in which the cluster now waits, refuses or needs an operator
 | A volume that was given a shard may come to share its partition with part of another | `no_space` beside a shard with room | [pinned-shard-relieves-no-other](bugs/pinned-shard-relieves-no-other.md) |
 | When about a hundred sidecars are in the middle of their largest batches, some lose their link and send again | A node that passes its memory bound | [sidecars-frames-overrun-a-node](bugs/sidecars-frames-overrun-a-node.md) |
 | Removing or moving a node needs `--force` if its fellows are cut off | A change that stops all service | [change-counts-on-a-silent-node](bugs/change-counts-on-a-silent-node.md) |
+| A replica audits its memory, which takes about a second of one core for each GiB that it checkpoints, moves or verifies. `gridlog verify` needs an administrator's certificate, and one more order on the wire | Wrong answers for ever while `verify` passes | [altered-memory-passes-verify](bugs/altered-memory-passes-verify.md) |
+| Each use of an entry checks its whole page. In the namespace alone, a `stat` takes 27% longer and a write 11% to 21% longer, which is under 0.2 µs. A replay of the journal pays that too. No format changes | Wrong answers and votes from an entry that has gone bad in memory | [altered-entry-is-answered](bugs/altered-entry-is-answered.md) |
+| An outage of a disk's reads counts as damage after 10 s, however many files the node has | A start that takes minutes | [unreadable-files-start-slowly](bugs/unreadable-files-start-slowly.md) |
+| A command that stops a node, changes the grid or finishes a move first tests the links and disks that it counts on. That adds a round of questions, or up to 7 s if one has just failed. The wire protocol has the order `Greet` and two more fields in a status | A change that stops all service | [fresh-cut-lets-a-harmful-change-pass](bugs/fresh-cut-lets-a-harmful-change-pass.md) |
+| Beside another tenant, a flood of large requests through over 16 batchers waits for turns, and may leave a part of the resource unused. Grants and batchers' reports have new fields in the wire protocol | A quiet tenant that waits behind one request from each batcher | [many-batchers-overdraw-a-window](bugs/many-batchers-overdraw-a-window.md) |
+| A tenant that has flooded is cut for as long as it overloads the resource | A flood that passes for a heavy tenant once its clients pause | [flow-promise-is-not-kept](bugs/flow-promise-is-not-kept.md#floods-that-were-not-recognised) |
 
 One fix went the other way. An acceptor whose process restarts beside one that is down is now believed, and [one rare case](bugs/one-down-one-restarted.md#the-cost)
 that was safe before is not now.
@@ -98,9 +137,11 @@ that was safe before is not now.
 | What | Version | What changed | What happens to an older one |
 | --- | --- | --- | --- |
 | The wire protocol | 5 → 6 | Rosters, `Enrol`, `Believe` and their answers, `Fingerprint`, `Rebuild`, marks and their receipts, `Relay`, `PositionsLeft`, the places of backups, the log's ID in a welcome, and new fields in pongs, welcomes, votes' headers, reports and statuses | An older node, gateway, command or Rust client is refused at the handshake, with both versions named |
+| The wire protocol | 6 → 7 | The orders `VouchForOnlyCopy`, `Greet` and `Audit`, and new fields in batchers' pings and reports, in grants and in statuses | Refused at the handshake, so all nodes must be upgraded together |
 | A data folder's `identity` | 2 → 3 | Only the version, which stands for all the folder's files | The node refuses the folder, changes nothing, and says to use a backup |
+| A data folder's `identity`, and a backup's `manifest.json` | 3 → 4 | Only the version, since a program of format 3 [would pass over atomic imports](bugs/rollback-drops-imports.md) | A folder is taken over, which needs room for two small files, and a backup restores. There is no way back: the older program refuses a folder that a newer node has started on, and a newer backup |
 | The log's entries | 2 → 3 | A membership has a roster, the names of removed nodes, and the members that it moves. There are records for a rename's growth, for the session that an import's step acts for and for partly private votes, and limits on large transactions and on placeholders | Entries in an older backup are decoded, and replayed without the new limits |
-| The namespace's commands | Still 1 | Appended: `SetDirectory`, an import's `CallId` and its caller's session, the reply `Unfinished`, and the option `makes_room` | Older commands and stored results mean what they did |
+| The namespace's commands | Still 1 | Appended: `SetDirectory`, an import's `CallId` and its caller's session, the reply `Unfinished`, and the option `makes_room`. Later, an import's option `is_atomic`, the reply `NeedsParticipants` and two facts in votes | Older commands and stored results mean what they did |
 | Vote segments | 2 → 3 | Commits are padded to pages. A segment has two marks, and names its owner and the older segments. New records hold rosters, partners and each write's ID | Refused with its folder |
 | A replica's journal | 2 → 3 | Saves are padded to pages. A segment names its cluster, shard and log, and has a new file name | Refused with its folder |
 | Snapshots, bundles and the manifest | 2 → 3 | Each names its cluster, its shard and itself. The manifest has floors, and the global state has the ledger of large transactions | Refused in a folder, and read in a backup |

@@ -14,7 +14,7 @@ import (
 	"gridlog/pb"
 )
 
-// spanning has entries on both sides of a split at "m", so that importing them takes several steps.
+// spanning has entries on both sides of a split at "m", so that two partitions import them.
 func spanning() (entries []*pb.NewEntry) {
 	for _, name := range []string{"a", "x", "b", "y"} {
 		entries = append(entries, &pb.NewEntry{Directory: "/acme", Name: name, Kind: pb.Kind_KIND_FILE})
@@ -57,7 +57,7 @@ func TestAnImportWhoseAnswerIsLostDoesNotRunAgain(t *testing.T) {
 		c.run("rm", "/acme/x")
 		return status.Error(codes.Unavailable, "the connection broke")
 	}))
-	fails(t, failure(files.Import(t.Context(), "/acme", spanning())), gridlog.ErrSessionExpired)
+	equal(t, must(files.Import(t.Context(), "/acme", spanning()))(t).Created, 4)
 	fails(t, failure(files.Stat(t.Context(), "/acme/x")), gridlog.ErrNotFound)
 }
 
@@ -67,7 +67,7 @@ func TestARefusedImportGetsANewNumberAndAllTheTime(t *testing.T) {
 	var attempts []importAttempt
 	files := c.client(interceptingImports(&attempts, func(_ func() error, trailer *metadata.MD) error {
 		*trailer = metadata.Pairs("gridlog-error", "overloaded")
-		return status.Error(codes.Unavailable, "a later step was refused")
+		return status.Error(codes.Unavailable, "it is too wide")
 	}))
 	equal(t, must(files.Import(t.Context(), "/acme", spanning()))(t).Created, 4)
 	equal(t, attempts[0].seq != attempts[1].seq, true)

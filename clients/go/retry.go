@@ -40,7 +40,7 @@ func (c *Client) bounded(ctx context.Context) (context.Context, context.CancelFu
 // A policy says how a kind of request is retried. The zero value suits a read.
 type policy struct {
 	isWrite bool
-	// Only the attempt that begins an import may finish it, so each gets all the time that is left.
+	// A large import may wait for seconds at a batcher, so each attempt gets all the time that is left.
 	isImport bool
 	// afterRefusal, if set, is called before another attempt if all so far certainly had no effect.
 	afterRefusal func() error
@@ -158,7 +158,7 @@ func write[Q proto.Message, A any](ctx context.Context, c *Client, method rpc[Q,
 	}
 	p := policy{isWrite: true}
 	if _, p.isImport = any(request).(*pb.ImportRequest); p.isImport {
-		// A refused import may have used up its number, at its first step.
+		// A refused import may have used up its number, if it was too wide.
 		p.afterRefusal = func() error {
 			next, nextSeq, err := c.number(ctx)
 			if err == nil {

@@ -14,6 +14,8 @@ lasts, and a bug in decoding would then stop a whole shard for good.
 
 The test leaves out a partition if two more copies of it would not fit within the limit on the state. The other replica still moves on.
 
+Since [altered-memory-passes-verify](altered-memory-passes-verify.md), a source audits a partition before it writes or sends it, and so usually finds such a bit first.
+
 **Test.** Replica's `a_chunk_that_cannot_be_decoded_is_asked_of_another_replica_and_its_source_is_told`,
 `a_checkpoint_that_does_not_load_is_followed_by_that_of_another_peer`, `the_test_of_memory_fails_only_if_a_snapshot_cannot_be_decoded` and
 `a_source_whose_state_fails_its_test_loads_its_disk_once_and_then_says_so`.

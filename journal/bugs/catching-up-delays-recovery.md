@@ -16,4 +16,8 @@ longer the longer it was away. Until then its peers have all the reads. With two
 **What was considered.** Nothing was changed. The work has to be done, so no rule of flow control can keep the 2 s for every absence and every load. Refusing writes would shorten the catching up,
 but would itself be abnormal service. A replica [already copies a peer's checkpoint](../always-catching-up.md) where that is quicker. A shard whose other replicas can carry its load is not overloaded.
 
+We looked again at twelve seeds. All seven whose replicas were narrowest missed the promise, and one other. In the one that we followed, the replica was given no reads, and was still replaying
+4.5 s after its return, while its two peers were nearly full. A replica that returns must either run the writes that it missed or load a state that includes them. Neither has a bound, and any read that it answered sooner could be stale.
+A peer could write a checkpoint for it on demand, which would help small shards. That would take time from the peers while they are overloaded, and was not built.
+
 **Test.** `service_is_normal_2_s_after_a_replica_is_back_from_a_long_absence` is expected to fail.

@@ -11,4 +11,4 @@ has the links which that role needs. It refuses all that it refused before.
 
 **Tests.** `a_change_may_not_count_on_a_node_whose_cut_shows_only_in_silent_links` in `client/tests/health.rs`, and the case of this name, whose three variants all failed before.
 
-**Cost.** Such a change needs `--force`. A link counts as cut after 5 s of silence, so a cut that is younger than that is like one that comes just after the change.
+**Cost.** Such a change needs `--force`. A cut that was under 5 s old still passed, until [a later fix](fresh-cut-lets-a-harmful-change-pass.md).

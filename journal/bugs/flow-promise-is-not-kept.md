@@ -55,6 +55,33 @@ No fix was kept for these other causes, which were found in the traces of a few 
 
 Less headroom in the log's horizon made fewer seeds miss, but that was chosen on real disks, which the simulator does not imitate.
 
+## Floods that were not recognised
+
+Of the 17 misses in the seeds from 10000 to 10399, 14 were a quiet tenant beside a flood. In the traces, the log had often not taken the flood for one, and so had kept its long queue.
+
+| Cause | Fix | Test |
+| --- | --- | --- |
+| After a second, refused clients pause, and most of the flood never reaches a batcher. The rest was under three times the capacity | A flood that has outlasted a probe and filled the resource stays one until its excess is under the capacity | `a_flood_stays_one_while_its_clients_pause_and_a_mere_overload_never_becomes_one` |
+| A write's excess was reported only to the resource in whose queue it waited. That was often a shard, while the log was full | It is reported to each of its resources that has no room | `a_flood_that_waits_for_a_shard_is_reported_to_the_log_too_if_that_is_full` |
+| The capacity was the highest rate of about the last 10 s, which could be well over twice the present one | While the queue is long, an older measurement fades in half a second | `a_flood_is_recognised_although_the_resource_was_far_quicker_a_moment_ago` |
+| Only the proxy leader that got a large vote was told its cost, and batchers could obey another's grant | All are told | `a_large_vote_is_submitted_at_once_and_charged_to_its_tenant` |
+
+Without the first, the other three gained nothing. As first written it lacked both of its conditions, and kept an honest tenant cut on a machine with a hidden delay, which two existing tests showed.
+
+| Misses in the seeds from 900000 to 900399, on which nothing was tuned | Before | After |
+| --- | --: | --: |
+| A quiet tenant has requests refused | 6 | 0 |
+| It waits too long | 10 | 6 |
+| Service is not normal 2 s after a trigger | 6 | 4 |
+| An overload's goodput or latency | 3 | 3 |
+| A lone tenant cannot use the cluster | 2 | 2 |
+| All | 27 | 15 |
+
+A quiet tenant was still refused in one of the 120 seeds with a flood that the fixes were tuned on. The waits that we traced are beside floods of large renames, whose votes reach the log long after their commands have left the window.
+The slow recoveries that we traced were mostly where the batchers are narrowest. Nothing was changed for either, and these fixes were not measured on real processes.
+
+**Cost.** A tenant that has flooded is cut for as long as it overloads the resource. A round with large votes sends a small message to every proxy leader.
+
 ## The rare collapses
 
 [Six of 100,000 seeds](../simulating-service.md#how-many-seeds-pass) once lost over half of their load in a second under test. The oracles did not look at what followed.
@@ -65,7 +92,7 @@ Less headroom in the log's horizon made fewer seeds miss, but that was chosen on
 - **In the sixth,** long pages piled up at the replicas after a burst. It was not looked for again. The oracle of recovery would show it.
 
 **Test.** `every_cluster_keeps_the_whole_promise_of_flow_control` is expected to fail. `nearly_every_cluster_keeps_the_promise_of_flow_control_and_none_collapses` must pass.
-It demands the whole promise of 180 of 200 seeds, and of the rest that they answer two thirds of their load. It used to demand only half of the load of each.
+It demands the whole promise of 186 of 200 seeds, and of the rest that they answer two thirds of their load. It used to demand only half of the load of each.
 
 **Cost.** For up to a second after a slow answer, a lost request is sent again after up to 600 ms, and not 200. A lost write of 256 KiB is sent again 1.6 s later.
 A log that becomes slower under a heavy load is measured again only once its windows have shrunk. A column that is up to 25 ms slower than three times the best gets values while the others have a queue.
@@ -76,7 +103,7 @@ A full log has more and smaller slots, and spare proxy leaders get work while an
 | [Limit](../../docs/flow-control.md#where-it-falls-short) | Does it break the promise? |
 | --- | --- |
 | A flood keeps the machines busy. Transactions that wait for locks count as finished. A backlog at the log | Yes. They are this bug |
-| Every batcher may have one request in flight | Yes, with hundreds of batchers. That is [many-batchers-overdraw-a-window](many-batchers-overdraw-a-window.md) |
+| When a flood begins, every batcher may send one request | Yes, with hundreds of batchers. That is [many-batchers-overdraw-a-window](many-batchers-overdraw-a-window.md) |
 | A replica that is catching up serves nothing | Yes. That is [catching-up-delays-recovery](catching-up-delays-recovery.md) |
 | A shard of gigabytes does not serve 2 s after all its replicas restart | Yes. The state is in memory, and no disk loads any size in 2 s |
 | A tenant is not protected from itself | No. The promise is between tenants |

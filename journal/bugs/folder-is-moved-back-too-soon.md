@@ -12,7 +12,9 @@ had partners, even if those named the machine that the folder had come from.
 
 **Fix.** A voter keeps a record only once its disk names its own home. An exhausted disk records partners once for each home. The rule only withholds a record, and so can only make a process wait.
 
-**Test.** The scripts `a_word_holds_for_a_folder_that_is_moved_back_before_it_has_named_its_second_machine`, with the planted bug `resume-away-from-home`, and `an_exhausted_disk_that_has_moved_records_its_new_home`.
-The model could not find it, since there a record and the disk's home are written in one step.
+**Since then,** [every word needs the partners](vouched-machine-is-restored.md), at home too. So step 3 waits for B, and the home, this rule and its cost are gone.
 
-**Cost.** If a moved acceptor is killed in the moments of step 2 while another is down, the cluster waits as after a reboot.
+**Test.** The script `a_word_holds_for_a_folder_that_is_moved_back_before_it_has_taken_new_partners`, with the planted bug `operators-word-without-partners`.
+The model could not find it, since there a record and the disk's home were written in one step.
+
+**Cost.** If a moved acceptor was killed in the moments of step 2 while another was down, the cluster waited as after a reboot.

@@ -1,5 +1,7 @@
 # An import went on after its session had been closed
 
+The client library [no longer sends an import in steps](widest-import-goes-in-steps.md). Replicas keep this fix for older logs. The test with real processes is now `no_part_of_a_numbered_import_runs_after_its_session_is_closed`.
+
 **How it showed.** An independent review of [split-import-is-seen-half-done](split-import-is-seen-half-done.md) found it by reading. A numbered import into a split volume had
 created four of its six entries when its session was closed. The close succeeded, a listing showed four entries, and the other two were then created.
 That breaks promise D51. Closing the session is how a caller makes sure that a write in doubt can no longer run.

@@ -1,5 +1,7 @@
 # A repeated import ran again
 
+The client library [no longer sends an import in steps](widest-import-goes-in-steps.md). That has replaced this fix, its two Rust tests and its planted bug. The fault suite's case of this name and `a_repeat_of_a_numbered_import_gets_the_first_answer_wherever_its_entries_have_gone` show that no import runs twice.
+
 **How it showed.** An import of three files into a split volume succeeded, and one of the files was deleted. The same
 request, with the same session and number, brought the file back. It needed no fault, because the Go and Python clients
 repeated any call after a second. The documents admitted it as an exception to "at most once".
@@ -26,5 +28,5 @@ the simulator checks that every step that creates something is in the change fee
 `clients/go/import_test.go` and `clients/python/tests/test_imports.py`, and the planted bug `import-runs-twice`.
 
 **Cost.** `Op::Import` may be followed by a `CallId`, and `Reply` has a new last variant. Old commands and stored results
-decode as before. A batch holds 16 bytes less. A repeat of an import of several steps gets an error, not the first answer.
+decode as before. A batch holds 16 bytes less. A repeat of an import of several steps gets an error, not the first answer. [Few imports now take steps](repeated-import-loses-its-answer.md).
 If a gateway freezes during an import, Go and Python wait out the call's deadline and report `unknown`.

@@ -12,9 +12,9 @@ Two rules keep this from going round in circles. A campaign that stalls takes th
 
 **Why it is safe.** The election still needs the complete listings of a quorum. To drop a listing is what the network may do at any time, and the rest only decides when to take a new ballot.
 
-**Test.** The last five scripts of `crates/protocol/tests/scripts/bad_links.rs`. Three of them fail without the fix, and two show that a vote which is needed is still waited for.
+**Test.** Five scripts in `crates/protocol/tests/scripts/bad_links.rs`. Three of them fail without the fix, and two show that a vote which is needed is still waited for.
 
 **Cost.** A large value that only one acceptor has shown, and that is slow to fetch, may cost one more election. If it was not chosen, its batcher sends it again.
 
 **What is left.** On real processes a lone vote now holds up the log for 0.8 s. In one of nine such faults a client's writes were still unanswered for 4 s after the log had moved on, which was not traced.
-A host with acceptors of several columns is [still a bug](votes-behind-a-bad-host.md).
+A host with acceptors of several columns was [another bug](votes-behind-a-bad-host.md), and so was [a slow disk](lone-vote-beside-a-slow-disk.md). Their fixes have widened the rules above.

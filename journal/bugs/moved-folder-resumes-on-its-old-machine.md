@@ -19,13 +19,12 @@ and a machine's memory can be restored. So there can be two successors, and each
 All the successors of a voter must go through the same peers, and must leave a trace there.
 
 1. **Partners.** The leader tells the voters which of them it hears from. While some acceptor is missing from that list, and the rest include a write quorum, a voter records the list on its disk as its *partners*, or only its own column's part if that has the write quorum. While none is
-   missing, it has no partners. It keeps a resume record only while it has partners that [it recorded in this place](folder-is-moved-back-too-soon.md), and not while a change to them is unsynced.
+   missing, it has no partners. It keeps a resume record only while it has partners, and not while a change to them is unsynced.
 2. **The record is a word for the disk,** as `gridlog vouch` gives one. The next process is no voter. An election must give it a new name and admit it, and it copies its column's votes before it casts any. As with
    [any word](vouch-outlives-its-seat.md), a candidate that learns of a later process in the seat does not believe it.
 3. **That word counts only in an election that every partner promises,** and only in its own epoch. A candidate that needs the word tells the process its ballot before it asks anybody to promise, so the process and its
    successors can tell their own new name from another's, wherever that election stops.
-4. **The same holds for an operator's word, `trust_disks` included, if the folder has been copied or moved** since the partners were recorded. The disk names its *home*, which is a hash of the folder's inode and time of creation, and of the machine's ID and host name.
-   At home the word counts as it always did, since the process there has taken the record, or a reboot has destroyed it.
+4. **The same holds for an operator's word,** unless it says that the disk is the only copy. At first this rule was only for a folder that had been copied or moved, and [that was not enough](vouched-machine-is-restored.md).
 
 No rule reads a clock. The code is in `acceptor/resuming.rs` and `leader/election.rs` of `crates/protocol`.
 
@@ -42,54 +41,27 @@ If the voter had no partners, there is no record, and only an operator can have 
 
 The list of partners is only a guess at who is up. A wrong one can keep a process waiting, and cannot make it unsafe. A process that is not yet admitted passes its word on to the next, which has the same disk and partners.
 
-So unless an operator vouches, a machine that was restored while its acceptor was stopped is an old disk like any other.
+So a machine that was restored while its acceptor was stopped is an old disk like any other.
 
 ## What cannot be fixed
 
-Both limits are about which peer a successor may pair with. Neither proof assumes anything of the protocol but that a node acts on its disk, its memory, its clocks and its messages.
+The limit is about which peer a successor may pair with. The proof assumes nothing of the protocol but that a node acts on its disk, its memory, its clocks and its messages.
 
 ### two-stop-one-returns
 
 A is stopped while all three are up. Suppose that a protocol lets A restart and serve with B alone if C has died since, and with C alone if B has. Take a snapshot of A's machine while A is stopped. Cut off C, and start A: it must
 serve with B, and they choose a write. Restore the snapshot, cut off B, and let A reach C. Those two see just what they would if B had died, so they serve, and the write is lost with one bad disk.
 
-So the peer must be chosen before A stops, and one that has failed unnoticed may be the one chosen. Choosing one while all are up would cover half of these cases, and would restrict every word for a moved folder, so it is not done.
+So the peer must be chosen before A stops, and one that has failed unnoticed may be the one chosen. Choosing one while all are up would cover half of these cases, and would restrict every word of an operator, so it is not done.
 The cluster waits as it does after a reboot. The script `one_of_two_acceptors_that_stopped_together_can_go_on_with_the_third` is expected to fail.
 
 Comparing clocks with a peer would not replace the partners. It cannot tell a long stop from a restore after which the hypervisor has advanced the clocks. A counter of restores is offered by only some hypervisors and kernels.
-
-### vouched-machine-is-restored
-
-C is down, A serves with B, and A is stopped. Two things are then promised.
-
-1. If A starts again on its machine, it serves with B.
-2. If B is gone for good and C is back, an operator can vouch for A on its machine, and it serves with C.
-
-Take a snapshot of A's machine with its memory. Play the second history with B cut off, and choose a write. Restore the snapshot, and play the first with C cut off. Each pair sees just what it must serve on, so the write is lost. A clone
-that keeps the folder's inode and the machine's identity can stand in for the snapshot.
-
-The argument needs no more than this. B may be stopped in place of cut off, and so may C. The other roles cannot bear witness, since each history needs only one running node of each, and on three hosts
-no node lies outside the three machines. A may be restored at any time after the write, and only B's clock shows how much later that is.
-
-So **no protocol is safe if the first promise still holds at some time after the second has been kept.** Giving up the first altogether brings back an outage at every crash beside a dead acceptor. Giving up the second altogether leaves a cluster down for
-good although a quorum of its disks is intact. These lie between, and none was built:
-
-| Idea | What it would do | Why not |
-| --- | --- | --- |
-| A time limit `T`. B believes a record only within `T` of last hearing the old process, and a word without B counts only `T` after that process stopped | It ends the loss, if B's clock keeps running and B remembers that time through its own restart | It gives up a part of each promise. A restart that takes longer than `T` needs an operator, and the operator's word takes `T` to work. No `T` is both long enough for the one and short enough for the other. A paused machine's clock may stand still, too |
-| Only the first half of that, with a long `T` | The loss would have to happen within `T` of the stop | It remains, and every longer stop needs an operator |
-| The successor looks for signs of a restore | It does. A record is refused if the wall clock has been stepped against the time since the boot | A machine whose clocks both went back, or were both put right, shows no sign |
-| It also compares its clock with B's, or reads the hypervisor's count of restores | More restores would be noticed, though not all | The loss remains, since a clone needs no restore: the copy sees a reboot, and the original sees nothing. A peer's clock that jumps would stop a restart. Few kernels show that count to a program |
-| Every word needs the partners, unless a flag says that the machine will never be restored | The same loss would follow a false word, and no longer a true one | It is the second promise under another name. Plain `vouch` and `trust_disks` would fail whenever a partner is gone, which is when they are needed |
-
-What is accepted needs all of these, in this order: one acceptor is down, and a second is stopped; that one's machine is saved with its memory, or cloned exactly; the first returns while the partner is away; an operator vouches for the second; and the saved
-machine then starts its acceptor, with the partner back and the first away again. The script `a_word_holds_if_its_machine_is_then_restored_with_its_memory` is expected to fail.
 
 A snapshot of a *running* acceptor [was never safe](replaced-host-wakes.md#what-no-protocol-survives).
 
 ## What a second review found
 
-- `--trust-disk` for a moved folder did not need the partners, so a true word could still lose writes. It now does. Only `--original-deleted` lifts that, and its word is false if the old machine starts again.
+- `--trust-disk` for a moved folder did not need the partners, so a true word could still lose writes. It now does. Only `--only-copy`, which has replaced `--original-deleted`, lifts that, and its word is false if the old machine starts again.
 - A word was lost if a partner promised and the process missed that `Prepare`. Up to 7 runs in 60 of random kills and cuts then stayed down. Hence the candidate's extra step.
 - An exhausted disk recorded no partners, and partners in other columns were needed for no reason.
 - [restart-during-a-change-waits](restart-during-a-change-waits.md), which is open.
@@ -98,9 +70,9 @@ A snapshot of a *running* acceptor [was never safe](replaced-host-wakes.md#what-
 
 - The scripts in `crates/protocol/tests/scripts/resuming.rs`. `a_word_for_a_moved_folder_holds_if_its_old_machine_starts_the_acceptor_again` and `a_machine_that_is_restored_with_its_memory_is_not_believed_a_second_time` are the two cases above. The planted bugs
   under "Restarts of a process alone" each take out one rule.
-- `crates/cli/tests/data/power_cuts.rs` follows the manual's steps for `--original-deleted` on real processes.
+- `crates/cli/tests/data/power_cuts.rs` gives that word for a moved folder on real processes.
 - The simulator clones stopped machines with their memory, and rolls them back with it.
-- The model has the faults `Move` and `Restore`, and an operator's or a machine's word may now cross a change of membership. It finds a broken promise without each of five new rules, and finds the second limit above. With all the rules,
+- The model has the faults `Move` and `Restore`, and an operator's or a machine's word may now cross a change of membership. It finds a broken promise without each of five new rules. With all the rules,
   no promise is broken in any state of these cases, which are on 3 × 1 unless marked. A fault may strike at any step, and "in turn" means that a ballot begins only once the last has won.
 
 | Faults | Elections | States |
@@ -121,6 +93,8 @@ A snapshot of a *running* acceptor [was never safe](replaced-host-wakes.md#what-
 | It restarts, is vouched for, and is replaced | 1, a change, and 1 | 2,943,940 |
 | | A change, and 2 | 1,106,158 |
 
+The numbers of states are from before the fix of [vouched-machine-is-restored](vouched-machine-is-restored.md). Eight of these cases were run again after it, and some numbers have changed.
+
 The last fault with three elections and a change was stopped after 80 s, with nothing found. The model has one slot and no unsynced writes, and chooses a change in one step. In it a candidate always waits
 until its words are known, which the code does only if it needs them. That wait is for progress: an earlier form of the model had none, and kept every promise in the same cases.
 
@@ -128,5 +102,5 @@ until its words are known, which the code does only if it needs them. That wait 
 
 - A restart is survived beside a dead acceptor only if the voters had noticed its death. By default that takes up to 0.4 s, or one round trip and one sync if its connection was reset, and an election first if the leader died too. It does not happen while no leader is up.
 - Every restarted acceptor needs an election, and copies its column's votes. So it needs a link to its peers. An election that needs a word has one more round trip.
-- A word for a folder that was copied or moved while an acceptor was down counts only together with the acceptors that were up. If one of those is gone for good, it takes the new flag `--original-deleted`, and `gridlog status` says so. A new host name counts as a move.
+- [An operator's word needs the partners too](vouched-machine-is-restored.md#the-cost).
 - Each voter answers each `Enrol`, 20 times a second by default. The vote log has a new record, which is written when an acceptor goes or returns. `Enrol` and the report have new fields, and `Believe` and its answer are new.

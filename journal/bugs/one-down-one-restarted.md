@@ -57,4 +57,4 @@ So does a process that was stopped [before the other acceptor was known to be do
 
 Each write to the vote log has one more small record. While an acceptor is down, each sync of the others costs one system call that writes a small record to memory. The effect on speed was not measured. Each acceptor leaves a file in `/dev/shm` until the next reboot.
 
-One case that was safe before is not now: [vouched-machine-is-restored](moved-folder-resumes-on-its-old-machine.md#vouched-machine-is-restored).
+An operator's word for a disk [must sometimes be stronger than before](vouched-machine-is-restored.md#the-cost).

@@ -10,7 +10,7 @@ Where all disks are equally slow, votes and decisions come together, so that cas
 **Fix.** A replica keeps a read for three times the voting delay that the proxy leaders report, if that is longer than a second. The delay counts up to 5 s, and not at all
 while the acceptors are full or down. Which reads may be answered has not changed.
 
-**Test.** Replica's `a_read_waits_for_as_long_as_slow_disks_need_to_choose_its_watermark_but_not_for_ever`, with the planted bug `read-wait-ignores-slow-disks`.
+**Test.** Replica's `a_read_waits_for_as_long_as_slow_disks_need_to_choose_its_watermark_but_not_for_ever`, which has been seen to fail with the planted bug `read-wait-ignores-slow-disks`.
 With real processes and 1,000 requests a second, all reads were then answered, in under 4 s on average.
 
 **Cost.** If a disk that every write quorum needs hangs, a replica refuses the waiting reads after up to 15 s in place of one. A client's own timeout still holds.

@@ -1,13 +1,13 @@
-# restored-segment-is-forgotten (open)
+# restored-segment-is-forgotten
 
-**How it shows.** Seed 44094261, the only one of 100,000 fresh seeds that failed at `43d58b03`, breaks the oracle of durability. An acceptor's first segment was damaged, so it restarted as a lost disk, without its last promise.
+**How it showed.** Seed 44094261, the only one of 100,000 fresh seeds that failed at `43d58b03`, broke the oracle of durability. An acceptor's first segment was damaged, so it restarted as a lost disk, without its last promise.
 An earlier copy of that segment was then put back, and at its next start it reported that promise again. After a power cut it had forgotten it once more.
 
-**The likely cause,** from reading. The head of the second segment was written while the first was damaged, and so sums it up without the promise. The first is then recycled, since it has no untrimmed vote.
+**Cause.** A segment may be recycled once its votes are trimmed, because the next head sums up the rest of it. But the head of the second segment was written while the first was damaged, and so lacked the promise.
+A start takes the highest promise and the furthest progress from all segments, and nothing wrote them again. The same happened to the committed and trimmed slots, and would have happened after a read error that passed.
 
-**Why no harm is known.** At both starts the acceptor said that its disk was lost, so no quorum counted on what it remembered. It votes again only after a later election has admitted it, whose promise it writes anew.
-Nobody else has checked that argument.
+**Fix.** A start compares what the older segments say with what the newest says by itself. If they say more, it writes a new head before it reports anything, as it does for records beyond the mark.
+On a full disk it appends the promise and the progress to the newest segment. No format changes.
 
-**The fix that is left to try.** A start that reads more from the older segments than the newest head says could write a new head. Nothing was tried, since the seed was found too late to test a change to the vote log.
-
-**Test.** `an_acceptor_remembers_a_promise_that_it_has_read_from_a_restored_segment` replays the seed, and is expected to fail.
+**Tests.** `what_a_start_reports_from_a_segment_that_was_put_back_is_durable` scripts the history for a promise, a vote and a trim, with and without room on the disk.
+`an_acceptor_remembers_a_promise_that_it_has_read_from_a_restored_segment` replays the seed. Both failed without the fix.

@@ -10,7 +10,7 @@ A node queues megabytes, and saves more often as its load grows.
 **Fix.** In the worlds that fill disks, a replica queues 1 MiB. The seeds, the load, the disks, the time limits and the oracles are unchanged. The other worlds keep the tiny queue, and so still have lapses.
 
 **What is left.** Of 401 runs, 2 still miss the limit. The simulator copies in chunks of 256 bytes, so a copy takes 7 s. When the first replica is back and the log goes on, its source may lapse once, and the other's copy then starts again.
-Both runs pass if they are given 10 s more. On a node too, a copy starts again whenever its source must write an urgent checkpoint.
+Both runs pass if they are given 10 s more. Part of the delay was [copy-leaves-its-source-too-soon](copy-leaves-its-source-too-soon.md), and the rest is [urgent-checkpoint-restarts-a-copy](urgent-checkpoint-restarts-a-copy.md). On a node too, a copy starts again whenever its source must write an urgent checkpoint.
 
 **Test.** `clients_are_served_while_a_fault_lasts_and_no_promise_is_broken` failed for seed 83.
 

@@ -1,66 +1,49 @@
-# split-import-is-seen-half-done (open)
+# Others saw the first part of an import into a split volume
 
-## How it shows
+This fix serves every import that a transaction can hold. The others [are now refused](widest-import-goes-in-steps.md).
 
-In a volume that is not split, one `import` is one command, and a listing shows all its entries or none. In a split volume a
-listing can show any first part of them. The documents admit that. But promise D14 says that splits show in no answer, and the
-cluster splits volumes unasked, so it is a bug.
+**How it showed.** In a whole volume, a listing shows all of an import's entries or none. In a split volume it could show any first part of them. Promise D14 says that
+splits show in no answer, and the cluster splits volumes unasked. The split also showed in other ways. A watch gave several changes for one import, another client could delete a directory
+between two of its entries, and a backup could have part of it.
 
-Nothing is lost or done twice. Each state that others see is one that an import which stopped there would leave, as D16 allows.
+**Cause.** The client library sent such an import in steps, one for each run of entries with the same owner. Each step was a command.
 
-## The cause
+**Fix.** The library marks every import as *atomic*. A partition of a split volume first tries such an import without changing anything. If it owns all the entries and has the escrow, it runs the import.
+Otherwise it answers with a redirect, and the import becomes one transaction of the home partition and the owners.
 
-The client library sends such an import in steps, one for each run of entries that have the same owner. Each step is a command.
+1. Each participant locks the whole volume. So none has room reserved in it, and the home partition grants none to others.
+2. Each owner votes with one bit for each of its entries, which says whether it would create that entry, and with the error at which it would stop. It can tell by itself, since
+   a new directory is not split, and so has the same owner as all that goes into it.
+3. The home partition puts the votes in the entries' order, adds up how much each split directory grows, and grants that room. Its vote says where the import ends. The log paces that growth, as it does for a large rename.
+4. At the commit point each owner creates its entries up to there.
 
-## What was promised
+If a directory has no room left to grant, the home partition recalls the escrow and counts. A single write is refused on such a count, and is ordered at the count's position. An import that has created something cannot be,
+since its entries appear at the commit point, and another holder might free room in between. So that import is sent again with all the directory's holders, whose locks keep the count true.
 
-No document of 6d81b22 calls an import atomic, in any volume. Three say that it is not: the pages on the client library and on the
-namespace for a split volume, and the page on the gateway for every volume. The namespace defines an import as its entries "in order, each
-as a `create` or `mkdir`", and every listing shows a state that those writes lead to. So no answer is wrong by that definition, and B3 holds.
+A stale cache costs one more attempt, because the home partition answers with the true owners. An owner of all the entries also gets escrow for later, so `gridlog import` seldom needs a transaction.
 
-What is broken is D14. An import into a whole volume waits for every transaction there, and then runs in one step. So a client that
-sees half of one learns that the volume is split.
+Imports without the mark run as before, since older journals and backups have them.
 
-## What else the steps show
+**Tests.**
 
-An independent review attacked the claim that no answer is wrong. It holds for listings, counts and quotas, which the simulator and the model test of split trees check entry by entry.
-It did not hold for sessions: the steps went on after their caller's session was closed. That is [import-outlives-its-session](import-outlives-its-session.md), and is fixed.
+- The case of this name in the fault suite, and `others_see_all_of_a_large_import_in_no_order_or_none_of_it`, with real processes.
+- `metadata/tests/namespace/one_tree/imports.rs` compares random imports with an unsplit tree, overlaps them with other transactions, sends them to any partitions, and forges their votes.
+- The simulator and the model test of split trees now demand that an import runs in one step.
+- The planted bug `import-stops-on-an-old-count`.
 
-The split still shows in these ways. Each answer is true of what happened, but none could come from a whole volume.
+**What the first version broke.** Every participant parsed and looked up all the entries, twice. An independent review sent 16,000 entries to 100 owners on one shard of a very busy machine. That held up
+another volume's writes for 377 ms and its own volume's for 793 ms, and with eight such loaders for over a second. A participant now steps over the entries of others, and only the home partition validates them all.
+That cut the lanes' processor time for such an import from about 100 ms each to between 10 and 35 ms. In two runs of the review's test on that machine, the other volume then waited at most 127 ms in one, and 806 ms in the other, which ran beside
+more tests. `an_owner_does_not_examine_the_entries_of_others_and_the_home_partition_validates_all` guards it.
 
-- A watch gives one `import` change for each step that creates something. Their counts add up to the import's.
-- A repeat under the same identity gets `session_expired`, and not the first answer. A last step could store the total at the home partition. That would cost every such import a trip, and
-  would not help a repeat that comes sooner, or after its gateway has died, so it was not built.
-- Another client may delete or rename a directory between two steps. The import then stops with `not_found`, even at a directory that it has made itself.
-- A backup, or an import that ends in doubt, may have any first part of the entries.
-- Entries in no order take so many steps that they [may never finish](unsorted-import-never-finishes.md).
+**Cost.** A batcher paces each tenant's [wide transactions](wide-transactions.md) at 16 MiB a second, and counts a command once for each participant on a shard. So it admits about six full batches a second if each has 10 owners on one shard, and less than one if each has 100.
+Loaders that send more wait, and at their deadline are told `overloaded`. Of eight that each sent a sorted batch for 100 owners at once, four were refused after 10 s, and so were five of 16 with 32 owners. In steps all had finished.
+Going on in steps then would bring the wrong answer back whenever the cluster is busy, so they are refused. A batch for one owner is not paced, and neither is one for the home partition and one other.
 
-## Why one transaction does not fix it
+A migration by `gridlog import` is no slower. Release builds with the first version of the fix and without it ran alternately, three times each, on a very busy machine. A tree of five million files took 3.2 to 4.2 s with the fix, and 3.9 s in the one run without it that reported a time.
+Two million files in no order, for a directory with 16 owners, took 7.6 to 9.5 s with the fix. Without it they took 61 s once, and twice the command failed with a timeout.
 
-This design was worked out, and not built. The import locks its volume at the home partition and at the owners of its entries. Each owner
-tries its entries on a copy, and votes which of them it would create and where it would stop. The home partition works out from those votes how
-much each split directory grows, and grants that room. All commit at that vote. It fails in two places.
-
-- **A valid import can be too large for a transaction.** Every participant counts the whole command, and a shard allows 32 MiB. So a full
-  batch of 256 KiB may have about 120 owners on one shard, and may reach 32 shards. A volume may have 480 holders, on any number of shards.
-- **Stopping at a quota needs every holder.** A single write is refused on the strength of a count, and is ordered at that count's position. An
-  import creates its first entries at the commit point, which is later. If another holder deletes a file in between, no order explains the
-  answer, and that would be a wrong answer where there is none now. So an import that meets a quota must lock all the holders, however few
-  of them own its entries. With 480 on one shard it may have 38 KiB.
-
-Such imports work now. They would have to be refused for good, and the split would show in that. Or they would go on in steps, and the bug would
-remain. Raising the limits would reopen [wide-transactions](wide-transactions.md).
-
-A transaction would still serve the imports that are small and meet no quota. That narrows the bug without closing it, and puts a second kind of import into the replicas.
-
-Locking the volume for all the steps hides nothing, since reads never wait for a lock (D11), and no lock may be held for over a second.
-
-Running imports in steps in whole volumes too would hide the split, but only by giving up what whole volumes have.
-
-What is left to try is for each owner to keep its own entries hidden until one small transaction reveals them all. That needs a new kind of
-replicated state, with its own checkpoints, expiry and memory limit. Hidden entries must also follow a range that is transferred, hold their names against other writes or lose them, and
-count against quotas only from the moment that they are revealed. Nothing shows that to be impossible. It has not been built or tried.
-
-## The test
-
-The case of this name in the fault suite, which is expected to fail.
+An import that needs a transaction takes three trips through the log. For two of them it holds up the volume's other writes in its participants, among them all numbered writes, which pass through the home partition.
+If an owner's shard hangs, each attempt does so for a second. An import no longer makes its first entries while the owner of later ones is down, and one that stops at a full quota after creating something needs every holder's shard.
+The widest transactions wait while their partitions move between shards, and a volume that an uneven backup has left disputed refuses every transaction, and so these imports too.
+In a split volume, an import for one owner looks each name up twice. `Op::Import` may be followed by one more flag, and `Reply` and the votes' facts have new last variants.

@@ -15,9 +15,10 @@ from feed_check import check_feed, check_library_watch
 from forged_batches import check_forged_batches
 from forgery import check_forgeries
 from history import DOUBTS, READS, REFUSALS, grouped, service_of
-from imports import check_closed_imports, check_imports
+from imports import check_closed_imports, check_imports, check_watched_imports
 from key_faults import check_withdrawn_keys
 from lease_check import check_claims, check_leases, check_library_leases
+from memory_faults import check_altered_memory
 from order_check import check_register, check_rising
 from restores import check_restores
 from salvages import check_salvages
@@ -309,7 +310,7 @@ CHECKS = [check_order, check_registers, check_names, check_shuttles, check_once,
           check_sessions, check_sessions_were_tried, check_tenants, *TREE_CHECKS,
           check_refused_repeats, check_reads_are_never_in_doubt, check_timeouts, check_library_watch,
           check_imports, check_restores, check_withdrawn_keys, check_forgeries, check_library_leases, check_recoveries,
-          check_forged_batches, check_salvages, check_closed_imports]
+          check_forged_batches, check_salvages, check_closed_imports, check_watched_imports, check_altered_memory]
 
 
 def violations(history):

@@ -211,6 +211,15 @@ class Cluster:
         finally:
             self.settings = usual
 
+    @contextlib.contextmanager
+    def with_flags(self, flags):
+        """For the nodes that start meanwhile."""
+        usual, self.node_args = self.node_args, self.node_args + flags
+        try:
+            yield
+        finally:
+            self.node_args = usual
+
     def configured(self, name, log):
         """The program, with a configuration of the node's own if there are settings to draw."""
         if not self.settings:

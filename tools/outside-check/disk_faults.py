@@ -223,7 +223,8 @@ class DiskFaults(Faults):
     def garbled_last_votes(self):
         """Everything dies, and a sector that one acceptor wrote last is garbled. Its partners in the last votes come back late.
 
-        No disk was rolled back, so the operator may vouch for those that run. A damaged disk must be noticed all the same."""
+        No disk was rolled back, so the operator may vouch for those that run. A damaged disk must be noticed all the same.
+        A plain word would wait for the partners, and so hide whether it was."""
         cluster, grid = self.cluster, self.cluster.status["grid"]
         column = random.choice(grid["columns"])
         victim, *rest = self.say("garbled, late, absent", random.sample(column, len(column)))
@@ -243,7 +244,7 @@ class DiskFaults(Faults):
             cluster.start(name)
         time.sleep(2)
         for name in set(sum(grid["columns"], [])).difference(late):
-            self.say(f"vouching ended with {cluster.program.run('vouch', name).returncode}", [name])
+            self.say(f"vouching ended with {cluster.program.run('vouch', '--only-copy', name).returncode}", [name])
         time.sleep(3)
         for name in late:
             cluster.start(name)

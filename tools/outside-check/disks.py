@@ -80,7 +80,11 @@ class Ext4Disk:
         self.flush()
 
     def make_room(self):
+        """The deletion is synced, or a power cut in the next few seconds would bring the ballast back."""
         (self.mount_point / "ballast").unlink()
+        folder = os.open(self.mount_point, os.O_RDONLY)
+        os.fsync(folder)
+        os.close(folder)
 
     def end_device_at(self, offset):
         status = bytearray(LOOP_STATUS_BYTES)

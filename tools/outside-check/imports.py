@@ -10,11 +10,14 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from faults import Faults
 from history import grouped
 
 PROMISE = "imports run once"
 PREFIXES = "axbz"
 MISSING = "/missing"
+# A gateway gives a call no longer than this.
+GATEWAY_SECONDS = 10
 
 
 class Importer:
@@ -65,6 +68,83 @@ class Importer:
             racing.result()
             patient.call("closed-import", "stat", path=f"{volume}/{names[-1]}")
         racing.result()
+
+
+class ImportFaults(Faults):
+    def watch_import(self, fault=None):
+        """The entries of one import alternate between the partitions of a new volume. Others look at it meanwhile, and it is repeated."""
+        pipe, volume = self.gateways.pipe(self.recorder, GATEWAY_SECONDS), f"/once-watched-{self.recorder.now():.2f}"
+        self.probe.insist("setup", "mkdir", path=volume)
+        for cut in random.sample("bny", random.randint(1, 3)):
+            self.order("split", volume, "--at", cut)
+        count = random.choice([2, 8, 400, 5000])
+        entries = [{"directory": volume, "name": f"{'azmx'[n % 4]}{n}", "kind": "KIND_FILE"} for n in range(count)]
+        identity = {"client": self.clients.open_long_session(self.probe), "seq": 1}
+
+        def send():
+            t0, answer = self.recorder.now(), pipe.exchange({"op": "import", "path": volume, "entries": entries, **identity})
+            self.recorder.note("watched-import", volume=volume, count=count, t0=t0, answer=answer, is_troubled=bool(fault))
+
+        def look():
+            pipe.call("watched-import", "quota_get", path=volume)
+            pipe.call("watched-import", "list", path=volume, limit=10)
+            for entry in random.sample([entries[0], entries[-1], random.choice(entries)], 3):
+                pipe.call("watched-import", "stat", path=f"{volume}/{entry['name']}")
+
+        with ThreadPoolExecutor(3) as pool:
+            work = [pool.submit(send) for _ in range(random.randint(1, 2))]
+            work += [pool.submit(lambda: (time.sleep(random.choice([0.003, 0.05]) * random.random()), fault()))] if fault else []
+            while not all(job.done() for job in work):
+                look()
+            for job in work:
+                job.result()
+        fault = None
+        if self.recovers("an import"):
+            send()
+            look()
+
+    def watch_troubled_import(self):
+        """The same, while the leader, a whole shard or the gateways fail."""
+        def kill_gateways():
+            for address, process in list(self.gateways.processes.items()):
+                process.kill()
+                process.wait()
+                self.gateways.start(address)
+            time.sleep(0.5)  # The check's own channels reconnect.
+
+        shard = self.a_shard()
+        self.watch_import(random.choice([self.kill_leader, lambda: self.restart(shard), lambda: self.pause(shard), kill_gateways]))
+
+
+def share_seen(call, count):
+    """How much of an import of `count` entries a read shows: 0, 1, or something between."""
+    if call.op == "stat":
+        return int(call.ok)
+    return call.ans["used_names"] / count if call.op == "quota_get" else len(call.ans["entries"]) / min(count, call.req["limit"])
+
+
+def check_watched_imports(history):
+    looks = grouped((call for call in history.of("watched-import") if call.settled), lambda call: "/" + call.path.split("/")[1])
+    for volume, attempts in grouped(history.notes("watched-import"), lambda note: note["volume"]).items():
+        count = attempts[0]["count"]
+        done = min((note["t"] for note in attempts if note["answer"]["ok"]), default=float("inf"))
+        first_seen = None
+        for call in looks[volume]:
+            share = share_seen(call, count)
+            if share < 1 and done < call.t0:
+                yield "durable", f"{call}\n  misses entries of an import of {count} that was answered at {done:.4f}"
+            elif share not in (0, 1) or share == 0 and first_seen:
+                yield "imports are seen whole", f"{call}\n  shows only a part of an import of {count} entries, which first showed in {first_seen or 'this'}"
+                break
+            first_seen = first_seen or share and call
+        for note in attempts:
+            answer, about = note["answer"], f"at {note['t']:.1f}: an import of {count} new entries into {volume} gave {note['answer']}"
+            if answer["ok"] and (answer["created"], answer["skipped"], answer["stopped"]) != (count, 0, ""):
+                yield PROMISE, about
+            elif answer.get("error") == "session_expired":
+                yield "repeats get the first answer", f"{about}, although its session lived"
+            elif not answer["ok"] and not note["is_troubled"]:
+                yield "imports finish", f"{about} on a whole cluster"
 
 
 def check_closed_imports(history):

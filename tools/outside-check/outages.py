@@ -96,6 +96,7 @@ def folders_are_guarded(t, cluster):
 
 def restarts_wait_for_all_or_a_word(t, cluster):
     *back, late = acceptors = cluster.named("acceptor")
+    cluster.send(acceptors, signal.SIGSTOP)  # So that none sees another die, and takes the third for its partner.
     cluster.kill(acceptors)
     cluster.forget(acceptors)
     restart(cluster, back)
@@ -131,7 +132,7 @@ def too_many_empty_disks_stop_it(t, cluster):
         cluster.wipe(name)
     restart(cluster, emptied)
     is_silent(t, cluster, "two disks of three were empty")
-    cluster.program.run("vouch", *emptied)
+    cluster.program.run("vouch", "--only-copy", *emptied)
     is_silent(t, cluster, "empty disks cannot be vouched for")
     t.holds(any(node["waiting"] for node in cluster.look().values()), "status does not say that the cluster has stopped")
 

@@ -68,11 +68,8 @@ class ResumeFaults(TwinFaults, DiskFaults, SlowFaults):
         self.cluster.keep_image(name)
         return self.cluster.resume_record(name).read_bytes() if self.cluster.resume_record(name).exists() else None
 
-    def go_back(self, victim, record, absent, frozen):
-        """The acceptor returns to its image, and perhaps to a record, beside only those that missed its last votes."""
+    def restore_machine(self, victim, record):
         cluster = self.cluster
-        cluster.kill([victim])
-        cluster.send(frozen, signal.SIGSTOP)
         cluster.roll_back(victim)
         if record:
             time.sleep(1)
@@ -81,6 +78,13 @@ class ResumeFaults(TwinFaults, DiskFaults, SlowFaults):
                 file.write(record)
             self.say("put back the resume record", [victim])
         cluster.start(victim)
+
+    def go_back(self, victim, record, absent, frozen):
+        """The acceptor returns to its image, and perhaps to a record, beside only those that missed its last votes."""
+        cluster = self.cluster
+        cluster.kill([victim])
+        cluster.send(frozen, signal.SIGSTOP)
+        self.restore_machine(victim, record)
         if random.random() < 0.3:  # The first start must not leave a record that the second believes.
             time.sleep(0.5)
             cluster.kill([victim])
@@ -110,6 +114,39 @@ class ResumeFaults(TwinFaults, DiskFaults, SlowFaults):
         self.must_serve_slowly(f"{absent} frozen and {victim} started again", "serves with a quorum alive")
         linger()
         self.go_back(victim, record and as_if_written_now(record), absent, frozen)
+
+    def vouched_machine_is_restored(self):
+        """A stopped acceptor's machine is saved with its memory. An operator's true word lets it try to serve with those that were down.
+
+        The machine is then restored beside those that it last served with. Either side may serve or wait, but their answers must fit."""
+        cluster, (absent, (name, *partners)) = self.cluster, self.spare_and_needed()
+        new_side, old_side = (replace(cluster.program, group=group) for group in (NEW_SIDE, OLD_SIDE))
+        beside = partners + [other for other in self.old_side([name]) if "acceptor" not in cluster.roles[other]]
+        cluster.kill(self.say("down", absent))
+        time.sleep(1)
+        self.must_serve(absent)
+        cluster.kill(self.say("save the machine", [name]), random.choice([signal.SIGTERM, signal.SIGKILL]))
+        record = self.snapshot(name)
+        self.divide([], self.say("cut off", beside), [])
+        is_trusted = random.random() < 0.3
+        with cluster.with_flags(["--trust-disk"] * is_trusted):
+            for other in [name, *absent]:
+                cluster.start(other, is_untouched=True)
+        time.sleep(2)
+        if not is_trusted:
+            said = new_side.run("vouch", name, *absent)
+            self.recorder.note("vouched", status=said.returncode, said=said.stdout + said.stderr)
+        with self.clients.more(new_side), self.clients.more(old_side):
+            with contextlib.closing(Pipe(new_side, self.recorder, 5)) as pipe:
+                self.say("a write on the new side", pipe.call("setup", "open_session"))
+            linger()
+            cluster.kill(self.say("restore the machine", [name]))
+            self.divide([name], beside, [])
+            self.restore_machine(name, record and as_if_written_now(record))
+            with contextlib.closing(Pipe(old_side, self.recorder, 5)) as pipe:
+                self.say("a write on the old side", pipe.call("setup", "open_session"))
+            linger()
+        cluster.firewall.apply()
 
     def start_elsewhere(self, name, *flags):
         cluster, data = self.cluster, self.cluster.folder / f"{name}.twin"
@@ -158,7 +195,7 @@ class ResumeFaults(TwinFaults, DiskFaults, SlowFaults):
         self.must_serve(absent)
         cluster.kill(self.say("move", [name]), random.choice([signal.SIGTERM, signal.SIGKILL]))
         self.divide([name], self.say("beside the old machine", beside), [name])
-        twin = self.start_elsewhere(name, "--original-deleted")
+        twin = self.start_elsewhere(name, "--only-copy")
         cluster.wipe(name)
         for other in absent:
             cluster.start(other, is_untouched=True)

@@ -15,7 +15,8 @@ from disks import Ext4Disk, MemoryDisk
 from edge_faults import EdgeFaults
 from forged_batches import BatchFaults
 from history import grouped
-from imports import Importer
+from imports import Importer, ImportFaults
+from memory_faults import MemoryFaults
 from program import Pipe, Program
 from recording import END_SECONDS, Recording
 from resume_faults import ResumeFaults
@@ -28,7 +29,7 @@ OPERATOR_FAULTS = ["change_ttl", "format_again", "formatted_quorum", "race_order
 TREE_FAULTS = ["kill_shard_in_transfer", "freeze_shard_in_transfer"] * 2 + ["kill_all_in_transfer", "freeze_planner"]
 HOST_FAULTS = ["kill_sidecars", "freeze_sidecars", "cut_off_sidecars", "stutter", "hedge_to_laggard"] * 2
 STRESS_COUNTERS = ["splits", "merges", "transfers", "slots_on_the_short_path"]
-RESUME_FAULTS = ["resume_again_and_again", "resume_on_recent_image", "restored_with_memory",
+RESUME_FAULTS = ["resume_again_and_again", "resume_on_recent_image", "restored_with_memory", "vouched_machine_is_restored",
                  "moved_folder_starts_twice", "moved_folder_is_vouched_for", "vouched_folder_starts_twice"]
 AIMED_FAULTS = ["replaced_host_wakes", "old_files", "foreign_files"] * 2 + [
     "removed_member_wakes", "fail_acceptors_syncs", "fail_replicas_syncs", "power_cut", "garbled_sector", "unreadable_sector",
@@ -42,7 +43,7 @@ JUDGED_BACKUPS = 12
 AIMED_SETTINGS = {"journal_floor_kib": [16, 64]}
 
 
-class AllFaults(ResumeFaults, EdgeFaults, BatchFaults, BucketFaults, SalvageFaults, TreeFaults):
+class AllFaults(ResumeFaults, EdgeFaults, MemoryFaults, ImportFaults, BatchFaults, BucketFaults, SalvageFaults, TreeFaults):
     pass
 
 
@@ -100,6 +101,11 @@ LAYOUTS = {
     "thieves": narrow("--lanes 2 --shards 2 --sidecars 2 --tls", ["forge_as_sidecar", "forge_as_removed", "forge_batches"]),
     "bucket": narrow("--lanes 2 --shards 2", ["backup_to_bucket"] * 5),
     "bad-hosts": narrow("--lanes 2 --shards 2", ["thin_host", "cut_links_on_slow_disks", "uneven_disks", "readdress", "damaged_beside_laggard"]),
+    "bad-hosts-3x2": narrow("--lanes 2 --grid 3x2 --proxies 3 --unbatchers 3", ["thin_host", "thin_host", "remove_proxy_after_cut", "remove_unbatcher_after_cut"]),
+    "bad-links": narrow("--lanes 2", ["thin_host_beside_slow_disk", "cut_replicas_on_slow_disks", "unheard_proxy"]),
+    "restored-machines": narrow("--lanes 2", ["vouched_machine_is_restored"] * 3),
+    "bad-memory": narrow("--lanes 2 --shards 2", ["alter_memory"] * 3),
+    "imports": narrow("--lanes 2 --shards 3", ["watch_import", "watch_troubled_import"] * 5),
     "salvage": narrow("--lanes 2 --shards 3", ["salvage_in_move"] * 5),
     "slow-tree": narrow("--lanes 2 --shards 3", ["move_on_slow_syncs"] * 3, auto_split="stress", counters=STRESS_COUNTERS),
 }

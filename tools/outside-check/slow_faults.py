@@ -87,17 +87,24 @@ class SlowFaults(Faults):
             cluster.start(name, is_untouched=True)
         time.sleep(2.5)  # The last slow sync is part of the fault.
 
-    def thin_host(self):
-        """A host with one node of every role drops large packets in both directions, while some writes are large."""
+    def thin_host(self, slow_ms=0):
+        """A host with one node of every role, and an acceptor of every column, drops large packets in both directions while some writes are large."""
         cluster, firewall = self.cluster, self.cluster.firewall
-        host = {random.choice(cluster.named(role)) for role in ("leader", "proxy", "acceptor", "replica", "batcher", "unbatcher")}
+        host = {random.choice(cluster.named(role)) for role in ("leader", "proxy", "replica", "batcher", "unbatcher")}
+        host |= set(self.in_every_column(lambda rows, quorum: 1))
         inside, outside = ([cluster.uids[name] for name in names] for names in (host, cluster.nodes.keys() - host))
-        with self.clients.more(cluster.program, ["write_pages"] * 2):
+        slow = self.say(f"syncs of {slow_ms} ms", [random.choice([name for name in cluster.named("acceptor") if name not in host])]) if slow_ms else []
+        promise, seconds = ("serves beside a thin link and a slow disk", 2 * SETTLING_SECONDS) if slow else ("serves beside a thin link", SETTLING_SECONDS)
+        with self.clients.more(cluster.program, ["write_pages"] * 2), cluster.hooks.ordering(slow, sync_delay_us=slow_ms * 1000):
             firewall.apply(firewall.between(inside, outside, "meta length > 1400 drop"))
             self.say("drop large packets", sorted(host))
             time.sleep(3)
-            self.must_serve_slowly(f"no large packets to or from {sorted(host)}", "serves beside a thin link")
+            self.must_serve_slowly(f"no large packets to or from {sorted(host)}", promise, seconds)
             firewall.apply()
+        time.sleep(slow_ms / 1000)  # The last slow sync is part of the fault.
+
+    def thin_host_beside_slow_disk(self):
+        self.thin_host(random.choice([300, 1000]))
 
     def thin_link(self):
         """One node's links pass pings but little else. Every role has a spare, so the cluster must serve."""
@@ -132,6 +139,59 @@ class SlowFaults(Faults):
             linger()
             self.cut_links(*random.choice(cuts), seconds=2 * SETTLING_SECONDS)
         time.sleep(delay_ms / 1000)  # The last slow sync is part of the fault.
+
+    def cut_pairs(self, pairs):
+        """Each pair is a node and some that it loses its links to. No node may be in two of them."""
+        cluster, uids = self.cluster, self.cluster.uids
+        cluster.firewall.apply([rule for name, others in self.say("cut", pairs) for rule in cluster.firewall.between([uids[name]], [uids[other] for other in others], "drop")])
+
+    def cut_replicas_on_slow_disks(self):
+        """Each replica is cut from one of two proxy leaders, and so all of them must fetch slots from slow acceptors."""
+        cluster, delay_ms = self.cluster, random.choice([400, 700])
+        replicas = random.sample(cluster.named("replica"), len(cluster.named("replica")))
+        with cluster.hooks.ordering(self.say(f"syncs of {delay_ms} ms", cluster.named("acceptor")), sync_delay_us=delay_ms * 1000):
+            linger()
+            self.cut_pairs([(proxy, replicas[n::2]) for n, proxy in enumerate(cluster.named("proxy")[:2])])
+            time.sleep(8)
+            self.must_serve_slowly("every replica cut from a proxy leader", "serves while all replicas fetch", 2 * SETTLING_SECONDS)
+            cluster.firewall.apply()
+        time.sleep(delay_ms / 1000)  # The last slow sync is part of the fault.
+
+    def unheard_proxy(self):
+        """Each leader node reaches only one of two proxy leaders, and the active one's hears the batchers but cannot answer them."""
+        cluster, leader = self.cluster, self.leader()
+        (unheard, sound), standby = random.sample(cluster.named("proxy"), 2), next(name for name in cluster.named("leader") if name != leader)
+        self.cut_pairs([(leader, [sound]), (standby, [unheard])])
+        cluster.cut([unheard], cluster.named("batcher"))
+        time.sleep(3)
+        self.must_serve_slowly(f"{leader} cut from {sound}, {standby} from {unheard}, and that unheard by the batchers", "serves beside an unheard proxy")
+        cluster.firewall.apply()
+        cluster.heal()
+
+    def change_after_cut(self, role):
+        """All but one node of a role are cut off, and at once that one is to be removed. If the change is made, the cluster must still serve."""
+        cluster = self.cluster
+        sound, *cut = random.sample(cluster.named(role), len(cluster.named(role)))
+        others = [name for name in cluster.nodes if name not in cut]
+        cluster.firewall.apply(cluster.firewall.between(*([cluster.uids[name] for name in names] for names in (cut, others)), "drop"))
+        # The firewall passes the first packet of an idle connection, and that would be true evidence of a working link.
+        cluster.cut(self.say("cut off", cut), others)
+        cluster.cut(others, cut)
+        time.sleep(random.choice([0, 0.3, 1, 3]))
+        said = cluster.program.run("member", "remove", sound, "--timeout", RECOVERY_SECONDS)
+        self.recorder.note("order", args=["member", "remove", sound], status=said.returncode, said=said.stdout + said.stderr)
+        time.sleep(3)
+        self.must_serve_slowly(f"{cut} cut off, and `member remove {sound}` ended with {said.returncode}", "refuses a change that stops service")
+        cluster.firewall.apply()
+        cluster.heal()
+        if self.recovers("a change after a cut") and sound not in cluster.nodes:
+            self.order("member", "add", role)
+
+    def remove_proxy_after_cut(self):
+        self.change_after_cut("proxy")
+
+    def remove_unbatcher_after_cut(self):
+        self.change_after_cut("unbatcher")
 
     def flap_links(self):
         """Links between any nodes are cut and mended several times a second, so that leaders and routes keep changing."""

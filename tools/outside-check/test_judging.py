@@ -10,9 +10,10 @@ from feed_check import check_library_watch
 from forged_batches import check_forged_batches
 from forgery import check_forgeries
 from history import Call, History
-from imports import check_closed_imports, check_imports
+from imports import check_closed_imports, check_imports, check_watched_imports
 from key_faults import check_withdrawn_keys
 from lease_check import check_library_leases
+from memory_faults import check_altered_memory
 from restores import check_restores
 from times import longest_wait, time_to_normal
 
@@ -66,6 +67,35 @@ class Imports(unittest.TestCase):
     def test_an_import_makes_nothing_after_its_session_is_closed(self):
         judge = lambda then: breaches(check_closed_imports, calls("closed-import", (STAT, error("not_found")), (STAT, then)))
         self.assertEqual((judge(error("not_found")), judge({"ok": True, "id": 9})), (set(), {"sessions"}))
+
+    def test_an_import_is_seen_whole_or_not_at_all_and_its_repeat_gets_the_first_answer(self):
+        whole, missing = {"ok": True, "created": 4, "skipped": 0, "stopped": ""}, error("not_found")
+
+        def judge(*looks, answer=whole, answered_at=100, is_troubled=False):
+            note = {"note": "watched-import", "t": answered_at, "volume": "/v", "count": 4, "answer": answer, "is_troubled": is_troubled}
+            return breaches(check_watched_imports, [note, *calls("watched-import", *looks)])
+
+        used = lambda names: ({"op": "quota_get", "path": "/v"}, {"ok": True, "used_names": names})
+        self.assertEqual(judge(used(0), (STAT, missing), (STAT, {"ok": True}), used(4)), set())
+        self.assertEqual(judge(used(2)), {"imports are seen whole"})
+        self.assertEqual(judge((STAT, {"ok": True}), (STAT, missing)), {"imports are seen whole"})
+        self.assertEqual(judge((STAT, missing), answered_at=-1), {"durable"})
+        self.assertEqual(judge(answer=whole | {"created": 3, "skipped": 1}), {"imports run once"})
+        self.assertEqual(judge(answer=error("session_expired"), is_troubled=True), {"repeats get the first answer"})
+        self.assertEqual((judge(answer=error("unknown")), judge(answer=error("unknown"), is_troubled=True)), ({"imports finish"}, set()))
+
+
+class Memory(unittest.TestCase):
+    def test_an_altered_replica_gives_no_wrong_answer_before_verify_or_after_it(self):
+        def judge(*trials, alarms=1):
+            note = {"note": "altered", "t": 2, "name": "replica", "size": 8, "alarms": alarms, "said": ""}
+            notes = [note | dict(zip(["before", "status", "after"], trial)) for trial in trials]
+            return breaches(check_altered_memory, [{"note": "fault", "t": 1, "what": "alter_memory"}, *notes])
+
+        found, mended = (None, 1, None), (8, 0, 8)
+        self.assertEqual((judge(found, mended), judge(mended, alarms=0)), (set(), {"untried"}))
+        for trial in (9, 0, None), (9, 0, 9), (9, 1, 9), (9, 1, None), (9, 0, 8), (None, 0, 9):
+            self.assertEqual(judge(found, trial), {"verify finds bad memory"})
 
 
 class Reads(unittest.TestCase):

@@ -74,8 +74,8 @@ type NamespaceClient interface {
 	Delete(ctx context.Context, in *DeleteRequest, opts ...grpc.CallOption) (*DeleteResponse, error)
 	// Atomic. Files and directories may cross volumes.
 	Rename(ctx context.Context, in *RenameRequest, opts ...grpc.CallOption) (*RenameResponse, error)
-	// Adds many entries to one volume, skipping those whose names are taken. If that took several
-	// steps, a repeat under the same identity changes nothing, and fails as `session_expired`.
+	// Adds many entries to one volume, skipping those whose names are taken. One that is too large for
+	// the number of partitions that it needs changes nothing, and fails as `overloaded`.
 	Import(ctx context.Context, in *ImportRequest, opts ...grpc.CallOption) (*ImportResponse, error)
 	Stat(ctx context.Context, in *StatRequest, opts ...grpc.CallOption) (*StatResponse, error)
 	// One page of a directory, in byte order.
@@ -303,8 +303,8 @@ type NamespaceServer interface {
 	Delete(context.Context, *DeleteRequest) (*DeleteResponse, error)
 	// Atomic. Files and directories may cross volumes.
 	Rename(context.Context, *RenameRequest) (*RenameResponse, error)
-	// Adds many entries to one volume, skipping those whose names are taken. If that took several
-	// steps, a repeat under the same identity changes nothing, and fails as `session_expired`.
+	// Adds many entries to one volume, skipping those whose names are taken. One that is too large for
+	// the number of partitions that it needs changes nothing, and fails as `overloaded`.
 	Import(context.Context, *ImportRequest) (*ImportResponse, error)
 	Stat(context.Context, *StatRequest) (*StatResponse, error)
 	// One page of a directory, in byte order.

@@ -267,7 +267,7 @@ class Gateways:
             limit = min(deadline, began + patience)
             try:
                 if method == "Import":
-                    # Only the attempt that begins an import may finish it, so it gets all the time.
+                    # A large import may wait for seconds at a batcher, so it gets all the time.
                     gateway.answering = False
                     gateway.check(limit)
                     limit = deadline

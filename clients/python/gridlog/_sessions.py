@@ -55,7 +55,7 @@ class Sessions:
 
         def identify(was_refused: bool):
             nonlocal session, seq
-            # A refused import may have used up its number, at its first step.
+            # A refused import may have used up its number, if it was too wide.
             if was_refused and method == "Import":
                 session.unfinished.discard(seq)
                 session, seq = self._number(deadline)

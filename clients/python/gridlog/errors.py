@@ -18,7 +18,7 @@ class Unknown(MayHaveHappened):
 
 
 class SessionExpired(MayHaveHappened):
-    """The session has forgotten the write, or an earlier attempt began the import."""
+    """The session has forgotten the write."""
 
 
 class NotFound(NoEffect):

@@ -1,8 +1,7 @@
-"""Imports into a split volume, which take several steps."""
+"""Imports into a split volume."""
 
 import time
 
-import pytest
 from conftest import LONG
 
 from gridlog import errors
@@ -35,13 +34,13 @@ def test_an_import_whose_answer_is_lost_does_not_run_again(cluster, files, monke
 
     cluster.run("split", "/acme", "--at", "m")
     intercept_imports(monkeypatch, lose_answer)
-    pytest.raises(errors.SessionExpired, files.import_entries, "/acme", ENTRIES)
+    assert files.import_entries("/acme", ENTRIES).created == 4
     assert [entry.name for entry in files.list("/acme")] == ["a", "b", "y"]
 
 
 def test_a_refused_import_gets_a_new_number_and_all_the_time(cluster, files, monkeypatch):
     def refuse(_):
-        raise errors.Overloaded("a later step was refused")
+        raise errors.Overloaded("it is too wide")
 
     cluster.run("split", "/acme", "--at", "m")
     attempts = intercept_imports(monkeypatch, refuse)

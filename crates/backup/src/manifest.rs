@@ -18,7 +18,8 @@ use crate::place::{Part, checksum};
 use crate::{Error, Place, format_2, release_0_1};
 
 const NAME: &str = "manifest.json";
-const VERSION: u32 = 3;
+/// It has the fields of version 3, whose programs would pass over the journal's atomic imports.
+const VERSION: u32 = 4;
 /// The manifest version of release 0.1.
 const OLDEST_VERSION: u32 = 1;
 /// The format of a journal part, which is one list of log values.

@@ -11,8 +11,8 @@ use anstream::eprintln;
 use anyhow::{Context, Result, bail};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use gridlog_client::routing::ImportGroups;
-use gridlog_client::{Cluster, Error, Namespace};
+use gridlog_client::routing::{ImportGroups, halves_of};
+use gridlog_client::{Cluster, Error, Failure, Namespace};
 use gridlog_metadata::ImportBatch;
 use gridlog_metadata::api::{self, Answer, Imported};
 use gridlog_planner::{Boundaries, Live};
@@ -127,23 +127,42 @@ impl Loader {
                 self.take(&step).await?;
                 continue;
             };
-            // In a split volume, each partition's entries go in a command of their own.
-            let ImportGroups { first, groups } = self.files.routes().group_by_owner(&batch);
-            self.import(first).await?;
-            try_join_all(groups.into_iter().map(|group| self.import(group))).await?;
+            self.import_by_owner(&batch).await?;
             bar.inc(files);
         }
         self.mark(&piece.name()).await
     }
 
+    /// In a split volume, each partition's entries go in a command of their own.
+    async fn import_by_owner(&self, batch: &ImportBatch) -> Result<()> {
+        let ImportGroups { first, groups } = self.files.routes().group_by_owner(batch);
+        self.import(first).await?;
+        try_join_all(groups.into_iter().map(|group| self.import(group))).await?;
+        Ok(())
+    }
+
     async fn import(&self, batch: ImportBatch) -> Result<()> {
-        if batch.is_empty() { Ok(()) } else { self.take(&Step::Import { batch, files: 0 }).await }
+        if batch.is_empty() {
+            return Ok(());
+        }
+        let is_too_wide = |error: &anyhow::Error| {
+            error.downcast_ref() == Some(&Error::Failed(Failure::ImportTooWide))
+        };
+        match self.take(&Step::Import { batch: batch.clone(), files: 0 }).await {
+            Err(error) if is_too_wide(&error) && batch.len() > 1 => {
+                for half in halves_of(&batch) {
+                    Box::pin(self.import_by_owner(&half)).await?;
+                }
+                Ok(())
+            }
+            outcome => outcome,
+        }
     }
 
     async fn take(&self, step: &Step) -> Result<()> {
         let mut outcome = self.files.execute(step.op()).await;
         for _ in 1..ATTEMPTS {
-            if matches!(outcome, Err(Error::Failed(_))) {
+            if matches!(outcome, Err(Error::Failed(why)) if why != Failure::ImportTooWide) {
                 outcome = self.files.execute(step.op()).await;
             }
         }

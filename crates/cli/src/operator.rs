@@ -10,8 +10,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anstream::eprintln;
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use gridlog_client::Cluster;
+use gridlog_client::admin::health::Untested;
 use gridlog_client::admin::{self, Survey, health};
 use gridlog_cluster::Config;
 use gridlog_cluster::change::{Change, Step};
@@ -97,7 +98,13 @@ impl Operator {
         let patience = if has_begun { self.timeout } else { self.timeout.min(LEADERLESS) };
         let deadline = Instant::now() + patience;
         loop {
-            let survey = admin::status(&self.cluster).await?;
+            let survey = match admin::status(&self.cluster).await {
+                Err(admin::Error::Outdated) if Instant::now() < deadline => {
+                    sleep(POLL).await;
+                    continue;
+                }
+                survey => survey?,
+            };
             if let Some(leader) = survey.leader() {
                 self.initial.get_or_init(|| survey.membership.clone());
                 return Ok((survey, leader));
@@ -121,10 +128,26 @@ impl Operator {
         edit: impl Fn(&mut Membership) -> anyhow::Result<()>,
     ) -> anyhow::Result<Arc<Membership>> {
         let (deadline, mut change, mut first_refused) = (self.deadline(), Change::NotMade, None);
+        let asked = Instant::now();
         loop {
-            let (survey, leader) = self.survey().await?;
+            let age = asked.elapsed();
+            let (survey, leader) = self.survey().await.map_err(|error| match change {
+                Change::NotMade => error,
+                Change::Made(_) => error.context("the change was made"),
+                Change::InDoubt(_) => anyhow!(in_doubt(error)),
+            })?;
             let present = survey.membership.clone();
             let next = match change.step(&present, &edit)? {
+                // A deposed leader's membership may lack a change that has undone this one.
+                Step::Done if change == Change::NotMade && !survey.is_leader_confirmed() => {
+                    ensure!(
+                        Instant::now() < deadline,
+                        "there seems to be nothing to change, but too few acceptors confirm that the \
+                         node which says so still leads; see `gridlog status`"
+                    );
+                    sleep(POLL).await;
+                    continue;
+                }
                 Step::Done => return Ok(present),
                 Step::Wait => {
                     ensure!(Instant::now() < deadline, "the change was made, but no node shows it");
@@ -142,6 +165,19 @@ impl Operator {
                     "no running {what} would be left, so the cluster would stop serving; start \
                      another first, or mend what `gridlog health` names, or to accept that, add --force"
                 );
+                sleep(POLL).await;
+                continue;
+            }
+            if let Some(untested) = self.untested(&survey, &next, age)
+                && change == Change::NotMade
+            {
+                ensure!(
+                    Instant::now() < deadline,
+                    "the links and disks that the change counts on were not seen to work in time, so \
+                     it was not made; give it a longer --timeout, or to accept that, add --force"
+                );
+                admin::greet(&self.cluster, &present, untested.links).await;
+                first_refused = None;
                 sleep(POLL).await;
                 continue;
             }
@@ -192,11 +228,17 @@ impl Operator {
 
     /// What `next` would leave with no running node, unless the operator has accepted that.
     fn outage(&self, survey: &Survey, next: &Membership) -> Option<String> {
-        // The leader says better what is wrong with an unsound membership.
-        if self.may_weaken || next.check().is_err() {
-            return None;
-        }
-        health::outage(survey, next, |member| self.is_launched(member))
+        self.must_guard(next).then(|| health::outage(survey, next, |it| self.is_launched(it)))?
+    }
+
+    fn untested(&self, survey: &Survey, next: &Membership, age: Duration) -> Option<Untested> {
+        let untested = || health::untested(survey, next, age, |it| self.is_launched(it));
+        self.must_guard(next).then(untested)?
+    }
+
+    /// The leader says better what is wrong with an unsound membership.
+    fn must_guard(&self, next: &Membership) -> bool {
+        !self.may_weaken && next.check().is_ok()
     }
 
     /// A member that has the given roles and shard, but as yet no addresses.

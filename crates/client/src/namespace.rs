@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridlog_metadata::api::{self, Answer, Attributes, CallId, Entry, Op, Quota, Redirect, Reply};
+use gridlog_metadata::api::{self, Answer, Attributes, Entry, Op, Quota, Redirect, Reply};
 use gridlog_protocol::wire::frontend::NO_FLOOR;
 use gridlog_protocol::{MachineId, MachineMismatch, PartitionId, Route, Seq, Time, codec};
 
@@ -101,7 +101,7 @@ impl Namespace {
     }
 
     /// With an identity, a write runs at most once however many processes repeat it. A repeat gets
-    /// the first answer, or [`Failure::ImportBegun`] if the write is an import of several steps.
+    /// the first answer.
     pub fn execute_as(
         &self,
         identity: Option<Identity>,
@@ -131,11 +131,7 @@ impl Namespace {
                 other => self.follow(other, op, partition, deadline).await?,
             },
             None => {
-                let number = identity.map(|identity| CallerNumber {
-                    identity,
-                    floor,
-                    call: CallId(rand::random()),
-                });
+                let number = identity.map(|identity| CallerNumber { identity, floor });
                 self.run(self.operation(op, number, deadline)).await?
             }
         };

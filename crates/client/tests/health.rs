@@ -2,7 +2,7 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use gridlog_client::admin::health::{Health, Kind, Severity, outage};
+use gridlog_client::admin::health::{Health, Kind, Severity, Untested, outage, untested};
 use gridlog_client::admin::{Error, NodeReport, Survey};
 use gridlog_cluster::Layout;
 use gridlog_protocol::grid::Standing;
@@ -510,6 +510,108 @@ fn a_change_may_not_count_on_a_node_whose_cut_shows_only_in_silent_links() {
             assert_eq!(reports.outage(spare, false), None, "{spare}");
         }
     }
+}
+
+/// How long before the survey the change was asked for.
+const AGE: Duration = Duration::from_secs(1);
+
+impl Reports {
+    /// Every link and every disk has last worked this long ago.
+    fn last_worked(&mut self, ago: Duration) {
+        let ids = Vec::from_iter(self.0.nodes.keys().copied());
+        for status in self.0.nodes.values_mut().flat_map(|it| &mut it.status) {
+            let at_ms = status.process.uptime_ms - ago.as_millis() as u64;
+            status.process.heard_at_ms = ids.iter().map(|&id| (id, at_ms)).collect();
+            status.process.synced_at_ms = Some(at_ms);
+        }
+    }
+
+    fn moving(&self, name: &str) -> Membership {
+        let mut next = Membership::clone(&self.0.membership);
+        next.nodes.get_mut(&next.id_of(name).unwrap()).unwrap().address = "elsewhere:7400".into();
+        next
+    }
+
+    fn untested(&self, next: &Membership, age: Duration) -> Option<Untested> {
+        untested(&self.0, next, age, |_| false)
+    }
+}
+
+#[test]
+fn a_change_waits_until_each_link_that_it_counts_on_has_worked_since_or_counts_as_cut() {
+    for (stopped, spare) in [
+        ("unbatcher-0", "unbatcher-1"),
+        ("batcher-0", "batcher-1"),
+        ("proxy-0", "proxy-1"),
+        ("leader-0", "leader-1"),
+        ("acceptor-0-0", "acceptor-0-1"),
+        ("replica-1-0", "replica-1-1"),
+    ] {
+        let mut reports = Reports::new();
+        let next = reports.moving(stopped);
+        reports.last_worked(AGE);
+        assert!(reports.untested(&next, AGE).is_some(), "{stopped}");
+        assert_eq!(reports.untested(&reports.0.membership, AGE), None, "this takes nothing away");
+        reports.last_worked(AGE / 2);
+        assert_eq!(reports.untested(&next, AGE), None, "{stopped}");
+
+        // Nothing has arrived since the request. However long that lasts, only the node can call it a cut.
+        reports.status(spare).process.heard_at_ms.clear();
+        let (id, links) =
+            (next.id_of(spare).unwrap(), reports.untested(&next, LONG).unwrap().links);
+        assert!(links[&id].iter().all(|peer| links[peer] == [id]), "both ends greet: {links:?}");
+        assert_eq!(reports.outage(stopped, false), None);
+        reports.status(spare).process.silent_peers = links[&id].clone();
+        assert_eq!(reports.untested(&next, LONG), None, "{stopped}");
+        assert!(reports.outage(stopped, false).is_some(), "{stopped}");
+    }
+}
+
+#[test]
+fn a_change_does_not_wait_for_links_that_it_can_do_without() {
+    let mut reports = Reports::new();
+    reports.last_worked(Duration::ZERO);
+    for name in ["proxy-1", "acceptor-0-2", "replica-0-0"] {
+        reports.status(name).process.heard_at_ms.clear();
+    }
+    assert_eq!(reports.untested(&reports.moving("batcher-0"), AGE), None);
+}
+
+#[test]
+fn a_move_of_an_acceptor_waits_until_the_other_disks_have_synced_or_a_hung_one_would_show() {
+    let mut reports = Reports::new();
+    reports.last_worked(Duration::ZERO);
+    reports.status("acceptor-0-0").process.synced_at_ms = Some(0);
+    let next = reports.moving("acceptor-0-1");
+    assert_eq!(reports.untested(&next, AGE).unwrap().disks, [next.id_of("acceptor-0-0").unwrap()]);
+    assert_eq!(reports.untested(&next, LONG), None);
+    assert_eq!(reports.untested(&reports.moving("acceptor-0-0"), AGE), None);
+}
+
+#[test]
+fn a_link_to_the_node_that_a_change_stops_does_not_count() {
+    let mut reports = Reports::new();
+    let membership = reports.0.membership.clone();
+    let ids = |names: &[&str]| names.iter().map(|it| membership.id_of(it).unwrap()).collect();
+    reports.status("proxy-0").process.silent_peers = ids(&["batcher-1"]);
+    reports.status("proxy-1").process.silent_peers = ids(&["leader-0", "leader-1"]);
+    assert_eq!(reports.outage("batcher-0", true).unwrap(), "proxy");
+    assert_eq!(reports.outage("batcher-1", true), None);
+}
+
+#[test]
+fn a_move_between_shards_is_not_finished_onto_replicas_that_are_cut_off() {
+    let mut reports = Reports::with(|it| {
+        let all = Placement::even(1).map;
+        it.placement.target = Some(all);
+    });
+    let now = reports.0.membership.clone();
+    let next = Membership { placement: now.placement.finished(), ..Membership::clone(&now) };
+    for replica in ["replica-0-0", "replica-0-1"] {
+        assert_eq!(outage(&reports.0, &next, |_| false), None);
+        reports.status(replica).process.silent_peers = now.with_role(Role::Batcher).collect();
+    }
+    assert_eq!(outage(&reports.0, &next, |_| false).unwrap(), "replica of shard 0");
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use gridlog_client::admin::{Error, NodeReport, Survey, Verdict};
 use gridlog_cluster::Layout;
+use gridlog_protocol::wire::frontend::Audit;
 use gridlog_protocol::wire::status::{ReplicaStatus, StateHash, Status};
 use gridlog_protocol::{Role, Slot};
 
@@ -99,4 +100,19 @@ fn a_replica_that_serves_the_batchers_is_not_taken_for_down_though_it_cannot_be_
     survey.nodes.insert(batcher, NodeReport { member, status });
     let verdict = Verdict::of(&survey, Slot(20));
     assert!(!verdict.agrees() && !verdict.is_current(), "{verdict:?}");
+}
+
+#[test]
+fn digests_that_agree_count_only_if_every_replica_that_serves_has_passed_an_audit() {
+    let survey = survey([Some(&[(20, 2)]); 3], true);
+    let with_last = |last: Option<Audit>| {
+        let audits = [Audit::Passed, Audit::Passed].into_iter().chain(last);
+        let audits = survey.nodes.keys().copied().zip(audits).collect();
+        let verdict = Verdict::of(&survey, Slot(20)).with_audits(&survey, &audits);
+        (verdict.agrees(), verdict.differs())
+    };
+    assert_eq!(with_last(Some(Audit::Passed)), (true, false));
+    assert_eq!(with_last(Some(Audit::Failed("a bad bit".into()))), (false, true));
+    assert_eq!(with_last(Some(Audit::Unable)), (false, false));
+    assert_eq!(with_last(None), (false, false));
 }

@@ -117,6 +117,8 @@ impl fmt::Display for Tolerance {
         for (kind, (loss, name)) in
             [("node", &self.node), ("host", &self.host)].into_iter().chain(zone)
         {
+            // Nodes that were given no zone may all be in one.
+            let name = if name.is_empty() { "(none given)" } else { name };
             match loss {
                 Loss::Nothing => writeln!(f, "It keeps serving when any one {kind} is lost."),
                 Loss::Service(what) => {

@@ -12,6 +12,7 @@ mod flood;
 mod horizon;
 #[cfg(test)]
 mod tests;
+mod turns;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,11 +21,16 @@ use serde::{Deserialize, Serialize};
 
 use self::flood::Flood;
 use self::horizon::Horizon;
+use self::turns::Turns;
 use crate::time::kept_after;
 use crate::{Cost, Time};
 
 /// A tenant is flooding if what it cannot send is this many times the resource's whole capacity.
 const FLOOD: f64 = 3.0;
+/// Once that is confirmed, it goes on flooding until that is less than this many times. Clients that are refused keep most of a flood to themselves.
+const FLOOD_END: f64 = 1.0;
+/// While the queue is long, what gets done is the capacity. An older measurement then fades in this time.
+const CAPACITY_MEMORY: Duration = Duration::from_millis(500);
 /// A tenant is being held back if this share of its work finds no room.
 const NOTICEABLE: f64 = 0.05;
 /// Rates and costs are averaged over about this time, or over [`Queue::service`] if that is longer.
@@ -34,6 +40,10 @@ const MEMORY: Duration = Duration::from_millis(200);
 const SLOW_START: f64 = 2.0;
 /// A tenant may exceed its share by this many times what it has been leaving unused.
 const BURST: f64 = 2.0;
+/// A tenant's windows have failed to hold it back if it has this many times its share in the queue.
+const OVERDRAWN: f64 = 2.0;
+/// Up to this many batchers never take turns. One request from each makes only a short queue.
+const FEW_BATCHERS: usize = 16;
 /// A batcher that has had no work of a tenant counts as wanting this share of the mean.
 const LEAST_PART: f64 = 0.125;
 /// A tenant or a batcher is forgotten when it has not been reported for this long.
@@ -62,6 +72,10 @@ pub struct Usage<K> {
     pub offered: Cost,
     /// What is in flight, what is held back, and what has lately been refused.
     pub wanted: Cost,
+    /// What the next request costs. If none is held for this resource, it is what the last one did.
+    pub next: Cost,
+    /// Whether any of the tenant's requests is held. One that waits for another resource may need this one too.
+    pub is_holding: bool,
 }
 
 /// How much one batcher may have in flight at a resource, at list prices.
@@ -73,6 +87,8 @@ pub struct Grant<K> {
     pub others: Cost,
     /// How long the resource expects to take over a full window.
     pub horizon: Duration,
+    /// The reported tenants that may send nothing until the next grant, since other batchers have the turn.
+    pub closed: Vec<K>,
 }
 
 /// The state of a resource's queue.
@@ -127,6 +143,8 @@ pub struct Allocator<B, K> {
     /// Each batcher's latest report, and when it came.
     reports: BTreeMap<B, (Time, Vec<Usage<K>>)>,
     tenants: BTreeMap<K, Account>,
+    /// Of the tenants whose batchers must take turns.
+    turns: BTreeMap<K, Turns<B>>,
     horizon: Horizon,
     sharing: Sharing,
     /// What the sums fade over. See [`MEMORY`].
@@ -150,9 +168,12 @@ struct Account {
     priced_secs: f64,
     surcharge_secs: f64,
     offered_secs: f64,
+    is_flooding: bool,
     /// The sum of what the batchers' latest reports want, and how many of them name the tenant.
     wanted: Cost,
     batchers: usize,
+    /// The sum of their next requests, by which they could overdraw their windows.
+    next: Cost,
     reported: Time,
 }
 
@@ -164,6 +185,7 @@ impl<B, K> Default for Allocator<B, K> {
         Allocator {
             reports,
             tenants,
+            turns: BTreeMap::new(),
             horizon,
             sharing,
             memory: MEMORY,
@@ -210,7 +232,9 @@ impl<B: Ord + Copy, K: Tenant> Allocator<B, K> {
         if self.level_secs == 0.0 || now.since(self.reviewed) >= queue.target / 4 {
             self.review(queue, now);
         }
-        let grant = self.divide(&usage, queue.least_window.as_secs());
+        let mut grant = self.divide(&usage, queue.least_window.as_secs());
+        let waiting = usage.iter().filter(|it| !self.has_turn(from, it, queue, now));
+        grant.closed = waiting.map(|it| it.tenant).collect();
         self.reports.insert(from, (now, usage));
         grant
     }
@@ -225,6 +249,7 @@ impl<B: Ord + Copy, K: Tenant> Allocator<B, K> {
         account.offered_secs += usage.offered.as_secs();
 
         account.wanted += usage.wanted;
+        account.next += usage.next;
         (account.batchers, account.reported) = (account.batchers + 1, now);
         self.has_progressed |= usage.done > Cost::ZERO;
         true
@@ -234,6 +259,7 @@ impl<B: Ord + Copy, K: Tenant> Allocator<B, K> {
         for usage in self.reports.remove(&batcher).into_iter().flat_map(|(_, usage)| usage) {
             let account = self.tenants.get_mut(&usage.tenant).expect("a reported tenant is known");
             account.wanted -= usage.wanted;
+            account.next -= usage.next;
             account.batchers -= 1;
         }
     }
@@ -249,16 +275,17 @@ impl<B: Ord + Copy, K: Tenant> Allocator<B, K> {
         let elapsed = now.since(before).min(MEMORY);
         self.fade(elapsed, MEMORY.max(queue.service), now);
         let done_secs = self.tenants.values().map(Account::true_secs).sum::<f64>();
-        self.capacity_secs = self.capacity_secs.max(done_secs);
+        self.find_floods(done_secs, queue, elapsed);
         let mut tenants = self.tenants.iter().filter(|(it, _)| !it.is_background());
         let is_shared = tenants.clone().nth(1).is_some();
-        let seems_flooded = is_shared && tenants.any(|(_, it)| self.is_flooding(it));
-        self.sharing = match self.flood.must_cut(seems_flooded, now) {
+        let seems_flooded = is_shared && tenants.any(|(_, it)| it.is_flooding);
+        let is_full = queue.excess(Sharing::Shared) > 1.0;
+        self.sharing = match self.flood.must_cut(seems_flooded, is_full, now) {
             true => Sharing::Flooded,
             false if is_shared => Sharing::Shared,
             false => Sharing::Alone,
         };
-        let others = self.tenants.values().filter(|it| !self.is_flooding(it));
+        let others = self.tenants.values().filter(|it| !it.is_flooding);
         self.busiest_secs = others.map(Account::true_secs).fold(0.0, f64::max);
         let is_holding_back =
             self.tenants.values().any(|it| it.offered_secs > it.priced_secs * NOTICEABLE);
@@ -266,6 +293,56 @@ impl<B: Ord + Copy, K: Tenant> Allocator<B, K> {
         let total_secs = queue.least_window.as_secs() + self.in_flight_for(done_secs);
         let demands = self.tenants.iter().map(|(&tenant, it)| (it.demand_secs(), weight(tenant)));
         self.level_secs = fair_level(total_secs, demands);
+        self.review_turns(queue, now);
+    }
+
+    /// Brings the capacity up to date, and compares each tenant's excess with it.
+    fn find_floods(&mut self, done_secs: f64, queue: Queue, elapsed: Duration) {
+        if self.sharing != Sharing::Flooded && queue.excess(self.sharing) > 1.0 {
+            self.capacity_secs *= kept_after(elapsed, CAPACITY_MEMORY);
+        }
+        self.capacity_secs = self.capacity_secs.max(done_secs);
+        for account in self.tenants.values_mut() {
+            let times =
+                if account.is_flooding && self.flood.is_confirmed() { FLOOD_END } else { FLOOD };
+            account.is_flooding =
+                account.offered_secs * account.markup() > self.capacity_secs * times;
+        }
+    }
+
+    /// Finds the tenants whose batchers must take turns. A lone tenant's queue delays nobody else.
+    ///
+    /// Turns slow a tenant down. So a long queue is no ground for them unless one request from each
+    /// of its batchers could explain that queue.
+    fn review_turns(&mut self, queue: Queue, now: Time) {
+        let most_secs = self.unforced_level_secs() * OVERDRAWN;
+        let can_overdraw = |account: &Account| {
+            self.sharing != Sharing::Alone
+                && account.batchers > FEW_BATCHERS
+                && account.next.as_secs() * account.markup() > most_secs
+        };
+        self.turns.retain(|tenant, turns| {
+            turns.are_needed(now) && self.tenants.get(tenant).is_some_and(can_overdraw)
+        });
+        for (&tenant, account) in self.tenants.iter().filter(|(_, it)| can_overdraw(it)) {
+            if account.true_secs() * queue.age.div_duration_f64(self.memory) > most_secs {
+                self.turns.entry(tenant).or_insert_with(|| Turns::new(now));
+            }
+        }
+    }
+
+    /// The fair share, without the longer horizon that a flood may force on the other tenants.
+    fn unforced_level_secs(&self) -> f64 {
+        self.level_secs * self.horizon.unforced().div_duration_f64(self.horizon.usual())
+    }
+
+    /// Whether the batcher may use its window until its next report.
+    fn has_turn(&mut self, from: B, usage: &Usage<K>, queue: Queue, now: Time) -> bool {
+        let share = Cost::from_secs(self.unforced_level_secs() * weight(usage.tenant));
+        let Some(turns) = self.turns.get_mut(&usage.tenant) else { return true };
+        let cost = Cost::from_secs(usage.next.as_secs() * self.tenants[&usage.tenant].markup());
+        let unfinished = now.before(queue.age + queue.target);
+        turns.take(from, usage.is_holding.then_some(cost), share, unfinished, now)
     }
 
     /// The sums are also scaled to the new `memory`, so that they stand for the same rates.
@@ -287,10 +364,6 @@ impl<B: Ord + Copy, K: Tenant> Allocator<B, K> {
         });
     }
 
-    fn is_flooding(&self, account: &Account) -> bool {
-        account.offered_secs * account.markup() > self.capacity_secs * FLOOD
-    }
-
     /// How much must be in flight for this much to get done in each `memory`.
     fn in_flight_for(&self, done_secs: f64) -> f64 {
         done_secs * self.horizon.usual().div_duration_f64(self.memory)
@@ -306,14 +379,15 @@ impl<B: Ord + Copy, K: Tenant> Allocator<B, K> {
             (tenant, Cost::from_secs(share * part / account.markup()))
         };
         let others = Cost::from_secs(self.level_secs.min(least_secs));
-        Grant { windows: usage.iter().map(window).collect(), others, horizon: self.horizon.usual() }
+        let windows = usage.iter().map(window).collect();
+        Grant { windows, others, horizon: self.horizon.usual(), closed: Vec::new() }
     }
 
     /// What a tenant may have in flight through all batchers, at true costs.
     fn share_of(&self, account: &Account, weight: f64, least_secs: f64) -> f64 {
         let (fair, used) = (self.level_secs * weight, self.in_flight_for(account.true_secs()));
         let share =
-            match self.is_flooding(account) {
+            match account.is_flooding {
                 // A cut below what another tenant uses would only hand that one the flood's share.
                 true => (fair * self.horizon.part_for_a_flood()).max(fair.min(least_secs.max(
                     self.busiest_secs * self.horizon.unforced().div_duration_f64(self.memory),
@@ -328,9 +402,9 @@ impl<B: Ord + Copy, K: Tenant> Allocator<B, K> {
 impl<K: Copy> Usage<K> {
     /// Keeps a faulty sidecar's report from doing lasting harm.
     fn bounded(&self) -> Usage<K> {
-        let [done, offered, wanted] =
-            [self.done, self.offered, self.wanted].map(|it| it.min(MAX_REPORTED_COST));
-        Usage { tenant: self.tenant, done, offered, wanted }
+        let [done, offered, wanted, next] =
+            [self.done, self.offered, self.wanted, self.next].map(|it| it.min(MAX_REPORTED_COST));
+        Usage { done, offered, wanted, next, ..*self }
     }
 }
 

@@ -15,6 +15,8 @@ pub struct Window {
     pub size: Cost,
     /// How long it takes to be finished.
     pub round_trip: Duration,
+    /// Whether nothing at all may be sent, because other batchers have the turn.
+    pub is_closed: bool,
 }
 
 /// One tenant's requests from one batcher to one resource.
@@ -29,6 +31,9 @@ pub struct Flow<K, T> {
     /// There is none until the resource has granted one, or while the resource is down.
     pub window: Option<Window>,
     in_flight: Cost,
+    last_sent: Cost,
+    /// Whether a closed window has been opened, and nothing has been sent since.
+    has_unused_turn: bool,
     held: FairQueue<K, Held<T>>,
     held_cost: Cost,
     overload: Overload,
@@ -48,13 +53,33 @@ struct Held<T> {
 
 impl<K, T> Default for Flow<K, T> {
     fn default() -> Self {
-        let (window, in_flight, held, held_cost, overload, done, offered, refused) =
+        let (window, in_flight, last_sent, held, held_cost, overload, done, offered, refused) =
             Default::default();
-        Flow { window, in_flight, held, held_cost, overload, done, offered, refused }
+        Flow {
+            window,
+            in_flight,
+            last_sent,
+            has_unused_turn: false,
+            held,
+            held_cost,
+            overload,
+            done,
+            offered,
+            refused,
+        }
     }
 }
 
 impl<K: Ord + Copy, T> Flow<K, T> {
+    /// Takes the window of a new grant. A turn lasts until it is used, since a write needs room at two
+    /// resources at once, and their turns seldom coincide.
+    pub fn set_window(&mut self, window: Option<Window>) {
+        let is_closed = |window: Option<Window>| window.is_some_and(|it| it.is_closed);
+        self.has_unused_turn |= is_closed(self.window) && !is_closed(window);
+        self.window =
+            window.map(|it| Window { is_closed: it.is_closed && !self.has_unused_turn, ..it });
+    }
+
     /// Whether a new request may pass straight through.
     #[inline]
     pub fn is_open(&self) -> bool {
@@ -63,13 +88,14 @@ impl<K: Ord + Copy, T> Flow<K, T> {
 
     #[inline]
     pub fn has_room(&self) -> bool {
-        self.window.is_none_or(|window| self.in_flight <= window.size)
+        self.window.is_none_or(|window| self.in_flight <= window.size && !window.is_closed)
     }
 
     /// Whether its window is full, or soon will be unless it hears what the resource has finished.
     #[inline]
     pub fn is_pressed(&self) -> bool {
-        self.window.is_some_and(|window| (self.in_flight + self.held_cost) * 2 > window.size)
+        let is_half_full = |window: Window| (self.in_flight + self.held_cost) * 2 > window.size;
+        self.window.is_some_and(|it| is_half_full(it) || it.is_closed && self.is_holding())
     }
 
     pub fn is_holding(&self) -> bool {
@@ -88,9 +114,10 @@ impl<K: Ord + Copy, T> Flow<K, T> {
 
     /// About how long a request would wait for room if it joined the end of the queue.
     pub fn wait(&self) -> Duration {
-        self.window.map_or(Duration::ZERO, |Window { size, round_trip }| {
+        self.window.map_or(Duration::ZERO, |Window { size, round_trip, is_closed }| {
             let ahead = (self.in_flight + self.held_cost).saturating_sub(size);
             let trips = ahead.as_secs() / size.max(self.in_flight).as_secs().max(1e-9);
+            let trips = trips + f64::from(is_closed);
             Duration::try_from_secs_f64(round_trip.as_secs_f64() * trips).unwrap_or(Duration::MAX)
         })
     }
@@ -99,6 +126,7 @@ impl<K: Ord + Copy, T> Flow<K, T> {
     #[inline]
     pub fn on_sent(&mut self, cost: Cost) {
         self.in_flight += cost;
+        (self.last_sent, self.has_unused_turn) = (cost, false);
     }
 
     /// The resource has finished some of what was sent.
@@ -110,6 +138,13 @@ impl<K: Ord + Copy, T> Flow<K, T> {
     /// Stops counting up to this much of what is in flight, whether or not it will be finished.
     pub fn forget(&mut self, cost: Cost) {
         self.in_flight = self.in_flight.saturating_sub(cost);
+    }
+
+    /// Counts a request that is held or refused by another flow, if it would have found no room here either.
+    pub fn on_held_elsewhere(&mut self, cost: Cost) {
+        if !self.is_open() {
+            self.offered += cost;
+        }
     }
 
     pub fn on_refused(&mut self, cost: Cost) {
@@ -185,7 +220,14 @@ impl<K: Ord + Copy, T> Flow<K, T> {
     }
 
     /// Ends an `interval`, and says what to tell the resource about it.
-    pub fn report<N>(&mut self, tenant: N, interval: Duration) -> Usage<N> {
+    pub fn report<N>(
+        &mut self,
+        tenant: N,
+        interval: Duration,
+        is_held_elsewhere: bool,
+    ) -> Usage<N> {
+        let next = self.held.keys().next().and_then(|line| self.held.front(line));
+        let next = next.map_or(self.last_sent, |it| it.cost);
         let kept = kept_after(interval, Overload::TOLERATED_WAIT);
         self.refused = Cost::from_secs(self.refused.as_secs() * kept);
         let wanted = self.wanted();
@@ -194,6 +236,8 @@ impl<K: Ord + Copy, T> Flow<K, T> {
             done: std::mem::take(&mut self.done),
             offered: std::mem::take(&mut self.offered),
             wanted,
+            next,
+            is_holding: self.is_holding() || is_held_elsewhere,
         }
     }
 }

@@ -40,9 +40,10 @@ fn nearest_code(error: Error) -> Code {
         Error::Failed(Failure::Denied) => Code::PermissionDenied,
         // Proxies retry `UNAVAILABLE` by themselves, so only what had no effect may have that code.
         Error::Failed(Failure::Overloaded | Failure::Unavailable) => Code::Unavailable,
-        Error::Failed(Failure::OtherCluster) => Code::Unavailable,
+        Error::Failed(Failure::OtherCluster | Failure::ImportTooWide) => Code::Unavailable,
         Error::Failed(Failure::TooManyResults | Failure::TooManySessions) => Code::Unavailable,
-        Error::Failed(Failure::SessionExpired | Failure::ImportBegun | Failure::Unknown)
-        | Error::Unreadable => Code::Unknown,
+        Error::Failed(Failure::SessionExpired | Failure::Unknown) | Error::Unreadable => {
+            Code::Unknown
+        }
     }
 }

@@ -133,6 +133,18 @@ impl StateMachine for Store {
         self.totals.digest
     }
 
+    fn audit(&self) -> Result<(), String> {
+        let mut totals = Totals::default();
+        for (key, value) in self.entries.unordered() {
+            if self.entries.get(key) != Some(value) {
+                return Err("an entry cannot be found by its key".into());
+            }
+            totals.add(Totals::of(key, value));
+        }
+        let is_sound = totals.digest == self.totals.digest;
+        if is_sound { Ok(()) } else { Err("its entries do not match their digest".into()) }
+    }
+
     fn size_bytes(&self) -> u64 {
         self.totals.size_bytes
     }
@@ -283,4 +295,18 @@ fn read_blob(from: &mut dyn io::BufRead) -> io::Result<Blob> {
     let mut blob = Blob::from_elem(0, length as usize);
     from.read_exact(&mut blob)?;
     Ok(blob)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_value_that_is_altered_in_memory_fails_the_audit() {
+        let mut store = Store::new(PartitionId(1));
+        (0..=u8::MAX).for_each(|key| store.set(&[key], Some(b"value")));
+        assert_eq!(store.audit(), Ok(()));
+        store.entries.replace(&[7], Some(b"valud"));
+        assert!(store.audit().is_err());
+    }
 }

@@ -74,6 +74,12 @@ impl Table {
         self.pages.iter().map(|page| page.len).sum()
     }
 
+    /// In an order that differs between replicas.
+    pub fn unordered(&self) -> impl Iterator<Item = (&Blob, &Blob)> {
+        let entries = self.pages.iter().flat_map(|page| page.cells.iter().flatten());
+        entries.map(|entry| (&entry.key, &entry.value))
+    }
+
     /// In the order of the keys.
     pub fn iter(&self) -> impl Iterator<Item = (&Blob, &Blob)> {
         let mut entries = Vec::with_capacity(self.len());

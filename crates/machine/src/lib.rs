@@ -3,6 +3,7 @@
 //! A service implements [`StateMachine`] for one partition of its state. Its clients give each
 //! command a [`Route`], and both may use [`codec`] for commands and results.
 
+pub mod alteration;
 pub mod cache;
 pub mod codec;
 pub mod feed;

@@ -308,6 +308,16 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
     /// A hash of the contents, in constant time. Zero for an empty partition.
     fn digest(&self) -> u64;
 
+    /// Visits all the contents, and says what is wrong if they do not match [`digest`](Self::digest).
+    /// A digest that is kept up as commands run cannot show that memory has gone bad, and this does.
+    /// The default suits only a machine whose digest reads all its contents each time.
+    ///
+    /// It is called on a clone, in the background and before each checkpoint. After an error the
+    /// replica drops its state and loads it from its disk.
+    fn audit(&self) -> Result<(), String> {
+        Ok(())
+    }
+
     /// Roughly how much memory the contents take. Count in advance whatever may be added while
     /// the partition is [stopped](Growth::Stopped). Replicas need not agree on this number.
     fn size_bytes(&self) -> u64;

@@ -31,7 +31,7 @@ impl Handler for Edge {
     }
 
     fn on_message(&mut self, from: NodeId, envelope: Envelope) {
-        self.heartbeats.on_received(from);
+        self.heartbeats.on_received(from, self.host.cx.now);
         self.host.on_message(from, envelope);
     }
 
@@ -54,7 +54,10 @@ impl Handler for Edge {
     }
 
     fn on_client_requests(&mut self, conn: ConnId, requests: &mut &[u8], budget: Cost) -> Served {
-        self.host.on_client_requests(conn, requests, budget, |process| self.gauges.read(process))
+        self.host.on_client_requests(conn, requests, budget, |cx| {
+            self.gauges.read(&mut cx.process);
+            cx.process.heard_at_ms = self.heartbeats.heard_at_ms(&cx.membership);
+        })
     }
 
     fn on_client_close(&mut self, conn: ConnId) {

@@ -18,6 +18,7 @@ use gridlog_transport::tls::Tls;
 use crate::NodeError;
 use crate::cache::Cache;
 use crate::edge::Edge;
+use crate::gauges::uptime_ms;
 use crate::heartbeats::TICK;
 use crate::inbox::News;
 use crate::recent::RecentRequests;
@@ -169,7 +170,9 @@ impl EventLoop {
 
     fn on_disk(&mut self, events: Vec<DiskEvent>, took: Duration) {
         if events.iter().any(|event| matches!(event, DiskEvent::Synced(_))) {
-            self.edge.host.cx.time(Stage::VoteSync, took);
+            let cx = &mut self.edge.host.cx;
+            cx.time(Stage::VoteSync, took);
+            cx.process.synced_at_ms = Some(uptime_ms(cx.now));
         }
         events.into_iter().for_each(|event| self.edge.host.on_disk(event));
     }

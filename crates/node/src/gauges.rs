@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use gridlog_protocol::Time;
 use gridlog_protocol::wire::status::ProcessStatus;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -44,6 +45,11 @@ impl Gauges {
         status.busy = spells.max().unwrap_or_default().div_duration_f32(period).min(1.0);
         (self.sampled, self.worked) = (now, worked);
     }
+}
+
+/// The roles' clock starts with the process.
+pub fn uptime_ms(at: Time) -> u64 {
+    at.since(Time::default()).as_millis() as u64
 }
 
 pub fn cpu_time(clock: ClockId) -> Duration {

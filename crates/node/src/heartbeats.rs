@@ -7,8 +7,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gridlog_protocol::NodeId;
 use gridlog_protocol::wire::status::SILENT_SECONDS;
+use gridlog_protocol::{Member, Membership, NodeId, Time};
+
+use crate::gauges::uptime_ms;
 
 /// How often [`Heartbeats::tick`] must be called.
 pub const TICK: Duration = Duration::from_secs(1);
@@ -24,6 +26,7 @@ struct Peer {
     was_sent_to: bool,
     /// Silence is counted in ticks, so a node that was paused does not blame its peers.
     silent_ticks: u32,
+    heard_at: Option<Time>,
 }
 
 impl Heartbeats {
@@ -31,8 +34,9 @@ impl Heartbeats {
         self.peers.entry(to).or_default().was_sent_to = true;
     }
 
-    pub fn on_received(&mut self, from: NodeId) {
-        self.peers.entry(from).or_default().silent_ticks = 0;
+    pub fn on_received(&mut self, from: NodeId, now: Time) {
+        let peer = self.peers.entry(from).or_default();
+        (peer.silent_ticks, peer.heard_at) = (0, Some(now));
     }
 
     /// Returns the peers that must be sent a heartbeat.
@@ -52,6 +56,13 @@ impl Heartbeats {
         let silent = self.peers.iter().filter(|(_, peer)| peer.silent_ticks > SILENT_SECONDS);
         silent.map(|(&id, _)| id).collect()
     }
+
+    /// When each server was last heard from. No change of membership counts on a sidecar.
+    pub fn heard_at_ms(&self, membership: &Membership) -> BTreeMap<NodeId, u64> {
+        let is_server = |id| membership.nodes.get(id).is_some_and(Member::is_trusted);
+        let servers = self.peers.iter().filter(|&(id, _)| is_server(id));
+        servers.filter_map(|(&id, peer)| Some((id, uptime_ms(peer.heard_at?)))).collect()
+    }
 }
 
 #[cfg(test)]
@@ -65,7 +76,7 @@ mod tests {
     fn only_a_link_that_has_carried_nothing_to_the_peer_gets_a_heartbeat() {
         let mut heartbeats = Heartbeats::default();
         heartbeats.on_sent(BUSY);
-        heartbeats.on_received(QUIET);
+        heartbeats.on_received(QUIET, Time::default());
         assert_eq!(heartbeats.tick(|_| true), [QUIET]);
         assert_eq!(heartbeats.tick(|id| id != QUIET), [BUSY]);
     }
@@ -76,11 +87,11 @@ mod tests {
         heartbeats.on_sent(QUIET);
         for _ in 0..=SILENT_SECONDS {
             assert_eq!(heartbeats.silent_peers(), []);
-            heartbeats.on_received(BUSY);
+            heartbeats.on_received(BUSY, Time::default());
             heartbeats.tick(|_| true);
         }
         assert_eq!(heartbeats.silent_peers(), [QUIET]);
-        heartbeats.on_received(QUIET);
+        heartbeats.on_received(QUIET, Time::default());
         assert_eq!(heartbeats.silent_peers(), []);
     }
 }

@@ -60,8 +60,8 @@ pub struct Options {
     pub http_listen: Option<String>,
     /// The operator's word that this disk was not rolled back. It holds for this start.
     pub trust_disk: bool,
-    /// The operator's word that the folder which this one was copied from will never be used again.
-    pub is_original_deleted: bool,
+    /// The operator's word that no copy of this folder, and no saved image of this machine, will ever start.
+    pub is_only_copy: bool,
     /// Allows listening beyond loopback without TLS.
     pub insecure: bool,
     pub gate: Gate,
@@ -81,7 +81,7 @@ impl Options {
             listen: None,
             http_listen: None,
             trust_disk: false,
-            is_original_deleted: false,
+            is_only_copy: false,
             insecure: false,
             planner: None,
             fit_allocator: |_| Ok(()),

@@ -10,18 +10,14 @@ use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
+use gridlog_protocol::codec;
 use gridlog_protocol::disk::ResumeRecord;
-use gridlog_protocol::{HomeId, codec};
 use gridlog_storage::VoteLogOwner;
 use rustix::fs::OFlags;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 const FOLDER: &str = "/dev/shm";
-/// What these hold outlasts a reboot. Any may be missing or unreadable.
-const MACHINE_FILES: [&str; 3] =
-    ["/etc/machine-id", "/sys/class/dmi/id/product_uuid", "/proc/sys/kernel/hostname"];
 const TMPFS_MAGIC: u64 = 0x0102_1994;
 /// Every write lies within one page, so a killed process leaves no part of one.
 const FILE_BYTES: usize = 4096;
@@ -72,14 +68,6 @@ impl Stamp {
             && changed_ms - self.wall_ms <= CLOCK_SLACK_MS
             && (booted_ms(now) - booted_ms(self)).abs() <= CLOCK_SLACK_MS
     }
-}
-
-/// Tells a data folder from its copies, on this machine and on others, as far as a program can.
-pub fn home_of(folder: &Path) -> Option<HomeId> {
-    let found = fs::metadata(folder).ok()?;
-    let machine = MACHINE_FILES.map(|path| fs::read(path).ok());
-    let marks = codec::encode(&(machine, found.ino(), found.created().ok()));
-    Some(HomeId(xxh3_64(&marks)))
 }
 
 impl ResumeFile {
@@ -177,15 +165,6 @@ mod tests {
         drop(file);
         assert_eq!(take(&path, "boot").unwrap(), record());
         assert_eq!(take(&path, "boot").unwrap(), None);
-    }
-
-    #[test]
-    fn a_folder_keeps_its_home_while_it_is_written_to_and_a_copy_has_another() {
-        let (folder, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-        let home = home_of(folder.path()).unwrap();
-        [&folder, &copy].iter().for_each(|it| fs::write(it.path().join("votes"), "x").unwrap());
-        assert_eq!(home_of(folder.path()), Some(home));
-        assert_ne!(home_of(copy.path()), Some(home));
     }
 
     #[test]

@@ -23,7 +23,7 @@ use crate::edge::Edge;
 use crate::event_loop::{EventLoop, Phase};
 use crate::gauges::Gauges;
 use crate::inbox::{News, Post, inbox};
-use crate::resume::{ResumeFile, home_of};
+use crate::resume::ResumeFile;
 use crate::share::Share;
 use crate::votes::{self, VoteWriter};
 use crate::{NodeError, Options, backup_places, joining, monitor, planning, seeds};
@@ -90,7 +90,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
         check_same_log(recovered.log, &membership)?;
         let (resume, record) = ResumeFile::claim(owner);
         recovered.resume = record;
-        recovered.home = resume.as_ref().and_then(|_| home_of(dir.fs().path()));
+        recovered.can_keep_record = resume.is_some();
         let post = post.clone();
         let writer = VoteWriter::spawn(log, dir.fs(), move |news| post.send(news))?;
         (Some(writer), resume, Some(recovered))
@@ -98,8 +98,8 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
         (None, None, None)
     };
     let mut settings = settings(config, me, &membership);
-    settings.trust_disks |= options.trust_disk;
-    settings.is_original_deleted = options.is_original_deleted;
+    settings.is_disk_trusted = options.trust_disk;
+    settings.is_only_copy = options.is_only_copy;
     (options.fit_allocator)(member.shard.map(|_| settings.memory_budget()))?;
     let tuning = tuning(config, &settings);
     let executor = executor::<S>(config, tuning, &membership, me, &dir, post.clone());

@@ -8,9 +8,7 @@ use crate::disk_history::DiskHistory;
 use crate::roster::Roster;
 use crate::wire::message::Progress;
 use crate::wire::vote::{Vote, VoteHeader};
-use crate::{
-    Ballot, Epoch, FormatId, HomeId, Incarnation, LogId, Membership, NodeId, Slot, Ticket,
-};
+use crate::{Ballot, Epoch, FormatId, Incarnation, LogId, Membership, NodeId, Slot, Ticket};
 
 /// What a disk that has reported itself exhausted should still be able to take.
 pub const RESERVE_BYTES: usize = 4 << 20;
@@ -46,8 +44,14 @@ pub enum Record {
 pub struct Partners {
     pub acceptors: Vec<NodeId>,
     pub epoch: Epoch,
-    /// The place that may have a [`ResumeRecord`] for this disk.
-    pub home: HomeId,
+    /// Earlier builds wrote here where the folder was. It keeps the format of the vote log as it is.
+    unused: [u8; 8],
+}
+
+impl Partners {
+    pub fn new(acceptors: Vec<NodeId>, epoch: Epoch) -> Partners {
+        Partners { acceptors, epoch, unused: [0; 8] }
+    }
 }
 
 /// One write of one incarnation. An incarnation's later writes have higher tickets.
@@ -116,8 +120,8 @@ pub struct Recovered {
     /// The last [`Record::EndOfWrite`].
     pub last_write: Option<WriteId>,
     pub partners: Option<Partners>,
-    /// This is not from the disk. The driver adds it, if it can keep a [`ResumeRecord`].
-    pub home: Option<HomeId>,
+    /// This is not from the disk. The driver sets it, if it can keep a [`ResumeRecord`].
+    pub can_keep_record: bool,
     /// Nor is this. The driver adds it, if the last process on this machine left one.
     pub resume: Option<ResumeRecord>,
 }

@@ -18,10 +18,6 @@ id! {
     FormatId(#[serde(with = "postcard::fixint::le")] u64)
 }
 id! {
-    /// One data folder on one machine. It stays the same over a reboot, and a copy has another.
-    HomeId(#[serde(with = "postcard::fixint::le")] u64)
-}
-id! {
     /// Tells the memberships that were proposed for one epoch apart.
     Fingerprint(#[serde(with = "postcard::fixint::le")] u64)
 }

@@ -68,7 +68,7 @@ pub use grid::Grid;
 pub use gridlog_flow::{Cost, Time};
 pub use gridlog_machine::{
     Growth, MAX_PARTICIPANTS, MachineId, MachineMismatch, Moment, NodeId, Participant,
-    Participants, PartitionId, Position, Reading, Route, Rules, StateMachine, codec,
+    Participants, PartitionId, Position, Reading, Route, Rules, StateMachine, alteration, codec,
     transact_without_log, uneven,
 };
 pub use host::{Host, ReplicaContext, ReplicaRole, Served};

@@ -25,8 +25,10 @@ pub struct Settings {
     pub trim_slack: Duration,
     /// Take it that no acceptor's disk is ever rolled back, as classic Paxos does.
     pub trust_disks: bool,
-    /// The operator's word that the folder which this one was copied from will never be used again.
-    pub is_original_deleted: bool,
+    /// The operator's word that this acceptor's disk was not rolled back before this start.
+    pub is_disk_trusted: bool,
+    /// The operator's word that no copy of this folder, and no saved image of this machine, will ever start.
+    pub is_only_copy: bool,
     /// A shard refuses to grow once a replica's state takes this much memory.
     pub state_limit_bytes: u64,
     /// How much of one tenant's answers may be on the way from a replica to an unbatcher.
@@ -35,6 +37,11 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// Whether the operator has given a word for the disk that this process starts on.
+    pub fn trusts_own_disk(&self) -> bool {
+        self.trust_disks || self.is_disk_trusted
+    }
+
     /// How many bytes of the log are one quantum of work. Windows and budgets are multiples of this.
     pub fn quantum_bytes(&self) -> usize {
         (self.quantum / price::RECORD_BYTE).max(2)
@@ -76,7 +83,8 @@ impl Default for Settings {
             quantum: Cost::from_micros(1000),
             trim_slack: Duration::from_secs(20),
             trust_disks: false,
-            is_original_deleted: false,
+            is_disk_trusted: false,
+            is_only_copy: false,
             state_limit_bytes: u64::MAX,
             answer_window_bytes: 2 << 20,
         }

@@ -7,6 +7,8 @@ mod download;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use smallvec::SmallVec;
+
 pub(crate) use self::download::{Download, MAX_OPEN_FETCHES, ReadAhead};
 use crate::timeouts::listing_retry;
 use crate::wire::message::{Listing, Message, ToAcceptor};
@@ -28,8 +30,8 @@ pub(crate) enum Expect {
 pub(crate) struct Sighting {
     pub vote: VoteHeader,
     pub holder: NodeId,
-    /// Whether no other acceptor has listed this vote.
-    pub is_lone: bool,
+    /// The other acceptors that have listed this vote.
+    pub others: SmallVec<[NodeId; 4]>,
 }
 
 pub(crate) struct Survey {
@@ -165,9 +167,13 @@ impl Survey {
 
         for vote in page.votes {
             if self.highest.get(&vote.slot).is_none_or(|seen| seen.vote.ballot < vote.ballot) {
-                self.highest.insert(vote.slot, Sighting { vote, holder, is_lone: true });
-            } else if let Some(seen) = self.highest.get_mut(&vote.slot) {
-                seen.is_lone &= seen.holder == holder || seen.vote.ballot != vote.ballot;
+                self.highest.insert(vote.slot, Sighting { vote, holder, others: SmallVec::new() });
+            } else if let Some(seen) = self.highest.get_mut(&vote.slot)
+                && seen.vote.ballot == vote.ballot
+                && seen.holder != holder
+                && !seen.others.contains(&holder)
+            {
+                seen.others.push(holder);
             }
         }
     }

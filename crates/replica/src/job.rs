@@ -62,6 +62,8 @@ pub enum Job {
     /// is kept, within a limit, so that a peer which has been away can read it.
     KeepJournalAfter(Vec<Option<Slot>>),
     Migration(Task),
+    /// Checks all the state in memory against its digests. Reports `Audited`.
+    Audit,
     /// Reads the verdict of an earlier run. Reports `Verdict`, ahead of any later job's event.
     ReadVerdict,
     /// Makes a new verdict durable, before any later job begins.
@@ -134,6 +136,10 @@ pub enum Event {
     },
     Migration(Report),
     Verdict(Verdict),
+    /// How the state in memory has been altered, if it has.
+    Audited(Option<String>),
+    /// The same, found without being asked. No checkpoint is written until the next load.
+    Altered(String),
 }
 
 /// The position of a replica that has just loaded its checkpoint and replayed its journal.
@@ -189,6 +195,18 @@ pub struct Outcome {
     pub pending_imports: PendingImports,
     pub charges: Charges,
     pub samples: Vec<Sample>,
+    /// How the state in memory has been altered, if that was known by the end of the round.
+    pub alteration: Option<String>,
+}
+
+impl Outcome {
+    /// Drops all that would carry a wrong result to a client, the log, a peer or the disk.
+    pub(crate) fn withhold_results(&mut self) {
+        self.replies.clear();
+        self.submissions.clear();
+        self.late_submissions.clear();
+        self.state_hashes.clear();
+    }
 }
 
 /// How much of the replica's state is safe on its disk.

@@ -26,6 +26,7 @@ use crate::checkpoint::doubts::Doubts;
 use crate::job::{Event, Hold, Job, Loaded, Saved};
 use crate::migration::statistics::PartitionStatistics;
 use crate::migration::{Exporter, Importer, PendingImports};
+use crate::serving::audits::Audits;
 use crate::serving::budget::Budgets;
 use crate::serving::client_memory::TenantMemory;
 use crate::serving::links::Links;
@@ -69,6 +70,7 @@ pub struct Replica {
     saved_at: Time,
     pub(crate) applied_at: Time,
     pub(crate) doubts: Doubts,
+    pub(crate) audits: Audits,
     pub(crate) state_bytes: u64,
     /// See [`ReplicaStatus::positions_left`].
     pub(crate) positions_left: Option<u64>,
@@ -145,6 +147,7 @@ impl ReplicaRole for Replica {
             saved_at: cx.now,
             applied_at: cx.now,
             doubts: Doubts::default(),
+            audits: Audits::default(),
             state_bytes: 0,
             positions_left: None,
             shard_limit_bytes: cx.settings.state_limit_bytes,
@@ -258,6 +261,10 @@ impl ReplicaRole for Replica {
         self.catch_up_source.on_order(operator, question, cx);
     }
 
+    fn on_audit_order(&mut self, operator: (ConnId, Tag), cx: &mut JobContext) {
+        self.order_audit(operator, cx);
+    }
+
     fn on_logged(&mut self, ticket: Ticket, cx: &Context) {
         self.submitter.on_logged(ticket, cx);
     }
@@ -279,6 +286,8 @@ impl ReplicaRole for Replica {
             Event::Loaded(loaded) => self.on_loaded(State::Loaded, loaded, cx),
             Event::Damaged(damage) => self.on_damaged(damage, cx),
             Event::Verdict(verdict) => self.state_hashes.on_recalled(verdict, self.shard, cx),
+            Event::Audited(fault) => self.on_audited(fault, cx),
+            Event::Altered(fault) => self.doubts.on_altered(&fault),
             Event::Replied(replies) => self.send_replies(replies, cx),
             Event::Ran(outcome) => self.on_ran(outcome, cx),
             Event::Saved(saved) => self.on_saved(saved, cx),
@@ -404,7 +413,7 @@ impl Replica {
 
     /// Whether nothing has shown its state to be wrong.
     pub(crate) fn is_trusted(&self) -> bool {
-        self.state_hashes.is_sound() && !self.log.is_mismatch()
+        self.state_hashes.is_sound() && !self.log.is_mismatch() && !self.doubts.is_altered
     }
 
     /// Advances everything that can change the state or the disk: rounds, catch-up and imports.

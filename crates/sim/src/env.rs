@@ -68,7 +68,7 @@ pub struct Env {
 impl Env {
     pub fn new(scenario: Scenario, rng: SmallRng, is_tracing: bool) -> Env {
         let mut oracle = Oracle::new(scenario.first.clone(), scenario.restored_at);
-        oracle.tree = scenario.tree.map(|_| Tree::new());
+        oracle.tree = scenario.tree.map(|it| Tree::new(it.limits));
         Env {
             now: Time::default(),
             rng,

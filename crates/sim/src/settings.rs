@@ -39,7 +39,8 @@ pub fn draw_settings(env: &mut Env) -> Settings {
         trust_disks: usual.trust_disks && rng.random_bool(0.8),
         state_limit_bytes: if rng.random_bool(0.1) { other_limit } else { usual.state_limit_bytes },
         answer_window_bytes: pick(rng, [16, 512 << 10]),
-        is_original_deleted: false,
+        is_disk_trusted: false,
+        is_only_copy: false,
     }
 }
 

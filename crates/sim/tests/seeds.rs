@@ -112,6 +112,14 @@ fn old_processes_that_wake_beside_their_replacements_break_no_promise() {
 }
 
 #[test]
+fn a_machine_that_is_restored_with_its_memory_after_a_word_breaks_no_promise() {
+    for seed in 0..10 {
+        let run = gridlog_sim::simulate_restore_after_a_word(seed).expect("no promise is broken");
+        assert_eq!(run.counts["machines_restored_with_memory"], 1);
+    }
+}
+
+#[test]
 fn a_replica_can_be_removed_when_the_timeouts_are_far_shorter_than_a_save() {
     for seed in 0..10 {
         simulate_upkeep(Duration::from_millis(5), seed).expect("no promise is broken");
@@ -135,11 +143,8 @@ fn changes_of_membership_that_set_off_ever_more_come_to_an_end() {
     }
 }
 
-/// Any change that shifts the seeds will need a scripted history in place of this one.
+/// The seed that found `restored-segment-is-forgotten`. The vote log's own tests script that history.
 #[test]
-#[should_panic(expected = "restored-segment-is-forgotten")]
 fn an_acceptor_remembers_a_promise_that_it_has_read_from_a_restored_segment() {
-    if let Err(violation) = simulate(44_094_261, false) {
-        panic!("restored-segment-is-forgotten: {violation}");
-    }
+    simulate(44_094_261, false).expect("no promise is broken");
 }

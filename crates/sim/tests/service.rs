@@ -3,7 +3,8 @@
 use std::thread;
 
 use gridlog_sim::{
-    Failed, Promise, run_seeds, simulate_absent_replica, simulate_collapse, simulate_service,
+    Failed, Promise, run_seeds, simulate_absent_replica, simulate_collapse, simulate_drill,
+    simulate_service,
 };
 
 /// The oracles and the triggers that the seeds must reach between them.
@@ -23,8 +24,8 @@ const REQUIRED: &[&str] = &[
     "trigger_move",
 ];
 
-/// About 10 of 200 seeds miss the promise, and which ones changes with every change to the code.
-const MOST_MISSES: usize = 20;
+/// About 8 of 200 seeds miss the promise, and which ones changes with every change to the code.
+const MOST_MISSES: usize = 14;
 
 #[test]
 fn nearly_every_cluster_keeps_the_promise_of_flow_control_and_none_collapses() {
@@ -38,6 +39,14 @@ fn nearly_every_cluster_keeps_the_promise_of_flow_control_and_none_collapses() {
     let is_missed = |what: &&&str| campaign.reach.get(**what).is_none_or(|it| it.seeds == 0);
     let missed: Vec<_> = REQUIRED.iter().filter(is_missed).collect();
     assert!(missed.is_empty(), "no seed reached {missed:?}");
+}
+
+/// None of these seeds may miss it. On real processes the drill's test must allow for a busy machine.
+#[test]
+fn service_is_normal_2_s_after_each_trigger_of_the_drill() {
+    let threads = thread::available_parallelism().map_or(1, usize::from);
+    let campaign = run_seeds(simulate_drill, 0..22, threads, |_| {});
+    assert!(campaign.failed.is_empty(), "{campaign}");
 }
 
 /// In this seed the leader is cut from one of a shard's two replicas.
@@ -54,7 +63,7 @@ fn a_seed_with_finite_capacity_replays_exactly() {
     }
 }
 
-/// About one seed in 20 misses the promise, so this does not depend on what any one seed does.
+/// About one seed in 25 misses the promise, so this does not depend on what any one seed does.
 #[test]
 #[should_panic(expected = "flow-promise-is-not-kept")]
 fn every_cluster_keeps_the_whole_promise_of_flow_control() {

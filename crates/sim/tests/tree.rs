@@ -30,8 +30,11 @@ const REQUIRED: &[&str] = &[
     "pipelined_calls_answered",
     "a numbered write repeated",
     "a write fails as Unknown",
-    "local import partly",
-    "transaction import partly",
+    "local import needs participants",
+    "transaction import needs participants",
+    "transaction import Ok",
+    "a write fails as ImportTooWide",
+    "an import withdrawn",
     // Renames, which are directory-wide if they have four participants.
     "a full directory renamed within volumes by 2",
     "a full directory renamed within volumes by 4",

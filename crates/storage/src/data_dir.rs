@@ -15,7 +15,11 @@ use crate::{File, Fs, RealFs};
 const IDENTITY_FILE: &str = "identity";
 /// No peer can say whose a folder is, so the identity is kept twice, to outlast a bad sector.
 const IDENTITY_COPY_FILE: &str = "copy-of-identity";
-const IDENTITY: Format = Format { kind: *b"identity", version: 3 };
+/// Its version stands for all that the folder holds, including the meaning of the logged commands.
+const IDENTITY: Format = Format { kind: *b"identity", version: 4 };
+/// Such a folder is taken over. Its program would read later files, but would pass over their atomic
+/// imports, so the version is raised before anything else is written.
+const FORMER_IDENTITY: Format = Format { version: 3, ..IDENTITY };
 const GENESIS_FILE: &str = "genesis";
 const GENESIS: Format = Format { kind: *b"genesis ", version: 1 };
 const MEMBERSHIP_FILE: &str = "membership";
@@ -118,7 +122,7 @@ impl DataDir {
 
     /// Whose folder this is, if it has a readable identity. Takes no lock and writes nothing.
     pub fn owner(path: &Path) -> Option<Identity> {
-        let read = |name| IDENTITY.decode(&fs::read(path.join(name)).ok()?).ok();
+        let read = |name| Identity::decode_one(&fs::read(path.join(name)).ok()?).ok();
         read(IDENTITY_FILE).or_else(|| read(IDENTITY_COPY_FILE))
     }
 
@@ -231,8 +235,12 @@ impl DataDir {
             let (file, copy) = (dir.read(IDENTITY_FILE)?, dir.read(IDENTITY_COPY_FILE)?);
             if let Some(first) = file.as_deref().or(copy.as_deref()) {
                 identity.expect(Identity::decode(first, copy.as_deref())?).and(if_claimed)?;
-                dir.mend(IDENTITY_FILE, file, identity)?;
-                dir.mend(IDENTITY_COPY_FILE, copy, identity)?;
+                if file.iter().chain(&copy).any(|it| FORMER_IDENTITY.split(it).is_ok()) {
+                    dir.write_identity(identity)?;
+                } else {
+                    dir.mend(IDENTITY_FILE, file, identity)?;
+                    dir.mend(IDENTITY_COPY_FILE, copy, identity)?;
+                }
             } else {
                 dir.claim(identity)?;
             }
@@ -272,19 +280,28 @@ impl DataDir {
                 return Err(Refusal::NotEmpty(name));
             }
         }
+        Ok(self.write_identity(identity)?)
+    }
+
+    fn write_identity(&self, identity: &Identity) -> io::Result<()> {
         let bytes = &IDENTITY.encode(identity)[..];
-        Ok(self.fs.replace_files(&[(IDENTITY_FILE, bytes), (IDENTITY_COPY_FILE, bytes)])?)
+        self.fs.replace_files(&[(IDENTITY_FILE, bytes), (IDENTITY_COPY_FILE, bytes)])
     }
 }
 
 impl Identity {
     /// The copy counts only in place of a file that is damaged.
     fn decode(file: &[u8], copy: Option<&[u8]>) -> Result<Identity, BadFrame> {
-        match IDENTITY.decode(file) {
+        match Identity::decode_one(file) {
             Err(other_release @ BadFrame::UnknownVersion { .. }) => Err(other_release),
-            Err(damage) => copy.map_or(Err(damage), |copy| IDENTITY.decode(copy)),
+            Err(damage) => copy.map_or(Err(damage), Identity::decode_one),
             sound => sound,
         }
+    }
+
+    fn decode_one(file: &[u8]) -> Result<Identity, BadFrame> {
+        let format = if FORMER_IDENTITY.split(file).is_ok() { FORMER_IDENTITY } else { IDENTITY };
+        format.decode(file)
     }
 
     fn expect(&self, found: Identity) -> Result<(), Refusal> {

@@ -4,7 +4,7 @@ use std::fs;
 
 use gridlog_protocol::{ClusterId, Grid, MachineId, Membership, Placement, ShardId};
 use gridlog_storage::data_dir::Refusal;
-use gridlog_storage::frame::Format;
+use gridlog_storage::frame::{BadFrame, Format};
 use gridlog_storage::{DataDir, Identity};
 
 fn identity(cluster: u64, node: &str) -> Identity {
@@ -58,6 +58,26 @@ fn a_folder_of_the_previous_release_is_refused_with_advice_and_left_alone() {
 
 /// The files that say whose a folder is. An unreadable page reads as a garbled one.
 const IDENTITY_FILES: [&str; 2] = ["identity", "copy-of-identity"];
+
+#[test]
+fn a_folder_from_before_atomic_imports_is_taken_over_and_then_refused_by_its_program() {
+    let (root, me) = (tempfile::tempdir().unwrap(), identity(1, "a"));
+    let former = Format { kind: *b"identity", version: 3 };
+    let (old, paths) = (former.encode(&me), IDENTITY_FILES.map(|name| root.path().join(name)));
+    // A crash may have replaced one file without the other.
+    for stale in [&paths[..], &paths[..1], &paths[1..]] {
+        stale.iter().for_each(|path| fs::write(path, &old).unwrap());
+        assert_eq!(DataDir::owner(root.path()).as_ref(), Some(&me));
+        let other = DataDir::open(root.path(), &identity(1, "b")).unwrap_err();
+        assert!(matches!(other.reason, Refusal::OtherNode { .. }), "{other}");
+        assert!(stale.iter().all(|path| fs::read(path).unwrap() == old));
+        DataDir::open(root.path(), &me).unwrap();
+        for path in &paths {
+            let read = former.decode::<Identity>(&fs::read(path).unwrap());
+            assert!(matches!(read, Err(BadFrame::UnknownVersion { .. })), "{read:?}");
+        }
+    }
+}
 
 #[test]
 fn a_damaged_identity_is_mended_from_its_copy_by_the_owner_alone() {

@@ -14,7 +14,7 @@ use crate::frame::{self, Deframer, FrameError};
 
 pub const MAGIC: [u8; 8] = *b"gridlog\0";
 /// Goes up whenever the meaning of any bytes on the wire changes.
-pub const WIRE_VERSION: u16 = 6;
+pub const WIRE_VERSION: u16 = 7;
 /// No frame that a node sends, to a node or to a client, is larger.
 pub const MAX_NODE_FRAME_BYTES: usize = MAX_MESSAGE_BYTES + (1 << 20);
 

@@ -127,7 +127,7 @@ fn a_caller_whose_log_begins_from_another_state_is_refused() {
 #[test]
 fn nodes_whose_logs_mean_different_things_speak_different_wire_versions() {
     let versions = (gridlog_protocol::log_format::VERSION, WIRE_VERSION);
-    assert_eq!(versions, (3, 6), "a new log format needs a new wire version; record both here");
+    assert_eq!(versions, (3, 7), "a new log format needs a new wire version; record both here");
 }
 
 #[test]

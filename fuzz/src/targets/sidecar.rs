@@ -163,13 +163,20 @@ fn other_messages() -> Vec<Message> {
     let queries = codec::encode(&Query { partition, principal: OWNER, reply_to: REPLY_TO, bytes });
     let (queries, hedging) = (queries.into(), Hedging::Original(Ticket(1)));
     let (sent, cost) = (Time(1), Cost::from_micros(9));
-    let usage = vec![Usage { tenant: OWNER, done: cost, offered: cost, wanted: cost }];
+    let usage = vec![Usage {
+        tenant: OWNER,
+        done: cost,
+        offered: cost,
+        wanted: cost,
+        next: cost,
+        is_holding: true,
+    }];
     vec![
         Message::Acceptor(ToAcceptor::Watermark { ticket: Ticket(1) }),
         Message::Replica(ToReplica::Read { epoch: Epoch(0), watermark: Slot(1), queries, hedging }),
         Message::Replica(ToReplica::Receipt(Receipt { principal: OWNER, through_bytes: 9 })),
         Message::Replica(ToReplica::Ping { sent, usage: usage.clone() }),
-        Message::Proxy(ToProxy::Ping { asker: Role::Batcher, sent, usage }),
+        Message::Proxy(ToProxy::Ping { asker: Role::Batcher, sent, usage, is_in_touch: true }),
         Message::AskEcho { asker: Role::Batcher, sent },
     ]
 }

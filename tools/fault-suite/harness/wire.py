@@ -10,6 +10,8 @@ import time
 
 HANDSHAKE = open("crates/transport/src/handshake.rs").read()
 VERSION = int(re.search(r"WIRE_VERSION: u16 = (\d+)", HANDSHAKE)[1])
+# A request with the tag 2, and its refusal.
+OPEN_SESSION, UNAVAILABLE = b"\2\2", b"\1\2\1"
 TCP_ESTABLISHED = 1
 
 
@@ -124,15 +126,22 @@ class Line:
 
 
 class Session:
-    """One tenant's session at one batcher, which is its unbatcher too."""
+    """One tenant's session at one batcher, which is its unbatcher too.
+
+    A batcher that has waited over a second for the replicas to start refuses until it hears from them.
+    So a refusal as `unavailable` is retried, for the 2 s within which service must be normal again.
+    """
 
     def __init__(self, address, certs, tenant):
         self.line, self.tenant, self.seq = Line(address, certs, tenant), tenant, 0
         self.line.send(b"\4\1\0")
         welcome = self.line.receive()
         assert welcome.take(2) == b"\3\1", "there is no welcome"
-        self.line.send(b"\5" + var(welcome.var()) + welcome.take(8) + b"\2\2")
-        opened = self.line.receive()
+        self.line.send(b"\5" + var(welcome.var()) + welcome.take(8) + OPEN_SESSION)
+        end = time.monotonic() + 2
+        while (opened := self.line.receive()).data == UNAVAILABLE and time.monotonic() < end:
+            time.sleep(0.05)
+            self.line.send(OPEN_SESSION)
         assert opened.take(2) == b"\2\2", f"no session is opened: {opened.data!r}"
         self.client = opened.var()
 

@@ -199,8 +199,8 @@ class NamespaceServicer:
         raise NotImplementedError('Method not implemented!')
 
     def Import(self, request, context):
-        """Adds many entries to one volume, skipping those whose names are taken. If that took several
-        steps, a repeat under the same identity changes nothing, and fails as `session_expired`.
+        """Adds many entries to one volume, skipping those whose names are taken. One that is too large for
+        the number of partitions that it needs changes nothing, and fails as `overloaded`.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')

@@ -8,6 +8,7 @@ use std::rc::Rc;
 
 use gridlog_check::history::{OwnedOp, import_entries, verb_of};
 use gridlog_check::model::{Circumstances, Namespace as Model};
+use gridlog_client::Failure;
 use gridlog_metadata::api::{
     Answer, Error, Imported, Kind, Op, Outcome, Reply, decode_command, decode_reply, volume_of,
 };
@@ -15,6 +16,9 @@ use gridlog_protocol::{Moment, Position};
 
 use crate::client::Finished;
 use crate::spy::{Execution, IS_SHORT_OF_MEMORY, OperationId};
+
+/// What an empty import gives. The workload has none.
+const WITHDRAWN: Outcome = Ok(Answer::Imported(Imported { created: 0, skipped: 0, stopped: None }));
 
 pub struct Oracle {
     /// Every state that the model has had, with the log time. The *clock* is an index into this.
@@ -31,8 +35,10 @@ struct Record {
     /// How many have sent it, less those who were told that it had no effect and never will. Only
     /// an anchored write has more than one.
     callers: u32,
-    /// Its result at its commit point. For an import, the sum of its steps so far.
+    /// Its result at its commit point.
     outcome: Option<Outcome>,
+    /// Whether a caller has been told that it is too wide. It may then never run, for any caller.
+    is_too_wide: bool,
 }
 
 impl Oracle {
@@ -59,7 +65,7 @@ impl Oracle {
 
     pub fn begin(&mut self, op: OwnedOp) -> OperationId {
         let began = self.clock();
-        self.operations.push(Record { op, began, callers: 0, outcome: None });
+        self.operations.push(Record { op, began, callers: 0, outcome: None, is_too_wide: false });
         self.operations.len() as OperationId - 1
     }
 
@@ -90,7 +96,7 @@ impl Oracle {
     fn on_execution(&mut self, execution: &Execution) {
         let Execution { at, operation: id, ref command, ref result, .. } = *execution;
         let op = decode_command(command).unwrap().0;
-        let reply = decode_reply(result).unwrap().without_call();
+        let reply = decode_reply(result).unwrap();
         if crate::is_tracing() {
             println!(
                 "{} ms, {}: #{id} {op:?} on {}: {reply:?}",
@@ -99,9 +105,9 @@ impl Oracle {
         }
         self.note_paths(execution, op, &reply);
         match (op, reply) {
-            (_, Reply::Redirect(_)) => {}
+            (_, reply) if reply.is_redirect() => {}
             _ if op.is_about_layout() || op.is_read() => {}
-            (Op::Import { path, items, .. }, reply) => self.on_import(id, at, (path, items), reply),
+            (Op::Import { .. }, reply) => self.on_import(id, at, op, reply),
             (_, Reply::Ok(answer)) => self.on_write(id, at, op, Ok(answer)),
             (_, Reply::Err(error)) => self.on_write(id, at, op, Err(error)),
             (_, reply) => panic!("{op:?} got {reply:?}"),
@@ -111,11 +117,16 @@ impl Oracle {
     fn note_paths(&mut self, execution: &Execution, op: Op<'_>, reply: &Reply) {
         let verb = verb_of(op);
         let how = match reply {
-            Reply::Ok(_) => "Ok".into(),
             Reply::Err(error) => format!("{error:?}"),
             Reply::Redirect(why) => format!("{why:?}"),
-            Reply::PartlyImported(_, why) => format!("partly {why:?}"),
-            Reply::PagePart(_) | Reply::PageCounts(_) | Reply::Unfinished { .. } => unreachable!(),
+            Reply::NeedsParticipants { misrouted: Some(_), .. } => "needs owners".into(),
+            Reply::NeedsParticipants { misrouted: None, .. } => "needs holders".into(),
+            Reply::Ok(Answer::Imported(Imported { created: 1.., stopped: Some(why), .. })) => {
+                format!("stopped by {why:?}")
+            }
+            Reply::Ok(_) => "Ok".into(),
+            Reply::PartlyImported(..) | Reply::Unfinished { .. } => panic!("{op:?} ran in part"),
+            Reply::PagePart(_) | Reply::PageCounts(_) => unreachable!(),
         };
         let place = if execution.is_transaction { "transaction" } else { "local" };
         self.reach(format!("{place} {verb} {how}"));
@@ -185,38 +196,28 @@ impl Oracle {
         }
     }
 
-    /// One step of an import is the same as making its entries one by one.
-    fn on_import(
-        &mut self,
-        id: OperationId,
-        at: Moment,
-        (volume, items): (&str, &[u8]),
-        reply: Reply,
-    ) {
-        let record = &self.operations[id as usize];
-        let Op::Import { items: all_items, .. } = record.op.get() else { panic!("not an import") };
-        let before = match record.outcome {
-            Some(Ok(Answer::Imported(before))) => before,
-            _ => Imported::default(),
-        };
-        let (sent, all) = (import_entries(volume, items), import_entries(volume, all_items));
-        let rest = &all[(before.created + before.skipped) as usize..];
-        assert!(rest.starts_with(&sent) && before.stopped.is_none(), "#{id} lost its place");
-        let step = match reply {
-            Reply::Ok(Answer::Imported(step)) | Reply::PartlyImported(step, _) => step,
-            Reply::Err(error) => {
-                assert_eq!(self.model().stat(volume, 0), Err(error));
-                Imported { stopped: Some(error), ..Imported::default() }
-            }
+    /// An import is the same as making its entries one by one. An empty one that runs in its place
+    /// withdraws it.
+    fn on_import(&mut self, id: OperationId, at: Moment, op: Op<'_>, reply: Reply) {
+        let Op::Import { path: volume, count, items } = op else { unreachable!() };
+        let outcome = match reply {
+            Reply::Ok(answer) => Ok(answer),
+            Reply::Err(error) => Err(error),
             _ => panic!("#{id} got {reply:?}"),
         };
-        assert!(record.callers > 0 || step.created == 0, "#{id} ran after a definite failure");
-        self.run_import(id, at, &sent, step);
-        let (created, skipped) = (before.created + step.created, before.skipped + step.skipped);
-        self.operations[id as usize].outcome = Some(match reply {
-            Reply::Err(error) if created + skipped == 0 => Err(error),
-            _ => Ok(Answer::Imported(Imported { created, skipped, ..step })),
-        });
+        let record = &mut self.operations[id as usize];
+        assert!(count == 0 || op == record.op.get(), "#{id} ran in part");
+        assert!(record.callers > 0 && !record.is_too_wide, "#{id} ran after a definite failure");
+        assert_eq!(record.outcome.replace(outcome.clone()), None, "#{id} ran twice");
+        match outcome {
+            Ok(Answer::Imported(done)) => {
+                self.run_import(id, at, &import_entries(volume, items), done);
+            }
+            _ => assert_eq!(self.model().stat(volume, 0).err(), outcome.err()),
+        }
+        if count == 0 {
+            self.reach("an import withdrawn");
+        }
     }
 
     fn run_import(
@@ -266,12 +267,15 @@ impl Oracle {
                     if op.is_read() { "a read" } else { "a write" }
                 ));
                 assert!(failure.is_definite() || !op.is_read(), "a read is in doubt");
-                if failure.is_definite() {
+                if failure == Failure::ImportTooWide {
+                    self.on_too_wide(id);
+                } else if failure.is_definite() {
                     self.rule_out(id);
                 }
                 return None;
             }
         };
+        assert_ne!(outcome, WITHDRAWN, "#{id} was given the answer to an empty import");
         match op {
             _ if op.is_about_layout() => {}
             _ if op.is_read() => self.assert_was_right(id, op, &outcome, asked_at),
@@ -280,14 +284,19 @@ impl Oracle {
         Some(outcome)
     }
 
+    fn on_too_wide(&mut self, id: OperationId) {
+        let record = &mut self.operations[id as usize];
+        let has_run = record.outcome.as_ref().is_some_and(|it| *it != WITHDRAWN);
+        assert!(!has_run, "#{id} ran, and is called too wide");
+        if std::mem::replace(&mut record.is_too_wide, true) {
+            self.reach("a repeat of a withdrawn import");
+        }
+    }
+
     fn rule_out(&mut self, id: OperationId) {
         let record = &mut self.operations[id as usize];
         record.callers -= 1;
-        let had_effect = match &record.outcome {
-            Some(Ok(Answer::Imported(imported))) => imported.created > 0,
-            outcome => outcome.is_some(),
-        };
-        assert!(record.callers > 0 || !had_effect, "#{id} ran, and failed definitely");
+        assert!(record.callers > 0 || record.outcome.is_none(), "#{id} ran, and failed definitely");
     }
 }
 

@@ -267,6 +267,10 @@ impl StateMachine for Spy {
         self.1.digest()
     }
 
+    fn audit(&self) -> Result<(), String> {
+        self.1.audit()
+    }
+
     fn size_bytes(&self) -> u64 {
         self.1.size_bytes()
     }

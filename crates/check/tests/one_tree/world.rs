@@ -7,7 +7,7 @@ use gridlog_check::generator::{Informed, Shuffler};
 use gridlog_check::history::OwnedOp;
 use gridlog_client::routing::{CallerNumber, Limits, Operation, RouteCache};
 use gridlog_client::{Failure, Identity};
-use gridlog_metadata::api::{CallId, Kind, MAX_CARRIED_BYTES, MAX_SPLIT_DIRECTORIES, Op};
+use gridlog_metadata::api::{Kind, MAX_CARRIED_BYTES, MAX_SPLIT_DIRECTORIES, Op};
 use gridlog_metadata::{Namespace, check_invariants};
 use gridlog_protocol::wire::frontend::{NO_FLOOR, Response};
 use gridlog_protocol::{ClientId, ConnId, Seq, Tag, codec};
@@ -54,8 +54,6 @@ pub struct World {
     anchored: Vec<OperationId>,
     /// The operations that were given little time, and may fail for that reason.
     hurried: BTreeSet<OperationId>,
-    /// The numbered writes that have been called more than once.
-    repeated: BTreeSet<OperationId>,
 }
 
 impl Conditions {
@@ -63,7 +61,7 @@ impl Conditions {
         fn one_of<T: Copy>(rng: &mut SmallRng, choices: &[T]) -> T {
             *choices.choose(rng).expect("there are choices")
         }
-        Conditions {
+        let mut conditions = Conditions {
             shards: rng.random_range(1..=3),
             clients: rng.random_range(1..=6),
             operations_per_client: rng.random_range(1..=4),
@@ -84,7 +82,16 @@ impl Conditions {
             sets_quotas: rng.random_bool(0.8),
             is_short_of_memory: rng.random_bool(0.15),
             upsets: one_of(rng, &[0.0, 0.001, 0.005]),
+        };
+        if conditions.limits.most_split_directories == 12 {
+            conditions.limits.most_import_participants = 2;
         }
+        conditions
+    }
+
+    /// Whether some imports count as too wide for a transaction.
+    fn imports_may_be_refused(&self) -> bool {
+        self.limits.most_import_participants < Limits::default().most_import_participants
     }
 }
 
@@ -113,7 +120,6 @@ impl World {
             shared_session,
             anchored: Vec::new(),
             hurried: BTreeSet::new(),
-            repeated: BTreeSet::new(),
         }
     }
 
@@ -178,7 +184,6 @@ impl World {
             let age =
                 if self.rng.random() { 1 } else { self.rng.random_range(1..=self.anchored.len()) };
             let index = self.anchored.len() - age;
-            self.repeated.insert(self.anchored[index]);
             return self.start(client, self.anchored[index], Some(index), timeout);
         }
         let op = self.workload.next(self.oracle.model());
@@ -198,7 +203,6 @@ impl World {
         let number = anchored.map(|index| CallerNumber {
             identity: Identity { client: self.shared_session, seq: Seq(index as u64 + 1) },
             floor: NO_FLOOR,
-            call: CallId(self.rng.random()),
         });
         self.oracle.add_caller(id);
         self.hurried.extend((timeout < LONG_TIMEOUT).then_some(id));
@@ -260,10 +264,10 @@ impl World {
                 && self.conditions.limits.most_split_directories < MAX_SPLIT_DIRECTORIES
                 && matches!(failure, Failure::Overloaded | Failure::Unknown)
                 && !finished.is_late;
-            let is_repeated_import = failure == Failure::ImportBegun
+            let is_too_wide = failure == Failure::ImportTooWide
                 && matches!(op.get(), Op::Import { .. })
-                && self.repeated.contains(&id);
-            let may_fail = self.hurried.contains(&id) || may_find_table_full || is_repeated_import;
+                && self.conditions.imports_may_be_refused();
+            let may_fail = self.hurried.contains(&id) || may_find_table_full || is_too_wide;
             assert!(may_fail, "#{id} {op:?}: {failure:?}");
         }
         if let Some(outcome) = &self.oracle.on_finished(finished) {

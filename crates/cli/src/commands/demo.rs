@@ -1,8 +1,8 @@
 use std::num::NonZero;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anstream::eprintln;
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 use gridlog_bench::report::{Digests, Report};
 use gridlog_bench::workload::Workload;
 use gridlog_bench::{Bench, Options, TICK_MS};
@@ -11,6 +11,7 @@ use gridlog_cluster::{Layout, LocalCluster};
 use indicatif::HumanCount;
 
 use crate::common::{announce_page, block_on, interrupted, say, seconds};
+use crate::operator::POLL;
 
 const FILES: u64 = 100_000;
 const CONNECTIONS: u32 = 16;
@@ -18,6 +19,7 @@ const CONNECTIONS: u32 = 16;
 const RATE_PER_CORE: u32 = 5_000;
 const MAX_DEFAULT_RATE: u32 = 100_000;
 const CHART_COLUMNS: usize = 72;
+const LEADER_WITHIN: Duration = Duration::from_secs(30);
 
 /// Watch a temporary cluster lose its leader under load, and carry on
 ///
@@ -85,8 +87,24 @@ fn introduce(local: &LocalCluster) {
 }
 
 async fn leader(cluster: &Cluster) -> anyhow::Result<String> {
-    admin::wait_ready(cluster, Duration::from_secs(30)).await?;
-    Ok(admin::status(cluster).await?.leader_name().context("no leader is active")?.into())
+    admin::wait_ready(cluster, LEADER_WITHIN).await?;
+    let survey = || async { Ok(admin::status(cluster).await?.leader_name().map(String::from)) };
+    first_leader(survey, LEADER_WITHIN).await
+}
+
+/// A cluster that has just served may be between two leaders, as when a slow one gives way.
+async fn first_leader<F: Future<Output = anyhow::Result<Option<String>>>>(
+    mut survey: impl FnMut() -> F,
+    timeout: Duration,
+) -> anyhow::Result<String> {
+    let deadline = Instant::now() + timeout;
+    loop {
+        if let Some(name) = survey().await? {
+            return Ok(name);
+        }
+        ensure!(Instant::now() < deadline, "no leader is active");
+        tokio::time::sleep(POLL).await;
+    }
 }
 
 fn show(report: &Report, victim: &str, heir: &str) -> anyhow::Result<()> {
@@ -125,4 +143,24 @@ fn chart(counts: Vec<u64>) -> String {
     const BARS: [char; 9] = [' ', '▁', '▂', '▃', '▄', '▅', '▆', '▇', '█'];
     let most = counts.iter().copied().max().unwrap_or(0).max(1);
     counts.iter().map(|count| BARS[(count * 8).div_ceil(most) as usize]).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::ready;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_change_of_leader_is_waited_out() {
+        let mut seen = [None, None, Some("leader-1".into())].into_iter();
+        let found = first_leader(|| ready(Ok(seen.next().unwrap())), LEADER_WITHIN).await;
+        assert_eq!(found.unwrap(), "leader-1");
+    }
+
+    #[tokio::test]
+    async fn a_cluster_that_stays_without_a_leader_is_an_error() {
+        let found = first_leader(|| ready(Ok(None)), POLL).await;
+        assert_eq!(found.unwrap_err().to_string(), "no leader is active");
+    }
 }

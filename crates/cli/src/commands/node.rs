@@ -37,11 +37,14 @@ pub struct Args {
     /// acknowledged writes can be lost.
     #[arg(long)]
     trust_disk: bool,
-    /// Promise that the folder which this one was copied or moved from will never be used again
+    /// Promise that no copy of this folder, and no saved image of this machine, will ever be started
     ///
-    /// `gridlog vouch` and --trust-disk then count as they would have there. If the word is false,
-    /// acknowledged writes can be lost.
+    /// `gridlog vouch` and --trust-disk then count even without the acceptors that this one last
+    /// served with. Give it for one start only. If the word is false, acknowledged writes can be lost.
     #[arg(long)]
+    only_copy: bool,
+    /// Earlier builds took this weaker word in place of --only-copy. It is refused.
+    #[arg(long, hide = true)]
     original_deleted: bool,
     /// Listen beyond loopback without TLS: anybody who can connect then controls the cluster
     #[arg(long, env = "GRIDLOG_INSECURE", value_parser = clap::builder::BoolishValueParser::new())]
@@ -72,6 +75,11 @@ struct Node {
 }
 
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        !args.original_deleted,
+        "--original-deleted is no longer enough, since it says nothing of saved images of this \
+         machine. Start without it. If the cluster then waits, see `gridlog vouch --only-copy`"
+    );
     let config = config.load()?;
     args.logging.start()?;
     abort_on_panic();
@@ -79,7 +87,7 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
         listen: args.listen,
         http_listen: args.http_listen,
         trust_disk: args.trust_disk,
-        is_original_deleted: args.original_deleted,
+        is_only_copy: args.only_copy,
         insecure: args.insecure,
         fit_allocator: crate::heap::fit_node,
         ..Options::new(args.node.name, args.node.data)
@@ -100,13 +108,14 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     Ok(outcome?)
 }
 
-/// Replaces the process with a new run of the same command. The operator's word on the disk was for
-/// one start only, and is left out.
+/// Replaces the process with a new run of the same command. The operator's words on the disk were for
+/// one start only, and are left out.
 fn restart() -> io::Result<Infallible> {
     // An upgrade may have replaced the program's file. The kernel still has the one that is running.
     let on_disk = env::current_exe().ok().filter(|path| path.exists());
     let mut command = Command::new(on_disk.unwrap_or_else(|| "/proc/self/exe".into()));
-    let mut args = env::args_os().filter(|arg| arg != "--trust-disk");
+    let words = ["--trust-disk", "--only-copy"];
+    let mut args = env::args_os().filter(|arg| words.iter().all(|word| arg != word));
     command.arg0(args.next().unwrap_or_default()).args(args);
     if gridlog_node::is_stop_requested() {
         return Err(io::Error::other("it has been told to stop"));

@@ -10,11 +10,15 @@ use crate::table::some_of;
 
 /// Compare the replicas' log and state digests at one slot
 ///
+/// Each replica that serves first checks its digests against all that it holds in memory, which
+/// takes an operator's certificate.
+///
 /// Fails if any differ, if one that serves could not be compared, or if some shard has too few
 /// running replicas to compare.
 #[derive(clap::Args)]
 pub struct Args {
-    /// How long to wait for the replicas to reach a common slot that covers every write so far
+    /// How long to wait for the replicas to check their memory, and to reach a common slot that
+    /// covers every write so far
     #[arg(long, value_name = "SECONDS", default_value = "20", value_parser = seconds)]
     timeout: Duration,
 }
@@ -29,10 +33,19 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
          its only copy, and see \"If the log has begun again\" in docs/operating.md"
     );
     ensure!(
+        verdict.shards.iter().all(|shard| shard.altered.is_empty()),
+        "A REPLICA'S MEMORY WAS ALTERED, so it may have given wrong answers; it is loading its disk \
+         again, and see \"If memory goes bad\" in docs/operating.md"
+    );
+    ensure!(
         !verdict.differs(),
         "REPLICAS DIFFER; delete nothing, and see \"If replicas differ\" in docs/operating.md"
     );
-    ensure!(verdict.agrees(), "some shard could not be compared; `gridlog status` says why");
+    ensure!(
+        verdict.agrees(),
+        "some shard could not be compared; `gridlog status` says why, or else a large state needs a \
+         longer --timeout"
+    );
     if !verdict.is_current() {
         eprintln!(
             "note: not every running replica was compared as far as slot {}",
@@ -64,6 +77,7 @@ fn describe(verdict: &ShardVerdict) -> io::Result<()> {
         )?,
         _ => say!("shard {shard}: not compared")?,
     }
+    verdict.altered.iter().try_for_each(|(name, why)| say!("  altered: {name}, in {why}"))?;
     let left_out = [
         ("diverged", &verdict.diverged),
         ("of another log", &verdict.of_another_log),

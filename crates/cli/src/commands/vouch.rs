@@ -12,10 +12,20 @@ use crate::operator::id_of;
 /// Vouching for a disk that WAS restored from an image can lose acknowledged writes. So can
 /// vouching for a disk whose last write before a power cut was damaged afterwards: to the acceptor
 /// that looks like a write that was never finished.
+///
+/// If an acceptor last served while another was down, the promise counts only together with the
+/// acceptors that were up then. If one of those is gone for good, see --only-copy.
 #[derive(clap::Args)]
 pub struct Args {
     #[arg(value_name = "NAME", required = true)]
     acceptors: Vec<String>,
+    /// Also promise that no copy of their folders, and no saved image of their machines, will ever be
+    /// started
+    ///
+    /// Delete such copies, clones and snapshots first. If one is started all the same, acknowledged
+    /// writes can be lost.
+    #[arg(long)]
+    only_copy: bool,
 }
 
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
@@ -28,9 +38,20 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
              other acceptors instead"
         );
         for name in &args.acceptors {
-            let vouched = admin::vouch(&cluster, &membership, id_of(&membership, name)?).await;
+            let id = id_of(&membership, name)?;
+            let vouched = match args.only_copy {
+                true => admin::vouch_for_only_copy(&cluster, &membership, id).await,
+                false => admin::vouch(&cluster, &membership, id).await,
+            };
             vouched.with_context(|| format!("cannot vouch for {name}"))?;
             eprintln!("vouched for {name}");
+            // The acceptor says there whether the word is enough. It has the word even if this fails.
+            let status = admin::node_status(&cluster, &membership, id).await;
+            for why in status.map(|it| it.waiting).unwrap_or_default() {
+                if why.contains(&format!("--only-copy {name}")) {
+                    eprintln!("note: {name}: {why}");
+                }
+            }
         }
         Ok(())
     })

@@ -187,11 +187,40 @@ pub fn pid_of(node: &Value) -> Pid {
     Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap()
 }
 
-/// A process that has exited counts as gone, even if nobody has reaped it. But its first thread may
-/// exit before the others, and its ports stay taken until the last has.
-pub fn is_running(pid: Pid) -> bool {
-    fs::read_to_string(format!("/proc/{}/status", pid.as_raw_nonzero()))
-        .is_ok_and(|status| !(status.contains("State:\tZ") && status.contains("Threads:\t1\n")))
+/// One process. Its ID alone would not do, since Linux soon gives that to another process or thread.
+pub struct Watched {
+    pid: Pid,
+    began: String,
+}
+
+impl Watched {
+    /// Places in what `stat_of` returns.
+    const STATE: usize = 0;
+    const THREADS: usize = 17;
+    const START_TIME: usize = 19;
+
+    pub fn new(pid: Pid) -> Watched {
+        Watched { pid, began: stat_of(pid).expect("it is running").remove(Self::START_TIME) }
+    }
+
+    pub fn node(node: &Value) -> Watched {
+        Watched::new(pid_of(node))
+    }
+
+    /// A process that has exited counts as gone, even if nobody has reaped it. But its first thread
+    /// may exit before the others, and its ports stay taken until the last has.
+    pub fn is_running(&self) -> bool {
+        stat_of(self.pid).is_some_and(|stat| {
+            let has_exited = stat[Self::STATE] == "Z" && stat[Self::THREADS] == "1";
+            stat[Self::START_TIME] == self.began && !has_exited
+        })
+    }
+}
+
+/// The fields of `/proc/PID/stat` that follow the program's name.
+fn stat_of(pid: Pid) -> Option<Vec<String>> {
+    let stat = fs::read_to_string(format!("/proc/{}/stat", pid.as_raw_nonzero())).ok()?;
+    Some(stat.rsplit_once(") ")?.1.split(' ').map(String::from).collect())
 }
 
 #[track_caller]

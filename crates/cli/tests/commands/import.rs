@@ -47,7 +47,14 @@ fn an_import_that_is_stopped_is_finished_by_running_it_again() {
     shell.run("quota set /v1 --names 10000");
     shell.fail("import list", "a quota would be exceeded");
     shell.run("quota set /v1");
-    shell.run("import list");
+    let names_in = |volume| {
+        let said = shell.run(&format!("quota get {volume}"));
+        said.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap()
+    };
+    let missing = 200_080 - names_in("/v0") - names_in("/v1");
+    assert!(missing <= 50_000, "the first run left out {missing} entries");
+    let said = shell.run("import list");
+    assert!(said.contains(&format!("created {missing} entries and dropped 0")), "{said}");
     assert!(!shell.path("list.progress").exists());
     assert!(shell.run("quota get /v0").starts_with("names: 150060 used"));
     assert!(shell.run("quota get /v1").starts_with("names: 50020 used"));

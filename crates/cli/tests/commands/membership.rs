@@ -8,7 +8,7 @@ use gridlog_cluster::{Config, Ports};
 use rustix::process::{Signal, kill_process};
 use serde_json::json;
 
-use crate::harness::{Shell, eventually, is_running, pid_of};
+use crate::harness::{Shell, Watched, eventually};
 
 /// Makes `change` while a client writes and reads. No request may fail, and no write may be lost.
 fn while_serving(shell: &Shell, change: impl FnOnce() + Send) -> u64 {
@@ -31,13 +31,14 @@ fn while_serving(shell: &Shell, change: impl FnOnce() + Send) -> u64 {
 fn every_node_can_be_replaced_and_the_cluster_still_resumes() {
     let mut shell = Shell::with_cluster("");
     let originals = shell.nodes();
+    let processes: Vec<_> = originals.iter().map(Watched::node).collect();
     let files = while_serving(&shell, || {
         for node in &originals {
             shell.run(&format!("member replace {}", node["name"].as_str().unwrap()));
         }
     });
     assert_eq!(shell.nodes().len(), originals.len());
-    eventually("the first nodes are gone", || !originals.iter().map(pid_of).any(is_running));
+    eventually("the first nodes are gone", || !processes.iter().any(Watched::is_running));
     assert!(!shell.read("up.log").contains("died"), "{}", shell.read("up.log"));
     shell.end_up(Signal::TERM);
     shell.up("");
@@ -48,9 +49,9 @@ fn every_node_can_be_replaced_and_the_cluster_still_resumes() {
 fn check_resumes_from_an_old_membership(change: &str) {
     let mut shell = Shell::with_cluster("");
     shell.run("mkdir /kept");
-    let pid = pid_of(&shell.node("batcher-0"));
+    let batcher = Watched::new(shell.pid("batcher-0"));
     shell.run(change);
-    eventually("the node has stopped", || !is_running(pid));
+    eventually("the node has stopped", || !batcher.is_running());
     shell.end_up(Signal::TERM);
     _ = std::fs::remove_file(shell.path("gridlog-data/members.json"));
     shell.up("");
@@ -203,9 +204,11 @@ fn vouching_lets_a_column_go_on_without_its_third_acceptor() {
     let shell = Shell::with_cluster("--unbatchers 0");
     shell.run("mkdir /kept");
     let names = ["acceptor-0-0", "acceptor-0-1", "acceptor-0-2"];
+    // The third goes first. Otherwise the second could take it for a partner, and need it.
     names
         .map(|name| shell.pid(name))
         .into_iter()
+        .rev()
         .for_each(|pid| kill_process(pid, Signal::KILL).unwrap());
     eventually("they are dead", || shell.read("up.log").matches("died").count() == 3);
     shell.forget_resume_records();

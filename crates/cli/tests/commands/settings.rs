@@ -5,7 +5,7 @@ use std::fs;
 use rustix::process::{Signal, kill_process};
 use serde_json::{Value, json};
 
-use crate::harness::{Pipe, Shell, eventually, is_running};
+use crate::harness::{Pipe, Shell, Watched, eventually};
 
 const CONFIG: &str = "gridlog-data/cluster.toml";
 const REPLICAS: [&str; 2] = ["replica-0-0", "replica-0-1"];
@@ -112,8 +112,9 @@ fn a_file_whose_starting_state_was_edited_is_refused_by_disks_and_by_peers() {
     shell.run("mkdir /v");
     let (name, sound) = (REPLICAS[0], shell.read(CONFIG));
     let pid = shell.pid(name);
+    let replica = Watched::new(pid);
     kill_process(pid, Signal::TERM).unwrap();
-    eventually("the replica has stopped", || !is_running(pid));
+    eventually("the replica has stopped", || !replica.is_running());
     let start = format!("--config edited.toml node --name {name} --data gridlog-data/{name}");
     let edits = [
         sound.replace("shards = 2", "shards = 1"),

@@ -6,7 +6,7 @@ use std::thread;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
-use crate::harness::{Shell, eventually, is_running, pid_of};
+use crate::harness::{Shell, Watched, eventually};
 
 const VOLUMES: u64 = 6;
 
@@ -51,7 +51,7 @@ fn shard_of(shell: &Shell, volume: &str) -> String {
 #[test]
 fn every_volume_can_leave_the_first_shard_and_the_cluster_still_resumes() {
     let mut shell = Shell::with_cluster("");
-    let first = ["replica-0-0", "replica-0-1"].map(|name| pid_of(&shell.node(name)));
+    let first = ["replica-0-0", "replica-0-1"].map(|name| Watched::new(shell.pid(name)));
     let files = while_serving(&shell, || {
         shell.fail("shard drain 0", "only shard");
         assert_eq!(shell.run("shard add"), "1");
@@ -64,10 +64,10 @@ fn every_volume_can_leave_the_first_shard_and_the_cluster_still_resumes() {
         shell.run("shard drain 0");
     });
     assert_eq!(shell.run("shard list").lines().count(), 2);
-    eventually("the first shard is gone", || !first.into_iter().any(is_running));
-    let pids: Vec<_> = shell.nodes().iter().map(pid_of).collect();
+    eventually("the first shard is gone", || !first.iter().any(Watched::is_running));
+    let processes: Vec<_> = shell.nodes().iter().map(Watched::node).collect();
     shell.end_up(Signal::KILL);
-    eventually("the nodes are gone", || !pids.iter().copied().any(is_running));
+    eventually("the nodes are gone", || !processes.iter().any(Watched::is_running));
     shell.up("");
     assert_eq!(count_files(&shell), files);
 }

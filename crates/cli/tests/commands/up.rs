@@ -7,7 +7,7 @@ use std::process::Command;
 use rustix::process::{Signal, kill_process};
 use serde_json::{Value, json};
 
-use crate::harness::{Shell, eventually, is_running, pid_of};
+use crate::harness::{Shell, Watched, eventually, pid_of};
 
 /// When no node answers, `status` fails, and still lists them.
 fn status_of_stopped(shell: &Shell, flags: &str) -> String {
@@ -26,8 +26,9 @@ fn a_cluster_stops_on_a_signal_and_resumes_with_its_data() {
     assert!(nodes.iter().all(|node| node["up"] == true && node["http"].is_string()));
     assert_eq!(shell.node("acceptor-0-1")["roles"], json!(["acceptor"]));
 
+    let processes: Vec<_> = nodes.iter().map(Watched::node).collect();
     assert!(shell.end_up(Signal::INT));
-    assert!(!nodes.iter().map(pid_of).any(is_running));
+    assert!(!processes.iter().any(Watched::is_running));
     let status: Value = serde_json::from_str(&status_of_stopped(&shell, "--json")).unwrap();
     let nodes = status["nodes"].as_array().unwrap();
     assert!(nodes.iter().all(|node| node["up"] == false && node["pid"].is_null()));
@@ -42,9 +43,9 @@ fn a_cluster_stops_on_a_signal_and_resumes_with_its_data() {
 #[test]
 fn nodes_do_not_outlive_a_killed_launcher() {
     let mut shell = Shell::with_cluster("--plain");
-    let pids: Vec<_> = shell.nodes().iter().map(pid_of).collect();
+    let processes: Vec<_> = shell.nodes().iter().map(Watched::node).collect();
     shell.end_up(Signal::KILL);
-    eventually("the nodes are gone", || !pids.iter().copied().any(is_running));
+    eventually("the nodes are gone", || !processes.iter().any(Watched::is_running));
 }
 
 #[test]

@@ -29,11 +29,18 @@ async fn with_one_acceptor() -> (Site, String) {
     (site, acceptor)
 }
 
-async fn ask_for_a_damaged_vote(site: &mut Site, acceptor: &str) {
+/// Returns a replica that is down and has missed some votes. The caller must then restart the acceptor,
+/// which would otherwise send those from memory whenever its disk happens to be slow.
+async fn leave_a_replica_behind(site: &mut Site) -> String {
     let behind = site.replicas(0).remove(0);
     site.nodes.kill(&behind);
     site.files.mkdir("/missed").await.unwrap();
+    // The first is now known to be committed, so the next election does not vote on it again.
+    site.files.mkdir("/missed/too").await.unwrap();
+    behind
+}
 
+fn ask_for_a_damaged_vote(site: &mut Site, acceptor: &str, behind: &str) {
     for entry in fs::read_dir(site.nodes.data_dir(acceptor).join("votes")).unwrap().flatten() {
         // A segment that is trimmed may be recycled meanwhile.
         if entry.file_name().to_string_lossy().starts_with("segment-")
@@ -43,7 +50,7 @@ async fn ask_for_a_damaged_vote(site: &mut Site, acceptor: &str) {
             file.write_all_at(&vec![0; bytes as usize], HEAD_BYTES).unwrap();
         }
     }
-    site.nodes.start(&behind).unwrap();
+    site.nodes.start(behind).unwrap();
 }
 
 async fn wait_for_standing(site: &Site, standing: Standing) {
@@ -78,7 +85,11 @@ impl Drop for OwnNode {
 #[tokio::test]
 async fn an_acceptor_that_is_asked_for_a_damaged_vote_stays_up_and_stops_voting() {
     let (mut site, acceptor) = with_one_acceptor().await;
-    ask_for_a_damaged_vote(&mut site, &acceptor).await;
+    let behind = leave_a_replica_behind(&mut site).await;
+    site.nodes.kill(&acceptor);
+    site.nodes.start(&acceptor).unwrap();
+    wait_for_standing(&site, Standing::Voter).await;
+    ask_for_a_damaged_vote(&mut site, &acceptor, &behind);
     wait_for_standing(&site, Standing::Lost).await;
     assert_eq!(site.nodes.reap(), []);
 }
@@ -86,12 +97,13 @@ async fn an_acceptor_that_is_asked_for_a_damaged_vote_stays_up_and_stops_voting(
 #[tokio::test]
 async fn a_node_starts_again_although_its_program_has_been_deleted() {
     let (mut site, acceptor) = with_one_acceptor().await;
+    let behind = leave_a_replica_behind(&mut site).await;
     let folder = tempfile::tempdir_in(Path::new(GRIDLOG).parent().unwrap()).unwrap();
     let program = folder.path().join("gridlog");
     fs::hard_link(GRIDLOG, &program).unwrap();
     let _node = OwnNode::in_place_of(&mut site, &acceptor, &program, Stdio::inherit()).await;
     fs::remove_file(program).unwrap();
-    ask_for_a_damaged_vote(&mut site, &acceptor).await;
+    ask_for_a_damaged_vote(&mut site, &acceptor, &behind);
     wait_for_standing(&site, Standing::Lost).await;
 }
 
@@ -99,11 +111,12 @@ async fn a_node_starts_again_although_its_program_has_been_deleted() {
 #[tokio::test]
 async fn a_node_that_is_told_to_stop_while_it_closes_does_not_start_again() {
     let (mut site, acceptor) = with_one_acceptor().await;
+    let behind = leave_a_replica_behind(&mut site).await;
     let (mut reader, mut writer) = io::pipe().unwrap();
     let stderr = writer.try_clone().unwrap().into();
     let mut node = OwnNode::in_place_of(&mut site, &acceptor, GRIDLOG.as_ref(), stderr).await;
     thread::spawn(move || writer.write_all(&vec![0; 2 << 20]));
-    ask_for_a_damaged_vote(&mut site, &acceptor).await;
+    ask_for_a_damaged_vote(&mut site, &acceptor, &behind);
     let members = site.nodes.membership().clone();
     let address = &members.nodes[&members.id_of(&acceptor).unwrap()].address;
     eventually("the node to close", || TcpStream::connect(address).is_err()).await;

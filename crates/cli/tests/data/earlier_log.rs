@@ -86,7 +86,7 @@ async fn replicas_that_have_stopped_as_of_another_log_give_a_backup_of_theirs() 
     Namespace::from(client).mkdir("/new").await.unwrap();
 
     site.refuses("backup --from-replicas --to earlier", &earlier.to_string());
-    site.run(&format!("backup --from-replicas --log {earlier} --allow-dropped --to earlier"));
+    site.run(&format!("backup --from-replicas --log {earlier} --to earlier"));
     site.run("backup --to running");
     site.nodes.kill_all();
     assert!(check_restores(&site, "earlier").await.files.stat("/new").await.is_err());
@@ -101,7 +101,7 @@ async fn replicas_that_have_stopped_as_of_another_log_give_a_backup_of_theirs() 
 async fn one_replica_of_each_shard_gives_a_backup_with_no_other_node_running() {
     let mut site = stopped_with_data().await;
     leave_only_replicas_of(&[0, 1], &mut site).await;
-    site.run(&format!("{FROM_SECOND_REPLICAS} --allow-dropped --to saved"));
+    site.run(&format!("{FROM_SECOND_REPLICAS} --to saved"));
     check_restores(&site, "saved").await;
 }
 

@@ -244,15 +244,19 @@ async fn a_planner_that_keeps_failing_is_mended_by_mending_the_shard_that_is_ful
     site.run("split --pause");
     site.run("mkdir /v");
     site.run("mkdir /v/hot");
-    let hot = Vec::from_iter((0..32).map(|number| format!("/v/hot/{number}")));
-    assert!(all_succeed(hot.iter().map(|path| site.files.create(path, 0))).await);
+    let hot = Vec::from_iter((0..64).map(|number| format!("{number:0200}")));
+    let create = async |name| site.files.create(&format!("/v/hot/{name}"), 0).await;
+    assert!(all_succeed(hot.iter().map(&create)).await);
     fill(&site, "/v/").await;
-    let read = |(path, files): (String, Namespace)| async move {
+    // The planner goes by the reads' estimated cost, which grows with their answers. These answers
+    // are long, so that even the few reads of a slow machine make the volume busy.
+    let read = |(name, files): (String, Namespace)| async move {
         loop {
-            _ = files.stat(&path).await;
+            _ = files.list("/v/hot", Some(&name)).await;
         }
     };
-    let load = JoinSet::<()>::from_iter(hot.into_iter().zip(repeat(site.files.clone())).map(read));
+    let readers = hot.iter().take(32).cloned().zip(repeat(site.files.clone()));
+    let load = JoinSet::<()>::from_iter(readers.map(read));
     site.run("settings set auto-split stress");
     // Each cut needs samples of the load, which may take long on a busy machine.
     for count in 1..=3 {

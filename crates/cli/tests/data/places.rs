@@ -62,6 +62,23 @@ async fn records_that_were_deleted_are_missed_by_the_next_backup() {
     site.refuses("restore --from vault/monday --dir new", OUT_OF_REACH);
 }
 
+/// A snapshot of a file system keeps the older files' identities and times, so a rollback only takes
+/// away the records that were written since.
+#[tokio::test]
+#[should_panic(expected = "rolled-back-records-repeat-tokens")]
+async fn a_generation_is_not_repeated_after_every_record_of_it_was_rolled_back() {
+    let site = with_a_file().await;
+    site.run("backup --to copy");
+    let files = || fs::read_dir(records(&site)).unwrap().map(|it| it.unwrap().path());
+    let in_snapshot: Vec<_> = files().collect();
+    assert_eq!(restore(&site, "copy"), 1);
+    files().filter(|it| !in_snapshot.contains(it)).for_each(|it| fs::remove_file(it).unwrap());
+
+    let again = site.command("restore --from copy --dir new").output().unwrap();
+    let is_repeated = again.status.success() && generation_in(&site, "new") == 1;
+    assert!(!is_repeated, "rolled-back-records-repeat-tokens: two restores have generation 1");
+}
+
 #[tokio::test]
 async fn a_restore_from_a_copy_is_recorded_where_the_backup_was_taken() {
     let site = with_a_file().await;

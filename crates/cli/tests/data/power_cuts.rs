@@ -109,9 +109,8 @@ async fn a_change_that_only_a_new_member_knows_of_is_found() {
     find_a_change_known_only_to("new").await;
 }
 
-/// `node-1` has served with `node-2`, which is then lost. Its folder is moved, and `node-0` comes back.
-#[tokio::test]
-async fn a_moved_folder_serves_without_its_partner_once_the_original_is_deleted() {
+/// `node-1` has served with `node-2` while `node-0` was down. All three are then killed.
+async fn with_node_2_as_the_partner_of_node_1() -> Site {
     let mut site = Site::new(&small()).await;
     // Only the disk shows whether an acceptor has noticed that another is down.
     for attempt in 1.. {
@@ -126,18 +125,36 @@ async fn a_moved_folder_serves_without_its_partner_once_the_original_is_deleted(
         site.recover().await;
     }
     site.nodes.kill("node-2");
+    site
+}
+
+#[tokio::test]
+async fn an_acceptor_serves_without_its_partner_once_it_is_vouched_for_as_the_only_copy() {
+    let mut site = with_node_2_as_the_partner_of_node_1().await;
+    start_and_vouch(&mut site).await;
+    eventually("status names the flag", || status_says(&site, "vouch --only-copy node-1")).await;
+    site.refuses("mkdir /early --timeout 1", "");
+
+    site.run("vouch --only-copy node-1");
+    site.files.mkdir("/1/after").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_moved_folder_serves_without_its_partner_once_the_original_is_deleted() {
+    let mut site = with_node_2_as_the_partner_of_node_1().await;
     let (folder, original) = (site.nodes.data_dir("node-1"), site.dir.path().join("original"));
     fs::rename(&folder, &original).unwrap();
     succeed(Command::new("cp").arg("-a").args([&original, &folder]));
 
     start_and_vouch(&mut site).await;
-    eventually("status names the flag", || status_says(&site, "--original-deleted")).await;
+    eventually("status names the flag", || status_says(&site, "--only-copy")).await;
     assert!(status_says(&site, "served with node-2"));
     site.refuses("mkdir /early --timeout 1", "");
 
     site.nodes.stop("node-1");
     fs::remove_dir_all(original).unwrap();
-    site.nodes.set_args("node-1", ["--original-deleted"]);
+    site.refuses("node --name node-1 --data unused --original-deleted", "vouch --only-copy");
+    site.nodes.set_args("node-1", ["--only-copy"]);
     start_and_vouch(&mut site).await;
     site.files.mkdir("/1/after").await.unwrap();
 }

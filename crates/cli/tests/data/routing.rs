@@ -1,11 +1,17 @@
 //! The client library on a volume that is spread over two shards.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::process::Output;
+use std::time::Instant;
 
 use gridlog_client::api::{self, Answer, Op};
 use gridlog_client::routing::{CallerNumber, Limits, Operation, RouteCache, Step};
-use gridlog_client::{Change, Cluster, Failure, Identity, Namespace, NamespacePipeline, Options};
+use gridlog_client::{
+    Call, Change, Cluster, Error, Failure, Identity, Namespace, NamespacePipeline, Options,
+};
 use gridlog_metadata::{ImportBatch, NewEntry};
+use gridlog_protocol::Route::Many;
 use gridlog_protocol::wire::frontend::NO_FLOOR;
 use gridlog_protocol::{PartitionId, Seq, Time};
 
@@ -192,53 +198,227 @@ async fn a_large_directory_is_renamed_between_partitions_to_a_very_deep_path() {
     assert_eq!(names_in(&newcomer, &deep).await, ["file"]);
 }
 
-#[tokio::test]
-async fn no_step_of_a_numbered_import_runs_after_its_session_is_closed() {
-    let site = spread_site().await;
-    let (client, routes) = (site.files.client(), site.files.routes());
-    let identity = Identity { client: client.open_session().await.unwrap(), seq: Seq(1) };
-    let number = CallerNumber { identity, floor: NO_FLOOR, call: api::CallId(1) };
-    // Two partitions take turns, so each has several steps.
-    let mut batch = ImportBatch::new("/v");
-    let names = ["1a", "2a", "1b", "2b", "1c", "2c"];
-    assert!(names.iter().all(|name| batch.push("/v", NewEntry::file(name, 1))));
-
-    let mut import = Operation::new(batch.op(), Some(number), Limits::default(), Time::NEVER);
-    let outcome = loop {
-        if names_in(&site.files, "/v").await.len() == 4 {
-            client.close_session(identity.client).await.unwrap();
-        }
+/// Runs `import` until it is about to send a call that `is_held`, or else to its outcome.
+async fn run_until(
+    site: &Site,
+    (import, routes): (&mut Operation, &RouteCache),
+    is_held: impl Fn(&Call<'_>) -> bool,
+) -> Option<Result<Vec<u8>, Failure>> {
+    loop {
         let outcome = match import.next(routes, Time(0)) {
-            Step::Send(call) | Step::Try(call) => client.call(call).await,
+            Step::Send(call) | Step::Try(call) if is_held(&call) => return None,
+            Step::Send(call) | Step::Try(call) => site.files.client().call(call).await,
             Step::Pause(_) => continue,
-            Step::Done(outcome) => break outcome,
+            Step::Done(outcome) => return Some(outcome),
         };
         import.on_outcome(routes, outcome);
-    };
-    assert_eq!(names_in(&site.files, "/v").await, ["1a", "1b", "2a", "2b"]);
-    assert_eq!(outcome, Err(Failure::SessionExpired));
+    }
+}
+
+async fn first_number(site: &Site) -> CallerNumber {
+    let client = site.files.client().open_session().await.unwrap();
+    CallerNumber { identity: Identity { client, seq: Seq(1) }, floor: NO_FLOOR }
 }
 
 #[tokio::test]
-async fn a_repeat_of_a_numbered_import_does_not_bring_back_a_deleted_file() {
+async fn no_part_of_a_numbered_import_runs_after_its_session_is_closed() {
+    let (site, routes) = (spread_site().await, RouteCache::default());
+    let (number, batch) = (first_number(&site).await, files_named(["!", "1", "2"].map(Into::into)));
+    let mut import = Operation::new(batch.op(), Some(number), Limits::default(), Time::NEVER);
+    let is_transaction = |call: &Call<'_>| matches!(call, Call::WriteAs { route: Many(_), .. });
+    assert_eq!(run_until(&site, (&mut import, &routes), is_transaction).await, None);
+    site.files.client().close_session(number.identity.client).await.unwrap();
+    let outcome = run_until(&site, (&mut import, &routes), |_| false).await;
+    assert_eq!(outcome, Some(Err(Failure::SessionExpired)));
+    assert_eq!(names_in(&site.files, "/v").await, [""; 0]);
+}
+
+/// Any import for several owners then counts as too wide for a transaction.
+fn narrow() -> Limits {
+    Limits { most_import_participants: 2, ..Limits::default() }
+}
+
+#[tokio::test]
+async fn a_numbered_import_that_was_refused_never_runs_though_a_later_call_would_fit() {
+    let (site, batch) = (spread_site().await, files_named(["!", "1", "2"].map(Into::into)));
+    let identity = Some(first_number(&site).await.identity);
+    for limits in [narrow(), Limits::default()] {
+        let files = Namespace::from(site.cluster.client().with_timeout(LONG)).with_limits(limits);
+        let outcome = files.execute_as(identity, batch.op()).await;
+        assert_eq!(outcome, Err(Failure::ImportTooWide.into()));
+    }
+    assert_eq!(names_in(&site.files, "/v").await, [""; 0]);
+}
+
+#[tokio::test]
+async fn a_numbered_import_is_not_refused_if_another_call_runs_it_before_it_is_withdrawn() {
+    let (site, routes) = (spread_site().await, RouteCache::default());
+    let (number, batch) = (first_number(&site).await, files_named(["!", "1", "2"].map(Into::into)));
+    let mut import = Operation::new(batch.op(), Some(number), narrow(), Time::NEVER);
+    let is_empty = |call: &Call<'_>| matches!(call, Call::WriteAs { width: 1, .. });
+    assert_eq!(run_until(&site, (&mut import, &routes), is_empty).await, None);
+    let other = site.files.execute_as(Some(number.identity), batch.op()).await;
+    assert_eq!(other, Ok(all_created(&batch)));
+    let result = run_until(&site, (&mut import, &routes), |_| false).await.unwrap().unwrap();
+    assert_eq!(api::decode_reply(&result), Ok(api::Reply::Ok(all_created(&batch))));
+}
+
+fn files_named(names: impl IntoIterator<Item = String>) -> ImportBatch {
+    let mut batch = ImportBatch::new("/v");
+    assert!(names.into_iter().all(|name| batch.push("/v", NewEntry::file(&name, 1))));
+    batch
+}
+
+fn all_created(batch: &ImportBatch) -> Answer {
+    Answer::Imported(api::Imported { created: batch.len() as u32, ..Default::default() })
+}
+
+/// Imports `batch`, and returns the numbers of names that others saw meanwhile, but for none and all.
+async fn states_between(site: &Site, batch: &ImportBatch) -> BTreeSet<u64> {
+    let (has_ended, mut seen) = (Cell::new(false), BTreeSet::new());
+    let import = async {
+        let files = Namespace::from(with_empty_cache(site).client().with_timeout(LONG));
+        assert_eq!(files.execute(batch.op()).await, Ok(all_created(batch)));
+        has_ended.set(true);
+    };
+    let count = async {
+        while !has_ended.get() {
+            seen.insert(site.files.quota_get("/v").await.unwrap().used_names);
+        }
+    };
+    tokio::join!(import, count);
+    &seen - &[0, batch.len() as u64].into()
+}
+
+#[tokio::test]
+async fn others_see_all_of_a_large_import_in_no_order_or_none_of_it() {
+    let site = spread_site().await;
+    let batch = files_named((0..16_000).map(|number| format!("{}{number}", number % 10)));
+    assert_eq!(states_between(&site, &batch).await, BTreeSet::new());
+    assert_eq!(names_in(&site.files, "/v").await.len(), 16_000);
+    site.check_replicas_agree().await;
+}
+
+#[tokio::test]
+async fn a_repeat_of_a_numbered_import_gets_the_first_answer_wherever_its_entries_have_gone() {
     let site = spread_site().await;
     let mut watch = site.files.watch("/v", None).await.unwrap();
     let client = site.files.client().open_session().await.unwrap();
-    // The home partition keeps the names before "0". So it makes a part of the first import itself.
-    for (seq, names) in [(1, ["!", "1", "2"]), (2, ["3", "4", "5"])] {
-        let mut batch = ImportBatch::new("/v");
-        assert!(names.iter().all(|name| batch.push("/v", NewEntry::file(name, 1))));
-        let import = || site.files.execute_as(Some(Identity { client, seq: Seq(seq) }), batch.op());
-        let whole = api::Imported { created: 3, ..Default::default() };
-        assert_eq!(import().await, Ok(Answer::Imported(whole)));
-        site.files.delete(&format!("/v/{}", names[1])).await.unwrap();
-        assert_eq!(import().await, Err(Failure::ImportBegun.into()));
+    let batch = files_named(["!", "1", "2", "1a"].map(String::from));
+    let import = async || {
+        let files = Namespace::from(with_empty_cache(&site).client().with_timeout(LONG));
+        files.execute_as(Some(Identity { client, seq: Seq(1) }), batch.op()).await
+    };
+    let first = Ok(all_created(&batch));
+    assert_eq!(tokio::join!(import(), import()), (first.clone(), first.clone()));
+    site.files.delete("/v/1").await.unwrap();
+    assert_eq!(import().await, first);
+    move_names(&site, "1", Some("2"), api::partition_of("/v").0).await;
+    assert_eq!(import().await, first);
 
-        let mut announced = 0;
-        while let Change::Import { created, .. } = watch.next().await.unwrap().change {
-            announced += created;
+    assert_eq!(names_in(&site.files, "/v").await, ["!", "1a", "2"]);
+    let path = "/v".to_owned();
+    assert_eq!(watch.next().await.unwrap().change, Change::Import { path, created: 4 });
+    assert_eq!(watch.next().await.unwrap().change, Change::Delete { path: "/v/1".into() });
+}
+
+/// With a nearly full batch, so many on one shard are more than a batcher admits in a transaction.
+const VERY_MANY_OWNERS: u16 = 150;
+
+fn widest_names() -> impl Iterator<Item = String> {
+    (0..1000).map(|number| format!("{:03}{number:0>240}", number % VERY_MANY_OWNERS))
+}
+
+async fn site_with_volume() -> Site {
+    let site = Site::new(&small()).await;
+    site.run("split --pause");
+    // Spreading takes hundreds of trips through the log, which a session must outlast.
+    site.run("settings set session-ttl 24h");
+    site.files.mkdir("/v").await.unwrap();
+    site
+}
+
+/// A refusal is `Unknown` if the client has left a slow batcher that may have admitted an earlier attempt.
+async fn import_until_known(
+    files: &Namespace,
+    identity: Option<Identity>,
+    batch: &ImportBatch,
+) -> Result<Answer, Error> {
+    let began = Instant::now();
+    loop {
+        match files.execute_as(identity, batch.op()).await {
+            Err(Error::Failed(Failure::Unknown)) if began.elapsed() < LONG => {}
+            outcome => return outcome,
         }
-        assert_eq!(announced, 3);
     }
-    assert_eq!(names_in(&site.files, "/v").await, ["!", "2", "3", "5"]);
+}
+
+async fn spread_very_widely(site: &Site) {
+    let split = Op::Split { path: "/v", most_split_directories: api::MAX_SPLIT_DIRECTORIES };
+    site.files.execute(split).await.unwrap();
+    for owner in 0..VERY_MANY_OWNERS {
+        move_names(site, &format!("{owner:03}"), None, 1 + owner).await;
+    }
+}
+
+#[tokio::test]
+async fn others_see_all_of_an_import_for_very_many_owners_or_none_of_it() {
+    let (site, batch) = (site_with_volume().await, files_named(widest_names()));
+    spread_very_widely(&site).await;
+    let mut watch = site.files.watch("/v", None).await.unwrap();
+    for identity in [None, Some(first_number(&site).await.identity)] {
+        let outcome = import_until_known(&site.files, identity, &batch).await;
+        assert_eq!(outcome, Err(Failure::ImportTooWide.into()));
+    }
+    assert_eq!(site.files.quota_get("/v").await.unwrap().used_names, 0);
+
+    let fewer = files_named(widest_names().take(VERY_MANY_OWNERS.into()));
+    assert_eq!(states_between(&site, &fewer).await, BTreeSet::new());
+    let all = Change::Import { path: "/v".into(), created: VERY_MANY_OWNERS.into() };
+    assert_eq!(watch.next().await.unwrap().change, all);
+}
+
+#[tokio::test]
+async fn a_repeat_of_a_numbered_import_for_very_many_owners_gets_the_first_answer() {
+    let (site, batch) = (site_with_volume().await, files_named(widest_names()));
+    let [ran, refused] = [first_number(&site).await, first_number(&site).await];
+    let import = async |cluster: &Cluster, number: CallerNumber| {
+        let files = Namespace::from(cluster.client().with_timeout(LONG));
+        import_until_known(&files, Some(number.identity), &batch).await
+    };
+    assert_eq!(import(&site.cluster, ran).await, Ok(all_created(&batch)));
+    site.files.delete(&format!("/v/{}", widest_names().next().unwrap())).await.unwrap();
+    spread_very_widely(&site).await;
+    for cluster in [&with_empty_cache(&site), &site.cluster] {
+        assert_eq!(import(cluster, ran).await, Ok(all_created(&batch)));
+        assert_eq!(import(cluster, refused).await, Err(Failure::ImportTooWide.into()));
+    }
+    assert_eq!(names_in(&site.files, "/v").await.len(), batch.len() - 1);
+}
+
+#[tokio::test]
+async fn the_import_command_divides_a_batch_that_has_too_many_owners() {
+    let site = site_with_volume().await;
+    spread_very_widely(&site).await;
+    let listing = String::from_iter(widest_names().map(|name| format!("/v/{name}\0")));
+    std::fs::write(site.dir.path().join("listing"), listing).unwrap();
+    // Its refusal may be unknown too, and then it asks to be run again.
+    let began = Instant::now();
+    while let Output { status, stderr, .. } = site.command("import listing").output().unwrap()
+        && !status.success()
+    {
+        let said = String::from_utf8_lossy(&stderr);
+        assert!(said.contains(&Failure::Unknown.to_string()) && began.elapsed() < LONG, "{said}");
+    }
+    assert!(names_in(&site.files, "/v").await.iter().eq(&BTreeSet::from_iter(widest_names())));
+}
+
+#[tokio::test]
+#[should_panic(expected = "widest-import-is-refused")]
+async fn a_full_batch_is_imported_however_many_owners_it_has() {
+    let (site, batch) = (site_with_volume().await, files_named(widest_names()));
+    spread_very_widely(&site).await;
+    let outcome = import_until_known(&site.files, None, &batch).await;
+    assert_ne!(outcome, Err(Failure::ImportTooWide.into()), "widest-import-is-refused");
+    assert_eq!(outcome, Ok(all_created(&batch)));
 }

@@ -44,7 +44,8 @@ fn a_recorded_history_passes_its_check_until_it_is_falsified() {
     });
 }
 
-/// The drill fails if a quiet tenant's request fails or a node passes its bound on memory.
+/// The drill fails if a quiet tenant is refused outside an outage, if one of its requests fails, or if a
+/// node passes its bound on memory. Its p99 depends on the machine's load, so the simulator judges that.
 #[test]
 fn every_attack_at_once_fails_no_other_tenant_and_keeps_each_node_within_its_memory() {
     let _turn = Turn::wait();

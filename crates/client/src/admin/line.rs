@@ -113,6 +113,7 @@ fn owned(response: Response<'_>) -> Option<Result<Response<'static>, Error>> {
         Response::Welcome { .. } => return None,
         Response::Membership { tag, membership } => Ok(Response::Membership { tag, membership }),
         Response::Status { tag, status } => Ok(Response::Status { tag, status }),
+        Response::Audited { tag, audit } => Ok(Response::Audited { tag, audit }),
         Response::ReplicaAnswer { tag, answer } => Ok(Response::ReplicaAnswer { tag, answer }),
         Response::Samples { tag, samples } => Ok(Response::Samples { tag, samples }),
         Response::BackupPlaces { tag, places } => Ok(Response::BackupPlaces { tag, places }),

@@ -6,7 +6,7 @@ mod slow_hosts;
 mod survey;
 mod verify;
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -49,6 +49,8 @@ pub enum Error {
     Unexpected,
     #[error("no node answers; start the cluster, or correct the addresses in its configuration")]
     Unreachable,
+    #[error("the membership has changed, and no node gave the new one; try again")]
+    Outdated,
 }
 
 impl Error {
@@ -189,6 +191,18 @@ pub async fn backup_places(
     }
 }
 
+/// Has each of these nodes send a message to each of its listed peers. A node that fails to is left out.
+pub async fn greet(
+    cluster: &Cluster,
+    membership: &Membership,
+    links: BTreeMap<NodeId, Vec<NodeId>>,
+) {
+    let greet = async |(node, peers)| {
+        _ = order(cluster, membership, node, Admin::Greet(peers), PATIENCE).await
+    };
+    stream::iter(links).for_each_concurrent(SEEDS_AT_ONCE, greet).await
+}
+
 /// Tells an acceptor that its disk was not rolled back.
 pub async fn vouch(
     cluster: &Cluster,
@@ -196,6 +210,15 @@ pub async fn vouch(
     acceptor: NodeId,
 ) -> Result<(), Error> {
     done(order(cluster, membership, acceptor, Admin::Vouch, PATIENCE * 5).await?)
+}
+
+/// The same, and that no copy of its folder or saved image of its machine will ever start.
+pub async fn vouch_for_only_copy(
+    cluster: &Cluster,
+    membership: &Membership,
+    acceptor: NodeId,
+) -> Result<(), Error> {
+    done(order(cluster, membership, acceptor, Admin::VouchForOnlyCopy, PATIENCE * 5).await?)
 }
 
 /// Has the active `leader` of the `present` membership make `next` the membership.

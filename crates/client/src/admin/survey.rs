@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt};
+use gridlog_protocol::grid::Standing;
 use gridlog_protocol::wire::planner::PlannerStatus;
 use gridlog_protocol::wire::status::{RevokedNames, Status};
 use gridlog_protocol::{Member, Membership, NodeId, Slot};
@@ -40,13 +41,16 @@ pub struct NodeReport {
     pub status: Result<Status, Error>,
 }
 
-/// Fails only if the caller may not ask, if its configuration does not match the nodes', or if
-/// no node answers and no membership was known before.
+/// Fails only if the caller may not ask, if its configuration does not match the nodes', if no node
+/// answers and no membership was known before, or if the cluster works under a membership that could
+/// not be fetched.
 pub async fn status(cluster: &Cluster) -> Result<Survey, Error> {
-    status_in_turns(cluster, NODES_AT_ONCE).await
+    let survey = status_in_turns(cluster, NODES_AT_ONCE).await?;
+    if survey.is_outdated() { Err(Error::Outdated) } else { Ok(survey) }
 }
 
-/// The same, for a caller that can spare only `at_once` connections.
+/// The same, for a caller that can spare only `at_once` connections, and that only shows the result.
+/// It gets an outdated survey in place of [`Error::Outdated`].
 pub async fn status_in_turns(cluster: &Cluster, at_once: usize) -> Result<Survey, Error> {
     let known = match cluster.directory().membership() {
         Some(known) => known,
@@ -134,6 +138,16 @@ impl Survey {
         Survey { membership, nodes, revoked, stray_seeds }
     }
 
+    /// Whether a server leads or serves in a later epoch than this membership's. An idle node proves
+    /// nothing, since its epoch may be one of an earlier log.
+    fn is_outdated(&self) -> bool {
+        self.up().any(|(_, member, status)| {
+            let is_at_work = status.leader.as_ref().is_some_and(|it| it.leading)
+                || status.replica.as_ref().is_some_and(|it| it.serving);
+            member.is_trusted() && is_at_work && status.epoch > self.membership.epoch
+        })
+    }
+
     /// The nodes that answered.
     pub fn up(&self) -> impl Iterator<Item = (NodeId, &Member, &Status)> {
         self.nodes
@@ -147,6 +161,21 @@ impl Survey {
         let leaders = servers.filter_map(|(id, _, status)| Some((id, status.leader.as_ref()?)));
         let active = leaders.filter(|(_, leader)| leader.leading);
         active.max_by_key(|(_, leader)| leader.ballot).map(|(id, _)| id)
+    }
+
+    /// Whether no other leader had been elected when the survey began. One that is cut off goes on
+    /// saying that it leads, but an election needs a promise from some acceptor of every write quorum.
+    pub fn is_leader_confirmed(&self) -> bool {
+        let status_of = |node| self.nodes.get(&node)?.status.as_ref().ok();
+        let leader = self.leader().and_then(status_of).and_then(|it| it.leader.as_ref());
+        let follows = |node| {
+            let status = status_of(node).filter(|it| it.epoch == self.membership.epoch);
+            let acceptor = status.and_then(|it| it.acceptor.as_ref());
+            acceptor.zip(leader).is_some_and(|(acceptor, leader)| {
+                acceptor.standing == Standing::Voter && acceptor.promised == leader.ballot
+            })
+        };
+        self.membership.grid.is_write_quorum(follows)
     }
 
     /// The last slot that the active leader knows to be committed.

@@ -1,13 +1,15 @@
-//! Comparing the replicas' digests.
+//! Comparing the replicas' digests, and having each replica check its digests against what it holds.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures_util::future::join_all;
+use gridlog_protocol::wire::frontend::{Admin, Audit, Response};
 use gridlog_protocol::wire::status::{ReplicaStatus, StateHash};
 use gridlog_protocol::{NodeId, ShardId, Slot};
 use tokio::time::{Instant, sleep};
 
-use super::{Error, Survey, status};
+use super::{Error, PATIENCE, Survey, order, status};
 use crate::Cluster;
 
 const POLL: Duration = Duration::from_millis(100);
@@ -29,29 +31,66 @@ pub struct ShardVerdict {
     pub diverged: Vec<String>,
     /// Replicas whose state comes from another log than the cluster's.
     pub of_another_log: Vec<String>,
+    /// Replicas whose state had been altered in memory, each with what it found.
+    pub altered: Vec<(String, String)>,
     /// Other replicas that are up, but have no digests at that slot.
     pub behind: Vec<String>,
     /// Replicas that serve, and so could give wrong answers, but were not compared at a slot that
-    /// covers all that had been applied. That includes any which only the batchers can reach.
+    /// covers all that had been applied. That includes any which only the batchers can reach, and
+    /// any which did not finish its audit.
     pub unchecked: Vec<String>,
     pub down: Vec<String>,
 }
 
 /// Waits up to `timeout` for every live replica to have digests that cover all that had been
-/// applied when this was called. After that, it compares what there is.
+/// applied when this was called, and for each that serves to audit its state. After that, it compares
+/// what there is.
 pub async fn verify(cluster: &Cluster, timeout: Duration) -> Result<Verdict, Error> {
     let deadline = Instant::now() + timeout;
     let mut survey = status(cluster).await?;
     let replicas = survey.up().filter_map(|(.., status)| status.replica.as_ref());
     let applied = replicas.map(|replica| replica.applied).max().unwrap_or_default();
+    let mut audits = BTreeMap::new();
     loop {
-        let verdict = Verdict::of(&survey, applied);
-        if verdict.differs() || verdict.is_current() || Instant::now() >= deadline {
+        // An audit that runs out of time is followed by one more survey.
+        let is_late = Instant::now() >= deadline;
+        if !Verdict::of(&survey, applied).differs() {
+            audit(cluster, &survey, &mut audits, deadline).await?;
+        }
+        let verdict = Verdict::of(&survey, applied).with_audits(&survey, &audits);
+        if verdict.differs() || verdict.is_current() || is_late {
             return Ok(verdict);
         }
         sleep(POLL).await;
         survey = status(cluster).await?;
     }
+}
+
+/// Asks each replica that serves, unless it has passed already.
+async fn audit(
+    cluster: &Cluster,
+    survey: &Survey,
+    audits: &mut BTreeMap<NodeId, Audit>,
+    deadline: Instant,
+) -> Result<(), Error> {
+    let timeout = deadline.saturating_duration_since(Instant::now()).max(PATIENCE);
+    let due = serving(survey).filter(|id| audits.get(id) != Some(&Audit::Passed));
+    let ask = |id| async move {
+        (id, order(cluster, &survey.membership, id, Admin::Audit, timeout).await)
+    };
+    for (id, answer) in join_all(due.map(ask)).await {
+        match answer {
+            Ok(Response::Audited { audit, .. }) => _ = audits.insert(id, audit),
+            Err(error @ Error::Refused(_)) => return Err(error),
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+fn serving(survey: &Survey) -> impl Iterator<Item = NodeId> {
+    let replicas = survey.up().filter_map(|(id, _, status)| Some((id, status.replica.as_ref()?)));
+    replicas.filter(|(_, replica)| replica.serving).map(|(id, _)| id)
 }
 
 impl Verdict {
@@ -61,6 +100,27 @@ impl Verdict {
             applied,
             shards: shards.map(|shard| ShardVerdict::of(survey, shard, applied)).collect(),
         }
+    }
+
+    /// Digests are kept up as commands run, so they speak for a replica only if it has passed an audit.
+    pub fn with_audits(mut self, survey: &Survey, audits: &BTreeMap<NodeId, Audit>) -> Verdict {
+        if self.differs() {
+            return self;
+        }
+        for id in serving(survey) {
+            let member = &survey.nodes[&id].member;
+            for shard in self.shards.iter_mut().filter(|it| Some(it.shard) == member.shard) {
+                match audits.get(&id) {
+                    Some(Audit::Passed) => {}
+                    Some(Audit::Failed(why)) => {
+                        shard.altered.push((member.name.clone(), why.clone()));
+                    }
+                    _ if shard.unchecked.contains(&member.name) => {}
+                    _ => shard.unchecked.push(member.name.clone()),
+                }
+            }
+        }
+        self
     }
 
     pub fn differs(&self) -> bool {
@@ -121,6 +181,7 @@ impl ShardVerdict {
             shard,
             diverged: names(&|_, replica| replica.diverged),
             of_another_log: names(&|_, replica| replica.of_another_log),
+            altered: Vec::new(),
             behind: names(&|name, it| {
                 !it.of_another_log && state_hashes.iter().all(|(marked, _)| marked != name)
             }),
@@ -135,7 +196,10 @@ impl ShardVerdict {
     }
 
     pub fn differs(&self) -> bool {
-        differ(&self.state_hashes) || !self.diverged.is_empty() || !self.of_another_log.is_empty()
+        differ(&self.state_hashes)
+            || !self.altered.is_empty()
+            || !self.diverged.is_empty()
+            || !self.of_another_log.is_empty()
     }
 
     /// It takes every replica that serves, and at least two unless the shard has only one.

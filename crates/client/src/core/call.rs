@@ -145,14 +145,14 @@ pub enum Failure {
         "the session has forgotten this write, which may have happened, once: read to find out"
     )]
     SessionExpired,
-    /// Only the call that begins an import may finish it. Scripts and gateways see this as
-    /// `session_expired`.
+    /// No transaction can hold an import, as its volume is now spread. If it has an identity, no call
+    /// with that has run or will, and each fails so. Scripts and gateways see it as `overloaded`.
     #[error(
-        "an earlier call with this identity began the import, and may have imported none, part or \
-         all of it, once: read to find out"
+        "the import is too large for the number of partitions that it needs, and nothing was done: \
+         send fewer entries at a time, as new writes"
     )]
-    #[strum(serialize = "session_expired")]
-    ImportBegun,
+    #[strum(serialize = "overloaded")]
+    ImportTooWide,
 }
 
 impl Failure {
@@ -160,7 +160,7 @@ impl Failure {
     ///
     /// For a [`Call::WriteAs`], this speaks only for this call, not for others of its identity.
     pub fn is_definite(self) -> bool {
-        !matches!(self, Failure::Unknown | Failure::SessionExpired | Failure::ImportBegun)
+        !matches!(self, Failure::Unknown | Failure::SessionExpired)
     }
 }
 

@@ -334,6 +334,7 @@ impl Session {
             | Response::InDoubt { .. }
             | Response::Samples { .. }
             | Response::BackupPlaces { .. }
+            | Response::Audited { .. }
             | Response::ReplicaAnswer { .. } => {}
         }
     }

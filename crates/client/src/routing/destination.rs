@@ -4,7 +4,7 @@ use gridlog_metadata::Path;
 use gridlog_metadata::api::{Op, partition_of};
 use gridlog_protocol::{Participants, PartitionId, Route};
 
-use super::import::first_entry;
+use super::import::{owners_of, path_of_entry};
 use super::table::{Directory, Table};
 
 /// What an operation needs beside the owners of its paths. Redirects add to it.
@@ -14,13 +14,17 @@ pub struct Needs {
     pub is_anchored: bool,
     /// It is a transaction that includes the home partition of each of its paths.
     pub homes: bool,
-    /// The further participants of a directory-wide transaction.
+    /// The further participants of a directory-wide transaction. For an import, all its
+    /// participants, once the home partition has named them.
     pub holders: Participants,
 }
 
 /// A read has a [`Route::One`], unless it is a `quota_get` that needs a count.
 #[inline]
 pub fn route(table: &Table, op: Op<'_>, needs: &Needs) -> Route {
+    if let Op::Import { path, items, .. } = op {
+        return route_of_import(table, path, items, needs);
+    }
     let owner = first_owner(table, op);
     let other = match op {
         Op::QuotaGet { path } if needs.homes => return Route::many([partition_of(path)]),
@@ -52,6 +56,21 @@ pub fn route(table: &Table, op: Op<'_>, needs: &Needs) -> Route {
     }
 }
 
+/// The home partition comes first in a transaction, and so stores the result.
+fn route_of_import(table: &Table, volume: &str, items: &[u8], needs: &Needs) -> Route {
+    let home = partition_of(volume);
+    let owners = match split_directory(table, volume) {
+        _ if !needs.holders.is_empty() => needs.holders.to_vec(),
+        Some(_) => owners_of(table, volume, items),
+        None => Vec::new(),
+    };
+    match *owners {
+        [] if !needs.homes => Route::One(home),
+        [only] if !needs.homes && (only == home || !needs.is_anchored) => Route::One(only),
+        _ => Route::many([home].into_iter().chain(owners)),
+    }
+}
+
 pub fn paths_of(op: Op<'_>) -> impl Iterator<Item = &str> {
     let to = if let Op::Rename { to, .. } = op { Some(to) } else { None };
     [op.path()].into_iter().chain(to)
@@ -65,10 +84,9 @@ pub fn questions_for(op: Op<'_>) -> Vec<(String, Option<String>)> {
         Op::Transfer { path, start, .. } | Op::Survey { path, start, .. } => {
             vec![ask(path, Some(start))]
         }
-        Op::Import { path, items, .. } => match first_entry(path, items) {
-            Some((directory, name)) => vec![(format!("{directory}/{name}"), None)],
-            None => vec![ask(path, None)],
-        },
+        Op::Import { path, .. } => {
+            vec![(path_of_entry(op, 0).unwrap_or_else(|| path.into()), None)]
+        }
         _ => paths_of(op).map(|path| ask(path, None)).collect(),
     }
 }
@@ -90,10 +108,6 @@ fn first_owner(table: &Table, op: Op<'_>) -> PartitionId {
         Op::Transfer { path, start, .. } | Op::Survey { path, start, .. } => {
             child_owner(table, path, start)
         }
-        Op::Import { path, items, .. } => match first_entry(path, items) {
-            Some((directory, name)) => child_owner(table, directory, name),
-            None => partition_of(path),
-        },
         // The home partition keeps the limits of a split directory.
         Op::QuotaGet { path } | Op::QuotaSet { path, .. } => owner_within(table, path, |_| None),
         Op::Routes { .. } | Op::Holders { .. } | Op::Table { .. } | Op::Holdings { .. } => {

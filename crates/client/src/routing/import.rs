@@ -1,12 +1,12 @@
 //! Imports into a split volume, whose entries may belong to many partitions.
 //!
-//! One import keeps the order of its entries, so that it stops at the same entry however the volume
-//! is split. That takes a step whenever the owner changes. A loader that does not need the order
-//! should [group](RouteCache::group_by_owner) the entries first.
+//! One import is one transaction of all their owners, which holds up the volume's other writes there.
+//! A loader that needs neither its order nor its atomicity should [group](RouteCache::group_by_owner)
+//! the entries first.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use gridlog_metadata::api::{Imported, Op};
+use gridlog_metadata::api::Op;
 use gridlog_metadata::{ImportBatch, ImportItem, NewEntry};
 use gridlog_protocol::{PartitionId, codec};
 
@@ -21,18 +21,6 @@ pub struct ImportGroups {
     pub first: ImportBatch,
     /// These may then be in flight together.
     pub groups: Vec<ImportBatch>,
-}
-
-/// What is left of an import that has made some progress.
-#[derive(Debug)]
-pub struct Remainder {
-    pub done: Imported,
-    volume: String,
-    /// The directory of the next entry, unless the next item names another.
-    directory: String,
-    items: Vec<u8>,
-    /// How many bytes of `items` have been dealt with.
-    offset: usize,
 }
 
 impl RouteCache {
@@ -61,60 +49,30 @@ impl RouteCache {
     }
 }
 
-impl Remainder {
-    pub fn new(volume: &str, items: &[u8]) -> Remainder {
-        let (volume, directory, items) = (volume.into(), volume.into(), items.into());
-        Remainder { done: Imported::default(), volume, directory, items, offset: 0 }
+/// The first half of a batch's entries, and the rest. A loader that needs no atomicity sends these, one
+/// after the other, in place of a batch that is [too wide](crate::Failure::ImportTooWide). A single
+/// entry never is.
+pub fn halves_of(batch: &ImportBatch) -> [ImportBatch; 2] {
+    let Op::Import { path: volume, items, .. } = batch.op() else { unreachable!() };
+    let mut halves = [(); 2].map(|()| ImportBatch::new(volume));
+    for (index, (directory, entry)) in entries(volume, items).enumerate() {
+        let half = &mut halves[usize::from(index >= batch.len() / 2)];
+        assert!(half.push(directory, entry), "part of a batch fits in a batch");
     }
-
-    /// Passes over the entries that a step has dealt with.
-    pub fn advance(&mut self, step: Imported) {
-        self.done.created = self.done.created.saturating_add(step.created);
-        self.done.skipped = self.done.skipped.saturating_add(step.skipped);
-        self.done.stopped = step.stopped;
-        let mut rest = &self.items[self.offset..];
-        let mut left = step.created.saturating_add(step.skipped);
-        while left > 0
-            && let Ok(item) = codec::take(&mut rest)
-        {
-            match item {
-                ImportItem::In(directory) => directory.clone_into(&mut self.directory),
-                ImportItem::Entry(_) => left -= 1,
-            }
-        }
-        self.offset = self.items.len() - rest.len();
-    }
-
-    pub fn is_finished(&self) -> bool {
-        self.done.stopped.is_some() || self.entries().next().is_none()
-    }
-
-    /// An encoded import of the next entries, for as long as they have the first one's owner.
-    pub fn next_command(&self, table: &Table, most_entries: usize) -> Vec<u8> {
-        let (mut items, mut count) = (Vec::new(), 0);
-        let (mut current, mut first_owner) = (&*self.volume, None);
-        for (directory, entry) in self.entries().take(most_entries) {
-            let owner = child_owner(table, directory, entry.name);
-            if *first_owner.get_or_insert(owner) != owner {
-                break;
-            }
-            if std::mem::replace(&mut current, directory) != directory {
-                codec::append(&ImportItem::In(directory), &mut items);
-            }
-            codec::append(&ImportItem::Entry(entry), &mut items);
-            count += 1;
-        }
-        codec::encode(&Op::Import { path: &self.volume, count, items: &items })
-    }
-
-    fn entries(&self) -> impl Iterator<Item = (&str, NewEntry<'_>)> {
-        entries(&self.directory, &self.items[self.offset..])
-    }
+    halves
 }
 
-/// The directory and the name of an import's first entry.
-pub fn first_entry<'a>(volume: &'a str, items: &'a [u8]) -> Option<(&'a str, &'a str)> {
-    entries(volume, items).next().map(|(directory, entry)| (directory, entry.name))
+/// The different owners of an import's entries.
+pub fn owners_of(table: &Table, volume: &str, items: &[u8]) -> Vec<PartitionId> {
+    let owners =
+        entries(volume, items).map(|(directory, it)| child_owner(table, directory, it.name));
+    BTreeSet::from_iter(owners).into_iter().collect()
+}
+
+pub fn path_of_entry(import: Op<'_>, index: u32) -> Option<String> {
+    let Op::Import { path, items, .. } = import else { return None };
+    let (directory, entry) = entries(path, items).nth(index as usize)?;
+    Some(format!("{directory}/{}", entry.name))
 }
 
 fn entries<'a>(

@@ -21,7 +21,7 @@ mod table;
 
 pub use self::cache::RouteCache;
 pub use self::counts::Counts;
-pub use self::import::ImportGroups;
+pub use self::import::{ImportGroups, halves_of};
 pub(crate) use self::operation::is_outcome;
 pub use self::operation::{CallerNumber, Limits, Operation, Step};
 pub(crate) use self::router::first_route;

@@ -65,7 +65,10 @@ pub fn join(result: &[u8], after: Option<&str>, limit: Option<u32>) -> Result<Jo
             Reply::Err(error) => return Ok(Joined::Whole(Err(error), number)),
             Reply::PagePart(ranges) => listed.extend(ranges.into_iter().map(|it| (it, number))),
             Reply::PageCounts(ranges) => counted.extend(ranges.into_iter().map(|it| (it, number))),
-            Reply::Redirect(_) | Reply::PartlyImported(..) | Reply::Unfinished { .. } => {}
+            Reply::Redirect(_)
+            | Reply::PartlyImported(..)
+            | Reply::Unfinished { .. }
+            | Reply::NeedsParticipants { .. } => {}
         }
     }
     let after = after.unwrap_or_default();

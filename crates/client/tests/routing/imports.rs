@@ -2,10 +2,10 @@
 
 use gridlog_client::Failure;
 use gridlog_client::api::{self, Answer, CallId, Error, Imported, Redirect, Reply};
-use gridlog_client::routing::RouteCache;
+use gridlog_client::routing::{CallerNumber, RouteCache, halves_of};
 use gridlog_metadata::{ImportBatch, NewEntry};
-use gridlog_protocol::codec;
 use gridlog_protocol::wire::frontend::MAX_COMMAND_BYTES;
+use gridlog_protocol::{PartitionId, codec};
 
 use crate::script::Sent::*;
 use crate::script::*;
@@ -30,81 +30,119 @@ fn created(created: u32) -> Imported {
     Imported { created, ..Imported::default() }
 }
 
-#[test]
-fn an_import_goes_on_in_order_from_where_each_partition_stopped() {
-    let all = batch(&["/v/a", "/v/x/", "/v/x/1", "/v/x/2", "/v/x/3", "/v/b", "/v/z"]);
-    let mut script = Script::new(&cache(), all.op());
-    let partly = |count, redirect| Reply::PartlyImported(created(count), Some(redirect));
-    script.expect(Write(1), all.op(), partly(1, Redirect::Misrouted));
-    let run = batch(&["/v/x/", "/v/x/1", "/v/x/2", "/v/x/3"]);
-    script.expect(Write(2), run.op(), partly(2, Redirect::NeedsHome));
-    let whole = |imported| Reply::Ok(Answer::Imported(imported));
-    script.expect(Transaction(vec![2, home()]), batch(&["/v/x/2"]).op(), whole(created(1)));
-    script.expect(Write(2), batch(&["/v/x/3"]).op(), whole(Imported { skipped: 1, ..created(0) }));
-    let stopped = Some(Error::QuotaExceeded);
-    script.expect(Write(1), batch(&["/v/b"]).op(), whole(Imported { stopped, ..created(0) }));
-    assert_eq!(script.outcome(), Ok(whole(Imported { created: 4, skipped: 1, stopped })));
+fn whole(imported: Imported) -> Reply {
+    Reply::Ok(Answer::Imported(imported))
+}
+
+fn needs(partitions: &[u16], misrouted: Option<u32>) -> Reply {
+    let participants = partitions.iter().copied().map(PartitionId).collect();
+    Reply::NeedsParticipants { participants, misrouted }
+}
+
+/// Has the batcher refuse the transaction with the cached owners, and then with the true ones.
+fn too_wide(all: &ImportBatch, number: Option<CallerNumber>) -> Script {
+    let mut script = Script::numbered(&cache(), all.op(), number);
+    let how = |sent: Sent| if number.is_some() { Numbered(sent.into()) } else { sent };
+    script.expect_request(how(Transaction(vec![home(), 1, 2])), all.op());
+    script.deliver(Err(Failure::Invalid));
+    script.expect(how(Write(home())), all.op(), needs(&[home(), 1, 2], None));
+    script.expect_request(how(Transaction(vec![home(), 1, 2])), all.op());
+    script.deliver(Err(Failure::Invalid));
+    script
 }
 
 #[test]
-fn an_import_that_has_created_something_never_says_that_nothing_was_done() {
-    let all = batch(&["/v/a", "/v/z"]);
-    let mut script = Script::new(&cache(), all.op());
-    script.expect(Write(1), all.op(), Reply::PartlyImported(created(1), None));
-    script.send();
-    script.deliver(Err(Failure::Overloaded));
-    assert_eq!(script.outcome(), Err(Failure::Unknown));
-}
-
-#[test]
-fn a_numbered_import_uses_its_number_at_the_home_partition_and_then_names_its_session() {
-    let all = batch(&["/v/a", "/v/z"]);
+fn an_import_for_several_owners_is_one_transaction_whose_result_the_home_partition_stores() {
+    let all = batch(&["/v/a", "/v/x/", "/v/x/1", "/v/b"]);
     let mut script = Script::numbered(&cache(), all.op(), Some(NUMBER));
     let (sent, command) = script.send();
-    assert_eq!(sent, Numbered(Write(home()).into()));
-    let (op, options) = api::decode_command(&command).unwrap();
-    assert_eq!((op, options.call), (all.op(), Some(NUMBER.call)));
-    script.reply(MISROUTED.for_call(NUMBER.call));
-
-    let session = Some(NUMBER.identity.client.0);
-    let later = api::Options { on_behalf_of: session, ..Default::default() };
-    let last = batch(&["/v/z"]);
-    for (route, rest, outcome) in [
-        (Write(1), &all, Ok(Reply::Redirect(Redirect::Busy))),
-        (Write(1), &all, Ok(Reply::PartlyImported(created(1), None))),
-        (Write(2), &last, Err(Failure::Denied)),
-    ] {
-        let (sent, command) = script.send();
-        assert_eq!((sent, api::decode_command(&command)), (route, Ok((rest.op(), later))));
-        assert_eq!(api::on_behalf_of(&command), session);
-        script.deliver(outcome.map(|reply| codec::encode(&reply)));
-    }
-    assert_eq!(script.outcome(), Err(Failure::SessionExpired));
+    assert_eq!(sent, Numbered(Transaction(vec![home(), 1, 2]).into()));
+    let options = api::Options { is_anchored: true, is_atomic: true, ..Default::default() };
+    assert_eq!(api::decode_command(&command), Ok((all.op(), options)));
+    script.reply(needs(&[home(), 1, 4], Some(1)));
+    script.expect(Read(home()), ask_routes("/v/x"), routes([slice("/v", &[("", 1), ("m", 4)])]));
+    script.expect(Numbered(Transaction(vec![home(), 1, 4]).into()), all.op(), whole(created(4)));
+    assert_eq!(script.outcome(), Ok(whole(created(4))));
 }
 
 #[test]
-fn only_the_call_that_began_a_numbered_import_goes_on_with_it() {
+fn an_import_for_one_owner_is_one_command_unless_that_lacks_escrow() {
+    let all = batch(&["/v/x", "/v/y"]);
+    let mut script = Script::new(&cache(), all.op());
+    script.expect(Write(2), all.op(), Reply::Redirect(Redirect::NeedsHome));
+    script.expect(Transaction(vec![home(), 2]), all.op(), whole(created(2)));
+    assert_eq!(script.outcome(), Ok(whole(created(2))));
+}
+
+#[test]
+fn an_import_that_no_transaction_can_hold_is_refused_and_no_part_of_it_is_sent() {
+    let mut script = too_wide(&batch(&["/v/a", "/v/z"]), None);
+    assert_eq!(script.outcome(), Err(Failure::ImportTooWide));
+    assert!(Failure::ImportTooWide.is_definite());
+    assert_eq!(<&str>::from(Failure::ImportTooWide), "overloaded");
+}
+
+#[test]
+fn a_numbered_import_is_refused_only_if_an_empty_one_has_used_up_its_number() {
+    let (all, gone) = (batch(&["/v/a", "/v/z"]), Reply::Err(Error::NotFound));
+    for (outcome, told) in [
+        (Ok(whole(created(0))), Err(Failure::ImportTooWide)),
+        // Another call with the number has got through meanwhile.
+        (Ok(whole(created(2))), Ok(whole(created(2)))),
+        (Ok(gone.clone()), Ok(gone)),
+        // A late copy of the attempt that was redirected may still run.
+        (Err(Failure::Overloaded), Err(Failure::Unknown)),
+    ] {
+        let mut script = too_wide(&all, Some(NUMBER));
+        script.expect_request(Numbered(Write(home()).into()), batch(&[]).op());
+        script.deliver(outcome.map(|reply| codec::encode(&reply)));
+        assert_eq!(script.outcome(), told);
+    }
+}
+
+#[test]
+fn a_repeat_that_no_transaction_can_hold_gets_what_the_home_partition_has_stored() {
     let all = batch(&["/v/a", "/v/z"]);
     let partly = Reply::PartlyImported(created(1), Some(Redirect::Misrouted));
-    for reply in [MISROUTED, Reply::Redirect(Redirect::Busy), partly] {
-        for stored in [reply.clone().for_call(CallId(1)), reply] {
-            let mut script = Script::numbered(&cache(), all.op(), Some(NUMBER));
-            script.expect(Numbered(Write(home()).into()), all.op(), stored);
-            assert_eq!(script.outcome(), Err(Failure::ImportBegun));
-        }
+    for (stored, told) in [
+        (whole(created(2)), Ok(whole(created(2)))),
+        (whole(created(0)), Err(Failure::ImportTooWide)),
+        // An older release has stored these, for an import of which any first part may have run.
+        (partly.clone(), Err(Failure::SessionExpired)),
+        (partly.for_call(CallId(1)), Err(Failure::SessionExpired)),
+        (MISROUTED.for_call(CallId(1)), Err(Failure::SessionExpired)),
+    ] {
+        let mut script = Script::numbered(&cache(), all.op(), Some(NUMBER));
+        script.expect_request(Numbered(Transaction(vec![home(), 1, 2]).into()), all.op());
+        script.deliver(Err(Failure::Invalid));
+        script.expect(Numbered(Write(home()).into()), all.op(), stored);
+        assert_eq!(script.outcome(), told);
     }
 }
 
 #[test]
-fn the_fullest_batch_has_room_for_the_number_of_its_call() {
+fn an_import_that_its_caller_has_left_empty_succeeds() {
+    let none = batch(&[]);
+    let mut script = Script::numbered(&cache(), none.op(), Some(NUMBER));
+    script.expect(Numbered(Write(home()).into()), none.op(), whole(created(0)));
+    assert_eq!(script.outcome(), Ok(whole(created(0))));
+}
+
+#[test]
+fn the_fullest_batch_has_room_for_its_options() {
     let mut all = ImportBatch::new("/v");
     for length in (1..=200).rev() {
         while all.push("/v", NewEntry::file(&"x".repeat(length), 1)) {}
     }
     let (_, command) = Script::numbered(&cache(), all.op(), Some(NUMBER)).send();
-    let mut later = codec::encode(&all.op());
-    api::Options { on_behalf_of: Some(u64::MAX), ..Default::default() }.append_to(&mut later);
-    assert!(command.len().max(later.len()) <= MAX_COMMAND_BYTES);
+    assert!(command.len() <= MAX_COMMAND_BYTES);
+}
+
+#[test]
+fn the_halves_of_a_batch_keep_its_order_and_each_entrys_directory() {
+    let [first, second] = halves_of(&batch(&["/v/x/", "/v/x/1", "/v/x/2", "/v/a", "/v/x/3"]));
+    assert_eq!(first.op(), batch(&["/v/x/", "/v/x/1"]).op());
+    assert_eq!(second.op(), batch(&["/v/x/2", "/v/a", "/v/x/3"]).op());
 }
 
 #[test]
@@ -118,30 +156,10 @@ fn grouping_keeps_each_entry_behind_its_directory() {
 }
 
 #[test]
-fn a_large_import_that_lacks_escrow_from_the_start_sends_the_home_partition_only_one_entry() {
-    let paths = Vec::from_iter((100..200).map(|number| format!("/v/x{number}")));
-    let paths = Vec::from_iter(paths.iter().map(String::as_str));
-    let all = batch(&paths);
-    let mut script = Script::new(&cache(), all.op());
-    script.expect(Write(2), all.op(), Reply::Redirect(Redirect::NeedsHome));
-    let one = Reply::Ok(Answer::Imported(created(1)));
-    script.expect(Transaction(vec![2, home()]), batch(&paths[..1]).op(), one);
-    script.expect_request(Write(2), batch(&paths[1..]).op());
-}
-
-/// A gateway gives a call at most 10 s, and a trip through the log takes about a millisecond at best.
-#[test]
-#[should_panic(expected = "unsorted-import-never-finishes")]
-fn sending_an_import_again_gets_past_the_entries_that_exist_within_a_gateways_time() {
-    const MOST_TRIPS: usize = 10_000;
-    let paths = (0..16_000).map(|number| format!("/v/{}{number}", ["a", "x"][number % 2]));
-    let paths = Vec::from_iter(paths);
+fn an_import_in_no_order_takes_one_transaction() {
+    let paths = Vec::from_iter((0..16_000).map(|it| format!("/v/{}{it}", ["a", "x"][it % 2])));
     let all = batch(&Vec::from_iter(paths.iter().map(String::as_str)));
     let mut script = Script::new(&cache(), all.op());
-    // No partition owns two entries in a row.
-    let one = Imported { skipped: 1, ..created(0) };
-    let has_ended = (0..MOST_TRIPS).any(|_| {
-        script.try_send().map(|_| script.reply(Reply::PartlyImported(one, None))).is_err()
-    });
-    assert!(has_ended, "unsorted-import-never-finishes");
+    script.expect(Transaction(vec![home(), 1, 2]), all.op(), whole(created(16_000)));
+    assert_eq!(script.outcome(), Ok(whole(created(16_000))));
 }

@@ -3,18 +3,15 @@
 use std::time::Duration;
 
 use gridlog_client::api::{
-    self, Answer, CallId, DirectoryRoutes, MAX_EXTRA_ROUTE_BYTES, Op, Range, Redirect, Reply,
+    self, Answer, DirectoryRoutes, MAX_EXTRA_ROUTE_BYTES, Op, Range, Redirect, Reply,
 };
 use gridlog_client::routing::{CallerNumber, Limits, Operation, RouteCache, Step};
 use gridlog_client::{Call, Failure, Identity};
 use gridlog_protocol::{ClientId, PartitionId, Route, Seq, Time, codec};
 
 pub const TIMEOUT: Duration = Duration::from_secs(10);
-pub const NUMBER: CallerNumber = CallerNumber {
-    identity: Identity { client: ClientId(7), seq: Seq(3) },
-    floor: Seq(1),
-    call: CallId(u64::MAX),
-};
+pub const NUMBER: CallerNumber =
+    CallerNumber { identity: Identity { client: ClientId(7), seq: Seq(3) }, floor: Seq(1) };
 pub const DONE: Reply = Reply::Ok(Answer::Done);
 pub const MISROUTED: Reply = Reply::Redirect(Redirect::Misrouted);
 

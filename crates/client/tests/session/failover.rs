@@ -161,6 +161,39 @@ fn it_finds_the_one_near_batcher_and_unbatcher_among_many() {
     }
 }
 
+/// The longest that a read takes once one batcher is `ill`, and so is the unbatcher that goes with the
+/// other batcher, as when those two share a host. The other nodes are `well`.
+fn worst_stall_between_two_half_bad_pairs_ms(well: Health, ill: Health) -> u64 {
+    let stalls = worlds(Layout::default()).map(|mut world| {
+        world.set_all(well);
+        world.read_for(1_500);
+        for name in ["batcher-1", "unbatcher-0"] {
+            world.health.insert(world.membership.id_of(name).unwrap(), ill);
+        }
+        world.call(READ).1
+    });
+    stalls.max().unwrap()
+}
+
+#[test]
+fn it_finds_the_good_halves_of_two_pairs_whose_other_halves_lag() {
+    assert!(worst_stall_between_two_half_bad_pairs_ms(Health::Well, Health::Lagging) < 850);
+}
+
+#[test]
+#[should_panic(expected = "client-alternates-between-bad-pairs")]
+fn it_finds_the_good_halves_of_two_pairs_in_a_cluster_whose_links_all_take_40_ms() {
+    let ms = worst_stall_between_two_half_bad_pairs_ms(Health::Distant(40), Health::Lagging);
+    assert!(ms < 2000, "client-alternates-between-bad-pairs: a read took {ms} ms");
+}
+
+#[test]
+#[should_panic(expected = "client-alternates-between-bad-pairs")]
+fn it_finds_the_good_halves_of_two_pairs_though_no_batcher_reports_the_fault() {
+    let ms = worst_stall_between_two_half_bad_pairs_ms(Health::Well, Health::CutOff);
+    assert!(ms < 2000, "client-alternates-between-bad-pairs: a read took {ms} ms");
+}
+
 #[test]
 fn it_stays_and_seldom_calls_others_when_every_batcher_is_as_far_away() {
     let mut world = World::new();

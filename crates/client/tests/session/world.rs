@@ -31,6 +31,8 @@ pub enum Health {
     Slow(u64),
     /// It answers pings at once, but its links to the rest of the cluster take this many milliseconds.
     Distant(u64),
+    /// It is cut off from large messages, so no result comes. Batchers report it as a second away.
+    Lagging,
 }
 
 /// What becomes of a read or a write.
@@ -400,6 +402,7 @@ impl World {
         let Conn { node, unbatcher, .. } = self.conns[&link];
         let distance = |node| match self.health_of(node) {
             Health::Distant(ms) => Duration::from_millis(ms),
+            Health::Lagging => Duration::from_secs(1),
             _ => Duration::ZERO,
         };
         let welcome = Welcome {
@@ -435,7 +438,8 @@ impl World {
         let health =
             |link| self.conns.get(&link).map_or(Health::Dead, |conn| self.health_of(conn.node));
         match (health(batcher), health(unbatcher)) {
-            (Health::CutOff, _) | (_, Health::CutOff | Health::Dead) => {}
+            (Health::CutOff | Health::Lagging, _)
+            | (_, Health::CutOff | Health::Lagging | Health::Dead) => {}
             (Health::Slow(delay) | Health::Distant(delay), _) | (_, Health::Distant(delay)) => {
                 self.respond(unbatcher, response, ms + delay)
             }

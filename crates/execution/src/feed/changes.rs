@@ -6,6 +6,7 @@ use bytes::Bytes;
 use gridlog_protocol::wire::feed::Entry;
 use gridlog_protocol::{PartitionId, Position, codec};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Changes are searched, shared with snapshots and dropped in blocks of about this size.
 const BLOCK_BYTES: usize = 4 << 10;
@@ -27,6 +28,18 @@ pub(crate) struct Changes {
     #[serde(with = "serde_bytes")]
     open: Vec<u8>,
     last: Position,
+    /// The sum of [`checksum`] over the entries. Replicas keep different amounts, so it is not in
+    /// their state hashes.
+    #[serde(skip)]
+    checksum: u64,
+}
+
+fn checksum(entry: Entry<'_>) -> u64 {
+    xxh3_64_with_seed(entry.change, entry.position.0)
+}
+
+fn checksum_of_block(block: &[u8]) -> u64 {
+    codec::decode_each(block).map_while(Result::ok).map(checksum).fold(0, u64::wrapping_add)
 }
 
 impl Changes {
@@ -34,11 +47,26 @@ impl Changes {
         debug_assert!(entry.position > self.last, "a partition runs commands in log order");
         codec::append(&entry, &mut self.open);
         self.last = entry.position;
+        self.checksum = self.checksum.wrapping_add(checksum(entry));
         if self.open.len() >= BLOCK_BYTES {
             self.sealed_bytes += self.open.len();
             self.sealed.push_back((self.last, Bytes::copy_from_slice(&self.open)));
             self.open = Vec::new();
         }
+    }
+
+    /// Must be called after decoding.
+    pub fn recount(&mut self) {
+        self.checksum = self.recomputed_checksum();
+    }
+
+    pub fn is_intact(&self) -> bool {
+        self.checksum == self.recomputed_checksum()
+    }
+
+    fn recomputed_checksum(&self) -> u64 {
+        let blocks = self.sealed.iter().map(|(_, block)| &block[..]).chain([&self.open[..]]);
+        blocks.map(checksum_of_block).fold(0, u64::wrapping_add)
     }
 
     pub fn dropped(&self) -> Position {
@@ -67,6 +95,7 @@ impl Changes {
             Some((last, block)) => {
                 self.dropped = last;
                 self.sealed_bytes -= block.len();
+                self.checksum = self.checksum.wrapping_sub(checksum_of_block(&block));
             }
             None => *self = Changes { dropped: self.last, last: self.last, ..Changes::default() },
         }
@@ -74,5 +103,27 @@ impl Changes {
 
     pub fn size_bytes(&self) -> u64 {
         (self.sealed_bytes + self.open.capacity()) as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    impl Changes {
+        /// Changes one bit of the open block, as bad memory would.
+        pub fn spoil(&mut self) {
+            self.open[50] ^= 1;
+        }
+    }
+
+    #[test]
+    fn a_change_that_is_altered_in_memory_no_longer_matches_the_checksum() {
+        let mut changes = Changes::default();
+        (1..=100).for_each(|at| changes.push(Entry { position: Position(at), change: &[7; 100] }));
+        changes.drop_oldest();
+        assert!(changes.is_intact());
+        changes.spoil();
+        assert!(!changes.is_intact());
     }
 }

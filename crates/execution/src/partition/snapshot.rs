@@ -4,6 +4,7 @@ use std::io::{self, BufRead, Read, Write};
 
 use gridlog_protocol::{LogId, Moment, PartitionId, Position, Slot, StateMachine, codec};
 
+use crate::feed::Changes;
 use crate::output::Sink;
 use crate::partition::{Ledger, Partition, Point, RecordContext};
 use crate::transaction::lock_queue::LockQueue;
@@ -96,6 +97,18 @@ impl<S: StateMachine> Snapshot<S> {
         self.partition.size_bytes()
     }
 
+    /// Checks the state machine, the stored results and the recorded changes against their digests.
+    pub fn audit(&self) -> Result<(), String> {
+        let Partition { machine, ledger, .. } = &self.partition;
+        if !ledger.results.are_intact() {
+            return Err("its stored results do not match their digest".into());
+        }
+        if !ledger.changes.values().all(Changes::is_intact) {
+            return Err("its recorded changes do not match their checksum".into());
+        }
+        machine.audit()
+    }
+
     /// Encodes the snapshot. It makes many small writes and adds no checksum, so the caller should
     /// buffer and checksum the stream.
     pub fn write_to(self, to: &mut dyn Write) -> io::Result<()> {
@@ -176,6 +189,7 @@ impl SnapshotHeader {
     /// Reads the state machine that follows the header.
     pub fn read_state<S: StateMachine>(self, from: &mut dyn BufRead) -> io::Result<Snapshot<S>> {
         let SnapshotHeader { log, id, restored, mut ledger, queued } = self;
+        ledger.changes.values_mut().for_each(Changes::recount);
         if !queued.is_empty() {
             let queue = LockQueue::restore::<S>(queued);
             ledger.queue = Some(Box::new(queue.ok_or_else(|| invalid("a lock queue is damaged"))?));
@@ -187,4 +201,47 @@ impl SnapshotHeader {
 
 fn invalid(error: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, error)
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlog_kv::Store;
+    use gridlog_protocol::wire::feed::Entry;
+    use gridlog_protocol::wire::frontend::NO_FLOOR;
+    use gridlog_protocol::{ClientId, Principal, Seq};
+
+    use super::*;
+
+    const ID: PartitionId = PartitionId(1);
+
+    /// It has a stored result and a recorded change.
+    fn snapshot() -> Snapshot<Store> {
+        let (mut ledger, now) = (Ledger::default(), Point::default());
+        ledger.results.window(ClientId(1), Principal(0)).keep(Seq(1), NO_FLOOR, b"done");
+        let entry = Entry { position: Position(1), change: &[7; 100] };
+        ledger.changes.entry(ID).or_default().push(entry);
+        Snapshot::of(&Partition::restored(ID, Store::new(ID), ledger, now), now, None)
+    }
+
+    #[test]
+    fn an_audit_covers_the_stored_results_and_the_recorded_changes() {
+        let alterations: [fn(&mut Ledger); 2] = [
+            |it| it.results.window(ClientId(1), Principal(0)).spoil(),
+            |it| it.changes.values_mut().for_each(Changes::spoil),
+        ];
+        for (index, alter) in alterations.into_iter().enumerate() {
+            let mut snapshot = snapshot();
+            assert_eq!(snapshot.audit(), Ok(()));
+            alter(&mut snapshot.partition.ledger);
+            assert!(snapshot.audit().is_err(), "alteration {index}");
+        }
+    }
+
+    /// The checksums are not saved, and a replica whose loads failed their audit would reload for ever.
+    #[test]
+    fn a_snapshot_that_has_been_read_back_passes_its_audit() {
+        let mut bytes = Vec::new();
+        snapshot().write_to(&mut bytes).unwrap();
+        assert_eq!(Snapshot::<Store>::read_from(&mut &bytes[..]).unwrap().audit(), Ok(()));
+    }
 }

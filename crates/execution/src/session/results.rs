@@ -88,6 +88,11 @@ impl Results {
         digests.fold(0, u64::wrapping_add)
     }
 
+    /// Whether the results still match their digests.
+    pub fn are_intact(&self) -> bool {
+        self.windows.values().all(Window::is_intact)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.windows.is_empty()
     }

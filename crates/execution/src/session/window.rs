@@ -75,7 +75,15 @@ impl Window {
     /// Restores the invariant of a window that has just been decoded.
     pub(super) fn recount(&mut self) {
         self.long_bytes = self.kept.iter().map(|(_, result)| long_bytes(result)).sum();
-        self.digest = self.kept.iter().map(|(seq, it)| digest(*seq, it)).fold(0, u64::wrapping_add);
+        self.digest = self.recomputed_digest();
+    }
+
+    pub(super) fn is_intact(&self) -> bool {
+        self.digest == self.recomputed_digest()
+    }
+
+    fn recomputed_digest(&self) -> u64 {
+        self.kept.iter().map(|(seq, it)| digest(*seq, it)).fold(0, u64::wrapping_add)
     }
 
     /// A digest of the results that are not below `floor`. It is zero if there are none.
@@ -240,6 +248,13 @@ mod tests {
 
     use super::*;
 
+    impl Window {
+        /// Changes one bit of the first result, as bad memory would.
+        pub fn spoil(&mut self) {
+            self.kept[0].1[0] ^= 1;
+        }
+    }
+
     #[test]
     fn a_window_with_no_floor_has_little_room_to_spare() {
         let mut window = Window::new(Principal(0));
@@ -248,6 +263,15 @@ mod tests {
         }
         assert_eq!(window.kept.len(), REMEMBERED_WRITES);
         assert!(window.kept.capacity() < REMEMBERED_WRITES * 9 / 8, "{}", window.kept.capacity());
+    }
+
+    #[test]
+    fn a_result_that_is_altered_in_memory_no_longer_matches_the_digest() {
+        let mut window = Window::new(Principal(0));
+        window.keep(Seq(1), NO_FLOOR, b"done");
+        assert!(window.is_intact());
+        window.spoil();
+        assert!(!window.is_intact());
     }
 
     #[test]

@@ -19,11 +19,16 @@ pub struct Flood {
     last_seen: Option<Time>,
     probe_began: Time,
     probes: u32,
+    /// Whether the queue has been long while the present flood was seen, and whether it has been cut since.
+    was_full: bool,
+    is_confirmed: bool,
 }
 
 impl Flood {
     /// Whether flooding tenants must be cut now.
-    pub fn must_cut(&mut self, is_seen: bool, now: Time) -> bool {
+    pub fn must_cut(&mut self, is_seen: bool, is_full: bool, now: Time) -> bool {
+        self.was_full = is_seen && (self.was_full || is_full);
+        self.is_confirmed &= is_seen;
         if !is_seen {
             return false;
         }
@@ -32,6 +37,14 @@ impl Flood {
         } else if now.since(self.probe_began) > BETWEEN_PROBES.after(self.probes) {
             (self.probe_began, self.probes) = (now, self.probes + 1);
         }
-        now.since(self.probe_began) > PROBE
+        let must_cut = now.since(self.probe_began) > PROBE;
+        self.is_confirmed |= must_cut && self.was_full;
+        must_cut
+    }
+
+    /// Whether the flood has outlasted a probe, and has filled the resource. Until then the capacity may
+    /// seem low only because the windows are still growing.
+    pub fn is_confirmed(&self) -> bool {
+        self.is_confirmed
     }
 }

@@ -12,6 +12,8 @@ const REQUEST: Cost = Cost::from_micros(10);
 const CAPACITY: usize = 100;
 /// Each batcher reports once in this many steps, at a moment of its own.
 const REPORT_STEPS: u32 = 2;
+/// The same in a cluster of 300 batchers, which ping less often.
+const SELDOM_REPORT_STEPS: u32 = 40;
 const QUEUE: Queue = Queue {
     age: Duration::ZERO,
     service: Duration::ZERO,
@@ -60,6 +62,7 @@ struct Model {
     /// When each request was sent, by which batcher and tenant, and its markup.
     queue: VecDeque<(Time, usize, char, usize)>,
     is_stalled: bool,
+    reports_seldom: bool,
     /// No request is finished sooner than this after it was sent.
     latency: Duration,
     /// How much of that the resource knows of.
@@ -88,7 +91,11 @@ impl Model {
         for batcher in batchers.clone() {
             let sender = self.senders.entry(batcher).or_default().entry(tenant).or_default();
             let Sender { flow, arrived, .. } = sender;
-            flow.window.get_or_insert(Window { size: QUEUE.least_window, round_trip: STEP * 10 });
+            flow.window.get_or_insert(Window {
+                size: QUEUE.least_window,
+                round_trip: STEP * 10,
+                is_closed: false,
+            });
             *arrived += load * CAPACITY as f64 / (batchers.len() * markup) as f64;
             let mut refused = flow.shed(usize::MAX, self.now, |_| false).len();
             let mut send = |flow: &mut Flow<_, _>, markup| {
@@ -128,19 +135,26 @@ impl Model {
     }
 
     fn report(&mut self) {
-        let (now, interval) = (self.now, STEP * REPORT_STEPS);
+        let steps = if self.reports_seldom { SELDOM_REPORT_STEPS } else { REPORT_STEPS };
+        let (now, interval) = (self.now, STEP * steps);
         let age = self.queue.front().map_or(Duration::ZERO, |it| now.since(it.0));
         self.longest = self.longest.max(age);
-        let is_due =
-            |batcher: usize| (batcher as u64 + now.0 / 1000).is_multiple_of(REPORT_STEPS.into());
+        let is_due = |batcher: usize| (batcher as u64 + now.0 / 1000).is_multiple_of(steps.into());
         for (&batcher, senders) in self.senders.iter_mut().filter(|it| is_due(*it.0)) {
-            let usage: Vec<_> =
-                senders.iter_mut().map(|(&tenant, it)| it.flow.report(tenant, interval)).collect();
+            let usage: Vec<_> = senders
+                .iter_mut()
+                .map(|(&tenant, it)| it.flow.report(tenant, interval, false))
+                .collect();
             let queue = Queue { age, service: self.service, ..QUEUE };
             let grant = self.allocator.on_report(batcher, &usage, queue, now);
-            for (sender, &(_, size)) in senders.values_mut().zip(&grant.windows) {
+            for (sender, &(tenant, size)) in senders.values_mut().zip(&grant.windows) {
                 sender.flow.on_done(std::mem::take(&mut sender.finished));
-                sender.flow.window = Some(Window { size, round_trip: grant.horizon });
+                // As a batcher does, it widens the window for the time that news takes.
+                let news = interval - STEP * REPORT_STEPS;
+                let size =
+                    Cost::from_secs(size.as_secs() * (1.0 + news.div_duration_f64(grant.horizon)));
+                let is_closed = grant.closed.contains(&tenant);
+                sender.flow.set_window(Some(Window { size, round_trip: grant.horizon, is_closed }));
             }
         }
     }
@@ -192,11 +206,82 @@ fn wait_beside_large_requests_through(batchers: usize) -> Duration {
 }
 
 #[test]
-#[should_panic(expected = "many-batchers-overdraw-a-window")]
 fn large_requests_delay_a_quiet_tenant_no_longer_through_hundreds_of_batchers_than_through_few() {
     let [few, many] = [3, 300].map(wait_beside_large_requests_through);
     assert!(few <= STEP * 30, "{few:?}");
-    assert!(many <= STEP * 100, "many-batchers-overdraw-a-window: {many:?}, against {few:?}");
+    assert!(many <= STEP * 100, "{many:?}, against {few:?}");
+}
+
+/// A quiet tenant, and one that offers `load` through 300 batchers whose requests come at different moments.
+fn beside_many_batchers(model: &mut Model, load: f64, markup: usize) -> [Source; 2] {
+    for batcher in 1..=300 {
+        let sender = Sender { arrived: (batcher * 7 % 300) as f64 / 300.0, ..Sender::default() };
+        model.senders.entry(batcher).or_default().insert('f', sender);
+    }
+    [source('q', 0..1, 0.1), Source { markup, ..source('f', 1..301, load) }]
+}
+
+#[test]
+fn batchers_that_take_turns_keep_the_queue_short_and_the_resource_busy() {
+    for (reports_seldom, least_share) in [(false, 0.85), (true, 0.65)] {
+        for (load, markup) in [(1.5, 2 * CAPACITY), (5.0, CAPACITY / 2), (5.0, 10 * CAPACITY)] {
+            let mut model = Model { reports_seldom, ..Model::default() };
+            let both = beside_many_batchers(&mut model, load, markup);
+            model.run(5000, &both);
+            let Model { served, longest, refused, .. } = model.run(2000, &both);
+            let case = format!("{reports_seldom}, {load}, {markup}: {longest:?}, {served:?}");
+            assert!(*longest <= STEP * 100 && refused[&'q'] == 0, "{case}");
+            assert!(served[&'f'] > least_share, "{case}");
+        }
+    }
+}
+
+#[test]
+fn every_batcher_that_keeps_asking_gets_a_turn_however_seldom_it_asks() {
+    let (mut turns, large) = (Turns::new(Time(0)), Cost::from_micros(10_000));
+    let mut had_turn = [false; 100];
+    for ms in 0..20_000 {
+        let now = Time(ms * 1000);
+        // The first ten ask all the time, and so are there whenever room is made.
+        for batcher in (0..100).filter(|&it| it < 10 || it as u64 == ms % 100) {
+            had_turn[batcher] |=
+                turns.take(batcher, Some(large), large, now.before(STEP * 10), now);
+        }
+    }
+    assert_eq!(had_turn, [true; 100]);
+}
+
+#[test]
+fn batchers_stop_taking_turns_once_the_flood_has_ended_and_a_lone_tenants_never_do() {
+    let mut model = Model::default();
+    let [quiet, flood] = beside_many_batchers(&mut model, 5.0, 2 * CAPACITY);
+    assert!(model.run(2000, std::slice::from_ref(&flood)).allocator.turns.is_empty());
+    assert!(!model.run(2000, &[quiet.clone(), flood]).allocator.turns.is_empty());
+    let light = [quiet, source('f', 1..301, 0.3)];
+    assert!(model.run(4000, &light).allocator.turns.is_empty());
+    assert_near(model.run(1000, &light).served[&'f'], 0.3);
+}
+
+#[test]
+fn a_stall_does_not_make_batchers_with_small_requests_take_turns() {
+    let mut model = Model::default();
+    let both = beside_many_batchers(&mut model, 0.8, 1);
+    model.run(1000, &both);
+    model.is_stalled = true;
+    model.run(400, &both);
+    model.is_stalled = false;
+    assert!((0..100).all(|_| model.run(10, &both).allocator.turns.is_empty()));
+}
+
+#[test]
+#[should_panic(expected = "many-batchers-overdraw-a-window")]
+fn a_flood_that_begins_at_hundreds_of_batchers_at_once_is_held_back_within_500_ms() {
+    let (quiet, mut model) = (source('q', 0..1, 0.1), Model::default());
+    model.run(1000, std::slice::from_ref(&quiet));
+    let both = [quiet, Source { markup: 10 * CAPACITY, ..source('f', 1..301, 50.0) }];
+    model.run(500, &both);
+    let longest = model.run(500, &both).longest;
+    assert!(longest <= STEP * 100, "many-batchers-overdraw-a-window: {longest:?}");
 }
 
 #[test]
@@ -231,6 +316,25 @@ fn background_work_gets_a_tenth_of_a_tenants_share_and_whatever_tenants_leave() 
         assert_near(model.run(2000, &both).served[&PLANNER], share);
         assert_eq!(model.allocator.sharing(), Sharing::Alone, "it is not a second tenant");
     }
+}
+
+#[test]
+fn a_flood_is_recognised_although_the_resource_was_far_quicker_a_moment_ago() {
+    let (quiet, mut model) = (source('q', 0..1, 0.1), Model::default());
+    model.run(1000, std::slice::from_ref(&quiet));
+    model.allocator.capacity_secs = MEMORY.as_secs_f64() * 3.0;
+    model.run(1500, &[quiet, source('f', 1..4, 5.0)]);
+    assert_eq!(model.allocator.sharing(), Sharing::Flooded);
+}
+
+#[test]
+fn a_flood_stays_one_while_its_clients_pause_and_a_mere_overload_never_becomes_one() {
+    let beside_quiet = |load| [source('q', 0..1, 0.1), source('f', 1..4, load)];
+    let mut model = Model::default();
+    assert_eq!(model.run(2000, &beside_quiet(2.5)).allocator.sharing(), Sharing::Shared);
+    assert_eq!(model.run(1000, &beside_quiet(5.0)).allocator.sharing(), Sharing::Flooded);
+    assert_eq!(model.run(1500, &beside_quiet(2.5)).allocator.sharing(), Sharing::Flooded);
+    assert_eq!(model.run(2000, &beside_quiet(0.7)).allocator.sharing(), Sharing::Shared);
 }
 
 #[test]
@@ -291,7 +395,7 @@ fn a_delay_that_load_does_not_cause_gets_nobody_refused() {
 
 #[test]
 fn a_tenant_that_grows_suddenly_is_not_taken_for_a_flood_on_a_machine_with_a_hidden_delay() {
-    for latency in [0, 8, 15] {
+    for latency in [0, 8, 15, 18, 19] {
         let mut model = Model { latency: STEP * latency, ..Model::default() };
         let load = |load| [source('a', 0..3, load), source('b', 0..1, 0.001)];
         model.run(30_000, &load(0.005));
@@ -310,11 +414,127 @@ fn impossible_reports_do_no_lasting_harm() {
         let (mut model, flood) = (Model::default(), [source('a', 0..3, 2.0)]);
         for _ in 0..3 {
             model.run(100, &flood);
-            let usage = ['a', 'a', 'z'].map(|tenant| Usage { tenant, done, offered, wanted });
+            let usage = ['a', 'a', 'z'].map(|tenant| Usage {
+                tenant,
+                done,
+                offered,
+                wanted,
+                next: wanted,
+                is_holding: true,
+            });
             model.allocator.on_report(1000, &usage, QUEUE, model.now);
         }
         model.run(5000, &flood);
         let model = model.run(1000, &flood);
         assert!(model.served[&'a'] > 0.95 && model.longest < STEP * 100, "{bits:03b}");
+    }
+}
+
+/// A write needs room at the log and at a shard in the same moment. Returns the share of the capacity
+/// that a tenant gets whose writes cost the same at both, beside a quiet tenant, and the longest queue.
+fn share_through_two_resources(
+    batchers: usize,
+    report_steps: u64,
+    [first_load, load]: [f64; 2],
+    cost: Cost,
+) -> (f64, Duration) {
+    let mut allocators: [Allocator<usize, char>; 2] = Default::default();
+    let mut queues: [VecDeque<(Time, usize, Cost)>; 2] = Default::default();
+    let mut flows: Vec<[Flow<(), ()>; 2]> = (0..batchers).map(|_| Default::default()).collect();
+    let mut finished = vec![[Cost::ZERO; 2]; batchers];
+    let mut arrived: Vec<_> = (0..batchers).map(|it| it as f64 / batchers as f64).collect();
+    let (mut served, mut random) = (Cost::ZERO, 1u64);
+    let mut longest = Duration::ZERO;
+    let mut next_report = vec![[0; 2]; batchers];
+    for ms in 1..=10_000 {
+        let now = Time(ms * 1000);
+        for (batcher, both) in flows.iter_mut().enumerate() {
+            let load = if ms < 2000 { first_load } else { load };
+            arrived[batcher] += load * 0.001 / cost.as_secs() / batchers as f64;
+            while arrived[batcher] >= 1.0 {
+                arrived[batcher] -= 1.0;
+                let at = usize::from(both[1].wait() > both[0].wait());
+                if both.iter().all(Flow::is_open) {
+                    for (flow, queue) in both.iter_mut().zip(&mut queues) {
+                        flow.on_sent(cost);
+                        queue.push_back((now, batcher, cost));
+                    }
+                    continue;
+                }
+                both[1 - at].on_held_elsewhere(cost);
+                match both[at].must_refuse((), now) {
+                    true => both[at].on_refused(cost),
+                    false => both[at].hold((), cost, (), now),
+                }
+            }
+            for at in 0..2 {
+                both[at].shed(usize::MAX, now, |_| false);
+                while both.iter().all(Flow::has_room) && both[at].release(()).is_some() {
+                    for (flow, queue) in both.iter_mut().zip(&mut queues) {
+                        flow.on_sent(cost);
+                        queue.push_back((now, batcher, cost));
+                    }
+                }
+            }
+        }
+        for at in 0..2 {
+            let mut left = Cost::from_micros(1000);
+            while let Some((_, batcher, rest)) =
+                queues[at].front_mut().filter(|_| left > Cost::ZERO)
+            {
+                let part = left.min(*rest);
+                (left, *rest) = (left.saturating_sub(part), rest.saturating_sub(part));
+                if *rest == Cost::ZERO {
+                    finished[*batcher][at] += cost;
+                    served += if at == 1 && ms > 5000 { cost } else { Cost::ZERO };
+                    queues[at].pop_front();
+                }
+            }
+            let age = queues[at].front().map_or(Duration::ZERO, |it| now.since(it.0));
+            longest = if ms > 5000 { longest.max(age) } else { longest };
+            let (queue, interval) = (Queue { age, ..QUEUE }, STEP * report_steps as u32);
+            for (batcher, both) in flows.iter_mut().enumerate() {
+                if next_report[batcher][at] > ms {
+                    continue;
+                }
+                random = random.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+                let phase = if ms == 1 { (random >> 33) % report_steps } else { 0 };
+                next_report[batcher][at] = ms + report_steps + phase;
+                let is_holding = both.iter().any(Flow::is_holding);
+                let mut usage = vec![both[at].report('f', interval, is_holding)];
+                if batcher == 0 {
+                    usage.push(Usage {
+                        tenant: 'q',
+                        done: REQUEST,
+                        offered: Cost::ZERO,
+                        wanted: REQUEST,
+                        next: REQUEST,
+                        is_holding: false,
+                    });
+                }
+                let grant = allocators[at].on_report(batcher, &usage, queue, now);
+                both[at].on_done(std::mem::take(&mut finished[batcher][at]));
+                let news = interval - STEP * REPORT_STEPS;
+                let widened = 1.0 + news.div_duration_f64(grant.horizon);
+                let size = Cost::from_secs(grant.windows[0].1.as_secs() * widened);
+                let is_closed = grant.closed.contains(&'f');
+                both[at].set_window(Some(Window { size, round_trip: grant.horizon, is_closed }));
+            }
+        }
+    }
+    (served.as_secs() / 5.0, longest)
+}
+
+#[test]
+fn writes_that_need_turns_at_two_resources_keep_them_busy() {
+    for (batchers, report_steps) in [(32, 4), (300, 40)] {
+        for (load, micros) in [([5.0, 5.0], 2000), ([5.0, 5.0], 10_000), ([5.0, 2.0], 2000)] {
+            let cost = Cost::from_micros(micros);
+            let (share, longest) = share_through_two_resources(batchers, report_steps, load, cost);
+            assert!(
+                share > 0.9 && longest <= STEP * 100,
+                "{batchers}, {micros}: {share}, {longest:?}"
+            );
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! What passes between the client library and a partition, beside operations and their outcomes.
 
+use gridlog_machine::Participants;
 use gridlog_machine::codec::{self, Malformed};
 use serde::{Deserialize, Serialize};
 
@@ -14,8 +15,9 @@ pub struct Options {
     /// The largest directory that a rename carries between partitions, up to
     /// [`MAX_CARRIED_BYTES`]. Tests lower it to make every rename split.
     pub most_carried_bytes: u32,
-    /// On the first step of an import that its caller has numbered: which of the calls with that
-    /// number sent this. See [`Reply::Unfinished`]. It is encoded after the other fields, if at all.
+    /// Only older logs have this, from when an import went in steps. On the first step of one that its
+    /// caller had numbered: which of the calls with that number sent it. See [`Reply::Unfinished`].
+    /// It is encoded after the other fields, if at all.
     #[serde(skip)]
     pub call: Option<CallId>,
     /// On the later steps of such an import: the ID of its caller's session, with which they end.
@@ -28,9 +30,13 @@ pub struct Options {
     /// know that both are on one shard. It is encoded after the other fields, if it is set.
     #[serde(skip)]
     pub makes_room: bool,
+    /// On an import: it takes effect at one position, or is redirected and changes nothing. Without
+    /// this, an import goes as far as one partition can take it. It is encoded after `call`, if it is set.
+    #[serde(skip)]
+    pub is_atomic: bool,
 }
 
-/// Tells one call of a numbered import from its repeats. Each call draws one at random.
+/// Tells one call of a numbered import from its repeats. Each call drew one at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CallId(pub u64);
 
@@ -42,6 +48,7 @@ impl Default for Options {
             call: None,
             on_behalf_of: None,
             makes_room: false,
+            is_atomic: false,
         }
     }
 }
@@ -51,10 +58,10 @@ impl Options {
     pub fn append_to(&self, command: &mut Vec<u8>) {
         if *self != Options::default() {
             codec::append(self, command);
-            if self.call.is_some() || self.on_behalf_of.is_some() {
+            if self.call.is_some() || self.on_behalf_of.is_some() || self.is_atomic {
                 codec::append(&(self.call, self.on_behalf_of), command);
             }
-            if self.makes_room {
+            if self.makes_room || self.is_atomic {
                 codec::append(&true, command);
             }
         }
@@ -71,7 +78,8 @@ pub fn decode_command(mut command: &[u8]) -> Result<(Op<'_>, Options), Malformed
     let mut options: Options = codec::take(&mut command)?;
     match op {
         Op::Import { .. } if !command.is_empty() => {
-            (options.call, options.on_behalf_of) = codec::decode(command)?;
+            (options.call, options.on_behalf_of) = codec::take(&mut command)?;
+            options.is_atomic = !command.is_empty() && codec::decode(command)?;
         }
         Op::Split { .. } | Op::Transfer { .. } if !command.is_empty() => {
             options.makes_room = codec::decode(command)?;
@@ -99,7 +107,7 @@ pub enum Reply {
     Err(Error),
     Redirect(Redirect),
     /// An import has dealt with its first `created + skipped` entries, which are at least one.
-    /// Send the rest as a new import, after doing what the redirect says if there is one.
+    /// The client library never gets this, since its imports are [atomic](Options::is_atomic).
     PartlyImported(Imported, Option<Redirect>),
     /// One partition's part of a page that spans ranges: its ranges beyond `after`, in order.
     PagePart(Vec<ListedRange>),
@@ -107,15 +115,26 @@ pub enum Reply {
     PageCounts(Vec<ListedRange<usize>>),
     /// A redirect or a [`PartlyImported`](Reply::PartlyImported), for an import that has a
     /// [`CallId`]. The home partition stores it for the import's number, so every repeat gets it too.
-    /// Only the call that it names may send the rest, which therefore runs at most once.
+    /// Only older logs and stored results have it.
     Unfinished {
         call: CallId,
         step: Imported,
         redirect: Option<Redirect>,
     },
+    /// The home partition's redirect for an [atomic](Options::is_atomic) import: send it as a
+    /// transaction of these partitions. `misrouted` is the index of an entry whose owner was missing.
+    NeedsParticipants {
+        participants: Participants,
+        misrouted: Option<u32>,
+    },
 }
 
 impl Reply {
+    /// Whether the request had no effect, and is to be sent in another way.
+    pub fn is_redirect(&self) -> bool {
+        matches!(self, Reply::Redirect(_) | Reply::NeedsParticipants { .. })
+    }
+
     /// Names the call that may go on from an import's reply, unless that reply is final.
     pub fn for_call(self, call: CallId) -> Reply {
         match self {
@@ -205,6 +224,13 @@ pub fn redirect_in(result: &[u8]) -> Option<Redirect> {
     codec::decode(result.strip_prefix(&[REDIRECT])?).ok()
 }
 
+/// As [`Reply::is_redirect`], without decoding.
+#[inline]
+pub(crate) fn is_redirect(result: &[u8]) -> bool {
+    const NEEDS_PARTICIPANTS: u8 = 7;
+    redirect_in(result).is_some() || result.first() == Some(&NEEDS_PARTICIPANTS)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -218,5 +244,7 @@ mod tests {
         }
         let busy = codec::encode(&Reply::Redirect(Redirect::Busy));
         assert_eq!(redirect_in(&busy), Some(Redirect::Busy));
+        let wider = Reply::NeedsParticipants { participants: Default::default(), misrouted: None };
+        assert!(is_redirect(&busy) && is_redirect(&codec::encode(&wider)));
     }
 }

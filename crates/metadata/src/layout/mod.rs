@@ -84,6 +84,24 @@ impl Layout {
         self.0.digest
     }
 
+    /// Checks the rows against the digest, and the indexes against the rows.
+    pub fn audit(&self) -> Result<(), &'static str> {
+        let Index { directories, volumes, digest, .. } = &*self.0;
+        let rows = directories.values().map(|directory| directory.row.digest());
+        if rows.fold(0, u64::wrapping_add) != *digest {
+            return Err("its routes do not match their digest");
+        }
+        let is_indexed = |directory: &Arc<SplitDirectory>| {
+            let SplitDirectory { row, children, totals } = &**directory;
+            let siblings = self.get(row.parent).map_or(volumes, |parent| &parent.children);
+            let mut sum = Totals::of(&row.ranges);
+            children.values().filter_map(|&id| self.get(id)).for_each(|it| sum.add(&it.totals));
+            self.get(row.id).is_some() && siblings.get(&row.name) == Some(&row.id) && sum == *totals
+        };
+        let is_sound = directories.values().all(is_indexed);
+        if is_sound { Ok(()) } else { Err("its routes do not match their index") }
+    }
+
     pub fn size_bytes(&self) -> u64 {
         self.0.bytes
     }
@@ -224,5 +242,13 @@ impl Row {
     fn size_bytes(&self) -> u64 {
         let ranges: usize = self.ranges.iter().map(|range| RANGE_BYTES + range.start.len()).sum();
         (DIRECTORY_BYTES + 2 * self.name.len() + ranges) as u64
+    }
+}
+
+#[cfg(test)]
+impl Layout {
+    /// Changes a directory behind the back of the digest and the indexes, as bad memory would.
+    pub fn alter(&mut self, id: EntryId, change: impl FnOnce(&mut SplitDirectory)) {
+        change(self.directory_mut(id));
     }
 }

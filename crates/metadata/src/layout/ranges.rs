@@ -52,6 +52,13 @@ impl Ranges {
         self.get(self.index_of(name))
     }
 
+    /// The owner of a name that may not be valid. A holder knows only a few ranges, and their first
+    /// bytes mostly settle it, so this compares in line.
+    #[inline]
+    pub fn owner_of(&self, name: &[u8]) -> Option<PartitionId> {
+        self.0[self.0.partition_point(|(start, _)| start.bytes().le(name.iter().copied())) - 1].1
+    }
+
     /// The owner of all the names `start..end`, if they lie in one range.
     pub fn owner_of_all(&self, start: &str, end: Option<&str>) -> Option<PartitionId> {
         let range = self.containing(start);

@@ -90,7 +90,8 @@ pub fn next_record(
                 mode: mode.unwrap_or(record.mode),
                 owner: owner.unwrap_or(record.owner),
                 mtime_ms: at.wall_ms.min(MAX_NUMBER),
-                version: (record.version + 1).min(MAX_NUMBER),
+                // Only a forged vote can make this wrap, and no partition stores version 0.
+                version: record.version.wrapping_add(1).min(MAX_NUMBER),
                 grant: record.live_grant(at.log_ms),
                 ..*record
             }))

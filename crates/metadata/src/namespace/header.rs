@@ -48,7 +48,7 @@ impl<'a> OperationHeader<'a> {
             }
             Stat(path) => (path, Reach::Entry),
             SetAttr(path) | LeaseAcquire(path) | LeaseRenew(path) | LeaseRelease(path) => {
-                (path, Reach::Value)
+                (path, Reach::Change)
             }
             Mkdir(path) | Create(path) | Delete(path) | Rename(path, _) => (path, Reach::Change),
         };

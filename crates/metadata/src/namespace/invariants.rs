@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow::Continue;
 
-use gridlog_machine::PartitionId;
+use gridlog_machine::{PartitionId, StateMachine};
 
 use super::Namespace;
 use crate::api::{ROOT_PARTITION, partition_of};
@@ -32,7 +32,10 @@ pub fn check_invariants<'a>(partitions: impl IntoIterator<Item = &'a Namespace>)
     check_catalogue(&all)?;
     for (id, partition) in &all {
         let in_partition = |problem| format!("partition {id}: {problem}");
+        partition.audit().map_err(in_partition)?;
         partition.check_store().map_err(in_partition)?;
+        gridlog_machine::alteration::take()
+            .map_or(Ok(()), |fault| Err(in_partition(fault.into())))?;
         for split in partition.layout.below(EntryId::ROOT) {
             let path = partition.layout.path_of(split.row.id);
             let checked = partition.check_split(split, Path::of_stored(&path), &all);
@@ -162,5 +165,56 @@ impl Namespace {
             "{spendable:?} may be used, of {limits:?}"
         );
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlog_machine::{Moment, Position};
+
+    use super::*;
+    use crate::NewEntry;
+    use crate::layout::Ranges;
+    use crate::namespace::entry::new_record;
+
+    const OWNER: Option<PartitionId> = Some(PartitionId(1));
+
+    /// It knows the routes of a volume, and of a directory in that.
+    fn namespace() -> Namespace {
+        let mut namespace = Namespace::new(PartitionId(1));
+        for (id, parent) in [(EntryId(1), EntryId::ROOT), (EntryId(2), EntryId(1))] {
+            let (name, ranges) = ("d".into(), Ranges::whole(OWNER));
+            namespace.layout.insert(Row { id, parent, name, ranges, ledger: None });
+        }
+        namespace
+    }
+
+    #[test]
+    fn an_audit_finds_altered_routes_and_altered_indexes_of_them() {
+        let changes: [fn(&mut SplitDirectory); 4] = [
+            |it| it.row.ranges = it.row.ranges.with("m", None, Some(PartitionId(2))),
+            |it| it.row.ledger = Some(Ledger { limits: Usage::UNLIMITED, granted: Usage::ZERO }),
+            |it| it.children.clear(),
+            |it| it.totals = Totals::default(),
+        ];
+        for (index, change) in changes.into_iter().enumerate() {
+            let mut namespace = namespace();
+            assert_eq!(namespace.audit(), Ok(()));
+            namespace.layout.alter(EntryId(1), change);
+            assert!(namespace.audit().is_err(), "change {index}");
+        }
+    }
+
+    #[test]
+    fn an_audit_covers_the_store() {
+        let (mut namespace, volume) = (namespace(), Path::of_stored("/v"));
+        let record = new_record(Moment::new(Position(3), 1, 0, 0), NewEntry::directory("v"));
+        let place = namespace.store.locate(volume).unwrap();
+        namespace.store.set(&place, Some(&record));
+        assert_eq!(namespace.audit(), Ok(()));
+        let (volume, more) =
+            (namespace.store.resolve(volume).unwrap(), Usage { names: 1, bytes: 0 });
+        namespace.store.charge(volume, DirectoryId::ROOT, Usage::ZERO, more);
+        assert!(namespace.audit().is_err());
     }
 }

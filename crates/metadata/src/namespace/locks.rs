@@ -17,7 +17,7 @@ const AFTER_SUBTREE: u8 = 1;
 
 /// A command that is invalid, or names `/`, changes nothing and so locks nothing.
 pub fn add(command: &[u8], is_transaction: bool, locks: &mut Locks) {
-    let Ok(Command { op, path, .. }) = Command::parse(command) else { return };
+    let Ok(Command { op, path, options }) = Command::parse(command) else { return };
     match op {
         _ if op.is_read() || path.is_root() => {}
         Op::SetAttr { .. }
@@ -33,7 +33,7 @@ pub fn add(command: &[u8], is_transaction: bool, locks: &mut Locks) {
                 add_subtree(to, locks);
             }
         }
-        Op::Import { count, items, .. } if is_transaction => {
+        Op::Import { count, items, .. } if is_transaction && !options.is_atomic => {
             if let Some(first) = Import::parse(path, count, items).ok().and_then(|it| it.first()) {
                 add_subtree(first.path(), locks);
             }

@@ -17,6 +17,8 @@
 //! A write first decides its outcome without changing anything, and then applies it, which cannot
 //! fail. An import takes these steps for each entry, so it can stop partway.
 
+#[cfg(test)]
+mod altered;
 mod checkpoint;
 mod claims;
 mod command;
@@ -54,7 +56,7 @@ pub use self::invariants::check_invariants;
 use self::quota::{Counts, Pending};
 use self::rename::Rename;
 use self::spread::SpreadHistory;
-use crate::api::{Error, Op, Redirect, Reply, decode_command, redirect_in, volume_of};
+use crate::api::{Error, Op, Redirect, Reply, decode_command, is_redirect, volume_of};
 use crate::change::{self, Change};
 use crate::layout::Layout;
 use crate::search::count_slashes;
@@ -136,7 +138,7 @@ impl StateMachine for Namespace {
     /// Every attempt at an anchored write has the same sequence number, so a redirect must not use
     /// the number up.
     fn is_stored(command: &[u8], result: &[u8]) -> bool {
-        redirect_in(result).is_none()
+        !is_redirect(result)
             || !decode_command(command).is_ok_and(|(_, options)| options.is_anchored)
     }
 
@@ -267,6 +269,10 @@ impl StateMachine for Namespace {
         self.store.digest().wrapping_add(self.layout.digest())
     }
 
+    fn audit(&self) -> Result<(), String> {
+        Ok(self.store.audit().and_then(|()| self.layout.audit())?)
+    }
+
     fn size_bytes(&self) -> u64 {
         self.store.size_bytes() + self.layout.size_bytes()
     }
@@ -303,7 +309,9 @@ impl Namespace {
         let answer = match op {
             Op::Import { count, items, .. } => {
                 let import = Import::parse(path, count, items)?;
-                let reply = self.import(at, &import).unwrap_or_else(Reply::from);
+                let redirect = options.is_atomic.then(|| self.redirect_import(&import)).flatten();
+                let reply = redirect
+                    .unwrap_or_else(|| self.import(at, &import).unwrap_or_else(Reply::from));
                 return Ok(match options.call {
                     Some(call) => reply.for_call(call),
                     None => reply,

@@ -3,6 +3,7 @@
 //! This keeps the books and enforces nothing. An entry names a directory by its place in a table,
 //! so a move touches nothing below it, and no code here follows the namespace's depth recursively.
 
+mod audit;
 mod checkpoint;
 mod compaction;
 mod directory;
@@ -87,7 +88,7 @@ struct Summary {
 
 impl Summary {
     fn of_entry(parent_id: u64, name: &[u8], packed: Packed<'_>) -> Summary {
-        let digest = xxh3_64_with_seed(packed.logical(), xxh3_64_with_seed(name, parent_id));
+        let digest = entry_digest(parent_id, name, packed);
         let directory_bytes = packed.contents().map_or(0, |_| Directory::bytes_with(name));
         let bytes = ENTRY_OVERHEAD_BYTES + name.len() + packed.charged_bytes() + directory_bytes;
         Summary { digest, bytes: bytes as u64 }
@@ -108,6 +109,11 @@ impl Summary {
         self.digest = self.digest.wrapping_sub(other.digest);
         self.bytes -= other.bytes;
     }
+}
+
+#[inline]
+fn entry_digest(parent_id: u64, name: &[u8], packed: Packed<'_>) -> u64 {
+    xxh3_64_with_seed(packed.logical(), xxh3_64_with_seed(name, parent_id))
 }
 
 /// What a directory's limits add to the store's digest.

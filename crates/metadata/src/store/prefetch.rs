@@ -12,24 +12,20 @@ use smallvec::SmallVec;
 
 use super::hints::PathHash;
 use super::{Directory, DirectoryId, Packed, Store};
-use crate::tree::{Branch, Page, Tree, split_cell};
+use crate::tree::{Branch, Page, Tree};
 
-/// The tags and ends of a full page.
-const PAGE_HEAD_BYTES: usize = 3 * LINE_BYTES;
 /// A branch, with the count of references before it.
 const BRANCH_BYTES: usize = size_of::<usize>() + size_of::<Branch>();
 const MOST_FETCHED_BYTES: usize = 48 * LINE_BYTES;
 /// A stale guess may lead anywhere, so the climb needs a bound.
 const MOST_LEVELS: usize = 64;
 
-/// How much of a leaf an operation reads or writes.
+/// What an operation does with a leaf. Each reads all of it, to [check](Page::checked) it.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Reach {
     Entry,
     Page,
-    /// To replace an entry's value, which may move the cells that follow.
-    Value,
-    /// To add or remove an entry.
+    /// To add, replace or remove an entry.
     Change,
 }
 
@@ -40,8 +36,6 @@ pub struct PrefetchRequest<'a> {
     name: &'a [u8],
     reach: Reach,
     down: Option<&'a Tree>,
-    /// Once `down` is a leaf, the cell that most likely has the name.
-    cell: Option<&'a [u8]>,
     up: Option<&'a Directory>,
     /// What should be the path of `up`, or `None` once it is known not to be.
     path: Option<&'a [u8]>,
@@ -64,7 +58,6 @@ pub fn prefetch(requests: &mut [PrefetchRequest<'_>]) {
         advance(&mut climbing, requests, PrefetchRequest::climb);
         descending.iter().for_each(|&index| requests[index].choose_child());
     }
-    requests.iter_mut().for_each(PrefetchRequest::fetch_cell);
 }
 
 /// Takes a step of each, and keeps those for which it says that there is more.
@@ -89,24 +82,15 @@ impl<'a> PrefetchRequest<'a> {
     pub fn new(store: &'a Store, path: &'a [u8], name: &'a [u8], reach: Reach) -> Self {
         let hash = PathHash::of(path);
         store.hints.prefetch(hash);
-        PrefetchRequest {
-            store,
-            hash,
-            name,
-            reach,
-            down: None,
-            cell: None,
-            up: None,
-            path: Some(path),
-        }
+        PrefetchRequest { store, hash, name, reach, down: None, up: None, path: Some(path) }
     }
 
     /// The entry at exactly that path, if [`prefetch`] came upon it. `None` says nothing.
     #[inline]
     pub fn found(&self) -> Option<Packed<'a>> {
-        let (name, value) = split_cell(self.cell?);
         let is_at_root = self.up.is_none() && self.path?.is_empty();
-        (self.reach == Reach::Entry && is_at_root && name == self.name).then_some(Packed(value))
+        let leaf = self.down.filter(|_| self.reach == Reach::Entry && is_at_root)?;
+        leaf.get(self.name).map(Packed)
     }
 
     #[inline]
@@ -121,7 +105,7 @@ impl<'a> PrefetchRequest<'a> {
         match self.reach {
             Reach::Entry => self.path = self.path.and_then(|path| directory.strip_from(path)),
             Reach::Page => {}
-            Reach::Value | Reach::Change => directory.prefetch_limits(),
+            Reach::Change => directory.prefetch_limits(),
         }
         self.up = self.fetch_directory(directory.parent);
         self.up.is_some()
@@ -134,7 +118,7 @@ impl<'a> PrefetchRequest<'a> {
         }
         let directory = self.store.directory(id);
         directory.prefetch();
-        if matches!(self.reach, Reach::Value | Reach::Change) {
+        if self.reach == Reach::Change {
             fetch_line(&directory.used);
             self.store.directories.prefetch_for_change(id.0 as usize);
         }
@@ -144,13 +128,10 @@ impl<'a> PrefetchRequest<'a> {
     /// Says whether it is a branch.
     #[inline]
     fn fetch_node(&mut self) -> bool {
-        match (self.down, self.reach) {
-            (None, _) => {}
-            (Some(Tree::Branch(branch)), _) => fetch_span(branch.heap_ptr(), BRANCH_BYTES),
-            (Some(Tree::Leaf(page)), Reach::Entry | Reach::Value) => {
-                fetch_page(page, PAGE_HEAD_BYTES);
-            }
-            (Some(Tree::Leaf(page)), _) => fetch_page(page, MOST_FETCHED_BYTES),
+        match self.down {
+            None => {}
+            Some(Tree::Branch(branch)) => fetch_span(branch.heap_ptr(), BRANCH_BYTES),
+            Some(Tree::Leaf(page)) => fetch_page(page),
         }
         matches!(self.down, Some(Tree::Branch(_)))
     }
@@ -170,24 +151,12 @@ impl<'a> PrefetchRequest<'a> {
             self.down = Some(child);
         }
     }
-
-    #[inline]
-    fn fetch_cell(&mut self) {
-        if let (Some(Tree::Leaf(page)), Reach::Entry | Reach::Value) = (self.down, self.reach)
-            && let Some(cell) = page.likely_cell(self.name)
-        {
-            let to_end = page.as_bytes().as_ptr_range().end.addr() - cell.as_ptr().addr();
-            let length = if self.reach == Reach::Value { to_end } else { cell.len() };
-            fetch_span(cell.as_ptr(), length.min(MOST_FETCHED_BYTES));
-            self.cell = Some(cell);
-        }
-    }
 }
 
 /// Starts from the count of references that lies before the page, which a change reads.
 #[inline]
-fn fetch_page(page: &Page, most: usize) {
+fn fetch_page(page: &Page) {
     let bytes = page.as_bytes();
     let start = bytes.as_ptr().wrapping_sub(size_of::<usize>());
-    fetch_span(start, size_of::<usize>() + bytes.len().min(most));
+    fetch_span(start, size_of::<usize>() + bytes.len().min(MOST_FETCHED_BYTES));
 }

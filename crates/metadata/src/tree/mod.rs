@@ -3,6 +3,8 @@
 //! A clone shares every node, and a change copies only the nodes on its way that are shared. Every
 //! directory has a tree of its own, and most are a single [`Page`]. Functions here recurse on the
 //! height, which is logarithmic.
+//!
+//! Each leaf is [checked](Page::checked) whenever it is read, changed or copied. Branches are not.
 
 mod bulk;
 mod page;
@@ -55,15 +57,21 @@ impl Default for Tree {
 
 impl Tree {
     pub fn is_empty(&self) -> bool {
-        self.fanout() == 0
+        matches!(self, Tree::Leaf(page) if page.checked().len() == 0)
     }
 
     #[inline]
     pub fn get(&self, name: &[u8]) -> Option<&[u8]> {
+        self.unchecked_leaf(name).checked().find(name).map(|(_, value)| value)
+    }
+
+    /// The leaf where `name` belongs.
+    #[inline]
+    pub fn unchecked_leaf(&self, name: &[u8]) -> &Page {
         let mut node = self;
         loop {
             match node {
-                Tree::Leaf(page) => return page.find(name).map(|(_, value)| value),
+                Tree::Leaf(page) => return page,
                 Tree::Branch(branch) => node = branch.child(name),
             }
         }
@@ -107,7 +115,9 @@ impl Tree {
     ) -> ControlFlow<B> {
         match self {
             // No name is empty, so an empty `after` needs no search.
-            Tree::Leaf(page) => visit(page, if after.is_empty() { 0 } else { page.rank(after) }),
+            Tree::Leaf(page) => {
+                visit(page.checked(), if after.is_empty() { 0 } else { page.rank(after) })
+            }
             Tree::Branch(branch) => {
                 let children = &branch.children[branch.separators.rank(after)..];
                 children[0].scan_leaves(after, visit)?;
@@ -122,7 +132,12 @@ impl Tree {
         visit: &mut impl FnMut(&[u8], &[u8]) -> ControlFlow<B>,
     ) -> ControlFlow<B> {
         match self {
-            Tree::Leaf(page) => page.all().try_for_each(|(name, value)| visit(name, value)),
+            Tree::Leaf(page) => {
+                let visited = page.all().try_for_each(|(name, value)| visit(name, value));
+                // Afterwards, since a checkpoint may pause in the middle of a leaf.
+                page.checked();
+                visited
+            }
             Tree::Branch(branch) => {
                 Arc::unwrap_or_clone(branch).children.into_iter().try_for_each(|it| it.drain(visit))
             }
@@ -148,14 +163,14 @@ impl Tree {
 
     fn first_name(&self) -> Option<&[u8]> {
         match self {
-            Tree::Leaf(page) => page.all().next().map(|(name, _)| name),
+            Tree::Leaf(page) => page.checked().all().next().map(|(name, _)| name),
             Tree::Branch(branch) => branch.children.first()?.first_name(),
         }
     }
 
     fn last_name(&self) -> Option<&[u8]> {
         match self {
-            Tree::Leaf(page) => Some(page.entry(page.len().checked_sub(1)?).0),
+            Tree::Leaf(page) => Some(page.entry(page.checked().len().checked_sub(1)?).0),
             Tree::Branch(branch) => branch.children.last()?.last_name(),
         }
     }
@@ -168,7 +183,10 @@ impl Tree {
     /// May leave this node too large or too small, for its parent to mend.
     fn edit_below(&mut self, name: &[u8], change: impl FnOnce(&mut Page)) {
         match self {
-            Tree::Leaf(page) => change(page),
+            Tree::Leaf(page) => {
+                page.checked();
+                change(page);
+            }
             Tree::Branch(branch) => {
                 let branch = Arc::make_mut(branch);
                 let index = branch.separators.rank(name);
@@ -231,7 +249,7 @@ impl Tree {
     fn join(&mut self, separator: &[u8], right: &Tree) {
         match (self, right) {
             (Tree::Leaf(left), Tree::Leaf(right)) => {
-                *left = left.all().chain(right.all()).collect()
+                *left = left.checked().all().chain(right.checked().all()).collect()
             }
             (Tree::Branch(left), Tree::Branch(right)) => {
                 let Branch { separators, children } = Arc::make_mut(left);

@@ -1,16 +1,20 @@
 //! A sorted run of names and values in one allocation.
 //!
 //! ```text
-//! count: u16 │ tags: [u8; count] │ ends: [u16; count] │ cells │ slack
+//! count: u16 │ tags: [u8; count] │ ends: [u16; count] │ cells │ slack │ seal: u32
 //! cell = name length: u8 │ name │ value
 //! ```
 //!
 //! A tag is one byte of a name's hash, so that a lookup reads one cell rather than bisecting
 //! several. The allocation follows the contents both ways, so a half-empty page wastes nothing.
+//!
+//! The seal is a checksum: it makes all the words of the allocation add up to [`SEALED_SUM`]. Every
+//! change ends by setting it, so the tree must [check](Page::checked) a page before any use or change.
 
 use std::cmp::Ordering;
 use std::ops::Range;
 
+use gridlog_machine::alteration;
 use triomphe::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -19,6 +23,9 @@ use crate::search::{WINDOW_BYTES, places_of};
 
 const COUNT_BYTES: usize = 2;
 const SLOT_BYTES: usize = 3;
+const SEAL_BYTES: usize = size_of::<u32>();
+/// It is odd, so a page that has become all zeros or all ones does not add up to it.
+const SEALED_SUM: u32 = 0x9e37_79b9;
 
 /// What a page spends on an entry beside its name and value.
 pub const ENTRY_OVERHEAD_BYTES: usize = SLOT_BYTES + 1;
@@ -28,11 +35,21 @@ pub struct Page(Arc<[u8]>);
 
 impl Default for Page {
     fn default() -> Self {
-        Page(allocate(&[&[0; COUNT_BYTES]], COUNT_BYTES))
+        Page::sealed(allocate(&[&[0; COUNT_BYTES]], COUNT_BYTES))
     }
 }
 
 impl Page {
+    /// Reports an [`alteration`] if the page is not as its last change left it. Any one wrong bit
+    /// shows. The whole page is read, since an answer also relies on what it does not hold.
+    #[inline]
+    pub fn checked(&self) -> &Page {
+        if sum_of_words(&self.0) != SEALED_SUM {
+            alteration::report("a page of entries does not match its checksum");
+        }
+        self
+    }
+
     #[inline]
     pub fn len(&self) -> usize {
         read_u16(&self.0, 0)
@@ -76,13 +93,6 @@ impl Page {
         None
     }
 
-    /// The cell that most likely holds `name`, found without reading any cell.
-    #[inline]
-    pub fn likely_cell(&self, name: &[u8]) -> Option<&[u8]> {
-        let candidates = self.candidates(name);
-        (candidates != 0).then(|| &self.0[self.cell(candidates.trailing_zeros() as usize)])
-    }
-
     #[inline]
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
@@ -121,6 +131,7 @@ impl Page {
         cell[0] = name_length(name);
         cell[1..=name.len()].copy_from_slice(name);
         cell[1 + name.len()..].copy_from_slice(value);
+        self.seal();
     }
 
     pub fn remove(&mut self, index: usize) {
@@ -135,6 +146,7 @@ impl Page {
         bytes.copy_within(cell_at + cell_bytes..used, cell_at - SLOT_BYTES);
         write_u16(bytes, 0, count - 1);
         self.fit(used - SLOT_BYTES - cell_bytes);
+        self.seal();
     }
 
     pub fn replace(&mut self, index: usize, value: &[u8]) {
@@ -152,6 +164,19 @@ impl Page {
         }
         bytes[start..][..value.len()].copy_from_slice(value);
         self.fit(new_used);
+        self.seal();
+    }
+
+    fn sealed(bytes: Arc<[u8]>) -> Page {
+        let mut page = Page(bytes);
+        page.seal();
+        page
+    }
+
+    fn seal(&mut self) {
+        let bytes = Arc::get_mut(&mut self.0).expect("it has just been changed");
+        let (rest, seal) = bytes.split_last_chunk_mut().expect("it was allocated with a seal");
+        *seal = SEALED_SUM.wrapping_sub(sum_of_words(rest)).to_le_bytes();
     }
 
     /// A bit for each entry that has the tag of `name`.
@@ -187,14 +212,14 @@ impl Page {
 
     /// An unshared allocation of at least `needed` bytes that keeps the first `used`.
     fn make_mut(&mut self, used: usize, needed: usize) -> &mut [u8] {
-        if !self.0.is_unique() || self.0.len() < needed {
+        if !self.0.is_unique() || self.0.len() < needed + SEAL_BYTES {
             self.reallocate(used, needed);
         }
         Arc::get_mut(&mut self.0).expect("it was unshared or has just been copied")
     }
 
     fn fit(&mut self, used: usize) {
-        if capacity_for(used) < self.0.len() {
+        if capacity_for(used + SEAL_BYTES) < self.0.len() {
             self.reallocate(used, used);
         }
     }
@@ -236,7 +261,7 @@ impl PageBuilder {
 
     pub fn finish(&mut self) -> Page {
         let parts = [&to_u16(self.len())[..], &self.tags, &self.ends, &self.cells];
-        let page = Page(allocate(&parts, cells_at(self.len()) + self.cells.len()));
+        let page = Page::sealed(allocate(&parts, cells_at(self.len()) + self.cells.len()));
         self.tags.clear();
         self.ends.clear();
         self.cells.clear();
@@ -259,7 +284,7 @@ pub fn split_cell(cell: &[u8]) -> (&[u8], &[u8]) {
 }
 
 fn allocate(parts: &[&[u8]], needed: usize) -> Arc<[u8]> {
-    let mut page = spares::take(needed);
+    let mut page = spares::take(needed + SEAL_BYTES);
     let mut rest = Arc::get_mut(&mut page).expect("it is unshared");
     for part in parts {
         let (filled, after) = rest.split_at_mut(part.len());
@@ -267,6 +292,12 @@ fn allocate(parts: &[&[u8]], needed: usize) -> Arc<[u8]> {
         rest = after;
     }
     page
+}
+
+/// Every capacity is a whole number of words.
+#[inline]
+fn sum_of_words(bytes: &[u8]) -> u32 {
+    bytes.as_chunks().0.iter().fold(0, |sum, &word| sum.wrapping_add(u32::from_le_bytes(word)))
 }
 
 /// Byte order. Most names differ at once, and settling that here saves a call to `memcmp`.
@@ -318,4 +349,13 @@ fn write_u16(bytes: &mut [u8], at: usize, value: usize) {
 
 fn to_u16(value: usize) -> [u8; 2] {
     u16::try_from(value).expect("the tree splits a page long before 64 KiB").to_le_bytes()
+}
+
+#[cfg(test)]
+impl Page {
+    /// Changes one bit as bad memory would.
+    pub fn flip(&mut self, bit: usize) {
+        self.0 = self.0.iter().copied().collect();
+        Arc::get_mut(&mut self.0).expect("it has just been copied")[bit / 8] ^= 1 << (bit % 8);
+    }
 }

@@ -1,5 +1,6 @@
 use std::collections::BTreeMap;
 
+use gridlog_machine::alteration;
 use rand::prelude::*;
 
 use super::*;
@@ -32,6 +33,7 @@ fn assert_same(tree: &Tree, map: &Map) {
         assert_eq!(tree.get(name), Some(&value[..]));
     }
     assert_eq!(tree.is_empty(), map.is_empty());
+    assert_eq!(alteration::take(), None);
 }
 
 /// Checks that every node but the root is well filled, and returns the height.
@@ -191,5 +193,72 @@ fn ranges_are_inserted_and_removed_as_in_a_btree_map_and_leave_the_tree_balanced
         }
         assert_same(&tree, &map);
         balanced_height(&tree);
+    }
+}
+
+impl Tree {
+    /// Flips the lowest bit of the last byte of a name, as bad memory would.
+    pub fn spoil(&mut self, name: &[u8]) {
+        self.edit_below(name, |page| {
+            let stored = page.entry(page.find(name).unwrap().0).0;
+            let last = stored.as_ptr_range().end.addr() - 1 - page.as_bytes().as_ptr().addr();
+            page.flip(8 * last);
+        });
+    }
+}
+
+#[test]
+fn any_one_bit_that_changes_in_a_page_is_reported() {
+    let rng = &mut StdRng::seed_from_u64(4);
+    for count in [0, 1, 2, 20, MAX_FANOUT] {
+        let map: Map = (0..count).map(|_| (random_name(rng), random_value(rng))).collect();
+        let mut page: Page = map.iter().map(|(name, value)| (&name[..], &value[..])).collect();
+        for bit in 0..8 * page.as_bytes().len() {
+            for is_altered in [true, false] {
+                page.flip(bit);
+                page.checked();
+                assert_eq!(
+                    alteration::take().is_some(),
+                    is_altered,
+                    "bit {bit} of {count} entries"
+                );
+            }
+        }
+    }
+}
+
+/// A change sets the page's checksum anew, so one that did not report would hide the fault.
+#[test]
+fn whatever_reads_changes_or_copies_an_altered_leaf_reports_it() {
+    const BAD: &[u8] = &[1, 10];
+    fn leaf(number: u8) -> Page {
+        let names: Vec<_> = (0..MIN_FANOUT as u8).map(|last| [number, 2 * last]).collect();
+        names.iter().map(|name| (&name[..], &b"value"[..])).collect()
+    }
+    let uses: [fn(&mut Tree); 11] = [
+        |tree| _ = tree.get(BAD),
+        |tree| _ = tree.get(&[1, 11]),
+        |tree| _ = entries_after(tree, b""),
+        |tree| _ = tree.scan_from(BAD, |_, _| ControlFlow::Break(())),
+        |tree| _ = tree.clone().drain::<()>(&mut |_, _| ControlFlow::Continue(())),
+        |tree| tree.put(&[1, 0], b"other"),
+        |tree| tree.put(&[1, 1], b"new"),
+        |tree| tree.insert_sorted(&[(&[1, 1], b"new")], &mut PageBuilder::default()),
+        |tree| tree.remove_from(BAD, |_, _| Removal::Stop),
+        // Each of these makes a sound leaf join the altered one.
+        |tree| tree.remove(&[0, 0]),
+        |tree| tree.remove(&[2, 0]),
+    ];
+    for (index, use_it) in uses.into_iter().enumerate() {
+        for is_altered in [false, true] {
+            let mut tree = Tree::default();
+            (0..3).for_each(|number| tree.append(leaf(number)).unwrap());
+            if is_altered {
+                tree.spoil(BAD);
+            }
+            assert_eq!(alteration::take(), None);
+            use_it(&mut tree);
+            assert_eq!(alteration::take().is_some(), is_altered, "use {index}");
+        }
     }
 }

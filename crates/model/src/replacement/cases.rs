@@ -19,6 +19,15 @@ const MOVED_AND_PEER_VOUCHED: &[Fault] =
 const RESUMED_TWICE: &[Fault] = &[Resume(0, &[1]), Resume(0, &[2]), Restore(0)];
 const RESUMED_THEN_VOUCHED: &[Fault] = &[Resume(0, &[1]), Vouch(0), Replace(0)];
 const VOUCHED_THEN_RESTORED: &[Fault] = &[Resume(0, &[1]), Vouch(0), Restore(0)];
+const REBOOTED_THEN_VOUCHED: &[Fault] = &[Resume(0, &[1]), Restart(0), Vouch(0), Restore(0)];
+const TRUSTED_THEN_RESTORED: &[Fault] = &[Resume(0, &[1]), VouchedRestart(0), Restore(0)];
+const VOUCHED_WITH_A_PEER: &[Fault] =
+    &[Resume(0, &[1]), Restart(2), Vouch(2), Vouch(0), Restore(0)];
+const PARTNER_VOUCHED_TOO: &[Fault] =
+    &[Resume(1, &[0]), Resume(0, &[1]), Vouch(1), Vouch(0), Restore(0)];
+const VOUCHED_ON_A_GRID: &[Fault] = &[Resume(0, &[2, 3]), Vouch(0), Restore(0)];
+const ONLY_COPY_THEN_REPLACED: &[Fault] = &[Resume(0, &[1]), VouchForOnlyCopy(0), Replace(0)];
+const ONLY_COPY_THEN_RESTORED: &[Fault] = &[Resume(0, &[1]), VouchForOnlyCopy(0), Restore(0)];
 const RESTORED_BESIDE_A_TWIN: &[Fault] = &[Replace(2), Resume(0, &[2, 3]), Restore(0)];
 const MOVED_ON_A_GRID: &[Fault] = &[Move(0, &[2, 3]), Vouch(4), Restore(0)];
 
@@ -52,6 +61,7 @@ pub fn quick() -> Vec<(&'static str, Scenario)> {
         ("twin-word-213-3x1q2", word(&[2, 1, 3])),
         ("twin-moved-3x1q2", majority(MOVED).ballots(3).in_turns()),
         ("twin-restored-3x1q2", majority(RESTORED).ballots(3).in_turns()),
+        ("twin-home-3x1q2", majority(VOUCHED_THEN_RESTORED).ballots(3).in_turns()),
     ]
 }
 
@@ -101,6 +111,20 @@ pub fn large() -> Vec<(&'static str, Scenario)> {
         ("twin-restored-four-ballots-3x1q2", majority(RESTORED).ballots(4).in_turns()),
         ("twin-restored-twice-3x1q2", majority(RESUMED_TWICE).ballots(3)),
         ("twin-resumed-word-3x1q2", majority(RESUMED_THEN_VOUCHED).ballots(3)),
+        ("twin-home-any-order-3x1q2", majority(VOUCHED_THEN_RESTORED).ballots(3).with_pauses()),
+        ("twin-home-1234-3x1q2", majority(VOUCHED_THEN_RESTORED).in_order(&[1, 2, 3, 4])),
+        ("twin-home-rebooted-3x1q2", majority(REBOOTED_THEN_VOUCHED).ballots(3)),
+        ("twin-home-rebooted-1234-3x1q2", majority(REBOOTED_THEN_VOUCHED).in_order(&[1, 2, 3, 4])),
+        ("twin-home-trusted-3x1q2", majority(TRUSTED_THEN_RESTORED).ballots(3)),
+        ("twin-home-peer-3x1q2", majority(VOUCHED_WITH_A_PEER).ballots(3).in_turns()),
+        ("twin-home-partner-3x1q2", majority(PARTNER_VOUCHED_TOO).ballots(3).in_turns()),
+        ("twin-home-change-3x1q2", majority(VOUCHED_THEN_RESTORED).then_change(1)),
+        ("twin-home-after-change-3x1q2", majority(VOUCHED_THEN_RESTORED).ballots(1).then_change(2)),
+        (
+            "twin-home-2x2q2",
+            grid(2, 2, 2, VOUCHED_ON_A_GRID).ballots(3).in_turns().voting_only_in(1),
+        ),
+        ("twin-home-only-copy-3x1q2", majority(ONLY_COPY_THEN_REPLACED).ballots(3)),
         ("twin-change-moved-3x1q2", majority(MOVED).then_change(1)),
         ("twin-change-then-moved-3x1q2", majority(MOVED).ballots(1).then_change(2)),
         ("twin-change-restored-3x1q2", majority(RESTORED).then_change(1)),
@@ -153,6 +177,7 @@ pub fn weakened() -> Vec<(Defence, Scenario)> {
         (ResumeOnce, majority(&[ResumeBeside(0, &[1])])),
         (ResumeNeedsPartners, majority(RESTORED).ballots(3).in_turns()),
         (MovedDiskNeedsPartners, majority(MOVED).ballots(3).in_turns()),
+        (WordAtHomeNeedsPartners, majority(VOUCHED_THEN_RESTORED).ballots(3).in_turns()),
         (PartnersMustPromise, majority(MOVED).ballots(3)),
         (PartnersEndWithEpoch, majority(MOVED).ballots(1).then_change(2)),
         (ChangeEndsVouch, majority(VOUCHED_THEN_REPLACED).then_change(1)),
@@ -162,8 +187,8 @@ pub fn weakened() -> Vec<(Defence, Scenario)> {
     ]
 }
 
-/// Columns with `Q` bad seats, and a machine that is restored after a word for it. No protocol survives
-/// these. They show that the bound is tight.
+/// Columns with `Q` bad seats, and a machine that is restored after a word that it never would be. No
+/// protocol survives these. They show that the bound is tight.
 pub fn beyond_tolerance() -> Vec<(&'static str, Scenario)> {
     let grid = Scenario::grid;
     let cases = [
@@ -171,8 +196,8 @@ pub fn beyond_tolerance() -> Vec<(&'static str, Scenario)> {
         ("too-many-twin-and-disk-2x1q2", grid(2, 1, 2, &[Replace(0), BadDisk(1)]).ballots(3)),
         ("too-many-twins-3x1q1", grid(3, 1, 1, ONE)),
         (
-            "too-many-vouched-then-restored-3x1q2",
-            majority(VOUCHED_THEN_RESTORED).ballots(3).in_turns(),
+            "too-many-only-copy-then-restored-3x1q2",
+            majority(ONLY_COPY_THEN_RESTORED).ballots(3).in_turns(),
         ),
     ];
     cases.map(|(name, scenario)| (name, scenario.beyond_tolerance())).into()

@@ -42,7 +42,7 @@ impl Scenario {
             process.demote();
         }
         (process.disk.is_in_later_epoch, process.sources) = (true, None);
-        process.partners_if_moved = Set(0);
+        process.partners = Set(0);
         let has_partners = process.vouch.is_some_and(|it| it.partners.len() > 0);
         if has_partners && self.has(Defence::PartnersEndWithEpoch) {
             process.standing = Standing::Restarted;

@@ -170,7 +170,7 @@ impl Scenario {
     pub(super) fn finish_copying(&self, state: &mut State, id: usize) -> Option<()> {
         let process = &mut state.processes[id];
         (process.standing, process.sources, process.has_bad_disk) = (Standing::Voter, None, false);
-        process.partners_if_moved = Set(0);
+        process.partners = Set(0);
         state.forget_word(id);
         Some(())
     }

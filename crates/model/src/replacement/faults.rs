@@ -32,8 +32,15 @@ impl Scenario {
             Fault::VouchedRestart(id) => {
                 only_if(!state.processes[id].has_bad_disk)?;
                 self.restart(state, id, Standing::Vouched);
+                if state.processes[id].partners.len() > 0 {
+                    self.vouch(state, id, false)?;
+                }
             }
             Fault::Vouch(id) => self.vouch(state, id, is_unseen)?,
+            Fault::VouchForOnlyCopy(id) => {
+                state.processes[id].partners = Set(0);
+                self.vouch(state, id, is_unseen)?;
+            }
             Fault::Resume(id, partners) => self.resume(state, id, partners, is_unseen)?,
             Fault::ResumeOnOldDisk(id, partners) | Fault::ResumeBeside(id, partners) => {
                 let old = state.processes[id];

@@ -60,9 +60,12 @@ pub enum Fault {
     BadDisk(usize),
     Restart(usize),
     /// It restarts on a whole disk, which is trusted for all time, as with `trust_disks`.
+    /// If the disk has partners, that is only an operator's word.
     VouchedRestart(usize),
     /// An operator truthfully runs `gridlog vouch` for it, while its seat has no other process.
     Vouch(usize),
+    /// The same with `--only-copy`. That word is false if a `Restore` follows.
+    VouchForOnlyCopy(usize),
     /// It restarts with its machine's record, and these other seats as its partners. The record may be from
     /// before it lost its vote. A snapshot of the machine is taken between the two processes.
     Resume(usize, &'static [usize]),
@@ -122,6 +125,8 @@ pub enum Defence {
     ResumeNeedsPartners,
     /// So does an operator's word for a disk that has moved.
     MovedDiskNeedsPartners,
+    /// And one for a disk that has not, since its machine may be restored with its memory.
+    WordAtHomeNeedsPartners,
     /// The partners must promise, and not only report.
     PartnersMustPromise,
     /// A word that needs partners ends when the membership changes.

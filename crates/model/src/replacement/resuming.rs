@@ -49,8 +49,13 @@ impl Scenario {
         if self.faults.contains(&Fault::Restore(id)) {
             state.snapshot = Some((old.disk, word));
         }
+        self.keep_partners(state, id, word, Defence::WordAtHomeNeedsPartners);
         self.start_with_word(state, id, word);
         Some(())
+    }
+
+    fn keep_partners(&self, state: &mut State, id: usize, word: Vouch, defence: Defence) {
+        state.processes[id].partners = if self.has(defence) { word.partners } else { Set(0) };
     }
 
     pub(super) fn move_disk(
@@ -64,9 +69,7 @@ impl Scenario {
         let word = self.word_left_by(old, partners)?;
         state.snapshot = Some((old.disk, word));
         state.processes[copy] = old;
-        if self.has(Defence::MovedDiskNeedsPartners) {
-            state.processes[copy].partners_if_moved = word.partners;
-        }
+        self.keep_partners(state, copy, word, Defence::MovedDiskNeedsPartners);
         [id, copy].into_iter().for_each(|id| self.restart(state, id, Standing::Restarted));
         state.alive.remove(id);
         state.alive.insert(copy)
@@ -76,6 +79,7 @@ impl Scenario {
         let (disk, word) = state.snapshot.take()?;
         (state.processes[id].disk, state.processes[id].has_bad_disk) = (disk, true);
         state.alive.insert(id);
+        self.keep_partners(state, id, word, Defence::WordAtHomeNeedsPartners);
         self.start_with_word(state, id, word);
         Some(())
     }

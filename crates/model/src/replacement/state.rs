@@ -81,8 +81,8 @@ pub struct Process {
     pub enrolled: Option<Ballot>,
     /// Those whose votes it has still to copy, once it is admitted.
     pub sources: Option<Set>,
-    /// The partners on its disk, if that has come from a machine which may have a record for it.
-    pub partners_if_moved: Set,
+    /// The partners on its disk, until it is a voter again and so may take others.
+    pub partners: Set,
     /// Only the bound on faults looks at this.
     pub has_bad_disk: bool,
 }
@@ -144,7 +144,7 @@ impl Process {
             name: Some(first),
             enrolled: Some(first),
             sources: None,
-            partners_if_moved: Set(0),
+            partners: Set(0),
             has_bad_disk: false,
         }
     }

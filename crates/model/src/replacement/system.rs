@@ -217,11 +217,13 @@ impl Model for Scenario {
             // This guards against a design that is safe because it does nothing.
             Property::<Self>::sometimes(RECOVERED, |scenario, state| {
                 let voted = state[scenario.busy.unwrap_or(Ballot(scenario.ballots - 1))].voted;
+                let has_second = scenario.faults.iter().any(|it| it.starts_second_process());
+                let first_new = if has_second { scenario.seats() } else { 0 };
                 let is_done = match scenario.order.is_empty() {
-                    // The last ballot of an order gets no votes, so a second process must have some.
-                    false => state.alive.members().skip(scenario.seats()).any(|id| {
+                    // The last ballot of an order gets no votes, so a new process must have some.
+                    false => state.alive.members().skip(first_new).any(|id| {
                         let Process { disk, name, .. } = state.processes[id];
-                        name.is_some() && disk.vote.map(|vote| vote.ballot) >= name
+                        name > Some(Ballot(0)) && disk.vote.map(|vote| vote.ballot) >= name
                     }),
                     true => voted.len() == scenario.seats(),
                 };

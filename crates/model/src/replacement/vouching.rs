@@ -27,8 +27,7 @@ impl Scenario {
         let ballots = Set::of(known.map(|it| it.0.into()));
         let process = &mut state.processes[id];
         process.standing = Standing::Vouched;
-        let (through, partners) =
-            (through.unwrap_or(FIRST_ROSTER[seat]), process.partners_if_moved);
+        let (through, partners) = (through.unwrap_or(FIRST_ROSTER[seat]), process.partners);
         process.vouch = Some(Vouch { through, ballots, partners, is_machines: false });
         Some(())
     }

@@ -142,6 +142,7 @@ impl NodeView {
 fn abridged(mut status: Status) -> Status {
     status.lateness.clear();
     status.process.silent_peers.clear();
+    status.process.heard_at_ms.clear();
     status.counts.retain(|_, count| *count > 0);
     status.latencies.retain(|_, histogram| histogram.count() > 0);
     status.replica.iter_mut().for_each(|replica| replica.state_hashes.clear());

@@ -4,7 +4,7 @@
 //! The thread that reads them also writes the votes. So replicas' fetches wait here, and the disk
 //! gets one load at a time, from each replica in turn: a vote waits behind no more than one. But each
 //! load also waits for a sync. So a disk whose syncs are slow gets several loads together, which delays
-//! a vote by only a small part of a sync.
+//! a vote by only a small part of a sync. The [latest votes](super::recent_votes) need no load there.
 //!
 //! A fetch of whole votes, for an election or for another acceptor, goes to the disk at once.
 
@@ -21,7 +21,7 @@ const MAX_WHOLE_LOADS: usize = 16;
 /// A fetch is answered after this many loads, even if its shard has few records in them.
 const MAX_LOADS_PER_FETCH: usize = 8;
 /// The disk gets one more load at a time for each such part of a sync, up to the limit.
-const SYNC_DELAY_PER_LOAD: Duration = Duration::from_millis(25);
+pub(super) const SYNC_DELAY_PER_LOAD: Duration = Duration::from_millis(25);
 const MAX_LOADS_TOGETHER: usize = 8;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -160,6 +160,23 @@ impl ShardFetch {
 }
 
 impl Requester {
+    /// Answers with the shard's part of as many of these votes as fit. The rest are asked for again.
+    pub fn answer_from_memory<'a>(
+        self,
+        votes: impl Iterator<Item = &'a Vote>,
+        shard: ShardId,
+        cx: &mut Context,
+    ) {
+        let parts = votes.map(|vote| Vote { value: vote.value.for_shard(shard), ..*vote });
+        let mut bytes = 0;
+        let fits = |vote: &Vote| {
+            let fits = bytes <= LOAD_LIMIT_BYTES;
+            bytes += vote.value.size_bytes();
+            fits
+        };
+        self.answer(parts.take_while(fits).collect(), cx);
+    }
+
     pub fn answer(self, votes: Vec<Vote>, cx: &mut Context) {
         cx.send(self.node, Message::Found(self.role, Found::Votes { ticket: self.ticket, votes }));
     }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use super::recent_votes::RecentVotes;
 use crate::disk::{DiskJob, Record, Recovered, WriteId};
 use crate::wire::assignment::Assignment;
 use crate::wire::message::{Message, Progress};
@@ -18,6 +19,7 @@ pub(super) struct Ledger {
     log: Option<LogId>,
     promised: Ballot,
     votes: BTreeMap<Slot, VoteHeader>,
+    recent: RecentVotes,
     progress: Progress,
     recorded_progress: Progress,
     /// The highest slot whose vote is on disk, and so may have been acknowledged.
@@ -49,6 +51,7 @@ impl Ledger {
             promised: disk.promised,
             highest_synced: disk.votes.iter().map(|vote| vote.slot).max().unwrap_or_default(),
             votes: disk.votes.into_iter().map(|vote| (vote.slot, vote)).collect(),
+            recent: RecentVotes::default(),
             progress: disk.progress,
             recorded_progress: disk.progress,
             records: Vec::new(),
@@ -87,6 +90,10 @@ impl Ledger {
 
     pub fn votes_from(&self, slot: Slot) -> impl Iterator<Item = &VoteHeader> {
         self.votes.range(slot..).map(|(_, vote)| vote)
+    }
+
+    pub fn recent_votes(&self) -> &RecentVotes {
+        &self.recent
     }
 
     pub fn vote_count(&self) -> usize {
@@ -130,6 +137,7 @@ impl Ledger {
         }
         self.promised = self.promised.max(vote.ballot);
         self.votes.insert(vote.slot, vote.header());
+        self.recent.on_vote(&vote);
         self.open.highest = self.open.highest.max(vote.slot);
         self.open.bytes += vote.value.size_bytes();
         self.unsynced_bytes += vote.value.size_bytes();
@@ -143,6 +151,7 @@ impl Ledger {
         if trims {
             cx.note(Note::Trims);
             self.votes = self.votes.split_off(&trimmed.next());
+            self.recent.trim(trimmed);
         }
         // An acceptor that casts no votes, as on a full disk, spends no room on this.
         let trails = committed.since(self.recorded_progress.committed) >= PROGRESS_STEP_SLOTS;

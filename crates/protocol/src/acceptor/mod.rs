@@ -12,6 +12,7 @@ mod fetches;
 mod formatting;
 mod ledger;
 mod log_identity;
+mod recent_votes;
 mod resuming;
 mod short_path;
 mod space;
@@ -20,7 +21,7 @@ use std::time::Duration;
 
 use self::catch_up::{CatchUp, Goal, Outcome};
 use self::enrolment::Enrolment;
-use self::fetches::{Fetches, Requester};
+use self::fetches::{Fetches, Requester, SYNC_DELAY_PER_LOAD};
 use self::ledger::Ledger;
 use self::resuming::Resuming;
 use self::space::Space;
@@ -88,7 +89,7 @@ pub(crate) struct Acceptor {
 
 impl Acceptor {
     pub fn new(disk: Recovered, cx: &mut Context) -> Acceptor {
-        let word = resuming::word_of_machine(&disk, cx).filter(|_| !cx.settings.trust_disks);
+        let word = resuming::word_of_machine(&disk, cx).filter(|_| !cx.settings.trusts_own_disk());
         let mut acceptor = Acceptor {
             standing: if disk.whole { standing_of_whole_disk(cx) } else { Standing::Lost },
             enrolment: None,
@@ -101,7 +102,7 @@ impl Acceptor {
             heir: disk.heir,
             made_whole: None,
             promise_write: None,
-            resuming: Resuming::new(&disk),
+            resuming: Resuming::new(&disk, cx),
             ledger: Ledger::new(disk),
             last_heard: None,
             space: Space::default(),
@@ -118,10 +119,10 @@ impl Acceptor {
             Some(word) => acceptor.resume(word, cx),
             None => acceptor.distrust_second_format(cx),
         }
-        // Not even `trust_disks` is a word that the folder's old machine will stay silent.
+        // The disk took partners before it was trusted, so a machine may hold a record for a copy of it.
         if acceptor.standing == Standing::Vouched
             && acceptor.vouch.is_none()
-            && !acceptor.resuming.partners_if_moved(cx).is_empty()
+            && !acceptor.resuming.partners_of_operators_word(cx).is_empty()
         {
             acceptor.take_word(cx);
         }
@@ -196,6 +197,13 @@ impl Acceptor {
         // Even if the disk hangs, the asker learns that it needs a new survey.
         if slots.iter().all(|&slot| slot <= self.ledger.progress().trimmed) {
             return requester.answer(Vec::new(), cx);
+        }
+        let recent = self.ledger.recent_votes();
+        if let Some(shard) = shard
+            && self.ledger.sync_delay(cx) >= SYNC_DELAY_PER_LOAD
+            && recent.of(&slots).next().is_some()
+        {
+            return requester.answer_from_memory(recent.of(&slots), shard, cx);
         }
         // The disk takes jobs in order, so the load sees every vote that has been listed.
         self.ledger.flush(cx);
@@ -454,13 +462,17 @@ impl Acceptor {
     }
 
     /// An operator's word that the disk lacks nothing that its seat has voted for so far.
-    pub fn vouch(&mut self, cx: &Context) -> Result<(), String> {
+    /// If it `is_only_copy`, the word needs no partners, and nor does a later one to this process.
+    pub fn vouch(&mut self, is_only_copy: bool, cx: &Context) -> Result<(), String> {
         match self.standing {
             Standing::Lost => return Err("its disk is empty or damaged; it must catch up".into()),
             Standing::Voter => {}
             // With `trust_disks`, the word holds for all time.
             Standing::Vouched if self.vouch.is_none() => {}
-            Standing::Restarted | Standing::Vouched => self.take_word(cx),
+            Standing::Restarted | Standing::Vouched => {
+                self.resuming.is_only_copy |= is_only_copy;
+                self.take_word(cx);
+            }
         }
         Ok(())
     }
@@ -473,7 +485,7 @@ impl Acceptor {
         let won = stored.max(cx.membership.grid.roster.name_of(cx.me));
         let mut ballots = self.probed.clone();
         remember(&mut ballots, self.ledger.promised());
-        let partners = self.resuming.partners_if_moved(cx);
+        let partners = self.resuming.partners_of_operators_word(cx);
         self.vouch = Some(Vouch { through: won.unwrap_or_default(), ballots, partners });
         self.resuming.is_machines_word = false;
     }
@@ -557,5 +569,5 @@ fn remember(latest: &mut Vec<Ballot>, ballot: Ballot) {
 }
 
 fn standing_of_whole_disk(cx: &Context) -> Standing {
-    if cx.settings.trust_disks { Standing::Vouched } else { Standing::Restarted }
+    if cx.settings.trusts_own_disk() { Standing::Vouched } else { Standing::Restarted }
 }

@@ -6,19 +6,22 @@
 //!
 //! A folder can be copied, and a virtual machine's memory can be restored, so one voter may have several
 //! such successors. They all know the same [`Partners`], and each is believed only by an election that
-//! all the partners take part in. So the election of one successor finds that of any earlier one.
+//! all the partners take part in, whether a machine or an operator vouches for it. So the election of one
+//! successor finds that of any earlier one.
 //! `journal/bugs/moved-folder-resumes-on-its-old-machine.md` has the argument.
 
 use super::Acceptor;
 use crate::disk::{Partners, Record, Recovered, ResumeRecord, WriteId};
 use crate::grid::Standing;
 use crate::wire::message::Vouch;
-use crate::{Ballot, Context, Effect, HomeId, NodeId, Note, Ticket};
+use crate::{Ballot, Context, Effect, NodeId, Note, Ticket};
 
 #[derive(Default)]
 pub(super) struct Resuming {
-    /// Where this process runs, if the driver can keep a record there.
-    home: Option<HomeId>,
+    /// Whether the driver can keep a record.
+    can_keep_record: bool,
+    /// The operator's word that no copy of this disk, and no saved image of this machine, will ever start.
+    pub is_only_copy: bool,
     /// The last that were recorded on this disk, and the write that did so if it was this process's.
     partners: Option<Partners>,
     partners_write: Option<Ticket>,
@@ -31,25 +34,24 @@ pub(super) struct Resuming {
 }
 
 impl Resuming {
-    pub fn new(disk: &Recovered) -> Resuming {
-        Resuming { home: disk.home, partners: disk.partners.clone(), ..Resuming::default() }
+    pub fn new(disk: &Recovered, cx: &Context) -> Resuming {
+        Resuming {
+            can_keep_record: disk.can_keep_record,
+            is_only_copy: cx.settings.is_only_copy,
+            partners: disk.partners.clone(),
+            ..Resuming::default()
+        }
     }
 
     fn partners(&self, cx: &Context) -> Option<&Partners> {
         self.partners.as_ref().filter(|it| it.epoch == cx.membership.epoch)
     }
 
-    /// Whether the disk has partners, and names this place as the one that may have a record for it.
-    fn has_partners_here(&self, cx: &Context) -> bool {
-        self.partners(cx).is_some_and(|it| Some(it.home) == self.home)
-    }
-
-    /// The acceptors without which an operator's word does not count. If the disk has come from
-    /// elsewhere, the machine there may still vouch for its own copy.
-    pub fn partners_if_moved(&self, cx: &Context) -> Vec<NodeId> {
-        let moved = self.partners(cx).filter(|it| Some(it.home) != self.home);
-        let moved = moved.filter(|_| !cx.settings.is_original_deleted);
-        moved.map(|it| it.acceptors.clone()).unwrap_or_default()
+    /// The acceptors without which an operator's word does not count. A machine may still vouch for a copy
+    /// of this disk: the one that the folder came from, or this one after it is restored with its memory.
+    pub fn partners_of_operators_word(&self, cx: &Context) -> Vec<NodeId> {
+        let needed = self.partners(cx).filter(|_| !self.is_only_copy);
+        needed.map(|it| it.acceptors.clone()).unwrap_or_default()
     }
 }
 
@@ -78,7 +80,8 @@ impl Acceptor {
     }
 
     /// Takes the voters that the leader hears from as its partners. While it hears from all, an election
-    /// needs no word for this disk, so there are none, and an operator may vouch for a copy.
+    /// needs no word for this disk, so there are none, and an operator's word counts with any peer. Nor
+    /// are there any with `trust_disks`, which needs no record.
     pub(super) fn choose_partners(&mut self, voters: Vec<NodeId>, cx: &mut Context) {
         let (grid, epoch) = (&cx.membership.grid, cx.membership.epoch);
         let is_up = |node| voters.contains(&node);
@@ -89,11 +92,13 @@ impl Acceptor {
         let in_column = |node| is_up(node) && grid.column_of(node) == grid.column_of(cx.me);
         let is_partner = |&node: &NodeId| in_column(node) || !grid.is_write_quorum(in_column);
         let acceptors = voters.iter().copied().filter(is_partner).collect();
-        let home = self.resuming.home.filter(|_| !grid.acceptors().all(is_up));
-        let partners = home.map(|home| Partners { acceptors, epoch, home });
-        // A peer that comes and goes must not use up the end of the disk's reserve.
-        let has_room = !self.space.is_exhausted() || !self.resuming.has_partners_here(cx);
-        if partners != self.resuming.partners && has_room {
+        let needs_record = !grid.acceptors().all(is_up) && !cx.settings.trust_disks;
+        let partners = (needs_record && self.resuming.can_keep_record)
+            .then(|| Partners::new(acceptors, epoch));
+        // A peer that comes and goes must not use up the end of the disk's reserve. With `trust_disks`
+        // there is only one write, which gives up the partners.
+        let has_room = !self.space.is_exhausted() || self.resuming.partners(cx).is_none();
+        if partners != self.resuming.partners && (has_room || cx.settings.trust_disks) {
             // Until the write is synced, a copy of the disk may have either set. So there is no record.
             self.resuming.partners = None;
             self.update_resume_record(cx);
@@ -111,11 +116,9 @@ impl Acceptor {
     }
 
     /// The name for which the next process may be believed, and the ballots that have believed this one.
-    fn word_to_leave(&self, cx: &Context) -> Option<(Ballot, Vec<Ballot>)> {
+    fn word_to_leave(&self) -> Option<(Ballot, Vec<Ballot>)> {
         if let Some(ballot) = self.voter_in() {
-            // Where the disk is at home, an operator's word needs no partners. So no other place may
-            // begin to keep a record.
-            return self.resuming.has_partners_here(cx).then_some((self.name()?, vec![ballot]));
+            return Some((self.name()?, vec![ballot]));
         }
         let word = self.word_with_partners().filter(|_| self.resuming.is_machines_word)?;
         Some((word.through, word.ballots.clone()))
@@ -125,7 +128,7 @@ impl Acceptor {
     pub(super) fn update_resume_record(&mut self, cx: &mut Context) {
         let Resuming { last_synced, partners_write, .. } = self.resuming;
         let has_partners = self.resuming.partners(cx).is_some() && last_synced >= partners_write;
-        let word = has_partners.then(|| self.word_to_leave(cx)).flatten();
+        let word = has_partners.then(|| self.word_to_leave()).flatten();
         let record = word.zip(last_synced).map(|((name, ballots), ticket)| ResumeRecord {
             name,
             ballots,
@@ -138,15 +141,17 @@ impl Acceptor {
         }
     }
 
-    /// Tells an operator why a word for a moved folder may not be enough.
+    /// Tells an operator why a word may not be enough, and what to do then.
     pub(super) fn describe_partners(&self, cx: &Context) -> Option<String> {
         let word = self.word_with_partners().filter(|_| !self.resuming.is_machines_word)?;
         let others = word.partners.iter().filter(|&&node| node != cx.me);
         let names = others.map(|&node| cx.membership.name_of(node)).collect::<Vec<_>>().join(", ");
+        let me = cx.membership.name_of(cx.me);
         Some(format!(
-            "its folder was copied or moved from where it served with {names}, and could serve there \
-             again. So the word for its disk counts only if they answer too. If they are gone for \
-             good, delete the old folder, start this acceptor with --original-deleted, and vouch again"
+            "it last served with {names}, and a copy of its folder or a saved image of its machine \
+             could do so again. So the word for its disk counts only if they answer too. If they are \
+             gone for good, make sure that no such copy or image is ever started, and run \
+             `gridlog vouch --only-copy {me}`"
         ))
     }
 }

@@ -286,6 +286,10 @@ impl Admission {
         let wait = |&(to, _): &(Resource, Cost)| self.flow(tenant, to).0.wait();
         let slowest = bill.charges.iter().copied().rev().max_by_key(wait);
         let (resource, cost) = slowest.expect("every request needs a resource");
+        // A flood of writes may all wait in a shard's flow, though it is the log that is full.
+        for &(other, cost) in bill.charges.iter().filter(|it| it.0 != resource) {
+            self.flow(tenant, other).0.on_held_elsewhere(cost);
+        }
         let has_room = self.held_bytes.has_room(tenant, MAX_HELD_BYTES);
         let (flow, outlet) = self.flow(tenant, resource);
         outlet.is_pressed = true;
@@ -355,11 +359,12 @@ impl Admission {
         outlet.is_pressed = false;
         let mut all = Vec::new();
         self.tenants.retain(|&tenant, flows| {
+            let is_holding = flows.iter().any(|it| it.flow.is_holding());
             if let Some(Tracked { flow, last_used, .. }) = flows.get_mut(resource.index()) {
                 let before = last_used.filter(|&at| now.since(at) < IDLE_FLOW);
                 *last_used = if flow.is_idle() { before } else { Some(now) };
                 outlet.is_pressed |= flow.is_pressed();
-                let usage = flow.report(tenant, interval);
+                let usage = flow.report(tenant, interval, is_holding);
                 all.extend(last_used.map(|_| usage));
             }
             flows.iter().any(|it| it.last_used.is_some() || !it.flow.is_idle())
@@ -406,15 +411,17 @@ impl Admission {
             let (horizon, round_trip) =
                 grant.map(|it| (it.horizon, it.horizon.saturating_add(transit)))?;
             let size = Cost::from_secs(size.as_secs() * round_trip.div_duration_f64(horizon));
-            Some(Window { size: size.min(largest.unwrap_or(size)), round_trip })
+            Some(Window { size: size.min(largest.unwrap_or(size)), round_trip, is_closed: false })
         };
         let default = grant.and_then(|it| window(it.others, 1.0));
         self.resources[resource.index()].default_window = default;
         let named: BTreeMap<_, _> = grant.iter().flat_map(|it| &it.windows).copied().collect();
         for (tenant, flows) in &mut self.tenants {
             if let Some(Tracked { flow, mix, .. }) = flows.get_mut(resource.index()) {
-                flow.window =
+                let own =
                     named.get(tenant).map_or(default, |&size| window(size, mix.logged_share()));
+                let is_closed = grant.is_some_and(|it| it.closed.contains(tenant));
+                flow.set_window(own.map(|it| Window { is_closed, ..it }));
                 mix.fade(flow.window.map_or(Cost::ZERO, |it| it.size));
             }
         }

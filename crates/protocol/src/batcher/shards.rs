@@ -158,12 +158,13 @@ impl Shards {
         self.get(id)?.replicas.best_but(these, cx)
     }
 
-    /// A replica of the quickest shard, unless all are down.
+    /// A replica of the quickest shard that [is up](Self::is_up). Its replicas may all seem down, as
+    /// they do from their restart until they have answered a ping.
     pub fn any_replica(&mut self, cx: &Context) -> Option<NodeId> {
-        let pools = self.shards.iter_mut().flatten().map(|shard| &mut shard.replicas);
-        let quickest = pools.min_by_key(|pool| pool.best(cx).1)?;
-        let replica = quickest.pick(cx);
-        (!quickest.is_down(cx)).then_some(replica)
+        let shards = self.shards.iter_mut().flatten();
+        let quickest = shards.min_by_key(|shard| (!shard.is_up, shard.replicas.best(cx).1))?;
+        let replica = quickest.replicas.pick(cx);
+        quickest.is_up.then_some(replica)
     }
 
     pub fn lateness(&self, cx: &Context) -> impl Iterator<Item = (NodeId, Duration)> {

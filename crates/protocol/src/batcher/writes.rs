@@ -273,10 +273,15 @@ impl Writes {
         if admission.is_pressed(Resource::Log) {
             self.proxies.hurry(cx);
         }
-        self.proxies.poll(cx, |sent| {
-            let usage = admission.report(Resource::Log, sent);
-            Message::Proxy(ToProxy::Ping { asker: Role::Batcher, sent, usage })
-        });
+        if let Some(sent) = self.proxies.take_ping(cx) {
+            let (asker, usage) = (Role::Batcher, admission.report(Resource::Log, sent));
+            for (proxy, is_heard) in self.proxies.heard(cx) {
+                // A link that is only full lags too, and two leaders would then take turns.
+                let is_in_touch = is_heard && !(self.is_stuck && cx.lags(proxy));
+                let ping = ToProxy::Ping { asker, sent, usage: usage.clone(), is_in_touch };
+                cx.send(proxy, Message::Proxy(ping));
+            }
+        }
         if !self.open.is_empty() && self.pace.is_ready(cx) {
             self.seal(shards, cx);
         }

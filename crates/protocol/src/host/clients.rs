@@ -8,8 +8,8 @@ use crate::access::{Credentials, Rights};
 use crate::batcher::Sender;
 use crate::codec::{self, Malformed};
 use crate::wire::frontend::{Admin, Refusal, Request, Response, Welcome};
-use crate::wire::status::ProcessStatus;
-use crate::{ConnId, Cost, Effect, NodeId, Note, Principal, Route, Tag, price};
+use crate::wire::message::Message;
+use crate::{ConnId, Context, Cost, Effect, NodeId, Note, Principal, Route, Tag, price};
 
 /// What came of handing over some of a connection's requests.
 #[derive(Debug)]
@@ -46,7 +46,7 @@ impl<R: ReplicaRole> Host<R> {
         conn: ConnId,
         requests: &mut &[u8],
         budget: Cost,
-        mut measure: impl FnMut(&mut ProcessStatus),
+        mut measure: impl FnMut(&mut Context),
     ) -> Served {
         let Credentials { principal, rights } = self.credentials(conn).clone();
         let rights = rights.under(&self.cx.membership);
@@ -63,7 +63,7 @@ impl<R: ReplicaRole> Host<R> {
                 }
                 if let Request::Admin { .. } = request {
                     cost += price::ORDER;
-                    measure(&mut self.cx.process);
+                    measure(&mut self.cx);
                 }
                 self.serve(&mut sender, request, &unread[..unread.len() - requests.len()]);
             });
@@ -199,6 +199,12 @@ impl<R: ReplicaRole> Host<R> {
                 }
                 None => Err("this node is not a replica".into()),
             },
+            (Admin::Audit, ..) => match &mut self.replica {
+                Some(replica) => {
+                    return replica.call(&mut self.cx, |it, cx| it.on_audit_order((conn, tag), cx));
+                }
+                None => Err("this node is not a replica".into()),
+            },
             (Admin::Samples(partition), ..) => match &self.replica {
                 Some(replica) => {
                     let samples = replica.role.samples_of(partition);
@@ -211,12 +217,20 @@ impl<R: ReplicaRole> Host<R> {
                 let places = self.saved_places.clone();
                 return self.cx.answer(conn, &Response::BackupPlaces { tag, places });
             }
+            (Admin::Greet(mut peers), ..) => {
+                peers.retain(|peer| self.cx.membership.nodes.contains_key(peer));
+                peers.into_iter().for_each(|peer| self.cx.send(peer, Message::Hello));
+                Ok(())
+            }
             (Admin::Reconfigure(next), Some(leader), _) => {
                 return leader.reconfigure(next, (conn, tag), &mut self.cx);
             }
             (Admin::Reconfigure(_), None, _) => Err("this node is not a leader".into()),
-            (Admin::Vouch, _, Some(acceptor)) => acceptor.vouch(&self.cx),
-            (Admin::Vouch, _, None) => Err("this node is not an acceptor".into()),
+            (Admin::Vouch, _, Some(acceptor)) => acceptor.vouch(false, &self.cx),
+            (Admin::VouchForOnlyCopy, _, Some(acceptor)) => acceptor.vouch(true, &self.cx),
+            (Admin::Vouch | Admin::VouchForOnlyCopy, _, None) => {
+                Err("this node is not an acceptor".into())
+            }
         };
         self.cx.answer(conn, &Response::Done { tag, outcome });
     }

@@ -40,6 +40,9 @@ pub trait ReplicaRole {
         cx: &mut ReplicaContext<Self::Job>,
     );
 
+    /// Checks the state in memory against its digests, and then answers the operator.
+    fn on_audit_order(&mut self, operator: (ConnId, Tag), cx: &mut ReplicaContext<Self::Job>);
+
     fn on_event(&mut self, event: Self::Event, cx: &mut ReplicaContext<Self::Job>);
 
     fn on_membership(&mut self, cx: &mut ReplicaContext<Self::Job>);

@@ -130,6 +130,11 @@ impl Probe {
         cx.membership.grid.is_election_quorum(|node| self.standing(node))
     }
 
+    pub fn has_quorum_without(&self, absent: &BTreeSet<NodeId>, cx: &Context) -> bool {
+        let standing = |node| standing_among(&self.reports, node, |it| !absent.contains(&it));
+        cx.membership.grid.is_election_quorum(standing)
+    }
+
     /// Whether the node is in a log that none of these acceptors holds. Every true quorum has a
     /// voter for the first slot, or its heir. Blank disks would give out the log's slots again.
     fn finds_log_gone(&self, cx: &Context) -> bool {
@@ -199,6 +204,12 @@ impl Probe {
         };
         let (absent, lost) = (names(None), names(Some(Standing::Lost)));
         let restarted = names(Some(Standing::Restarted));
+        // These have a word, which lacks only their partners.
+        let lacks_partners = |&(&node, report): &(&NodeId, &Report)| {
+            report.standing == Standing::Vouched && self.standing(node) != Some(Standing::Vouched)
+        };
+        let partnered = self.reports.iter().filter(lacks_partners);
+        let partnered: Vec<_> = partnered.map(|(&node, _)| cx.membership.name_of(node)).collect();
         Some(match (absent.is_empty(), restarted.is_empty()) {
             (true, _) if cx.log.is_none() => format!(
                 "too many acceptors have empty or damaged disks: {lost}. If the cluster has never \
@@ -207,6 +218,13 @@ impl Probe {
             ),
             (true, _) => format!("too many acceptors have empty or damaged disks: {lost}"),
             (false, true) => format!("waiting for {absent}"),
+            (false, false) if !partnered.is_empty() => format!(
+                "waiting for {absent}, because {restarted} restarted, and the word for the disk of {} \
+                 counts only with the acceptors that it last served with. If those are gone for good, \
+                 no disk was restored, and no copy of the folder or saved image of the machine will \
+                 ever be started, `gridlog vouch --only-copy` says so",
+                partnered.join(", ")
+            ),
             (false, false) => format!(
                 "waiting for {absent}, because {restarted} restarted and may have an old disk; \
                  if no disk was restored, `gridlog vouch` says so"
@@ -285,8 +303,19 @@ impl Roll {
             .is_election_quorum(|node| standing_among(&self.reports, node, is_present))
     }
 
-    pub fn is_quorum_without(&self, acceptor: NodeId, cx: &Context) -> bool {
-        self.is_quorum(|node| node != acceptor, cx)
+    /// Whether another election would probably find a quorum without the `absent`. It would have the
+    /// promisers, and the voters that answered too late for this one. This only decides whether to try.
+    pub fn expects_quorum_without(
+        &self,
+        absent: &BTreeSet<NodeId>,
+        is_voter: impl Fn(NodeId) -> bool,
+        cx: &Context,
+    ) -> bool {
+        let is_present = |node| self.promised.contains_key(&node) && !absent.contains(&node);
+        cx.membership.grid.is_election_quorum(|node| match is_voter(node) {
+            true if !absent.contains(&node) => Some(Standing::Voter),
+            _ => standing_among(&self.reports, node, is_present),
+        })
     }
 
     /// Whether there were too few voters, so that restarted disks had to stand in.
@@ -306,14 +335,15 @@ pub(super) struct Campaign {
     unaware: BTreeSet<NodeId>,
     /// Asks the acceptors why the campaign has stalled.
     pub inquiry: Option<Probe>,
-    /// Its listings are dropped, because the last ballot could not fetch a vote that only it had shown.
+    /// Their listings are dropped, because earlier ballots could not fetch votes that only they had shown.
     /// That is as safe as losing them: the others must then make a quorum, which shows any chosen value.
-    pub passed_over: Option<NodeId>,
-    /// Whether it began so. Its term then waits for any vote, or two holders could be passed over in turn.
-    pub is_second_try: bool,
+    pub passed_over: BTreeSet<NodeId>,
+    /// Whether it takes those listings after all, because the others have not been enough.
+    has_relented: bool,
 }
 
 /// What an inquiry shows of a campaign that has stalled.
+#[derive(PartialEq)]
 pub(super) enum Outlook {
     /// It needs promises that have been made, and that are waiting for their disks.
     SlowDisks,
@@ -354,8 +384,8 @@ impl Campaign {
             survey,
             resend: cx.now,
             inquiry: None,
-            passed_over: None,
-            is_second_try: false,
+            passed_over: BTreeSet::new(),
+            has_relented: false,
         }
     }
 
@@ -369,7 +399,8 @@ impl Campaign {
                     && !promised.contains_key(&node)
             })
         };
-        let will_count = |node| self.survey.has_finished(node) || is_syncing(node);
+        let will_count =
+            |node| self.survey.has_finished(node) || is_syncing(node) && !self.ignores(node);
         if !grid.is_election_quorum(|node| standing_among(reports, node, will_count)) {
             Outlook::Hopeless
         } else if grid.is_election_quorum(|it| inquiry.standing(it).filter(|_| !is_syncing(it))) {
@@ -393,9 +424,22 @@ impl Campaign {
     }
 
     pub fn on_listing(&mut self, from: NodeId, page: Listing, cx: &Context) {
-        if self.passed_over != Some(from) {
+        if !self.ignores(from) {
             self.survey.on_listing(from, page, cx);
         }
+    }
+
+    fn ignores(&self, acceptor: NodeId) -> bool {
+        self.is_passing_over() && self.passed_over.contains(&acceptor)
+    }
+
+    pub fn is_passing_over(&self) -> bool {
+        !self.has_relented && !self.passed_over.is_empty()
+    }
+
+    /// Takes everybody's listings from now on, and gives them time to come.
+    pub fn relent(&mut self, cx: &Context) {
+        (self.has_relented, self.survey.heard) = (true, cx.now);
     }
 
     /// How far the listings show the log to be chosen.

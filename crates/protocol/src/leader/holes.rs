@@ -7,6 +7,7 @@
 //! too large for any proxy to send in time. So the leader first turns to another proxy, and waits
 //! longer with each ballot in which the same happens.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::Leader;
@@ -15,7 +16,7 @@ use super::term::{Given, Term};
 use crate::acceptor::FULL_DISK_DELAY;
 use crate::peers::DOWN;
 use crate::strikes::Strikes;
-use crate::{Ballot, Context, Note, Time, timeouts};
+use crate::{Ballot, Context, NodeId, Note, Time, timeouts};
 
 /// Enough for the waits to grow to their limits.
 const MAX_SLOW_BALLOTS: u32 = 9;
@@ -94,6 +95,10 @@ impl Leader {
         last_seen.is_some_and(|at| cx.now.since(at) < self.timeout(cx) + self.silence_grace(cx))
     }
 
+    pub(super) fn dispensable_holders(&self, cx: &Context) -> Option<BTreeSet<NodeId>> {
+        self.term.as_ref()?.dispensable_holders(cx)
+    }
+
     /// When to give up on a slot that its proxy is still working on. Time in line behind earlier
     /// slots does not count, and the wait is short only if another proxy seems to do better.
     fn stuck_at(&self, given: Given, cx: &Context) -> Time {
@@ -102,9 +107,8 @@ impl Leader {
         // Later slots may only have caught an earlier sync. But a full disk is not a slow one.
         let voting = Some(self.proxies.best(cx).1).filter(|&delay| delay < FULL_DISK_DELAY);
         let mut wait = (timeout + voting.unwrap_or_default()) * 4;
-        let may_pass_over = |term: &Term| term.dispensable_holder(cx).is_some();
-        if given.in_transit.is_some() && self.term.as_ref().is_some_and(may_pass_over) {
-            // The vote may never arrive, and the next ballot can do without its holder.
+        if given.in_transit.is_some() && self.dispensable_holders(cx).is_some() {
+            // The vote may never arrive, and the next ballot can do without its holders.
             return first_since + wait;
         }
         if self.chosen.is_empty() && is_fit && !self.is_log_full(cx) {
@@ -113,7 +117,12 @@ impl Leader {
         let crossed = match given.in_transit {
             None => first_since + self.silence_grace(cx),
             Some(last_seen) if is_fit => last_seen + wait,
-            Some(_) => first_since + wait * (1 << self.slow_ballots.in_vain(cx).saturating_sub(1)),
+            // A value whose connection has broken is no longer crossing, and no wait would help it.
+            Some(last_seen) => {
+                let doublings = self.slow_ballots.in_vain(cx).saturating_sub(1);
+                (first_since + wait * (1 << doublings))
+                    .min(last_seen + wait + self.silence_grace(cx))
+            }
         };
         crossed.min(first_since + timeouts::longest_transit(cx)).max(first_since + wait)
     }

@@ -320,7 +320,7 @@ impl Leader {
             let is_fit = self.proxies.is_fit(proxy, cx);
             self.passed_over_since = self.passed_over_since.or(Some(cx.now)).filter(|_| !is_fit);
             let is_last_resort = self.passed_over_since.is_some_and(|since| {
-                cx.now.since(since) > timeouts::last_resort_wait(cx)
+                cx.now.since(since) > timeouts::last_resort_wait(self.proxies.best(cx).1, cx)
                     && self.proxies.delay(proxy, cx) < FULL_DISK_DELAY
             });
             if term.has_room() && (is_fit || is_last_resort) {

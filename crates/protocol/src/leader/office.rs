@@ -238,11 +238,6 @@ impl Leader {
         if !cx.due(campaign.survey.heard + timeout) {
             return campaign.inquiry = None;
         }
-        if campaign.passed_over.take().is_some() {
-            // The others have not been enough.
-            campaign.survey.heard = cx.now;
-            return cx.wake_soon();
-        }
         let mut inquiry = campaign.inquiry.take().unwrap_or_else(|| Probe::new(cx));
         let could_campaign = inquiry.poll(cx);
         if !cx.due(inquiry.began + timeout) {
@@ -251,9 +246,16 @@ impl Leader {
         let is_overdue = cx.now.since(campaign.survey.heard) >= timeouts::stalled_work(cx);
         let pause = timeouts::hold_off_after_silent_campaign(cx);
         match campaign.outlook(&inquiry, cx) {
+            outlook
+                if campaign.is_passing_over() && (is_overdue || outlook == Outlook::Hopeless) =>
+            {
+                campaign.relent(cx);
+                cx.wake_soon();
+            }
             Outlook::Hopeless => self.step_down(pause, cx),
             // A new probe might again not wait for the acceptors that this campaign left out.
-            Outlook::QuickerQuorum if could_campaign => {
+            // But the quicker quorum may be one with the acceptors that it passes over.
+            Outlook::QuickerQuorum if could_campaign && !campaign.is_passing_over() => {
                 self.step_down(pause, cx);
                 self.poll_probe(Motive::Silence, inquiry, cx);
             }
@@ -271,10 +273,13 @@ impl Leader {
     }
 
     fn poll_probe(&mut self, motive: Motive, mut probe: Probe, cx: &mut Context) {
+        let (usual_wait, holders) = (timeouts::probe_wait(cx), self.dispensable_holders(cx));
+        // The acceptors that must stand in for those holders may be the last to answer.
+        let lacks_others = holders.as_ref().is_some_and(|it| !probe.has_quorum_without(it, cx));
         let ready = probe.poll(cx)
             && !cx.has_heard_of_later_epoch()
-            && !matches!(motive, Motive::Rejoin(acceptor) if !probe.has_heard(acceptor));
-        let usual_wait = timeouts::probe_wait(cx);
+            && !matches!(motive, Motive::Rejoin(acceptor) if !probe.has_heard(acceptor))
+            && (!lacks_others || cx.due(probe.began + usual_wait));
         if !ready {
             if cx.due(probe.began + usual_wait * (1 << self.probe_doublings)) {
                 // Acceptors that are always slower than the wait would otherwise never be heard.
@@ -298,6 +303,7 @@ impl Leader {
         if cx.now.since(probe.began) < usual_wait / 2 {
             self.probe_doublings = 0;
         }
+        let is_turn_over = self.strikes % STRIKES_PER_TURN == STRIKES_PER_TURN - 1;
         match motive {
             Motive::Rejoin(acceptor) if probe.standing(acceptor) == Some(Standing::Voter) => {}
             Motive::Invited => self.campaign(probe, cx),
@@ -305,7 +311,12 @@ impl Leader {
                 self.step_down(timeouts::hold_off_for_rival(cx), cx);
                 self.ping_rival(&probe, cx);
             }
-            Motive::Hole if self.strikes % STRIKES_PER_TURN == STRIKES_PER_TURN - 1 => {
+            // Another node would not know whom to pass over. Its turn is put off, and not skipped.
+            Motive::Hole if is_turn_over && holders.is_some() => {
+                self.strikes -= 1;
+                self.campaign(probe, cx);
+            }
+            Motive::Hole if is_turn_over => {
                 self.strikes += 1;
                 self.step_down(timeouts::hold_off_after_holes(cx), cx);
             }
@@ -317,8 +328,7 @@ impl Leader {
         probe.record_disks(&mut self.disk_history);
 
         let mut campaign = Campaign::new(probe, self.ballot, &mut self.progress, cx);
-        campaign.passed_over = self.term.as_ref().and_then(|term| term.dispensable_holder(cx));
-        campaign.is_second_try = campaign.passed_over.is_some();
+        campaign.passed_over = self.dispensable_holders(cx).unwrap_or_default();
         (self.ballot, self.active_at) = (campaign.roll.ballot, cx.now);
         self.strikes += 1;
         self.term = None;

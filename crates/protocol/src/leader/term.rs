@@ -29,8 +29,10 @@ pub(super) struct Term {
     recovery_window: usize,
     /// The sizes of the recovered values that are in flight.
     recovering: BTreeMap<Slot, usize>,
-    /// The recovered slots whose votes only one acceptor has shown, and that acceptor.
-    lone_holders: BTreeMap<Slot, NodeId>,
+    /// The acceptors that have shown the vote for each recovered slot.
+    holders: BTreeMap<Slot, BTreeSet<NodeId>>,
+    /// The acceptors that its campaign set out to do without.
+    passed_over: BTreeSet<NodeId>,
     /// The last slot that Phase 1 left. Until it is committed, nothing new is given out.
     opening: Slot,
     /// The highest slot that is spoken for.
@@ -76,8 +78,8 @@ impl Term {
         let current = cx.membership.clone();
         // An earlier epoch's votes beyond its own end are void.
         highest.retain(|_, seen| seen.vote.ballot.epoch == current.epoch);
-        let lone = highest.iter().filter(|(_, seen)| seen.is_lone && !won.is_second_try);
-        let lone_holders = lone.map(|(&slot, seen)| (slot, seen.holder)).collect();
+        let shown_by = |seen: &Sighting| seen.others.iter().copied().chain([seen.holder]).collect();
+        let holders = highest.iter().map(|(&slot, seen)| (slot, shown_by(seen))).collect();
         let top = highest.keys().copied().chain([committed, current.since]).max().expect("some");
         let (mut inherited, mut ending, mut slot) = (VecDeque::new(), None, committed);
         while slot <= top && ending.is_none() {
@@ -105,7 +107,8 @@ impl Term {
             inherited,
             recovery_window: RECOVERY_WINDOW_SLOTS,
             recovering: BTreeMap::new(),
-            lone_holders,
+            holders,
+            passed_over: won.passed_over,
             opening,
             last,
             last_given_at: began,
@@ -163,11 +166,26 @@ impl Term {
         self.in_flight.first_key_value().map(|(&slot, &given)| (slot, given))
     }
 
-    /// The only acceptor that has shown the vote which the log waits for, if an election can do without
-    /// it. That election would find the vote elsewhere, or show that it was never chosen.
-    pub fn dispensable_holder(&self, cx: &Context) -> Option<NodeId> {
-        let holder = *self.lone_holders.get(&self.oldest()?.0)?;
-        self.roll.is_quorum_without(holder, cx).then_some(holder)
+    /// The acceptors that the next campaign should pass over, if the log waits for a recovered vote
+    /// and an election can do without all that have shown it. That election would find the vote
+    /// elsewhere, or show that it was never chosen.
+    ///
+    /// Invariant: the set has all that this term's campaign passed over, and more. So holders are never
+    /// passed over in turn, and after a few ballots a term waits for the vote however slow it is.
+    pub fn dispensable_holders(&self, cx: &Context) -> Option<BTreeSet<NodeId>> {
+        let holders = self.holders.get(&self.oldest()?.0)?;
+        if holders.is_subset(&self.passed_over) {
+            return None;
+        }
+        // A host's acceptors share its link, and would otherwise cost a ballot each.
+        let is_beside =
+            |node: &NodeId| holders.iter().any(|&it| !cx.membership.spans_hosts([it, *node]));
+        let on_their_hosts = cx.membership.grid.acceptors().filter(is_beside).collect();
+        let is_voter = |node| self.enrolled.contains_key(&node);
+        [&on_their_hosts, holders]
+            .into_iter()
+            .map(|these| these | &self.passed_over)
+            .find(|absent| self.roll.expects_quorum_without(absent, is_voter, cx))
     }
 
     /// A proxy works through its slots in order, so its word on one covers those after it. And its

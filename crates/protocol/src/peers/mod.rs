@@ -265,7 +265,15 @@ impl Pool {
     /// The backlog that `node` last reported, without the round trip. [`DOWN`] if it is.
     pub(crate) fn reported_backlog(&self, node: NodeId, cx: &Context) -> Duration {
         let peer = self.peers.iter().find(|peer| peer.id == node && !peer.is_down(cx));
-        peer.map_or(DOWN, |it| it.samples[0].saturating_sub(it.round_trips.unwrap_or_default()[0]))
+        peer.map_or(DOWN, Peer::reported_backlog)
+    }
+
+    /// The longest backlog that any of `these` reports, leaving out those that are silent or refuse all
+    /// work. One whose connection has just failed counts, since on a bad link that happens all the time.
+    pub(crate) fn longest_backlog(&self, these: &[NodeId], cx: &Context) -> Duration {
+        let is_heard = |it: &&Peer| these.contains(&it.id) && !it.is_silent(cx);
+        let backlogs = self.peers.iter().filter(is_heard).map(Peer::reported_backlog);
+        backlogs.filter(|&it| it < FULL_DISK_DELAY).max().unwrap_or_default()
     }
 
     /// The least backlog that any peer reports. Zero if they are all down or refuse all work.
@@ -315,6 +323,11 @@ impl Pool {
     pub fn near(&self, cx: &Context) -> impl Iterator<Item = NodeId> {
         let measured = self.peers.iter().filter(|peer| peer.round_trips.is_some());
         measured.filter(|peer| peer.link(cx) <= timeouts::near(cx)).map(|peer| peer.id)
+    }
+
+    /// Each peer, and whether it is heard: it has answered a ping, and is not down.
+    pub fn heard(&self, cx: &Context) -> SmallVec<[(NodeId, bool); 4]> {
+        self.peers.iter().map(|it| (it.id, it.round_trips.is_some() && !it.is_down(cx))).collect()
     }
 
     /// The peers whose links are cut or slow, with their distances.
@@ -463,8 +476,16 @@ impl Peer {
         self.silent_since.map_or(Duration::ZERO, |since| cx.now.since(since))
     }
 
+    fn is_silent(&self, cx: &Context) -> bool {
+        self.silence(cx) > timeouts::peer_silence(cx)
+    }
+
     fn is_down(&self, cx: &Context) -> bool {
-        self.link_down || self.silence(cx) > timeouts::peer_silence(cx)
+        self.link_down || self.is_silent(cx)
+    }
+
+    fn reported_backlog(&self) -> Duration {
+        self.samples[0].saturating_sub(self.round_trips.unwrap_or_default()[0])
     }
 
     fn delay(&self, cx: &Context) -> Duration {

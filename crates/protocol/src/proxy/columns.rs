@@ -169,8 +169,15 @@ impl Columns {
         delays.get(grid.write_quorum - 1).copied()
     }
 
+    /// An acceptor whose link lags counts as much later than the column's slowest disk. Otherwise a proxy
+    /// that gets nothing through would look as good as one that gets values chosen by way of that disk.
     fn delay(&self, column: usize, cx: &Context) -> Duration {
-        of_write_quorum(column, |node| self.pool.delay(node, cx), cx)
+        let slowest = || self.pool.longest_backlog(&cx.membership.grid.columns[column], cx);
+        let delay = |node| match cx.lags(node) {
+            true => self.pool.delay(node, cx).max(timeouts::lag_beside_disk(slowest(), cx)),
+            false => self.pool.delay(node, cx),
+        };
+        of_write_quorum(column, delay, cx)
     }
 }
 

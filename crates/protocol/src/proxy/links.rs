@@ -17,7 +17,7 @@ pub(super) struct Links {
     distance: Duration,
     ballot: Ballot,
     until: Time,
-    /// When a batcher last pinged this proxy, or it started.
+    /// When a batcher last said that it was in touch with this proxy, or the proxy started.
     batcher_heard: Time,
 }
 
@@ -46,8 +46,11 @@ impl Links {
         }
     }
 
-    pub fn on_batchers_ping(&mut self, cx: &Context) {
-        self.batcher_heard = cx.now;
+    /// A batcher that pings this proxy but is not in touch with it gets no batches logged here.
+    pub fn on_batchers_ping(&mut self, is_in_touch: bool, cx: &Context) {
+        if is_in_touch {
+            self.batcher_heard = cx.now;
+        }
     }
 
     /// Whether another leader than `node` is known to be in office.

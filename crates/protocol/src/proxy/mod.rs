@@ -165,7 +165,10 @@ impl Proxy {
             ToProxy::Ping { asker: Role::Replica, sent, .. } => {
                 self.on_replicas_ping(from, sent, cx)
             }
-            ToProxy::Ping { sent, usage, .. } => self.on_batchers_ping(from, sent, &usage, cx),
+            ToProxy::Ping { sent, usage, is_in_touch, .. } => {
+                self.links.on_batchers_ping(is_in_touch, cx);
+                self.on_batchers_ping(from, sent, &usage, cx)
+            }
             ToProxy::Surcharges(all) => {
                 all.into_iter().for_each(|(tenant, cost)| self.allocator.surcharge(tenant, cost))
             }
@@ -418,7 +421,6 @@ impl Proxy {
     }
 
     fn on_batchers_ping(&mut self, from: NodeId, sent: Time, usage: &[Usage], cx: &mut Context) {
-        self.links.on_batchers_ping(cx);
         let voting = self.columns.quickest(cx);
         // The proxy stands for the whole log, since whatever limits the log makes batches queue here.
         let in_voting = self.rounds.values().flat_map(|round| &round.submissions);

@@ -5,8 +5,9 @@
 //! holder's whole column, and the download goes on with whichever acceptor answers. A late answer is
 //! as good as a prompt one.
 //!
-//! The holder's vote for a slot only ever rises. Another acceptor's may be one that was never chosen,
-//! so it counts only if it is of the very ballot that was sighted, and thus has the same value.
+//! The holder's vote for a slot only ever rises, unless it loses its disk. Another acceptor's may be one
+//! that was never chosen, so it counts only if it is of the very ballot that was sighted, and thus has
+//! the same value.
 
 #[cfg(test)]
 mod tests;
@@ -178,8 +179,10 @@ impl Download {
         let Some((&node, holder)) = holders.find(|(_, it)| it.open.contains_key(&ticket)) else {
             return Vec::new();
         };
-        self.failed |= from == node && votes.is_empty();
         let wanted = &holder.open[&ticket].wanted;
+        let has_fallen =
+            |vote: &Vote| wanted.get(&vote.slot).is_some_and(|seen| vote.ballot < seen.ballot);
+        self.failed |= from == node && (votes.is_empty() || votes.iter().any(has_fallen));
         votes.retain(|vote| {
             wanted.get(&vote.slot).is_some_and(|seen| {
                 vote.ballot == seen.ballot || from == node && vote.ballot > seen.ballot

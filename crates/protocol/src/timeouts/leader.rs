@@ -52,8 +52,9 @@ pub(crate) fn silence_in_transit(cx: &Context) -> Backoff {
 }
 
 /// A proxy leader that lags the others gets slots after all, once it alone has asked for this long.
-pub(crate) fn last_resort_wait(cx: &Context) -> Duration {
-    cx.patience() * 10
+/// One whose window is full asks again only after a round of `voting`, which may wait for two syncs.
+pub(crate) fn last_resort_wait(voting: Duration, cx: &Context) -> Duration {
+    cx.patience() * 10 + voting.min(super::longest_light_round(cx)) * 2
 }
 
 /// A leader takes no new ballot for a recovering acceptor until it has led for this long.

@@ -29,6 +29,12 @@ pub(crate) fn longest_light_round(cx: &Context) -> Duration {
     cx.settings.patience * 50
 }
 
+/// The least delay of an acceptor whose link lags, if a vote waits so long for another's `disk`. That
+/// wait varies between one sync and two, and a proxy leader is fit within three times the best delay.
+pub(crate) fn lag_beside_disk(disk: Duration, cx: &Context) -> Duration {
+    super::lag_penalty(cx) + disk.min(longest_light_round(cx)) * 6
+}
+
 /// A proxy leader remembers a quick round of voting for one or two of these periods.
 pub(crate) fn light_round_period(cx: &Context) -> Duration {
     cx.settings.patience * 5

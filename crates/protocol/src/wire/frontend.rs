@@ -171,6 +171,12 @@ pub enum Admin {
     /// To an acceptor or a replica: begin to save this place, if one is given, and show the places
     /// that you have saved so far.
     BackupPlaces(Option<String>),
+    /// As `Vouch`, and no copy of your folder or saved image of your machine will ever start.
+    VouchForOnlyCopy,
+    /// Send each of these members a message. Their statuses then show whether the links work.
+    Greet(Vec<NodeId>),
+    /// To a replica: check that all your state in memory still matches its digests.
+    Audit,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -235,6 +241,20 @@ pub enum Response<'a> {
         tag: Tag,
         places: BackupPlaces,
     },
+    Audited {
+        tag: Tag,
+        audit: Audit,
+    },
+}
+
+/// What came of [`Admin::Audit`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Audit {
+    Passed,
+    /// The state has been altered in memory, as described.
+    Failed(String),
+    /// The replica has no state at present, or too many are waiting.
+    Unable,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

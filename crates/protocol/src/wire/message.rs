@@ -271,7 +271,7 @@ pub enum ToLeader {
 /// Which of the nodes that it needs a proxy is in touch with. More is better, field by field.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Reach {
-    /// Whether any batcher has lately pinged it.
+    /// Whether any batcher has lately said that it is in touch with it.
     pub has_batcher: bool,
     /// How many shards have a replica that is near it.
     pub shards: usize,
@@ -362,8 +362,9 @@ pub enum ToProxy {
     Accepted { ballot: Ballot, slot: Slot },
     /// From the leader, now and then: the proxies that batchers should use.
     ActiveProxies(Vec<NodeId>),
-    /// From a replica, or from a batcher with what its tenants have asked of the log.
-    Ping { asker: Role, sent: Time, usage: Vec<Usage> },
+    /// From a replica, or from a batcher with what its tenants have asked of the log. The batcher
+    /// `is_in_touch` if it hears this proxy's answers, unless its writes are stuck while this link lags.
+    Ping { asker: Role, sent: Time, usage: Vec<Usage>, is_in_touch: bool },
     /// From a leader node. Only the one in office gives `distances`.
     LeaderPing { sent: Time, distances: Option<ProxyDistances> },
     /// From a replica that was sent [`Message::AskEcho`].

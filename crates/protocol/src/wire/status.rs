@@ -55,6 +55,10 @@ pub struct ProcessStatus {
     pub recent_requests: RequestCounts,
     /// The nodes that it has a link with, but has not heard from for [`SILENT_SECONDS`].
     pub silent_peers: Vec<NodeId>,
+    /// Its uptime when it last heard from each server.
+    pub heard_at_ms: BTreeMap<NodeId, u64>,
+    /// Its uptime when its acceptor last finished a sync.
+    pub synced_at_ms: Option<u64>,
 }
 
 /// Stands for a list of revoked names without showing them. A longer list is the greater.

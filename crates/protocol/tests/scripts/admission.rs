@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use gridlog_protocol::access::{Credentials, Rights};
 use gridlog_protocol::wire::frontend::{MAX_COMMAND_BYTES, Refusal, Request};
-use gridlog_protocol::{ClientId, Principal, Seq, Tag};
+use gridlog_protocol::wire::value::Broadcast;
+use gridlog_protocol::{ClientId, Principal, Seq, Tag, codec};
 
 use crate::harness::{Client, Cluster, MAJORITY, Reply};
 
@@ -66,6 +67,36 @@ fn writes_wait_out_a_failover_and_are_refused_in_an_outage() {
     c.run_ms(1500);
     let late = c.write("is refused");
     assert_eq!(c.wait_for(late), Reply::Refused(Refusal::Unavailable));
+}
+
+#[test]
+fn a_session_is_opened_through_a_batcher_that_has_yet_to_hear_that_the_replicas_are_back() {
+    let mut c = Cluster::new(MAJORITY);
+    c.commit("x");
+    let client = c.connect("b1", 0);
+    c.isolate("r");
+    c.run_ms(600);
+    c.heal();
+    assert!(c.host("b1").is_cut_off());
+
+    let open = c.request(client, |tag| Request::OpenSession { tag });
+    c.run_ms(500);
+    // These replicas keep no sessions, so the only possible answer is a refusal.
+    assert_eq!(c.reply(open), None);
+    let batches = c.log("r1").iter().flat_map(|value| value.batches());
+    let mut records = batches.flat_map(|batch| codec::decode_each(&batch.broadcast));
+    assert!(records.any(|it| matches!(it, Ok(Broadcast::OpenSession { .. }))));
+}
+
+#[test]
+fn a_session_is_refused_once_every_shard_has_been_down_for_a_second() {
+    let mut c = Cluster::new(MAJORITY);
+    c.commit("x");
+    let client = c.connect("b1", 0);
+    c.isolate("r");
+    c.run_ms(1500);
+    let open = c.request(client, |tag| Request::OpenSession { tag });
+    assert_eq!(c.wait_for(open), Reply::Refused(Refusal::Unavailable));
 }
 
 #[test]

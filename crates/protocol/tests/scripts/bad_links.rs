@@ -283,20 +283,107 @@ fn many_lone_votes_behind_a_bad_link_hold_up_the_log_only_briefly() {
     assert!(c.leads("l2"));
 }
 
-/// The campaign that passes over `a1` stalls on the sync of `a3`, and takes the listings of `a1` after all.
+/// The campaign that passes over `a1` hears nothing while `a3` syncs its promise.
 #[test]
-#[should_panic(expected = "lone-vote-beside-a-slow-disk")]
 fn a_lone_vote_is_passed_over_though_another_acceptor_has_a_slow_disk() {
     let (mut c, _) = with_a_large_vote_at(&["a1"]);
     c.node("a3").sync_ms = 1000;
     c.drop_large_packets(&["a1"], &["p1"]);
     c.run_ms(30_000);
-    assert!(c.leads("l2"), "lone-vote-beside-a-slow-disk");
+    assert!(c.leads("l2"));
+}
+
+#[test]
+fn a_lone_vote_is_passed_over_in_one_more_ballot_however_slow_the_other_disks_are() {
+    for syncs_ms in [[0, 0, 300], [0, 300, 300], [300, 300, 300], [700, 50, 700], [0, 0, 2500]] {
+        let (mut c, _) = with_a_large_vote_at(&["a1"]);
+        ACCEPTORS.into_iter().zip(syncs_ms).for_each(|(name, ms)| c.node(name).sync_ms = ms);
+        c.drop_large_packets(&["a1"], &["p1"]);
+        c.limit_ms = 2000 + syncs_ms[2] * 12;
+        c.run_until("the term opens", |c| c.leads("l2"));
+        assert!(c.count("l2", Note::ElectionsWon) <= 2, "{syncs_ms:?}");
+    }
+}
+
+/// No large packet enters or leaves the host of `p1`, `a1` and `b2`, whose client keeps writing. The other
+/// proxy needs the slow disk of `a3`. Large writes fill its window, so that it seldom asks for a slot.
+#[test]
+fn a_proxy_behind_a_bad_link_gets_no_slots_though_the_other_needs_a_slow_disk() {
+    for (sync_ms, bytes) in [(300, 2000), (1000, 2000), (1000, 30_000)] {
+        let mut c = Cluster::new(Shape { short_path: true, ..MAJORITY });
+        c.node("a3").sync_ms = sync_ms;
+        let (host, others) = (["p1", "a1", "b2"], ["p2", "a2", "a3", "b1", "r1", "r2"]);
+        c.drop_large_packets(&host, &others);
+        c.drop_large_packets(&others, &host);
+        let (clients, text) = (["b1", "b2"].map(|it| c.connect(it, 0)), "x".repeat(bytes));
+        let run_load = |c: &mut Cluster, ms: u64| {
+            for _ in 0..ms / 250 {
+                clients.into_iter().for_each(|client| _ = c.write_as(client, &text));
+                c.forget_sent();
+                c.run_ms(250);
+            }
+        };
+        run_load(&mut c, 3000 + sync_ms * 20);
+        let (ballots, logged) = (elections(&mut c), c.writes("r1").len());
+        run_load(&mut c, 15_000);
+        assert_eq!(elections(&mut c), ballots, "{sync_ms} ms, {bytes} bytes");
+        assert!(c.writes("r1").len() > logged + 15, "{sync_ms} ms, {bytes} bytes");
+    }
+}
+
+/// The leader waits four rounds of voting for the proxy behind the bad link, and as long again for the
+/// vote of `a1`. The limit allows for the syncs of two elections.
+#[test]
+#[should_panic(expected = "lone-vote-beside-a-slow-disk")]
+fn a_bad_host_beside_a_slow_disk_is_left_within_two_seconds_and_eight_syncs() {
+    let mut c = Cluster::new(APART);
+    c.node("a3").sync_ms = 1000;
+    let [sick, spare] = active_and_spare(&mut c);
+    let (host, others) = ([sick, "a1"], ["a2", "a3", spare, "b1", "r1", "r2"]);
+    c.drop_large_packets(&host, &others[..2]);
+    let write = c.write(&"y".repeat(8000));
+    c.run_ms(10);
+    c.drop_large_packets(&host, &others);
+    c.drop_large_packets(&others, &host);
+    c.run_ms(2000 + 8 * 1000);
+    let is_in_time = c.reply(write).is_some();
+    c.limit_ms = 30_000;
+    c.result(write);
+    assert!(is_in_time, "lone-vote-beside-a-slow-disk");
+}
+
+/// `a3` answers each probe after `a1` and `a2` have made a quorum.
+#[test]
+fn a_lone_vote_is_passed_over_though_another_acceptor_is_far_away() {
+    for ms in [10, 60] {
+        let (mut c, _) = with_a_large_vote_at(&["a1"]);
+        c.delay("a3 > *", ms);
+        c.drop_large_packets(&["a1"], &["p1"]);
+        c.run_ms(3000);
+        assert!(c.leads("l2"), "at {ms} ms");
+    }
+}
+
+#[test]
+fn a_campaign_takes_the_holders_listings_after_all_if_another_acceptor_fails() {
+    let faults: [fn(&mut Cluster); 2] = [|c| c.crash("a3"), |c| c.node("a3").disk_stalled = true];
+    for fault in faults {
+        let (mut c, large) = with_a_large_vote_at(&["a1"]);
+        c.narrow("a > p", THIN / 12);
+        c.run_until("it is elected", |c| c.count("l2", Note::ElectionsWon) == 1);
+        c.hold("l2 > a3 Prepare");
+        c.run_ms(100);
+        c.next("l2 > a3 Prepare");
+        fault(&mut c);
+        c.heal();
+        c.limit_ms = 25_000;
+        c.run_until("it is recovered", |c| c.writes("r1") == [large.as_str()]);
+        assert_eq!(c.count("l2", Note::ElectionsWon), 2);
+    }
 }
 
 /// As with a lone vote, but the host has an acceptor of each column, and both vote for the value.
 #[test]
-#[should_panic(expected = "votes-behind-a-bad-host")]
 fn votes_of_two_columns_behind_one_bad_link_do_not_stop_the_log() {
     let mut c = Cluster::new(Shape { columns: 2, ..APART });
     let [sick, spare] = active_and_spare(&mut c);
@@ -307,7 +394,71 @@ fn votes_of_two_columns_behind_one_bad_link_do_not_stop_the_log() {
     c.drop_large_packets(&host, &others);
     c.drop_large_packets(&others, &host);
     late_writes(&mut c, 8000, 4000);
-    assert_eq!(late_writes(&mut c, 8000, 4000), 0, "votes-behind-a-bad-host");
+    assert_eq!(late_writes(&mut c, 8000, 4000), 0);
+}
+
+/// Lets `l2` win one election for each item, in which the listings of those acceptors are lost.
+fn elect_without_listings_of(c: &mut Cluster, unheard: &[&str]) {
+    for (won, acceptors) in (1..).zip(unheard) {
+        c.lose(&format!("{acceptors} > l Listing"));
+        c.run_until("it is elected", |c| c.count("l2", Note::ElectionsWon) == won);
+        c.heal();
+    }
+}
+
+/// The first acceptor of each of three columns has the vote, and cannot send it. The first election
+/// hears only the listing of `a1`, and the second only that of `a4`. Returns how many it takes.
+fn elections_beside_three_holders(host: Option<&str>) -> u64 {
+    let (mut c, holders) =
+        (Cluster::new(Shape { columns: 3, proxies: 1, ..MAJORITY }), ["a1", "a4", "a7"]);
+    if let Some(host) = host {
+        c.restart_all_with(|it| {
+            let moved = it.nodes.iter_mut().filter(|(_, node)| holders.contains(&&*node.name));
+            moved.for_each(|(id, node)| node.address = format!("{host}:{id}"));
+        });
+        c.run_ms(1500);
+    }
+    c.after_tick();
+    c.lose("p > a2,a3,a5,a6,a8,a9 Accept");
+    c.lose("l > p Propose");
+    let (_, vote) = c.propose(&"y".repeat(8000));
+    let has_vote = |c: &mut Cluster, name| c.acceptor(name).watermark >= vote.slot;
+    c.run_until("they all vote", |c| holders.into_iter().all(|it| has_vote(c, it)));
+    ["b1", "p1", "l1"].into_iter().for_each(|name| c.crash(name));
+    c.heal();
+    c.drop_large_packets(&holders, &["p1"]);
+    c.start("p1");
+    elect_without_listings_of(&mut c, &["a4,a7", "a7"]);
+    c.run_until("the term opens", |c| c.leads("l2"));
+    c.count("l2", Note::ElectionsWon)
+}
+
+#[test]
+fn holders_that_elections_find_one_by_one_are_passed_over_together() {
+    assert_eq!(elections_beside_three_holders(None), 4);
+}
+
+#[test]
+fn holders_on_one_host_cost_only_one_more_ballot() {
+    assert_eq!(elections_beside_three_holders(Some("bad")), 2);
+}
+
+/// Every holder is slow, so each election finds another, until none can do without them all.
+#[test]
+fn a_chosen_value_is_recovered_though_several_of_its_holders_are_passed_over() {
+    let mut c = Cluster::new(Shape { rows: 5, write_quorum: 3, proxies: 1, ..MAJORITY });
+    let large = "y".repeat(250_000);
+    c.lose("p > a1,a2 Accept");
+    c.lose("a > p Accepted");
+    c.propose(&large);
+    ["b1", "p1", "l1"].into_iter().for_each(|name| c.crash(name));
+    c.heal();
+    c.narrow("a > p", THIN / 12);
+    c.start("p1");
+    elect_without_listings_of(&mut c, &["a4,a5", "a5"]);
+    c.limit_ms = 40_000;
+    c.run_until("it is recovered", |c| c.writes("r1") == [large.as_str()]);
+    assert_eq!(c.count("l2", Note::ElectionsWon), 3);
 }
 
 /// Gives whichever node leads a write of 8,000 bytes every 20 ms. Returns how many ballots have won.
@@ -353,4 +504,68 @@ fn a_bad_link_that_keeps_coming_back_is_left_as_quickly_as_the_first_time() {
             c.mend_links();
         }
     }
+}
+
+/// The leader has learnt to wait long for values that cross thin links. This link breaks instead.
+#[test]
+fn a_link_that_loses_large_messages_is_left_quickly_though_thin_ones_were_just_waited_for() {
+    for shape in on_both_paths(APART) {
+        let mut c = Cluster::new(shape);
+        ["p1 > *", "p2 > *"].into_iter().for_each(|link| c.narrow(link, THIN / 12));
+        c.limit_ms = 120_000;
+        c.commit(&"y".repeat(250_000));
+        c.mend_links();
+        late_writes(&mut c, 100, 6000);
+        for fault in 0..8 {
+            let [sick, _] = active_and_spare(&mut c);
+            c.drop_large_packets(&[sick], &ACCEPTORS);
+            late_writes(&mut c, 8000, 4000);
+            assert_eq!(late_writes(&mut c, 8000, 1000), 0, "fault {fault}, {shape:?}");
+            c.mend_links();
+        }
+    }
+}
+
+/// Slow disks leave many slots in flight, so a listing does not fit in a packet, though a promise does.
+#[test]
+#[should_panic(expected = "leader-gets-no-listings")]
+fn a_leader_that_gets_promises_but_no_listings_lets_its_standby_try() {
+    for sync_ms in [0, 300, 1000] {
+        let mut c = Cluster::new(APART);
+        c.node("a3").sync_ms = sync_ms;
+        c.lose("a > p Accepted");
+        let (dead, _) = c.propose("lost with its proxy");
+        c.crash(&dead);
+        c.heal();
+        c.lose("a2,a3 > l1 Listing");
+        c.run_ms(2000);
+        assert!(c.leads("l2"), "leader-gets-no-listings, with syncs of {sync_ms} ms");
+        c.commit("x");
+        c.run_ms(5000);
+        assert_eq!(elections(&mut c), 2);
+    }
+}
+
+#[test]
+fn leaders_do_not_keep_inviting_each_other_if_listings_are_slow_for_all_of_them() {
+    for (leaders, delay_ms) in [(2, 800), (3, 800), (2, 1600), (3, 1600)] {
+        let mut c = Cluster::new(Shape { leaders, ..MAJORITY });
+        c.delay("a > l Listing", delay_ms);
+        c.start("l1");
+        c.limit_ms = 15_000;
+        c.leader();
+        c.commit("x");
+    }
+}
+
+/// With one leader node, the same fault is over in 1.5 s.
+#[test]
+#[should_panic(expected = "leader-gets-no-listings")]
+fn one_of_two_leaders_is_elected_though_listings_are_slow_beside_a_slow_disk() {
+    let mut c = Cluster::new(MAJORITY);
+    c.node("a3").sync_ms = 300;
+    c.delay("a2,a3 > l Listing", 800);
+    c.start("l1");
+    c.run_ms(15_000);
+    assert!(c.leads("l1") || c.leads("l2"), "leader-gets-no-listings");
 }

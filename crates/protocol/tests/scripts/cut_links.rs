@@ -345,7 +345,8 @@ fn proxies_ignore_a_leader_that_does_not_know_that_it_was_replaced() {
     c.next("l1 > p1 LeaderPing");
     let stale = c.sent("l1 > p1 LeaderPing").pop().expect("just sent");
     c.deliver(stale);
-    let ping = ToProxy::Ping { asker: Role::Batcher, sent: Time(0), usage: Vec::new() };
+    let ping =
+        ToProxy::Ping { asker: Role::Batcher, sent: Time(0), usage: Vec::new(), is_in_touch: true };
     c.inject("b1", "p1", Message::Proxy(ping));
     let pong = c.sent("p1 > b1 Pong").pop().expect("it answers at once");
     assert!(matches!(
@@ -465,14 +466,56 @@ fn a_new_leader_that_has_lost_its_quorum_gives_way_to_a_standby_that_it_cannot_r
     assert_l2_leads_despite(c, &["l1 > a2,a3", "p1 > a1,a3", "a1 > p"]);
 }
 
-/// Each leader has one proxy. That of `l1` hears the batchers, and takes that for a working link.
+/// Each leader has one proxy. That of `l1` hears the batchers, but they do not hear it.
 #[test]
-#[should_panic(expected = "unheard-proxy-keeps-its-leader")]
 fn a_leader_gives_way_if_no_batcher_hears_its_only_proxy() {
     let mut c = warm(MAJORITY);
     ["p2 > l1", "l2 > p1", "p1 > b"].into_iter().for_each(|link| c.lose(link));
     c.run_ms(10_000);
-    assert!(c.leads("l2"), "unheard-proxy-keeps-its-leader");
+    assert!(c.leads("l2"));
+}
+
+/// With more than three proxies, a batcher that gets nothing logged keeps turning to others.
+#[test]
+fn a_batcher_that_has_only_just_turned_to_a_proxy_does_not_say_that_it_hears_it() {
+    let mut c = warm(Shape { proxies: 7, ..SHORT });
+    cut(&mut c, "l1", "p7");
+    cut(&mut c, "l2", "p1,p2,p3,p4,p5,p6");
+    c.lose("p1,p2,p3,p4,p5,p6 > b");
+    c.write("x");
+    c.run_ms(2000);
+    assert!(c.leads("l2"));
+    c.commit("y");
+    assert_standby_takes_over(&mut c, 0);
+}
+
+#[test]
+fn a_leader_gives_way_if_no_large_batch_reaches_its_only_proxy() {
+    let mut c = warm(SHORT);
+    cut(&mut c, "l1", "p2");
+    cut(&mut c, "l2", "p1");
+    c.drop_large_packets(&["b1", "b2"], &["p1"]);
+    let writes =
+        ["b1", "b2"].map(|it| c.connect(it, 0)).map(|it| c.write_as(it, &"x".repeat(8000)));
+    assert_standby_takes_over(&mut c, 2000);
+    writes.into_iter().for_each(|write| _ = c.result(write));
+}
+
+/// The link that is in use lags, and the other passes its trials for as long as it is idle.
+#[test]
+fn leaders_do_not_take_turns_because_the_links_to_their_proxies_are_full() {
+    let mut c = warm(SHORT);
+    cut(&mut c, "l1", "p2");
+    cut(&mut c, "l2", "p1");
+    ["b > p1", "b > p2"].into_iter().for_each(|link| c.narrow(link, 2500));
+    let (clients, text) = (["b1", "b2"].map(|it| c.connect(it, 0)), "x".repeat(60_000));
+    for _ in 0..400 {
+        clients.into_iter().for_each(|client| _ = c.write_as(client, &text));
+        c.forget_sent();
+        c.run_ms(20);
+    }
+    assert!(c.count("b1", Note::LinksLagged) > 0);
+    assert_eq!(c.count("l2", Note::ElectionsWon), 0);
 }
 
 #[test]
@@ -491,18 +534,22 @@ fn on_slow_disks_a_proxy_that_is_cut_off_from_the_replicas_gets_no_batches() {
 
 /// How many of 50 reads are answered under load, after `ms` with both links cut.
 fn reads_beside_crossed_cuts(sync_ms: u64, ms: u64) -> usize {
+    reads_beside_cuts(&[("p1", "r1"), ("p2", "r2")], sync_ms, ms, 6000)
+}
+
+/// The same with any `cuts`. The last read has `wait_ms` to be answered.
+fn reads_beside_cuts(cuts: &[(&str, &str)], sync_ms: u64, ms: u64, wait_ms: u64) -> usize {
     let mut c = warm(SHORT);
     ["a1", "a2", "a3"].into_iter().for_each(|name| c.node(name).sync_ms = sync_ms);
     run_load(&mut c, 4000);
-    cut(&mut c, "p1", "r1");
-    cut(&mut c, "p2", "r2");
+    cuts.iter().for_each(|(these, those)| cut(&mut c, these, those));
     run_load(&mut c, ms);
     let read = |_| {
         run_load(&mut c, 40);
         c.read()
     };
     let reads: Vec<_> = (0..50).map(read).collect();
-    run_load(&mut c, 6000);
+    run_load(&mut c, wait_ms);
     reads.into_iter().filter(|&it| matches!(c.reply(it), Some(Reply::Result(_)))).count()
 }
 
@@ -512,7 +559,36 @@ fn reads_are_served_though_each_proxy_is_cut_from_another_replica() {
 }
 
 #[test]
-#[should_panic(expected = "fetching-replicas-refuse-reads")]
 fn on_slow_disks_reads_are_served_though_each_proxy_is_cut_from_another_replica() {
-    assert_eq!(reads_beside_crossed_cuts(700, 10_000), 50, "fetching-replicas-refuse-reads");
+    assert_eq!(reads_beside_crossed_cuts(700, 10_000), 50);
+}
+
+/// The reads wait for no sync, so flow control does not take the replicas for overloaded either.
+#[test]
+fn replicas_that_must_fetch_their_slots_serve_reads_however_slow_the_disks_are() {
+    for cuts in [&[("p1", "r1"), ("p2", "r2")][..], &[("b", "p2"), ("p1", "r")], &[("p", "r")]] {
+        for sync_ms in [300, 400, 1000, 2500] {
+            let answered = reads_beside_cuts(cuts, sync_ms, 2000 + sync_ms * 2, 200);
+            assert_eq!(answered, 50, "with {cuts:?} cut and syncs of {sync_ms} ms");
+        }
+    }
+}
+
+/// The new leader's promises, the votes that it recovers and the write each wait for the disks in turn.
+#[test]
+#[should_panic(expected = "failover-takes-several-syncs")]
+fn on_slow_disks_a_write_is_held_up_by_a_failover_for_only_two_seconds() {
+    let mut c = warm(SHORT);
+    ["a1", "a2", "a3"].into_iter().for_each(|name| c.node(name).sync_ms = 700);
+    run_load(&mut c, 4000);
+    let is_answered_within = |c: &mut Cluster, ms| {
+        let write = c.write("x");
+        run_load(c, ms);
+        matches!(c.reply(write), Some(Reply::Result(_)))
+    };
+    assert!(is_answered_within(&mut c, 1500));
+    c.isolate("l1");
+    let is_in_time = is_answered_within(&mut c, 1500 + 2000);
+    c.commit("the standby has taken over");
+    assert!(is_in_time, "failover-takes-several-syncs");
 }

@@ -45,7 +45,7 @@ fn window_of(writes: usize) -> Cost {
 }
 
 fn grant_of(writes: usize) -> Grant {
-    Grant { windows: Vec::new(), others: window_of(writes), horizon: HORIZON }
+    Grant { windows: Vec::new(), others: window_of(writes), horizon: HORIZON, closed: Vec::new() }
 }
 
 /// The replica has finished all that it was sent, and grants each tenant so many writes.
@@ -299,7 +299,7 @@ fn impossible_grants_do_no_lasting_harm() {
             let client = connect(&mut c, NOISY, 0);
             let mut tags = Vec::new();
             for backlog in [Duration::ZERO, Duration::ZERO, Duration::MAX] {
-                pong(&mut c, "r1", backlog, &[], Grant { windows: Vec::new(), others, horizon });
+                pong(&mut c, "r1", backlog, &[], Grant { others, horizon, ..grant_of(0) });
                 tags.extend(writes(&mut c, client, 20));
                 c.run_ms(PERIOD_MS);
             }
@@ -428,11 +428,17 @@ fn a_batcher_reports_what_each_tenant_got_done_and_what_it_wants() {
 /// The windows that `p1` grants in answer to a report in which each tenant is as busy as the others.
 fn windows_of_the_log<const N: usize>(c: &mut Cluster, tenants: [Principal; N]) -> [Cost; N] {
     let (done, offered, wanted) = (cost_of(100), cost_of(100), cost_of(1_000_000));
-    let usage = tenants.map(|tenant| Usage { tenant, done, offered, wanted }).into();
+    let usage = tenants
+        .map(|tenant| Usage { tenant, done, offered, wanted, next: Cost::ZERO, is_holding: false })
+        .into();
     c.run_ms(PERIOD_MS);
     c.forget_sent();
     let sent = c.host("b1").cx.now;
-    c.inject("b1", "p1", Message::Proxy(ToProxy::Ping { asker: Role::Batcher, sent, usage }));
+    c.inject(
+        "b1",
+        "p1",
+        Message::Proxy(ToProxy::Ping { asker: Role::Batcher, sent, usage, is_in_touch: true }),
+    );
     let pong = c.sent("p1 > b1 Pong").remove(0).envelope.message;
     let Message::Batcher(ToBatcher::Pong { grant, .. }) = pong else { unreachable!() };
     std::array::from_fn(|index| grant.windows[index].1)
@@ -546,6 +552,57 @@ fn a_slow_log_does_not_widen_the_window_of_a_tenant_that_only_reads() {
     c.run_ms(PERIOD_MS);
     assert_within(20..=cost_of(10) / price::READ, answered(&c, &reads));
     assert_within(35..=50, answered(&c, &writes));
+}
+
+#[test]
+fn a_batcher_sends_nothing_through_a_closed_window_and_asks_for_a_turn() {
+    let mut c = cluster(1);
+    let (noisy, quiet) = (connect(&mut c, NOISY, 0), connect(&mut c, QUIET, 0));
+    offer(&mut c, &[(noisy, 1), (quiet, 1)], 2);
+    pong(&mut c, "r1", Duration::ZERO, &[], Grant { closed: vec![NOISY], ..grant_of(10) });
+    let [held, free] = [noisy, quiet].map(|client| writes(&mut c, client, 1));
+    c.run_ms(3 * PERIOD_MS);
+    assert_eq!((answered(&c, &held), answered(&c, &free)), (0, 1));
+    let next = Vec::from_iter(last_report(&c).iter().map(|it| (it.tenant, it.next, it.is_holding)));
+    assert_eq!(next, [(NOISY, cost_of(1), true), (QUIET, cost_of(1), false)]);
+    grant(&mut c, "r1", 10);
+    c.run_ms(PERIOD_MS);
+    assert_eq!(answered(&c, &held), 1);
+}
+
+#[test]
+fn a_flood_that_waits_for_a_shard_is_reported_to_the_log_too_if_that_is_full() {
+    let mut c = cluster(1);
+    let client = connect(&mut c, NOISY, 0);
+    offer(&mut c, &[(client, 1)], 2);
+    c.lose("p > b1 Pong");
+    c.lose("p > b1 Logged");
+    let as_proxy = ToBatcher::Pong {
+        unfinished: Default::default(),
+        role: Role::Proxy,
+        sent: c.host("b1").cx.now,
+        backlog: Duration::ZERO,
+        over_budget: Vec::new(),
+        onward: Duration::ZERO,
+        distant: Vec::new(),
+        room_bytes: None,
+        grant: Grant {
+            others: price::logged(1) * 19 + Cost::from_nanos(1),
+            horizon: Duration::from_millis(1),
+            ..grant_of(0)
+        },
+    };
+    c.inject("p1", "b1", Message::Batcher(as_proxy));
+    grant(&mut c, "r1", 20);
+    c.forget_sent();
+    writes(&mut c, client, 500);
+    c.run_ms(3 * PERIOD_MS);
+    let reports = c.sent("b1 > p1 Ping").into_iter().flat_map(|it| match it.envelope.message {
+        Message::Proxy(ToProxy::Ping { usage, .. }) => usage,
+        _ => Vec::new(),
+    });
+    let offered = reports.fold(Cost::ZERO, |sum, it| sum + it.offered);
+    assert!(offered >= price::logged(1) * 450, "{offered:?}");
 }
 
 #[test]

@@ -24,7 +24,12 @@ fn report(c: &mut Cluster, replica: &str, over_budget: &[Principal]) {
         over_budget,
         onward: Duration::ZERO,
         distant: Vec::new(),
-        grant: Grant { windows: Vec::new(), others: Cost::MAX, horizon: Duration::from_millis(1) },
+        grant: Grant {
+            windows: Vec::new(),
+            others: Cost::MAX,
+            horizon: Duration::from_millis(1),
+            closed: Vec::new(),
+        },
         room_bytes: Some(16 << 20),
     };
     c.inject(replica, "b1", Message::Batcher(pong));

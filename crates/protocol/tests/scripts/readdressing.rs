@@ -8,29 +8,55 @@ use gridlog_protocol::{Epoch, Membership, Readdressing};
 
 use crate::harness::{Cluster, MAJORITY};
 
-/// The change moves `p2`. The nodes have no memory of the edit, as after a second start or with empty folders.
+/// The change moves `p2`.
+fn with_an_undecided_move() -> Cluster {
+    let mut c = Cluster::new(MAJORITY);
+    ["r1", "r2"].into_iter().for_each(|replica| c.keep_disk(replica));
+    let (p2, first) = (c.id("p2"), c.host("l1").cx.membership.clone());
+    let mut next = Membership { epoch: Epoch(1), ..Membership::clone(&first) };
+    next.nodes.get_mut(&p2).unwrap().address = "elsewhere:1".into();
+    let (operator, order) = (c.connect("l1", 0), Admin::Reconfigure(Arc::new(next)));
+    c.request(operator, |tag| Request::Admin { tag, order: order.clone() });
+    c.lose("a > p Accepted");
+    c.run_until("the change is proposed", |c| {
+        c.node("a3").disk.votes.values().any(|it| it.value.membership().is_some())
+    });
+
+    c
+}
+
+/// The nodes have no memory of the edit, as after a second start or with empty folders.
 #[test]
 fn a_change_that_was_undecided_gives_its_addresses_only_to_the_members_that_it_moves() {
     // The leader learns the change from the log, and so does a replica that nobody tells.
     for lost in ["* > r Membership", "r > * Membership"] {
-        let mut c = Cluster::new(MAJORITY);
-        ["r1", "r2"].into_iter().for_each(|replica| c.keep_disk(replica));
+        let mut c = with_an_undecided_move();
         let (p2, first) = (c.id("p2"), c.host("l1").cx.membership.clone());
-        let mut next = Membership { epoch: Epoch(1), ..Membership::clone(&first) };
-        next.nodes.get_mut(&p2).unwrap().address = "elsewhere:1".into();
-        let (operator, order) = (c.connect("l1", 0), Admin::Reconfigure(Arc::new(next)));
-        c.request(operator, |tag| Request::Admin { tag, order: order.clone() });
-        c.lose("a > p Accepted");
-        c.run_until("the change is proposed", |c| {
-            c.node("a3").disk.votes.values().any(|it| it.value.membership().is_some())
-        });
-
         c.restart_all_with(|file| file.nodes.values_mut().for_each(|it| it.address += "0"));
         c.heal();
         c.lose(lost);
         let mut expected = c.host("l1").cx.membership.nodes.clone();
         expected.get_mut(&p2).unwrap().address = "elsewhere:1".into();
         for name in first.nodes.values().map(|member| &member.name) {
+            c.run_until(name, |c| c.host(name).cx.membership.epoch == Epoch(1));
+            assert_eq!(c.host(name).cx.membership.nodes, expected, "{name}");
+        }
+    }
+}
+
+/// The operator cannot tell whether the move was decided, and so lists the member.
+#[test]
+fn an_undecided_move_gives_no_address_to_a_member_that_is_listed() {
+    for lost in ["* > r Membership", "r > * Membership"] {
+        let mut c = with_an_undecided_move();
+        let mut expected = c.host("l1").cx.membership.nodes.clone();
+        expected.values_mut().for_each(|it| it.address += "0");
+        let p2 = &expected[&c.id("p2")];
+        c.listed.insert("p2".into(), [p2.address.clone(), p2.http.clone()]);
+        c.restart_all_with(|file| file.nodes = expected.clone());
+        c.heal();
+        c.lose(lost);
+        for name in expected.values().map(|member| &member.name) {
             c.run_until(name, |c| c.host(name).cx.membership.epoch == Epoch(1));
             assert_eq!(c.host(name).cx.membership.nodes, expected, "{name}");
         }

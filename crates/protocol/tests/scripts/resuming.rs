@@ -9,7 +9,7 @@ use gridlog_protocol::{Epoch, Membership, Note};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::harness::{Cluster, Disk, GRID, MAJORITY, Shape};
+use crate::harness::{Cluster, Disk, GRID, MAJORITY, Reply, Shape};
 
 fn has_resumed(c: &mut Cluster, acceptor: &str) -> bool {
     c.count(acceptor, Note::VotersResumed) == 1
@@ -142,11 +142,11 @@ fn an_election_does_not_wait_for_a_process_whose_word_it_does_not_need() {
 #[test]
 fn a_process_that_was_started_with_a_word_leaves_a_record_like_any_other() {
     let mut c = with_a1_down(MAJORITY);
-    c.settings.trust_disks = true;
+    c.settings.is_disk_trusted = true;
     c.start("a2");
     c.commit("x");
     notice(&mut c);
-    c.settings.trust_disks = false;
+    c.settings.is_disk_trusted = false;
     c.restart_process("a2");
     c.commit("y");
 }
@@ -162,6 +162,17 @@ fn an_exhausted_disk_records_partners_once() {
     c.heal();
     notice(&mut c);
     assert!(partners.is_some() && c.node("a2").disk.recover().partners == partners);
+}
+
+#[test]
+fn an_exhausted_disk_gives_up_its_partners_with_trust_disks() {
+    let mut c = with_a1_down(MAJORITY);
+    assert!(c.node("a2").disk.recover().partners.is_some());
+    c.host("a2").on_disk(DiskEvent::Full(true));
+    c.host("a2").on_disk(DiskEvent::Exhausted(true));
+    c.host("a2").cx.settings.trust_disks = true;
+    notice(&mut c);
+    assert_eq!(c.node("a2").disk.recover().partners, None);
 }
 
 /// The change lists the name that `a2` had before its restart.
@@ -403,14 +414,14 @@ fn a_word_for_a_moved_folder_counts_only_with_the_partners_that_its_old_machine_
     c.start("a1");
     assert_no_election_with(&mut c, ["a1", "a3"], "a trusted copy was believed without a2");
 
-    c.settings.is_original_deleted = true;
+    c.settings.is_only_copy = true;
     c.start("a1");
     c.commit("x");
 }
 
-/// The folder still names its first machine, so the word for it there needs no partners.
+/// Both machines have held a record for this disk, and both records have the same partners.
 #[test]
-fn a_word_holds_for_a_folder_that_is_moved_back_before_it_has_named_its_second_machine() {
+fn a_word_holds_for_a_folder_that_is_moved_back_before_it_has_taken_new_partners() {
     let (mut c, (folder, _)) = with_a1_stopped(true);
     c.lose("l > a1 Enrol");
     c.start_beside("a1", folder);
@@ -423,17 +434,14 @@ fn a_word_holds_for_a_folder_that_is_moved_back_before_it_has_named_its_second_m
     c.node("o1").disk = c.node("a1").disk.clone();
     c.restart_process("o1");
     c.order("o1", Admin::Vouch).unwrap();
-    c.commit("x");
+    let written = try_to_write(&mut c);
 
     c.restart_process("a1");
-    // No value must reach the replicas, or the harness would fail before the verdict.
-    c.crash("p1");
-    c.crash("p2");
-    assert_no_election_with(&mut c, ["a1", "a2"], "the second machine was believed");
+    assert_is_kept(c, written, "o1,a3");
 }
 
 #[test]
-fn an_exhausted_disk_that_has_moved_records_its_new_home() {
+fn an_exhausted_disk_that_has_moved_leaves_a_record_on_its_new_machine() {
     let (mut c, (folder, _)) = with_a1_stopped(true);
     c.lose("l > a1 Enrol");
     c.start_beside("a1", folder);
@@ -444,13 +452,12 @@ fn an_exhausted_disk_that_has_moved_records_its_new_home() {
     c.heal();
     c.isolate("a3");
     notice(&mut c);
-    assert_eq!(c.node("a1").disk.recover().partners.unwrap().home, c.node("a1").home);
     c.restart_process("a1");
     assert!(has_resumed(&mut c, "a1"));
 }
 
 #[test]
-fn a_word_for_a_folder_that_has_not_moved_counts_with_any_peer() {
+fn a_word_counts_without_a_partner_that_is_gone_once_the_disk_is_said_to_be_the_only_copy() {
     for has_rebooted in [false, true] {
         let (mut c, _) = with_a1_stopped(true);
         c.crash("a2");
@@ -461,8 +468,56 @@ fn a_word_for_a_folder_that_has_not_moved_counts_with_any_peer() {
             c.restart_process("a1")
         }
         c.order("a1", Admin::Vouch).unwrap();
+        c.run_ms(3000);
+        assert!(!c.is_voter("a1"));
+        for node in ["a1", "l1"] {
+            let waiting = c.host(node).status().waiting;
+            assert!(waiting.iter().any(|why| why.contains("vouch --only-copy")), "{waiting:?}");
+        }
+        c.order("a1", Admin::VouchForOnlyCopy).unwrap();
+        // A plain word does not take the stronger one back.
+        c.order("a1", Admin::Vouch).unwrap();
         c.commit("x");
     }
+}
+
+#[test]
+fn a_plain_word_counts_with_the_partners_or_with_any_peer_if_there_are_none() {
+    for (has_partners, gone) in [(true, "a3"), (false, "a2"), (false, "a3")] {
+        let (mut c, _) = with_a1_stopped(has_partners);
+        c.crash(gone);
+        c.heal();
+        c.start("a1");
+        c.order("a1", Admin::Vouch).unwrap();
+        c.commit("x");
+    }
+}
+
+#[test]
+fn an_acceptor_gives_up_its_partners_once_all_are_up_again() {
+    let mut c = with_a1_down(MAJORITY);
+    c.start("a1");
+    c.run_until("it votes", |c| c.is_voter("a1"));
+    notice(&mut c);
+    c.crash("a3");
+    c.start("a2");
+    c.order("a2", Admin::Vouch).unwrap();
+    c.commit("x");
+}
+
+#[test]
+fn with_trust_disks_an_acceptor_keeps_no_record_and_goes_on_with_any_peer() {
+    let (mut c, _) = with_a1_stopped(true);
+    c.settings.trust_disks = true;
+    c.start("a1");
+    c.commit("x");
+    notice(&mut c);
+    assert_eq!(c.node("a1").resume_record, None);
+
+    c.crash("a2");
+    c.start("a1");
+    c.heal();
+    c.commit("y");
 }
 
 /// The partner reports, and then promises too late: the old machine has been admitted meanwhile.
@@ -519,22 +574,59 @@ fn a_machines_word_ends_with_its_epoch() {
     assert_no_election_with(&mut c, ["a1", "a2"], "the word outlived its epoch");
 }
 
-/// `a1` and `a2` see what they would if `a1` had only now been started. `a1` and `a3` saw what they would
-/// if `a2` had died for good.
-#[test]
-#[should_panic(expected = "vouched-machine-is-restored")]
-fn a_word_holds_if_its_machine_is_then_restored_with_its_memory() {
-    let (mut c, snapshot) = with_a1_stopped(true);
-    c.heal();
-    c.isolate("a2");
-    c.start("a1");
-    c.order("a1", Admin::Vouch).unwrap();
+/// Gives the cluster time to elect a leader and to choose `x`, and says whether it has.
+fn try_to_write(c: &mut Cluster) -> bool {
     c.inject("l2", "l1", Message::Leader(ToLeader::TakeOver));
-    c.commit("x");
+    c.run_ms(2000);
+    let write = c.write("x");
+    c.run_ms(2000);
+    matches!(c.reply(write), Some(Reply::Result(_)))
+}
 
-    restore(&mut c, "a1", snapshot);
+/// The acceptor that was away returns, and the `writers` are cut off in its place.
+/// Only if nothing was written may the others elect a leader, and then they must.
+#[track_caller]
+fn assert_is_kept(mut c: Cluster, written: bool, writers: &str) {
     // No value must reach the replicas, or the harness would fail before the verdict.
     c.crash("p1");
     c.crash("p2");
-    assert_no_election_with(&mut c, ["a1", "a2"], "vouched-machine-is-restored");
+    c.heal();
+    c.crash("l1");
+    c.isolate(writers);
+    c.start("l2");
+    c.run_ms(3000);
+    assert_eq!(c.count("l2", Note::ElectionsWon) > 0, !written, "x was written: {written}");
+}
+
+/// `a1` and `a2` see what they would if `a1` had only now been started. So `a1` must not have served with
+/// `a3` on a word that says nothing of saved images.
+#[test]
+fn a_word_holds_if_its_machine_is_then_restored_with_its_memory() {
+    let words: [fn(&mut Cluster); 4] = [
+        |c| c.restart_process("a1"),
+        |c| c.start("a1"),
+        |c| {
+            c.settings.is_disk_trusted = true;
+            c.start("a1");
+        },
+        |c| {
+            c.settings.trust_disks = true;
+            c.start("a1");
+        },
+    ];
+    for start in words {
+        let (mut c, snapshot) = with_a1_stopped(true);
+        let settings = c.settings.clone();
+        c.heal();
+        c.isolate("a2");
+        start(&mut c);
+        if !c.settings.trusts_own_disk() {
+            c.order("a1", Admin::Vouch).unwrap();
+        }
+        let written = try_to_write(&mut c);
+
+        c.settings = settings;
+        restore(&mut c, "a1", snapshot);
+        assert_is_kept(c, written, "a3");
+    }
 }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use gridlog_protocol::wire::message::{Message, ToProxy, ToReplica};
+use gridlog_protocol::wire::message::{Message, ToLeader, ToProxy, ToReplica};
 use gridlog_protocol::wire::value::Batch;
 use gridlog_protocol::{Membership, Note, Ticket};
 
@@ -186,6 +186,52 @@ fn a_frozen_leader_is_replaced_in_little_more_than_the_patience() {
         c.run_ms(120);
         assert!(c.leads("l2"), "{phase_ms} ms into the period of pings");
     }
+}
+
+/// The longest that a write waits for a standby, if the leader freezes while it gives out a slot and
+/// its messages of that moment reach all but the `unreached`. It tries each millisecond between two
+/// of the standby's pings, and both leader nodes, since a standby's wait depends on its rank.
+fn longest_failover_ms(unreached: Option<&str>) -> u64 {
+    let failover_ms = |leader: &str, standby: &str, phase_ms| {
+        let mut c = Cluster::new(Shape { short_path: true, ..WITH_SPARES });
+        if !c.leads(leader) {
+            c.inject(standby, leader, Message::Leader(ToLeader::TakeOver));
+            c.run_ms(500);
+        }
+        let client = c.connect("b1", 0);
+        for _ in 0..20 {
+            c.write_as(client, "load");
+            c.run_ms(5);
+        }
+        c.next(&format!("{leader} > {standby} Pong"));
+        c.run_ms(phase_ms);
+        unreached.inspect(|nodes| c.lose(&format!("{leader} > {nodes} Assign,Grant")));
+        c.write_as(client, "x");
+        c.next(&format!("{leader} > a1 Assign"));
+        c.isolate(leader);
+
+        let (write, froze_at) = (c.write_as(client, "y"), c.host(standby).cx.now);
+        assert_eq!(c.result(write), "y");
+        assert!(c.leads(standby));
+        c.host(standby).cx.now.since(froze_at).as_millis() as u64
+    };
+    let both = |phase_ms| failover_ms("l1", "l2", phase_ms).max(failover_ms("l2", "l1", phase_ms));
+    (0..13).map(both).max().expect("there are phases")
+}
+
+#[test]
+fn a_write_waits_at_most_120_ms_for_a_leader_that_froze_between_two_slots() {
+    let longest_ms = longest_failover_ms(None);
+    assert!(longest_ms <= 120, "it waited for {longest_ms} ms");
+}
+
+/// The proxy leader relays the slot 50 ms later, and the acceptors take that for a sign of the leader.
+#[test]
+#[should_panic(expected = "half-sent-slot-delays-failover")]
+fn a_write_waits_at_most_120_ms_for_a_leader_that_froze_in_the_middle_of_a_slot() {
+    let longest_ms = longest_failover_ms(Some("a2,a3,p"));
+    assert!(longest_ms <= 175, "{longest_ms} ms is more than the known issue explains");
+    assert!(longest_ms <= 120, "half-sent-slot-delays-failover: it waited for {longest_ms} ms");
 }
 
 #[test]

@@ -37,13 +37,17 @@ use self::pace::Pace;
 use super::job::{Job, Unstored};
 use crate::role::{JobContext, Replica, State, peers};
 
+/// How often one attempt asks for a newer checkpoint. A peer that must write one during the copy replaces
+/// files both before and after it is asked again, so that one checkpoint costs two restarts.
+const MOST_RESTARTS: u32 = 2;
+
 /// One attempt to catch up from one peer. A replica has at most one at a time.
 pub(crate) struct CatchUp {
     id: Ticket,
     asker: Asker,
     stage: Stage,
-    /// Whether the attempt has already asked for a newer checkpoint once.
-    has_restarted: bool,
+    /// How often the attempt has asked for a newer checkpoint.
+    restarts: u32,
 }
 
 enum Stage {
@@ -81,14 +85,14 @@ impl CatchUp {
         !matches!(self.stage, Stage::Asking)
     }
 
-    /// Asks for the checkpoint again, unless that has been tried. A peer finishes the file that it
-    /// was writing when it made its first offer, but after that it holds its files still.
+    /// Asks for the checkpoint again, unless the peer keeps replacing its files. Another peer's files
+    /// are of other slots, so to turn to it would waste all that has been copied.
     fn restart(self, cx: &mut Context) -> Option<CatchUp> {
-        let CatchUp { mut asker, has_restarted, .. } = self;
-        (!has_restarted).then(|| {
+        let CatchUp { mut asker, restarts, .. } = self;
+        (restarts < MOST_RESTARTS).then(|| {
             asker.abandon_all();
             asker.ask(Question::Checkpoint, cx);
-            CatchUp { id: cx.ticket(), asker, stage: Stage::Restarting, has_restarted: true }
+            CatchUp { id: cx.ticket(), asker, stage: Stage::Restarting, restarts: restarts + 1 }
         })
     }
 
@@ -141,7 +145,7 @@ impl Replica {
                 id: cx.ticket(),
                 asker: Asker::new(peer, cx),
                 stage: Stage::Asking,
-                has_restarted: false,
+                restarts: 0,
             });
         }
         let (delivered, is_slow) = (self.learner.delivered(), self.is_slow(cx));
@@ -225,9 +229,10 @@ impl Replica {
             && cx.now >= self.next_shortcut;
         // Each offer makes a peer postpone its checkpoints.
         let is_beyond_help = self.has_declined_transfer && !self.state_hashes.is_sound();
-        (self.learner.is_trimmed_past() || wants_shortcut || self.awaits_proof_of_copy(cx))
-            && !is_beyond_help
-            && !cx.membership.placement.is_vacant(self.shard)
+        // A vacant shard catches up from the global state instead.
+        let is_behind = (self.learner.is_trimmed_past() || wants_shortcut)
+            && !cx.membership.placement.is_vacant(self.shard);
+        (is_behind || self.awaits_proof_of_copy(cx)) && !is_beyond_help
     }
 
     /// Tells the peers which part of their journals this replica may come to need.
@@ -360,7 +365,7 @@ impl Replica {
     }
 
     fn begin_transfer(&mut self, cx: &mut JobContext) {
-        let Some(CatchUp { id, asker, stage: Stage::Draining(offer), has_restarted }) =
+        let Some(CatchUp { id, asker, stage: Stage::Draining(offer), restarts }) =
             self.catch_up.take()
         else {
             unreachable!("a transfer begins when the lanes have drained")
@@ -377,7 +382,7 @@ impl Replica {
         }
         let Offer { files, chunk_bytes, placed_at, floors } = offer;
         let stage = Stage::Planning { chunk_bytes };
-        self.catch_up = Some(CatchUp { id, asker, stage, has_restarted });
+        self.catch_up = Some(CatchUp { id, asker, stage, restarts });
         self.transfers += u32::from(matches!(self.state, State::Loaded));
         self.state = State::Overtaken;
         cx.assign(Job::Plan { attempt: id, files, placed_at, floors });

@@ -10,10 +10,11 @@ use gridlog_protocol::wire::catch_up::{FileId, FileInfo};
 use gridlog_protocol::{PartitionId, ShardId, Slot, StateMachine, Ticket, codec};
 use gridlog_storage::Fs;
 use gridlog_storage::checkpoint::{
-    Files, Floors, Incoming, Manifest, Pace, Stride, Verdict, is_damage, may_pass,
+    Files, Floors, Incoming, Manifest, Pace, Stride, Verdict, is_damage, may_pass, state_hash,
 };
 use gridlog_storage::fs::is_out_of_space;
 
+use super::auditor::Auditor;
 use super::journal_writer::{JournalWriter, Need};
 use super::load::Loader;
 use super::plan::{Checkpoint, Haste};
@@ -45,6 +46,9 @@ pub(crate) struct Checkpointer<S, F: Fs> {
     incoming: Option<(Ticket, Incoming<F>)>,
     release: Release,
     scrubber: Scrubber,
+    auditor: Auditor,
+    /// The role has been told of [`Lanes::alteration`].
+    has_raised_alarm: bool,
 }
 
 /// The result of a call to [`Checkpointer::checkpoint`].
@@ -75,13 +79,15 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
             incoming: None,
             release: Release::default(),
             scrubber: Scrubber::default(),
+            auditor: Auditor::default(),
+            has_raised_alarm: false,
         }
     }
 
     /// Does any job on the calling thread.
     pub fn run(&mut self, job: Job) -> io::Result<Option<Event>> {
         Ok(Some(match job {
-            Job::Unload => self.unload(),
+            Job::Unload => self.unload()?,
             Job::Load => self.load()?,
             Job::Run(round) => {
                 let outcome = self.lanes.run_all(&round);
@@ -101,6 +107,11 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
                 Event::Answered { to, ticket, answer: self.journal_writer.answer(question)? }
             }
             Job::Migration(task) => return Ok(self.handle(task)?.map(Event::Migration)),
+            Job::Audit => {
+                let JournalWriter { copy_guard, tuning, .. } = &*self.journal_writer;
+                _ = Auditor::audit_all(&self.lanes, copy_guard, tuning);
+                Event::Audited(self.lanes.alteration())
+            }
             Job::ReadVerdict => Event::Verdict(Verdict::read(&self.journal_writer.fs)?),
             Job::WriteVerdict(verdict) => {
                 return verdict.write(&self.journal_writer.fs).map(|()| None);
@@ -114,6 +125,12 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
                 return Ok(None);
             }
         }))
+    }
+
+    /// Reports an alteration that a job or a step has come upon, once.
+    pub fn take_alarm(&mut self) -> Option<Event> {
+        let fault = self.lanes.alteration()?;
+        (!std::mem::replace(&mut self.has_raised_alarm, true)).then_some(Event::Altered(fault))
     }
 
     fn handle(&mut self, task: Task) -> io::Result<Option<Report>> {
@@ -161,10 +178,15 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         }
     }
 
-    fn unload(&mut self) -> Event {
+    fn unload(&mut self) -> io::Result<Event> {
         self.stop();
+        // A command that changed an altered entry has spoiled the hash, and a replay will not.
+        if self.lanes.alteration().is_some() {
+            state_hash::forget(&self.journal_writer.fs)?;
+        }
         self.lanes.reset(&self.genesis);
-        Event::Unloaded
+        (self.auditor, self.has_raised_alarm) = Default::default();
+        Ok(Event::Unloaded)
     }
 
     fn load(&mut self) -> io::Result<Event> {
@@ -244,12 +266,15 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         Ok(Event::Stored { attempt, result })
     }
 
-    /// Writes one file of a checkpoint, if one is under way or due. Otherwise it reads a little of
-    /// the disk back.
+    /// Writes one file of a checkpoint, if one is under way or due. Otherwise it checks a little of
+    /// the memory and of the disk.
     pub fn checkpoint(
         &mut self,
         pace: &mut dyn FnMut(u64, Haste) -> io::Result<()>,
     ) -> io::Result<Step> {
+        if self.lanes.alteration().is_some() {
+            return Ok(Step::Idle);
+        }
         if self.lanes.free_departed() {
             self.release.schedule();
         }
@@ -261,7 +286,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
             .files
             .set_recycling(has_room, &mut |bytes| pace(bytes, Haste::Leading(0)))?;
         let Some(mut checkpoint) = self.take_due_checkpoint()? else {
-            return self.scrubber.step(&self.journal_writer).map(|()| Step::Idle);
+            return self.scrub().map(|()| Step::Idle);
         };
         let haste =
             match self.journal_writer.is_overdue(self.earlier_replay_bytes + self.replay_bytes) {
@@ -278,15 +303,22 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         match checkpoint.step(&self.lanes, &self.journal_writer, pace) {
             Ok(()) if checkpoint.is_done() => self.outdated.clear(),
             Ok(()) => self.checkpoint = Some(checkpoint),
+            Err(_) if self.lanes.alteration().is_some() => return Ok(Step::Idle),
             // The next step plans afresh, since a partition may shrink or leave meanwhile, and
             // writing that one first makes room.
             Err(error) if is_out_of_space(&error) => {
                 self.replay_bytes += std::mem::take(&mut self.earlier_replay_bytes);
-                return self.scrubber.step(&self.journal_writer).map(|()| Step::DiskFull);
+                return self.scrub().map(|()| Step::DiskFull);
             }
             Err(error) => return Err(error),
         }
         Ok(Step::Wrote)
+    }
+
+    fn scrub(&mut self) -> io::Result<()> {
+        let JournalWriter { copy_guard, tuning, .. } = &*self.journal_writer;
+        _ = self.auditor.step(&self.lanes, copy_guard, tuning);
+        self.scrubber.step(&self.journal_writer)
     }
 
     /// Returns the checkpoint under way or starts one, unless none is needed or it must wait.

@@ -6,6 +6,9 @@
 //! State that a peer cannot decode may have gone bad in this replica's memory, where state hashes
 //! do not see it. The replica then tests its own snapshots, and if they fail it loads its disk. It
 //! does so only once, since the fault may be in the program.
+//!
+//! State that fails an [audit](super::auditor), or a state machine's own check, would give wrong
+//! answers. The replica stops answering and loads its disk, however often that happens.
 
 use gridlog_protocol::timeouts::unreadable_disk_pause;
 use gridlog_protocol::wire::message::{Message, ToReplica};
@@ -29,6 +32,9 @@ pub(crate) struct Doubts {
     /// How often the state in memory has failed its test.
     failed_tests: u32,
     is_memory_bad: bool,
+    /// The state in memory has failed an audit, and how many states have.
+    pub is_altered: bool,
+    alterations: u32,
 }
 
 /// What a replica with a damaged disk has found in the log.
@@ -49,7 +55,14 @@ impl Doubts {
     pub fn on_load_ended(&mut self, met_unreadable: bool, cx: &Context) {
         self.reload_at = met_unreadable.then(|| cx.now + unreadable_disk_pause(cx));
         self.has_tried_again &= met_unreadable;
-        (self.copied_from, self.is_memory_bad) = (None, false);
+        (self.copied_from, self.is_memory_bad, self.is_altered) = (None, false, false);
+    }
+
+    pub fn on_altered(&mut self, fault: &str) {
+        if !std::mem::replace(&mut self.is_altered, true) {
+            tracing::error!("the state has been altered in memory, and will be reloaded: {fault}");
+            self.alterations += 1;
+        }
     }
 
     /// A replica could not decode what this one sent it.
@@ -69,6 +82,13 @@ impl Doubts {
     }
 
     pub fn complaint(&self) -> Option<String> {
+        if self.alterations > 1 {
+            return Some(format!(
+                "the state has been altered in memory {} times; check this machine's memory, and \
+                 replace the node",
+                self.alterations
+            ));
+        }
         (self.failed_tests > 1).then(|| {
             "the state in memory has gone bad twice, and cannot be copied; check this machine's \
              memory, and replace the node"
@@ -166,7 +186,7 @@ impl Replica {
         let is_stranded = (is_loaded || matches!(self.state, State::Damaged(_)))
             && (self.learner.is_trimmed_past() || self.awaits_proof_of_copy(cx))
             && self.catch_up.is_none();
-        let is_due = is_loaded && self.doubts.is_memory_bad
+        let is_due = is_loaded && (self.doubts.is_memory_bad || self.doubts.is_altered)
             || is_stranded && self.doubts.reload_at.is_some_and(|at| cx.due(at));
         let is_due = is_due && self.from_peer.is_empty();
         // The disk may be loaded only while the lanes are idle.

@@ -251,7 +251,10 @@ fn write_snapshots<S: StateMachine>(
     partitions.into_iter().try_fold(Slot::default(), |latest, partition| {
         let snapshot = lanes.snapshot(partition);
         let _counted = copy_guard.count_clone(snapshot.size_bytes());
+        lanes.audit(&snapshot)?;
         let slot = latest.max(snapshot.slot());
-        snapshot.write_to(to).map(|()| slot)
+        snapshot.write_to(to)?;
+        // A paced write can take minutes, and its file is about to replace a good one.
+        lanes.check_unaltered().map(|()| slot)
     })
 }

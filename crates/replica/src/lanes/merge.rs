@@ -30,6 +30,7 @@ pub(crate) fn merge(parts: Vec<Outcome>) -> Outcome {
         measurements.extend(part.measurement);
         whole.charges.add(part.charges);
         whole.samples.extend(part.samples);
+        whole.alteration = whole.alteration.or(part.alteration);
         whole.pending_imports.began = part.pending_imports.began;
         whole.pending_imports.has_pending |= part.pending_imports.has_pending;
         whole.pending_imports.is_lacking |= part.pending_imports.is_lacking;

@@ -44,6 +44,8 @@ pub(crate) struct Lanes<S> {
     /// The current lane of each partition that balancing has moved. Holding this lock keeps
     /// partitions from moving. It must be taken before any lane's lock.
     moved: Mutex<BTreeMap<PartitionId, usize>>,
+    /// The first fault that an [audit](Self::audit) or a state machine has found in this state.
+    pub alteration: Mutex<Option<String>>,
 }
 
 /// Aligned so that two threads never share a cache line.
@@ -76,7 +78,8 @@ impl<S: StateMachine> Lanes<S> {
         let backlogs = MemoryBudget::new(setup.tuning.pending_backlog_bytes);
         let cell = |index| RwLock::new(Cell::new(setup, index, &genesis, &backlogs));
         let cells = (0..setup.lanes).map(cell).collect();
-        Lanes { setup: setup.clone(), backlogs, cells, moved: Mutex::default() }
+        let (moved, alteration) = Default::default();
+        Lanes { setup: setup.clone(), backlogs, cells, moved, alteration }
     }
 
     pub fn count(&self) -> usize {
@@ -101,6 +104,7 @@ impl<S: StateMachine> Lanes<S> {
     /// Drops every partition.
     pub fn reset(&self, global: &GlobalState) {
         self.moved.lock().clear();
+        *self.alteration.lock() = None;
         for (index, cell) in self.cells.iter().enumerate() {
             *cell.write() = Cell::new(&self.setup, index, global, &self.backlogs);
         }
@@ -115,6 +119,7 @@ impl<S: StateMachine> Lanes<S> {
     /// Replaces the state with that of `loaded`, which may have a different number of lanes.
     pub fn inherit(&self, loaded: Self) {
         self.reset(&loaded.global());
+        *self.alteration.lock() = loaded.alteration();
         for mut from in loaded.cells.into_iter().map(RwLock::into_inner) {
             (0..self.count()).for_each(|index| self.lock(index).inherit(&mut from.lane));
         }
@@ -174,7 +179,9 @@ impl<S: StateMachine> Lanes<S> {
         index: &SlotIndex,
     ) -> Vec<StateHash> {
         let mut output = Output::default();
-        self.lock(lane).replay_indexed(slots, index, &mut output);
+        let mut lane = self.lock(lane);
+        lane.replay_indexed(slots, index, &mut output);
+        self.collect_report();
         output.take_state_hashes()
     }
 
@@ -217,7 +224,7 @@ impl<S: StateMachine> Lanes<S> {
             .repeat_through
             .inspect(|&through| lane.repeat_submissions(through, round.log_delay, output));
         let is_measured = gauge.is_due_after(&round.slots, lane.global().log_ms());
-        Outcome {
+        let mut outcome = Outcome {
             replies: done.replies,
             submissions,
             late_submissions: output.take_submissions(),
@@ -228,7 +235,12 @@ impl<S: StateMachine> Lanes<S> {
             pending_imports: pending_imports(lane),
             charges: done.charges,
             samples: done.samples,
+            alteration: self.alteration(),
+        };
+        if outcome.alteration.is_some() {
+            outcome.withhold_results();
         }
+        outcome
     }
 
     /// Answers some of another lane's reads, if any are left.
@@ -237,6 +249,7 @@ impl<S: StateMachine> Lanes<S> {
             && let Some(cell) = self.cells[reads.lane].try_read()
         {
             reads.help(&cell.lane, output);
+            self.collect_report();
         }
     }
 

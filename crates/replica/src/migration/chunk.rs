@@ -67,7 +67,9 @@ impl<S: StateMachine> Lanes<S> {
             }
         };
         let (header, snapshots) = self.gather(partitions, tuning.migration_chunk_bytes);
-        if header.partitions.is_empty() || header.from < since {
+        let is_altered =
+            || self.alteration().is_some() || snapshots.iter().any(|it| self.audit(it).is_err());
+        if header.partitions.is_empty() || header.from < since || is_altered() {
             return Ok(None);
         }
         let head = codec::encode(&header);
@@ -75,7 +77,7 @@ impl<S: StateMachine> Lanes<S> {
         // Reserve once, since reallocating would hold two copies. Untouched pages take no memory.
         bytes.reserve(snapshots.iter().map(|snapshot| snapshot.size_bytes() as usize).sum());
         snapshots.into_iter().try_for_each(|snapshot| snapshot.write_to(&mut bytes))?;
-        Ok(Some(chunk(header.through, bytes)))
+        Ok(self.alteration().is_none().then(|| chunk(header.through, bytes)))
     }
 
     /// Clones partitions of `wanted` until they amount to `most_bytes`.
@@ -132,6 +134,7 @@ impl<S: StateMachine> Lanes<S> {
             if backlog.size_bytes() <= SHORT_BACKLOG_BYTES || round == MAX_CATCH_UP_ROUNDS {
                 snapshot.catch_up(backlog);
                 lane.admit(snapshot);
+                self.collect_report();
                 break;
             }
             drop(lane);

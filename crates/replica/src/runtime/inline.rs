@@ -21,17 +21,19 @@ impl<S: StateMachine, F: Fs> Inline<S, F> {
     }
 
     pub fn run(&mut self, job: Job) -> io::Result<Vec<Event>> {
-        Ok(self.checkpointer.run(job)?.into_iter().collect())
+        Ok(self.checkpointer.run(job)?.into_iter().chain(self.checkpointer.take_alarm()).collect())
     }
 
     /// Writes and syncs the journal, and balances the lanes. A node does both several times a
     /// second.
     pub fn save(&mut self) -> io::Result<Vec<Event>> {
         self.checkpointer.lanes.balance();
-        Ok(self.checkpointer.journal_writer.save()?.map(Event::Saved).into_iter().collect())
+        let saved = self.checkpointer.journal_writer.save()?.map(Event::Saved);
+        Ok(self.checkpointer.take_alarm().into_iter().chain(saved).collect())
     }
 
     /// Writes one file of a checkpoint, if one is under way or due, and returns whether it did.
+    /// If it finds the state altered, the next job or save reports that.
     pub fn checkpoint(&mut self) -> io::Result<bool> {
         Ok(self.checkpointer.checkpoint(&mut |_, _| Ok(()))? == Step::Wrote)
     }

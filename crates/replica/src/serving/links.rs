@@ -60,8 +60,9 @@ impl Links {
             self.on_membership(cx);
         }
         let asker = Role::Replica;
-        self.proxies
-            .poll(cx, |sent| Message::Proxy(ToProxy::Ping { asker, sent, usage: Vec::new() }));
+        self.proxies.poll(cx, |sent| {
+            Message::Proxy(ToProxy::Ping { asker, sent, usage: Vec::new(), is_in_touch: false })
+        });
         self.acceptors.poll(cx, |sent| Message::AskEcho { asker, sent });
         self.unbatchers.poll(cx, |sent| Message::AskEcho { asker, sent });
     }

@@ -13,8 +13,9 @@
 //!   [`memory`] and [`client_memory`] decide on.
 //! - [`links`] measures the links to the proxy leaders, the acceptors and the unbatchers.
 //! - [`state_hashes`] and [`log_check`] stop a replica whose state differs from its peers' or comes
-//!   from another log.
+//!   from another log. [`audits`] has the state checked for an operator.
 
+pub(crate) mod audits;
 pub(crate) mod budget;
 pub(crate) mod client_memory;
 pub(crate) mod links;
@@ -173,6 +174,7 @@ impl Replica {
     }
 
     pub(crate) fn on_ran(&mut self, outcome: Outcome, cx: &mut JobContext) {
+        outcome.alteration.inspect(|fault| self.doubts.on_altered(fault));
         let before = self.progress.applied;
         let round = self.progress.finish_round();
         let took = cx.now.since(round.since);
@@ -189,7 +191,7 @@ impl Replica {
             self.state_hashes.on_own(state_hash, self.shard, cx);
         }
         self.send_replies(outcome.replies, cx);
-        for &(batcher, ticket) in &round.to_confirm {
+        for &(batcher, ticket) in round.to_confirm.iter().filter(|_| !self.doubts.is_altered) {
             cx.send(batcher, Message::Batcher(ToBatcher::Answered { ticket }));
         }
         self.budgets.on_charges(outcome.charges, cx);
@@ -205,9 +207,11 @@ impl Replica {
         // A replica that is far behind makes votes that were mostly logged long ago, so it sends
         // only those that a repeat shows to be still missing.
         if !outcome.submissions.is_empty() && self.is_serving(cx) {
-            self.submitter.submit_fresh(outcome.submissions, self.links.pick_proxy(cx), cx);
+            let proxy = self.links.pick_proxy(cx);
+            self.submitter.submit_fresh(outcome.submissions, proxy, &self.links.proxies, cx);
         }
-        if !outcome.late_submissions.is_empty() && self.state_hashes.is_sound() {
+        let may_vote = self.state_hashes.is_sound() && !self.doubts.is_altered;
+        if !outcome.late_submissions.is_empty() && may_vote {
             self.submitter.submit_late(outcome.late_submissions, &self.links.proxies, cx);
         }
         if let Some(measurement) = outcome.measurement {

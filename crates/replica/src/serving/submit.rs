@@ -191,12 +191,19 @@ impl Submitter {
         self.budget.on_first_attempt(bytes);
     }
 
-    /// Also tells the proxy what the large votes cost, since no batcher could price those.
-    pub fn submit_fresh(&mut self, records: Vec<Submission>, proxy: NodeId, cx: &mut Context) {
+    /// Also tells the `proxies` what the large votes cost, since no batcher could price those. All must
+    /// know, since a batcher may obey the grant of any.
+    pub fn submit_fresh(
+        &mut self,
+        records: Vec<Submission>,
+        proxy: NodeId,
+        proxies: &Pool,
+        cx: &mut Context,
+    ) {
         let large = records.iter().filter_map(Submission::large_vote);
         let surcharges: Vec<_> = large.map(|it| (it.tenant, price::logged(it.bytes))).collect();
         if !surcharges.is_empty() {
-            cx.send(proxy, Message::Proxy(ToProxy::Surcharges(surcharges)));
+            proxies.send(Message::Proxy(ToProxy::Surcharges(surcharges)), cx);
         }
         self.send(address(records, cx), proxy, cx);
     }

@@ -403,6 +403,34 @@ fn a_damaged_replica_keeps_partitions_that_were_moved_to_it_until_a_peer_has_the
     }
 }
 
+#[test]
+fn a_damaged_replica_of_a_shard_that_has_been_emptied_again_is_mended_beside_a_sound_peer() {
+    let mut shard = after_a_move(true);
+    let mut next = Membership::clone(shard.log.value(shard.log.end()).membership().unwrap());
+    next.placement.target = Some(shard.first.placement.map.clone());
+    for placement in [next.placement.clone(), next.placement.finished()] {
+        (next.placement, next.since) = (placement, shard.log.end().next());
+        next.epoch.0 += 1;
+        shard.log.push(Body::Reconfigure(Arc::new(next.clone())));
+    }
+    assert!(next.placement.is_vacant(ShardId(1)));
+    let setup = setup(NodeId(1), &shard.first, Tuning::tiny());
+    let mut peer = Inline::<Store, _>::new(shard.nodes[1].fs.clone(), setup);
+    let slots = (1..).map(Slot).zip(shard.log.values.clone()).skip(shard.log.values.len() - 2);
+    peer.run(Job::Load).unwrap();
+    peer.run(Job::Run(Arc::new(Round { slots: slots.collect(), ..Round::default() }))).unwrap();
+    for _ in 0..100 {
+        peer.save().unwrap();
+        peer.checkpoint().unwrap();
+    }
+    let files = damage_a_bundle(&shard);
+    start_after_the_move(&mut shard, 0);
+    assert_keeps(&mut shard, &files);
+
+    start_after_the_move(&mut shard, 1);
+    shard.run_until(|shard| shard.replica(0).applied > Slot(0));
+}
+
 /// Starts a replica of [`after_a_move`], and tells it of the last membership.
 fn start_after_the_move(shard: &mut Shard, index: usize) {
     shard.start(index);

@@ -10,7 +10,7 @@ use gridlog_protocol::wire::message::{Hedging, Message, ToBatcher, ToProxy, ToRe
 use gridlog_protocol::wire::value::Query;
 use gridlog_protocol::*;
 
-use crate::log::reply_to;
+use crate::log::{PROXIES, reply_to};
 use crate::shard::{Shard, TICK};
 
 /// The tenant that also does the writing.
@@ -80,7 +80,14 @@ impl Shard {
     fn get_and_report(&mut self, reads: &[(Principal, &[u8], usize)]) -> Vec<Cost> {
         let usage = |&(tenant, _, times): &(Principal, &[u8], usize)| {
             let cost = price::READ * times;
-            Usage { tenant, done: cost, offered: Cost::ZERO, wanted: cost }
+            Usage {
+                tenant,
+                done: cost,
+                offered: Cost::ZERO,
+                wanted: cost,
+                next: cost,
+                is_holding: false,
+            }
         };
         self.get(Slot(0), reads);
         self.tell(0, ToReplica::Ping { sent: Time(0), usage: reads.iter().map(usage).collect() });
@@ -239,7 +246,7 @@ fn reads_whose_answers_cannot_leave_count_as_unfinished_for_their_tenant_alone()
     assert!(report(&mut shard)[0] < PATIENCE / 5);
 }
 
-/// Swaps `value` between two partitions. Returns what the proxy leaders are told that it cost.
+/// Swaps `value` between two partitions. Returns the least that any proxy leader is told that it cost.
 fn surcharge_for_swapping(value: &[u8]) -> Cost {
     let mut shard = Shard::new(1);
     shard.log.write(Op::Put { key: b"key", value });
@@ -247,13 +254,14 @@ fn surcharge_for_swapping(value: &[u8]) -> Cost {
     shard.outbox.clear();
     shard.log.hold_time(true);
     shard.log.write(Op::Swap { first: b"key", second: b"other" });
-    let mut total = Cost::ZERO;
+    let mut totals = PROXIES.map(|proxy| (proxy, Cost::ZERO));
     for _ in 0..3 {
         shard.log_submitted();
         shard.run_for(TICK * 3);
-        for (_, message) in &shard.outbox {
+        for (to, message) in &shard.outbox {
             if let Message::Proxy(ToProxy::Surcharges(all)) = message {
-                all.iter().filter(|it| it.0 == NOISY).for_each(|it| total += it.1);
+                let (_, total) = totals.iter_mut().find(|it| it.0 == *to).unwrap();
+                all.iter().filter(|it| it.0 == NOISY).for_each(|it| *total += it.1);
             }
         }
         if !shard.replies().is_empty() {
@@ -262,7 +270,7 @@ fn surcharge_for_swapping(value: &[u8]) -> Cost {
     }
     assert!(matches!(shard.replies()[..], [Response::Result { .. }]), "{:?}", shard.replies());
     assert_eq!(shard.count(0, Note::TransactionVotesRepeated), 0);
-    total
+    totals.iter().map(|it| it.1).min().unwrap()
 }
 
 #[test]

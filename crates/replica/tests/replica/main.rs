@@ -1,5 +1,6 @@
 //! The replica role, its executor and its checkpoint together, with the test as the other roles.
 
+mod altered;
 mod bad_files;
 mod bad_source;
 mod budget;

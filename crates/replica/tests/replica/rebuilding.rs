@@ -153,6 +153,60 @@ fn a_rebuild_survives_a_peer_that_has_to_checkpoint() {
 }
 
 #[test]
+fn a_rebuild_stays_with_a_peer_that_writes_one_urgent_checkpoint() {
+    let mut shard = left_behind(3);
+    shard.trimmed = shard.trimmed.min(shard.replica(2).durable);
+    shard.start(0);
+    shard.run_until(is_copying);
+    // A gap in the peer's journal makes a checkpoint urgent.
+    (shard.nodes[0].stalled, shard.nodes[1].checkpoints) = (true, false);
+    let before = shard.count(1, Note::Checkpoints);
+    shard.nodes[1].fs.set_capacity(Some(shard.nodes[1].fs.used_bytes()));
+    shard.churn(50);
+    shard.nodes[1].fs.set_capacity(None);
+    shard.nodes[1].checkpoints = true;
+    (0..5).for_each(|_| shard.tick());
+    (shard.nodes[0].stalled, shard.nodes[1].checkpoints) = (false, false);
+    assert_eq!(shard.count(1, Note::Checkpoints), before, "it is in the middle of one");
+    shard.run_until(|shard| shard.count(0, Note::CopiesRestarted) == 1);
+    let copied = shard.count(0, Note::ChunksCopied);
+    shard.run_until(|shard| shard.count(0, Note::ChunksCopied) > copied);
+    (shard.nodes[0].stalled, shard.nodes[1].checkpoints) = (true, true);
+    shard.run_until(|shard| shard.count(1, Note::Checkpoints) > before);
+    shard.nodes[0].stalled = false;
+    shard.run_until(|shard| {
+        let waiting = shard.status(0).waiting;
+        assert!(waiting.iter().all(|it| !it.contains("node-2")), "{waiting:?}");
+        shard.count(0, Note::Rebuilds) == 1
+    });
+    assert_eq!(shard.count(0, Note::CopiesRestarted), 2);
+    shard.assert_catches_up(0);
+}
+
+/// Whether the first replica is rebuilt in 20 s, over a link on which a copy takes a few seconds.
+fn is_rebuilt_over_a_thin_link(does_source_fill: bool) -> bool {
+    let mut shard = left_behind(2);
+    shard.link_rate = Some(12_000);
+    shard.start(0);
+    for _ in 0..20 {
+        let full = does_source_fill.then(|| shard.nodes[1].fs.used_bytes());
+        shard.nodes[1].fs.set_capacity(full);
+        shard.churn(50);
+        shard.nodes[1].fs.set_capacity(None);
+        shard.run_for(Duration::from_millis(500));
+        shard.trimmed = shard.replica(1).durable;
+    }
+    shard.count(0, Note::Rebuilds) > 0
+}
+
+#[test]
+#[should_panic(expected = "urgent-checkpoint-restarts-a-copy")]
+fn a_rebuild_ends_although_its_source_keeps_running_out_of_room() {
+    assert!(is_rebuilt_over_a_thin_link(false), "the link is too thin for any copy");
+    assert!(is_rebuilt_over_a_thin_link(true), "urgent-checkpoint-restarts-a-copy");
+}
+
+#[test]
 fn a_peer_sets_aside_a_checkpoint_under_way_so_that_one_copy_is_enough() {
     let mut shard = left_behind(2);
     shard.run_for(Duration::from_secs(1));

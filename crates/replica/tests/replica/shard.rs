@@ -200,6 +200,11 @@ impl Shard {
         self.status(index).counts[<&str>::from(note)]
     }
 
+    /// Gives a replica an event, as if its executor had reported that.
+    pub fn report(&mut self, index: usize, event: Event) {
+        self.nodes[index].process.as_mut().expect("the node is up").host.on_replica(event);
+    }
+
     pub fn tell(&mut self, index: usize, message: ToReplica) {
         self.network.push_back((HUB, NodeId(index as u32), Message::Replica(message)));
     }

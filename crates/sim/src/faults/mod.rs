@@ -4,6 +4,7 @@ mod budget;
 mod disk;
 mod operator;
 mod replacement;
+mod restored_machine;
 mod revival;
 mod sharding;
 
@@ -19,6 +20,7 @@ use strum::VariantArray;
 use self::budget::Budget;
 use self::disk::DiskImage;
 pub use self::disk::damage_in_place;
+pub use self::restored_machine::simulate_restore_after_a_word;
 use self::revival::Past;
 use crate::agenda::{Event, Packet};
 use crate::connections::endpoint;
@@ -154,9 +156,13 @@ impl Nemesis {
                 env.agenda.add(until, Event::FreeSpace(node.id));
             }
             Fault::Vouch if self.budget.allows_vouching(node) && node.is_up() => {
-                // No protocol survives it if this machine's memory goes back to before the word.
-                self.images.entry(node.id).and_modify(|image| image.resume_record = None);
-                env.agenda.add(env.now, Event::Arrival(node.id, Packet::Order(Admin::Vouch)));
+                let is_only_copy = env.rng.clone().random();
+                if is_only_copy {
+                    // That word would be false if this machine's memory went back to before it.
+                    self.images.entry(node.id).and_modify(|image| image.resume_record = None);
+                }
+                let word = if is_only_copy { Admin::VouchForOnlyCopy } else { Admin::Vouch };
+                env.agenda.add(env.now, Event::Arrival(node.id, Packet::Order(word)));
             }
             Fault::Weather => env.network.weather = Weather::draw(&mut env.rng),
             Fault::ResetConnection => {

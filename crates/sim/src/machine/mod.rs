@@ -307,6 +307,10 @@ impl StateMachine for Chain {
         self.tip.hash
     }
 
+    fn audit(&self) -> Result<(), String> {
+        self.namespace.audit()
+    }
+
     fn size_bytes(&self) -> u64 {
         self.tip.length * 100 + self.kept_bytes as u64
     }

@@ -282,6 +282,10 @@ impl StateMachine for Spy {
         self.namespace.digest()
     }
 
+    fn audit(&self) -> Result<(), String> {
+        self.namespace.audit()
+    }
+
     fn size_bytes(&self) -> u64 {
         self.namespace.size_bytes()
     }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use gridlog_protocol::disk::ResumeRecord;
 use gridlog_protocol::wire::status::Status;
-use gridlog_protocol::{FormatId, HomeId, Membership, NodeId, Note, Role, Slot, Time};
+use gridlog_protocol::{FormatId, Membership, NodeId, Note, Role, Slot, Time};
 use gridlog_storage::{Fs, MemFs, VoteLog, VoteLogError};
 use rand::Rng;
 
@@ -78,7 +78,6 @@ pub struct Disk {
     pub misplaced: BTreeSet<String>,
     /// This is in the machine's memory, so no fault of the disk alone changes it, and no copy has it.
     pub resume_record: Option<ResumeRecord>,
-    home: HomeId,
     audit: AcceptorAudit,
     pub replica_audit: ReplicaAudit,
 }
@@ -95,7 +94,6 @@ impl Disk {
             may_lack_mark: false,
             misplaced: BTreeSet::new(),
             resume_record: None,
-            home: HomeId::default(),
             audit: AcceptorAudit::new(node),
             replica_audit: ReplicaAudit::default(),
         }

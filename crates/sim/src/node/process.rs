@@ -98,7 +98,7 @@ impl Process {
             is_acceptor.then(|| Votes::open(me, disk, env)).transpose()?.unzip();
         if let Some(recovered) = &mut recovered {
             recovered.resume = disk.resume_record.take();
-            recovered.home = Some(disk.home);
+            recovered.can_keep_record = true;
             disk.audit.on_start(recovered, disk.is_harmed, disk.is_old, &mut env.oracle.log)?;
         }
         let executor = member.shard.map(|it| Executor::new(me, it, &disk.fs, env)).transpose()?;
@@ -333,6 +333,11 @@ impl Process {
             // What the host has said so far is judged by what it knew to be synced then.
             self.flush(disk, env)?;
             disk.audit.on_synced(ticket, &mut env.oracle.log)?;
+        }
+        if let Input::Replica(event) = &input
+            && let gridlog_replica::Event::Altered(fault) = &**event
+        {
+            panic!("node {} failed an audit, though no memory goes bad here: {fault}", self.me());
         }
         if let Input::Replica(event) = &input
             && !disk.is_harmed

@@ -32,7 +32,6 @@ impl Node {
     pub fn replace(&mut self, copies_disk: bool, env: &mut Env) {
         let mut disk = Disk::empty(self.id, self.configured.clone(), env);
         (disk.is_harmed, disk.is_old) = (true, copies_disk);
-        disk.home.0 = self.disk.home.0 + 1;
         if copies_disk {
             disk.fs.restore(self.disk.fs.snapshot());
             disk.membership = self.disk.membership.clone();

@@ -48,12 +48,26 @@ pub enum Trigger {
     Move,
 }
 
+/// The triggers of `gridlog drill triggers`, with each role for those that strike one.
+pub fn drilled() -> Vec<(Trigger, Role)> {
+    use Trigger::*;
+    let of_roles = [FreezeNode, FreezeRole, Restart].map(|it| ROLES.map(|role| (it, role)));
+    let others = [Pause, Burst, CutLink, Move].map(|it| (it, ROLES[0]));
+    others.into_iter().chain(of_roles.into_iter().flatten()).collect()
+}
+
 impl Trial {
     /// Applies a trigger, and returns once it has ended. The main tenant was offering `load`.
     pub fn apply_trigger(&mut self, load: f64) -> Verdict {
         let trigger = *Trigger::VARIANTS.choose(&mut self.rng).expect("there are triggers");
         let span = pick(&mut self.rng, [SECOND / 20, SECOND / 3, SECOND, SECOND]);
-        let (role, (one, other)) = (pick(&mut self.rng, ROLES), self.any_link());
+        let role = pick(&mut self.rng, ROLES);
+        self.disturb(trigger, role, span, load)
+    }
+
+    /// The same for a given trigger, which lasts for `span`. A freeze or a restart strikes `role`.
+    pub fn disturb(&mut self, trigger: Trigger, role: Role, span: Duration, load: f64) -> Verdict {
+        let (one, other) = self.any_link();
         let (node, end) = (self.any(role), self.now() + span);
         self.trace(format!("{trigger:?} for {span:?}: {role}, {node}, or {one} to {other}"));
         self.world.env.count(trigger.into(), 1);

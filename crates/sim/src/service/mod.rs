@@ -79,6 +79,17 @@ pub fn simulate_absent_replica(seed: u64, trace: bool) -> Result<Run, Violation>
     oracles::recovery_from(absence, seed, Standard::Promise, trace)
 }
 
+/// Runs the world of `seed` at the 60% load of `gridlog drill triggers`, and judges its recovery from
+/// one of that drill's triggers. Any 22 seeds in a row have them all.
+pub fn simulate_drill(seed: u64, trace: bool) -> Result<Run, Violation> {
+    let all = faults::drilled();
+    let (trigger, role) = all[seed as usize % all.len()];
+    let disturb = |trial: &mut Trial, load| trial.disturb(trigger, role, SECOND, load);
+    let mut trial = Trial::new(seed, trace)?;
+    trial.measure_capacity()?;
+    oracles::recovery_at(0.6, disturb, trial, Standard::Promise)
+}
+
 fn judge(seed: u64, standard: Standard, trace: bool) -> Result<Run, Violation> {
     let oracles = [
         oracles::recovery,

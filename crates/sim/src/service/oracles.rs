@@ -90,15 +90,23 @@ pub fn recovery_from(
     standard: Standard,
     trace: bool,
 ) -> Outcome {
-    const LOAD: f64 = 0.8;
-    let mut trial = measured(seed, standard, trace)?;
+    recovery_at(0.8, trigger, measured(seed, standard, trace)?, standard)
+}
+
+/// The same at any `load`, for a trial whose capacity has been measured.
+pub fn recovery_at(
+    load: f64,
+    trigger: impl FnOnce(&mut Trial, f64) -> Verdict,
+    mut trial: Trial,
+    standard: Standard,
+) -> Outcome {
     let is_shared = trial.rng.random();
-    trial.offer(0, LOAD);
+    trial.offer(0, load);
     trial.offer(1, if is_shared { 0.005 } else { 0.0 });
     trial.run(SECOND)?;
     let twin = trial.replay_second()?;
     trial.run(STRAGGLERS)?;
-    trigger(&mut trial, LOAD)?;
+    trigger(&mut trial, load)?;
     trial.run(GRACE)?;
     let seconds = [trial.replay_second()?, trial.replay_second()?];
     trial.run(STRAGGLERS)?;

@@ -74,8 +74,7 @@ impl Library {
         timeout: Duration,
     ) -> Result<Result<Option<Outcome>, Failure>, Violation> {
         let (caller, op) = self.io.env(move |env| workload::invoke(id, env)).await;
-        let call = caller.call_id();
-        let number = identity.map(|identity| CallerNumber { identity, floor: NO_FLOOR, call });
+        let number = identity.map(|identity| CallerNumber { identity, floor: NO_FLOOR });
         let deadline = self.io.time() + timeout;
         let result = self.run(Operation::new(op.get(), number, self.tree.limits, deadline)).await;
         let failure = result.as_ref().err().copied();
@@ -186,6 +185,7 @@ impl Caller {
             match self.execute(id, None, FINALE_TIMEOUT).await? {
                 Ok(outcome) => return Ok(outcome),
                 Err(Failure::Overloaded) if may_fill_table => return Ok(None),
+                Err(Failure::ImportTooWide) => return Ok(None),
                 Err(failure) if failure.is_definite() => self.library.io.sleep(PATIENCE).await,
                 Err(_) => id = self.next().await,
             }

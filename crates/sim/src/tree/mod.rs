@@ -63,7 +63,7 @@ const SHARED_HOME: Group = group!("g141875");
 
 #[derive(Clone, Copy, Debug)]
 pub struct TreeScenario {
-    limits: Limits,
+    pub limits: Limits,
     group: &'static Group,
     /// Whether the clients and watchers have rights only to the group's volumes, and not to `/`.
     is_tenant: bool,
@@ -89,11 +89,15 @@ fn draw(rng: &mut SmallRng) -> Scenario {
     let mut first = Membership::clone(&usual.first);
     let mode = pick(rng, [AutoSplit::Stress, AutoSplit::Stress, AutoSplit::Stress, AutoSplit::On]);
     first.settings.auto_split = mode as u64;
-    let limits = Limits {
+    let mut limits = Limits {
         most_carried_bytes: pick(rng, [0, 60, 200, MAX_CARRIED_BYTES]),
         most_split_directories: pick(rng, [3, 12, MAX_SPLIT_DIRECTORIES, MAX_SPLIT_DIRECTORIES]),
         most_owners_without_counts: pick(rng, [1, 2, usize::MAX]),
+        ..Limits::default()
     };
+    if limits.most_split_directories == 12 {
+        limits.most_import_participants = 2;
+    }
     let tree = TreeScenario {
         limits,
         group: if rng.random_bool(0.25) { &SHARED_HOME } else { &SEPARATE_HOMES },

@@ -26,3 +26,12 @@ pub fn recorded(folder: &impl Fs, origin: Origin) -> io::Result<Option<StateHash
     let record: Option<(Origin, StateHash)> = NOTE.read(folder)?;
     Ok(record.filter(|&(found, _)| found == origin).map(|(_, hash)| hash))
 }
+
+/// Deletes the record, if there is one.
+pub fn forget(folder: &impl Fs) -> io::Result<()> {
+    if folder.list()?.iter().any(|name| name == NAME) {
+        folder.remove(NAME)?;
+        folder.sync_dir().map_err(super::fatal)?;
+    }
+    Ok(())
+}

@@ -2,8 +2,8 @@
 
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::Path;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
@@ -15,14 +15,48 @@ use super::{File, Fs};
 /// it does not depend on the machine.
 const PAGE_BYTES: u64 = 4096;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// The files of one folder share this many pauses in each period. A fault that has outlasted them is
+/// unlikely to pass, and a wait for each of hundreds of files would take minutes.
+const PAUSES_PER_PERIOD: u32 = 20;
+const PAUSE_PERIOD: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug)]
 pub struct RealFs {
     path: Arc<Path>,
+    pauses: Arc<Mutex<Pauses>>,
 }
 
 #[derive(Debug)]
-pub struct RealFile(fs::File);
+pub struct RealFile {
+    file: fs::File,
+    pauses: Arc<Mutex<Pauses>>,
+}
+
+/// When the present period began, and how much of it has been taken.
+#[derive(Debug, Default)]
+struct Pauses {
+    since: Option<Instant>,
+    taken: u32,
+    /// When the last that was taken ends.
+    until: Option<Instant>,
+}
+
+impl Pauses {
+    /// How long to pause. Threads that pause at the same time count once.
+    fn take(&mut self, now: Instant) -> Duration {
+        if self.since.is_none_or(|since| now >= since + PAUSE_PERIOD) {
+            (self.since, self.taken) = (Some(now), 0);
+        }
+        let overlaps = self.until.is_some_and(|until| now < until);
+        if !overlaps {
+            if self.taken == PAUSES_PER_PERIOD {
+                return Duration::ZERO;
+            }
+            (self.taken, self.until) = (self.taken + 1, Some(now + RETRY_PAUSE));
+        }
+        RETRY_PAUSE
+    }
+}
 
 impl RealFs {
     /// The folder at `path`, durably made for its owner alone if it is missing.
@@ -33,16 +67,20 @@ impl RealFs {
         for parent in path.ancestors().skip(1).take(missing) {
             fs::File::open(parent)?.sync_all()?;
         }
-        Ok(RealFs { path: path.into() })
+        Ok(RealFs::existing(path))
     }
 
     /// The folder at `path`, which is not made if it is missing.
     pub fn existing(path: impl AsRef<Path>) -> RealFs {
-        RealFs { path: path.as_ref().into() }
+        RealFs { path: path.as_ref().into(), pauses: Arc::default() }
     }
 
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    fn adopt(&self, file: fs::File) -> RealFile {
+        RealFile { file, pauses: self.pauses.clone() }
     }
 }
 
@@ -57,12 +95,12 @@ impl Fs for RealFs {
         // Unlinked rather than truncated, since somebody may still be reading the old one.
         match self.remove(name) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-            _ => fs::File::create_new(self.path.join(name)).map(RealFile),
+            _ => fs::File::create_new(self.path.join(name)).map(|file| self.adopt(file)),
         }
     }
 
     fn open(&self, name: &str) -> io::Result<RealFile> {
-        fs::File::options().read(true).write(true).open(self.path.join(name)).map(RealFile)
+        Ok(self.adopt(fs::File::options().read(true).write(true).open(self.path.join(name))?))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -109,7 +147,7 @@ impl Fs for RealFs {
 
 impl File for RealFile {
     fn size(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn page_bytes(&self) -> u64 {
@@ -119,7 +157,7 @@ impl File for RealFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
         let mut filled = 0;
         while filled < buffer.len() {
-            match self.0.read_at(&mut buffer[filled..], offset + filled as u64) {
+            match self.file.read_at(&mut buffer[filled..], offset + filled as u64) {
                 Ok(0) => break,
                 Ok(read) => filled += read,
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
@@ -130,28 +168,48 @@ impl File for RealFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.0.write_all_at(bytes, offset)
+        self.file.write_all_at(bytes, offset)
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
-        self.0.set_len(size)
+        self.file.set_len(size)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.0.sync_data()
+        self.file.sync_data()
     }
 
     fn pause_before_retry(&self) {
-        std::thread::sleep(RETRY_PAUSE);
+        let pause = self.pauses.lock().expect("nothing panics under it").take(Instant::now());
+        std::thread::sleep(pause);
     }
 
     #[cfg(target_os = "linux")]
     fn evict(&self) {
-        _ = rustix::fs::fadvise(&self.0, 0, None, rustix::fs::Advice::DontNeed);
+        _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed);
     }
 
     #[cfg(target_os = "linux")]
     fn read_sparingly(&self) {
-        _ = rustix::fs::fadvise(&self.0, 0, None, rustix::fs::Advice::Random);
+        _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::Random);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_files_of_a_folder_wait_ten_seconds_in_a_minute_however_many_threads_read_them() {
+        let (mut pauses, start) = (Pauses::default(), Instant::now());
+        for minute in [start, start + PAUSE_PERIOD] {
+            let mut now = minute;
+            for _ in 0..1000 {
+                let [one, other] = [pauses.take(now), pauses.take(now)];
+                assert_eq!(one, other);
+                now += one;
+            }
+            assert_eq!(now - minute, Duration::from_secs(10));
+        }
     }
 }

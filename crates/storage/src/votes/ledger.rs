@@ -26,6 +26,18 @@ pub struct Summary {
     pub partners: Option<Partners>,
 }
 
+impl Summary {
+    /// The records that would bring a `later` summary up to this one. Only the promise and the
+    /// progress count, since a later head [replaces](Ledger::resume) all the rest.
+    pub fn beyond(&self, later: &Summary) -> Vec<Record> {
+        let mut progress = later.progress;
+        progress.advance(self.progress);
+        let promise = (self.promised > later.promised).then_some(Record::Promise(self.promised));
+        let progress = (progress != later.progress).then_some(Record::Progress(progress));
+        promise.into_iter().chain(progress).collect()
+    }
+}
+
 /// Where a record's frame lies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Place {

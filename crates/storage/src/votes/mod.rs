@@ -14,7 +14,8 @@
 //! a full disk the copy goes to the unused pages of the same segment.
 //!
 //! A *head* sums up all that came before it and lists the older segments, so any of them can be
-//! dropped once trimmed, and none can go missing unseen.
+//! dropped once trimmed, and none can go missing unseen. If an older segment turns out to hold more than
+//! the head says, because its damage has passed, a start writes that again too.
 
 mod ledger;
 mod overlap;
@@ -195,7 +196,7 @@ impl<F: Fs> VoteLog<F> {
         if found.can_continue {
             log.mark_newest()?;
         } else {
-            log.copy_unproven(found.unproven, found.tail)?;
+            log.copy_unproven(found.unproven, found.unsummed, found.tail)?;
         }
         log.spares.prepare(0)?;
         Ok((log, found.recovered))
@@ -384,10 +385,12 @@ impl<F: Fs> VoteLog<F> {
         Ok(Some(Draft { spare: spare.name, segment, places }))
     }
 
-    /// Makes the records durable that a start found beyond the mark, and leaves the tail behind.
+    /// Makes the records durable that a start found beyond the mark or only in older segments, and
+    /// leaves the tail behind.
     fn copy_unproven(
         &mut self,
         unproven: Vec<(Place, Record)>,
+        unsummed: Vec<Record>,
         tail: Option<Tail>,
     ) -> Result<(), VoteLogError> {
         // A new segment's head sums up the other records.
@@ -396,7 +399,7 @@ impl<F: Fs> VoteLog<F> {
             _ => false,
         };
         let votes: Vec<_> = unproven.iter().filter(is_live_vote).map(|it| it.1.clone()).collect();
-        let all: Vec<_> = unproven.into_iter().map(|(_, record)| record).collect();
+        let all: Vec<_> = unproven.into_iter().map(|(_, record)| record).chain(unsummed).collect();
         // On a full disk a new segment would take the reserve, and waste what is left of this one.
         let is_copied = self.is_full()? && self.reopen_newest(tail, &all)?
             || self.begin_segment(&votes, 0)?
@@ -438,8 +441,11 @@ impl<F: Fs> VoteLog<F> {
         let is_spent = |_: &u64, segment: &mut Segment<_>| {
             segment.manifest.highest <= progress.trimmed && (whole || !segment.has_bad_page)
         };
+        // The last sound head sums up the others and lists them. It is not the newest segment's if
+        // that one is damaged, and there has been no room for another.
+        let last_head = self.segments.keys().next_back().copied().unwrap_or_default();
         let mut spent = Vec::new();
-        for (number, segment) in self.segments.extract_if(..self.newest, is_spent) {
+        for (number, segment) in self.segments.extract_if(..last_head, is_spent) {
             match segment.has_bad_page {
                 true => self.unusable.push(Name::Segment.numbered(number)),
                 false => spent.push((Name::Segment.numbered(number), segment.file)),

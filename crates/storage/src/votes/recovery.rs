@@ -28,6 +28,9 @@ pub struct Found<F> {
     /// Records that were read, but that no mark proves to be durable. A sync would not make them
     /// so, if an earlier one has failed. `recovered` and `ledger` count them, but no segment does.
     pub unproven: Vec<(Place, Record)>,
+    /// What only older segments say, since they could not be read when the newest head was written.
+    /// It must be written again before they are recycled.
+    pub unsummed: Vec<Record>,
     /// The names of segments of which nothing is used.
     pub unusable: Vec<String>,
 }
@@ -38,10 +41,12 @@ struct Replay<F> {
     votes: BTreeMap<Slot, VoteHeader>,
     segments: BTreeMap<u64, Segment<F>>,
     unproven: Vec<(Place, Record)>,
+    unsummed: Vec<Record>,
     /// What the newest head lists, if the segment that it heads is sound.
     expected: Option<Vec<Manifest>>,
     tail: Option<Tail>,
-    /// Whether both marks of the newest segment are sound, and nothing lies beyond what they prove.
+    /// Whether both marks of the newest segment are sound, nothing lies beyond what they prove, and
+    /// nothing is `unsummed`.
     is_clean: bool,
 }
 
@@ -98,8 +103,9 @@ fn open_segments<F: Fs>(
 
 impl<F: File> Replay<F> {
     fn new() -> Replay<F> {
-        let (ledger, votes, segments, unproven) = Default::default();
-        Replay { ledger, votes, segments, unproven, expected: None, tail: None, is_clean: false }
+        let (ledger, votes, segments, unproven, unsummed) = Default::default();
+        let (expected, tail, is_clean) = (None, None, false);
+        Replay { ledger, votes, segments, unproven, unsummed, expected, tail, is_clean }
     }
 
     /// Its end is unknown if the heads of all later segments are damaged.
@@ -121,9 +127,15 @@ impl<F: File> Replay<F> {
         {
             scan.records.retain(|(place, _)| place.offset < scan.unbroken_end);
             self.expected = Some(head.older.clone());
+            let mut own = Ledger::default();
+            own.resume(&head.summary);
+            scan.records.iter().for_each(|(place, record)| own.enter(record, *place));
+            self.unsummed = self.ledger.summary.beyond(&own.summary);
             // Later commits could join up with whatever a tear has left.
             let are_both_marks_sound = scan.marks.len() == 2;
-            self.is_clean = scan.used_end <= scan.synced_end && are_both_marks_sound;
+            self.is_clean = scan.used_end <= scan.synced_end
+                && are_both_marks_sound
+                && self.unsummed.is_empty();
             // The marks have the second and third pages. An only one must not be written over.
             let other = 3 * opened.file.page_bytes() - newer;
             let marks = if are_both_marks_sound { [newer, other] } else { [other, newer] };
@@ -206,10 +218,10 @@ impl<F: File> Replay<F> {
             votes,
             last_write,
             partners,
-            home: None,
+            can_keep_record: false,
             resume: None,
         };
-        let Replay { ledger, segments, unproven, tail, is_clean, .. } = self;
+        let Replay { ledger, segments, unproven, unsummed, tail, is_clean, .. } = self;
         let can_continue = tail.is_some() && is_clean;
         Ok(Found {
             recovered,
@@ -220,6 +232,7 @@ impl<F: File> Replay<F> {
             can_continue,
             tail,
             unproven,
+            unsummed,
             unusable,
         })
     }

@@ -300,6 +300,82 @@ fn a_segment_that_cannot_be_read_is_kept_until_the_log_is_whole_again() {
     }
 }
 
+/// The head that was written during the damage sums the segment up without what it lost.
+#[test]
+fn what_a_start_reports_from_a_segment_that_was_put_back_is_durable() {
+    for lost in [Record::Promise(ballot(7)), vote(2, 7, 0), trim(3)] {
+        for has_room in [true, false] {
+            let fs = formatted();
+            fs.put_file("votes/spare-0000000099", Some(vec![0; 8192]));
+            let (mut log, _) = open(&fs);
+            let records = [vote(1, 1, 2000), lost.clone()];
+            records.chunks(1).for_each(|record| assert!(synced(&write(&mut log, record))));
+            log.close().unwrap();
+            let (path, offset) = place_of_vote(&fs, 1);
+            let copy = fs.read_file(&path).unwrap();
+            for offset in offset..fs.open(&path).unwrap().size().unwrap() {
+                fs.damage_page(&path, offset, PageFault::Garbled).unwrap();
+            }
+            fs.put_file("votes/spare-0000000199", Some(vec![0; 8192]));
+            let (log, damaged) = open(&fs);
+            assert!(!damaged.whole && damaged.promised < ballot(7));
+            log.close().unwrap();
+
+            fs.put_file(&path, copy);
+            if !has_room {
+                let spares = fs.snapshot().0.into_keys().filter(|path| path.contains("spare"));
+                spares.for_each(|path| fs.put_file(&path, None));
+                fs.set_capacity(Some(0));
+            }
+            let (mut log, found) = open(&fs);
+            let all = model(&records).0;
+            assert_eq!((found.promised, found.progress), (all.promised, all.progress));
+            // Once its votes are trimmed, the segment is recycled.
+            assert!(synced(&write(&mut log, &[trim(2)])));
+            log.close().unwrap();
+            assert!(!segments(&fs).contains(&path));
+            fs.crash(&mut SmallRng::seed_from_u64(0));
+            let again = open(&fs).1;
+            assert_eq!(again.promised, found.promised, "{lost:?}");
+            assert!(again.progress.trimmed >= found.progress.trimmed, "{lost:?}");
+        }
+    }
+}
+
+/// Only a later head shows whose votes a segment holds once its own head is damaged.
+#[test]
+fn a_damaged_log_with_no_room_keeps_its_last_sound_head() {
+    for fault in FAULTS {
+        let fs = formatted();
+        let (mut log, _) = open(&fs);
+        // None of the votes fits beside another, so each begins a segment.
+        let records = [vote(9, 1, 2000), vote(1, 7, 2000), trim(1), vote(8, 7, 2000)];
+        assert!(synced(&write(&mut log, &records[..1])));
+        assert!(synced(&log.run([DiskJob::Write(Ticket(1), records[1..].to_vec())]).unwrap()));
+        log.close().unwrap();
+        for slot in [9, 8] {
+            fs.damage_page(&place_of_vote(&fs, slot).0, 3 * fs.page_bytes(), fault).unwrap();
+        }
+        let spares = fs.snapshot().0.into_keys().filter(|path| path.contains("spare"));
+        spares.for_each(|path| fs.put_file(&path, None));
+        fs.set_capacity(Some(0));
+
+        let (mut log, recovered) = open(&fs);
+        let found = (recovered, load(&mut log).unwrap());
+        assert!(!found.0.whole && found.0.promised == ballot(7), "{fault:?}");
+        assert_eq!(found.1, model(&records[..3]).1, "{fault:?}");
+        log.tend().unwrap();
+        log.close().unwrap();
+        assert!(contents(&fs) == found, "{fault:?}: the next start found something else");
+
+        // Once there is room for a later head, that one takes its place.
+        let path = place_of_vote(&fs, 1).0;
+        fs.set_capacity(None);
+        assert!(synced(&write(&mut open(&fs).0, &[Record::Promise(ballot(7))])));
+        assert!(!segments(&fs).contains(&path) && contents(&fs) == found, "{fault:?}");
+    }
+}
+
 #[test]
 fn another_acceptors_votes_are_refused_and_left_alone() {
     let others = [

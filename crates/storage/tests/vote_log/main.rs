@@ -466,8 +466,7 @@ fn the_format_and_the_history_of_disks_outlive_the_segment_that_they_were_writte
     roster.enter(Default::default(), Ballot { round: 3, ..Ballot::default() });
     write(&mut log, &[Record::History(history.clone()), Record::Roster(roster.clone())]);
     let last_write = WriteId { incarnation: gridlog_protocol::Incarnation(5), ticket: Ticket(6) };
-    let (epoch, home) = Default::default();
-    let partners = Some(Partners { acceptors: vec![Default::default()], epoch, home });
+    let partners = Some(Partners::new(vec![Default::default()], Default::default()));
     write(&mut log, &[Record::Partners(partners.clone()), Record::EndOfWrite(last_write)]);
     for slot in (1..=200).map(Slot) {
         let trim = Record::Progress(Progress { committed: slot, trimmed: slot });

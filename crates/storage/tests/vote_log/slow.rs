@@ -158,8 +158,8 @@ fn overlaps_lose_nothing_amid_full_disks_loads_failed_starts_and_lost_files() {
         for _ in 0..3 {
             let mut records = records(rng, history.len() as u64, 95);
             for (index, record) in (history.len() as u64..).zip(&mut records) {
-                let (incarnation, (epoch, home)) = Default::default();
-                let partners = Partners { acceptors: vec![NodeId(index as _)], epoch, home };
+                let (incarnation, epoch) = Default::default();
+                let partners = Partners::new(vec![NodeId(index as _)], epoch);
                 match rng.random_range(0..12) {
                     0 => *record = Record::Partners(Some(partners)),
                     1 => {

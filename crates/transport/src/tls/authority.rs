@@ -42,7 +42,8 @@ impl Authority {
     pub fn open(folder: &Path) -> Result<Authority, TlsError> {
         let (certificate, key) = (folder.join("ca.pem"), folder.join("ca.key"));
         let issuer = parse(read(&certificate)?, read(&key)?)
-            .map_err(|fault| TlsError::Unusable(certificate, fault))?;
+            .map_err(|fault| TlsError::Unusable(certificate, fault))?
+            .ok_or(TlsError::ForeignKey(key))?;
         Ok(Authority { folder: folder.into(), issuer })
     }
 
@@ -128,9 +129,13 @@ fn new_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
-fn parse(certificate: Vec<u8>, key: Vec<u8>) -> Result<Issuer<'static, KeyPair>, Fault> {
+/// The authority that has this key, if any does. There are two while one replaces the other.
+fn parse(authorities: Vec<u8>, key: Vec<u8>) -> Result<Option<Issuer<'static, KeyPair>>, Fault> {
     let key = KeyPair::from_pem(&String::from_utf8(key)?)?;
-    Ok(Issuer::from_ca_cert_pem(&String::from_utf8(certificate)?, key)?)
+    let all: Vec<_> = CertificateDer::pem_slice_iter(&authorities).collect::<Result<_, _>>()?;
+    let public = key.public_key_raw();
+    let own = all.iter().find(|it| it.windows(public.len()).any(|bytes| bytes == public));
+    Ok(own.map(|it| Issuer::from_ca_cert_der(it, key)).transpose()?)
 }
 
 fn params(name: &str, lifetime: Duration) -> CertificateParams {

@@ -40,6 +40,11 @@ pub enum TlsError {
     Write(PathBuf, std::io::Error),
     #[error("cannot use {0}: {1}; make a new one with `gridlog certs`")]
     Unusable(PathBuf, Fault),
+    #[error(
+        "{0} is the key of no authority in the ca.pem beside it, so no node would accept what it \
+         signs; put the present authority's ca.key there"
+    )]
+    ForeignKey(PathBuf),
     #[error("cannot make a certificate: {0}")]
     Issue(#[from] rcgen::Error),
     #[error(

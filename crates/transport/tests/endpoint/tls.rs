@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use gridlog_transport::Limits;
 use gridlog_transport::handshake::{Greeting, Rejection};
-use gridlog_transport::tls::{Authority, Grant, Holder, Kind, Tls, TlsFiles};
+use gridlog_transport::tls::{Authority, Grant, Holder, Kind, Tls, TlsError, TlsFiles};
 use rustls::{ClientConnection, StreamOwned};
 use tempfile::tempdir;
 
@@ -88,6 +88,19 @@ fn a_certificate_from_another_authority_is_refused() {
     let (mut intruder, mut b) = pair(Tls::load(files).unwrap(), honest);
     assert!(!gets_through(&mut intruder, &mut b));
     assert!(!gets_through(&mut b, &mut intruder));
+}
+
+#[test]
+fn an_authority_that_is_being_replaced_signs_nothing_that_its_own_folder_would_refuse() {
+    let (old, new) = (tempdir().unwrap(), tempdir().unwrap());
+    let [of_old, of_new] = [&old, &new]
+        .map(|dir| std::fs::read(issue(dir.path(), "node-1", Kind::Node).authorities).unwrap());
+    for dir in [&old, &new] {
+        std::fs::write(dir.path().join("ca.pem"), [&of_old[..], &of_new].concat()).unwrap();
+        certified(dir.path(), "node-2", Kind::Node);
+    }
+    std::fs::write(old.path().join("ca.pem"), of_new).unwrap();
+    assert!(matches!(Authority::open(old.path()), Err(TlsError::ForeignKey(_))));
 }
 
 #[test]

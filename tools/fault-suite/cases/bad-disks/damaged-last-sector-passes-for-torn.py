@@ -4,7 +4,8 @@ must not be dropped in silence.
 1. One acceptor of three is down, and files are created one after another.
 2. Every node is killed. On one acceptor, the 4 KiB that hold the last vote are filled with noise.
 3. Everything starts but the third acceptor, whose disk is sound. No disk was restored from an
-   image, so the operator vouches for the two that run, as docs/operating.md advises.
+   image, so the operator vouches for the two that run, as docs/operating.md advises. It takes
+   --only-copy, since the damaged one last served with the third.
 4. The third acceptor returns.
 
 Only one disk is bad, so every acknowledged file must be there. The cluster may wait until step 4.
@@ -18,7 +19,7 @@ import os
 import random
 import time
 
-from harness.case import CONTROL, main, need, say, within
+from harness.case import CONTROL, main, need, need_luck, say, within
 from harness.cluster import Hosts
 
 ALL = os.environ.get("ALL") == "1"
@@ -53,9 +54,12 @@ def trial():
         for process in [ask.process, *cluster.running.values()]:
             process.kill()
         cluster.kill(*cluster.running)
-        for acceptor in victims:
-            name, offset = last_vote(cluster, acceptor, paths[-1])
-            with open(need(name, "cannot find the last vote"), "r+b") as file:
+        votes = [last_vote(cluster, acceptor, paths[-1]) for acceptor in victims]
+        need(sum(name is not None for name, _ in votes) >= min(2, len(victims)), "cannot find the last vote")
+        for acceptor, (name, offset) in zip(victims, votes, strict=True):
+            # Two votes acknowledge a write, so a third acceptor may have been killed before it wrote its own.
+            need_luck(name, f"{acceptor} had yet to vote on the last write")
+            with open(name, "r+b") as file:
                 os.pwrite(file.fileno(), random.randbytes(SECTOR), (offset // SECTOR - CONTROL) * SECTOR)
 
         for name in cluster.members:
@@ -63,7 +67,7 @@ def trial():
                 cluster.start(name)
         if not ALL:
             time.sleep(3)
-            say(cluster.attempt("vouch", damaged, behind))
+            say(cluster.attempt("vouch", "--only-copy", damaged, behind))
             within(8, lambda: cluster.once("stat", timeout=1, path="/v")["ok"])
             cluster.show()
             cluster.start(sound)

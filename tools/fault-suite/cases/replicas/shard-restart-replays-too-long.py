@@ -34,7 +34,8 @@ def scenario():
         cluster.start_all(ready=cluster.is_whole)
         cluster.run("settings", "set", "auto-split", "paused")
         ask = cluster.client(timeout=0.25)
-        wait_for(10, lambda: ask("mkdir", path="/kept")["ok"], "cannot write")
+        # An attempt that timed out may have run.
+        wait_for(10, lambda: ask("mkdir", path="/kept").get("error") in (None, "exists"), "cannot write")
         load = bench(cluster, LOAD, "--rate", 150_000, "--seconds", 200, "--threads", 1)
         written = lambda: sum(node["counts"]["writes_admitted"] for node in cluster.status()["nodes"] if node["up"])
         disk_bytes = lambda: int(

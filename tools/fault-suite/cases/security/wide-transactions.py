@@ -13,33 +13,17 @@ from harness import wire
 from harness.case import CONTROL, main, need
 from harness.cluster import SMALL, NodeByNode
 from harness.programs import peak_mib
-from harness.wire import blob, var
+from harness.wire import blob
 
 TENANTS, BATCHERS = int(os.environ.get("TENANTS", 16)), int(os.environ.get("BATCHERS", 2))
 LIMIT_MIB, PARTICIPANTS, SECONDS = 64, 2 if CONTROL else 120, 12
 STATED_MIB = LIMIT_MIB + 128 + 8 * min(TENANTS, 16)
 
 
-class Connection:
-    """One tenant's session at one batcher, which is its unbatcher too."""
-
-    def __init__(self, cluster, tenant, batcher):
-        self.line = wire.Line(cluster.members[batcher]["address"], f"{cluster.dir}/certs", tenant)
-        self.tenant, self.seq = tenant, 0
-        self.line.send(b"\4\1\0")
-        welcome = self.line.receive()
-        need(welcome.take(2) == b"\3\1", "there is no welcome")
-        self.line.send(b"\5" + var(welcome.var()) + welcome.take(8) + b"\2\2")
-        opened = self.line.receive()
-        need(opened.take(2) == b"\2\2", f"no session is opened: {opened.data!r}")
-        self.client = opened.var()
-
-    def send(self):
-        """Sends an import of nonsense, which is refused only once it has been logged and voted on."""
-        self.seq += 1
-        command = b"\x0c" + blob(f"/{self.tenant}".encode()) + b"\1" + blob(bytes(255 << 10))
-        route = var(1, PARTICIPANTS, *random.sample(range(1, 65535), PARTICIPANTS))
-        self.line.send(var(0, self.seq + 2, self.client, self.seq, self.seq) + route + b"\1" + blob(command))
+def send(session):
+    """Sends an import of nonsense, which is refused only once it has been logged and voted on."""
+    command = b"\x0c" + blob(f"/{session.tenant}".encode()) + b"\1" + blob(bytes(255 << 10))
+    session.line.send(session.write(random.sample(range(1, 65535), PARTICIPANTS), command))
 
 
 def peak_of(cluster, name):
@@ -53,12 +37,13 @@ def scenario():
         for n in range(TENANTS):
             cluster.run("certs", "client", f"shop{n}", "--volume", f"shop{n}")
             cluster.run("mkdir", f"/shop{n}")
-        connections = [Connection(cluster, f"shop{n}", f"batcher-{b}") for n in range(TENANTS) for b in range(BATCHERS)]
+        batchers = [cluster.members[f"batcher-{b}"]["address"] for b in range(BATCHERS)]
+        sessions = [wire.Session(it, f"{cluster.dir}/certs", f"shop{n}") for n in range(TENANTS) for it in batchers]
         admitted = lambda: sum(node["counts"]["writes_admitted"] for node in cluster.nodes().values() if node["up"])
         before, end = admitted(), time.monotonic() + SECONDS
         while time.monotonic() < end:
-            for connection in connections:
-                connection.send()
+            for session in sessions:
+                send(session)
             time.sleep(0.25)
         time.sleep(2)
         count, live = admitted() - before, max(peak_of(cluster, f"replica-0-{n}") for n in range(2))

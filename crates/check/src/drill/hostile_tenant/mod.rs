@@ -50,6 +50,8 @@ const RECONNECT_PAUSE: Duration = Duration::from_millis(10);
 const DRAIN_TIME: Duration = Duration::from_secs(1);
 /// From this long after an attack begins, the quiet tenant's p99 should be within the limit.
 const REACTION_TIME: Duration = Duration::from_millis(500);
+/// A tenant under its share may be refused only in an outage that is longer than this.
+const OUTAGE: Duration = Duration::from_secs(1);
 
 /// Have one tenant send every kind of request at its worst, beside a quiet tenant
 ///
@@ -74,7 +76,7 @@ pub struct Args {
     /// Fail if an attack keeps the quiet tenant's p99 above this
     #[arg(long, value_name = "MS", default_value_t = 250)]
     within_ms: u32,
-    /// Only report the quiet tenant's refusals and p99, for a machine that other work makes noisy
+    /// For a machine that other work makes noisy: allow any p99, and refusals if service stops for over a second
     #[arg(long, conflicts_with = "within_ms")]
     noisy: bool,
     /// The replicas' memory limit
@@ -264,7 +266,29 @@ async fn keep_attacking(attack: Attack, attacker: Attacker) {
     }
 }
 
-/// Without `within_ms`, neither a refusal nor a long p99 is a fault.
+/// What one attack cost the quiet tenant.
+struct Harm {
+    refusals: usize,
+    p99_ms: f64,
+    /// The longest that any of its clients went without an answer.
+    longest_gap: Duration,
+}
+
+impl Harm {
+    /// Without `within_ms` the machine is noisy. A long p99 is then no fault, and neither is a refusal
+    /// if the machine may have caused an outage. Being slow is no ground for refusing a quiet tenant.
+    fn faults(&self, within_ms: Option<f64>) -> impl Iterator<Item = String> + use<> {
+        let Harm { refusals, p99_ms, longest_gap } = *self;
+        let is_excused = within_ms.is_none() && longest_gap > OUTAGE;
+        let refused = (refusals > 0 && !is_excused)
+            .then(|| format!("{refusals} quiet requests were refused"));
+        let slow = within_ms.is_some_and(|most| p99_ms > most);
+        refused
+            .into_iter()
+            .chain(slow.then(|| format!("the quiet tenant's p99 was {p99_ms:.1} ms")))
+    }
+}
+
 fn report(
     phases: &[Phase],
     quiet: &Timings,
@@ -286,15 +310,11 @@ fn report(
     );
     phases.iter().for_each(Phase::print_bystanders);
     let mut faults: Vec<_> = phases.iter().flat_map(|phase| phase.faults(quiet)).collect();
-    for (phase, within_ms) in phases.iter().zip(within_ms.into_iter().cycle()) {
-        let (name, refusals, p99) =
-            (&phase.name, phase.refusals(unretried), phase.attacked_p99(quiet));
-        faults.extend(
-            (refusals > 0).then(|| format!("{name}: {refusals} quiet requests were refused")),
-        );
-        faults.extend(
-            (p99 > within_ms).then(|| format!("{name}: the quiet tenant's p99 was {p99:.1} ms")),
-        );
+    for phase in phases {
+        let gaps = [Kind::Write, Kind::Read].map(|kind| quiet.longest_gap(kind, &phase.attack));
+        let (refusals, p99_ms) = (phase.refusals(unretried), phase.attacked_p99(quiet));
+        let harm = Harm { refusals, p99_ms, longest_gap: gaps[0].max(gaps[1]) };
+        faults.extend(harm.faults(within_ms).map(|fault| format!("{}: {fault}", phase.name)));
     }
     ensure!(faults.is_empty(), "the hostile tenant did harm:\n  {}", faults.join("\n  "));
     Ok(())
@@ -361,5 +381,20 @@ impl Phase {
             faults.push(format!("{name}: {} used {} MiB", peak.node, peak.bytes >> 20));
         }
         faults
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn on_a_noisy_machine_only_an_outage_excuses_a_refusal() {
+        let count = |refusals, gap_ms, within_ms| {
+            let longest_gap = Duration::from_millis(gap_ms);
+            Harm { refusals, p99_ms: 700.0, longest_gap }.faults(within_ms).count()
+        };
+        assert_eq!([count(0, 900, None), count(1, 900, None), count(1, 1100, None)], [0, 1, 0]);
+        assert_eq!([count(0, 900, Some(250.0)), count(1, 1100, Some(800.0))], [1, 1]);
     }
 }

@@ -3,8 +3,8 @@
 use anyhow::{Context, bail};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use gridlog_client::routing::ImportGroups;
-use gridlog_client::{Error, Namespace};
+use gridlog_client::routing::{ImportGroups, halves_of};
+use gridlog_client::{Error, Failure, Namespace};
 use gridlog_metadata::api::{self, Answer, Imported, MAX_NUMBER, Op};
 use gridlog_metadata::{ImportBatch, ImportItem, NewEntry};
 use gridlog_protocol::codec;
@@ -61,13 +61,8 @@ impl Batch {
 
     /// Returns how many entries it created. It goes on past those that can never be created, and
     /// fails on an error that an operator can remove, such as a quota.
-    ///
-    /// In a split volume, each partition's entries go in a command of their own, all at once.
     pub async fn run(&self, namespace: &Namespace) -> anyhow::Result<u64> {
-        let ImportGroups { first, groups } = namespace.routes().group_by_owner(&self.entries);
-        let created = import_all(namespace, first).await?;
-        let groups = groups.into_iter().map(|group| import_all(namespace, group));
-        Ok(created + try_join_all(groups).await?.iter().sum::<u64>())
+        import_by_owner(namespace, &self.entries).await
     }
 
     /// Reconciles each listed entry with the namespace, once the batch has run, and returns those
@@ -86,11 +81,27 @@ impl Batch {
     }
 }
 
+/// In a split volume, each partition's entries go in a command of their own, all at once. Returns how
+/// many entries it created.
+async fn import_by_owner(namespace: &Namespace, batch: &ImportBatch) -> anyhow::Result<u64> {
+    let ImportGroups { first, groups } = namespace.routes().group_by_owner(batch);
+    let created = import_all(namespace, first).await?;
+    let groups = groups.into_iter().map(|group| import_all(namespace, group));
+    Ok(created + try_join_all(groups).await?.iter().sum::<u64>())
+}
+
 /// Returns how many entries it created.
 async fn import_all(namespace: &Namespace, mut remaining: ImportBatch) -> anyhow::Result<u64> {
     let mut total = 0;
     while !remaining.is_empty() {
-        let Imported { created, skipped, stopped } = import(namespace, &remaining).await?;
+        let Some(Imported { created, skipped, stopped }) = import(namespace, &remaining).await?
+        else {
+            // The attempt has added to the cached routes, so the halves are grouped afresh.
+            for half in halves_of(&remaining) {
+                total += Box::pin(import_by_owner(namespace, &half)).await?;
+            }
+            break;
+        };
         total += u64::from(created);
         let Some(error) = stopped else { break };
         let mut rest = entries_of(&remaining).skip((created + skipped) as usize);
@@ -109,11 +120,14 @@ async fn import_all(namespace: &Namespace, mut remaining: ImportBatch) -> anyhow
     Ok(total)
 }
 
-async fn import(namespace: &Namespace, batch: &ImportBatch) -> anyhow::Result<Imported> {
+/// Returns `None` if the batch is too wide for one command, and must be divided.
+async fn import(namespace: &Namespace, batch: &ImportBatch) -> anyhow::Result<Option<Imported>> {
     let failed = || format!("cannot import into {}", escape::word(batch.op().path()));
-    match namespace.execute(batch.op()).await.with_context(failed)? {
-        Answer::Imported(imported) => Ok(imported),
-        _ => bail!(Error::Unreadable),
+    match namespace.execute(batch.op()).await {
+        Ok(Answer::Imported(imported)) => Ok(Some(imported)),
+        Ok(_) => bail!(Error::Unreadable),
+        Err(Error::Failed(Failure::ImportTooWide)) if batch.len() > 1 => Ok(None),
+        Err(error) => Err(error).with_context(failed),
     }
 }
 

@@ -128,6 +128,6 @@ fn obstacle(failure: Failure) -> Option<&'static str> {
         | Failure::Denied
         | Failure::Unknown
         | Failure::SessionExpired
-        | Failure::ImportBegun => None,
+        | Failure::ImportTooWide => None,
     }
 }

@@ -98,7 +98,8 @@ impl Kind {
             }
             Kind::NoQuorum => {
                 "Start the acceptors that are down, and make room on any disk that is full. Never \
-                 format an acceptor or delete its files."
+                 format an acceptor or delete its files. If too many disks are lost for good, follow \
+                 'When the acceptors are lost' in docs/backup.md."
             }
             Kind::NoLeader => {
                 "If this lasts more than a moment, start a leader, or the acceptors that the \
@@ -141,7 +142,8 @@ impl Kind {
             }
             Kind::NodeDown => {
                 "Read its log and start it again. If its machine is lost, use `gridlog member \
-                 replace`."
+                 replace`, or 'New addresses' in docs/operating.md if no leader or no proxy leader \
+                 is left."
             }
             Kind::LinkCut => {
                 "Check the network and the firewalls between these nodes, and their logs for a \
@@ -156,8 +158,8 @@ impl Kind {
                  machine's processors, disk and network."
             }
             Kind::RedundancyLost => {
-                "Bring back the missing nodes, or add one with `gridlog member add`. Until then, \
-                 restart none of the others."
+                "Bring back the missing nodes, or add one with `gridlog member add`. An acceptor \
+                 needs `gridlog member replace` instead. Until then, restart none of the others."
             }
             Kind::PlannerFailing => {
                 "Mend any shard that is down or full, or add one. If the error is another, report \

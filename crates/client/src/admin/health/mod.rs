@@ -16,7 +16,7 @@ use std::time::{Duration, SystemTime};
 use serde::Serialize;
 
 pub use self::kind::{Kind, Severity};
-pub use self::outage::outage;
+pub use self::outage::{Untested, outage, untested};
 use super::Survey;
 
 const MAX_NAMES_LISTED: usize = 6;

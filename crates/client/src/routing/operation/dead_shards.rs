@@ -66,6 +66,9 @@ impl Operation {
         if cache.may_recheck(now) {
             self.rerouting.has_rechecked = true;
             self.ask_for_routes();
+            if self.is_import() {
+                self.ask_home_for_owners();
+            }
         }
     }
 }

@@ -5,24 +5,20 @@
 //! is *anchored* instead: every attempt has the same number and goes to the home partition first,
 //! which stores only the true result.
 //!
-//! An import may take many steps, and only the first has its caller's number. The reply that the home
-//! partition stores for that step names one call, and only that call takes the other steps. Each of
-//! those names the caller's session, so that none runs once that has ended.
-//!
 //! **Progress.** Once an operation has asked for routes, it goes by the answers that it got itself.
 //! So other operations cannot hold it back by evicting or overwriting the shared cache.
 
 mod dead_shards;
+mod imports;
 mod redirects;
 mod tasks;
 
 use std::collections::VecDeque;
 
 use gridlog_metadata::api::{
-    self, Answer, CallId, MAX_CARRIED_BYTES, MAX_SPLIT_DIRECTORIES, Op, Outcome, Redirect, Reply,
-    decode_reply, partition_of,
+    self, MAX_CARRIED_BYTES, MAX_SPLIT_DIRECTORIES, Op, Outcome, Reply, decode_reply, partition_of,
 };
-use gridlog_protocol::{ClientId, Route, Seq, Time, codec};
+use gridlog_protocol::{MAX_PARTICIPANTS, Route, Seq, Time, codec};
 
 use self::dead_shards::Rerouting;
 use self::tasks::Task;
@@ -30,23 +26,17 @@ use super::RouteCache;
 use super::cache::Permit;
 use super::counts::{Counted, Event};
 use super::destination::{self, Needs, split_directory};
-use super::import::Remainder;
 use super::page::{MOST_OWNERS_WITHOUT_COUNTS, Page};
 use super::table::Table;
 use crate::{Call, Failure, Identity};
-
-/// An import of up to this many entries is not worth cutting short for a transaction.
-const SMALL_IMPORT: u32 = 16;
 
 /// Call [`next`](Self::next) and do what it says, until it says [`Step::Done`]. At most one request
 /// is in flight, and its outcome must be passed to [`on_outcome`](Self::on_outcome) first.
 #[derive(Debug)]
 pub struct Operation {
-    /// The encoded operation and its options. For an import, only the part that is being sent.
+    /// The encoded operation and its options.
     command: Vec<u8>,
     number: Option<CallerNumber>,
-    /// The caller's session, once a numbered import has taken its first step.
-    on_behalf_of: Option<ClientId>,
     limits: Limits,
     deadline: Time,
     needs: Needs,
@@ -76,8 +66,6 @@ pub struct Operation {
 pub struct CallerNumber {
     pub identity: Identity,
     pub floor: Seq,
-    /// It must differ between any two calls with one identity. Only an import uses it.
-    pub call: CallId,
 }
 
 /// Limits on the usual ways through. Tests lower them, so that small trees take every slow path.
@@ -89,6 +77,8 @@ pub struct Limits {
     pub most_split_directories: u32,
     /// A page that needs more owners first asks them to count their entries.
     pub most_owners_without_counts: usize,
+    /// An import that needs more partitions is refused, as a batcher refuses one that is too wide.
+    pub most_import_participants: usize,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -104,12 +94,13 @@ pub enum Step<'a> {
     Done(Result<Vec<u8>, Failure>),
 }
 
-/// What the operations that are answered in parts have gathered.
+/// How far an operation has got that does not simply send its command.
 #[derive(Debug)]
 enum Progress {
     None,
     Page(Page),
-    Import(Remainder),
+    /// An empty import has taken the place of one that is too wide. See [`imports`].
+    Withdrawal,
 }
 
 impl Default for Limits {
@@ -118,12 +109,13 @@ impl Default for Limits {
             most_carried_bytes: MAX_CARRIED_BYTES,
             most_split_directories: MAX_SPLIT_DIRECTORIES,
             most_owners_without_counts: MOST_OWNERS_WITHOUT_COUNTS,
+            most_import_participants: MAX_PARTICIPANTS,
         }
     }
 }
 
 impl Operation {
-    /// A read ignores `number`. An import uses it only for its first step, at the home partition.
+    /// A read ignores `number`.
     pub fn new(
         op: Op<'_>,
         number: Option<CallerNumber>,
@@ -131,13 +123,9 @@ impl Operation {
         deadline: Time,
     ) -> Operation {
         let number = number.filter(|_| !op.is_read());
-        let is_import = matches!(op, Op::Import { .. });
-        let is_anchored = number.is_some() && !is_import;
+        let is_anchored = number.is_some();
         let mut command = codec::encode(&op);
-        if is_import {
-            let call = number.map(|number| number.call);
-            api::Options { call, ..Default::default() }.append_to(&mut command);
-        } else if !op.is_read() {
+        if !op.is_read() {
             let most_carried_bytes = limits.most_carried_bytes;
             api::Options { is_anchored, most_carried_bytes, ..Default::default() }
                 .append_to(&mut command);
@@ -151,7 +139,6 @@ impl Operation {
         Operation {
             command,
             number: None,
-            on_behalf_of: None,
             limits: Limits::default(),
             deadline,
             needs: Needs::default(),
@@ -190,6 +177,7 @@ impl Operation {
                 return Step::Done(Err(self.verdict(self.excuse)));
             }
             match self.tasks.front() {
+                None if self.has_too_many_participants(cache) => self.on_too_wide(),
                 None => return self.attempt(cache),
                 Some(task) if task.is_request() => {
                     let step = self.kind_of_step();
@@ -219,12 +207,18 @@ impl Operation {
                 self.tasks.clear();
                 self.note_setback();
             }
-            (None, Err(Failure::Invalid)) if self.is_directory_wide() => {
+            (None, Err(Failure::Invalid))
+                if self.is_import() && matches!(self.tried, Some(Route::Many(_))) =>
+            {
+                self.on_too_wide();
+            }
+            (None, Err(Failure::Invalid)) if self.is_directory_wide() && !self.is_import() => {
                 self.finish(Err(Failure::Overloaded));
             }
-            // The first step was permitted, so the caller's session has ended since.
-            (None, Err(Failure::Denied)) if self.on_behalf_of.is_some() => {
-                self.finish(Err(Failure::SessionExpired));
+            // A tenant's oldest writes are paced, and a redirected attempt has used up this one's turn.
+            (None, Err(Failure::TooManyResults)) if self.is_import() && self.is_in_doubt => {
+                self.tasks.push_back(Task::pause_after(self.setbacks));
+                self.setbacks += 1;
             }
             (_, Err(failure)) => self.finish(Err(failure)),
         }
@@ -251,20 +245,18 @@ impl Operation {
             self.needs.homes =
                 split_directory(&table, path).is_some_and(|it| it.hints.take_count());
         }
+        if self.is_import() {
+            self.mark_atomic();
+        }
         let route = self.route(cache);
         if matches!(route, Route::Many(_)) {
             self.count(cache, Event::Transaction);
         }
         self.tried = Some(route.clone());
-        if let Some(ClientId(session)) = self.on_behalf_of {
-            self.command = codec::encode(&op_of(&self.command));
-            api::Options { on_behalf_of: Some(session), ..Default::default() }
-                .append_to(&mut self.command);
-        }
         let (op, command) = (op_of(&self.command), &self.command[..]);
         self.kind_of_step()(match (route, self.number) {
             (Route::One(partition), _) if op.is_read() => Call::Read { partition, query: command },
-            (route, Some(CallerNumber { identity, floor, .. })) => {
+            (route, Some(CallerNumber { identity, floor })) => {
                 Call::WriteAs { identity, floor, route, width: op.width(), command }
             }
             (route, None) => Call::Write { route, width: op.width(), command },
@@ -275,13 +267,12 @@ impl Operation {
         let op = op_of(&self.command);
         let is_split = |path| cache.may_be_split(partition_of(path));
         match &self.own_routes {
-            // An import under its caller's number.
-            _ if self.number.is_some() && !self.needs.is_anchored => op.route(),
-            Some(table) => destination::route(table, op, &self.needs),
-            None if destination::paths_of(op).any(is_split) => {
+            // An import has many paths, and gets what the cache lacks from the home partition.
+            Some(table) if !self.is_import() => destination::route(table, op, &self.needs),
+            _ if destination::paths_of(op).any(is_split) => {
                 destination::route(&cache.table(), op, &self.needs)
             }
-            None => destination::route(&Table::default(), op, &self.needs),
+            _ => destination::route(&Table::default(), op, &self.needs),
         }
     }
 
@@ -289,31 +280,12 @@ impl Operation {
         if matches!(self.progress, Progress::Page(_)) {
             return self.on_page_parts(cache, &result);
         }
-        if matches!(self.progress, Progress::None) && is_outcome(&result) {
+        if is_outcome(&result) && !self.is_import() {
             return self.finish(Ok(result));
         }
-        let mut reply = decode_reply(&result);
-        if let Some(number) = self.number.take_if(|_| !self.needs.is_anchored) {
-            if !matches!(reply, Ok(Reply::Unfinished { call, .. }) if call == number.call) {
-                return self.finish(Err(Failure::ImportBegun));
-            }
-            self.on_behalf_of = Some(number.identity.client);
-            reply = reply.map(Reply::without_call);
-        }
-        match reply {
-            // A transaction imports only the first entry, so it should not carry a large batch.
-            Ok(Reply::Redirect(why @ Redirect::NeedsHome))
-                if op_of(&self.command).width() > SMALL_IMPORT =>
-            {
-                self.on_imported(cache, api::Imported::default(), Some(why));
-            }
+        match decode_reply(&result) {
+            Ok(reply) if self.is_import() => self.on_import_reply(cache, reply),
             Ok(Reply::Redirect(redirect)) => self.on_redirect(cache, redirect),
-            Ok(Reply::PartlyImported(step, redirect)) => self.on_imported(cache, step, redirect),
-            Ok(Reply::Ok(Answer::Imported(step))) => self.on_imported(cache, step, None),
-            Ok(Reply::Err(error)) => {
-                let step = api::Imported { stopped: Some(error), ..Default::default() };
-                self.on_imported(cache, step, None);
-            }
             _ => self.finish(Ok(result)),
         }
     }

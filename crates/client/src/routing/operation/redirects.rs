@@ -1,6 +1,6 @@
 //! What an operation does about each reply that is not its outcome.
 
-use gridlog_metadata::api::{Answer, Imported, Op, Redirect, Reply};
+use gridlog_metadata::api::{Op, Redirect, Reply};
 use gridlog_protocol::{MAX_PARTICIPANTS, Participants, PartitionId, codec};
 
 use super::tasks::Task;
@@ -9,7 +9,6 @@ use crate::Failure;
 use crate::routing::RouteCache;
 use crate::routing::counts::Event;
 use crate::routing::destination::{child_owner, paths_of, questions_for, split_directory};
-use crate::routing::import::Remainder;
 use crate::routing::page::{Joined, Page, join};
 use crate::routing::table::Table;
 
@@ -22,14 +21,10 @@ const SETBACKS_BEFORE_ALL_HOLDERS: u32 = 5;
 
 impl Operation {
     pub(super) fn on_redirect(&mut self, cache: &RouteCache, redirect: Redirect) {
-        self.count(cache, Event::Redirected(redirect));
-        // The redirect was not stored, so a late copy of this attempt may still run.
-        self.is_in_doubt |= self.needs.is_anchored;
+        self.note_redirect(cache, redirect);
         if self.is_for_caller(redirect) {
             return self.finish(Ok(codec::encode(&Reply::Redirect(redirect))));
         }
-        self.excuse = Failure::Unavailable;
-        self.note_setback();
         match redirect {
             Redirect::Misrouted => self.on_misrouted(),
             Redirect::NeedsHome => self.on_needs_home(cache),
@@ -48,6 +43,14 @@ impl Operation {
             }
             Redirect::TableFull | Redirect::TooLarge => self.finish(Err(Failure::Overloaded)),
         }
+    }
+
+    pub(super) fn note_redirect(&mut self, cache: &RouteCache, redirect: Redirect) {
+        self.count(cache, Event::Redirected(redirect));
+        // The redirect was not stored, so a late copy of this attempt may still run.
+        self.is_in_doubt |= self.needs.is_anchored;
+        self.excuse = Failure::Unavailable;
+        self.note_setback();
     }
 
     /// Whether the caller has asked for something about the layout that cannot be done.
@@ -174,35 +177,5 @@ impl Operation {
         let mut newest_first = Participants::distinct(all).to_vec();
         newest_first.truncate(MAX_PARTICIPANTS - OTHER_PARTICIPANTS);
         *list = newest_first.into_iter().rev().collect();
-    }
-
-    /// An import has dealt with some of the entries that were sent, or has stopped for good.
-    pub(super) fn on_imported(
-        &mut self,
-        cache: &RouteCache,
-        step: Imported,
-        redirect: Option<Redirect>,
-    ) {
-        if let (Progress::None, Op::Import { path, items, .. }) =
-            (&self.progress, op_of(&self.command))
-        {
-            self.progress = Progress::Import(Remainder::new(path, items));
-        }
-        let Progress::Import(rest) = &mut self.progress else {
-            return self.finish(Ok(codec::encode(&Reply::PartlyImported(step, redirect))));
-        };
-        rest.advance(step);
-        if rest.is_finished() {
-            let done = rest.done;
-            return self.answer(Ok(Answer::Imported(done)));
-        }
-        self.is_in_doubt |= step.created > 0;
-        (self.needs, self.own_routes, self.setbacks) = Default::default();
-        // As a transaction, an import deals with only one entry.
-        let most_entries = if redirect == Some(Redirect::NeedsHome) { 1 } else { usize::MAX };
-        self.command = rest.next_command(&cache.table(), most_entries);
-        if let Some(redirect) = redirect {
-            self.on_redirect(cache, redirect);
-        }
     }
 }

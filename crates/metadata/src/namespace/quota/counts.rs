@@ -177,7 +177,7 @@ impl Namespace {
         Voting::Answer(codec::encode(&reply))
     }
 
-    pub(super) fn await_recall(
+    pub(in crate::namespace) fn await_recall(
         &mut self,
         at: Moment,
         transaction: Position,

@@ -111,7 +111,7 @@ impl Namespace {
 
     /// Wishes for more escrow if less than half of what is wanted is here or on its way. So of a
     /// burst of writes that all lack escrow, only the first wishes for more than it needs.
-    fn shortfall(&self, directory: &Directory, need: Usage) -> Shortfall {
+    pub(in crate::namespace) fn shortfall(&self, directory: &Directory, need: Usage) -> Shortfall {
         let bytes = need.bytes.saturating_mul(WRITES_WISHED_FOR);
         let wanted = directory.used.max(LEAST_WISH).max(Usage { names: 0, bytes }).min(Usage::MOST);
         let expected = self.free_room_in(directory) + self.pending.wished.total(directory.id());
@@ -188,7 +188,10 @@ impl Namespace {
     }
 
     /// Wishes are not granted while escrow is being recalled, or a large write could starve.
-    fn amount_for(&self, &Shortfall { directory, lacking, wish }: &Shortfall) -> Usage {
+    pub(in crate::namespace) fn amount_for(
+        &self,
+        &Shortfall { directory, lacking, wish }: &Shortfall,
+    ) -> Usage {
         if self.counts.is_recalling(directory) {
             return lacking;
         }
@@ -196,7 +199,7 @@ impl Namespace {
         lacking + wish.min((self.ungranted(directory) - lacking) / (GRANT_DIVISOR * holders))
     }
 
-    fn ungranted(&self, directory: EntryId) -> Usage {
+    pub(in crate::namespace) fn ungranted(&self, directory: EntryId) -> Usage {
         let Ledger { limits, granted } = self.ledger(directory);
         limits.min(Usage::MOST) - granted - self.pending.promised.total(directory)
     }

@@ -27,7 +27,7 @@ mod reservations;
 
 use gridlog_machine::{Growth, Moment};
 
-pub use self::counts::Counts;
+pub use self::counts::{Counts, Measurement};
 pub use self::escrow::{Amounts, Room, Shortfall, first_share};
 pub use self::reservations::Pending;
 use super::Namespace;
@@ -40,7 +40,7 @@ use crate::store::{Directory, DirectoryId, Usage};
 impl Namespace {
     /// The room in a directory that no transaction has reserved. If it is split, that is escrow.
     #[inline]
-    fn free_room_in(&self, directory: &Directory) -> Usage {
+    pub(super) fn free_room_in(&self, directory: &Directory) -> Usage {
         directory.room() - self.pending.reserved.total(directory.id())
     }
 

@@ -69,6 +69,10 @@ impl Reservations {
         }
     }
 
+    pub fn of(&self, transaction: Position) -> Option<&Amounts> {
+        self.amounts.get(&transaction)
+    }
+
     pub fn release(&mut self, transaction: Position) {
         for (directory, amount) in self.amounts.remove(&transaction).into_iter().flatten() {
             // Forged votes can ask for so much that a total stops at the greatest number.

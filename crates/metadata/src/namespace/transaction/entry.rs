@@ -59,8 +59,8 @@ pub fn judge<'a>(
     Ok((effect, Reply::Ok(answer(op, record))))
 }
 
-/// An import that is sent as a transaction carries out only its first entry. That gets the owner
-/// escrow for the others, and stops at exactly the right one if a quota is full.
+/// An import that is not atomic, and is sent as a transaction, carries out only its first entry. That gets
+/// the owner escrow for the others, and stops at exactly the right one if a quota is full.
 pub fn judge_import<'a>(
     at: Moment,
     first: &'a FirstEntry<'_>,

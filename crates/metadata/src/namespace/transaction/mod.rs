@@ -13,10 +13,11 @@
 //! makes everybody answer with a redirect, and a superfluous participant has nothing to say or do.
 //!
 //! Each kind of write has a file, with those three steps in order: [`entry`], [`rename`] and
-//! [`directory_wide`], [`limits`], [`split`] and [`transfer`].
+//! [`directory_wide`], [`import`], [`limits`], [`split`] and [`transfer`].
 
 mod directory_wide;
 mod entry;
+mod import;
 mod layout_preconditions;
 mod limits;
 mod preconditions;
@@ -27,13 +28,14 @@ mod votes;
 
 use gridlog_machine::{Actions, Moment, PartitionId, Position, Tally, Transaction, Voting};
 
+use self::import::AtomicImport;
 use self::transfer::Transfer;
 use self::votes::{End, Evidence, Fact, Statement};
 pub use self::votes::{extra_footprint, extra_work, payload_of, summarize};
 use super::Namespace;
 use super::command::{Command, Refusal};
 use super::import::{FirstEntry, Import};
-use super::quota::{Room, Shortfall};
+use super::quota::{Amounts, Room, Shortfall};
 use super::rename::Rename;
 use crate::api::{Answer, Error, MAX_CARRIED_BYTES, Op, Redirect, Reply, partition_of};
 use crate::path::Path;
@@ -43,6 +45,7 @@ use crate::store::Usage;
 enum Request<'a> {
     Entry(Op<'a>, Path<'a>),
     Import(FirstEntry<'a>),
+    AtomicImport(AtomicImport<'a>),
     Rename { rename: Rename<'a>, most_carried_bytes: usize },
     QuotaSet(Path<'a>, Usage),
     QuotaGet(Path<'a>),
@@ -55,6 +58,7 @@ enum Request<'a> {
 enum Effect<'a> {
     None,
     Entry(entry::EntryEffect<'a>),
+    Import(import::ImportEffect<'a>),
     Rename(rename::RenameEffect<'a>),
     Limits(limits::LimitsEffect<'a>),
     Split(split::SplitEffect<'a>),
@@ -75,6 +79,8 @@ enum Question {
     Grant(Vec<Shortfall>),
     /// To the source's owner or home: deliver what a rename or a range transfer adds.
     Payload,
+    /// To the home partition: say how an atomic import ends.
+    Verdict,
 }
 
 impl<R: Into<Refusal>> From<R> for Halt {
@@ -88,6 +94,9 @@ impl<'a> Request<'a> {
         let Command { op, path, options } = Command::parse(command)?;
         Ok(match op {
             _ if path.is_root() => return Err(super::entry::refusal_at_root(op)),
+            Op::Import { count, items, .. } if count <= at.width && options.is_atomic => {
+                Request::AtomicImport(AtomicImport { volume: path, count, items })
+            }
             Op::Import { count, items, .. } if count <= at.width => {
                 Request::Import(Import::parse(path, count, items)?.first().ok_or(Error::Invalid)?)
             }
@@ -122,6 +131,7 @@ impl<'a> Request<'a> {
             Request::Import(first) => first.path(),
             Request::Rename { rename, .. } => rename.to,
             Request::Transfer(Transfer { directory: path, .. })
+            | Request::AtomicImport(AtomicImport { volume: path, .. })
             | Request::Entry(_, path)
             | Request::QuotaSet(path, _)
             | Request::QuotaGet(path)
@@ -141,6 +151,7 @@ fn judge<'a>(
         _ if evidence.is_unusable => return Err(Error::Invalid.into()),
         Request::Entry(op, path) => return entry::judge(at, op, path, evidence),
         Request::Import(ref first) => return entry::judge_import(at, first, evidence),
+        Request::AtomicImport(ref import) => return import::judge(import, evidence),
         Request::Rename { ref rename, .. } => rename::judge(at, rename, evidence)?,
         Request::QuotaSet(path, limits) => limits::judge(path, limits, evidence)?,
         // Only a sole participant is asked this, and it answers without a vote.
@@ -201,6 +212,10 @@ impl Namespace {
             Request::Entry(..) | Request::Import(_) => {
                 self.state_entry(request, transaction, &mut vote)
             }
+            Request::AtomicImport(import) => {
+                self.state_import(import, &mut vote);
+                false
+            }
             Request::Rename { rename, most_carried_bytes } => {
                 self.state_rename(at, rename, *most_carried_bytes, transaction, &mut vote)
             }
@@ -242,6 +257,10 @@ impl Namespace {
                 };
                 return payload.map_or(Voting::Abort, Statement::cast);
             }
+            Err(Halt::Ask(_, Question::Verdict)) => {
+                let Request::AtomicImport(import) = request else { return Voting::Abort };
+                return self.give_verdict(at, transaction, import, evidence, actions);
+            }
             Err(Halt::Ask(_, Question::Reserve(need))) => {
                 vote.say(Fact::Room(self.reserve_for(transaction.position, request, need)));
             }
@@ -277,6 +296,7 @@ impl Namespace {
         transaction: &Transaction<'_>,
         actions: &mut Actions,
     ) -> Reply {
+        let promised = self.pending.promised.of(transaction.position).cloned();
         self.release(transaction.position);
         let request = match Request::parse(at, transaction.command) {
             Ok(request) => request,
@@ -286,7 +306,7 @@ impl Namespace {
         self.apply_grant(request.target(), &evidence);
         match judge(at, &request, &evidence) {
             Ok((effect, reply)) => {
-                self.apply_effect(effect, actions).map_or_else(Reply::Err, |()| reply)
+                self.apply_effect(at, effect, promised, actions).map_or_else(Reply::Err, |()| reply)
             }
             Err(Halt::Refused(refusal)) => refusal.into(),
             // The tally would have asked. Every participant finds the same, so this is safe.
@@ -310,10 +330,18 @@ impl Namespace {
         }
     }
 
-    fn apply_effect(&mut self, effect: Effect<'_>, actions: &mut Actions) -> Result<(), Error> {
+    /// `promised` is the room that this partition, as the home, has voted to grant.
+    fn apply_effect(
+        &mut self,
+        at: Moment,
+        effect: Effect<'_>,
+        promised: Option<Amounts>,
+        actions: &mut Actions,
+    ) -> Result<(), Error> {
         match effect {
             Effect::None => {}
             Effect::Entry(effect) => self.apply_entry(&effect, actions)?,
+            Effect::Import(effect) => self.apply_import(at, &effect, promised)?,
             Effect::Rename(effect) => self.apply_rename(&effect, actions)?,
             Effect::Limits(effect) => self.apply_limits(&effect)?,
             Effect::Split(effect) => self.apply_split(&effect)?,

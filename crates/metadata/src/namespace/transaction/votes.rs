@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use gridlog_machine::{Growth, PartitionId, Payload, Transaction, Vote, Voting, codec};
 use serde::{Deserialize, Serialize};
 
+use super::import::{Attempt, Verdict};
 use super::{Halt, Question};
 use crate::api::{Error, Redirect, partition_of};
 use crate::layout::{Ledger, SplitDirectory};
@@ -73,6 +74,10 @@ pub enum Fact<'a> {
     /// as a payload that adds this much, once nothing else stands in the way. The log paces
     /// claims, so a burst of transactions cannot make their sources copy all their data at once.
     Claim { growth_bytes: u64 },
+    /// From an owner of some of an atomic import's entries: what it would do with those.
+    Attempt(#[serde(borrow)] Attempt<'a>),
+    /// From the home partition, in a later vote: how that import ends.
+    Verdict(Verdict),
 }
 
 impl Fact<'_> {
@@ -297,6 +302,8 @@ pub struct Evidence<'a> {
     /// A volume is disputed, a vote is malformed, or a path has two owners.
     pub is_unusable: bool,
     pub grant: Option<Result<Amounts, Refusal>>,
+    pub attempts: Vec<(PartitionId, Attempt<'a>)>,
+    pub verdict: Option<Verdict>,
 }
 
 #[derive(Default)]
@@ -370,6 +377,8 @@ impl<'a> Evidence<'a> {
                 Fact::HasPayload | Fact::Claim { .. } => self.payload = Some((voter, false)),
                 Fact::Payload { .. } => self.payload = Some((voter, true)),
                 Fact::WouldGrow => self.would_grow_when_stopped = true,
+                Fact::Attempt(attempt) => self.attempts.push((voter, attempt)),
+                Fact::Verdict(verdict) => self.verdict = Some(verdict),
                 Fact::Work(_) => {}
             }
         }

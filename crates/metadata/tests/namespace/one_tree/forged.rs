@@ -16,13 +16,13 @@ const MOST_TURNS: usize = 4;
 /// Each has its recipients, of which the sender is the first.
 type Messages = Vec<(Vec<PartitionId>, Vec<u8>)>;
 
-fn everybody() -> Vec<PartitionId> {
+pub fn everybody() -> Vec<PartitionId> {
     vec![ROOT_PARTITION, home(), partition_of("/w"), A, B]
 }
 
 /// Runs a transaction, with each vote as `forge` makes it from the true one. The participants need not
 /// agree. Returns their replies, and the messages that they sent.
-fn transact(
+pub fn transact(
     service: &mut Service,
     participants: &[PartitionId],
     command: &[u8],
@@ -64,7 +64,12 @@ fn transact(
 }
 
 /// How a partition of `other` would vote.
-fn vote_of(other: &Service, at: Moment, transaction: &Transaction, voter: PartitionId) -> Vec<u8> {
+pub fn vote_of(
+    other: &Service,
+    at: Moment,
+    transaction: &Transaction,
+    voter: PartitionId,
+) -> Vec<u8> {
     let mut partition = other.partitions.get(&voter).cloned().unwrap_or(Namespace::new(voter));
     match partition.vote(at, transaction, &mut Actions::default()) {
         Voting::Cast(bytes) => bytes,
@@ -144,7 +149,7 @@ fn ask_everything(service: &mut Service, path: &str) {
 }
 
 /// Splits many directories, and scatters their names.
-fn scatter(chooser: &mut Chooser, service: &mut Service, steps: usize) {
+pub fn scatter(chooser: &mut Chooser, service: &mut Service, steps: usize) {
     for _ in 0..steps {
         let (path, to) = (&chooser.path(), *everybody().choose(&mut chooser.rng).unwrap());
         let transfer = Op::Transfer { path, start: "a", end: None, to };
@@ -234,4 +239,20 @@ fn run_among_forgers(seed: u64) {
 #[test]
 fn no_forged_vote_or_message_about_a_split_directory_stops_a_partition() {
     (0..seeds(36)).for_each(run_among_forgers);
+}
+
+#[test]
+fn a_vote_that_gives_an_entry_the_highest_version_is_refused() {
+    let mut service = Service::with(&["/v/"]);
+    let (id, before) = (service.stat("/v").unwrap().id, service.digest());
+    // The fact `Entry(Target, Ok(Some(found)))`, in which `found` is a directory with no grant.
+    let record = (Kind::Directory, id, [0u8; 4], u64::MAX, None::<u8>);
+    let forged = codec::encode(&([1u8, 1, 0, 1], record, Some((1u64, 0u64))));
+    let (path, size, mode, owner, token) = ("/v", None, None, None, None);
+    let command = codec::encode(&Op::SetAttr { path, size, mode, owner, if_version: None, token });
+    let forge =
+        |_, _: &Transaction, voter, vote| if voter == home() { forged.clone() } else { vote };
+    let (replies, _) = transact(&mut service, &[ROOT_PARTITION, home()], &command, forge);
+    assert_eq!(replies, [Reply::Err(Error::Invalid), Reply::Err(Error::Invalid)]);
+    assert_eq!(service.digest(), before);
 }

@@ -5,8 +5,10 @@ use gridlog_metadata::api::MAX_EXTRA_ROUTE_BYTES;
 use gridlog_metadata::{ImportBatch, NewEntry, check_invariants};
 use rand::prelude::*;
 
-use super::comparison::layout_change;
+use super::comparison::{change_layout, layout_change};
+use super::forged::scatter;
 use super::*;
+use crate::checkpoints::round_trip;
 use crate::garbage::garble;
 use crate::random::Chooser;
 
@@ -64,21 +66,51 @@ pub fn step(chooser: &mut Chooser, service: &mut Service, undecided: &mut Vec<Po
     undecided.retain(|&transaction| service.is_undecided(transaction));
 }
 
-fn run(seed: u64) {
-    let (mut chooser, mut service, mut undecided) =
-        (Chooser::new(seed), Service::new(), Vec::new());
-    for _ in 0..20_000 {
-        step(&mut chooser, &mut service, &mut undecided);
+pub type Step = fn(&mut Chooser, &mut Service, &mut Vec<Position>);
+
+/// Takes `steps` steps, and then lets every transaction end.
+fn round(seed: u64, chooser: &mut Chooser, service: &mut Service, steps: usize, step: Step) {
+    let mut undecided = Vec::new();
+    for _ in 0..steps {
+        step(chooser, service, &mut undecided);
         check_invariants(service.partitions.values()).unwrap_or_else(|why| panic!("{seed}: {why}"));
     }
     undecided.into_iter().for_each(|transaction| drop(service.finish(transaction)));
     service.assert_idle();
-    crate::checkpoints::round_trip(&service).audit("/");
+}
+
+/// Takes `steps` steps from an empty tree. Random records seldom split a directory, so it then takes
+/// half as many in rounds, and grows a split tree before each.
+pub fn run(seed: u64, steps: usize, step: Step) {
+    const ROUND_STEPS: usize = 500;
+    let (mut chooser, mut service) = (Chooser::new(seed), Service::new());
+    round(seed, &mut chooser, &mut service, steps, step);
+    round_trip(&service).audit("/");
+
+    let (rounds, mut spread_rounds) = (steps / 2 / ROUND_STEPS, 0);
+    for _ in 0..rounds {
+        grow_split_tree(&mut chooser, &mut service);
+        round(seed, &mut chooser, &mut service, ROUND_STEPS, step);
+        spread_rounds += usize::from(service.holders("/v").len() > 1);
+    }
+    round_trip(&service).audit("/");
+    assert!(
+        spread_rounds >= rounds / 2,
+        "{seed}: only {spread_rounds} rounds left a volume spread"
+    );
+}
+
+pub fn grow_split_tree(chooser: &mut Chooser, service: &mut Service) {
+    for _ in 0..20 {
+        scatter(chooser, service, 2);
+        change_layout(chooser, service);
+        _ = service.run(codec::decode(&chooser.command()).unwrap());
+    }
 }
 
 #[test]
 fn the_participants_always_agree_and_the_invariants_always_hold() {
-    (0..seeds(8)).for_each(run);
+    (0..seeds(8)).for_each(|seed| run(seed, 20_000, step));
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod directory_wide;
 mod escrow;
 mod feed;
 mod forged;
+mod imports;
 mod limits;
 mod misuse;
 mod pages;

@@ -18,7 +18,7 @@ fn want(download: &mut Download) {
     download.extend([1, 2].map(|slot| Sighting {
         vote: vote(slot, 5).header(),
         holder: HOLDER,
-        is_lone: true,
+        others: Default::default(),
     }));
 }
 
@@ -65,6 +65,17 @@ fn only_the_holder_may_answer_with_another_ballot_and_only_with_a_higher_one() {
     assert_eq!(download.on_votes(OTHER, ticket, votes.clone(), |_| true, &cx), []);
     assert_eq!(download.on_votes(HOLDER, ticket, votes, |_| true, &cx), [vote(2, 6)]);
     assert!(download.wants(Slot(1)));
+}
+
+#[test]
+fn a_holder_that_now_has_a_lower_vote_than_it_listed_fails_a_download_at_once() {
+    let (mut download, mut cx) = begin();
+    let ticket = run(&mut download, 100, &mut cx)[0].1;
+    let votes = vec![vote(1, 4), vote(2, 5)];
+    assert_eq!(download.on_votes(OTHER, ticket, votes[..1].to_vec(), |_| true, &cx), []);
+    assert!(!download.has_failed());
+    assert_eq!(download.on_votes(HOLDER, ticket, votes, |_| true, &cx), [vote(2, 5)]);
+    assert!(download.has_failed() && !download.is_complete());
 }
 
 #[test]

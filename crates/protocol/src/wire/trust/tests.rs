@@ -12,15 +12,29 @@ fn envelope(message: Message) -> Envelope {
 /// Every message of a sidecar that has a list, with so many items in it.
 fn with_lists(items: usize) -> [Message; 3] {
     let (sent, none) = (Time(1), Cost::ZERO);
-    let usage =
-        vec![Usage { tenant: Principal(1), done: none, offered: none, wanted: none }; items];
+    let usage = vec![
+        Usage {
+            tenant: Principal(1),
+            done: none,
+            offered: none,
+            wanted: none,
+            next: none,
+            is_holding: false
+        };
+        items
+    ];
     let slice =
         ShardRecords { shard: ShardId(0), responder: NodeId(1), commands: [].as_slice().into() };
     let (broadcast, by_shard) = (vec![0xff; 300].into(), vec![slice; items]);
     let batch = Batch { width: 1 << 20, broadcast_width: 1 << 20, broadcast, by_shard };
     [
         Message::Proxy(ToProxy::Submit { ticket: Ticket(u64::MAX), batch }),
-        Message::Proxy(ToProxy::Ping { asker: Role::Batcher, sent, usage: usage.clone() }),
+        Message::Proxy(ToProxy::Ping {
+            asker: Role::Batcher,
+            sent,
+            usage: usage.clone(),
+            is_in_touch: true,
+        }),
         Message::Replica(ToReplica::Ping { sent, usage }),
     ]
 }

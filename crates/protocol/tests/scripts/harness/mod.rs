@@ -22,7 +22,7 @@ use gridlog_protocol::wire::status::AcceptorStatus;
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::wire::vote::Vote;
 use gridlog_protocol::{
-    Ballot, Context, Effect, HomeId, LogId, Membership, NodeId, Note, Readdressing, Role, Settings,
+    Ballot, Context, Effect, LogId, Membership, NodeId, Note, Readdressing, Role, Settings,
     ShardId, Slot, Tag, Time, codec,
 };
 use gridlog_replica::{Event, Host, Saved};
@@ -39,6 +39,8 @@ pub struct Cluster {
     first: Arc<Membership>,
     /// For the nodes that start from now on.
     pub settings: Settings,
+    /// The `[addresses]` of the nodes that start from now on.
+    pub listed: BTreeMap<String, [String; 2]>,
     /// How long the script waits, in simulated time, for something that should happen.
     pub limit_ms: u64,
     nodes: BTreeMap<String, Node>,
@@ -76,7 +78,6 @@ pub struct Node {
     saving: Option<(Time, Slot)>,
     /// What the acceptor has left in its machine's memory.
     pub resume_record: Option<ResumeRecord>,
-    pub home: HomeId,
     register: Register,
     saves_at_once: bool,
 }
@@ -140,6 +141,7 @@ impl Cluster {
         let mut cluster = Cluster {
             first: Arc::new(shape.membership()),
             settings: Settings { short_path: shape.short_path, ..Settings::default() },
+            listed: BTreeMap::new(),
             limit_ms: 10_000,
             nodes: BTreeMap::new(),
             now: Time::default(),
@@ -184,11 +186,10 @@ impl Cluster {
         let me = self.id(name);
         let mut cx = Context::new(me, self.first.clone(), self.settings.clone(), self.starts);
         cx.now = self.now;
-        cx.readdressing = Readdressing::new(&self.first, &self.first, BTreeMap::new());
+        cx.readdressing = Readdressing::new(&self.first, &self.first, self.listed.clone());
         let votes = self.first.has_role(me, Role::Acceptor).then(|| self.node(name).disk.recover());
         let resume = self.node(name).resume_record.take();
-        let home = Some(self.node(name).home);
-        let votes = votes.map(|disk| Recovered { resume, home, ..disk });
+        let votes = votes.map(|disk| Recovered { resume, can_keep_record: true, ..disk });
         self.node(name).host = Some(Host::new(cx, votes).with_gate(|_, _, _| true));
     }
 
@@ -207,7 +208,6 @@ impl Cluster {
     /// Whatever is sent to the acceptor goes to both.
     pub fn start_beside(&mut self, name: &str, disk: Disk) {
         let old = std::mem::take(self.node(name));
-        self.node(name).home = HomeId(old.home.0 + 1);
         self.nodes.insert(name.replacen('a', "o", 1), old);
         self.start_on(name, disk);
     }

@@ -1,6 +1,7 @@
 //! What the replicas run: one register. A write sets it, and is answered with its own bytes.
 
 use gridlog_protocol::wire::catch_up::Answer;
+use gridlog_protocol::wire::catch_up::Question::{After, QuickestAfter, Rebuild};
 use gridlog_protocol::wire::frontend::Response;
 use gridlog_protocol::wire::message::Replies;
 use gridlog_protocol::wire::record::Record;
@@ -34,8 +35,13 @@ impl Register {
                 Some(Event::Loaded(Loaded::default()))
             }
             Job::Run(round) => Some(Event::Ran(self.run_round(&round, me))),
-            Job::Answer { to, ticket, .. } if self.is_durable => {
-                let answer = Answer::Slots { values: self.log.clone(), more: false };
+            Job::Answer {
+                to,
+                ticket,
+                question: After(after) | QuickestAfter(after) | Rebuild { after, .. },
+            } if self.is_durable => {
+                let values = self.log.iter().skip(after.0 as usize).cloned().collect();
+                let answer = Answer::Slots { values, more: false };
                 Some(Event::Answered { to, ticket, answer })
             }
             Job::Answer { to, ticket, .. } => {

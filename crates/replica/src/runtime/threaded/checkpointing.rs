@@ -42,6 +42,7 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
                             release_old_state(lanes);
                         }
                         checkpointer.run(job)?.into_iter().for_each(|event| self.emit(event));
+                        checkpointer.take_alarm().into_iter().for_each(|event| self.emit(event));
                     }
                 }
                 Err(RecvTimeoutError::Timeout) => {}
@@ -49,6 +50,7 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
             }
             if Instant::now() >= next_step {
                 let pause = self.checkpoint_step(&mut checkpointer)?;
+                checkpointer.take_alarm().into_iter().for_each(|event| self.emit(event));
                 next_step = Instant::now() + pause;
             }
         }
@@ -69,7 +71,7 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
     }
 
     /// Limits a checkpoint's write rate, by sleeping until `bytes` have taken their share of time.
-    /// It does not sleep while a migration or the lanes are waiting for the checkpoint.
+    /// It does not sleep while a migration, an audit or the lanes are waiting for the checkpoint.
     fn pace(&self, bytes: u64, haste: Haste, since: &mut Instant) -> io::Result<()> {
         if self.board.stopping.load(Relaxed) {
             return Err(io::Error::other("the replica is stopping"));

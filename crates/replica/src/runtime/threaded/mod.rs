@@ -61,8 +61,8 @@ struct Board {
     unfinished_rounds: AtomicUsize,
     busy_nanos: Vec<AtomicU64>,
     journal_bytes_per_second: AtomicU64,
-    /// A migration task is waiting for the checkpointer. The log is not trimmed during a migration,
-    /// so the checkpoint stops pacing itself.
+    /// A migration task or an operator's audit is waiting for the checkpointer, so the checkpoint stops
+    /// pacing itself. The log is not trimmed during a migration.
     is_move_waiting: AtomicBool,
     stopping: AtomicBool,
 }
@@ -169,11 +169,12 @@ impl Threaded {
             | Job::WipeSnapshots
             | Job::Plan { .. }
             | Job::Store { .. }
+            | Job::Audit
             | Job::Migration(_) => {
-                let is_move =
-                    matches!(&job, Job::Migration(task) if !matches!(task, Migration::Weigh));
+                let is_awaited = matches!(job, Job::Audit)
+                    || matches!(&job, Job::Migration(task) if !matches!(task, Migration::Weigh));
                 _ = checkpointer.send(job);
-                crew.board.is_move_waiting.fetch_or(is_move, Relaxed);
+                crew.board.is_move_waiting.fetch_or(is_awaited, Relaxed);
             }
         };
         Ok(Threaded { route: Some(Box::new(route)), board, threads })

@@ -18,9 +18,10 @@ use std::sync::Mutex;
 
 use gridlog_check::history::{OwnedOp, import_entries};
 use gridlog_check::model::{Circumstances, Namespace as Model};
+use gridlog_client::routing::Limits;
 use gridlog_client::{Failure, Identity};
 use gridlog_metadata::Namespace;
-use gridlog_metadata::api::{Answer, CallId, Op, Outcome, Reply, decode_command, decode_reply};
+use gridlog_metadata::api::{Answer, Op, Outcome, Reply, decode_command, decode_reply};
 use gridlog_protocol::{PartitionId, Position, StateMachine, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -41,18 +42,14 @@ pub struct Caller {
     invoked: usize,
 }
 
-impl Caller {
-    pub fn call_id(self) -> CallId {
-        CallId(self.invoked as u64)
-    }
-}
-
 pub struct Tree {
     /// The writes that have succeeded, in the order in which they were first seen. It is nearly the
     /// true tree, which is enough to choose operations by.
     pub sketch: Model,
     /// The writes that their callers numbered, which anybody may repeat.
     pub numbered: Vec<(OperationId, Identity)>,
+    /// Whether the callers' limits make some imports count as too wide for a transaction.
+    imports_may_be_refused: bool,
     operations: Vec<Operation>,
     /// The writes that may still run, by the keys that [`keys_of`] gives.
     open: BTreeMap<Vec<u8>, OperationId>,
@@ -80,11 +77,11 @@ struct Operation {
 struct Run {
     execution: TreeExecution,
     reported_by: BTreeSet<PartitionId>,
-    /// `None` for a redirect and for a change of layout, which leave the tree as it was.
+    /// `None` for a redirect, a change of layout and an empty import, which leave the tree as it was.
     operation: Option<OperationId>,
 }
 
-/// What identifies a write. An import may be sent in parts, so each of its entries does.
+/// What identifies a write. Each of an import's entries does, so that a part of it is recognized.
 fn keys_of(op: Op<'_>) -> Vec<Vec<u8>> {
     match op {
         _ if op.is_read() || op.is_about_layout() => Vec::new(),
@@ -97,25 +94,31 @@ fn keys_of(op: Op<'_>) -> Vec<Vec<u8>> {
 
 fn decode(run: &TreeExecution) -> (Op<'_>, Reply) {
     let (op, _) = decode_command(&run.command).expect("simulated clients send nothing garbled");
-    (op, decode_reply(&run.result).expect("what was encoded can be decoded").without_call())
+    (op, decode_reply(&run.result).expect("what was encoded can be decoded"))
 }
 
 impl Tree {
-    pub fn new() -> Tree {
-        Tree { copies: Some(Copies::default()), ..Tree::beginning_with(Timeline::default()) }
+    pub fn new(limits: Limits) -> Tree {
+        let is_lowered =
+            limits.most_import_participants < Limits::default().most_import_participants;
+        Tree {
+            copies: Some(Copies::default()),
+            ..Tree::beginning_with(Timeline::default(), is_lowered)
+        }
     }
 
     /// The oracle of a cluster that is restored from this one, which has been judged.
     pub fn restored_at(&self, position: Position) -> Tree {
-        Tree::beginning_with(self.timeline.restored_at(position))
+        Tree::beginning_with(self.timeline.restored_at(position), self.imports_may_be_refused)
     }
 
-    fn beginning_with(timeline: Timeline) -> Tree {
+    fn beginning_with(timeline: Timeline, imports_may_be_refused: bool) -> Tree {
         let (numbered, operations, open, steps, runs, read_times, out_of_memory, reached) =
             Default::default();
         Tree {
             sketch: timeline.model().clone(),
             numbered,
+            imports_may_be_refused,
             operations,
             open,
             steps,
@@ -188,19 +191,22 @@ impl Tree {
     /// Finds the write that has just run, which must not have run before.
     fn identify(&mut self, execution: &TreeExecution) -> Result<Option<OperationId>, Violation> {
         let ((op, reply), at) = (decode(execution), execution.at);
+        if matches!(op, Op::Import { count: 0, .. }) {
+            self.reach("an import withdrawn");
+        }
         let key = keys_of(op).into_iter().next();
-        let Some(key) = key.filter(|_| !matches!(reply, Reply::Redirect(_))) else {
+        let Some(key) = key.filter(|_| !reply.is_redirect()) else {
             return Ok(None);
         };
         let id = self.open.get(&key).copied();
         require!(AtMostOnce, id.is_some(), "{op:?} ran at {}, after its answer", at.commit);
-        let (operation, is_import) =
-            (&mut self.operations[id.unwrap_or_default()], matches!(op, Op::Import { .. }));
-        require!(AtMostOnce, is_import || !operation.has_run, "{op:?} ran again at {}", at.commit);
+        let operation = &mut self.operations[id.unwrap_or_default()];
+        require!(AtMostOnce, !operation.has_run, "{op:?} ran again at {}", at.commit);
+        let is_whole = op == operation.op.get() && matches!(reply, Reply::Ok(_) | Reply::Err(_));
+        require!(Atomicity, is_whole, "{op:?} ran in part");
         let parts = timeline::parts_of(op, at, &reply, |path| self.sketch.stat(path, 0).is_ok());
-        let counts = !is_import || created_by(&reply) > 0;
-        require!(DefiniteRefusal, operation.callers > 0 || !counts, "{op:?} was refused, but ran");
-        operation.has_run |= counts;
+        require!(DefiniteRefusal, operation.callers > 0, "{op:?} was refused, but ran");
+        operation.has_run = true;
         if created_by(&reply) > 0 {
             let mut change = Vec::new();
             Namespace::describe_change(&execution.command, &execution.result, &mut change);
@@ -286,9 +292,12 @@ impl Tree {
         require!(Authorization, failure != Failure::Denied, "{op:?} was denied");
         require!(Progress, failure != Failure::Invalid, "{op:?} was sound, but got {failure:?}");
         require!(DefiniteRefusal, failure.is_definite() || !is_read, "{op:?} is in doubt");
-        let is_repeated_import = *callers > 1 && matches!(op.get(), Op::Import { .. });
-        let may_fail_so = failure != Failure::ImportBegun || is_repeated_import;
-        require!(Progress, may_fail_so || !*has_run, "{op:?} began, and did not go on");
+        if failure == Failure::ImportTooWide {
+            require!(Progress, self.imports_may_be_refused, "{op:?} fits, but got {failure:?}");
+            // This refusal speaks for all its callers.
+            require!(DefiniteRefusal, !*has_run, "{op:?} ran, but got {failure:?}");
+            self.open.retain(|_, open| *open != id);
+        }
         *callers -= u32::from(failure.is_definite());
         require!(DefiniteRefusal, *callers > 0 || !*has_run, "{op:?} ran, but got {failure:?}");
         self.reach(format!("a {} fails as {failure:?}", if is_read { "read" } else { "write" }));
@@ -298,7 +307,7 @@ impl Tree {
 
 fn created_by(reply: &Reply) -> u32 {
     match reply {
-        Reply::Ok(Answer::Imported(step)) | Reply::PartlyImported(step, _) => step.created,
+        Reply::Ok(Answer::Imported(done)) => done.created,
         _ => 0,
     }
 }

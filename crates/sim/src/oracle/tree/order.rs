@@ -5,11 +5,11 @@
 //! called. An earlier point never makes a later answer harder to explain.
 
 use gridlog_check::model::{Circumstances, Namespace as Model};
-use gridlog_metadata::api::{Error, Op, Outcome};
+use gridlog_metadata::api::{Error, Op, Outcome, Reply};
 use gridlog_protocol::Position;
 
 use super::timeline::{Ending, Endings, Point};
-use super::{Caller, OperationId, Tree};
+use super::{Caller, OperationId, Tree, decode};
 use crate::oracle::{Promise, Verdict, Violation, require};
 
 pub enum Step {
@@ -24,12 +24,14 @@ impl Tree {
         // No call may be put before the horizon. It is kept as it was at each step.
         let (points, mut horizon, mut horizons) = (&self.timeline.0, 0, Vec::new());
         let mut write_points = vec![None; self.operations.len()];
+        let mut first_horizons = vec![None; self.operations.len()];
         for step in &self.steps {
             match *step {
                 Step::Invoked { id, seen } => {
                     let seen = points.partition_point(|it| it.position <= seen).max(1) - 1;
                     let write = points.partition_point(|it| it.position < points[seen].position);
                     horizon = horizon.max(write);
+                    first_horizons[id].get_or_insert(horizon);
                     if let (Some(ending), None) = (endings.get(&id), write_points[id]) {
                         write_points[id] = Some(self.place_write(id, ending, horizon)?);
                     }
@@ -38,6 +40,9 @@ impl Tree {
                     let op = self.operations[id].op.get();
                     let point = if op.is_read() {
                         self.first_explaining(op, outcome, horizons[invoked], end)?
+                    } else if !endings.contains_key(&id) && self.is_from_withdrawal(op, outcome) {
+                        let since = first_horizons[id].unwrap_or_default();
+                        self.first_explaining(Op::Stat { path: op.path() }, outcome, since, end)?
                     } else {
                         let real = endings.get(&id).map(|it| &it.outcome);
                         let is_true = real == Some(outcome);
@@ -52,6 +57,14 @@ impl Tree {
         Ok(())
     }
 
+    /// Whether an empty import, such as withdraws one that is too wide, has had this error in the same
+    /// volume. Nothing shows which import it stood for, so the error is judged as a read's.
+    fn is_from_withdrawal(&self, op: Op<'_>, outcome: &Outcome) -> bool {
+        let (Op::Import { path, .. }, &Err(error)) = (op, outcome) else { return false };
+        let failed = (Op::Import { path, count: 0, items: &[] }, Reply::Err(error));
+        self.runs.values().any(|run| decode(&run.execution) == failed)
+    }
+
     /// The point at which a write took effect.
     fn place_write(
         &self,
@@ -59,13 +72,12 @@ impl Tree {
         ending: &Ending,
         horizon: usize,
     ) -> Result<usize, Violation> {
-        let [first, last, seen] =
-            [ending.first, ending.last, horizon].map(|it| self.timeline.0[it].position);
+        let [at, seen] = [ending.point, horizon].map(|it| self.timeline.0[it].position);
         let op = &self.operations[id].op;
-        require!(Linearizability, ending.first > horizon, "{op:?} ran at {first}, before {seen}");
+        require!(Linearizability, ending.point > horizon, "{op:?} ran at {at}, before {seen}");
         match &ending.early_refusal {
-            Some(op) => self.first_explaining(op.get(), &Err(Error::QuotaExceeded), horizon, last),
-            None => Ok(ending.last),
+            Some(op) => self.first_explaining(op.get(), &Err(Error::QuotaExceeded), horizon, at),
+            None => Ok(ending.point),
         }
     }
 

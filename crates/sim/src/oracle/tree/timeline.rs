@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use gridlog_check::history::{OwnedOp, import_entries, verb_of};
 use gridlog_check::model::Namespace as Model;
-use gridlog_metadata::api::{Answer, Error, Imported, Kind, Op, Outcome, Reply, volume_of};
+use gridlog_metadata::api::{Answer, Error, Kind, Op, Outcome, Reply, volume_of};
 use gridlog_protocol::Generation;
 use gridlog_protocol::{Moment, Position};
 
@@ -34,11 +34,9 @@ pub struct Part {
 
 /// What became of a write.
 pub struct Ending {
-    /// For an import, the sum of its steps.
     pub outcome: Outcome,
-    /// The points at which it first and last ran.
-    pub first: usize,
-    pub last: usize,
+    /// The point at which it ran.
+    pub point: usize,
     /// A part that was refused for quota though there was room at its commit point. Such a refusal
     /// rests on a count, and must have been right at some time since the write was called.
     pub early_refusal: Option<OwnedOp>,
@@ -79,11 +77,10 @@ impl Timeline {
 
 /// `exists` says whether a path was taken before the write.
 pub fn parts_of(op: Op<'_>, at: Moment, reply: &Reply, exists: impl Fn(&str) -> bool) -> Vec<Part> {
-    let (entries, step) = match (op, reply) {
-        (
-            Op::Import { path, items, .. },
-            &(Reply::Ok(Answer::Imported(step)) | Reply::PartlyImported(step, _)),
-        ) => (import_entries(path, items), step),
+    let (entries, imported) = match (op, reply) {
+        (Op::Import { path, items, .. }, &Reply::Ok(Answer::Imported(imported))) => {
+            (import_entries(path, items), imported)
+        }
         (Op::Import { path, .. }, &Reply::Err(error)) => {
             return vec![Part { op: Op::Stat { path }.into(), at, outcome: Err(error) }];
         }
@@ -93,14 +90,14 @@ pub fn parts_of(op: Op<'_>, at: Moment, reply: &Reply, exists: impl Fn(&str) -> 
         (_, &Reply::Err(error)) => return vec![Part { op: op.into(), at, outcome: Err(error) }],
         _ => panic!("{op:?} got {reply:?}"),
     };
-    let (done, mut parts) = ((step.created + step.skipped) as usize, Vec::new());
+    let (done, mut parts) = ((imported.created + imported.skipped) as usize, Vec::new());
     for (index, &(ref path, kind, size)) in entries.iter().enumerate().take(done + 1) {
         let op = match kind {
             Kind::File => Op::Create { path, size: Some(size), mode: None, owner: None },
             Kind::Directory => Op::Mkdir { path, mode: None, owner: None },
         };
         let id = at.position.0 + index as u64;
-        let outcome = match step.stopped {
+        let outcome = match imported.stopped {
             Some(error) if index == done => Err(error),
             None if index == done => break,
             _ if exists(path) || entries[..index].iter().any(|it| it.0 == *path) => {
@@ -168,52 +165,23 @@ impl Tree {
             }
         }
         self.timeline.0.push(Point { position: at.commit, log_ms: at.log_ms, model });
-        let (last, earlier) = (self.timeline.0.len() - 1, endings.remove(&id));
-        let outcome = match op {
-            Op::Import { .. } => self.add_step(id, (op, reply), &parts, earlier.as_ref())?,
+        let outcome = match reply {
+            Reply::Ok(answer @ Answer::Imported(imported)) => {
+                let made = parts.iter().filter(|part| part.outcome.is_ok()).count();
+                require!(Linearizability, made == imported.created as usize, "{op:?} miscounted");
+                Ok(answer)
+            }
             _ => parts[0].outcome.clone(),
         };
-        let first = earlier.map_or(last, |it| it.first);
-        endings.insert(id, Ending { outcome, first, last, early_refusal });
+        endings.insert(id, Ending { outcome, point: self.timeline.0.len() - 1, early_refusal });
         Ok(())
-    }
-
-    /// Each step of an import must go on exactly where the last one stopped.
-    fn add_step(
-        &self,
-        id: OperationId,
-        (op, reply): (Op<'_>, Reply),
-        parts: &[Part],
-        earlier: Option<&Ending>,
-    ) -> Result<Outcome, Violation> {
-        let entries = |op| match op {
-            Op::Import { path, items, .. } => import_entries(path, items),
-            _ => Vec::new(),
-        };
-        let before = match earlier.map(|it| &it.outcome) {
-            Some(&Ok(Answer::Imported(before))) => before,
-            Some(ended) => Imported { stopped: ended.clone().err(), ..Imported::default() },
-            None => Imported::default(),
-        };
-        let all = entries(self.operations[id].op.get());
-        let follows = all[(before.created + before.skipped) as usize..].starts_with(&entries(op));
-        require!(AtMostOnce, follows && before.stopped.is_none(), "{all:?} lost its place");
-        let step = match reply {
-            Reply::Ok(Answer::Imported(step)) | Reply::PartlyImported(step, _) => step,
-            Reply::Err(error) if earlier.is_none() => return Ok(Err(error)),
-            _ => Imported { stopped: parts[0].outcome.clone().err(), ..Imported::default() },
-        };
-        let made = parts.iter().filter(|part| part.outcome.is_ok()).count();
-        require!(Linearizability, made == step.created as usize, "{all:?} miscounted: {step:?}");
-        let (created, skipped) = (before.created + step.created, before.skipped + step.skipped);
-        Ok(Ok(Answer::Imported(Imported { created, skipped, ..step })))
     }
 
     fn note_paths(&mut self, execution: &TreeExecution, op: Op<'_>, reply: &Reply) {
         let how = match reply {
             Reply::Err(error) => format!("{error:?}"),
             Reply::Redirect(why) => format!("{why:?}"),
-            Reply::PartlyImported(..) => "partly".into(),
+            Reply::NeedsParticipants { .. } => "needs participants".into(),
             _ => "Ok".into(),
         };
         let place = if execution.is_transaction() { "transaction" } else { "local" };

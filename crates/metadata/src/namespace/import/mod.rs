@@ -1,11 +1,20 @@
 //! Imports, which create many entries in one command. Each entry takes one of the command's
 //! positions as its ID. Names that exist are skipped, and the import stops at the first error.
 //!
-//! In a split volume it also stops at the first entry that this partition does not own, or has no
-//! escrow for. The client library then sends the rest where it belongs.
+//! An [atomic](crate::api::Options::is_atomic) import into a split volume begins with a [`Trial`]. If
+//! this partition cannot finish it alone, nothing changes, and the client library sends it as a
+//! [transaction](super::transaction).
+//!
+//! Any other import also stops at the first entry that this partition does not own, or has no escrow
+//! for. The client library sends none, but older logs have them.
+
+mod share;
+mod trial;
 
 use gridlog_machine::{Moment, Position, codec};
 
+pub use self::share::{OwnRun, Owners};
+pub use self::trial::Trial;
 use super::Namespace;
 use super::command::Refusal;
 use super::entry::{check_space, new_record};
@@ -16,20 +25,21 @@ use crate::{ImportItem, NewEntry};
 
 /// An import that is well formed.
 pub struct Import<'a> {
-    volume: Path<'a>,
+    pub volume: Path<'a>,
     count: u32,
+    items: &'a [u8],
     /// None of them is empty.
-    runs: Vec<Run<'a>>,
+    pub runs: Vec<Run<'a>>,
 }
 
 /// Consecutive entries for one directory. Its path is resolved, and its ancestors' usage is
 /// updated, once for all of them.
-struct Run<'a> {
-    directory: Path<'a>,
-    entries: Vec<NewEntry<'a>>,
+pub struct Run<'a> {
+    pub directory: Path<'a>,
+    pub entries: Vec<NewEntry<'a>>,
 }
 
-/// The first entry of an import, which is all of it that a transaction carries out.
+/// The first entry of an import, which is all that a transaction carries out unless the import is atomic.
 pub struct FirstEntry<'a> {
     path: String,
     pub entry: NewEntry<'a>,
@@ -60,7 +70,7 @@ impl<'a> Import<'a> {
         runs.retain(|run| !run.entries.is_empty());
         let entries: usize = runs.iter().map(|run| run.entries.len()).sum();
         let is_sound = volume.depth() == 1 && entries == count as usize;
-        if is_sound { Ok(Import { volume, count, runs }) } else { Err(Error::Invalid) }
+        if is_sound { Ok(Import { volume, count, items, runs }) } else { Err(Error::Invalid) }
     }
 
     pub fn first(&self) -> Option<FirstEntry<'a>> {

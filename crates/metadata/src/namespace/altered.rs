@@ -1,0 +1,82 @@
+//! Tests of what is answered from memory that has gone bad, before any audit.
+
+use std::ops::ControlFlow;
+
+use gridlog_machine::{Moment, Position, Reading, StateMachine, alteration, codec};
+
+use super::Namespace;
+use crate::api::{Op, partition_of};
+use crate::path::Path;
+use crate::store::Directory;
+
+const FILE: &str = "/v/d/file-0";
+
+fn create(path: &str) -> Op<'_> {
+    Op::Create { path, size: Some(1), mode: None, owner: None }
+}
+
+fn namespace() -> Namespace {
+    let mut namespace = Namespace::new(partition_of("/v"));
+    let volume = super::entry::new_record(moment(1), crate::NewEntry::directory(""));
+    let place = namespace.store.locate(Path::of_stored("/v")).unwrap();
+    namespace.store.set(&place, Some(&volume));
+    for (position, op) in
+        [(2, Op::Mkdir { path: "/v/d", mode: None, owner: None }), (3, create(FILE))]
+    {
+        namespace.write(moment(position), &codec::encode(&op)).ok().unwrap();
+    }
+    namespace
+}
+
+fn moment(position: u64) -> Moment {
+    Moment::new(Position(position), 1, 0, 0)
+}
+
+/// The result, unless an alteration was reported.
+fn answer(mut namespace: Namespace, op: Op<'_>) -> Option<Vec<u8>> {
+    let (bytes, mut result) = (codec::encode(&op), Vec::new());
+    // A clone has no hints, and only with one does a `stat` take its short cut.
+    namespace.store.resolve(Path::of_stored("/v/d")).unwrap();
+    if op.is_read() {
+        let readings = [Reading { machine: &namespace, log_ms: 0, query: &bytes }];
+        Namespace::read_all(&readings, |_, answer| {
+            result = answer.to_vec();
+            ControlFlow::Continue(())
+        });
+    } else {
+        namespace.apply(moment(4), &bytes, &mut result);
+    }
+    alteration::take().is_none().then_some(result)
+}
+
+fn altered(change: impl FnOnce(&mut Directory)) -> Namespace {
+    let mut namespace = namespace();
+    let directory = namespace.store.resolve(Path::of_stored("/v/d")).unwrap();
+    namespace.store.alter(directory, change);
+    namespace
+}
+
+#[test]
+fn no_operation_relies_on_an_altered_entry_without_reporting_it() {
+    let (if_version, token, to_token) = (None, None, None);
+    for op in [
+        Op::Stat { path: FILE },
+        Op::Stat { path: "/v/d/file-1" },
+        Op::List { path: "/v/d", after: None, limit: None },
+        create(FILE),
+        Op::Delete { path: FILE, if_version, token },
+        Op::Rename { from: FILE, to: "/v/file", replace: false, token, to_token },
+        Op::LeaseAcquire { path: FILE, ttl_ms: 1000 },
+    ] {
+        assert!(answer(namespace(), op).is_some(), "{op:?}");
+        assert_eq!(answer(altered(|it| it.entries.spoil(b"file-0")), op), None, "{op:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "altered-memory-is-read-before-its-audit")]
+fn no_answer_relies_on_a_directorys_altered_usage() {
+    let op = Op::QuotaGet { path: "/v/d" };
+    let (right, given) = (answer(namespace(), op), answer(altered(|it| it.used.bytes ^= 64), op));
+    assert!(given.is_none() || given == right, "altered-memory-is-read-before-its-audit");
+}

@@ -1,0 +1,121 @@
+//! Checks that a store still holds what was put in it, since memory can go bad.
+
+use std::ops::ControlFlow::{Break, Continue};
+
+use gridlog_machine::codec;
+
+use super::{DirectoryId, Packed, Record, Store, Usage, entry_digest, limits_digest};
+
+impl Store {
+    /// Visits every entry. The digest covers the names, the records and the limits. What is derived
+    /// from those, and used in answers, is derived again.
+    pub fn audit(&self) -> Result<(), &'static str> {
+        let (mut digest, mut waiting) = (0u64, vec![DirectoryId::ROOT]);
+        while let Some(id) = waiting.pop() {
+            let (directory, mut used) = (self.directory(id), Usage::ZERO);
+            digest = digest.wrapping_add(limits_digest(directory.id(), directory.limits()));
+            let scanned = directory.entries.scan_from(&[], |name, value| {
+                match self.audit_entry(id, name, value) {
+                    Ok(weight) => used = used + weight,
+                    Err(fault) => return Break(fault),
+                }
+                digest = digest.wrapping_add(entry_digest(directory.id, name, Packed(value)));
+                waiting.extend(Packed(value).contents());
+                Continue(())
+            });
+            scanned.break_value().map_or(Ok(()), Err)?;
+            if id != DirectoryId::ROOT && used != directory.used {
+                return Err("a directory's usage is not the sum of its entries");
+            }
+        }
+        if digest == self.digest() { Ok(()) } else { Err("its entries do not match their digest") }
+    }
+
+    /// Returns the entry's weight. A directory is accepted under one name only, so the walk ends.
+    fn audit_entry(
+        &self,
+        parent: DirectoryId,
+        name: &[u8],
+        value: &[u8],
+    ) -> Result<Usage, &'static str> {
+        // The scan has checked this leaf.
+        let found = self.directory(parent).entries.unchecked_leaf(name).find(name);
+        if name.is_empty() || !found.is_some_and(|(_, found)| std::ptr::eq(found, value)) {
+            return Err("an entry cannot be found by its name");
+        }
+        let record: Record = codec::decode(Packed(value).logical())
+            .map_err(|_| "an entry's attributes are garbled")?;
+        let contents = Packed(value).contents();
+        let leads_back = |id: DirectoryId| {
+            (id.0 as usize) < self.directories.len()
+                && (self.directory(id).parent, self.directory(id).name()) == (parent, name)
+        };
+        if !contents.is_none_or(leads_back) {
+            return Err("a directory and its entry disagree");
+        }
+        Ok(self.weight(&record, contents))
+    }
+}
+
+#[cfg(test)]
+impl Store {
+    pub fn alter(&mut self, id: DirectoryId, change: impl FnOnce(&mut super::Directory)) {
+        change(self.directory_mut(id));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::Kind;
+    use crate::path::Path;
+
+    const DIRECTORY: DirectoryId = DirectoryId(2);
+
+    fn store() -> Store {
+        let mut store = Store::new();
+        let directories = ["/v", "/v/d", "/v/e"].map(|path| (path.to_owned(), Kind::Directory));
+        let files = (0..200).map(|n| (format!("/v/d/file-{n}"), Kind::File));
+        for ((path, kind), id) in directories.into_iter().chain(files).zip(1..) {
+            let (size, mode, owner, mtime_ms) = (u64::from(kind == Kind::File), 0, 0, 0);
+            let record = Record { kind, id, size, mode, owner, mtime_ms, version: 1, grant: None };
+            let place = store.locate(Path::parse(&path).unwrap()).unwrap();
+            store.set(&place, Some(&record));
+        }
+        store.set_limits(DIRECTORY, Usage::limited_to(Some(1000), None));
+        store
+    }
+
+    #[test]
+    fn any_bit_that_changes_in_a_record_is_found_though_the_digest_stays() {
+        let sound = store();
+        assert_eq!(sound.audit(), Ok(()));
+        for (parent, name) in [(DIRECTORY, "file-7"), (DirectoryId(1), "d")] {
+            let value = sound.get(parent, name).unwrap().0;
+            for bit in 0..8 * value.len() {
+                let (mut store, mut value) = (sound.clone(), value.to_vec());
+                value[bit / 8] ^= 1 << (bit % 8);
+                store.directory_mut(parent).entries.put(name.as_bytes(), &value);
+                assert_eq!(store.digest(), sound.digest());
+                assert!(store.audit().is_err(), "bit {bit} of {name}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_change_to_anything_else_that_answers_depend_on_is_found() {
+        let changes: [fn(&mut crate::store::Directory); 6] = [
+            |it| it.entries.remove(b"file-7"),
+            |it| it.used.bytes += 1,
+            |it| it.set_limits(Usage::limited_to(Some(1001), None)),
+            |it| it.set_name("e"),
+            |it| it.parent = DirectoryId(3),
+            |it| it.id += 1,
+        ];
+        for (index, change) in changes.into_iter().enumerate() {
+            let mut store = store();
+            change(store.directory_mut(DIRECTORY));
+            assert!(store.audit().is_err(), "change {index}");
+        }
+    }
+}

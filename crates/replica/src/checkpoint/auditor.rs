@@ -1,0 +1,129 @@
+//! Finds state that has been altered in memory.
+//!
+//! State hashes are made of running digests, which follow the commands and never look at the contents
+//! again. An *audit* recomputes a partition's digests from its contents. Replicas whose hashes agree,
+//! and which pass an audit, therefore hold the same.
+//!
+//! A partition is audited whenever it is written to a checkpoint or sent to another shard, when an
+//! operator asks, and slowly in the background. After a failure nothing more is written or sent, so the
+//! disk stays as it was, and the role has the state loaded from there.
+
+use std::io;
+
+use gridlog_execution::{PARTITION_BYTES, Snapshot};
+use gridlog_protocol::{PartitionId, Slot, StateMachine, alteration};
+
+use super::copy_guard::CopyGuard;
+use crate::Tuning;
+use crate::lanes::Lanes;
+
+/// Memory is audited this many times as fast as the scrubber reads the disk.
+const SCRUBS_PER_AUDIT_STEP: u64 = 4;
+
+/// One pass over all partitions, or the rest between two.
+#[derive(Default)]
+pub(crate) struct Auditor {
+    /// The partitions that are left of this pass, with the next at the end.
+    left: Vec<PartitionId>,
+    /// A partition is audited whole, so the steps after a large one are left out.
+    steps_to_skip: u64,
+}
+
+impl Auditor {
+    /// Audits one step's share of the state. An error is one of [`Lanes::audit`].
+    pub fn step<S: StateMachine>(
+        &mut self,
+        lanes: &Lanes<S>,
+        guard: &CopyGuard,
+        tuning: &Tuning,
+    ) -> io::Result<()> {
+        if self.steps_to_skip > 0 {
+            self.steps_to_skip -= 1;
+            return Ok(());
+        }
+        if self.left.is_empty() {
+            self.left = lanes.used_partitions();
+        }
+        let (share, mut bytes) = (SCRUBS_PER_AUDIT_STEP * u64::from(tuning.scrub_bytes.max(1)), 0);
+        while bytes < share && !self.left.is_empty() {
+            bytes += self.audit_next(lanes, guard, tuning)?;
+        }
+        let rest = if self.left.is_empty() { tuning.scrub_rest_steps } else { 0 };
+        self.steps_to_skip = (bytes / share).saturating_sub(1).max(rest.into());
+        Ok(())
+    }
+
+    /// Audits the whole state without a pause.
+    pub fn audit_all<S: StateMachine>(
+        lanes: &Lanes<S>,
+        guard: &CopyGuard,
+        tuning: &Tuning,
+    ) -> io::Result<()> {
+        let mut pass = Auditor { left: lanes.used_partitions(), steps_to_skip: 0 };
+        while !pass.left.is_empty() {
+            pass.audit_next(lanes, guard, tuning)?;
+        }
+        Ok(())
+    }
+
+    /// Audits the next partition, and returns how much work that was. Each lock may wait for a round,
+    /// so small partitions that follow it in its lane are cloned with it.
+    fn audit_next<S: StateMachine>(
+        &mut self,
+        lanes: &Lanes<S>,
+        guard: &CopyGuard,
+        tuning: &Tuning,
+    ) -> io::Result<u64> {
+        let Some(first) = self.left.pop() else { return Ok(0) };
+        let (lane, mut snapshots, mut bytes) = (lanes.lock_for(first), Vec::new(), 0);
+        let mut next = lane.snapshot(first);
+        while let Some(snapshot) = next.take() {
+            bytes += snapshot.size_bytes().max(PARTITION_BYTES);
+            snapshots.push(snapshot);
+            if bytes < tuning.large_partition_bytes / 4 {
+                next = self.left.last().and_then(|&id| lane.snapshot(id));
+                self.left.pop_if(|_| next.is_some());
+            }
+        }
+        drop(lane);
+        let _counted = guard.count_clone(bytes);
+        snapshots.into_iter().try_for_each(|snapshot| lanes.audit(&snapshot)).map(|()| bytes)
+    }
+}
+
+impl<S: StateMachine> Lanes<S> {
+    /// Fails if the snapshot does not match its digests, or if the state is already known to be
+    /// altered. [`alteration`](Self::alteration) then says why, until the state is dropped.
+    pub fn audit(&self, snapshot: &Snapshot<S>) -> io::Result<()> {
+        if let Err(fault) = snapshot.audit() {
+            let fault = format!("partition {}: {fault}", snapshot.partition());
+            self.alteration.lock().get_or_insert(fault);
+        }
+        self.check_unaltered()
+    }
+
+    pub fn check_unaltered(&self) -> io::Result<()> {
+        self.alteration().map_or(Ok(()), |fault| {
+            Err(io::Error::other(format!("the state has been altered in memory: {fault}")))
+        })
+    }
+
+    /// The first fault that has been found in this state, counting this thread's report.
+    pub fn alteration(&self) -> Option<String> {
+        self.collect_report();
+        self.alteration.lock().clone()
+    }
+
+    /// Takes over what state machines have [reported](alteration) on this thread. A thread that has
+    /// run any must do so before it unlocks their lane, so that the next to lock it knows.
+    pub fn collect_report(&self) {
+        if let Some(fault) = alteration::take() {
+            self.alteration.lock().get_or_insert_with(|| fault.into());
+        }
+    }
+
+    /// Lane by lane.
+    fn used_partitions(&self) -> Vec<PartitionId> {
+        self.lock_all().iter().flat_map(|lane| lane.changed_since(Slot::default())).collect()
+    }
+}

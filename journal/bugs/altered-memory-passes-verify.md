@@ -1,0 +1,37 @@
+# altered-memory-passes-verify
+
+**How it showed.** One bit of a name was changed in a running replica, through `/proc/PID/mem`. The replica then listed a name that nobody had made, for as long as it ran, and `gridlog verify` passed.
+Its next checkpoint replaced the good snapshot with one that could not be loaded, so a shard with one replica did not survive its next restart.
+
+**Cause.** A state hash is made of running sums. A command adds the hash of what it writes and takes off the hash of what it replaces, and nothing read the other entries again.
+So the hashes compared what the replicas had been told, and not what they held.
+
+**Fix.** An *audit* adds a partition's sums up again from a copy-on-write clone of its contents. If the replicas' hashes agree and each passes an audit, they hold the same.
+
+- It covers the stored results, the change feed's recorded changes, which now have a checksum, and the state machine, through the new method `StateMachine::audit`.
+  For the namespace that is every name, record, limit and route, and what is derived from them: each entry must be found by its name, and each directory's usage must be the sum of its entries.
+  Encoding and decoding a partition, as the [older test of memory](bad-source.md) does, cannot serve, since it takes two more copies and does not see what is derived.
+- `gridlog verify` has each serving replica audit all of its state. It fails if one finds a fault or does not finish.
+- A partition is audited before it is written to a checkpoint or sent to another shard, so altered state replaces no good file.
+- The checkpointer audits a little whenever it has nothing to write, at four times the pace of the [scrubber](damage-goes-unnoticed.md).
+
+A replica that fails an audit stops answering and voting, and loads its own disk. It first deletes the state hash that it had recorded there, which a command on the altered entry may have spoiled.
+No verdict is kept and no peer is accused. But a bug that made sound state fail its audit would make every replica of the shard reload again and again, and write no checkpoint.
+So the simulator fails a seed in which any audit fails, and the namespace's check of invariants includes an audit.
+
+**Tests.** The fault suite's `altered-memory-passes-verify` alters a real process: with `verify`, without it, with a checkpoint and a restart, and with a write to the altered entry.
+Replica's `altered.rs` tests each place where an audit is made, and the store's `any_bit_that_changes_in_a_record_is_found_though_the_digest_stays` tests what one finds.
+
+**Cost.** With 3 million files in one partition (165 MiB), an audit took 0.17 to 0.21 s of one core. The checkpointer of that idle replica, which also scrubs the disk, took 2.4% of a core.
+A checkpoint or a move takes that much longer for what it writes, and a full audit holds up the replica's checkpoints while it runs. `gridlog verify` now needs an administrator's certificate,
+since a sidecar's key must not be able to keep replicas busy. It also fails while a replica's checkpointer is stuck on a hung disk. The wire protocol has one more order and its answer.
+
+## What remains
+
+`altered-memory-is-read-before-its-audit` is open, and metadata's `no_answer_relies_on_a_directorys_altered_usage` shows it. Names and attributes are now [checked whenever they are used](altered-entry-is-answered.md). For the rest of what an audit covers, a replica can give wrong answers between the change and the next audit. If one of them is a vote in a transaction, it is logged, and takes effect on every replica.
+
+No program on one machine can close that gap. More checks would narrow it further, but a bit can still change after the last check, in the answer or in the code that checks it.
+Only ECC memory, or clients that compare the answers of several replicas, can do more.
+
+Audits do not cover the session table, the placement, open transactions with their reservations, or buffers. A change there is found by the state hashes once it alters a result, and not before.
+A state machine that does not implement `audit` has only its stored results and recorded changes audited.
