@@ -20,7 +20,7 @@ split directories, [whose merges may cause that relief](bugs/crowded-shard-keeps
 
 ## The test over random layouts
 
-`crates/planner/tests/planner/at_rest.rs` runs the real planner against real partitions and the real rule for stopping volumes,
+`crates/services/files/planner/tests/planner/at_rest.rs` runs the real planner against real partitions and the real rule for stopping volumes,
 with limits scaled down. A layout has up to five shards of equal or unequal limits, up to 24 volumes, boundaries and renames at random,
 and often more holders than the cap. Some have a shard with only pinned volumes, partitions whose transfers always fail, volumes
 that always need a merge, or lost answers. Tenants add files, and the first planner is stopped at a random moment.

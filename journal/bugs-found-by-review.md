@@ -2,7 +2,7 @@
 
 Somebody who had written none of the protocol read all of it against the promises, looking for a
 lost write, a stale read, two values in a slot, a shortened lease, a wedge, an unbounded queue or a
-panic. Each suspicion was written as a script in `crates/protocol/tests/scripts` and had to fail
+panic. Each suspicion was written as a script in `crates/log/protocol/tests/scripts` and had to fail
 before anything was changed.
 
 The reading found no way to a wrong answer, and eight ways to stop serving. The simulator had passed

@@ -67,4 +67,4 @@ On real processes on one busy machine, with 20,000 operations a second for 6 s, 
 | Before (`949bdb3`) | 21,942 | over the timeout | 706 ms |
 | After | 0 | 2.6 ms | 1.9 ms |
 
-The tests are in `crates/protocol/tests/scripts/cut_links.rs`.
+The tests are in `crates/log/protocol/tests/scripts/cut_links.rs`.

@@ -1,6 +1,6 @@
 # Fuzzing
 
-`fuzz/` has a libFuzzer target for each decoder of network or disk bytes, and `fuzz/run.sh` runs them
+`fuzz/` has a libFuzzer target for each decoder of network or disk bytes, and `crates/testing/fuzz/run.sh` runs them
 on stable Rust, with overflow checks and no sanitizer. TLS, HTTP and gRPC are decoded by their
 libraries and have no target, nor does the command line's own input.
 

@@ -1,6 +1,6 @@
 # Model checking, and the old disk that crossed an epoch
 
-`crates/model` is one stateright model of elections, voting, reads, rejoining and a change of grid,
+`crates/testing/model` is one stateright model of elections, voting, reads, rejoining and a change of grid,
 which calls the real `Grid` for its quorums. It checks that a slot has one value, that a watermark
 covers what was chosen before the read, and that a read quorum's highest vote is the chosen value.
 

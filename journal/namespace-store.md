@@ -9,7 +9,7 @@ one run at the worst of the load was up to four times slower than those shown.
 
 ```sh
 cargo run --release -p gridlog-metadata --example measure -- 20
-cd tools/store-comparison && cargo run --release -- 8
+git switch --detach 766c1b1c && cd tools/store-comparison && cargo run --release -- 8   # deleted since
 ```
 
 The namespace has 1,000 volumes, paths of about six names, random names of 12 to 40 bytes, and

@@ -3,7 +3,7 @@
 Before [the design](one-tree.md) was built, we listed nineteen ways in which it could go wrong. Each now has a
 defence, a test, and a [planted bug](planted-bugs.md) that takes the defence out.
 
-We planted all 27 bugs below, one at a time, with `mutants/run.py --seeds 0 --tree-seeds 300 NAME`. The test
+We planted all 27 bugs below, one at a time, with `tools/mutants/run.py --seeds 0 --tree-seeds 300 NAME`. The test
 in the table failed each time. The number after a bug says how many of the 300 seeds of
 [the simulator with a tree](simulating-one-tree.md) failed too.
 

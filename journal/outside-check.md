@@ -2,7 +2,7 @@
 
 The simulator, the model and `gridlog chaos` were written beside the system and may share its blind
 spots. [`tools/outside-check`](../tools/outside-check) was written by a reviewer who had written none
-of it and did not read `crates/check`. It is Python, and knows only the command line. The system's
+of it and did not read `crates/testing/check`. It is Python, and knows only the command line. The system's
 source was opened only to learn the feed's JSON, two settings and the `shard` and `volume` commands
 before they were documented, and to find the causes below.
 

@@ -65,7 +65,7 @@ Of the 3,000 seeds from 60,000, which answered 619,000 calls between them:
 | A move between shards finished | 179 | 241 |
 | A backup restored | 538 | 1,228 |
 
-`crates/sim/tests/tree.rs` fails if its 600 seeds miss any of 48 such paths. Of [27 planted bugs](one-tree-traps.md),
+`crates/testing/sim/tests/tree.rs` fails if its 600 seeds miss any of 48 such paths. Of [27 planted bugs](one-tree-traps.md),
 300 seeds find 22.
 
 Our first scenarios used the ordinary mix of faults. The cluster was then down for so much of each run that the

@@ -8,7 +8,7 @@ For a proxy leader that lagged the others, one report that the value was crossin
 
 **Fix.** The leader waits so long only while the reports keep coming, as it already did for a proxy leader that does not lag the others.
 
-**Test.** `a_link_that_loses_large_messages_is_left_quickly_though_thin_ones_were_just_waited_for` in `crates/protocol/tests/scripts/bad_links.rs`, which fails without the fix.
+**Test.** `a_link_that_loses_large_messages_is_left_quickly_though_thin_ones_were_just_waited_for` in `crates/log/protocol/tests/scripts/bad_links.rs`, which fails without the fix.
 On real processes, service then continued through all of 38 such faults.
 
 **Cost.** None is known.

@@ -13,7 +13,7 @@ abort. They do the same if any account has been stopped since the transaction be
 A shard's own limiter could not serve, since the other participants would commit at the same vote. The state machine needed a new method,
 `payload_of`, because only it can read a vote.
 
-**Tests.** `crates/execution/tests/lanes/payloads.rs`, and the case of the same name.
+**Tests.** `crates/log/execution/tests/lanes/payloads.rs`, and the case of the same name.
 
 **Cost.** Such a rename takes one more trip through the log. All of them together add at most 40 to 160 MiB a second, by the smallest memory limit in
 the cluster. The log has a new record, `Broadcast::Growth`, and votes have new facts. Older journals have neither, and replay as before.

@@ -18,7 +18,7 @@ other shard may be up:
 
 When every shard is down nothing changes, since no request could gain.
 
-**Tests.** `crates/client/tests/session/dead_shards.rs`, and the cases `dead-shard-stalls-the-others` and `dead-shard-fills-a-connection`.
+**Tests.** `crates/log/client/tests/session/dead_shards.rs`, and the cases `dead-shard-stalls-the-others` and `dead-shard-fills-a-connection`.
 
 **Cost.** A caller that keeps over half a window of requests waiting for one dead shard gets `Unavailable` for the excess, where it used to wait.
 A session that uses one shard of several cannot tell that from an outage of the whole log. A window may hold twice as many requests.

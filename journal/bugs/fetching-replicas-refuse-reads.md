@@ -16,7 +16,7 @@ showed, or the holder's later one. Elections and acceptors that catch up still r
 **What was tried first.** We let the limits on the lag and on a read's wait follow the voting delay. Reads then took five syncs, and with syncs of 2.5 s flow control took that for an overload, and refused 23 of 50.
 We also tried keeping votes only while the disk is slow. Replicas then stopped for five seconds over the votes that were cast just as it became so.
 
-**Test.** In `crates/protocol/tests/scripts/cut_links.rs`, these fail without the fix:
+**Test.** In `crates/log/protocol/tests/scripts/cut_links.rs`, these fail without the fix:
 
 - `on_slow_disks_reads_are_served_though_each_proxy_is_cut_from_another_replica`
 - `replicas_that_must_fetch_their_slots_serve_reads_however_slow_the_disks_are`

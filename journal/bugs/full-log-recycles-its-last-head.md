@@ -8,6 +8,6 @@ and so the vote's file would have been deleted once the log was whole. That lose
 
 **Fix.** The log never recycles the last segment whose head it could read. In a sound log that is the newest segment, as before.
 
-**Test.** `a_damaged_log_with_no_room_keeps_its_last_sound_head` in `crates/storage/tests/vote_log/faults.rs`, which fails without the fix.
+**Test.** `a_damaged_log_with_no_room_keeps_its_last_sound_head` in `crates/log/storage/tests/vote_log/faults.rs`, which fails without the fix.
 
 **Cost.** Such an acceptor used to get room from that segment. If it has no other trimmed one, it now cannot write, and so cannot catch up, until space is freed on its disk. No format changes.

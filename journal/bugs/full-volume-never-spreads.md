@@ -19,7 +19,7 @@ stopped too. The planner sets that only for merges within one shard, so a full v
 ## The test
 
 `a_full_volume_with_hundreds_of_split_directories_spreads`
-in `crates/planner/tests/planner/progress.rs`, and the case of this name in the fault suite.
+in `crates/services/files/planner/tests/planner/progress.rs`, and the case of this name in the fault suite.
 [The planner's journal](../a-planner-that-cannot-stick.md) has the test over random layouts.
 `splits_and_transfers_that_make_room_go_on_without_memory_and_no_tenant_may_send_one` tests the option.
 

@@ -18,7 +18,7 @@ outlive their entries, so a directory with over 1,024 ranges loses those that ar
 
 `a_volume_with_all_the_holders_that_it_may_have_still_spreads`,
 `a_directory_that_nears_its_limit_on_ranges_loses_the_empty_ones`
-in `crates/planner/tests/planner/progress.rs`, and the case of this name in the fault suite.
+in `crates/services/files/planner/tests/planner/progress.rs`, and the case of this name in the fault suite.
 [The planner's journal](../a-planner-that-cannot-stick.md) has the test over random layouts.
 
 ## The cost

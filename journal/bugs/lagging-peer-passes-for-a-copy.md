@@ -13,7 +13,7 @@
 If a partition may have been moved to the shard, it is at least the slot of the last change of membership. A durable slot never passes the start of a move before the moved partitions are in a checkpoint, and the leader
 ends a move on the same evidence. A replica that has loaded part of its files asks for no more than its disk once had. This replaces the [earlier check](damaged-replica-wipes-a-moved-partition.md) at the peer.
 
-**Tests.** `a_peer_that_has_not_applied_a_move_is_no_copy_of_what_was_moved` and the four tests after it in `crates/replica/tests/replica/bad_files.rs`, with the planted bugs `lacking-replica-is-a-source` and `lagging-replica-is-a-source`.
+**Tests.** `a_peer_that_has_not_applied_a_move_is_no_copy_of_what_was_moved` and the four tests after it in `crates/log/replica/tests/replica/bad_files.rs`, with the planted bugs `lacking-replica-is-a-source` and `lagging-replica-is-a-source`.
 
 **Cost.** One more question in wire version 6. In a cluster that has had several shards, a damaged replica waits until a peer has saved the last change of membership. During a move to its shard, that is when the peer has saved
 the moving partitions, or the move has been cancelled. A replica with an empty folder waits for none of this.

@@ -19,7 +19,7 @@ If half the table would stay, a merge may fill the shard, which is then relieved
 ## The test
 
 `what_renames_have_split_is_merged_on_a_crowded_shard_and_even_on_a_full_one`
-in `crates/planner/tests/planner/progress.rs`, and the case of this name in the fault suite.
+in `crates/services/files/planner/tests/planner/progress.rs`, and the case of this name in the fault suite.
 [The planner's journal](../a-planner-that-cannot-stick.md) has the test over random layouts.
 `the_more_rows_renames_leave_the_less_size_and_room_keep_them` tests the two thresholds.
 

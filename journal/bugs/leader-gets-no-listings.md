@@ -11,6 +11,6 @@ and with one it took 1.5 s. Commit `766c1b1c` does the same. A likely cause is t
 **What was tried.** A campaign that had the promises of a quorum, and too few of their listings, invited a standby. An independent review found that no leader was then ever elected if listings were slow for every node,
 since none tried often enough for its timeout to grow. That was worse, so we undid it. Letting each node give way only once in 30 s passed the scripts of both cases, but had no review and was not kept.
 
-**Test.** `a_leader_that_gets_promises_but_no_listings_lets_its_standby_try` in `crates/protocol/tests/scripts/bad_links.rs` is expected to fail, and so is
+**Test.** `a_leader_that_gets_promises_but_no_listings_lets_its_standby_try` in `crates/log/protocol/tests/scripts/bad_links.rs` is expected to fail, and so is
 `one_of_two_leaders_is_elected_though_listings_are_slow_beside_a_slow_disk`.
 `leaders_do_not_keep_inviting_each_other_if_listings_are_slow_for_all_of_them` must go on passing.

@@ -12,7 +12,7 @@ Two rules keep this from going round in circles. A campaign that stalls takes th
 
 **Why it is safe.** The election still needs the complete listings of a quorum. To drop a listing is what the network may do at any time, and the rest only decides when to take a new ballot.
 
-**Test.** Five scripts in `crates/protocol/tests/scripts/bad_links.rs`. Three of them fail without the fix, and two show that a vote which is needed is still waited for.
+**Test.** Five scripts in `crates/log/protocol/tests/scripts/bad_links.rs`. Three of them fail without the fix, and two show that a vote which is needed is still waited for.
 
 **Cost.** A large value that only one acceptor has shown, and that is slow to fetch, may cost one more election. If it was not chosen, its batcher sends it again.
 

@@ -18,7 +18,7 @@ A leader also counts the voters that have enrolled in its ballot when it judges 
 away from the acceptors, but the other needed the slow disk, and so looked no better. An acceptor whose link lags now also counts as six times as late as its column's slowest disk.
 And a proxy that lags gets slots as a last resort only once the others have had two rounds of voting in which to ask, since on a slow disk their windows stay full for that long.
 
-**Test.** In `crates/protocol/tests/scripts/bad_links.rs`, these fail without the fix:
+**Test.** In `crates/log/protocol/tests/scripts/bad_links.rs`, these fail without the fix:
 
 - `a_lone_vote_is_passed_over_though_another_acceptor_has_a_slow_disk`
 - `a_lone_vote_is_passed_over_in_one_more_ballot_however_slow_the_other_disks_are`

@@ -20,7 +20,7 @@ being cut for load in the same way.
 ## The test
 
 `shards_are_evened_out_while_other_volumes_keep_needing_merges`
-in `crates/planner/tests/planner/progress.rs`, and the case of this name in the fault suite.
+in `crates/services/files/planner/tests/planner/progress.rs`, and the case of this name in the fault suite.
 [The planner's journal](../a-planner-that-cannot-stick.md) has the test over random layouts.
 `a_busy_volume_is_cut_though_merges_hide_it_in_every_other_round` tests the samples.
 

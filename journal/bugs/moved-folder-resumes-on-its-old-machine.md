@@ -26,7 +26,7 @@ All the successors of a voter must go through the same peers, and must leave a t
    successors can tell their own new name from another's, wherever that election stops.
 4. **The same holds for an operator's word,** unless it says that the disk is the only copy. At first this rule was only for a folder that had been copied or moved, and [that was not enough](vouched-machine-is-restored.md).
 
-No rule reads a clock. The code is in `acceptor/resuming.rs` and `leader/election.rs` of `crates/protocol`.
+No rule reads a clock. The code is in `acceptor/resuming.rs` and `leader/election.rs` of `crates/log/protocol`.
 
 ### Why it is safe
 
@@ -68,7 +68,7 @@ A snapshot of a *running* acceptor [was never safe](replaced-host-wakes.md#what-
 
 ## The tests
 
-- The scripts in `crates/protocol/tests/scripts/resuming.rs`. `a_word_for_a_moved_folder_holds_if_its_old_machine_starts_the_acceptor_again` and `a_machine_that_is_restored_with_its_memory_is_not_believed_a_second_time` are the two cases above. The planted bugs
+- The scripts in `crates/log/protocol/tests/scripts/resuming.rs`. `a_word_for_a_moved_folder_holds_if_its_old_machine_starts_the_acceptor_again` and `a_machine_that_is_restored_with_its_memory_is_not_believed_a_second_time` are the two cases above. The planted bugs
   under "Restarts of a process alone" each take out one rule.
 - `crates/cli/tests/data/power_cuts.rs` gives that word for a moved folder on real processes.
 - The simulator clones stopped machines with their memory, and rolls them back with it.

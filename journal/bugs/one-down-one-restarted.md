@@ -21,7 +21,7 @@ with its own ID, which is the incarnation and a number that rises. The machine v
 5. **The last process did not stop for a failed disk.**
 
 An election then believes that process, if the acceptors that the voter was serving with all take part. It admits the process, which catches up before it votes. Its first write comes before any vote that it
-acknowledges, so the next record covers whatever it found beyond the last one. The code is in `acceptor/resuming.rs` of `crates/protocol` and in `crates/node/src/resume.rs`.
+acknowledges, so the next record covers whatever it found beyond the last one. The code is in `acceptor/resuming.rs` of `crates/log/protocol` and in `crates/log/node/src/resume.rs`.
 
 ### Why it is safe
 
@@ -47,7 +47,7 @@ So does a process that was stopped [before the other acceptor was known to be do
 
 ## The tests
 
-- The scripts in `crates/protocol/tests/scripts/resuming.rs`, the unit tests of the file, and the planted bugs under "Restarts of a process alone".
+- The scripts in `crates/log/protocol/tests/scripts/resuming.rs`, the unit tests of the file, and the planted bugs under "Restarts of a process alone".
 - [The model](moved-folder-resumes-on-its-old-machine.md#the-tests), in which the old process, its successor or a peer resumes, also beside an old disk, across a change of membership, and on 2 × 2. It has no unsynced writes, so
   conditions 3 to 5 rest on the argument and the other tests.
 - In the simulator, half of the kills and a quarter of the power cuts leave the memory intact, whatever is then done to the disk. Old processes and their successors also restart while both live.

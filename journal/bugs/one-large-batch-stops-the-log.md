@@ -17,7 +17,7 @@ expire on the way and it would be sent twice.
 We suspected the transport's limit of 700 ms without an acknowledgement too. Raising it to 10 s shortened the outage by no more than runs differ,
 also behind a queue of 1.5 s, and it would slow the recovery from every partition. So it stays.
 
-**Test.** The first five scripts of `crates/protocol/tests/scripts/bad_links.rs`, the replica's
+**Test.** The first five scripts of `crates/log/protocol/tests/scripts/bad_links.rs`, the replica's
 `large_votes_are_not_repeated_while_a_copy_may_be_on_the_link_or_in_a_long_queue`, and the fault suite's case. In that case service now returns 7 to 11 s
 after the import begins. It took up to 18 s where pings wait in the same deep queue as the data.
 

@@ -17,7 +17,7 @@ The launcher binds every port of its nodes without listening, and raises its lim
 
 ## The test
 
-`a_claimed_port_below_the_usual_ephemeral_ones_is_kept_for_its_node` in `crates/cluster/src/ports.rs`.
+`a_claimed_port_below_the_usual_ephemeral_ones_is_kept_for_its_node` in `crates/log/cluster/src/ports.rs`.
 
 ## The cost
 

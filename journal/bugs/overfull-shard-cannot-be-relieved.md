@@ -23,7 +23,7 @@ allows any copy. It does not allow a plan that fills a shard.
 
 `a_shard_that_is_far_over_its_limit_can_be_relieved` and
 `a_partition_that_is_too_large_to_copy_stays_unless_forced_and_holds_back_no_other` in
-`crates/cluster/tests/balance.rs`, and the case of this name in the fault suite.
+`crates/log/cluster/tests/balance.rs`, and the case of this name in the fault suite.
 
 ## The cost
 

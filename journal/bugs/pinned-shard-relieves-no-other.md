@@ -8,7 +8,7 @@ That exception was new. At 6d81b22 the planner left out only a shard with no par
 **Fix.** When a shard is over 80% full, a piece may join one of the partitions that are pinned to a shard with room. Volumes could always share a partition. No partition moves, so D74 still holds.
 This is the last resort: shards with unused partitions come first, unless moves to them have failed. Cuts for size or load, imports and `gridlog split` still put nothing new there.
 
-**Tests.** `a_shard_that_has_only_a_pinned_volume_takes_what_no_other_has_room_for` and `the_room_on_a_shard_that_has_only_pinned_volumes_is_used_too` in `crates/planner/tests/planner`,
+**Tests.** `a_shard_that_has_only_a_pinned_volume_takes_what_no_other_has_room_for` and `the_room_on_a_shard_that_has_only_pinned_volumes_is_used_too` in `crates/services/files/planner/tests/planner`,
 and the case `pinned-shard-stops-all-spreading ALONE=1`. The second runs the random layouts that have such a shard, and counts its room like any other.
 
 **Cost.** A volume that was given a shard may come to share its memory, and its partition's thread, with part of another. A later `volume move` of either takes the shared partition along.

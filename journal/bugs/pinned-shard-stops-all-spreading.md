@@ -22,7 +22,7 @@ That left [a shard with room unused](pinned-shard-relieves-no-other.md), which h
 
 `a_volume_spreads_beside_a_shard_that_has_only_a_pinned_volume`,
 `imports_and_operators_place_nothing_on_a_shard_that_has_only_a_pinned_volume`
-in `crates/planner/tests/planner/progress.rs`, and the case of this name in the fault suite.
+in `crates/services/files/planner/tests/planner/progress.rs`, and the case of this name in the fault suite.
 [The planner's journal](../a-planner-that-cannot-stick.md) has the test over random layouts.
 
 ## The cost

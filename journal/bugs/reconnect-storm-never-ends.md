@@ -26,7 +26,7 @@ gRPC's own 20 s.
 73% of the requests were answered, where the case demands 80%. Without the fix a run on that machine answered none. It is not known whether those two
 were only short of CPU.
 
-**Tests.** `crates/client/tests/session/crowds.rs`, and the case of this name.
+**Tests.** `crates/log/client/tests/session/crowds.rs`, and the case of this name.
 
 **Cost.** In a process with over 128 busy sessions, some wait for a permit before they move, by 25 to 500 ms at a time. Far from the
 cluster, at most 128 sessions connect in each three round trips. With thousands of busy sessions, some notice a frozen node up to a second later, and a slow one later still.

@@ -21,7 +21,7 @@ entries are weighed from what the planner has read already.
 
 `a_volume_with_a_full_table_and_too_large_a_partition_is_both_cut_and_merged`,
 `a_cut_that_is_always_refused_holds_up_no_merge_and_stays_reported`
-in `crates/planner/tests/planner/progress.rs`, and the case of this name in the fault suite.
+in `crates/services/files/planner/tests/planner/progress.rs`, and the case of this name in the fault suite.
 [The planner's journal](../a-planner-that-cannot-stick.md) has the test over random layouts.
 
 ## The cost

@@ -37,7 +37,7 @@ that it is **enrolled** in, in memory only. To **demote** it is to clear both, s
 
 A node that asks the acceptors which log they are in applies rule 1 to their answers too. Seed 8006798 showed that it could otherwise leave a log that had just begun.
 
-No rule uses a clock. The code is in `roster.rs`, `grid.rs`, `acceptor/enrolment.rs` and `leader/election.rs` of `crates/protocol`.
+No rule uses a clock. The code is in `roster.rs`, `grid.rs`, `acceptor/enrolment.rs` and `leader/election.rs` of `crates/log/protocol`.
 
 ### Why it is safe
 
@@ -95,12 +95,12 @@ In each case two histories look the same to every node that must act, and they c
 
 ## The tests
 
-- The scripts in `crates/protocol/tests/scripts/replaced.rs` run real hosts with old processes beside them: on 3 × 1, with a whole row of 2 × 2, with `Q = R`, and with
+- The scripts in `crates/log/protocol/tests/scripts/replaced.rs` run real hosts with old processes beside them: on 3 × 1, with a whole row of 2 × 2, with `Q = R`, and with
   acceptors that copy votes for a change.
 - The simulator's fault `Replace` moves a node to an empty or copied disk, and splits the network between its two processes again and again. `gridlog-sim --replacements` runs
   that fault alone. Its oracle holds a process to what its seat helped to choose. For a seat that has had two processes, that now means in the ballots up to the one that it speaks for.
-- `crates/model/src/replacement` exhausts small grids, finds a broken promise without each of 16 rules, and finds the first two cases of the section above.
-- The planted bugs under "Replaced processes" in `mutants/mutants.toml` each take out one rule.
+- `crates/testing/model/src/replacement` exhausts small grids, finds a broken promise without each of 16 rules, and finds the first two cases of the section above.
+- The planted bugs under "Replaced processes" in `tools/mutants/mutants.toml` each take out one rule.
 
 With the planted bug `no-rosters`, nine scripts failed, and so did all of the first 90 seeds of `--replacements`, four of them on agreement. With the fix, 3,000 such seeds passed. On real processes, the read beside
 the old machine is now refused, so is the write, and no acknowledged file is missing afterwards.

@@ -27,7 +27,7 @@ The guarantees no longer say that a replica may apply the wrong value after a ch
 
 ## The tests
 
-The scripts in `crates/protocol/tests/scripts/retired.rs`. Without the first rule, three of them fail with replicas that disagree. Without the second, so does `a_replica_does_not_fetch_a_losing_vote_from_a_retired_grid`.
+The scripts in `crates/log/protocol/tests/scripts/retired.rs`. Without the first rule, three of them fail with replicas that disagree. Without the second, so does `a_replica_does_not_fetch_a_losing_vote_from_a_retired_grid`.
 
 The simulator required every voter of a retired grid to hold all that it had helped to choose, which is how it found the seed. A column that has had `Q` bad disks since it was retired now has to hold only the change. Every value
 that is chosen or applied is still compared with the true log.

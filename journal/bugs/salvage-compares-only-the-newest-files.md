@@ -10,7 +10,7 @@
 A third review found two more faults. A bundle's slot is only that of its latest snapshot, so one replica's later bundle may still have an earlier snapshot of some partition. A bundle that is ahead of the journals
 is now covered by no other replica's. And the command preferred a replica with no later snapshots, and then refused because another had some. It now prefers one that covers the rest.
 
-**Test.** `a_replica_that_is_ahead_in_one_file_is_not_covered_by_one_that_is_further_in_another`. It tests the comparison alone. `a_replica_that_fails_is_replaced_by_one_with_earlier_snapshots_only_by_consent` and the two tests after it, in `crates/backup/src/salvage/tests.rs`,
+**Test.** `a_replica_that_is_ahead_in_one_file_is_not_covered_by_one_that_is_further_in_another`. It tests the comparison alone. `a_replica_that_fails_is_replaced_by_one_with_earlier_snapshots_only_by_consent` and the two tests after it, in `crates/log/backup/src/salvage/tests.rs`,
 run the whole backup against models of replicas. The planted bug is `any-replica-is-a-second-source`. None of these cases was shown with real processes.
 
 **Cost.** Such a backup needs `--allow-dropped`, even if the slots in question had no writes.

@@ -13,7 +13,7 @@ Two ways to keep the writes were considered, and neither is sound in general. Th
 It lacks the destination's own records, so a transaction between the moved volume and another of that shard would have half its records, and later writes could get other results than were acknowledged.
 A replica of the destination that goes further does keep them, and the error says so.
 
-**Tests.** `a_destination_that_ends_before_its_move_did_costs_writes_only_by_consent` in `crates/cli/tests/data/earlier_log.rs`, and the tests of moves in `crates/backup/src/salvage/tests.rs`. The planted bug is `moved-writes-are-dropped`.
+**Tests.** `a_destination_that_ends_before_its_move_did_costs_writes_only_by_consent` in `crates/cli/tests/data/earlier_log.rs`, and the tests of moves in `crates/log/backup/src/salvage/tests.rs`. The planted bug is `moved-writes-are-dropped`.
 
 Two tests in `earlier_log.rs` changed, since the new refusal may come first. `a_backup_fails_if_its_only_replica_of_a_shard_has_missed_a_move` gives `--allow-dropped`, and `a_move_that_was_under_way_is_abandoned` waits until the source
 has the slot of the destination's checkpoint. Their assertions are the same.

@@ -12,7 +12,7 @@ So every surviving node may restart with a membership from before a change that 
 **Fix.** It first reads the journals from that membership's slot on, and begins again with any later one that it finds. Members that were known keep their addresses, since that is where they run.
 A replica whose checkpoint is of a still later placement may have writes to any partition, so leaving out its slots takes `--allow-dropped`.
 
-**Tests.** `a_move_whose_start_only_the_destinations_disk_shows_costs_writes_only_by_consent` and the two tests after it in `crates/backup/src/salvage/tests.rs`,
+**Tests.** `a_move_whose_start_only_the_destinations_disk_shows_costs_writes_only_by_consent` and the two tests after it in `crates/log/backup/src/salvage/tests.rs`,
 and `a_move_that_no_node_has_saved_as_its_membership_is_found_in_the_journals` with real processes. The planted bug is `journals-are-not-searched-for-changes`.
 
 **Cost.** A backup from replicas reads about one shard's journal a second time.

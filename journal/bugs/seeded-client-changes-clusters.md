@@ -15,7 +15,7 @@ that have answered, so none reaches another cluster. `from_seeds_of` takes the I
 A request that times out with no pair, while the last node to answer was of another cluster, fails as the new
 `Failure::OtherCluster`. That also goes for clients made from a `cluster.toml`.
 
-**Tests.** `crates/client/tests/session/clusters.rs`, and with real processes
+**Tests.** `crates/log/client/tests/session/clusters.rs`, and with real processes
 `a_seeded_client_is_told_when_another_cluster_has_taken_its_addresses`.
 
 **Cost.** After a restore, a program that was given seeds needs a new `Cluster`. One lock for each connection.

@@ -17,7 +17,7 @@ long moves keep no merge waiting.
 ## The test
 
 `a_volume_is_merged_however_many_with_earlier_names_are_busy`
-in `crates/planner/tests/planner/progress.rs`, and the case of this name in the fault suite.
+in `crates/services/files/planner/tests/planner/progress.rs`, and the case of this name in the fault suite.
 [The planner's journal](../a-planner-that-cannot-stick.md) has the test over random layouts.
 
 ## The cost

@@ -16,6 +16,6 @@ Each try at a file that could not fit also filled the disk, and so took the room
 shrunk, and no manifest. A bundle that may hold the newest snapshot of a partition still waits for that partition's own file. A replica that has no room and
 has a journal checkpoints at once. A state transfer writes nothing if its files cannot fit, and the pause between tries grows to 8 s, so that the peer's hold lapses.
 
-**Test.** The last six tests in `crates/replica/tests/replica/full_disks.rs`. The planted bug is `bundle-overtakes-its-outdated-partition`.
+**Test.** The last six tests in `crates/log/replica/tests/replica/full_disks.rs`. The planted bug is `bundle-overtakes-its-outdated-partition`.
 
 **Cost.** On a tight disk each file is encoded twice. While a checkpoint is stuck, the changed files are measured every two seconds.

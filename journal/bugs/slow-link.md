@@ -20,7 +20,7 @@ other forms: 10 s for a whole answer, a hold that lapsed while the answer waited
 - *Slow disks.* While peers ask, the next save of the journal is put off by a quarter of the time that the last took. A file that is being
   received is synced every 4 MiB, and no longer every 512 KiB.
 
-**Test.** `crates/replica/tests/replica/slow_copies.rs`, the last two tests in `crates/backup/src/shard/tests.rs`, and the fault suite's
+**Test.** `crates/log/replica/tests/replica/slow_copies.rs`, the last two tests in `crates/log/backup/src/shard/tests.rs`, and the fault suite's
 `slow-link-move`, `slow-link-rebuild` and `copies-on-slow-disks`.
 
 **Cost.** One more question and answer on the wire, and one more round trip for each chunk of a move. A peer that falls silent without breaking

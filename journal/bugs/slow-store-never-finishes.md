@@ -17,7 +17,7 @@ checkpoints for good. A replica whose disk is filling up still overrules any hol
 
 ## The test
 
-`a_replica_holds_its_files_during_a_slow_upload` in `crates/backup/src/shard/tests.rs`, in simulated time. The
+`a_replica_holds_its_files_during_a_slow_upload` in `crates/log/backup/src/shard/tests.rs`, in simulated time. The
 test beside it shows the bound.
 
 ## The cost

@@ -17,7 +17,7 @@ another unbatcher, which lost the results that were on their way.
 - A value that took over half a second is relayed to the replicas.
 - A batcher tells its clients how long the log takes, and they wait three times that before they move.
 
-**Test.** `crates/protocol/tests/scripts/slow_syncs.rs`, the client's `it_waits_where_it_is_for_the_results_of_a_log_that_is_known_to_be_slow`, and the fault suite's
+**Test.** `crates/log/protocol/tests/scripts/slow_syncs.rs`, the client's `it_waits_where_it_is_for_the_results_of_a_log_that_is_known_to_be_slow`, and the fault suite's
 `slow-syncs-refuse-writes` and `slowest-syncs-stop-all-service`.
 
 **Cost.** One more field in a batcher's welcome. On slow disks a real outage is reported later, after about four rounds. A write takes two syncs. Beginning a

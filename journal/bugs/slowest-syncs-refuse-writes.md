@@ -20,7 +20,7 @@ A proxy leader also spread its 16 slots over two syncs, so a batch waited up to 
 - The overlap lasts until the marker is durable. So if the new file is lost, either that is noticed or the previous segment has everything.
 - No segment is recycled during an overlap, and no spare is written while its new name is not durable.
 
-**Test.** `crates/storage/tests/vote_log/slow.rs` counts the syncs, and runs 2,000 histories of power cuts and failed syncs, and lost files and ruined pages, through overlaps.
+**Test.** `crates/log/storage/tests/vote_log/slow.rs` counts the syncs, and runs 2,000 histories of power cuts and failed syncs, and lost files and ruined pages, through overlaps.
 Another 1,000 add full disks, loads, changes of speed and starts that fail.
 It catches the three planted bugs `overlap-*`. The simulator's lasting faults run the same code. The fault suite's case of this name.
 

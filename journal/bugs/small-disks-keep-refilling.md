@@ -10,7 +10,7 @@ every batch. Each trim let all the copies in at once, and they filled the log ag
 **Fix.** While its proxy leaders report that no write quorum has room, a batcher sends no copies, and that time does not count as waiting (`batcher/writes.rs`).
 It still tries other proxy leaders, since its own may only be cut from an acceptor that has room.
 
-**Test.** `service_returns_on_disks_with_little_room_for_the_log` in `crates/sim/tests/lasting.rs`, with the planted bug `batches-move-on-a-full-log`.
+**Test.** `service_returns_on_disks_with_little_room_for_the_log` in `crates/testing/sim/tests/lasting.rs`, with the planted bug `batches-move-on-a-full-log`.
 Seeds 0 to 239 of `--lasting --small-disks` pass.
 
 **A bug in that fix.** An independent review found that a full log made each batch's wait begin again, where it should only pause. So while the log filled at least every 0.4 s,

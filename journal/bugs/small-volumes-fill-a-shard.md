@@ -18,7 +18,7 @@ stopped volume is left alone only when no other has room.
 ## The test
 
 `a_shard_that_is_full_of_small_volumes_is_relieved`
-in `crates/planner/tests/planner/progress.rs`.
+in `crates/services/files/planner/tests/planner/progress.rs`.
 [The planner's journal](../a-planner-that-cannot-stick.md) has the test over random layouts.
 
 ## The cost

@@ -5,7 +5,7 @@
 **Cause.** Every second the planner read every volume's whole routing table and every holder's holdings, and kept each path about six times.
 Renames can give a split directory a path of 512 KB. Even 32,768 legal paths take 128 MiB for each copy, in each volume.
 
-**Fix.** The scan has a budget (`crates/planner/src/scan.rs`), which counts the copies in the view and in the jobs that are running.
+**Fix.** The scan has a budget (`crates/services/files/planner/src/scan.rs`), which counts the copies in the view and in the jobs that are running.
 
 - It skips what lies beyond the reach of any path. No command can name such a directory, so it and those above it stay split until a rename brings it back.
 - One volume may take 28 MiB, which holds a full table with paths of about 85 bytes. A larger table is read in windows, one in each round, and a job
@@ -16,7 +16,7 @@ Renames can give a split directory a path of 512 KB. Even 32,768 legal paths tak
 
 Rows named by IDs would be smaller, but would still need a budget for the sum, and every decision of the planner compares paths.
 
-**Tests.** `crates/planner/tests/planner/memory.rs`, and the case of the same name.
+**Tests.** `crates/services/files/planner/tests/planner/memory.rs`, and the case of the same name.
 
 **Cost.** A holder of a volume with several split directories is asked twice in each round. While a table is read in windows, `status`
 counts only the split directories of the latest one, and a cut is planned from one window at a time. No format has changed.

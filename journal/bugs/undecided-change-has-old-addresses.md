@@ -15,7 +15,7 @@ Nobody who has stopped a cluster can tell whether its last move was decided, and
 step 3 now asks for one for every member whose move was attempted. The script `an_undecided_move_gives_no_address_to_a_member_that_is_listed` follows it. So does the case of this bug's name, which kills real
 processes between the votes and the decision. Without the entry both fail.
 
-**Test.** The script `a_change_that_was_undecided_gives_its_addresses_only_to_the_members_that_it_moves` fails if either place is left out. `a_change_that_was_undecided_does_not_undo_new_addresses_after_another_restart`, in `crates/node/src/joining.rs`,
+**Test.** The script `a_change_that_was_undecided_gives_its_addresses_only_to_the_members_that_it_moves` fails if either place is left out. `a_change_that_was_undecided_does_not_undo_new_addresses_after_another_restart`, in `crates/log/node/src/joining.rs`,
 was the open bug's test.
 
 **Cost.** A membership has one more field. A replica that was never given the edited file used to learn the new addresses from the next change. It may now keep the old ones until it has the file.

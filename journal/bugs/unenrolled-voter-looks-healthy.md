@@ -7,6 +7,6 @@ while one more failure would have stopped the cluster.
 
 **Fix.** A voter counts only if it has promised the leader's ballot, which it does when it is enrolled.
 
-**Test.** `a_voter_counts_only_once_the_leader_has_reached_it`, in `crates/client/tests/health.rs`.
+**Test.** `a_voter_counts_only_once_the_leader_has_reached_it`, in `crates/log/client/tests/health.rs`.
 
 **Cost.** None.

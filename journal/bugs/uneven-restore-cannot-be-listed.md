@@ -25,7 +25,7 @@ which show that partitions disagree and not about what.
 
 ## The test
 
-In `crates/metadata/tests/namespace/one_tree/uneven.rs`:
+In `crates/services/files/metadata/tests/namespace/one_tree/uneven.rs`:
 `a_directory_is_listed_without_a_range_that_nobody_holds`, and
 `every_directory_of_an_uneven_backup_can_be_listed`, which takes each partition from a random point of a
 history.

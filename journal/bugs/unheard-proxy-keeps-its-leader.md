@@ -10,7 +10,7 @@ The same happened if the batchers heard the first proxy leader, but their large 
 but only once the batcher has had nothing logged for a second. Only a ping that is in touch counts.
 The order in which leaders hand over is unchanged, so they still cannot do so in a circle.
 
-**Test.** In `crates/protocol/tests/scripts/cut_links.rs`, these fail without the fix:
+**Test.** In `crates/log/protocol/tests/scripts/cut_links.rs`, these fail without the fix:
 
 - `a_leader_gives_way_if_no_batcher_hears_its_only_proxy`
 - `a_batcher_that_has_only_just_turned_to_a_proxy_does_not_say_that_it_hears_it`

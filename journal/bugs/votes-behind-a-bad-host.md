@@ -14,7 +14,7 @@ A leader that has had several fruitless ballots puts off its standby's turn unti
 
 **Why it is safe.** As before, the election needs the complete listings of a quorum, and to drop a listing is what the network may do at any time.
 
-**Test.** In `crates/protocol/tests/scripts/bad_links.rs`, these fail without the fix:
+**Test.** In `crates/log/protocol/tests/scripts/bad_links.rs`, these fail without the fix:
 
 - `votes_of_two_columns_behind_one_bad_link_do_not_stop_the_log`
 - `holders_that_elections_find_one_by_one_are_passed_over_together`

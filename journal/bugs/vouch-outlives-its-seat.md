@@ -28,7 +28,7 @@ after a ballot *below* that vote. Its election fails, but the next one keeps the
 
 ## What the model checked
 
-An independent review added the word to `crates/model/src/replacement`. A process restarts, an operator vouches for it while it is alone in its seat, and a second process then starts on an empty or copied disk.
+An independent review added the word to `crates/testing/model/src/replacement`. A process restarts, an operator vouches for it while it is alone in its seat, and a second process then starts on an empty or copied disk.
 Each of these may happen at any step. An election may stop at any step, and a candidate may hear its reports at different times.
 
 The checker finds the hole of each earlier rule: `VouchEndsWithSeat` is the first bug, `VouchCoversOnlyWinners` the first fix, and `VouchCoversNameNotVote` the second. `cargo test` runs all three, and one small case

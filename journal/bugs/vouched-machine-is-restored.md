@@ -45,7 +45,7 @@ A snapshot of a *running* acceptor [was never safe](replaced-host-wakes.md#what-
 
 ## The tests
 
-- `a_word_holds_if_its_machine_is_then_restored_with_its_memory`, in `crates/protocol/tests/scripts/resuming.rs`, plays the history with each kind of word. It was expected to fail before. The scripts beside it show when a plain word is
+- `a_word_holds_if_its_machine_is_then_restored_with_its_memory`, in `crates/log/protocol/tests/scripts/resuming.rs`, plays the history with each kind of word. It was expected to fail before. The scripts beside it show when a plain word is
   still enough, that `--only-copy` ends the wait, and that `trust_disks` needs no partners. The planted bugs are `operators-word-without-partners`, `trusted-copy-without-partners` and `trusted-disk-takes-partners`.
 - The simulator's random faults now spare a machine that has been vouched for only if the word was `--only-copy`, and `a_machine_that_is_restored_with_its_memory_after_a_word_breaks_no_promise` plays the history on purpose.
 - `crates/cli/tests/data/power_cuts.rs` follows the manual's steps on real processes. The fault suite's `damaged-last-sector-passes-for-torn` now vouches with `--only-copy`, since a plain word would not be taken there, and so would test nothing.

@@ -18,7 +18,7 @@ Four other ways to the same end were closed with it:
 - A partition that existed only for a transaction is freed when that ends, and not at the next sweep.
 - A move's backlog is checked against its limit after each copy of a record, and not only after each slot.
 
-**Tests.** `crates/execution/tests/lanes/footprints.rs`, and the case `wide-transactions`.
+**Tests.** `crates/log/execution/tests/lanes/footprints.rs`, and the case `wide-transactions`.
 
 **Cost.** A large transaction takes one more small record, after its answer. A shard runs the very largest one at a time. The global state
 has a new form. One of format 2 still decodes, and a journal of format 2 is replayed without the limit (`Rules::Format2`).

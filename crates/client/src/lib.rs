@@ -22,30 +22,21 @@
 //!
 //! [`api`] has the service's operations, answers and errors. [`admin`] is for operators' tools.
 
-pub mod admin;
-mod client;
-mod cluster;
-pub mod core;
 mod namespace;
 mod namespace_pipeline;
-mod pipeline;
-mod reader;
-mod revocable;
 pub mod routing;
-mod sidecar;
-mod stream;
 mod watch;
 
+pub use gridlog_log_client::{
+    Call, Client, Failure, Feed, Full, Identity, OpenedSession, Options, Pipeline, Position,
+    Reader, Revocable, Token, WatchError, admin, core, decode_parts, tls,
+};
 pub use gridlog_metadata::api;
-pub use gridlog_protocol::Position;
-pub use gridlog_transport::tls;
 
-pub use self::client::Client;
-pub use self::cluster::Cluster;
-pub use self::core::{Call, Failure, Full, Identity, OpenedSession, Options, Token, decode_parts};
 pub use self::namespace::{Error, Namespace};
 pub use self::namespace_pipeline::NamespacePipeline;
-pub use self::pipeline::Pipeline;
-pub use self::reader::Reader;
-pub use self::revocable::Revocable;
-pub use self::watch::{Change, Event, Feed, Watch, WatchError};
+pub use self::watch::{Change, Event, Watch};
+
+/// Where a cluster is, and what has been learned about it and about its volumes' partitions.
+/// Make one for a process, and clone it.
+pub type Cluster = gridlog_log_client::ClusterWith<routing::RouteCache>;

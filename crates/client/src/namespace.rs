@@ -6,9 +6,9 @@ use gridlog_metadata::api::{self, Answer, Attributes, Entry, Op, Quota, Redirect
 use gridlog_protocol::wire::frontend::NO_FLOOR;
 use gridlog_protocol::{MachineId, MachineMismatch, PartitionId, Route, Seq, Time, codec};
 
-use crate::pipeline::{instant_of, now};
 use crate::routing::{self, CallerNumber, Limits, Operation, RouteCache, Step};
 use crate::{Call, Client, Failure, Identity};
+use gridlog_log_client::{instant_of, now};
 
 /// Room for most commands, and then for their results.
 const USUAL_BYTES: usize = 192;
@@ -20,6 +20,7 @@ const USUAL_BYTES: usize = 192;
 #[derive(Clone, Debug)]
 pub struct Namespace {
     client: Client,
+    routes: RouteCache,
     limits: Limits,
 }
 
@@ -67,7 +68,8 @@ impl Error {
 
 impl From<Client> for Namespace {
     fn from(client: Client) -> Namespace {
-        Namespace { client, limits: Limits::default() }
+        let routes = client.routes::<RouteCache>().cloned().unwrap_or_default();
+        Namespace { client, routes, limits: Limits::default() }
     }
 }
 
@@ -88,7 +90,7 @@ impl Namespace {
 
     /// The routes that it shares with the other clients of its [`Cluster`](crate::Cluster).
     pub fn routes(&self) -> &RouteCache {
-        &self.client.routes
+        &self.routes
     }
 
     /// Lowers the limits that its commands carry, which is for tests.
@@ -156,12 +158,12 @@ impl Namespace {
             true => Call::Read { partition, query: &[] },
             false => Call::Write { route: Route::One(partition), width: 1, command: &[] },
         };
-        let is_tentative = self.client.retries_refusals && op.route().first() != partition;
+        let is_tentative = self.client.retries_refusals() && op.route().first() != partition;
         self.client.send(call, command, instant_of(deadline), is_tentative)
     }
 
     fn operation(&self, op: Op<'_>, number: Option<CallerNumber>, deadline: Time) -> Operation {
-        Operation::new(op, number, self.limits, deadline).rerouting(self.client.retries_refusals)
+        Operation::new(op, number, self.limits, deadline).rerouting(self.client.retries_refusals())
     }
 
     /// Goes on with an operation whose first attempt, at `partition`, was redirected or failed.

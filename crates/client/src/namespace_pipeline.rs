@@ -64,7 +64,7 @@ impl NamespacePipeline {
         cx: &mut Context<'_>,
         on_done: impl FnMut(Token, Result<&[u8], Failure>),
     ) -> Poll<()> {
-        self.pipeline.poll_drive_with(Some(&mut self.router), cx, on_done)
+        self.pipeline.poll_drive_with(&mut self.router, cx, on_done)
     }
 
     /// See [`Pipeline::prepare`].

@@ -8,7 +8,7 @@ import ssl
 import struct
 import time
 
-HANDSHAKE = open("crates/transport/src/handshake.rs").read()
+HANDSHAKE = open("crates/log/transport/src/handshake.rs").read()
 VERSION = int(re.search(r"WIRE_VERSION: u16 = (\d+)", HANDSHAKE)[1])
 # A request with the tag 2, and its refusal.
 OPEN_SESSION, UNAVAILABLE = b"\2\2", b"\1\2\1"

@@ -8,8 +8,9 @@ use std::process::Command;
 use std::{env, io};
 
 use anstream::eprintln;
-use gridlog_client::Cluster;
+use gridlog_client::routing::RouteCache;
 use gridlog_cluster::Config;
+use gridlog_log_client::Cluster;
 use gridlog_node::{FirstStart, NodeError, Options, Publish};
 use gridlog_planner::Live;
 
@@ -124,6 +125,7 @@ fn restart() -> io::Result<Infallible> {
 }
 
 fn plan(cluster: Cluster, publish: Publish) -> Pin<Box<dyn Future<Output = ()>>> {
+    let cluster = cluster.with_routes(RouteCache::default());
     Box::pin(async { gridlog_planner::run(&Live::reporting(cluster, publish)).await })
 }
 

@@ -2,7 +2,7 @@
 //!
 //! If this fails after you changed how a checkpoint, a log value, the manifest or `cluster.toml`
 //! is encoded, leave the sample as it is. Copy the old type into the module `release_0_1`, and
-//! convert from it there: in `crates/backup` for the log, and in `crates/execution` for a
+//! convert from it there: in `crates/log/backup` for the log, and in `crates/log/execution` for a
 //! checkpoint. If you changed what a logged command does, the old journal must still be replayed
 //! with the old meaning.
 
@@ -19,7 +19,7 @@ const RESTORE: &str =
 
 /// A shell in which the sample is the folder `backup`, and the sample's own folder.
 fn beside(sample: &str) -> (Shell, PathBuf) {
-    let sample = Path::new(env!("CARGO_MANIFEST_DIR")).join("../backup/samples").join(sample);
+    let sample = Path::new(env!("CARGO_MANIFEST_DIR")).join("../log/backup/samples").join(sample);
     let shell = Shell::new();
     // A copy, because a restore records its generation beside the backup.
     let mut copy = Command::new("cp");

@@ -174,7 +174,7 @@ async fn a_host_says_that_a_node_was_stopped_and_starts_it_again() {
 #[tokio::test]
 async fn a_host_may_restore_late_but_only_once() {
     // A copy, because a restore records its generation beside the backup.
-    let sample = concat!(env!("CARGO_MANIFEST_DIR"), "/../backup/samples/0.1.0/backup");
+    let sample = concat!(env!("CARGO_MANIFEST_DIR"), "/../log/backup/samples/0.1.0/backup");
     let vault = tempfile::tempdir().unwrap();
     succeed(std::process::Command::new("cp").arg("-R").arg(sample).arg(vault.path()));
     let backup = vault.path().join("backup").display().to_string();

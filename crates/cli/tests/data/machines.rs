@@ -184,7 +184,7 @@ async fn restore_as_the_next_version(root: &Path) {
         manifest.assume_machine(config.machine).map(|()| manifest.machine())
     };
     assert!(relabel(&root.join("copy")).await.is_err(), "a backup's own word was overruled");
-    let nameless = concat!(env!("CARGO_MANIFEST_DIR"), "/../backup/samples/0.1.0/backup");
+    let nameless = concat!(env!("CARGO_MANIFEST_DIR"), "/../log/backup/samples/0.1.0/backup");
     assert_eq!(relabel(nameless.as_ref()).await, Ok(config.machine));
     assert!(!root.join("new").exists(), "something was written before a refusal");
 

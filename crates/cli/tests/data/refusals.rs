@@ -84,7 +84,7 @@ async fn a_backup_with_a_shard_down_fails_and_leaves_no_manifest() {
 fn a_machine_without_a_replica_is_not_formatted_from_a_damaged_backup() {
     let dir = tempfile::tempdir().unwrap();
     let command = |words: &str| gridlog(dir.path(), words);
-    let sample = concat!(env!("CARGO_MANIFEST_DIR"), "/../backup/samples/0.1.0/backup");
+    let sample = concat!(env!("CARGO_MANIFEST_DIR"), "/../log/backup/samples/0.1.0/backup");
     fs::create_dir(dir.path().join("copy")).unwrap();
     fs::copy(format!("{sample}/manifest.json"), dir.path().join("copy/manifest.json")).unwrap();
     fs::write(dir.path().join("hosts"), "127.0.0.1\n127.0.0.2\n127.0.0.3").unwrap();
@@ -109,7 +109,7 @@ fn a_machine_without_a_replica_is_not_formatted_from_a_damaged_backup() {
 fn a_folder_that_cannot_be_listed_is_not_taken_for_empty() {
     let dir = tempfile::tempdir().unwrap();
     fs::write(dir.path().join("new"), "a file, which not even root can list").unwrap();
-    let sample = concat!(env!("CARGO_MANIFEST_DIR"), "/../backup/samples/0.1.0/backup");
+    let sample = concat!(env!("CARGO_MANIFEST_DIR"), "/../log/backup/samples/0.1.0/backup");
     let restore = format!("restore --from {sample} --dir new");
     refuses(&mut gridlog(dir.path(), &restore), "cannot tell whether new is empty");
 }

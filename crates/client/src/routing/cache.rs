@@ -54,6 +54,8 @@ struct Shared {
 /// Held by an operation while it asks for routes.
 pub type Permit = Arc<()>;
 
+impl gridlog_log_client::Routes for RouteCache {}
+
 impl RouteCache {
     /// When the routes take more than `capacity_bytes`, whole volumes are forgotten.
     pub fn with_capacity(capacity_bytes: usize) -> RouteCache {

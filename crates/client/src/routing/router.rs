@@ -15,7 +15,7 @@ use super::counts::Event;
 use super::destination::{self, Needs};
 use super::operation::{is_outcome, op_of};
 use super::{Operation, RouteCache, Step};
-use crate::core::{Diverted, OnDone, Session};
+use crate::core::{Diverted, Layer, OnDone, Session};
 use crate::{Call, Failure, Full, Token};
 
 /// The largest token that a caller may use. The router keeps the others for its own requests.
@@ -55,6 +55,20 @@ pub(crate) fn first_route(cache: &RouteCache, op: Op<'_>) -> Option<PartitionId>
         route => route,
     };
     if let Route::One(partition) = route { Some(partition) } else { None }
+}
+
+impl Layer for Router {
+    fn has_room(&self, session: &Session) -> bool {
+        Router::has_room(self, session)
+    }
+
+    fn has_work(&self, session: &Session) -> bool {
+        Router::has_work(self, session)
+    }
+
+    fn poll(&mut self, session: &mut Session, now: Time, on_done: &mut impl OnDone) -> Time {
+        Router::poll(self, session, now, on_done)
+    }
 }
 
 impl Router {

@@ -1,0 +1,116 @@
+//! The cluster that a backup is taken from. All of a backup's network and clock is behind this
+//! trait, so the simulator runs the same code against simulated replicas.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use gridlog_log_client::admin::{self, ReplicaReader};
+use gridlog_log_client::{Client, Cluster, Reader};
+use gridlog_protocol::wire::catch_up::{Answer, Question};
+use gridlog_protocol::wire::status::Status;
+use gridlog_protocol::{Membership, NodeId};
+
+use crate::{Manifest, Place, generations};
+
+pub trait Source {
+    /// A connection to one replica. It is dropped after an error.
+    type Connection;
+
+    fn reader(&self) -> &impl Reader;
+
+    /// Fetches the membership from some node. If a later one is already known, it returns that.
+    fn membership(&self) -> impl Future<Output = Result<Arc<Membership>, admin::Error>>;
+
+    /// One node's own membership, which differs from the others' if it is of another log.
+    fn membership_of(
+        &self,
+        _: &Membership,
+        _: NodeId,
+    ) -> impl Future<Output = Result<Arc<Membership>, admin::Error>> {
+        self.membership()
+    }
+
+    fn status(
+        &self,
+        membership: &Membership,
+        node: NodeId,
+    ) -> impl Future<Output = Result<Status, admin::Error>>;
+
+    fn connect(
+        &self,
+        membership: &Membership,
+        replica: NodeId,
+    ) -> impl Future<Output = Result<Self::Connection, admin::Error>>;
+
+    /// Times out once nothing has come for `patience`.
+    fn ask(
+        &self,
+        replica: &mut Self::Connection,
+        question: Question,
+        patience: Duration,
+    ) -> impl Future<Output = Result<Answer, admin::Error>>;
+
+    /// Tells the cluster that it has a backup in `place`, and returns the addresses of all its
+    /// records of generations. With none, a restore of that backup must be given a generation.
+    fn register(&self, _: &Place, _: &Manifest) -> impl Future<Output = BTreeSet<String>> {
+        async { BTreeSet::new() }
+    }
+}
+
+/// A cluster that is reached over the network.
+pub(crate) struct Remote<'a> {
+    pub cluster: &'a Cluster,
+    /// It is made when it is first needed, since it begins to call nodes at once.
+    pub client: OnceLock<Client>,
+    /// The membership of a log that has stopped. Nodes that have left it would give another.
+    pub last_membership: Option<Arc<Membership>>,
+}
+
+impl Source for Remote<'_> {
+    type Connection = ReplicaReader;
+
+    fn reader(&self) -> &impl Reader {
+        self.client.get_or_init(|| self.cluster.client())
+    }
+
+    async fn membership(&self) -> Result<Arc<Membership>, admin::Error> {
+        match &self.last_membership {
+            Some(last) => Ok(last.clone()),
+            None => admin::membership(self.cluster).await,
+        }
+    }
+
+    async fn membership_of(
+        &self,
+        known: &Membership,
+        node: NodeId,
+    ) -> Result<Arc<Membership>, admin::Error> {
+        admin::node_membership(self.cluster, known, node).await
+    }
+
+    async fn status(&self, membership: &Membership, node: NodeId) -> Result<Status, admin::Error> {
+        admin::node_status(self.cluster, membership, node).await
+    }
+
+    async fn connect(
+        &self,
+        membership: &Membership,
+        replica: NodeId,
+    ) -> Result<ReplicaReader, admin::Error> {
+        ReplicaReader::call(self.cluster, membership, replica).await
+    }
+
+    async fn ask(
+        &self,
+        replica: &mut ReplicaReader,
+        question: Question,
+        patience: Duration,
+    ) -> Result<Answer, admin::Error> {
+        replica.ask(question, patience).await
+    }
+
+    async fn register(&self, place: &Place, manifest: &Manifest) -> BTreeSet<String> {
+        generations::register(self.cluster, place, manifest).await
+    }
+}

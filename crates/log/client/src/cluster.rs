@@ -1,0 +1,173 @@
+//! The way to a cluster.
+
+use std::any::Any;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use gridlog_cluster::{Config, ConfigError};
+use gridlog_protocol::{ClusterId, MachineId, NodeId, Principal, Settings};
+use gridlog_transport::local;
+use gridlog_transport::tls::{Holder, Revoked, Tls, TlsFiles};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+
+use crate::core::Directory;
+use crate::stream::Stream;
+use crate::{Client, Options, Pipeline, Revocable, sidecar};
+
+/// What a service's client library has learned about where its data lives. Clones share it.
+/// The log never looks inside: it only hands a clone to each [`Client`].
+pub trait Routes: Any + Clone + Default + Send + Sync {}
+
+/// For a service whose callers choose their own partitions.
+impl Routes for () {}
+
+/// A cluster with no cache of routes.
+pub type Cluster = ClusterWith<()>;
+
+/// Where a cluster is, and what has been learned about it. Make one for a process, and clone it.
+#[derive(Clone, Debug)]
+pub struct ClusterWith<R> {
+    directory: Arc<Directory>,
+    tls: Option<Tls>,
+    routes: R,
+    /// The `seeds` in the file of an operator, who is told of those that have left.
+    pub(crate) listed_seeds: Arc<[String]>,
+    pub(crate) acting_for: Option<Principal>,
+}
+
+impl<R: Routes> ClusterWith<R> {
+    /// If the cluster uses TLS, this shows the certificate that the configuration names.
+    pub fn new(config: &Config) -> Result<Self, ConfigError> {
+        let files = config.tls.as_ref().map(|tls| TlsFiles::in_folder(&tls.dir, tls.client()));
+        let cluster = Self::with_tls(config, files.map(Tls::load).transpose()?);
+        Ok(Self { listed_seeds: config.extra_seeds.clone().into(), ..cluster })
+    }
+
+    /// With a certificate of the caller's choosing.
+    pub fn with_tls(config: &Config, tls: Option<Tls>) -> Self {
+        let directory = Directory::new(Some(config.cluster), config.seeds(), config.settings())
+            .preferring(config.extra_seeds.clone())
+            .with_sidecars(local::is_listening)
+            .staying_with_one_log()
+            .with_machine(config.machine)
+            .with_genesis(config.genesis());
+        directory.learn(config.membership());
+        Self {
+            directory: Arc::new(directory),
+            tls,
+            routes: R::default(),
+            listed_seeds: Arc::default(),
+            acting_for: None,
+        }
+    }
+
+    /// From a `cluster.toml`.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, ConfigError> {
+        Self::new(&Config::load(path)?)
+    }
+
+    /// From the `HOST:PORT` of a few of its nodes, of any role, and the state machine that it runs.
+    /// It stays for good with the cluster of the first seed that answers.
+    pub fn from_seeds(machine: MachineId, seeds: impl IntoIterator<Item: Into<String>>) -> Self {
+        Self::from_seeds_of(None, machine, seeds)
+    }
+
+    /// As [`from_seeds`](Self::from_seeds). With an `id`, which is `cluster` in `cluster.toml`, it
+    /// ignores a seed of another cluster even if that is the first to answer.
+    pub fn from_seeds_of(
+        id: Option<ClusterId>,
+        machine: MachineId,
+        seeds: impl IntoIterator<Item: Into<String>>,
+    ) -> Self {
+        let seeds = seeds.into_iter().map(Into::into).collect();
+        let directory = Directory::new(id, seeds, Settings::default())
+            .with_sidecars(local::is_listening)
+            .staying_with_one_log()
+            .with_machine(machine);
+        Self {
+            directory: Arc::new(directory),
+            tls: None,
+            routes: R::default(),
+            listed_seeds: Arc::default(),
+            acting_for: None,
+        }
+    }
+
+    /// Calls the cluster over TLS from now on, as the holder of this certificate.
+    pub fn secured(self, tls: Tls) -> Self {
+        Self { tls: Some(tls), ..self }
+    }
+
+    /// Opens and uses sessions as `principal`. Nodes heed this only from a gateway's certificate.
+    pub fn acting_for(self, principal: Principal) -> Self {
+        Self { acting_for: Some(principal), ..self }
+    }
+
+    /// Routes operations by `routes` from now on, and no longer by the cache that it shared with
+    /// its clones.
+    pub fn with_routes<T: Routes>(self, routes: T) -> ClusterWith<T> {
+        let ClusterWith { directory, tls, listed_seeds, acting_for, routes: _ } = self;
+        ClusterWith { directory, tls, routes, listed_seeds, acting_for }
+    }
+
+    pub fn routes(&self) -> &R {
+        &self.routes
+    }
+
+    /// Whether it is called over TLS.
+    pub fn is_secured(&self) -> bool {
+        self.tls.is_some()
+    }
+
+    /// The names that this process knows to be revoked, if it uses TLS.
+    pub fn revoked(&self) -> Option<&Revoked> {
+        self.tls.as_ref().map(|tls| &**tls.revoked())
+    }
+
+    pub fn directory(&self) -> &Arc<Directory> {
+        &self.directory
+    }
+
+    /// A client with the default options. It must be made inside a tokio runtime.
+    pub fn client(&self) -> Client {
+        Client::new(self, Options::default())
+    }
+
+    /// It must be made inside a tokio runtime.
+    pub fn pipeline(&self, options: Options) -> Pipeline {
+        Pipeline::new(self, options)
+    }
+
+    pub(crate) async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
+        self.follow_revocations()?;
+        let stream = TcpStream::connect(address).await?;
+        stream.set_nodelay(true)?;
+        let Some(tls) = &self.tls else { return Ok(Box::new(stream)) };
+        // Files that cannot be used leave the old certificate in place, which may yet be good.
+        _ = tls.reload();
+        let connector = TlsConnector::from(tls.client_config());
+        let stream = connector.connect(Tls::server_name(), stream).await?;
+        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let nameless = || io::Error::other("the node's certificate does not name its holder");
+        let node = certificate.and_then(Holder::of).ok_or_else(nameless)?;
+        Ok(Box::new(Revocable::new(stream, node.name, tls)))
+    }
+
+    pub(crate) async fn connect_to_sidecar(&self, node: NodeId) -> io::Result<Box<dyn Stream>> {
+        self.follow_revocations()?;
+        let membership = self.directory.membership();
+        let member = membership.as_ref().and_then(|membership| membership.nodes.get(&node));
+        let member = member.ok_or_else(|| io::Error::other("the sidecar has been removed"))?;
+        sidecar::connect(member, self.tls.as_ref()).await
+    }
+
+    /// Comes before each dial. A client that a thief keeps content would never dial again, so the
+    /// list is also read meanwhile.
+    fn follow_revocations(&self) -> io::Result<()> {
+        let Some(tls) = &self.tls else { return Ok(()) };
+        self.directory.note_revoked(tls.revoked().count());
+        tls.follow_revocations()
+    }
+}

@@ -1,0 +1,118 @@
+//! What a comparison of digests concludes.
+
+use std::time::Duration;
+
+use gridlog_cluster::Layout;
+use gridlog_log_client::admin::{Error, NodeReport, Survey, Verdict};
+use gridlog_protocol::wire::frontend::Audit;
+use gridlog_protocol::wire::status::{ReplicaStatus, StateHash, Status};
+use gridlog_protocol::{Role, Slot};
+
+/// Each replica is down, or has a state digest at each of some slots.
+fn verdict(replicas: [Option<&[(u64, u64)]>; 3]) -> Verdict {
+    verdict_if_serving(replicas, false)
+}
+
+fn verdict_if_serving(replicas: [Option<&[(u64, u64)]>; 3], serving: bool) -> Verdict {
+    Verdict::of(&survey(replicas, serving), Slot(20))
+}
+
+fn survey(replicas: [Option<&[(u64, u64)]>; 3], serving: bool) -> Survey {
+    let membership = Layout::default().membership().unwrap();
+    let status = |state_hashes: &[(u64, u64)]| {
+        let state_hashes = state_hashes.iter().map(|&(slot, state)| StateHash {
+            slot: Slot(slot),
+            log: slot,
+            state,
+        });
+        let replica = ReplicaStatus {
+            serving,
+            state_hashes: state_hashes.collect(),
+            ..ReplicaStatus::default()
+        };
+        Status { replica: Some(replica), ..Status::default() }
+    };
+    let members = membership.nodes.iter().filter(|(_, member)| member.shard.is_some());
+    let nodes = members.zip(replicas).map(|((&id, member), state_hashes)| {
+        (
+            id,
+            NodeReport {
+                member: member.clone(),
+                status: state_hashes.map(status).ok_or(Error::TimedOut),
+            },
+        )
+    });
+    Survey {
+        nodes: nodes.collect(),
+        membership: membership.into(),
+        revoked: Default::default(),
+        stray_seeds: Vec::new(),
+    }
+}
+
+#[test]
+fn replicas_are_compared_at_the_latest_slot_that_all_have() {
+    let verdict = verdict([Some(&[(10, 1), (20, 2)]), Some(&[(10, 1), (20, 2), (30, 3)]), None]);
+    assert!(verdict.agrees() && verdict.is_current());
+    assert_eq!(verdict.shards[0].slot(), Some(Slot(20)));
+}
+
+#[test]
+fn a_difference_is_found_even_past_the_slot_that_all_have() {
+    let verdict = verdict([Some(&[(10, 1), (20, 2)]), Some(&[(10, 1), (20, 9)]), Some(&[(10, 1)])]);
+    assert!(verdict.differs() && !verdict.agrees());
+}
+
+#[test]
+fn nothing_to_compare_is_not_agreement() {
+    let lone: &[_] = &[(20, 2)];
+    for replicas in [[None; 3], [Some(lone), None, None], [Some(lone), Some(&[(30, 3)]), Some(&[])]]
+    {
+        let verdict = verdict(replicas);
+        assert!(!verdict.agrees() && !verdict.differs());
+    }
+}
+
+#[test]
+fn agreement_on_old_slots_is_not_current() {
+    let verdict = verdict([Some(&[(10, 1)]); 3]);
+    assert!(verdict.agrees() && !verdict.is_current());
+}
+
+#[test]
+fn a_replica_that_serves_must_be_compared_at_a_slot_that_covers_what_was_applied() {
+    let current: &[_] = &[(10, 1), (20, 2)];
+    for odd in [&[][..], &[(10, 1)], &[(10, 1), (21, 2)]] {
+        let verdict = verdict_if_serving([Some(current), Some(current), Some(odd)], true);
+        assert!(!verdict.agrees() && !verdict.differs(), "{verdict:?}");
+    }
+    assert!(verdict_if_serving([Some(current), Some(current), None], true).agrees());
+}
+
+#[test]
+fn a_replica_that_serves_the_batchers_is_not_taken_for_down_though_it_cannot_be_asked() {
+    let current: &[_] = &[(20, 2)];
+    let mut survey = survey([Some(current), Some(current), None], true);
+    let hidden = *survey.nodes.keys().last().unwrap();
+    let batcher = survey.membership.with_role(Role::Batcher).next().unwrap();
+    let status = Ok(Status { lateness: vec![(hidden, Duration::ZERO)], ..Status::default() });
+    let member = survey.membership.nodes[&batcher].clone();
+    survey.nodes.insert(batcher, NodeReport { member, status });
+    let verdict = Verdict::of(&survey, Slot(20));
+    assert!(!verdict.agrees() && !verdict.is_current(), "{verdict:?}");
+}
+
+#[test]
+fn digests_that_agree_count_only_if_every_replica_that_serves_has_passed_an_audit() {
+    let survey = survey([Some(&[(20, 2)]); 3], true);
+    let with_last = |last: Option<Audit>| {
+        let audits = [Audit::Passed, Audit::Passed].into_iter().chain(last);
+        let audits = survey.nodes.keys().copied().zip(audits).collect();
+        let verdict = Verdict::of(&survey, Slot(20)).with_audits(&survey, &audits);
+        (verdict.agrees(), verdict.differs())
+    };
+    assert_eq!(with_last(Some(Audit::Passed)), (true, false));
+    assert_eq!(with_last(Some(Audit::Failed("a bad bit".into()))), (false, true));
+    assert_eq!(with_last(Some(Audit::Unable)), (false, false));
+    assert_eq!(with_last(None), (false, false));
+}

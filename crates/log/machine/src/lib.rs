@@ -1,0 +1,29 @@
+//! What a service needs in order to be replicated by the log, and nothing of how the log works.
+//!
+//! A service implements [`StateMachine`] for one partition of its state. Its clients give each
+//! command a [`Route`], and both may use [`codec`] for commands and results.
+
+pub mod alteration;
+pub mod cache;
+pub mod codec;
+pub mod feed;
+mod ids;
+mod locks;
+mod machine_id;
+mod moment;
+mod route;
+mod state_machine;
+pub mod transaction;
+pub mod uneven;
+mod without_log;
+
+pub use ids::{NodeId, PartitionId, Position};
+pub use locks::{KeyRange, Locks};
+pub use machine_id::{BadMachineName, MachineId, MachineMismatch};
+pub use moment::{Growth, Moment, Rules};
+pub use route::{MAX_PARTICIPANTS, Participants, Route};
+pub use state_machine::{MAX_COMMAND_BYTES, Participant, Reading, StateMachine};
+pub use transaction::{
+    Actions, MAX_LATER_VOTES, MAX_VOTE_BYTES, Message, Payload, Tally, Transaction, Vote, Voting,
+};
+pub use without_log::{transact_with_growth, transact_without_log};

@@ -1,0 +1,65 @@
+//! What a command is told about its place in the log.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Position;
+
+/// The context in which a command runs: its position in the log, the time, and whether it may take
+/// memory. All of it comes from the log, so it is the same on every replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Moment {
+    /// The command's position in the log. Positions are unique, rise in log order and stay below
+    /// 2^53, so they can serve as identifiers.
+    pub position: Position,
+    /// The command owns this many positions, from `position` up. At least 1.
+    pub width: u32,
+    /// The position at which the command takes effect. It is `position`, unless the command is a
+    /// transaction or has waited for a lock. Effects happen in this order, so take fencing tokens
+    /// from here. The times below are as of this position too.
+    pub commit: Position,
+    /// Log time. It never runs backwards or faster than real time, so it can end a lease.
+    pub log_ms: u64,
+    /// The leader's wall clock, in milliseconds since 1970. It may jump, so use it only for
+    /// display.
+    pub wall_ms: u64,
+    /// Whether the command may take more memory in this partition, as of `position`.
+    pub growth: Growth,
+    pub rules: Rules,
+}
+
+impl Moment {
+    /// The moment of a command that does not wait, in a partition that may grow. It is for tests
+    /// and tools that run a state machine without a log.
+    pub const fn new(position: Position, width: u32, log_ms: u64, wall_ms: u64) -> Moment {
+        let (growth, rules) = (Growth::Allowed, Rules::Current);
+        Moment { position, width, commit: position, log_ms, wall_ms, growth, rules }
+    }
+}
+
+/// The release whose behaviour a command must have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Rules {
+    Current,
+    /// A restore is replaying a journal of release 0.1. A state machine that was part of that
+    /// release must give each command the result that it gave then.
+    Release01,
+    /// A restore is replaying a journal of log format 2, in which the memory that transactions
+    /// take and add was not limited. Votes must be as they were then.
+    Format2,
+}
+
+/// Whether a partition may take more memory. It comes from the log, so every replica sees the same.
+///
+/// The first two variants are encoded as the `false` and `true` that release 0.1 had in this place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Growth {
+    /// The partition is out of memory in a journal of release 0.1, which a restore is replaying.
+    /// A state machine that was part of that release must refuse exactly what it refused then.
+    StoppedInRelease01,
+    Allowed,
+    /// The partition is out of memory. Refuse every command that would raise
+    /// [`size_bytes`](crate::StateMachine::size_bytes), even if it only changes or moves what is there:
+    /// a client can repeat it for every entry. Decide from the logical contents alone, and never
+    /// from their layout in memory, which differs between replicas.
+    Stopped,
+}

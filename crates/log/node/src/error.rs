@@ -1,0 +1,90 @@
+//! Why a node would not start, or could not go on.
+
+use std::io;
+use std::net::SocketAddr;
+
+use gridlog_cluster::ConfigError;
+use gridlog_protocol::{LogId, MachineMismatch, Slot};
+use gridlog_storage::{DataDirError, VoteLogError};
+use gridlog_transport::tls::TlsError;
+
+use crate::first_start::Evidence;
+
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error("the configuration {0}; run the program that was built with that machine")]
+    OtherMachine(#[from] MachineMismatch),
+    #[error(transparent)]
+    DataDir(#[from] DataDirError),
+    #[error(transparent)]
+    Tls(#[from] TlsError),
+    #[error("the certificate for {0:?} is not that node's; make one with `gridlog certs node {0}`")]
+    WrongCertificate(String),
+    #[error(
+        "{0:?} is not among the cluster's first nodes; check the name. \
+         A node that joins later needs no format"
+    )]
+    NotFirst(String),
+    #[error(
+        "will not format {0}: this cluster begins from a backup, and formatting could repeat IDs \
+         and fencing tokens. At a host's first start, run `gridlog restore --data`. If the node \
+         has lost its disk, start it without formatting"
+    )]
+    MustBeRestored(String),
+    #[error("this node's configuration does not match its peers': {0}")]
+    Mismatch(gridlog_log_client::admin::Error),
+    #[error(
+        "will not format {name}: {evidence}. Formatting it could lose acknowledged writes. \
+         Start it without formatting, and it will copy what it needs from its peers"
+    )]
+    HasRun { name: String, evidence: Evidence },
+    #[error("will not format {name} without asking whether it has run before: {cause}")]
+    CannotAsk { name: String, cause: String },
+    #[error("no node is named {0:?}; check the name, or add it with `gridlog member add`")]
+    NotAMember(String),
+    #[error(
+        "{0:?} is not in the configuration, and no running node could be asked about it; \
+         check the name, and that the cluster is up"
+    )]
+    NobodyToAsk(String),
+    #[error("{0:?} has been removed from the cluster; its data folder may be deleted")]
+    Removed(String),
+    #[error("the membership has moved this node to {0}; start it again there")]
+    Moved(String),
+    #[error("the addresses in the configuration do not fit the present membership: {0}")]
+    Readdressed(gridlog_protocol::membership::Unsound),
+    #[error(
+        "cannot listen on {address}: {cause}; stop what is using that port, \
+         or check that the address is this machine's (see 'New addresses' in docs/operating.md)"
+    )]
+    Listen { address: String, cause: io::Error },
+    #[error(
+        "{0} can be reached from other machines, and TLS is off; \
+         set it up with `gridlog certs`, or pass --insecure"
+    )]
+    Insecure(SocketAddr),
+    #[error(
+        "this acceptor's votes are of log {votes}, and the membership that it found is of log \
+         {membership}; stop the nodes of the earlier log, and delete the file that caches it"
+    )]
+    MixedLogs { votes: LogId, membership: LogId },
+    /// The program should start afresh. Its acceptor then reads all its votes, and catches up.
+    #[error("the vote for slot {0} is damaged on disk, so the node must start again")]
+    MustRestart(Slot),
+    #[error(transparent)]
+    Votes(#[from] VoteLogError),
+    #[error("the replica's files failed: {0}; mend the disk, or start with an empty folder")]
+    Replica(io::Error),
+    #[error("cannot keep the membership in the data folder: {0}")]
+    Cache(io::Error),
+    #[error("the operating system refused a resource: {0}")]
+    System(io::Error),
+}
+
+impl From<io::Error> for NodeError {
+    fn from(cause: io::Error) -> NodeError {
+        NodeError::System(cause)
+    }
+}

@@ -1,0 +1,77 @@
+//! The thread that looks after a node from outside: HTTP, signals and renewed certificates.
+
+mod health_metrics;
+mod http;
+mod metrics;
+mod overview;
+mod page;
+
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use gridlog_log_client::Cluster;
+use gridlog_transport::tls::Tls;
+use tokio::net::TcpListener;
+use tokio::runtime::Runtime;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+
+use self::overview::Overview;
+use crate::event_loop::DRAIN_LIMIT;
+use crate::inbox::{News, Post};
+
+const RENEWAL_POLL: Duration = Duration::from_secs(1);
+/// What a stop may take beyond draining, for closing files.
+const CLOSING_LIMIT: Duration = Duration::from_secs(2);
+
+static IS_STOP_REQUESTED: AtomicBool = AtomicBool::new(false);
+
+/// Whether SIGTERM or SIGINT has come since the node started. It goes on noticing them after the node
+/// has ended, so ask this last of all before starting the program again.
+pub fn is_stop_requested() -> bool {
+    IS_STOP_REQUESTED.load(Ordering::SeqCst)
+}
+
+pub fn spawn(
+    runtime: Runtime,
+    listener: std::net::TcpListener,
+    cluster: Cluster,
+    tls: Option<Tls>,
+    post: Post,
+) -> io::Result<()> {
+    listener.set_nonblocking(true)?;
+    let entered = runtime.enter();
+    runtime.spawn(http::serve(
+        TcpListener::from_std(listener)?,
+        Overview::new(cluster),
+        post.clone(),
+    ));
+    if let Some(tls) = tls {
+        runtime.spawn(follow_renewals(tls));
+    }
+    let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
+    drop(entered);
+    let watch = move || runtime.block_on(stop_on_signal(signals, post));
+    std::thread::Builder::new().name("monitor".into()).spawn(watch).map(drop)
+}
+
+/// Exiting at any moment is safe, so a slow stop or a second signal simply ends the process.
+async fn stop_on_signal([mut terminate, mut interrupt]: [Signal; 2], post: Post) {
+    let mut next_signal = async || {
+        tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
+    };
+    next_signal().await;
+    IS_STOP_REQUESTED.store(true, Ordering::SeqCst);
+    post.send(News::Stop);
+    _ = tokio::time::timeout(DRAIN_LIMIT + CLOSING_LIMIT, next_signal()).await;
+    tracing::warn!("stopping at once");
+    std::process::exit(0);
+}
+
+async fn follow_renewals(tls: Tls) {
+    let mut last_complaint = None;
+    loop {
+        tokio::time::sleep(RENEWAL_POLL).await;
+        tls.take_up_renewal(&mut last_complaint);
+    }
+}

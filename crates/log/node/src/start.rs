@@ -1,0 +1,270 @@
+//! Puts a node together. Whatever an operator may have got wrong is found before any slow work.
+
+use std::io;
+use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
+use std::sync::Arc;
+use std::time::Instant;
+
+use gridlog_cluster::memory::ClientLimits;
+use gridlog_cluster::{Config, raise_file_limit};
+use gridlog_log_client::Cluster;
+use gridlog_protocol::{
+    BackupPlaces, Context, LogId, MachineId, Member, Membership, NodeId, Role, Settings,
+    StateMachine,
+};
+use gridlog_replica::{Host, ReadLimits, Setup, Threaded, Tuning};
+use gridlog_storage::{DataDir, Fs, VoteLogOwner, checkpoint};
+use gridlog_transport::handshake::Identity;
+use gridlog_transport::tls::{Holder, Kind, Tls, TlsFiles};
+use gridlog_transport::{Endpoint, Limits};
+
+use crate::cache::Cache;
+use crate::edge::Edge;
+use crate::event_loop::{EventLoop, Phase};
+use crate::gauges::Gauges;
+use crate::inbox::{News, Post, inbox};
+use crate::resume::ResumeFile;
+use crate::share::Share;
+use crate::votes::{self, VoteWriter};
+use crate::{NodeError, Options, backup_places, joining, monitor, planning, seeds};
+
+/// File descriptors that no connection may take. They are for the disk, HTTP and the status page.
+const FILES_RESERVED: u64 = 192;
+/// The same for a node with data, which holds a file open for each segment.
+const FILES_RESERVED_WITH_DATA: u64 = 2048;
+
+pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<EventLoop, NodeError> {
+    let started = Instant::now();
+    config.machine.must_be(MachineId::of::<S>())?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let tls = load_certificate(config, &options.name)?;
+    let dir = DataDir::open(&options.data, &options.identity(config))?;
+    let (me, membership) = joining::join(config, &options.name, &dir, tls.as_ref(), &runtime)?;
+    let member = &membership.nodes[&me];
+    if let Some(warning) = config.ignored_setting(&membership.settings) {
+        tracing::warn!("{warning}");
+    }
+
+    if member.shard.is_some() {
+        let folder = dir.fs().folder(crate::REPLICA_FOLDER).map_err(NodeError::Replica)?;
+        checkpoint::claim_for(config.machine, &folder).map_err(NodeError::Replica)?;
+    }
+
+    let (membership, readdressing) = joining::readdress(config, membership, &dir)?;
+    let cluster = Cluster::with_tls(config, tls.clone());
+    cluster.directory().follow_any_log();
+    let bind = |membership: &Membership| -> Result<_, NodeError> {
+        let endpoint = listen(config, options, me, membership, tls.clone())?;
+        let http = options.http_listen.as_ref().unwrap_or(&membership.nodes[&me].http);
+        Ok((endpoint, TcpListener::bind(http).map_err(cannot_listen(http))?))
+    };
+    let ((mut endpoint, http), membership) = match bind(&membership) {
+        // A node that was moved while it was down cannot hear of that at its old address.
+        Err(error @ NodeError::Listen { .. }) if options.listen.is_none() => {
+            let asking = seeds::find_move(&cluster, &config.extra_seeds, me, &membership);
+            let moved = runtime.block_on(asking).ok_or(error)?;
+            dir.cache_membership(&moved).map_err(NodeError::Cache)?;
+            (bind(&moved)?, moved)
+        }
+        outcome => (outcome?, membership),
+    };
+    let member = &membership.nodes[&me];
+    endpoint.set_membership(&membership);
+    let (post, inbox) = inbox(endpoint.waker());
+    cluster.directory().learn(membership.clone());
+    if !config.extra_seeds.is_empty() {
+        runtime.spawn(seeds::follow(cluster.clone(), config.extra_seeds.clone(), me, post.clone()));
+    }
+    let places = dir.backup_places()?;
+    if BackupPlaces::keepers(&membership).any(|keeper| keeper == me) {
+        runtime.spawn(backup_places::follow(cluster.clone(), me, post.clone()));
+    }
+    if let Some(planner) = options.planner.filter(|_| member.roles.contains(&Role::Leader)) {
+        planning::spawn(planner, cluster.clone(), post.clone())?;
+    }
+    monitor::spawn(runtime, http, cluster, tls.clone(), post.clone())?;
+
+    let (votes, resume, recovered) = if member.roles.contains(&Role::Acceptor) {
+        let owner = VoteLogOwner { cluster: config.cluster, node: me };
+        let (log, mut recovered) = votes::open(dir.fs(), owner)?;
+        check_same_log(recovered.log, &membership)?;
+        let (resume, record) = ResumeFile::claim(owner);
+        recovered.resume = record;
+        recovered.can_keep_record = resume.is_some();
+        let post = post.clone();
+        let writer = VoteWriter::spawn(log, dir.fs(), move |news| post.send(news))?;
+        (Some(writer), resume, Some(recovered))
+    } else {
+        (None, None, None)
+    };
+    let mut settings = settings(config, me, &membership);
+    settings.is_disk_trusted = options.trust_disk;
+    settings.is_only_copy = options.is_only_copy;
+    (options.fit_allocator)(member.shard.map(|_| settings.memory_budget()))?;
+    let tuning = tuning(config, &settings);
+    let executor = executor::<S>(config, tuning, &membership, me, &dir, post.clone());
+    let mut cx = Context::new(me, membership.clone(), settings, rand::random());
+    cx.readdressing = readdressing;
+    let mut host = Host::new(cx, recovered);
+    host.saved_places = places.clone();
+
+    let (address, roles) = (endpoint.local_address()?, &member.roles);
+    tracing::info!(node = member.name, id = %me, ?roles, %address, epoch = %membership.epoch, "started");
+    Ok(EventLoop {
+        member: member.clone(),
+        is_pinned: options.listen.is_some(),
+        phase: Phase::Serving,
+        started,
+        edge: Edge {
+            host: host.with_gate(options.gate),
+            gauges: Gauges::new(started),
+            heartbeats: Default::default(),
+        },
+        next_tick: started,
+        recent_requests: Default::default(),
+        endpoint,
+        tls,
+        inbox,
+        votes,
+        resume,
+        executor: executor.map_err(NodeError::Replica)?,
+        cache: Cache::spawn(dir, places, post)?,
+    })
+}
+
+/// A folder that has lost its copy of the membership may be given an earlier log's by a peer.
+fn check_same_log(votes: Option<LogId>, membership: &Membership) -> Result<(), NodeError> {
+    match votes.zip(membership.log) {
+        Some((votes, membership)) if votes != membership => {
+            Err(NodeError::MixedLogs { votes, membership })
+        }
+        _ => Ok(()),
+    }
+}
+
+pub fn load_certificate(config: &Config, name: &str) -> Result<Option<Tls>, NodeError> {
+    let Some(folder) = config.tls.as_ref().map(|tls| &tls.dir) else { return Ok(None) };
+    let tls = Tls::load(TlsFiles::in_folder(folder, name))?;
+    if tls.holder() != (Holder { name: name.into(), kind: Kind::Node }) {
+        return Err(NodeError::WrongCertificate(name.into()));
+    }
+    Ok(Some(tls))
+}
+
+/// Without a configured limit on memory, the node takes its share of the machine's.
+fn settings(config: &Config, me: NodeId, membership: &Membership) -> Settings {
+    let mut settings = config.settings();
+    if config.tuning.memory_limit_mib.is_none() {
+        settings.state_limit_bytes = Share::of(me, membership).state_bytes;
+    }
+    settings
+}
+
+fn listen(
+    config: &Config,
+    options: &Options,
+    me: NodeId,
+    membership: &Membership,
+    tls: Option<Tls>,
+) -> Result<Endpoint, NodeError> {
+    let member = &membership.nodes[&me];
+    let text = options.listen.as_ref().unwrap_or(&member.address);
+    let address = resolve(text).map_err(cannot_listen(text))?;
+    if tls.is_none() && !address.ip().is_loopback() && !options.insecure {
+        return Err(NodeError::Insecure(address));
+    }
+    let clients = ClientLimits::of(member);
+    let is_edge = member.roles.contains(&Role::Batcher) || member.roles.contains(&Role::Unbatcher);
+    let io_threads = config.tuning.io_threads.filter(|_| is_edge);
+    let usual = Limits::new(socket_budget(member), config.settings().patience);
+    let limits = Limits {
+        io_threads: io_threads.unwrap_or_else(|| Share::of(me, membership).io_threads),
+        clients: clients.connections.filter(|_| tls.is_some()).unwrap_or(usize::MAX),
+        tenant_bytes: clients.tenant_bytes,
+        all_clients_bytes: clients.all_bytes,
+        // Elsewhere clients have only the membership and the status to ask for.
+        client_rest_factor: if is_edge { 0 } else { 19 },
+        // A replica has a window of answers on its way to each unbatcher.
+        bulky_queue_bytes: match member.roles.contains(&Role::Replica) {
+            true => settings(config, me, membership).buffer_limit_bytes() * 2,
+            false => usual.bulky_queue_bytes,
+        },
+        ..usual
+    };
+    let identity = Identity {
+        cluster: config.cluster,
+        machine: config.machine,
+        genesis: config.genesis(),
+        node: me,
+    };
+    let mut endpoint =
+        Endpoint::bind(address, identity, limits, tls).map_err(cannot_listen(text))?;
+    if member.roles.contains(&Role::Sidecar) {
+        let name = format!("the Unix socket @gridlog/{}", member.address);
+        endpoint.serve_locally(&member.address).map_err(cannot_listen(&name))?;
+    }
+    Ok(endpoint)
+}
+
+fn resolve(address: &str) -> io::Result<SocketAddr> {
+    address.to_socket_addrs()?.next().ok_or_else(|| io::Error::other("the host has no address"))
+}
+
+fn cannot_listen(address: &str) -> impl FnOnce(io::Error) -> NodeError {
+    move |cause| NodeError::Listen { address: address.into(), cause }
+}
+
+/// Raises the soft limit on open files to the hard one, and says how many sockets that allows.
+fn socket_budget(member: &Member) -> usize {
+    let files = raise_file_limit();
+    let has_data = member.roles.contains(&Role::Acceptor) || member.roles.contains(&Role::Replica);
+    let reserved = if has_data { FILES_RESERVED_WITH_DATA } else { FILES_RESERVED };
+    (files - reserved.min(files / 2)) as usize
+}
+
+fn executor<S: StateMachine>(
+    config: &Config,
+    tuning: Tuning,
+    membership: &Arc<Membership>,
+    me: NodeId,
+    dir: &DataDir,
+    post: Post,
+) -> io::Result<Option<Threaded>> {
+    let Some(shard) = membership.nodes[&me].shard else { return Ok(None) };
+    let setup = Setup {
+        cluster: config.cluster,
+        me,
+        shard,
+        first: config.membership(),
+        lanes: config.tuning.lanes.unwrap_or_else(|| Share::of(me, membership).lanes),
+        tuning,
+    };
+    let sink = move |outcome: io::Result<_>| {
+        post.send(outcome.map_or_else(|e| News::Failed(NodeError::Replica(e)), News::Replica));
+    };
+    Threaded::spawn::<S, _>(dir.fs().folder(crate::REPLICA_FOLDER)?, setup, sink).map(Some)
+}
+
+fn tuning(config: &Config, settings: &Settings) -> Tuning {
+    let state_limit_bytes = settings.state_limit_bytes;
+    let usual = config.tuning.journal_floor_kib.map_or_else(Tuning::default, with_journal_floor);
+    let asked = config.tuning.feed_mib.map(|mib| mib.saturating_mul(1 << 20));
+    let modest = usual.feed_bytes.min(config.settings().state_limit_bytes / 16);
+    let (budget, buffer_bytes) = (settings.memory_budget(), settings.buffer_limit_bytes());
+    Tuning {
+        state_limit_bytes,
+        resident_bytes: crate::resident_bytes,
+        backlog_bytes: budget.slot_buffer_bytes() as usize,
+        pending_backlog_bytes: budget.migration_backlog_bytes() as usize,
+        migration_chunk_bytes: budget.migration_chunk_bytes(),
+        reads: ReadLimits { answer_bytes: buffer_bytes / 2, queue_bytes: buffer_bytes / 4 },
+        feed_bytes: asked.unwrap_or(modest),
+        ..usual
+    }
+}
+
+fn with_journal_floor(kib: u64) -> Tuning {
+    let (usual, journal_floor_bytes) = (Tuning::default(), kib.saturating_mul(1 << 10));
+    let segment_bytes = usual.segment_bytes.min(journal_floor_bytes / 4);
+    Tuning { journal_floor_bytes, quick_replay_bytes: journal_floor_bytes, segment_bytes, ..usual }
+}
