@@ -1,7 +1,7 @@
 # Planted bugs
 
 A check that has never failed proves little. `tools/mutants/run.py` plants each bug of
-`tools/mutants/mutants.toml` in a scratch copy, and runs the changed crate's tests and the simulator's first
+`tools/mutants/bugs/` in a scratch copy, and runs the changed crate's tests and the simulator's first
 2,000 seeds. The bugs are search-and-replace pairs that ignore white space: flags would have put them
 in the program, and patches would break whenever a nearby line changed. `.ci/run` checks with `--dry-run`
 that each can still be planted, which takes a second. Five more, races between threads, are in

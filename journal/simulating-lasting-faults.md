@@ -35,7 +35,7 @@ so they require service only in the calm. Every oracle of safety runs in both ki
 
 Seeds 0 to 639 pass. With smaller disks it found [small-disks-keep-refilling](bugs/small-disks-keep-refilling.md). `--small-disks` runs those.
 
-Each of these fixes was taken out in turn, as in `tools/mutants/mutants.toml`. The last two were missed at first, because the state took a few kilobytes, so that a
+Each of these fixes was taken out in turn, as in `tools/mutants/bugs/`. The last two were missed at first, because the state took a few kilobytes, so that a
 checkpoint fitted anywhere and crossed any link. Large writes now stay in the state. The first seven were counted before that.
 
 | Planted bug | The bug that it brings back | Seeds that fail, of 0 to 95 |

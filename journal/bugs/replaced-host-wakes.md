@@ -100,7 +100,7 @@ In each case two histories look the same to every node that must act, and they c
 - The simulator's fault `Replace` moves a node to an empty or copied disk, and splits the network between its two processes again and again. `gridlog-sim --replacements` runs
   that fault alone. Its oracle holds a process to what its seat helped to choose. For a seat that has had two processes, that now means in the ballots up to the one that it speaks for.
 - `crates/testing/model/src/replacement` exhausts small grids, finds a broken promise without each of 16 rules, and finds the first two cases of the section above.
-- The planted bugs under "Replaced processes" in `tools/mutants/mutants.toml` each take out one rule.
+- The planted bugs under "Replaced processes" in `tools/mutants/bugs/` each take out one rule.
 
 With the planted bug `no-rosters`, nine scripts failed, and so did all of the first 90 seeds of `--replacements`, four of them on agreement. With the fix, 3,000 such seeds passed. On real processes, the read beside
 the old machine is now refused, so is the write, and no acknowledged file is missing afterwards.

@@ -1,8 +1,12 @@
 #!/usr/bin/env python3
-"""Plants each bug of mutants.toml in a scratch copy, and shows which checks catch it.
+"""Plants each bug of the folder `bugs` in a scratch copy, and shows which checks catch it.
 
 The checks are the tests of the crate that was changed, and the simulator. The exit status is 1 if
 a bug survives both, or can no longer be planted. Needs Python 3.11.
+
+`bugs/NAME.toml` holds the bugs of the crate gridlog-NAME. A bug has a description and a list of
+edits. Each edit is [file under crates/, text that must occur once, what to put there]. White space
+in the text matches any white space, so reformatting does not break an edit.
 """
 
 import argparse
@@ -18,12 +22,24 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
+BUGS = ROOT / "tools" / "mutants" / "bugs"
 SCRATCH = ROOT / "target" / "mutants"
 LIMIT_SECONDS = 900
 
 
 class Broken(Exception):
     """The bug could not be planted, or a check could not be run."""
+
+
+def read_mutants():
+    """Every bug by its name, with the crate whose file holds it."""
+    mutants = {}
+    for file in sorted(BUGS.glob("*.toml")):
+        for name, mutant in tomllib.loads(file.read_text()).items():
+            if name in mutants:
+                raise Broken(f"{name} is in both {mutants[name]['crate']}.toml and {file.name}")
+            mutants[name] = mutant | {"crate": file.stem}
+    return mutants
 
 
 def planted(tree, edits):
@@ -47,10 +63,12 @@ def check_plantable(mutants):
     for name, mutant in mutants.items():
         try:
             planted(ROOT, mutant["edits"])
+            if (crate := crate_of(mutant["edits"][0][0])) != mutant["crate"]:
+                raise Broken(f"it belongs in {crate}.toml")
         except Broken as why:
-            faults.append(f"{name}: {why}")
+            faults.append(f"{mutant['crate']}.toml, {name}: {why}")
     if faults:
-        raise Broken("\n".join(["update these in tools/mutants/mutants.toml:", *faults]))
+        raise Broken("\n".join(["update these in tools/mutants/bugs:", *faults]))
 
 
 def cargo(tree, *args):
@@ -107,7 +125,7 @@ def trial(trees, mutant, options):
         for path, text in planted(tree, mutant["edits"]).items():
             originals[path] = path.read_text()
             path.write_text(text)
-        return check(tree, crate_of(mutant["edits"][0][0]), options)
+        return check(tree, mutant["crate"], options)
     finally:
         for path, text in originals.items():
             path.write_text(text)
@@ -117,7 +135,8 @@ def trial(trees, mutant, options):
 def scratch_copy(number, options):
     """A copy of the sources that is known to pass. Its build is kept from run to run."""
     tree = SCRATCH / str(number)
-    for folder in ["crates", "proto"]:
+    # Some tests read the workloads, the documents and the files for deployment.
+    for folder in ["crates", "deploy", "docs", "proto", "workloads"]:
         shutil.rmtree(tree / folder, ignore_errors=True)
         shutil.copytree(ROOT / folder, tree / folder, copy_function=shutil.copy)
     for name in ["Cargo.toml", "Cargo.lock"]:
@@ -142,7 +161,7 @@ def main():
     os.environ["CARGO_BUILD_JOBS"] = str(options.threads)
     os.environ.pop("CARGO_TARGET_DIR", None)
 
-    mutants = tomllib.loads((ROOT / "tools/mutants" / "mutants.toml").read_text())
+    mutants = read_mutants()
     mutants = {name: mutants[name] for name in options.names or mutants}
     check_plantable(mutants)
     if options.dry_run:
