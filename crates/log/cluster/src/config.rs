@@ -136,7 +136,7 @@ impl Config {
 
     pub fn load(path: impl AsRef<Path>) -> Result<Config, ConfigError> {
         let path = path.as_ref();
-        let text = fs::read_to_string(path).map_err(|cause| match cause.kind() {
+        let text = gridlog_text::read(path).map_err(|cause| match cause.kind() {
             io::ErrorKind::NotFound => ConfigError::Missing(path.into()),
             _ => ConfigError::Io { path: path.into(), cause },
         })?;

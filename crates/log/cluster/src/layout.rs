@@ -107,7 +107,7 @@ impl Layout {
     pub(crate) fn with_volumes(&self) -> Result<Membership, LayoutError> {
         let mut first = self.membership()?;
         if let Some(path) = &self.volumes {
-            let text = std::fs::read_to_string(path).map_err(|cause| cause.to_string());
+            let text = gridlog_text::read(path).map_err(|cause| cause.to_string());
             let weights = text.and_then(|text| volumes::parse(&text));
             let weights = weights.map_err(|fault| LayoutError::Volumes(path.clone(), fault))?;
             volumes::pin(&mut first.placement, &weights);

@@ -1,5 +1,7 @@
 //! The lines that go in.
 
+use std::io::BufReader;
+
 use gridlog_client::Identity;
 use gridlog_metadata::api::{MAX_NUMBER, Op};
 use gridlog_protocol::{ClientId, Seq};
@@ -83,7 +85,12 @@ pub enum Request {
 
 impl Line {
     pub fn parse(text: &[u8]) -> Result<Line, String> {
-        let mut fields: Map<String, Value> = serde_json::from_slice(text)
+        if text.contains(&0) {
+            return Err("the line holds a NUL, as UTF-16 does; send UTF-8".into());
+        }
+        // Each line is decoded alone, since a look ahead in the stream could wait for the next line.
+        let input = BufReader::new(gridlog_text::decoded(text));
+        let mut fields: Map<String, Value> = serde_json::from_reader(input)
             .map_err(|error| format!("each line must be one JSON object: {error}"))?;
         let identity = match (take_number(&mut fields, "client")?, take_number(&mut fields, "seq")?)
         {

@@ -319,7 +319,7 @@ impl LocalCluster {
         }
         // Read as written, so that relative paths stay relative.
         let path = self.config_path();
-        let text = std::fs::read_to_string(&path).map_err(at(&path))?;
+        let text = gridlog_text::read(&path).map_err(at(&path))?;
         let invalid = |fault| ConfigError::Invalid { path: path.clone(), fault };
         let mut on_disk = Config::from_toml(&text).map_err(invalid)?;
         for seeds in [&mut on_disk.extra_seeds, &mut self.config.extra_seeds] {

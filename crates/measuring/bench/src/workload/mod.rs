@@ -166,7 +166,7 @@ pub enum WorkloadError {
 
 impl Workload {
     pub fn load(path: &Path) -> Result<Workload, WorkloadError> {
-        let text = std::fs::read_to_string(path)
+        let text = gridlog_text::read(path)
             .map_err(|error| WorkloadError::Unreadable(path.into(), error))?;
         let mut workload: Workload = toml::from_str(&text)
             .map_err(|error| WorkloadError::Syntax(path.into(), Box::new(error)))?;
