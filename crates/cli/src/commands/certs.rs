@@ -135,7 +135,7 @@ fn renew(folder: &Path, lifetime: Duration) -> anyhow::Result<Vec<Holder>> {
         );
     }
     let holders = authority.holders()?;
-    holders.iter().try_for_each(|holder| authority.issue(holder, lifetime).map(drop))?;
+    authority.issue_all(&holders, lifetime)?;
     Ok(holders)
 }
 

@@ -47,7 +47,7 @@ pub struct Args {
 
 pub fn run(mut args: Args) -> anyhow::Result<()> {
     let (listing, output) = (args.hosts.display(), args.output.display());
-    let text = fs::read_to_string(&args.hosts).with_context(|| format!("cannot read {listing}"))?;
+    let text = gridlog_text::read(&args.hosts).with_context(|| format!("cannot read {listing}"))?;
     let hosts = hosts::parse(&text).map_err(|fault| anyhow!("{listing}: {fault}"))?;
     let frontends = hosts.iter().filter(|host| host.roles.contains(&Role::Sidecar)).count();
     if frontends > 0 {
@@ -109,7 +109,8 @@ fn choose_certificates(config: &mut Config, args: &Args) -> anyhow::Result<()> {
             folder.display()
         );
     }
-    Ok(())
+    // Now, since the configuration is written and a generation is used up before any certificate.
+    Ok(certificates::check_authority(&folder)?)
 }
 
 async fn save_restored(

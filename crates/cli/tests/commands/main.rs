@@ -1,5 +1,6 @@
 //! The commands, run as a person or a script would run them.
 
+mod authorities;
 mod bad_input;
 mod files;
 mod harness;

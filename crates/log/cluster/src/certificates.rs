@@ -30,8 +30,16 @@ pub fn issue_missing(
         .collect();
     // The authority's key may be kept elsewhere, and is needed only if there is work for it.
     if !missing.is_empty() {
-        let authority = Authority::open_or_create(folder)?;
-        missing.iter().try_for_each(|holder| authority.issue(holder, lifetime).map(drop))?;
+        Authority::open_or_create(folder)?.issue_all(&missing, lifetime)?;
     }
     Ok(missing)
+}
+
+/// Fails if `folder` has an authority that could not give a cluster its certificates. It writes nothing.
+pub fn check_authority(folder: &Path) -> Result<(), TlsError> {
+    if !Authority::is_in(folder) {
+        return Ok(());
+    }
+    // A node's certificate asks the most of an authority, since it is both a client's and a server's.
+    Authority::open(folder)?.check(&Holder { name: "trial".into(), kind: Kind::Node })
 }

@@ -8,14 +8,13 @@ use std::time::{Duration, SystemTime};
 
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose, SanType,
+    KeyPair, KeyUsagePurpose, SanType,
 };
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
-use super::{
-    Fault, GATEWAY_DNS_NAME, Holder, Kind, NODE_DNS_NAME, TlsError, TlsFiles, read, revoked_in,
-};
+use super::signer::Signer;
+use super::{GATEWAY_DNS_NAME, Holder, Kind, NODE_DNS_NAME, TlsError, TlsFiles, read, revoked_in};
 
 const AUTHORITY_LIFETIME: Duration = Duration::from_secs(20 * 365 * 24 * 3600);
 /// A new certificate must be good on a machine whose clock is behind.
@@ -25,26 +24,27 @@ const PUBLIC: u32 = 0o644;
 
 pub struct Authority {
     folder: PathBuf,
-    issuer: Issuer<'static, KeyPair>,
+    signer: Signer,
 }
 
 impl Authority {
+    /// Whether `folder` has either of an authority's files.
+    pub fn is_in(folder: &Path) -> bool {
+        folder.join("ca.pem").exists() || folder.join("ca.key").exists()
+    }
+
     /// Opens the authority in `folder`, first making one if the folder has no trace of any.
     pub fn open_or_create(folder: &Path) -> Result<Authority, TlsError> {
-        let (certificate, key) = (folder.join("ca.pem"), folder.join("ca.key"));
-        if !certificate.exists() && !key.exists() {
+        if !Authority::is_in(folder) {
             fs::create_dir_all(folder).map_err(|error| TlsError::Write(folder.into(), error))?;
-            create(&certificate, &key)?;
+            create(&folder.join("ca.pem"), &folder.join("ca.key"))?;
         }
         Authority::open(folder)
     }
 
     pub fn open(folder: &Path) -> Result<Authority, TlsError> {
-        let (certificate, key) = (folder.join("ca.pem"), folder.join("ca.key"));
-        let issuer = parse(read(&certificate)?, read(&key)?)
-            .map_err(|fault| TlsError::Unusable(certificate, fault))?
-            .ok_or(TlsError::ForeignKey(key))?;
-        Ok(Authority { folder: folder.into(), issuer })
+        let signer = Signer::load(&folder.join("ca.pem"), &folder.join("ca.key"))?;
+        Ok(Authority { folder: folder.into(), signer })
     }
 
     /// Everybody with a certificate in the folder that has not been revoked, by name.
@@ -54,7 +54,7 @@ impl Authority {
         let mut holders = Vec::new();
         for entry in fs::read_dir(&self.folder).map_err(unreadable)? {
             let path = entry.map_err(unreadable)?.path();
-            let holder = CertificateDer::from_pem_file(&path).ok().and_then(|it| Holder::of(&it));
+            let holder = holder_in(&path);
             let is_in_place =
                 |it: &Holder| TlsFiles::in_folder(&self.folder, &it.name).identity == path;
             holders.extend(holder.filter(is_in_place).filter(|it| !revoked.contains(&it.name)));
@@ -71,7 +71,7 @@ impl Authority {
             let path = entry.map_err(unreadable)?.path();
             let name = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".pem"));
             let Some(name) = name.filter(|&name| name != "ca") else { continue };
-            let holder = CertificateDer::from_pem_file(&path).ok().and_then(|it| Holder::of(&it));
+            let holder = holder_in(&path);
             if holder.is_none_or(|holder| holder.name != name) {
                 strays.push(path);
             }
@@ -82,6 +82,26 @@ impl Authority {
 
     /// Writes a new key and certificate for `holder`, in place of any that has its name.
     pub fn issue(&self, holder: &Holder, lifetime: Duration) -> Result<TlsFiles, TlsError> {
+        self.issue_all(std::slice::from_ref(holder), lifetime)?;
+        Ok(TlsFiles::in_folder(&self.folder, &holder.name))
+    }
+
+    /// Writes nothing until every certificate has been made, and verified against `ca.pem`.
+    pub fn issue_all(&self, holders: &[Holder], lifetime: Duration) -> Result<(), TlsError> {
+        let pems = holders.iter().map(|holder| self.make(holder, lifetime));
+        for (holder, pem) in holders.iter().zip(pems.collect::<Result<Vec<_>, _>>()?) {
+            replace(&TlsFiles::in_folder(&self.folder, &holder.name).identity, &pem, SECRET)?;
+        }
+        Ok(())
+    }
+
+    /// Fails as [`issue`](Self::issue) would, but writes nothing.
+    pub fn check(&self, holder: &Holder) -> Result<(), TlsError> {
+        self.make(holder, Duration::ZERO).map(drop)
+    }
+
+    /// A new certificate and its key, in PEM.
+    fn make(&self, holder: &Holder, lifetime: Duration) -> Result<String, TlsError> {
         let allowed = |c: char| c.is_ascii_alphanumeric() || "-_.".contains(c);
         if holder.name.is_empty() || holder.name == "ca" || !holder.name.chars().all(allowed) {
             return Err(TlsError::BadName(holder.name.clone()));
@@ -89,7 +109,8 @@ impl Authority {
         if revoked_in(&self.folder)?.contains(&holder.name) {
             return Err(TlsError::Revoked(holder.name.clone()));
         }
-        let mut params = params(&holder.name, lifetime);
+        let now = SystemTime::now();
+        let mut params = params(&holder.name, now, lifetime);
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
         params.use_authority_key_identifier_extension = true;
@@ -106,17 +127,18 @@ impl Authority {
             params.subject_alt_names.push(SanType::DnsName(name.try_into()?));
         }
         let key = new_key()?;
-        let pem = params.signed_by(&key, &self.issuer)?.pem() + &key.serialize_pem();
-        let files = TlsFiles::in_folder(&self.folder, &holder.name);
-        replace(&files.identity, &pem, SECRET)?;
-        Ok(files)
+        Ok(self.signer.sign(&params, &key, dns_name, now)? + &key.serialize_pem())
     }
+}
+
+fn holder_in(path: &Path) -> Option<Holder> {
+    Holder::of(&CertificateDer::from_pem_slice(&read(path).ok()?).ok()?)
 }
 
 fn create(certificate_path: &Path, key_path: &Path) -> Result<(), TlsError> {
     // Two authorities are trusted side by side while one replaces the other, so names differ.
     let name = format!("gridlog authority {:08x}", rand::random::<u32>());
-    let mut params = params(&name, AUTHORITY_LIFETIME);
+    let mut params = params(&name, SystemTime::now(), AUTHORITY_LIFETIME);
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     let key = new_key()?;
@@ -129,21 +151,12 @@ fn new_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
-/// The authority that has this key, if any does. There are two while one replaces the other.
-fn parse(authorities: Vec<u8>, key: Vec<u8>) -> Result<Option<Issuer<'static, KeyPair>>, Fault> {
-    let key = KeyPair::from_pem(&String::from_utf8(key)?)?;
-    let all: Vec<_> = CertificateDer::pem_slice_iter(&authorities).collect::<Result<_, _>>()?;
-    let public = key.public_key_raw();
-    let own = all.iter().find(|it| it.windows(public.len()).any(|bytes| bytes == public));
-    Ok(own.map(|it| Issuer::from_ca_cert_der(it, key)).transpose()?)
-}
-
-fn params(name: &str, lifetime: Duration) -> CertificateParams {
+fn params(name: &str, now: SystemTime, lifetime: Duration) -> CertificateParams {
     let mut params = CertificateParams::default();
     params.distinguished_name = DistinguishedName::new();
     params.distinguished_name.push(DnType::CommonName, name);
-    params.not_before = (SystemTime::now() - BACKDATING).into();
-    params.not_after = (SystemTime::now() + lifetime.min(AUTHORITY_LIFETIME)).into();
+    params.not_before = (now - BACKDATING).into();
+    params.not_after = (now + lifetime.min(AUTHORITY_LIFETIME)).into();
     params
 }
 

@@ -4,7 +4,9 @@
 mod authority;
 mod holder;
 mod revocation;
+mod signer;
 
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
@@ -53,6 +55,13 @@ pub enum TlsError {
     BadName(String),
     #[error("the name {0} has been revoked in ca.pem; use a certificate of another name")]
     Revoked(String),
+    #[error("cannot sign with the authority in {0}: {1}")]
+    UnfitAuthority(PathBuf, Fault),
+    #[error(
+        "{0} must be a P-256, P-384, Ed25519 or RSA (2048 to 4096 bits) key in unencrypted PKCS #8 \
+         PEM, which begins BEGIN PRIVATE KEY; `openssl pkcs8 -topk8 -nocrypt` converts other formats"
+    )]
+    KeyFormat(PathBuf),
 }
 
 /// Where one holder's PEM files are.
@@ -82,7 +91,11 @@ impl TlsFiles {
 }
 
 fn read(path: &Path) -> Result<Vec<u8>, TlsError> {
-    std::fs::read(path).map_err(|error| TlsError::Read(path.into(), error))
+    let mut pem = Vec::new();
+    std::fs::File::open(path)
+        .and_then(|file| gridlog_text::decoded(file).read_to_end(&mut pem))
+        .map_err(|error| TlsError::Read(path.into(), error))?;
+    Ok(pem)
 }
 
 /// One holder's side of TLS. Clones share it, renewals included.
@@ -256,7 +269,11 @@ fn roots(pem: &[u8]) -> Result<Arc<RootCertStore>, Fault> {
     for certificate in CertificateDer::pem_slice_iter(pem) {
         roots.add(certificate?)?;
     }
-    if roots.is_empty() { Err("it holds no certificate".into()) } else { Ok(Arc::new(roots)) }
+    if roots.is_empty() {
+        Err("it holds no certificate in PEM format".into())
+    } else {
+        Ok(Arc::new(roots))
+    }
 }
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange; docs/security.md says so")]

@@ -1,0 +1,96 @@
+//! An authority of the operator's own either gives certificates that work, or changes nothing.
+
+use std::fs;
+
+use gridlog_transport::tls::{Tls, TlsFiles};
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, GeneralSubtree, IsCa,
+    KeyPair, KeyUsagePurpose, NameConstraints, date_time_ymd,
+};
+
+use crate::harness::Shell;
+
+const INIT: &str = "init --hosts hosts --plain --tls --certs ca";
+
+/// A folder with a hosts file, and an authority in `ca`.
+fn with_authority(certificate: &str, key: &str) -> Shell {
+    let shell = Shell::new();
+    fs::create_dir(shell.path("ca")).unwrap();
+    shell.write("hosts", "db1\ndb2\ndb3\n");
+    shell.write("ca/ca.pem", certificate);
+    shell.write("ca/ca.key", key);
+    shell
+}
+
+fn authority(key: &KeyPair, edit: impl FnOnce(&mut CertificateParams)) -> String {
+    let mut params = CertificateParams::default();
+    params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    edit(&mut params);
+    params.self_signed(key).unwrap().pem()
+}
+
+fn permit_only(params: &mut CertificateParams, name: &str) {
+    let permitted_subtrees = vec![GeneralSubtree::DnsName(name.into())];
+    params.name_constraints =
+        Some(NameConstraints { permitted_subtrees, excluded_subtrees: vec![] });
+}
+
+#[test]
+fn an_authority_whose_name_repeats_an_attribute_gives_certificates_that_it_accepts() {
+    let key = KeyPair::generate().unwrap();
+    // rcgen takes this for another attribute than the common name, and writes both.
+    let twin = DnType::CustomDnType(vec![2, 5, 4, 3]);
+    let certificate = authority(&key, |it| it.distinguished_name.push(twin, "Storage"));
+    let shell = with_authority(&certificate, &key.serialize_pem());
+    for line in [INIT, "certs --dir ca renew"] {
+        shell.run(line);
+        for name in ["admin", "node-0"] {
+            Tls::load(TlsFiles::in_folder(&shell.path("ca"), name)).unwrap();
+        }
+    }
+}
+
+#[test]
+fn an_authority_that_was_saved_on_windows_works() {
+    let key = KeyPair::generate().unwrap();
+    let saved = |pem: String| format!("\u{feff}{}", pem.replace('\n', "\r\n"));
+    let shell = with_authority(&saved(authority(&key, |_| {})), &saved(key.serialize_pem()));
+    shell.run(INIT);
+    Tls::load(TlsFiles::in_folder(&shell.path("ca"), "admin")).unwrap();
+}
+
+#[test]
+fn init_names_what_is_wrong_with_an_authority_and_writes_nothing() {
+    let (key, other) = (KeyPair::generate().unwrap(), KeyPair::generate().unwrap());
+    let (own, sound) = (key.serialize_pem(), authority(&key, |_| {}));
+    let server_only = vec![ExtendedKeyUsagePurpose::ServerAuth];
+    for (certificate, key, complaint) in [
+        (authority(&key, |it| it.not_after = date_time_ymd(2001, 1, 1)), &own, "valid only from"),
+        (authority(&key, |it| it.is_ca = IsCa::ExplicitNoCa), &own, "lacks CA:TRUE"),
+        (authority(&key, |it| it.key_usages = vec![KeyUsagePurpose::CrlSign]), &own, "keyCertSign"),
+        (authority(&key, |it| it.extended_key_usages = server_only), &own, "lacks clientAuth"),
+        (authority(&key, |it| permit_only(it, "example.com")), &own, "ca.pem: it would refuse"),
+        ("not PEM".into(), &own, "ca.pem: it holds no certificate in PEM"),
+        (sound.clone(), &other.serialize_pem(), "ca.key is the key of no authority"),
+        (sound.clone(), &own.replace("PRIVATE", "EC PRIVATE"), "ca.key must be"),
+        (sound.clone(), &own.replace("PRIVATE", "ENCRYPTED PRIVATE"), "unencrypted PKCS #8"),
+    ] {
+        let shell = with_authority(&certificate, key);
+        shell.fail(INIT, complaint);
+        assert_eq!(shell.path("ca").read_dir().unwrap().count(), 2, "{complaint}");
+        assert!(!shell.path("cluster.toml").exists(), "{complaint}");
+    }
+}
+
+#[test]
+fn a_renewal_that_would_spoil_one_certificate_replaces_none() {
+    let key = KeyPair::generate().unwrap();
+    let shell = with_authority(&authority(&key, |_| {}), &key.serialize_pem());
+    shell.run("certs --dir ca gateway first");
+    shell.run("certs --dir ca node second");
+    shell.write("ca/ca.pem", authority(&key, |it| permit_only(it, "gateway.gridlog")));
+    let both = || ["ca/first.pem", "ca/second.pem"].map(|name| shell.read(name));
+    let before = both();
+    shell.fail("certs --dir ca renew", "would refuse");
+    assert_eq!(both(), before);
+}
