@@ -201,4 +201,9 @@ pub enum Error {
     WhichLog(String),
     #[error(transparent)]
     Disk(#[from] io::Error),
+    #[error(
+        "{0} would be a folder on this machine, which seems a mistake; write a bucket as \
+         s3://BUCKET/PREFIX. If you mean that folder, make it, and give its absolute path"
+    )]
+    MistypedPlace(String),
 }

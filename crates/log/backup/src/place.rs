@@ -69,6 +69,7 @@ impl Place {
         let bad = || Error::BadPlace(text.into());
         let name = text.trim_end_matches('/').to_owned();
         let (root, path) = match text.split_once("://") {
+            None if is_mistyped(text) => return Err(Error::MistypedPlace(text.into())),
             None => {
                 let store = Arc::new(LocalFileSystem::new().with_fsync(true));
                 (Root { name: "/".into(), store, medium: Medium::Folders }, folder(text.as_ref()))
@@ -261,6 +262,24 @@ fn choose_cryptography() {
     _ = rustls::crypto::ring::default_provider().install_default();
 }
 
+/// Whether `text`, which has no `://`, seems meant for somewhere else than the folder that it names.
+///
+/// Path libraries turn `s3://vault` into `s3:/vault`, or `/home/me/s3:/vault`. Such a folder can
+/// still be named once it exists, by a path that begins with `/` or `.`.
+fn is_mistyped(text: &str) -> bool {
+    if text.starts_with(['/', '.']) && std::path::Path::new(text).exists() {
+        return false;
+    }
+    let text = text.trim().to_lowercase();
+    let is_s3 = |scheme: &str| ["s3", "s3a", "s3n"].contains(&scheme);
+    let first = text.split(['/', '\\']).next().unwrap_or_default();
+    let has_scheme = text.split(['/', '\\']).any(|name| name.ends_with(':'));
+    let lacks_slashes =
+        first.split_once([':', ';']).is_some_and(|(it, _)| is_s3(it) || it == "arn");
+    let lacks_colon = text.split_once("//").is_some_and(|(scheme, _)| is_s3(scheme));
+    has_scheme || lacks_slashes || lacks_colon || first.ends_with(".amazonaws.com") || first == "~"
+}
+
 /// Converts a folder's path for the object store, which rejects `..`. It canonicalizes as much of
 /// the path as exists.
 fn folder(path: &std::path::Path) -> Option<Path> {
@@ -277,6 +296,32 @@ fn failed(place: &str, cause: object_store::Error) -> Error {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// None of these gets as far as a bucket's client.
+    #[test]
+    fn a_mistyped_bucket_is_not_taken_for_a_folder() {
+        let near_misses = r"s3:/vault/a s3:vault/a S3:/vault s3//vault s3;//vault s3:\\vault s3a:/vault
+            gs:/vault https:/localhost/vault /srv/s3:/vault ./s3:/vault arn:aws:s3:::vault
+            vault.s3.amazonaws.com/a me@db1:/backups ~/backups";
+        for text in near_misses.split_whitespace() {
+            assert!(matches!(Place::new(text), Err(Error::MistypedPlace(_))), "{text}");
+        }
+        for text in
+            ["S3://vault", "s3a://vault", "gs://vault", "https://localhost/a", "s3:///a", ""]
+        {
+            assert!(matches!(Place::new(text), Err(Error::BadPlace(_))), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_folder_may_have_a_colon_and_one_that_a_mistyped_bucket_made_can_be_read() {
+        let root = tempfile::tempdir().unwrap();
+        let made = root.path().join("s3:/vault/monday");
+        std::fs::create_dir_all(&made).unwrap();
+        for text in ["2027-01-08T12:30", "backup-12:30/a", "s3/vault", made.to_str().unwrap()] {
+            assert!(matches!(Place::new(text).unwrap().root.medium, Medium::Folders), "{text}");
+        }
+    }
 
     /// No client is built, so nothing can be contacted.
     #[test]
