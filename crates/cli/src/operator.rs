@@ -158,6 +158,7 @@ impl Operator {
             };
             self.check_redundancy(&present, &next)?;
             self.check_addresses(&present, &next)?;
+            gridlog_cluster::hosts::check_spellings(&present, &next).map_err(anyhow::Error::msg)?;
             if let Some(what) = self.outage(&survey, &next).filter(|_| change == Change::NotMade) {
                 // A node that is only slow to answer gets the same time as the leader gives it.
                 ensure!(

@@ -90,12 +90,12 @@ struct Place {
     #[arg(long, value_name = "HOST:PORT", value_parser = address, requires = "address")]
     http: Option<String>,
     /// The nodes of a zone may fail together
-    #[arg(long)]
+    #[arg(long, value_parser = |zone: &str| hosts::check_zone(zone).map(|()| zone.to_owned()))]
     zone: Option<String>,
 }
 
 fn address(text: &str) -> Result<String, String> {
-    hosts::check_address(text).map(|()| text.to_owned())
+    hosts::check_new_address(text).map(|()| text.to_owned())
 }
 
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {

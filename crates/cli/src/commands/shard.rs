@@ -76,7 +76,8 @@ struct Site {
 
 fn site(text: &str) -> Result<Site, String> {
     let (address, zone) = text.split_once('@').unwrap_or((text, ""));
-    hosts::check_address(address)?;
+    hosts::check_new_address(address)?;
+    hosts::check_zone(zone)?;
     let http = hosts::next_port(address).ok_or("choose a port that has another after it")?;
     Ok(Site { address: address.into(), http, zone: zone.into() })
 }

@@ -3,8 +3,28 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gridlog_protocol::{Member, Membership, NodeId, Role, ShardId};
+use strum::VariantArray;
 
 use crate::LayoutError;
+use crate::spelling::check_host;
+pub use crate::spelling::{check_new_address, check_spellings, check_zone, host_key, zone_key};
+
+/// Words that head a column of hosts, and that nobody calls a machine.
+const HOST_HEADINGS: [&str; 10] = [
+    "address",
+    "fqdn",
+    "hostname",
+    "hostnames",
+    "hosts",
+    "ip",
+    "machines",
+    "name",
+    "nodes",
+    "servers",
+];
+/// Words that may head that column, or name a machine.
+const VAGUE_HEADINGS: [&str; 4] = ["host", "machine", "node", "server"];
+const ZONE_HEADINGS: [&str; 7] = ["az", "datacenter", "rack", "region", "role", "roles", "zone"];
 
 /// One line of a hosts file: `HOST [ZONE] [ROLE,ROLE...]`. A zone cannot have a role's name.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,13 +38,11 @@ pub struct Host {
 /// Reads a hosts file, in which `#` begins a comment.
 pub fn parse(text: &str) -> Result<Vec<Host>, String> {
     let mut hosts: Vec<Host> = Vec::new();
-    for (line, number) in text.lines().zip(1..) {
+    for (number, line) in gridlog_text::numbered_lines(text) {
         let line = line.split('#').next().unwrap_or_default();
-        let parsed = parse_line(line).map_err(|fault| format!("line {number}: {fault}"))?;
-        let Some(host) = parsed else { continue };
-        if hosts.iter().any(|earlier| earlier.name == host.name) {
-            return Err(format!("line {number}: {} is listed twice; keep one", host.name));
-        }
+        let at_line = |fault| format!("line {number}: {fault}");
+        let Some(host) = parse_line(line).map_err(at_line)? else { continue };
+        host.check_after(&hosts).map_err(at_line)?;
         hosts.push(host);
     }
     if hosts.is_empty() {
@@ -39,10 +57,59 @@ fn parse_line(line: &str) -> Result<Option<Host>, String> {
     if name.contains(':') && !name.ends_with(']') {
         return Err(format!("{name} must have no port (see --base-port); put IPv6 in [brackets]"));
     }
+    check_host(name).map_err(|fault| {
+        format!("{fault}. A line is `HOST [ZONE] [ROLE,ROLE...]`, with spaces between them")
+    })?;
     let is_zone = |word: &&str| !word.contains(',') && parse_role(word).is_err();
     let zone = words.next_if(is_zone).unwrap_or_default();
-    let roles = words.flat_map(|list| list.split(',')).map(parse_role).collect::<Result<_, _>>()?;
+    check_zone(zone)?;
+    if let Some(role) = Role::VARIANTS.iter().find(|&&role| resembles(zone, role)) {
+        return Err(format!(
+            "{zone:?} looks like the role `{role}`; write that, or give the zone another name"
+        ));
+    }
+    let roles = words.flat_map(|list| list.split_terminator(','));
+    let roles = roles.map(parse_role).collect::<Result<_, _>>()?;
     Ok(Some(Host { name: name.into(), zone: zone.into(), roles }))
+}
+
+/// Whether `zone` is `role` in another case, in the plural, or with one slip of the hand.
+fn resembles(zone: &str, role: Role) -> bool {
+    let zone = zone.to_lowercase();
+    let singular = zone.strip_suffix("ies").map_or_else(|| zone.clone(), |stem| format!("{stem}y"));
+    let is_numbered = zone.ends_with(|it: char| it.is_ascii_digit());
+    !is_numbered && strsim::osa_distance(&singular, &role.to_string()) <= 1
+}
+
+impl Host {
+    /// Refuses what would make one machine or one zone count as two, or a heading as a machine.
+    fn check_after(&self, earlier: &[Host]) -> Result<(), String> {
+        let Host { name, zone, .. } = self;
+        if earlier.is_empty() && self.is_heading() {
+            return Err(format!(
+                "{name:?} looks like a heading; remove the line, or begin it with #"
+            ));
+        }
+        let (own_host, own_zone) = (host_key(name), zone_key(zone));
+        for other in earlier {
+            if other.zone != *zone && zone_key(&other.zone) == own_zone {
+                let other = &other.zone;
+                return Err(format!("zone {zone} is spelled {other} above; spell it one way"));
+            }
+            if host_key(&other.name) == own_host {
+                return Err(format!("{name} is listed twice; keep one"));
+            }
+        }
+        Ok(())
+    }
+
+    fn is_heading(&self) -> bool {
+        let is_in = |words: &[&str], word: &str| words.contains(&&*word.to_lowercase());
+        let is_emphasized = self.name.starts_with(char::is_uppercase);
+        is_in(&HOST_HEADINGS, &self.name)
+            || is_in(&VAGUE_HEADINGS, &self.name)
+                && (is_emphasized || is_in(&ZONE_HEADINGS, &self.zone))
+    }
 }
 
 pub fn parse_role(word: &str) -> Result<Role, String> {
@@ -63,6 +130,8 @@ pub fn check_name(name: &str) -> Result<(), String> {
     Err(format!("{name:?} cannot name a node; use up to 63 letters, digits and inner hyphens"))
 }
 
+/// This asks only for a port, so that every file which an earlier release took still opens.
+/// [`check_new_address`] is for what a person gives now.
 pub fn check_address(address: &str) -> Result<(), String> {
     match split_address(address) {
         Some(_) => Ok(()),

@@ -17,6 +17,7 @@ pub mod memory;
 mod ports;
 mod process;
 mod sizing;
+mod spelling;
 pub mod stock;
 mod tolerance;
 pub mod volumes;

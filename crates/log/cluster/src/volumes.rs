@@ -11,19 +11,52 @@ pub struct Weight {
     pub traffic: f64,
 }
 
-/// Reads lines of `FILES TRAFFIC NAME`.
+/// Reads lines of `FILES TRAFFIC NAME`, apart from those that are blank or begin with `#`.
 pub fn parse(text: &str) -> Result<BTreeMap<PartitionId, Weight>, String> {
     let mut weights = BTreeMap::<_, Weight>::new();
-    for (line, number) in text.lines().zip(1..).filter(|(line, _)| !line.is_empty()) {
-        let mut fields = line.splitn(3, ' ');
-        let mut amount = || fields.next()?.parse().ok().filter(|it: &f64| (0.0..1e18).contains(it));
-        let (Some(files), Some(traffic), Some(name)) = (amount(), amount(), fields.next()) else {
-            return Err(format!("line {number}: write FILES TRAFFIC NAME, such as 5000 0.2 acme"));
-        };
+    for (number, line) in gridlog_text::numbered_lines(text) {
+        let line = line.trim();
+        if line.is_empty() || line.starts_with('#') {
+            continue;
+        }
+        let at_line = |fault| format!("line {number}: {fault}");
+        let fields =
+            split_amount(line).and_then(|(files, rest)| Some((files, split_amount(rest)?)));
+        let (files, (traffic, name)) = fields
+            .ok_or_else(|| at_line("write FILES TRAFFIC NAME, such as 5000 0.2 acme".into()))?;
+        let name = parse_name(name).map_err(at_line)?;
         let weight = weights.entry(PartitionId::of(name.as_bytes())).or_default();
         *weight = Weight { files: weight.files + files, traffic: weight.traffic + traffic };
     }
     Ok(weights)
+}
+
+/// The number that `text` begins with, and the fields after it.
+fn split_amount(text: &str) -> Option<(f64, &str)> {
+    let (amount, rest) = text.split_once(char::is_whitespace)?;
+    Some((amount.parse().ok().filter(|it| (0.0..1e18).contains(it))?, rest.trim_start()))
+}
+
+/// A name is only hashed, so a misread one would pin another volume and nothing would show it.
+/// Whatever stands between two slashes is taken exactly.
+fn parse_name(field: &str) -> Result<&str, String> {
+    let name = field.strip_prefix('/').unwrap_or(field);
+    let name = name.strip_suffix('/').unwrap_or(name);
+    if name.is_empty() || name.contains('/') {
+        return Err(format!("{field:?} is not a volume; give its name alone, such as acme"));
+    }
+    let is_exact = field.starts_with('/') && field.ends_with('/');
+    let has_more = ["\t", "  ", " #"].iter().any(|gap| name.contains(gap))
+        || split_amount(name).is_some()
+        || name.starts_with(['"', '\'', '#'])
+        || name.ends_with([',', ';']);
+    if has_more && !is_exact {
+        return Err(format!(
+            "{field:?} looks like more than a volume's name; remove any quotes, comment or other \
+             column, or write /{name}/ if that is the name"
+        ));
+    }
+    Ok(name)
 }
 
 /// Pins the heaviest first, each to the shard that has least, counting size and traffic alike.
@@ -45,6 +78,27 @@ pub fn pin(placement: &mut Placement, weights: &BTreeMap<PartitionId, Weight>) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_line_as_people_type_it_names_the_same_volume() {
+        let clean = parse("9 1 acme\n").unwrap();
+        for text in
+            ["9 1 /acme", "9 1 acme/", "9 1 acme \r\n", "  9   1   acme", "# big\r \r9\t1\tacme\r"]
+        {
+            assert_eq!(parse(text).as_ref(), Ok(&clean), "{text:?}");
+        }
+        assert!(parse("9 1 / 7  up /").unwrap().contains_key(&PartitionId::of(b" 7  up ")));
+    }
+
+    #[test]
+    fn a_line_that_may_name_another_volume_is_refused() {
+        let names =
+            ["/acme/logs", "/", "\"acme\"", "acme # big", "acme\tnote", "0.2 acme", "acme,"];
+        for name in names {
+            let fault = parse(&format!("1 1 shop\n5 000 {name}\n")).unwrap_err();
+            assert!(fault.starts_with(&format!("line 2: {name:?}")), "{fault}");
+        }
+    }
 
     #[test]
     fn the_heaviest_volume_gets_a_shard_to_itself() {

@@ -168,6 +168,60 @@ fn a_fault_in_a_hosts_file_is_named_by_line() {
 }
 
 #[test]
+fn a_hosts_file_that_could_be_misread_is_refused_at_its_line() {
+    for (listing, complaint) in [
+        ("db1,east", "line 1: \"db1,east\" is not a host name"),
+        ("[gridlog]\ndb1", "line 1: \"[gridlog]\" is not a host name"),
+        ("db1\nroot@db2", "line 2: \"root@db2\" is not a host name"),
+        ("db[1-3]", "not a host name"),
+        ("- db1", "not a host name"),
+        ("10.0.0.010", "not a host name"),
+        ("HOST ZONE\ndb1 east", "line 1: \"HOST\" looks like a heading"),
+        ("# all\nhost zone roles\ndb1", "line 2: "),
+        ("hostname\ndb1", "looks like a heading"),
+        ("db1\nweb1 Sidecar", "line 2: \"Sidecar\" looks like the role `sidecar`"),
+        ("web1 sidecars", "the role `sidecar`"),
+        ("db1 proxies", "the role `proxy`"),
+        ("db1 accpetor", "the role `acceptor`"),
+        ("db1\nDB1.", "line 2: DB1. is listed twice"),
+        ("[::1]\n[0:0::1]", "listed twice"),
+        ("db1 east\ndb2 East", "line 2: zone East is spelled east"),
+        ("db1 us-east\rdb2 us_east", "line 2: zone us_east is spelled us-east"),
+        ("db1 ansible_host=db1", "cannot name a zone"),
+        ("db1 10.0.0.1", "is an address"),
+    ] {
+        let fault = hosts::parse(listing).expect_err(listing);
+        assert!(fault.contains(complaint), "{listing}: {fault}");
+    }
+    let sound =
+        "node zürich\ndb_1.example.com. dc1/rack2\n10.0.0.1\t1\n[fe80::1%2] replica1 leader, proxy";
+    assert_eq!(hosts::parse(sound).unwrap().len(), 4);
+}
+
+#[test]
+fn spellings_that_a_cluster_has_already_still_open_and_only_new_ones_are_refused() {
+    let mut present = Layout::default().membership().unwrap();
+    let mut members = present.nodes.values_mut();
+    for (zone, address) in [("east", "db1:1"), ("East", "DB1:3"), ("a=\"b\"", "root@db2:1")] {
+        let member = members.next().unwrap();
+        (member.zone, member.address) = (zone.into(), address.into());
+    }
+    let config = Config::new(present.clone(), gridlog_cluster::stock::METADATA);
+    assert_eq!(Config::from_toml(&config.to_toml()).unwrap(), config);
+
+    let moved = |zone: &str, address: &str| {
+        let mut next = present.clone();
+        let member = next.nodes.values_mut().last().unwrap();
+        (member.zone, member.address) = (zone.into(), address.into());
+        hosts::check_spellings(&present, &next)
+    };
+    assert_eq!(moved("East", "db1:5"), Ok(()));
+    assert_eq!(moved("west", "db3:5"), Ok(()));
+    assert!(moved("EAST", "db1:5").unwrap_err().starts_with("zone EAST"));
+    assert!(moved("east", "Db1:5").unwrap_err().starts_with("host Db1"));
+}
+
+#[test]
 fn reshaping_keeps_the_seats_that_it_can_and_gives_none_to_the_dead() {
     let membership = grid("3x2").membership().unwrap();
     let old = &membership.grid.columns;

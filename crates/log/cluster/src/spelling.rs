@@ -1,0 +1,81 @@
+//! How hosts and zones may be spelled, and when two spellings mean the same.
+//!
+//! A cluster's tolerance is counted in hosts and zones, so a second spelling would overstate it.
+//! Only new names are checked. Those in an existing configuration or membership stay as they are.
+
+use std::collections::BTreeSet;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+
+use gridlog_protocol::{Member, Membership};
+
+use crate::hosts::{check_address, split_address};
+
+/// What all the spellings of one host have in common.
+pub fn host_key(host: &str) -> String {
+    match in_brackets(host).and_then(|it| it.parse::<Ipv6Addr>().ok()) {
+        Some(address) => address.to_canonical().to_string(),
+        None => host.trim_end_matches('.').to_lowercase(),
+    }
+}
+
+/// What all the spellings of one zone have in common.
+pub fn zone_key(zone: &str) -> String {
+    zone.trim().to_lowercase().replace(['_', ' '], "-")
+}
+
+fn in_brackets(host: &str) -> Option<&str> {
+    host.strip_prefix('[')?.strip_suffix(']')
+}
+
+pub fn check_host(host: &str) -> Result<(), String> {
+    let is_valid = match in_brackets(host) {
+        Some(scoped) => scoped.split('%').next().is_some_and(|it| it.parse::<Ipv6Addr>().is_ok()),
+        // Resolvers read `10.1` as 10.0.0.1, and `10.0.0.010` as 10.0.0.8.
+        None if host.bytes().all(|it| it.is_ascii_digit() || it == b'.') => {
+            host.parse::<Ipv4Addr>().is_ok()
+        }
+        None => host.strip_suffix('.').unwrap_or(host).split('.').all(is_label),
+    };
+    let fault = || format!("{host:?} is not a host name, an IPv4 address or an [IPv6] address");
+    is_valid.then_some(()).ok_or_else(fault)
+}
+
+fn is_label(label: &str) -> bool {
+    let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
+    (1..=63).contains(&label.len()) && label.bytes().all(allowed) && !label.starts_with('-')
+}
+
+/// Checks the host's syntax as well as the port's.
+pub fn check_new_address(address: &str) -> Result<(), String> {
+    check_address(address)?;
+    check_host(split_address(address).unwrap_or_default().0)
+}
+
+/// The empty zone is that of a node which has none.
+pub fn check_zone(zone: &str) -> Result<(), String> {
+    if zone.parse::<IpAddr>().is_ok() {
+        return Err(format!("{zone} is an address, where a zone was expected"));
+    }
+    let allowed = |it: char| it.is_alphanumeric() || "-_./: ".contains(it);
+    let is_valid = zone.chars().all(allowed) && zone == zone.trim();
+    let fault = || format!("{zone:?} cannot name a zone; use letters, digits and any of - _ . / :");
+    is_valid.then_some(()).ok_or_else(fault)
+}
+
+/// Refuses a change that brings in a second spelling of a host or a zone.
+pub fn check_spellings(present: &Membership, next: &Membership) -> Result<(), String> {
+    let check = |kind: &str, name_of: fn(&Member) -> &str, key: fn(&str) -> String| {
+        let [known, all]: [BTreeSet<_>; 2] =
+            [present, next].map(|it| it.nodes.values().map(name_of).collect());
+        for new in all.difference(&known) {
+            if let Some(other) = all.iter().find(|&it| it != new && key(it) == key(new)) {
+                return Err(format!(
+                    "{kind} {new} is spelled {other} for another node; spell it one way"
+                ));
+            }
+        }
+        Ok(())
+    };
+    check("host", Member::host, host_key)?;
+    check("zone", |member| &member.zone, zone_key)
+}
