@@ -12,4 +12,5 @@ mod ports;
 mod settings;
 mod shards;
 mod splits;
+mod typed_files;
 mod up;

@@ -9,7 +9,9 @@ use anyhow::{Context, bail, ensure};
 use gridlog_metadata::NewEntry;
 use gridlog_metadata::api::{Kind, MAX_NUMBER, MAX_PATH_BYTES};
 
+use super::doubt::Doubt;
 use super::dropped::Reason;
+use crate::escape;
 
 /// Only this much of a record is kept. A longer one has a path that is too long.
 const MAX_RECORD_BYTES: u64 = 2 * MAX_PATH_BYTES as u64;
@@ -24,6 +26,10 @@ const NOT_NUL_TERMINATED: &str = r"it does not end with NUL. Make the listing wi
   find DIRECTORY -printf '%y %s %m %U %T@ %P\0'
 If its records end with newlines, and you are sure that no name holds one, pass --newlines";
 const CUT_OFF: &str = "the listing is cut off in the middle of it; make the listing again";
+const LINE_CUT_OFF: &str = "it does not end with a newline, so the listing may be cut off; make the \
+    listing again, or add the newline if it is whole";
+const STRAY_RETURN: &str = "it holds a carriage return that is not part of a line ending like the \
+    first line's; end every line in the same way, or if a name holds one, end records with NUL";
 
 /// What ends each record.
 #[derive(Clone, Copy, PartialEq)]
@@ -46,6 +52,12 @@ pub struct Listing<R> {
     position: Position,
     record: Vec<u8>,
     is_time_clamped: bool,
+    /// Whether the first line ended with CRLF.
+    is_crlf: bool,
+    /// Whether all records so far were empty. The first that is not shows the listing's format.
+    is_at_start: bool,
+    /// The first later line that was in doubt, and how many were.
+    doubted: Option<(String, u64)>,
 }
 
 pub enum Record<'a> {
@@ -60,7 +72,27 @@ pub enum Record<'a> {
 impl<R: BufRead> Listing<R> {
     pub fn new(input: R, terminator: Terminator) -> Self {
         let (position, record) = (Position::default(), Vec::new());
-        Listing { input, terminator, position, record, is_time_clamped: false }
+        Listing {
+            input,
+            terminator,
+            position,
+            record,
+            is_time_clamped: false,
+            is_crlf: false,
+            is_at_start: true,
+            doubted: None,
+        }
+    }
+
+    /// For input that begins at some later record of a listing.
+    pub fn midway(input: R, terminator: Terminator) -> Self {
+        Listing { is_at_start: false, ..Listing::new(input, terminator) }
+    }
+
+    /// What to tell the user of the lines that were in doubt, and were taken as they are written.
+    pub fn warning(&self) -> Option<String> {
+        let (first, count) = self.doubted.as_ref()?;
+        Some(format!("{first}. Such lines are imported as written, and there were {count}"))
     }
 
     /// The end of the last record that was returned.
@@ -76,14 +108,32 @@ impl<R: BufRead> Listing<R> {
     /// Returns `None` at the end. An error means that the listing itself is at fault, never a name.
     pub fn next(&mut self) -> anyhow::Result<Option<Record<'_>>> {
         let number = self.position.records + 1;
-        let place = || format!("record {number}");
+        let is_line = self.terminator == Terminator::Newline;
+        let place = || format!("{} {number}", if is_line { "line" } else { "record" });
         let length = self.read_record().with_context(place)?;
         if length == 0 {
             return Ok(None);
         }
         self.position = Position { records: number, bytes: self.position.bytes + length };
+        if is_line {
+            self.remove_return().with_context(place)?;
+        }
         let Fields { entry, path, is_time_clamped } =
             parse_fields(&self.record).context(FORMS).with_context(place)?;
+        // Another format shows in the first record, before anything is changed. An odd name further
+        // on is most likely real, and certainly so if a program has ended it with NUL.
+        if (self.is_at_start || is_line)
+            && let Some(doubt) = Doubt::about(&self.record, path, is_line)
+        {
+            let what = || format!("{} {doubt}: {}", place(), escape::word(&self.record));
+            ensure!(
+                !self.is_at_start,
+                "{}\nMend the listing: {FORMS}. If that is the name, begin the listing with the record `/`",
+                what()
+            );
+            self.doubted.get_or_insert_with(|| (what(), 0)).1 += 1;
+        }
+        self.is_at_start &= self.record.is_empty();
         self.is_time_clamped = is_time_clamped;
         let is_truncated = length > MAX_RECORD_BYTES;
         Ok(Some(match entry {
@@ -91,6 +141,14 @@ impl<R: BufRead> Listing<R> {
             Some(entry) => with_name(entry, path),
             None => Record::Unsupported(path, Reason::OtherKind),
         }))
+    }
+
+    /// Takes the CR of a CRLF off a line. Where lines end with LF alone, a CR may be a name's or not.
+    fn remove_return(&mut self) -> anyhow::Result<()> {
+        self.is_crlf |= self.position.records == 1 && self.record.ends_with(b"\r");
+        self.record.pop_if(|last| self.is_crlf && *last == b'\r');
+        ensure!(!self.record.contains(&b'\r'), STRAY_RETURN);
+        Ok(())
     }
 
     /// Keeps the start of the next record, without its terminator, and returns its whole length.
@@ -106,14 +164,20 @@ impl<R: BufRead> Listing<R> {
             let has_ended = piece.pop_if(|last| *last == terminator).is_some();
             ensure!(
                 self.terminator == Terminator::Nul || !piece.contains(&0),
-                "it holds a NUL, so leave out --newlines"
+                "it holds a NUL, so leave out --newlines; or if it is UTF-16, save it as UTF-8"
             );
             if has_ended || length == 0 {
                 return Ok(length);
             }
             if read == 0 || is_first && length > MAX_FIRST_RECORD_BYTES {
-                let is_other_format = is_first && self.terminator == Terminator::Nul;
-                bail!(if is_other_format { NOT_NUL_TERMINATED } else { CUT_OFF });
+                bail!(match self.terminator {
+                    Terminator::Nul if is_first => NOT_NUL_TERMINATED,
+                    Terminator::Nul => CUT_OFF,
+                    Terminator::Newline if self.record.trim_ascii_end().contains(&b'\r') => {
+                        "it ends with a carriage return alone; end each line with LF or CRLF"
+                    }
+                    Terminator::Newline => LINE_CUT_OFF,
+                });
             }
         }
     }

@@ -4,6 +4,7 @@
 //! entries are still there, so every run sends every entry.
 
 mod batch;
+mod doubt;
 mod dropped;
 mod existing;
 mod listing;
@@ -56,7 +57,7 @@ pub struct Args {
     /// Exit with status 0 even if entries were dropped. They are still named
     #[arg(long)]
     allow_dropped: bool,
-    /// Records end with a newline instead of NUL. Unsafe if others chose the names: one that holds
+    /// Records end with LF or CRLF instead of NUL. Unsafe if others chose the names: one that holds
     /// a newline can forge records
     #[arg(long)]
     newlines: bool,
@@ -91,9 +92,11 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     let spreader = runtime.block_on(Spreader::plan(cluster, &args.listing, terminator, into));
     let mut import = Import::new(sender, spreader, into);
     let began = Instant::now();
-    let outcome = runtime.block_on(import.all(Listing::new(input, terminator)));
+    let mut listing = Listing::new(input, terminator);
+    let outcome = runtime.block_on(import.all(&mut listing));
     runtime.block_on(async { tokio::join!(client.close(), import.spreader.close()) });
     let Totals { created, dropped } = import.sender.finish();
+    listing.warning().inspect(|warning| anstream::eprintln!("warning: {warning}"));
     outcome.map_err(|error| match import.read.records {
         0 => error,
         _ => anyhow!("{error:#}; what came before is kept, so run it again to go on"),
@@ -111,11 +114,11 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
 /// Also returns the listing's size, if it is a file.
 fn open(args: &Args) -> io::Result<(Box<dyn BufRead>, Option<u64>)> {
     if args.listing.as_os_str() == "-" {
-        return Ok((Box::new(io::stdin().lock()), None));
+        return Ok((Box::new(BufReader::new(gridlog_text::decoded(io::stdin()))), None));
     }
     let file = File::open(&args.listing)?;
     let bytes = Some(file.metadata()?).filter(fs::Metadata::is_file).map(|it| it.len());
-    Ok((Box::new(BufReader::with_capacity(1 << 20, file)), bytes))
+    Ok((Box::new(BufReader::with_capacity(1 << 20, gridlog_text::decoded(file))), bytes))
 }
 
 fn progress_bar(total_bytes: Option<u64>) -> anyhow::Result<ProgressBar> {
@@ -154,7 +157,7 @@ impl Import {
         }
     }
 
-    async fn all(&mut self, mut listing: Listing<impl BufRead>) -> anyhow::Result<()> {
+    async fn all(&mut self, listing: &mut Listing<impl BufRead>) -> anyhow::Result<()> {
         let mut path = String::new();
         let end = loop {
             path.clone_from(&self.into);

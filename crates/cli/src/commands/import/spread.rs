@@ -88,14 +88,15 @@ fn sample(
     let (mut input, stride) =
         (BufReader::with_capacity(READ_BYTES, File::open(listing)?), bytes / SAMPLES);
     // The import reports a listing in the wrong format. Each sample of it would read to the limit.
-    if Listing::new(&mut input, terminator).next().is_err() {
+    let start = BufReader::new(gridlog_text::decoded(&mut input));
+    if Listing::new(start, terminator).next().is_err() {
         return Ok(volumes);
     }
     for index in 0..SAMPLES {
         input.seek(SeekFrom::Start(index * stride))?;
         let mut nearby = (&mut input).take(MAX_SAMPLE_BYTES);
         nearby.skip_until(terminator as u8)?;
-        let mut records = Listing::new(nearby, terminator);
+        let mut records = Listing::midway(nearby, terminator);
         let Ok(Some(Record::Entry(entry))) = records.next() else { continue };
         let path = format!("{into}/{}", entry.name);
         let (entries, paths) = volumes.entry(format!("/{}", volume_of(&path))).or_default();

@@ -1,0 +1,99 @@
+//! A file as people save or type it gives the same result as a clean one, or a message with its line.
+
+use std::fs;
+
+use gridlog_cluster::Config;
+
+use crate::harness::Shell;
+
+/// The text with CRLF, with a byte-order mark too, and in both kinds of UTF-16.
+fn as_windows_saves(text: &str) -> [Vec<u8>; 4] {
+    let crlf = text.replace('\n', "\r\n");
+    let marked = format!("\u{feff}{crlf}");
+    let utf16 = |order: fn(u16) -> [u8; 2]| marked.encode_utf16().flat_map(order).collect();
+    [utf16(u16::to_le_bytes), utf16(u16::to_be_bytes), crlf.into(), marked.into()]
+}
+
+#[test]
+fn hosts_volumes_configurations_and_workloads_are_read_however_they_were_saved() {
+    let shell = Shell::new();
+    let init = |hosts: &[u8], volumes: &[u8]| {
+        shell.write("hosts", hosts);
+        shell.write("volumes", volumes);
+        _ = fs::remove_file(shell.path("cluster.toml"));
+        shell.run("init --hosts hosts --shards 7 --volumes volumes");
+        Config::load(shell.path("cluster.toml")).unwrap().first
+    };
+    let (hosts, volumes) = ("# machines\ndb1 east\ndb2 west\ndb3 north\n", "9 1 acme\n5 1 shop\n");
+    let clean = init(hosts.as_bytes(), volumes.as_bytes());
+    for (hosts, volumes) in as_windows_saves(hosts).iter().zip(as_windows_saves(volumes)) {
+        assert_eq!(init(hosts, &volumes), clean);
+    }
+    for saved in as_windows_saves(&shell.read("cluster.toml")) {
+        shell.write("cluster.toml", saved);
+        assert_eq!(Config::load(shell.path("cluster.toml")).unwrap().first, clean);
+    }
+    for saved in as_windows_saves("[namespace]\nvolumes = 2\n") {
+        shell.write("workload.toml", saved);
+        assert_eq!(shell.run("bench volumes workload.toml").lines().count(), 2);
+    }
+    shell.write("hosts", b"db1\ndb2 z\xfcrich\n");
+    shell.fail("init --hosts hosts -o other.toml", "line 2 is not UTF-8");
+}
+
+#[test]
+fn a_listing_and_a_request_are_read_however_they_were_saved() {
+    let shell = Shell::with_cluster("--plain");
+    let listing = "d 0 750 7 1 docs\nf 5 640 7 1 docs/café\n/docs/more/\n";
+    for (number, saved) in as_windows_saves(listing).iter().enumerate() {
+        shell.write("list", saved);
+        shell.run(&format!("import list --newlines --into /v{number}"));
+        assert_eq!(shell.run(&format!("ls /v{number}")), "docs/");
+        assert_eq!(shell.run(&format!("ls /v{number}/docs")), "café\nmore/");
+    }
+    let mut pipe = shell.pipe("");
+    assert_eq!(pipe.ask_raw(b"")["error"], "invalid");
+    let request = "\u{feff}{\"op\":\"stat\",\"path\":\"/v0\"}\r";
+    assert_eq!(pipe.ask_raw(request.as_bytes())["ok"], true);
+}
+
+#[test]
+fn a_listing_in_another_format_is_refused_and_an_odd_name_is_kept() {
+    let shell = Shell::with_cluster("--plain");
+    for (listing, complaint) in [
+        ("/logs\t0\tdrwxr-xr-x\n", "line 1 seems to have columns"),
+        ("\n/logs/day1,500,hdfs\n", "line 2 seems to have columns"),
+        ("/logs/day1;500\n", "line 1 seems to have columns"),
+        ("/logs/day1    500\n", "line 1 seems to have columns"),
+        ("/logs/day1 \n", "line 1 has a space"),
+        ("f 5 640 7 1   day1\n", "line 1 has a space"),
+        ("/a\r/b\r", "line 1: it ends with a carriage return"),
+        ("/a\r\r\n", "line 1: it holds a carriage return"),
+        ("\n/a\r\n", "line 2: it holds a carriage return"),
+    ] {
+        shell.write("list", listing);
+        shell.fail("import list --newlines --allow-dropped --into /v", complaint);
+    }
+    shell.write("list", "/logs\t0\0");
+    shell.fail("import list --into /v", "record 1 seems to have columns");
+    assert_eq!(shell.run("ls"), "");
+
+    shell.write("list", "/\n/a\t1\n/b \n");
+    let output = shell.command("import list --newlines --into /v").output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success() && said.contains("warning: line 2 "), "{said}");
+    shell.write("list", "/Icon\r\0/c\t1\0");
+    shell.run("import list --into /v");
+    assert_eq!(shell.run("ls /v --zero"), "Icon\r\0a\t1\0b \0c\t1\0");
+}
+
+#[test]
+fn a_mistyped_address_or_zone_changes_no_member() {
+    let shell = Shell::with_cluster("--plain");
+    shell.fail("member add proxy --no-wait --address root@localhost:1", "is not a host name");
+    shell.fail("member move node-0 --zone east,west", "cannot name a zone");
+    shell.fail("shard add --address localhost:1@east@west", "cannot name a zone");
+    shell.run("member move node-0 --zone east --force");
+    shell.fail("member move node-1 --zone East --force", "zone East is spelled east");
+    assert_eq!(shell.node("node-1")["zone"], "");
+}

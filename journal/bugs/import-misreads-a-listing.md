@@ -1,0 +1,20 @@
+# import-misreads-a-listing
+
+**How it showed.** With `--newlines`, a listing with CRLF put a carriage return on every name, and made each directory twice. A tab-separated export became empty files named after whole rows.
+Both imports succeeded.
+
+**Cause.** A path is the rest of its record and may hold any byte, so both were valid listings.
+
+**Fix.** A listing is [decoded](typed-files-are-misread.md) like any other text. CRLF ends a line if it ends the first one, and any other carriage return in a line stops the import. A first record that
+seems to have columns or stray spaces is refused, before anything is changed. Such a line further on is imported as written, with a warning.
+
+**Options.** Always removing a final carriage return would silently rename macOS's `Icon\r` files. Refusing every odd line would refuse real trees, which have names with tabs, commas and final spaces, and which
+earlier builds imported exactly. Another format shows in every record, and a real tree begins with its top directory, so the first record tells them apart. Reading a whole listing before sending any of it
+would make every error harmless, but standard input cannot be read twice, and what comes before an error is right and is skipped by the next run.
+
+**What remains.** Columns that are set off by single spaces, or by commas with no number among them, look like a name. A listing in UTF-16 is not sampled, so the cluster spreads it after it has loaded.
+Half a surrogate pair in one becomes U+FFFD.
+
+**Test.** The two tests of listings in `cli/tests/commands/typed_files.rs`.
+
+**Cost.** A name with a carriage return needs a listing whose records end with NUL.
