@@ -46,6 +46,7 @@ type Client struct {
 	turn     atomic.Uint64
 	timeout  time.Duration
 	sessions sessions
+	leased   leased
 }
 
 // New makes a client. It connects when it is first used.

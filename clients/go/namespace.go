@@ -64,14 +64,24 @@ func (c *Client) SetAttr(ctx context.Context, path string, a Attrs, only If) (ui
 // Delete removes a file or an empty directory.
 func (c *Client) Delete(ctx context.Context, path string, only If) error {
 	q := &pb.DeleteRequest{Path: path, IfVersion: given(only.Version), Token: given(only.Token)}
+	removed := c.leased.removing(only.Token)
 	_, err := write(ctx, c, pb.NamespaceClient.Delete, q, &q.Identity)
+	removed(err)
 	return err
 }
 
 // Rename is atomic. Files and directories may cross volumes.
-func (c *Client) Rename(ctx context.Context, from, to string, o RenameOptions) error {
+func (c *Client) Rename(ctx context.Context, from, to string, o RenameOptions) (err error) {
+	// A rename to the same path changes nothing, and the service does not look at its tokens.
+	if from != to {
+		moved, replaced := c.leased.moving(from, to, o.Token), c.leased.removing(o.ToToken)
+		defer func() {
+			moved(err)
+			replaced(err)
+		}()
+	}
 	q := &pb.RenameRequest{Path: from, To: to, Replace: o.Replace, Token: given(o.Token), ToToken: given(o.ToToken)}
-	_, err := write(ctx, c, pb.NamespaceClient.Rename, q, &q.Identity)
+	_, err = write(ctx, c, pb.NamespaceClient.Rename, q, &q.Identity)
 	return err
 }
 

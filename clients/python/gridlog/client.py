@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from typing import Self
 
 from ._gateways import Gateways
+from ._leased import LeasedByProcess
 from ._requests import build
 from ._sessions import Sessions
 from ._tls import Tls
@@ -34,6 +35,7 @@ class Client:
         self.timeout = timeout
         self._gateways = Gateways(gateways, tls, cluster)
         self._sessions = Sessions(self._gateways)
+        self._leased = LeasedByProcess()
 
     def close(self) -> None:
         """Ends its session and its connections. Leases that have not been released run out."""
@@ -81,9 +83,9 @@ class Client:
 
     def delete(self, path: str, *, if_version: int | None = None, token: int | None = None) -> None:
         """Removes a file or an empty directory."""
-        self._write(
-            "Delete", build(pb.DeleteRequest, path=path, if_version=if_version, token=token)
-        )
+        request = build(pb.DeleteRequest, path=path, if_version=if_version, token=token)
+        with self._leased.own().removing(request.token):
+            self._write("Delete", request)
 
     def rename(
         self,
@@ -98,7 +100,16 @@ class Client:
         request = build(
             pb.RenameRequest, path=path, to=to, replace=replace, token=token, to_token=to_token
         )
-        self._write("Rename", request)
+        if request.path == request.to:
+            # That changes nothing, and the service does not look at its tokens.
+            self._write("Rename", request)
+            return
+        leased = self._leased.own()
+        with (
+            leased.moving(request.path, request.to, request.token),
+            leased.removing(request.to_token),
+        ):
+            self._write("Rename", request)
 
     def import_entries(self, volume: str, entries: Iterable[pb.NewEntry]) -> pb.ImportResponse:
         """Adds up to 256 KiB of entries, skipping those whose names are taken.
@@ -122,7 +133,7 @@ class Client:
 
     def lease(self, path: str, ttl: float) -> Lease:
         """Takes the lease on a file for `ttl` seconds at a time, or raises `LeaseHeld`."""
-        return Lease(self._sessions, path, ttl, self.timeout)
+        return Lease(self._sessions, self._leased.own(), path, ttl, self.timeout)
 
     def set_quota(self, path: str, *, names: int | None = None, bytes: int | None = None) -> None:
         """Replaces both limits on what is below a directory."""

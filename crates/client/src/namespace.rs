@@ -241,7 +241,8 @@ impl Namespace {
         expect!(self, Op::LeaseAcquire { path, ttl_ms }, Answer::Leased { token } => token)
     }
 
-    /// Renews a lease for as long as last time.
+    /// Renews a lease for as long as last time. A lease moves with its file, so after a rename give
+    /// the new path, here and to release it. It ends if its file is deleted or replaced.
     pub async fn lease_renew(&self, path: &str, token: u64) -> Result<(), Error> {
         self.execute(Op::LeaseRenew { path, token, ttl_ms: None }).await.map(drop)
     }

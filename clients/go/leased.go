@@ -1,0 +1,115 @@
+package gridlog
+
+import (
+	"slices"
+	"strings"
+	"sync"
+)
+
+// leased holds a client's leases by token, and tells them of its own deletes and renames.
+type leased struct {
+	// mu also guards each lease's paths and changes.
+	mu      sync.Mutex
+	byToken map[uint64]*Lease
+}
+
+func (all *leased) add(l *Lease) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.byToken == nil {
+		all.byToken = map[uint64]*Lease{}
+	}
+	all.byToken[l.Token] = l
+}
+
+func (all *leased) forget(l *Lease) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	delete(all.byToken, l.Token)
+}
+
+func (all *leased) pathsOf(l *Lease) (paths []string, changes int) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return slices.Clone(l.paths), l.changes
+}
+
+// removing comes before a write that deletes or replaces the file with this token. done takes its outcome.
+func (all *leased) removing(token uint64) (done func(error)) {
+	all.mu.Lock()
+	l := all.byToken[token]
+	all.mu.Unlock()
+	if l == nil {
+		return func(error) {}
+	}
+	l.removals.Add(1)
+	return func(err error) {
+		defer l.removals.Add(-1)
+		if err == nil {
+			l.isRemoved.Store(true)
+			l.lose("this client has deleted or replaced its file")
+		} else if MayHaveHappened(err) {
+			l.lose("this client may have deleted or replaced its file")
+		}
+	}
+}
+
+// A move is what a rename does to one lease's paths if it succeeds.
+type move struct {
+	lease *Lease
+	// The file leaves some paths and arrives at others. Those that it could not have had before are added.
+	leaves, arrives, added []string
+}
+
+// moving comes before a rename, and done takes its outcome. If that stays in doubt, a file is looked
+// for at both paths.
+func (all *leased) moving(from, to string, token uint64) (done func(error)) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	moves := all.moves(from, to, token)
+	for _, m := range moves {
+		m.added = without(m.arrives, m.lease.paths)
+		m.lease.paths = append(m.lease.paths, m.added...)
+		m.lease.changes++
+	}
+	return func(err error) {
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		for _, m := range moves {
+			m.lease.changes++
+			if err == nil {
+				kept := without(m.lease.paths, m.leaves)
+				m.lease.paths = append(kept, without(m.arrives, kept)...)
+			} else if kept := without(m.lease.paths, m.added); !MayHaveHappened(err) && len(kept) > 0 {
+				m.lease.paths = kept
+			}
+		}
+	}
+}
+
+// A leased file moves with its token, or without one as part of a directory.
+func (all *leased) moves(from, to string, token uint64) (moves []*move) {
+	if token != 0 {
+		if l := all.byToken[token]; l != nil {
+			moves = append(moves, &move{lease: l, leaves: slices.Clone(l.paths), arrives: []string{to}})
+		}
+		return moves
+	}
+	directory := from + "/"
+	for _, l := range all.byToken {
+		var leaves, arrives []string
+		for _, path := range l.paths {
+			if rest, isBelow := strings.CutPrefix(path, directory); isBelow {
+				leaves, arrives = append(leaves, path), append(arrives, to+"/"+rest)
+			}
+		}
+		if leaves != nil {
+			moves = append(moves, &move{lease: l, leaves: leaves, arrives: arrives})
+		}
+	}
+	return moves
+}
+
+func without(paths, others []string) []string {
+	return slices.DeleteFunc(slices.Clone(paths), func(it string) bool { return slices.Contains(others, it) })
+}
