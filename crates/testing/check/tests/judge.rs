@@ -153,6 +153,45 @@ fn a_lease_that_was_seen_to_end_does_not_come_back() {
 }
 
 #[test]
+fn a_rename_that_has_lost_a_lease_may_have_lost_either_but_not_neither() {
+    let rename = Op::Rename { from: A, to: B, replace: true, token: Some(5), to_token: Some(6) };
+    let lost = |[ttl_a, ttl_b]: [u64; 2]| {
+        let acquire_b = Op::LeaseAcquire { path: B, ttl_ms: ttl_b };
+        Story::new()
+            .answer([6, 7], create(B), Ok(Answer::Created { id: 4 }))
+            .answer([10, 11], acquire(ttl_a), Ok(Answer::Leased { token: 5 }))
+            .answer([12, 13], acquire_b, Ok(Answer::Leased { token: 6 }))
+            .answer([400, 401], rename, Err(Error::LeaseLost))
+    };
+    let [keeps_a, keeps_b] = [(A, 5, 410), (B, 6, 420)].map(|(path, token, ms)| {
+        move |story: Story| story.answer([ms, ms + 1], Op::LeaseRelease { path, token }, DONE)
+    });
+    assert!(keeps_a(lost([300, 100])).passes());
+    assert!(keeps_b(lost([300, 100])).passes());
+    assert!(!keeps_b(keeps_a(lost([300, 100]))).passes());
+    assert!(!keeps_a(lost([300, 900])).passes());
+    assert!(!keeps_b(lost([900, 100])).passes());
+    assert!(!lost([900, 900]).passes());
+}
+
+#[test]
+fn two_leases_whose_tokens_nobody_saw_end_one_by_one() {
+    let story = || {
+        Story::new()
+            .answer([6, 7], create(B), Ok(Answer::Created { id: 4 }))
+            .unknown([10, 11], acquire(100))
+            .unknown([12, 13], Op::LeaseAcquire { path: B, ttl_ms: 900 })
+            .answer([20, 21], touch(A), Err(Error::LeaseHeld))
+            .answer([22, 23], touch(B), Err(Error::LeaseHeld))
+    };
+    let changed = || Ok(Answer::Changed { version: 2 });
+    let a_has_ended = || story().answer([200, 201], touch(A), changed());
+    assert!(a_has_ended().answer([210, 211], touch(B), Err(Error::LeaseHeld)).passes());
+    assert!(!a_has_ended().answer([210, 211], touch(A), Err(Error::LeaseHeld)).passes());
+    assert!(!story().answer([200, 201], touch(B), changed()).passes());
+}
+
+#[test]
 fn tokens_rise() {
     let second = |token| {
         Story::new().answer([10, 11], acquire(5), Ok(Answer::Leased { token: 40 })).answer(

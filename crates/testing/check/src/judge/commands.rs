@@ -9,6 +9,9 @@ use gridlog_metadata::api::{Answer, Attributes, Op, Outcome};
 use super::Violation;
 use crate::history::{OwnedOp, Record, Reply};
 
+/// Numbers from here on stand for identifiers and tokens that nobody ever saw. Real ones are lower.
+pub const FIRST_UNSEEN: u64 = 1 << 53;
+
 #[derive(Clone, Debug)]
 pub struct Command {
     pub caller: u32,
@@ -20,6 +23,9 @@ pub struct Command {
     pub outcome: Option<Outcome>,
     /// For a write with no outcome: the identifiers and tokens that it may have been given.
     pub unclaimed: Arc<[u64]>,
+    /// Stands for the identifier or token that the command was given, if no answer shows it. Each
+    /// command has its own, so that the leases of two commands can end at different times.
+    pub unseen: u64,
 }
 
 /// Drops the attempts that can have had no effect, and joins those made under one identity.
@@ -27,7 +33,7 @@ pub fn merge(records: &[&Record]) -> Result<Vec<Command>, Violation> {
     let unclaimed = unclaimed(records);
     let mut commands = Vec::new();
     let mut named = BTreeMap::new();
-    for record in records {
+    for (record, unseen) in records.iter().zip(FIRST_UNSEEN..) {
         let (outcome, returned_us) = match &record.reply {
             Reply::Answered(outcome) => (Some(within_group(record, outcome)), record.returned_us),
             Reply::Unknown(_) if !record.op.get().is_read() => (None, u64::MAX),
@@ -40,6 +46,7 @@ pub fn merge(records: &[&Record]) -> Result<Vec<Command>, Violation> {
             returned_us,
             outcome,
             unclaimed: unclaimed.clone(),
+            unseen,
         };
         let Some(identity) = record.identity else {
             commands.push(attempt);

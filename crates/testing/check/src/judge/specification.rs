@@ -9,11 +9,8 @@ use std::sync::Arc;
 
 use gridlog_metadata::api::{Answer, Attributes, Op, Outcome};
 
-use super::commands::Command;
+use super::commands::{Command, FIRST_UNSEEN};
 use crate::model::{Circumstances, Namespace};
-
-/// Stands for an identifier or a token that nobody ever saw. Real ones stay below 2^53.
-const UNSEEN: u64 = 1 << 53;
 
 #[derive(Clone)]
 pub struct Specification;
@@ -45,38 +42,42 @@ impl porcupine_rs::Model for Specification {
 impl World {
     /// The worlds that this one can become through `command`.
     fn after(&self, command: &Command) -> Vec<World> {
-        let starts = self.with_leases_ended(command);
+        let mut tokens = self.namespace.leases_seen_by(command.op.get());
+        tokens.retain(|token| self.safe_until_us[token] <= command.returned_us);
+        // Each is a set of `tokens`, as bits. No set comes before one that it contains.
+        let subsets = 0..1u64 << tokens.len();
         let Some(outcome) = &command.outcome else {
-            let numbers = || command.unclaimed.iter().copied().chain([UNSEEN]);
+            let numbers = || command.unclaimed.iter().copied().chain([command.unseen]);
+            let starts = subsets.map(|subset| self.with_leases_ended(&tokens, subset));
             let runs =
                 starts.flat_map(|start| numbers().map(move |n| start.clone().run(command, n)));
             return runs.flatten().map(|(world, _)| world).collect();
         };
         let number = match *outcome {
             Ok(Answer::Created { id: number } | Answer::Leased { token: number }) => number,
-            _ => UNSEEN,
+            _ => command.unseen,
         };
-        // The first fit ends the fewest leases. It loses nothing, for they can still end later.
-        let outcome = timeless(outcome.clone());
-        let mut runs = starts.filter_map(|start| start.run(command, number));
-        runs.find(|(_, expected)| *expected == outcome)
-            .map(|(world, _)| world)
-            .into_iter()
-            .collect()
+        // Every minimal set of ended leases that explains the answer is kept. A larger set adds
+        // nothing, because its other leases can still end later.
+        let (outcome, mut fits) = (timeless(outcome.clone()), Vec::new());
+        for subset in subsets {
+            if !fits.iter().any(|&(fit, _)| subset & fit == fit)
+                && let Some((world, expected)) =
+                    self.with_leases_ended(&tokens, subset).run(command, number)
+                && expected == outcome
+            {
+                fits.push((subset, world));
+            }
+        }
+        fits.into_iter().map(|(_, world)| world).collect()
     }
 
-    /// This world with each subset ended of the leases that `command` could find ended. No subset
-    /// comes before one that it contains.
-    fn with_leases_ended(&self, command: &Command) -> impl Iterator<Item = World> {
-        let mut tokens = self.namespace.leases_seen_by(command.op.get());
-        tokens.retain(|token| self.safe_until_us[token] <= command.returned_us);
-        (0..1u64 << tokens.len()).map(move |subset| {
-            let mut world = self.clone();
-            for (_, &token) in tokens.iter().enumerate().filter(|(i, _)| subset >> i & 1 == 1) {
-                world.namespace.end_lease(token);
-            }
-            world
-        })
+    fn with_leases_ended(&self, tokens: &[u64], subset: u64) -> World {
+        let mut world = self.clone();
+        for (_, &token) in tokens.iter().enumerate().filter(|(i, _)| subset >> i & 1 == 1) {
+            world.namespace.end_lease(token);
+        }
+        world
     }
 
     /// Runs `command` with `number` as any new identifier or token, unless that token is too low.
@@ -88,9 +89,9 @@ impl World {
             let file = self.namespace.stat(op.path(), 0).expect("it has just been leased");
             let ttl_us = file.lease.expect("it has just been leased").remaining_ms * 1000;
             self.safe_until_us.insert(token, command.invoked_us + ttl_us);
-            let is_new = matches!(op, Op::LeaseAcquire { .. }) && token != UNSEEN;
+            let is_new = matches!(op, Op::LeaseAcquire { .. }) && token < FIRST_UNSEEN;
             if is_new
-                && file.id != UNSEEN
+                && file.id < FIRST_UNSEEN
                 && self.highest_tokens.insert(file.id, token) >= Some(token)
             {
                 return None;
