@@ -3,7 +3,7 @@
 import re
 from pathlib import Path
 
-README = Path(__file__).resolve().parents[2] / "README.md"
+KNOWN_ISSUES = Path(__file__).resolve().parents[2] / "docs/known-issues.md"
 
 # Lost data, wrong answers and rights that were not given. None of these is ever excused.
 SAFETY = {
@@ -32,7 +32,7 @@ SAFETY = {
     "tenants are isolated": "D10 D42",
     "withdrawn keys": "D43 D65 D66 X14",
 }
-# Time that was lost, with the bugs that are known to cause it. It counts as known only while the README lists one of them.
+# Time that was lost, with the bugs that are known to cause it. It counts as known only while the known issues list one of them.
 OUTAGES = {
     "keeps working": ("B6 D4 D5 D24 D34", ""),
     "no crash": ("B6", ""),
@@ -66,8 +66,8 @@ OUTAGES = {
 UNTRIED = "untried"
 
 
-def known_issues(readme):
-    section = re.search(r"^## Known issues$(.*?)(?=^## |\Z)", readme, re.M | re.S)
+def known_issues(page):
+    section = re.search(r"^#+ Known issues$(.*?)(?=^## |\Z)", page, re.M | re.S)
     return set(re.findall(r"[a-z]+(?:-[a-z]+)+", section[1])) if section else set()
 
 
