@@ -44,7 +44,7 @@ fn hosts_volumes_configurations_and_workloads_are_read_however_they_were_saved()
 #[test]
 fn a_listing_and_a_request_are_read_however_they_were_saved() {
     let shell = Shell::with_cluster("--plain");
-    let listing = "d 0 750 7 1 docs\nf 5 640 7 1 docs/café\n/docs/more/\n";
+    let listing = "d 0 750 7 1 docs\nf 5 640 7 1 docs/café\n \n/docs/more/\n";
     for (number, saved) in as_windows_saves(listing).iter().enumerate() {
         shell.write("list", saved);
         shell.run(&format!("import list --newlines --into /v{number}"));

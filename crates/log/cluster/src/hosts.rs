@@ -63,7 +63,9 @@ fn parse_line(line: &str) -> Result<Option<Host>, String> {
     let is_zone = |word: &&str| !word.contains(',') && parse_role(word).is_err();
     let zone = words.next_if(is_zone).unwrap_or_default();
     check_zone(zone)?;
-    if let Some(role) = Role::VARIANTS.iter().find(|&&role| resembles(zone, role)) {
+    if let Some(role) =
+        Role::VARIANTS.iter().chain(&[Role::Sidecar]).find(|&&role| resembles(zone, role))
+    {
         return Err(format!(
             "{zone:?} looks like the role `{role}`; write that, or give the zone another name"
         ));

@@ -28,6 +28,9 @@ pub fn parse(text: &str) -> Result<BTreeMap<PartitionId, Weight>, String> {
         let weight = weights.entry(PartitionId::of(name.as_bytes())).or_default();
         *weight = Weight { files: weight.files + files, traffic: weight.traffic + traffic };
     }
+    if weights.is_empty() {
+        return Err("it names no volumes; write one `FILES TRAFFIC NAME` a line".into());
+    }
     Ok(weights)
 }
 
@@ -98,6 +101,7 @@ mod tests {
             let fault = parse(&format!("1 1 shop\n5 000 {name}\n")).unwrap_err();
             assert!(fault.starts_with(&format!("line 2: {name:?}")), "{fault}");
         }
+        assert!(parse("\n").unwrap_err().contains("no volumes"));
     }
 
     #[test]

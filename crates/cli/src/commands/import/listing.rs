@@ -116,7 +116,7 @@ impl<R: BufRead> Listing<R> {
         }
         self.position = Position { records: number, bytes: self.position.bytes + length };
         if is_line {
-            self.remove_return().with_context(place)?;
+            self.trim_line().with_context(place)?;
         }
         let Fields { entry, path, is_time_clamped } =
             parse_fields(&self.record).context(FORMS).with_context(place)?;
@@ -128,7 +128,7 @@ impl<R: BufRead> Listing<R> {
             let what = || format!("{} {doubt}: {}", place(), escape::word(&self.record));
             ensure!(
                 !self.is_at_start,
-                "{}\nMend the listing: {FORMS}. If that is the name, begin the listing with the record `/`",
+                "{}. Mend the listing as --help describes, or if that is the name, put the record `/` first",
                 what()
             );
             self.doubted.get_or_insert_with(|| (what(), 0)).1 += 1;
@@ -143,10 +143,14 @@ impl<R: BufRead> Listing<R> {
         }))
     }
 
-    /// Takes the CR of a CRLF off a line. Where lines end with LF alone, a CR may be a name's or not.
-    fn remove_return(&mut self) -> anyhow::Result<()> {
+    /// Takes the CR of a CRLF off a line, and empties one that is blank. Where lines end with LF
+    /// alone, a CR may be a name's or not.
+    fn trim_line(&mut self) -> anyhow::Result<()> {
         self.is_crlf |= self.position.records == 1 && self.record.ends_with(b"\r");
         self.record.pop_if(|last| self.is_crlf && *last == b'\r');
+        if self.record.trim_ascii().is_empty() {
+            self.record.clear();
+        }
         ensure!(!self.record.contains(&b'\r'), STRAY_RETURN);
         Ok(())
     }
