@@ -180,6 +180,7 @@ class Membership:
     """`members` maps each ID to its encoded member, and `tail` is all that follows `next_id`."""
 
     def __init__(self, reader):
+        self.format = reader.var()
         self.log = b"\1" + reader.take(8) if reader.var() else b"\0"
         self.epoch, self.since, self.members, self.names = reader.var(), reader.var(), {}, {}
         for _ in range(reader.var()):
@@ -193,4 +194,4 @@ class Membership:
 
     def encode(self):
         members = b"".join(var(node) + member for node, member in sorted(self.members.items()))
-        return self.log + var(self.epoch, self.since, len(self.members)) + members + var(self.next_id) + self.tail
+        return var(self.format) + self.log + var(self.epoch, self.since, len(self.members)) + members + var(self.next_id) + self.tail

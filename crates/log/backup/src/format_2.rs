@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use gridlog_protocol::wire::value::{self, Batch, Stamp};
 use gridlog_protocol::{
-    ClusterSettings, Epoch, Incarnation, LogId, Member, NodeId, Placement, ShardId, Slot,
+    ClusterSettings, Epoch, Incarnation, LogFormat, LogId, Member, NodeId, Placement, ShardId, Slot,
 };
 use gridlog_storage::frame::{BadFrame, Format};
 use serde::{Deserialize, Serialize};
@@ -93,6 +93,7 @@ impl Membership {
             placement,
             plain,
             settings,
+            format: _,
             former_names: _,
             moved: _,
         } = present.clone();
@@ -114,6 +115,7 @@ impl Membership {
 
     pub fn upgrade(self) -> gridlog_protocol::Membership {
         gridlog_protocol::Membership {
+            format: LogFormat::V3,
             log: self.log,
             epoch: self.epoch,
             since: self.since,

@@ -15,7 +15,7 @@ use gridlog_cluster::Config;
 use gridlog_execution::release_0_1::{GlobalState, genesis, late_commands};
 use gridlog_protocol::wire::value::{self, Batch, Stamp};
 use gridlog_protocol::{
-    ClusterSettings, Epoch, Member, NodeId, Placement, ShardId, Slot, StateMachine,
+    ClusterSettings, Epoch, LogFormat, Member, NodeId, Placement, ShardId, Slot, StateMachine,
 };
 use gridlog_replica::SourceShard;
 use gridlog_storage::Fs;
@@ -115,6 +115,7 @@ impl Membership {
         // Only a leader uses this field, and a replay has no leader.
         let next_shard = ShardId::default();
         gridlog_protocol::Membership {
+            format: LogFormat::V3,
             log: None,
             epoch,
             since,

@@ -5,8 +5,8 @@ use std::fmt;
 use std::sync::Arc;
 
 use gridlog_protocol::{
-    ClusterId, ClusterSettings, Epoch, Grid, MachineId, Member, Membership, NodeId, PartitionId,
-    Placement, Role, ShardId, Slot,
+    ClusterId, ClusterSettings, Epoch, Grid, LogFormat, MachineId, Member, Membership, NodeId,
+    PartitionId, Placement, Role, ShardId, Slot,
 };
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,9 @@ pub struct File {
     machine: String,
     #[serde(default = "first_version")]
     machine_version: u32,
+    /// The format in which the log began. Later ones are in the log.
+    #[serde(default = "LogFormat::unnumbered", skip_serializing_if = "LogFormat::is_unnumbered")]
+    format: LogFormat,
     #[serde(default)]
     plain: bool,
     shards: u16,
@@ -146,6 +149,7 @@ impl File {
             cluster: format!("{:016x}", config.cluster.0),
             machine: config.machine.name().into(),
             machine_version: config.machine.version(),
+            format: first.format,
             plain: first.plain,
             shards,
             spread: if is_even { Vec::new() } else { spread.clone() },
@@ -173,6 +177,14 @@ impl File {
         })?;
         let machine = MachineId::new(&self.machine, self.machine_version)
             .map_err(|bad| format!("machine = {:?}: {bad}", self.machine))?;
+        if !(LogFormat::V3..=LogFormat::LATEST).contains(&self.format) {
+            return Err(format!(
+                "format = {} is not one that this release runs ({} to {}); run the release that wrote it",
+                self.format,
+                LogFormat::V3,
+                LogFormat::LATEST
+            ));
+        }
         self.settings.check()?;
         self.seeds.iter().try_for_each(|seed| check_address(seed))?;
         let listed = self.addresses.into_iter().map(|(name, it)| (name, [it.address, it.http]));
@@ -188,6 +200,7 @@ impl File {
         }
         let last_shard = nodes.values().filter_map(|member| member.shard).max();
         let first = Membership {
+            format: self.format,
             log: None,
             epoch: Epoch::default(),
             since: Slot::default(),

@@ -8,7 +8,7 @@ use std::str::FromStr;
 use clap::value_parser;
 use gridlog_protocol::membership::Unsound;
 use gridlog_protocol::{
-    Epoch, Grid, MachineId, Member, Membership, NodeId, Placement, Role, ShardId, Slot,
+    Epoch, Grid, LogFormat, MachineId, Member, Membership, NodeId, Placement, Role, ShardId, Slot,
 };
 use strum::VariantArray;
 
@@ -124,6 +124,7 @@ impl Layout {
         let columns =
             if self.plain { self.plain_nodes(&mut roster) } else { self.nodes(&mut roster) };
         let membership = Membership {
+            format: LogFormat::LATEST,
             log: None,
             epoch: Epoch::default(),
             since: Slot::default(),

@@ -41,6 +41,7 @@ fn main() {
 
 fn run(log: &[(Slot, Value)], index: usize, count: usize) -> Lane<Store> {
     let membership = Membership {
+        format: LogFormat::LATEST,
         log: None,
         epoch: Epoch(0),
         since: Slot(0),

@@ -8,8 +8,8 @@ use gridlog_protocol::memory::{MemoryReport, Restriction, ShardMemory};
 use gridlog_protocol::wire::frontend::{NO_FLOOR, Refusal};
 use gridlog_protocol::wire::value::{Body, Command, ShardRecords, Value, VoteGrowth};
 use gridlog_protocol::{
-    ClientId, ClusterSettings, Epoch, Generation, Growth, LogId, Membership, Moment, NodeId,
-    PartitionId, PartitionSet, Placement, Position, Principal, Rules, Seq, ShardId, Slot,
+    ClientId, ClusterSettings, Epoch, Generation, Growth, LogFormat, LogId, Membership, Moment,
+    NodeId, PartitionId, PartitionSet, Placement, Position, Principal, Seq, ShardId, Slot,
     StateMachine, codec,
 };
 use serde::{Deserialize, Serialize};
@@ -57,7 +57,7 @@ pub struct GlobalState {
     pub(crate) era: Era,
 }
 
-/// The rules by which the log is applied, with the state that only those rules have. The older ones
+/// The rules by which the log is applied, with the state that only those rules have. The first two
 /// are in force only while a restore replays a journal.
 ///
 /// Format 2 had an `Option<Box<Replay>>` in this place, which is encoded as the first two variants.
@@ -65,7 +65,17 @@ pub struct GlobalState {
 pub(crate) enum Era {
     Format2,
     Release01(Box<Replay>),
-    Current(Box<TransactionLimits>),
+    Format3(Box<TransactionLimits>),
+    Numbered(Box<Numbered>),
+}
+
+/// Format 4 and every later one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Numbered {
+    format: LogFormat,
+    /// The first position that was given out under this format, or zero if the log began in it.
+    since: Position,
+    limits: TransactionLimits,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,12 +87,20 @@ pub(crate) struct TransactionLimits {
 }
 
 impl Era {
+    fn new(format: LogFormat, since: Position, limits: TransactionLimits) -> Era {
+        match format {
+            LogFormat::V3 => Era::Format3(Box::new(limits)),
+            _ => Era::Numbered(Box::new(Numbered { format, since, limits })),
+        }
+    }
+
     #[inline]
-    fn rules(&self) -> Rules {
+    fn format(&self) -> LogFormat {
         match self {
-            Era::Format2 => Rules::Format2,
-            Era::Release01(_) => Rules::Release01,
-            Era::Current(_) => Rules::Current,
+            Era::Release01(_) => LogFormat::V1,
+            Era::Format2 => LogFormat::V2,
+            Era::Format3(_) => LogFormat::V3,
+            Era::Numbered(era) => era.format,
         }
     }
 
@@ -96,7 +114,11 @@ impl Era {
     }
 
     fn limits(&mut self) -> Option<&mut TransactionLimits> {
-        if let Era::Current(limits) = self { Some(limits) } else { None }
+        match self {
+            Era::Release01(_) | Era::Format2 => None,
+            Era::Format3(limits) => Some(limits),
+            Era::Numbered(era) => Some(&mut era.limits),
+        }
     }
 }
 
@@ -128,7 +150,7 @@ impl GlobalState {
             sessions: Sessions::new(first),
             watches: Watches::default(),
             submitter: None,
-            era: Era::Current(Box::default()),
+            era: Era::new(first.format, Position::default(), TransactionLimits::default()),
         }
     }
 
@@ -172,6 +194,18 @@ impl GlobalState {
     /// The epoch that governs the next slot.
     pub fn epoch(&self) -> Epoch {
         self.epoch
+    }
+
+    /// The format that governs the next slot.
+    #[inline]
+    pub fn format(&self) -> LogFormat {
+        self.era.format()
+    }
+
+    /// Whether the command at `position` was logged under an earlier format than the present one.
+    #[inline]
+    pub(crate) fn is_of_earlier_format(&self, position: Position) -> bool {
+        matches!(&self.era, Era::Numbered(era) if position < era.since)
     }
 
     /// The settings that govern the next slot.
@@ -256,6 +290,7 @@ impl GlobalState {
         let mut reshuffle = None;
         if let Body::Reconfigure(next) = &value.body {
             (self.epoch, self.settings) = (next.epoch, next.settings);
+            self.raise_format(next.format);
             self.sessions.shares.on_membership(next);
             reshuffle =
                 (next.placement != self.placement).then(|| self.place(&next.placement, shard));
@@ -265,6 +300,15 @@ impl GlobalState {
             (self.log_digest, self.bulk, self.submitter) = Default::default();
         }
         reshuffle
+    }
+
+    /// A restore never raises formats 1 and 2: their journals' memberships only read as format 3's.
+    fn raise_format(&mut self, format: LogFormat) {
+        if format > self.format()
+            && let Some(limits) = self.era.limits()
+        {
+            self.era = Era::new(format, self.next_position, std::mem::take(limits));
+        }
     }
 
     fn place(&mut self, placement: &Placement, shard: ShardId) -> Reshuffle {
@@ -286,7 +330,11 @@ impl GlobalState {
     }
 
     pub(crate) fn footprints(&self) -> Option<&Footprints> {
-        if let Era::Current(limits) = &self.era { Some(&limits.footprints) } else { None }
+        match &self.era {
+            Era::Release01(_) | Era::Format2 => None,
+            Era::Format3(limits) => Some(&limits.footprints),
+            Era::Numbered(era) => Some(&era.limits.footprints),
+        }
     }
 
     /// See [`Footprints::admit`]. Every lane must call it, whether or not it runs a participant.
@@ -450,8 +498,8 @@ impl GlobalState {
     ) -> Moment {
         let (log_ms, wall_ms) = (self.log_ms(), self.wall_ms);
         let growth = self.growth(self.has_free_memory(shard, partition, account));
-        let rules = self.era.rules();
-        Moment { position, width, commit: position, log_ms, wall_ms, growth, rules }
+        let format = self.format();
+        Moment { position, width, commit: position, log_ms, wall_ms, growth, format }
     }
 
     #[inline]

@@ -9,6 +9,7 @@ pub mod codec;
 pub mod feed;
 mod ids;
 mod locks;
+mod log_format;
 mod machine_id;
 mod moment;
 mod route;
@@ -19,8 +20,9 @@ mod without_log;
 
 pub use ids::{NodeId, PartitionId, Position};
 pub use locks::{KeyRange, Locks};
+pub use log_format::LogFormat;
 pub use machine_id::{BadMachineName, MachineId, MachineMismatch};
-pub use moment::{Growth, Moment, Rules};
+pub use moment::{Growth, Moment};
 pub use route::{MAX_PARTICIPANTS, Participants, Route};
 pub use state_machine::{MAX_COMMAND_BYTES, Participant, Reading, StateMachine};
 pub use transaction::{

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Position;
+use crate::{LogFormat, Position};
 
 /// The context in which a command runs: its position in the log, the time, and whether it may take
 /// memory. All of it comes from the log, so it is the same on every replica.
@@ -24,28 +24,19 @@ pub struct Moment {
     pub wall_ms: u64,
     /// Whether the command may take more memory in this partition, as of `position`.
     pub growth: Growth,
-    pub rules: Rules,
+    /// The log's format, which is the same at `position` and `commit`. A command must have the effect and the result that it had in
+    /// the release which logged it, so a rule that has changed since depends on this.
+    #[serde(with = "crate::log_format::in_moment")]
+    pub format: LogFormat,
 }
 
 impl Moment {
     /// The moment of a command that does not wait, in a partition that may grow. It is for tests
     /// and tools that run a state machine without a log.
     pub const fn new(position: Position, width: u32, log_ms: u64, wall_ms: u64) -> Moment {
-        let (growth, rules) = (Growth::Allowed, Rules::Current);
-        Moment { position, width, commit: position, log_ms, wall_ms, growth, rules }
+        let (growth, format) = (Growth::Allowed, LogFormat::LATEST);
+        Moment { position, width, commit: position, log_ms, wall_ms, growth, format }
     }
-}
-
-/// The release whose behaviour a command must have.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Rules {
-    Current,
-    /// A restore is replaying a journal of release 0.1. A state machine that was part of that
-    /// release must give each command the result that it gave then.
-    Release01,
-    /// A restore is replaying a journal of log format 2, in which the memory that transactions
-    /// take and add was not limited. Votes must be as they were then.
-    Format2,
 }
 
 /// Whether a partition may take more memory. It comes from the log, so every replica sees the same.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use strum::VariantArray;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{ClusterSettings, Member, Membership, Setting, Slot, codec};
+use crate::{ClusterSettings, LogFormat, Member, Membership, Setting, Slot, codec};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GenesisHash(pub u64);
@@ -23,6 +23,7 @@ impl GenesisHash {
     ///
     /// Addresses and zones are left out, since no result depends on them. So are settings that have
     /// their initial values, so that a new setting does not change the hash of an existing cluster.
+    /// Format 3 is left out for the same reason.
     pub fn of(first: &Membership, restored_at: Slot) -> GenesisHash {
         let Membership { nodes, grid, placement, plain, settings, .. } = first;
         let node = |(id, member): (_, &Member)| {
@@ -34,6 +35,9 @@ impl GenesisHash {
         let settings: Vec<_> = set.map(|&it| (it.to_string(), settings.get(it))).collect();
         let grid = (&grid.columns, grid.write_quorum);
         let all = (nodes, grid, &placement.map, plain, settings, restored_at);
-        GenesisHash(xxh3_64(&codec::encode(&all)))
+        GenesisHash(xxh3_64(&match first.format {
+            LogFormat::V3 => codec::encode(&all),
+            format => codec::encode(&(all, format)),
+        }))
     }
 }

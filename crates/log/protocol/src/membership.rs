@@ -1,13 +1,15 @@
 //! Who is in the cluster, where the data is placed, and the settings that all must share.
 
+mod encoding;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    ClusterSettings, Epoch, Fingerprint, Grid, LogId, NodeId, Placement, Setting, ShardId, Slot,
-    codec,
+    ClusterSettings, Epoch, Fingerprint, Grid, LogFormat, LogId, NodeId, Placement, Setting,
+    ShardId, Slot, codec,
 };
 
 #[derive(
@@ -66,9 +68,15 @@ pub struct Member {
 /// A membership is chosen in the log, so there is one for each epoch, and any
 /// [trusted](Member::is_trusted) member that holds a later one may pass it on to anybody in that log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Membership {
+    /// The format of the slots that this membership governs.
+    #[serde(default = "LogFormat::unnumbered", skip_serializing_if = "LogFormat::is_unnumbered")]
+    #[serde(deserialize_with = "encoding::in_text_only")]
+    pub format: LogFormat,
     /// The log in which it was chosen. The first membership comes before the log, and has none.
     /// Filled in by the leader.
+    #[serde(deserialize_with = "encoding::in_text_only")]
     pub log: Option<LogId>,
     pub epoch: Epoch,
     /// The slot that holds this membership. It governs the slots after it.

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use crate::{Context, Grid, Member, Membership, NodeId, Placement, Role, Settings, ShardId};
+use crate::{
+    Context, Grid, LogFormat, Member, Membership, NodeId, Placement, Role, Settings, ShardId,
+};
 
 pub fn two_proxies() -> Context {
     proxies(2)
@@ -16,6 +18,7 @@ pub fn proxies(count: u32) -> Context {
         (NodeId(id), Member { name, address, http, zone, roles, shard: None })
     };
     let membership = Membership {
+        format: LogFormat::LATEST,
         log: None,
         epoch: Default::default(),
         since: Default::default(),

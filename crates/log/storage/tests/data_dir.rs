@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use gridlog_protocol::{ClusterId, Grid, MachineId, Membership, Placement, ShardId};
+use gridlog_protocol::{ClusterId, Grid, LogFormat, MachineId, Membership, Placement, ShardId};
 use gridlog_storage::data_dir::Refusal;
 use gridlog_storage::frame::{BadFrame, Format};
 use gridlog_storage::{DataDir, Identity};
@@ -147,6 +147,7 @@ fn a_cached_membership_comes_back_unless_it_is_damaged() {
     let dir = DataDir::open(root.path(), &identity(1, "a")).unwrap();
     assert_eq!(dir.cached_membership().unwrap(), None);
     let membership = Membership {
+        format: LogFormat::LATEST,
         log: None,
         epoch: Default::default(),
         since: Default::default(),

@@ -7,8 +7,8 @@ use gridlog_metadata::Namespace;
 use gridlog_protocol::access::Credentials;
 use gridlog_protocol::wire::frontend::{Request, Response};
 use gridlog_protocol::{
-    ClientId, ConnId, Context, Effect, Epoch, Grid, Member, Membership, NodeId, Placement, Role,
-    Settings, ShardId, Slot, Tag, codec,
+    ClientId, ConnId, Context, Effect, Epoch, Grid, LogFormat, Member, Membership, NodeId,
+    Placement, Role, Settings, ShardId, Slot, Tag, codec,
 };
 use gridlog_replica::{Host, Inline, Setup, Tuning};
 use gridlog_storage::{MemFs, VoteLog, VoteLogOptions};
@@ -38,6 +38,7 @@ pub fn membership() -> Arc<Membership> {
         shard: Some(ShardId(0)),
     };
     Arc::new(Membership {
+        format: LogFormat::LATEST,
         log: None,
         epoch: Epoch(0),
         since: Slot(0),

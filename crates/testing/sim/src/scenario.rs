@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use gridlog_metadata::Namespace;
 use gridlog_protocol::{
-    Epoch, Grid, MachineId, Member, Membership, NodeId, Placement, Role, Settings, ShardId, Slot,
-    Time,
+    Epoch, Grid, LogFormat, MachineId, Member, Membership, NodeId, Placement, Role, Settings,
+    ShardId, Slot, Time,
 };
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -253,6 +253,7 @@ pub fn enrol(membership: &mut Membership, roles: &[Role], shard: Option<ShardId>
 
 pub fn unstaffed(shards: u16, write_quorum: usize, plain: bool) -> Membership {
     Membership {
+        format: LogFormat::LATEST,
         log: None,
         epoch: Epoch::default(),
         since: Slot::default(),

@@ -101,7 +101,8 @@ impl<S: StateMachine> Lane<S> {
     }
 
     /// A queued command takes effect at a vote, and must not once its session has ended, or the one
-    /// that it acts for, or if it would add too much for now.
+    /// that it acts for, or if it would add too much for now. Nor does it outlast its format, so no
+    /// state machine ever judges one format's votes by another's rules.
     fn apply_votes(
         &mut self,
         recipients: impl Iterator<Item = PartitionId>,
@@ -112,7 +113,8 @@ impl<S: StateMachine> Lane<S> {
     ) {
         let caller = self.votes_on_behalf.get(&transaction);
         let are_open = self.is_open(client) && caller.is_none_or(|&it| self.is_open(it));
-        if are_open && !self.held_back_votes.contains(&transaction) {
+        let is_outdated = self.global.is_of_earlier_format(transaction);
+        if are_open && !is_outdated && !self.held_back_votes.contains(&transaction) {
             let record = |now| Record::Vote { now, transaction, votes: Cow::Borrowed(votes) };
             self.apply_submitted(recipients, position, record, sink);
         } else {

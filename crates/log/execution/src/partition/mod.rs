@@ -13,7 +13,7 @@ use std::collections::HashSet;
 use gridlog_protocol::wire::frontend::NO_FLOOR;
 use gridlog_protocol::wire::value::ReplyTo;
 use gridlog_protocol::{
-    ClientId, Moment, NodeId, PartitionId, Principal, Rules, Seq, Slot, StateMachine,
+    ClientId, LogFormat, Moment, NodeId, PartitionId, Principal, Seq, Slot, StateMachine,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -174,7 +174,7 @@ impl<S: StateMachine> Partition<S> {
     pub fn on_command(&mut self, arrival: &Arrival, command: &[u8], sink: &mut Sink<'_>) {
         if self.has_queue() {
             self.on_write_beside_queue(arrival, command, sink);
-        } else if arrival.at.rules == Rules::Release01 {
+        } else if arrival.at.format == LogFormat::V1 {
             self.on_write_in_release_0_1(arrival, command, sink);
         } else {
             self.run(arrival, command, sink);

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use gridlog_protocol::codec::{self, Malformed};
 use gridlog_protocol::wire::value::ReplyTo;
 use gridlog_protocol::{
-    ClientId, Growth, Moment, NodeId, PartitionId, Position, Principal, Rules, Seq, Slot,
+    ClientId, Growth, LogFormat, Moment, NodeId, PartitionId, Position, Principal, Seq, Slot,
 };
 use serde::{Deserialize, Serialize};
 
@@ -67,10 +67,10 @@ impl Arrival {
     fn upgrade(self) -> partition::Arrival {
         let Arrival { slot, at, client, seq, floor, responder, reply_to, watched } = self;
         let (position, width, log_ms, wall_ms, growth) = at;
-        let rules = Rules::Release01;
+        let format = LogFormat::V1;
         partition::Arrival {
             slot,
-            at: Moment { growth, rules, ..Moment::new(position, width, log_ms, wall_ms) },
+            at: Moment { growth, format, ..Moment::new(position, width, log_ms, wall_ms) },
             client,
             tenant: Principal::default(),
             seq,

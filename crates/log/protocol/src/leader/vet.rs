@@ -28,6 +28,9 @@ pub(super) fn vet(now: &Membership, next: &Membership, health: &Health) -> Resul
     if next.plain != now.plain {
         return Err("a cluster cannot change between the plain layout and another".into());
     }
+    if next.format != now.format {
+        return Err("a change of membership cannot change the log's format".into());
+    }
     seats(now, next)?;
     placement(now, next, health)?;
     for role in [Role::Leader, Role::Proxy] {

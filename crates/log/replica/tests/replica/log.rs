@@ -33,6 +33,7 @@ pub fn membership(replicas: u32) -> Membership {
     let hub = member(HUB, &[Role::Batcher, Role::Leader, Role::Acceptor, Role::Unbatcher]);
     let replicas = (0..replicas).map(|id| member(NodeId(id), &[Role::Replica]));
     Membership {
+        format: LogFormat::LATEST,
         // The hub answers no inquiry about the log, so the replicas must start in one.
         log: Some(LogId(1)),
         epoch: Epoch(0),

@@ -15,7 +15,8 @@ use gridlog_protocol::wire::message::Progress;
 use gridlog_protocol::wire::value::{Batch, Body, Stamp, Value};
 use gridlog_protocol::wire::vote::Vote;
 use gridlog_protocol::{
-    Ballot, ClusterId, FormatId, Grid, Membership, NodeId, Placement, ShardId, Slot, Ticket,
+    Ballot, ClusterId, FormatId, Grid, LogFormat, Membership, NodeId, Placement, ShardId, Slot,
+    Ticket,
 };
 use gridlog_storage::frame::{Format, Salt};
 use gridlog_storage::{
@@ -49,6 +50,7 @@ fn trim(slot: u64) -> Record {
 
 fn membership(since: u64) -> Record {
     let membership = Membership {
+        format: LogFormat::LATEST,
         log: None,
         epoch: Default::default(),
         since: Slot(since),

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use gridlog_protocol::wire::message::{Envelope, Message, Replies};
 use gridlog_protocol::wire::trust::Trust;
 use gridlog_protocol::{
-    ClusterId, ConnId, Cost, Epoch, Grid, MachineId, Member, Membership, NodeId, Placement,
-    Principal, Served, ShardId, Slot, codec,
+    ClusterId, ConnId, Cost, Epoch, Grid, LogFormat, MachineId, Member, Membership, NodeId,
+    Placement, Principal, Served, ShardId, Slot, codec,
 };
 use gridlog_transport::handshake::{CallerReader, Greeting, Identity, WireError};
 use gridlog_transport::tls::{Holder, Tls};
@@ -156,6 +156,7 @@ pub fn membership_of(peer: NodeId, address: impl ToString) -> Membership {
         shard: None,
     };
     Membership {
+        format: LogFormat::LATEST,
         log: None,
         epoch: Epoch(0),
         since: Slot(0),

@@ -41,6 +41,7 @@ fn membership(shards: u16) -> Membership {
         shard: Some(ShardId(shard)),
     };
     Membership {
+        format: LogFormat::LATEST,
         log: None,
         epoch: Epoch(0),
         since: Slot(0),

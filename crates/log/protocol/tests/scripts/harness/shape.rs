@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use gridlog_protocol::{Epoch, Grid, Member, Membership, NodeId, Placement, Role, ShardId, Slot};
+use gridlog_protocol::{
+    Epoch, Grid, LogFormat, Member, Membership, NodeId, Placement, Role, ShardId, Slot,
+};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Shape {
@@ -68,6 +70,7 @@ impl Shape {
         }
         let seated: Vec<_> = nodes.keys().copied().take(seats).collect();
         Membership {
+            format: LogFormat::LATEST,
             log: None,
             epoch: Epoch(0),
             since: Slot(0),

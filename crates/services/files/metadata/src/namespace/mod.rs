@@ -45,7 +45,7 @@ use std::io;
 use std::ops::ControlFlow;
 
 use gridlog_machine::{
-    Actions, Locks, Moment, Participant, Participants, PartitionId, Position, Reading, Rules,
+    Actions, Locks, LogFormat, Moment, Participant, Participants, PartitionId, Position, Reading,
     StateMachine, Tally, Transaction, Voting, codec,
 };
 
@@ -302,9 +302,9 @@ impl Namespace {
     /// Carries out a command that was sent to this partition alone.
     #[inline]
     fn write(&mut self, at: Moment, command: &[u8]) -> Result<Reply, Refusal> {
-        let Command { op, path, options } = match at.rules {
-            Rules::Current | Rules::Format2 => Command::parse(command)?,
-            Rules::Release01 => self.admit_in_release_0_1(command)?,
+        let Command { op, path, options } = match at.format {
+            LogFormat::V1 => self.admit_in_release_0_1(command)?,
+            _ => Command::parse(command)?,
         };
         let answer = match op {
             Op::Import { count, items, .. } => {

@@ -4,7 +4,7 @@
 //! a command for exactly two partitions. Each logged a read set, and both decided from the two. The
 //! types here are stored in those journals, so their encoding must not change.
 
-use gridlog_machine::{Growth, Moment, Participant, Route, Rules, codec};
+use gridlog_machine::{Growth, LogFormat, Moment, Participant, Route, codec};
 use serde::{Deserialize, Serialize};
 
 use super::command::{Command, Refusal};
@@ -80,7 +80,7 @@ fn error(refusal: Refusal) -> Error {
 /// Decides a rename between two partitions, and returns the record that is to move.
 fn judge(rename: &Rename<'_>, source: Option<End>, target: &Target) -> Result<Record, Error> {
     let [from, to] = [source, target.occupant].map(|end| end.map(End::with_lease_judged));
-    let moved = rename.check(0, Rules::Release01, from, to).map_err(error)?;
+    let moved = rename.check(0, LogFormat::V1, from, to).map_err(error)?;
     let (mut moved, source) = moved.zip(source).ok_or(Error::Invalid)?;
     if !moved.growth.fits(target.room) {
         return Err(Error::QuotaExceeded);

@@ -4,7 +4,7 @@
 //! [rename between partitions](super::transaction) uses them too. They run in the order that
 //! decides between errors: [`Rename::check`], then the quotas, then [`Rename::check_space`].
 
-use gridlog_machine::{Growth, Moment, Rules};
+use gridlog_machine::{Growth, LogFormat, Moment};
 
 use super::Namespace;
 use super::command::Refusal;
@@ -59,7 +59,7 @@ impl<'a> Rename<'a> {
     pub fn check(
         &self,
         log_ms: u64,
-        rules: Rules,
+        format: LogFormat,
         source: Option<Found>,
         replaced: Option<Found>,
     ) -> Result<Option<Move>, Refusal> {
@@ -71,7 +71,7 @@ impl<'a> Rename<'a> {
             return Ok(None);
         }
         self.check_shape(&source, replaced.as_ref())?;
-        self.check_volumes(source.record.kind, rules)?;
+        self.check_volumes(source.record.kind, format)?;
         check_token(source.record.live_grant(log_ms), self.token)?;
         check_token(replaced.and_then(|old| old.record.live_grant(log_ms)), self.to_token)?;
         let weight = source.weight()?;
@@ -99,15 +99,13 @@ impl<'a> Rename<'a> {
 
     /// A rename never makes, moves or replaces a volume, and in release 0.1 no directory could
     /// leave its volume.
-    fn check_volumes(&self, kind: Kind, rules: Rules) -> Result<(), Error> {
+    fn check_volumes(&self, kind: Kind, format: LogFormat) -> Result<(), Error> {
         if !self.crosses_volumes() {
             return Ok(());
         }
         let names_a_volume = self.from.depth() == 1 || self.to.depth() == 1;
         match kind {
-            Kind::Directory if names_a_volume || rules == Rules::Release01 => {
-                Err(Error::CrossVolume)
-            }
+            Kind::Directory if names_a_volume || format == LogFormat::V1 => Err(Error::CrossVolume),
             Kind::File if names_a_volume => Err(Error::Invalid),
             _ => Ok(()),
         }
@@ -142,7 +140,7 @@ impl Namespace {
     pub(super) fn rename(&mut self, at: Moment, rename: &Rename<'_>) -> Result<Answer, Refusal> {
         let (from, to) = (self.locate(rename.from)?, self.locate(rename.to)?);
         if let Some(moved) =
-            rename.check(at.log_ms, at.rules, self.found(&from), self.found(&to))?
+            rename.check(at.log_ms, at.format, self.found(&from), self.found(&to))?
         {
             let common = self.common_ancestor(rename, &from, &to);
             self.check_room(to.parent, common, moved.growth)?;

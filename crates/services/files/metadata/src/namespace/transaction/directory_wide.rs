@@ -10,7 +10,7 @@
 //! Each holder needs a placeholder for every directory above the target. So a rename can add much
 //! memory, though it moves no entry. That is limited, paced, and refused where memory has run out.
 
-use gridlog_machine::{Actions, Growth, MAX_VOTE_BYTES, Moment, Rules, Transaction, codec};
+use gridlog_machine::{Actions, Growth, LogFormat, MAX_VOTE_BYTES, Moment, Transaction, codec};
 
 use super::preconditions::require;
 use super::rename::{RenameEffect, is_paced};
@@ -81,7 +81,7 @@ impl Namespace {
         transaction: &Transaction<'_>,
         vote: &mut Statement,
     ) {
-        let is_limited = at.rules == Rules::Current;
+        let is_limited = at.format >= LogFormat::V3;
         if is_limited && at.growth != Growth::Allowed && self.would_grow(rename) {
             vote.say(Fact::WouldGrow);
         }

@@ -12,7 +12,7 @@
 //!
 //! [directory-wide]: super::directory_wide
 
-use gridlog_machine::{Actions, Moment, PartitionId, Rules, Transaction};
+use gridlog_machine::{Actions, LogFormat, Moment, PartitionId, Transaction};
 
 use super::directory_wide::{self, SplitMove};
 use super::votes::{End, Evidence, Fact, Statement};
@@ -29,7 +29,7 @@ pub(super) const ENTRY_BYTES: u64 = 200;
 
 /// Whether a transaction that adds this much must do so by a payload.
 pub(super) fn is_paced(at: Moment, growth_bytes: u64) -> bool {
-    growth_bytes > MAX_UNPACED_BYTES && at.rules == Rules::Current
+    growth_bytes > MAX_UNPACED_BYTES && at.format >= LogFormat::V3
 }
 
 pub struct RenameEffect<'a> {
@@ -112,7 +112,7 @@ pub fn judge<'a>(
 ) -> Result<Effect<'a>, Halt> {
     let (source, target) = (evidence.entry(End::Source)?, evidence.entry(End::Target)?);
     // Leases are judged now, and not as of a vote, since a reader may have seen one end meanwhile.
-    let Some(moved) = rename.check(at.log_ms, at.rules, source.found, target.found)? else {
+    let Some(moved) = rename.check(at.log_ms, at.format, source.found, target.found)? else {
         return Ok(Effect::None);
     };
     let cargo = match moved.source.record.kind {

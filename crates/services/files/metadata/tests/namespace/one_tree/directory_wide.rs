@@ -98,8 +98,8 @@ fn no_directory_leaves_its_volume_in_a_journal_of_release_0_1() {
     let neighbour = neighbour_of("/v");
     let mut service = Service::with(&["/v/", "/v/d/", &format!("{neighbour}/")]);
     let to = format!("{neighbour}/d");
-    service.at.rules = gridlog_machine::Rules::Release01;
+    service.at.format = gridlog_machine::LogFormat::V1;
     assert_eq!(service.run(rename("/v/d", &to)), Err(Error::CrossVolume));
-    service.at.rules = gridlog_machine::Rules::Current;
+    service.at.format = gridlog_machine::LogFormat::LATEST;
     assert_eq!(service.run(rename("/v/d", &to)), Ok(Answer::Done));
 }

@@ -1,6 +1,6 @@
 //! Renames of large directories at the limits of the layout.
 
-use gridlog_machine::{Rules, StateMachine};
+use gridlog_machine::{LogFormat, StateMachine};
 use gridlog_metadata::check_invariants;
 
 use super::*;
@@ -122,7 +122,7 @@ fn no_rename_gives_its_holders_more_placeholders_than_the_limit() {
     let [deepest, too_deep] = [2, 3].map(|more| below_split_chain(&mut service, levels + more));
 
     let mut old_journal = service.clone();
-    old_journal.at.rules = Rules::Format2;
+    old_journal.at.format = LogFormat::V2;
     assert_eq!(old_journal.run(rename("/v/d", &too_deep)), Ok(Answer::Done));
 
     let before = size(&service);

@@ -1,0 +1,60 @@
+//! The number that says how a cluster's log is laid out and what its commands do.
+
+use std::fmt;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// The format of a log, from some slot on. A release that changes stored bytes, a command's effect or
+/// what a state hash covers does so under a new format, and keeps the old rule for the old slots.
+///
+/// The format is part of the membership, so all replicas change rules at the same slot. It never falls.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LogFormat(pub u8);
+
+impl LogFormat {
+    /// Release 0.1. It is in force only while a restore replays a journal.
+    pub const V1: LogFormat = LogFormat(1);
+    /// The memory that transactions take and add was not limited. It too is only for a restore.
+    pub const V2: LogFormat = LogFormat(2);
+    /// The development build `766c1b1c`. Its log is replayed up to the slot that raises the format.
+    pub const V3: LogFormat = LogFormat(3);
+    /// Release 0.2.
+    pub const V4: LogFormat = LogFormat(4);
+    /// The format of new clusters.
+    pub const LATEST: LogFormat = LogFormat::V4;
+
+    /// The format of a membership or a configuration that names none.
+    pub const fn unnumbered() -> LogFormat {
+        LogFormat::V3
+    }
+
+    pub fn is_unnumbered(&self) -> bool {
+        *self == LogFormat::unnumbered()
+    }
+}
+
+impl Default for LogFormat {
+    fn default() -> LogFormat {
+        LogFormat::LATEST
+    }
+}
+
+impl fmt::Display for LogFormat {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// The encoding of a [`Moment`](crate::Moment)'s format. Snapshots hold the moments of queued commands,
+/// and format 3 wrote a zero for itself.
+pub(crate) mod in_moment {
+    use super::*;
+
+    pub fn serialize<S: Serializer>(format: &LogFormat, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_u8(if *format == LogFormat::V3 { 0 } else { format.0 })
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<LogFormat, D::Error> {
+        u8::deserialize(from).map(|it| if it == 0 { LogFormat::V3 } else { LogFormat(it) })
+    }
+}

@@ -1,0 +1,109 @@
+//! How a membership is encoded, on the wire and in every file.
+//!
+//! ```text
+//! format 3:        log | the other fields
+//! later:  format | log | the other fields
+//! ```
+//!
+//! Format 3 had no number, and state hashes cover its memberships' bytes, so those must stay as they
+//! were. They begin with the 0 or 1 of an `Option`, which no later format has for its number.
+
+use std::fmt;
+
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{LogFormat, Membership};
+
+impl Serialize for Membership {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        Membership::serialize(self, to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Membership {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        match from.is_human_readable() {
+            true => Membership::deserialize(from),
+            false => from.deserialize_tuple(3, Fields),
+        }
+    }
+}
+
+/// Reads `format` or `log` from JSON, where fields have names. In bytes, [`Fields`] has read both.
+pub(super) fn in_text_only<'de, T, D>(from: D) -> Result<T, D::Error>
+where
+    T: Deserialize<'de> + Default,
+    D: Deserializer<'de>,
+{
+    if from.is_human_readable() { T::deserialize(from) } else { Ok(T::default()) }
+}
+
+#[derive(Deserialize)]
+struct OtherFields(#[serde(with = "Membership")] Membership);
+
+struct Fields;
+
+impl<'de> Visitor<'de> for Fields {
+    type Value = Membership;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a membership")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Membership, A::Error> {
+        let (format, log) = match next(&mut fields)? {
+            LogFormat(0) => (LogFormat::V3, None),
+            LogFormat(1) => (LogFormat::V3, Some(next(&mut fields)?)),
+            format if format > LogFormat::V3 => (format, next(&mut fields)?),
+            format => return Err(A::Error::custom(format!("format {format} had no number"))),
+        };
+        let OtherFields(others) = next(&mut fields)?;
+        Ok(Membership { format, log, ..others })
+    }
+}
+
+fn next<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(fields: &mut A) -> Result<T, A::Error> {
+    fields.next_element()?.ok_or_else(|| A::Error::custom("a membership ends too soon"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{GenesisHash, LogId, Slot, codec, testing};
+
+    fn membership(format: LogFormat, log: Option<LogId>) -> Membership {
+        Membership { format, log, ..Membership::clone(&testing::two_proxies().membership) }
+    }
+
+    fn logs() -> [Option<LogId>; 2] {
+        [None, Some(LogId(77))]
+    }
+
+    #[test]
+    fn format_3_has_no_number_and_later_formats_begin_with_theirs() {
+        for log in logs() {
+            let it = membership(LogFormat::V3, log);
+            let first = (it.log, it.epoch, it.since, &it.nodes, it.next_id, it.next_shard);
+            let rest =
+                (&it.grid, &it.placement, it.plain, it.settings, &it.former_names, &it.moved);
+            let old = codec::encode(&(first, rest));
+            assert_eq!(codec::encode(&it), old);
+            assert_eq!(codec::encode(&membership(LogFormat::V4, log)), [&[4], &old[..]].concat());
+        }
+    }
+
+    #[test]
+    fn each_format_is_read_back() {
+        for (format, log) in [3, 4, 5].into_iter().flat_map(|it| logs().map(|log| (it, log))) {
+            let it = membership(LogFormat(format), log);
+            assert_eq!(codec::decode(&codec::encode(&it)), Ok(it));
+        }
+    }
+
+    #[test]
+    fn logs_that_begin_in_different_formats_have_different_genesis_hashes() {
+        let hash = |format| GenesisHash::of(&membership(format, None), Slot(0));
+        assert_ne!(hash(LogFormat::V3), hash(LogFormat::V4));
+    }
+}
