@@ -68,6 +68,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Half a transaction in an uneven backup](half-a-transaction-in-an-uneven-backup.md)
 - [Generations](generations.md): why a restore cannot repeat a fencing token
 - [Naming the state machine](naming-the-state-machine.md), and [claiming ports](claiming-ports.md)
+- [A small `StateMachine`](a-small-state-machine.md): optional parts without associated types
 - [The status page](status-page.md), and [one judgement of health](one-judgement-of-health.md) for it, the commands and the alerts
 
 **Speed**

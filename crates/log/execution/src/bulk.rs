@@ -5,7 +5,7 @@
 //! many times its own size in memory. So a shard admits only so much growth in each interval of log
 //! time, and then tells the senders of bulk commands to retry. Small commands are never held back.
 //!
-//! The [accounts](StateMachine::account_of) that ask share the budget equally. What one is admitted
+//! The [accounts](gridlog_machine::parts::Costs::account_of) that ask share the budget equally. What one is admitted
 //! becomes its debt, each interval repays one share, and one that owes a share must wait. That takes
 //! an interval to settle, so a small reserve lets light users past a burst that has just begun.
 //!
@@ -62,7 +62,7 @@ impl BulkCommand {
         let placed = CommandDecoder::default().decode(record)?;
         let growth_bytes = growth_bytes(placed.command.bytes, placed.command.width);
         (growth_bytes > BULK_BYTES).then(|| BulkCommand {
-            account: S::account_of(placed.partition, placed.command.bytes),
+            account: (S::PARTS.costs.account_of)(placed.partition, placed.command.bytes),
             offset: placed.offset,
             growth_bytes,
         })

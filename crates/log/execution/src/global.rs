@@ -395,7 +395,7 @@ impl GlobalState {
         partition: PartitionId,
         command: &Command,
     ) -> bool {
-        let account = || S::account_of(partition, command.bytes);
+        let account = || (S::PARTS.costs.account_of)(partition, command.bytes);
         let holder = self.placement.shard_of(partition);
         if !is_bulk(command) || !self.has_free_memory(holder, partition, account) {
             return false;

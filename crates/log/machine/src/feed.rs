@@ -8,7 +8,7 @@
 //! Changes are recorded and watched by **topic**. A topic is named by a partition, its **home**. In
 //! most state machines, a change's topic is simply the partition in which it happens. One that
 //! *spreads* a home's data over other partitions says so with
-//! [`topics`](crate::StateMachine::topics) and [`spread_until`](crate::StateMachine::spread_until).
+//! [`topics`](crate::parts::ChangeFeed::topics) and [`spread_until`](crate::parts::ChangeFeed::spread_until).
 
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +20,7 @@ pub const PREFIX: &[u8] = b"\xff\0feed";
 /// The limit on a question with its filter. Several nodes decode each, so it bounds their work.
 pub const MAX_QUESTION_BYTES: usize = 5 << 10;
 
-/// What [`spread_until`](crate::StateMachine::spread_until) gives for data that is spread now.
+/// What [`spread_until`](crate::parts::ChangeFeed::spread_until) gives for data that is spread now.
 pub const STILL_SPREAD: Position = Position(u64::MAX);
 
 /// Which changes a question is about, and where it looks for them.
@@ -62,7 +62,7 @@ pub enum Question<'a> {
     /// Changes are recorded only while somebody keeps asking for them.
     Changes {
         scope: Scope,
-        /// See [`StateMachine::show_change`](crate::StateMachine::show_change).
+        /// See [`show_change`](crate::parts::ChangeFeed::show_change).
         #[serde(borrow, with = "serde_bytes")]
         filter: &'a [u8],
         /// The page begins after this position. With `None`, it is empty and ends at the latest

@@ -1,7 +1,8 @@
 //! What a service needs in order to be replicated by the log, and nothing of how the log works.
 //!
-//! A service implements [`StateMachine`] for one partition of its state. Its clients give each
-//! command a [`Route`], and both may use [`codec`] for commands and results.
+//! A service implements [`StateMachine`] for one partition of its state, and any optional [`parts`]
+//! that it needs. Its clients give each command a [`Route`], and both may use
+//! [`codec`] for commands and results.
 
 pub mod alteration;
 pub mod cache;
@@ -11,6 +12,7 @@ mod ids;
 mod locks;
 mod machine_id;
 mod moment;
+pub mod parts;
 mod route;
 mod state_machine;
 pub mod transaction;
@@ -21,8 +23,9 @@ pub use ids::{NodeId, PartitionId, Position};
 pub use locks::{KeyRange, Locks};
 pub use machine_id::{BadMachineName, MachineId, MachineMismatch};
 pub use moment::{Growth, Moment, Rules};
+pub use parts::Participant;
 pub use route::{MAX_PARTICIPANTS, Participants, Route};
-pub use state_machine::{MAX_COMMAND_BYTES, Participant, Reading, StateMachine};
+pub use state_machine::{MAX_COMMAND_BYTES, Reading, StateMachine};
 pub use transaction::{
     Actions, MAX_LATER_VOTES, MAX_VOTE_BYTES, Message, Payload, Tally, Transaction, Vote, Voting,
 };

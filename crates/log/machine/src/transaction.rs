@@ -2,16 +2,16 @@
 //!
 //! A transaction is a command for several partitions, which are its *participants*.
 //!
-//! 1. Each participant takes the command's [locks](crate::StateMachine::locks), in log order.
-//! 2. Once it holds them, it [votes](crate::StateMachine::vote). The vote is logged and delivered
+//! 1. Each participant takes the command's [locks](crate::parts::Transactions::locks), in log order.
+//! 2. Once it holds them, it [votes](crate::parts::Transactions::vote). The vote is logged and delivered
 //!    to all participants.
-//! 3. When everybody has voted, each participant [tallies](crate::StateMachine::tally) the votes.
+//! 3. When everybody has voted, each participant [tallies](crate::parts::Transactions::tally) the votes.
 //!    The tally may ask one participant to vote again, and is then repeated.
 //! 4. The position of the vote that settles the tally is the *commit point*. There every
-//!    participant [commits](crate::StateMachine::commit) its share and unlocks.
+//!    participant [commits](crate::parts::Transactions::commit) its share and unlocks.
 //!
 //! Nothing that a reader can see may change before the commit point, so reads never wait for locks.
-//! A transaction that is undecided after a second is [aborted](crate::StateMachine::abort).
+//! A transaction that is undecided after a second is [aborted](crate::parts::Transactions::abort).
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -35,7 +35,7 @@ pub struct Transaction<'a> {
     /// Empty until every participant has voted. Then it has one vote for each, in the order of
     /// `participants`, followed by the later votes in the order in which they were asked for.
     pub votes: &'a [Vote],
-    /// What [`summarize`](crate::StateMachine::summarize) made of `votes`. It is empty if that was not
+    /// What [`summarize`](crate::parts::Transactions::summarize) made of `votes`. It is empty if that was not
     /// called, so it must only ever save work.
     pub summary: &'a [u8],
 }
@@ -57,7 +57,7 @@ pub struct Vote {
 }
 
 /// The data that a vote brings to the participants, beside the facts from which they decide. See
-/// [`payload_of`](crate::StateMachine::payload_of).
+/// [`payload_of`](crate::parts::Costs::payload_of).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Payload {
     /// About how much memory the participants gain if the transaction commits. The log paces such

@@ -15,19 +15,19 @@ pub struct Comparison {
 }
 
 pub struct Repairs {
-    /// See [`StateMachine::add_shared_state`].
+    /// See [`add_shared_state`](crate::parts::UnevenRepair::add_shared_state).
     pub disputed: BTreeSet<String>,
-    /// See [`StateMachine::add_unique_ids`].
+    /// See [`add_unique_ids`](crate::parts::UnevenRepair::add_unique_ids).
     ambiguous: BTreeSet<u64>,
-    /// See [`StateMachine::claims`].
+    /// See [`claims`](crate::parts::UnevenRepair::claims).
     claims: Vec<Vec<u8>>,
 }
 
 impl Comparison {
-    pub fn add(&mut self, partition: &impl StateMachine) {
-        partition.add_shared_state(&mut self.totals);
-        partition.add_unique_ids(&mut self.ids);
-        self.claims.extend(partition.claims());
+    pub fn add<S: StateMachine>(&mut self, partition: &S) {
+        (S::PARTS.uneven_repair.add_shared_state)(partition, &mut self.totals);
+        (S::PARTS.uneven_repair.add_unique_ids)(partition, &mut self.ids);
+        self.claims.extend((S::PARTS.uneven_repair.claims)(partition));
     }
 
     pub fn finish(self) -> Repairs {
@@ -42,11 +42,11 @@ impl Comparison {
 }
 
 impl Repairs {
-    pub fn apply(&self, partition: &mut impl StateMachine) {
-        partition.reconcile(&self.disputed);
-        partition.settle_claims(&self.claims);
+    pub fn apply<S: StateMachine>(&self, partition: &mut S) {
+        (S::PARTS.uneven_repair.reconcile)(partition, &self.disputed);
+        (S::PARTS.uneven_repair.settle_claims)(partition, &self.claims);
         if !self.ambiguous.is_empty() {
-            partition.replace_ids(&self.ambiguous);
+            (S::PARTS.uneven_repair.replace_ids)(partition, &self.ambiguous);
         }
     }
 }

@@ -36,7 +36,12 @@ pub fn transact_with_growth<S: StateMachine>(
         let machine = partitions.entry(voter).or_insert_with(|| S::new(voter));
         let at = Moment { growth: growth(voter), ..at };
         asked += 1;
-        match machine.vote(at, &Transaction { votes: so_far, ..start }, actions) {
+        match (S::PARTS.transactions.vote)(
+            machine,
+            at,
+            &Transaction { votes: so_far, ..start },
+            actions,
+        ) {
             Voting::Cast(bytes) => {
                 votes.push(Vote { voter, position: at.commit, bytes: bytes.into() })
             }
@@ -44,16 +49,17 @@ pub fn transact_with_growth<S: StateMachine>(
             _ => break,
         }
         let transaction = Transaction { votes: &votes, ..start };
-        voter = match participants
-            .get(votes.len())
-            .map_or_else(|| S::tally(at, &transaction), |&next| Tally::Ask(next))
-        {
+        voter = match participants.get(votes.len()).map_or_else(
+            || (S::PARTS.transactions.tally)(at, &transaction),
+            |&next| Tally::Ask(next),
+        ) {
             Tally::Ask(next) => next,
             Tally::Commit => return Some(commit(partitions, at, &transaction)),
         };
     }
     for id in participants.iter().take(asked) {
-        partitions.get_mut(id).expect("it has voted").abort(&start, actions);
+        let machine = partitions.get_mut(id).expect("it has voted");
+        (S::PARTS.transactions.abort)(machine, &start, actions);
     }
     None
 }
@@ -65,7 +71,13 @@ fn commit<S: StateMachine>(
 ) -> Vec<u8> {
     let mut results = transaction.participants.iter().map(|id| {
         let (machine, mut result) = (partitions.get_mut(id).expect("it has voted"), Vec::new());
-        machine.commit(at, transaction, &mut result, &mut Actions::default());
+        (S::PARTS.transactions.commit)(
+            machine,
+            at,
+            transaction,
+            &mut result,
+            &mut Actions::default(),
+        );
         result
     });
     let first = results.next().expect("a transaction has a participant");

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use gridlog_machine::parts::{Parts, Release01Replay, Transactions};
 use gridlog_machine::{
     Actions, Growth, Locks, Moment, Participant, PartitionId, Route, StateMachine, Transaction,
     Voting, codec,
@@ -62,6 +63,7 @@ impl<'a> Offer<'a> {
 impl StateMachine for Store {
     const NAME: &'static str = "kv";
     const VERSION: u32 = 1;
+    const PARTS: Parts<Self> = Parts::NONE.with_transactions().with_release_0_1_replay();
 
     fn new(partition: PartitionId) -> Store {
         Store { partition, entries: Table::new(), totals: Totals::default() }
@@ -70,47 +72,6 @@ impl StateMachine for Store {
     fn apply(&mut self, at: Moment, command: &[u8], result: &mut Vec<u8>) {
         let answer = self.own(command).map_or(Answer::Invalid, |op| self.write(op, at.growth));
         codec::append(&answer, result);
-    }
-
-    fn locks(command: &[u8], _is_transaction: bool, locks: &mut Locks) {
-        match Op::parse(command) {
-            Some(Op::Put { key, .. } | Op::Delete { key } | Op::Increment { key, .. }) => {
-                locks.add_key(key);
-            }
-            Some(Op::Swap { first, second }) => {
-                [first, second].iter().for_each(|it| locks.add_key(it))
-            }
-            Some(Op::Get { .. }) | None => {}
-        }
-    }
-
-    fn vote(&mut self, at: Moment, swap: &Transaction<'_>, _: &mut Actions) -> Voting {
-        Voting::Cast(
-            self.role_in(swap).map_or(Vec::new(), |role| self.offer(at, role, swap.command)),
-        )
-    }
-
-    fn commit(&mut self, _: Moment, swap: &Transaction<'_>, result: &mut Vec<u8>, _: &mut Actions) {
-        let answer = match (self.role_in(swap), swap.votes) {
-            (Some(role), [one, other]) => self.swap(role, swap.command, [&one.bytes, &other.bytes]),
-            _ => Answer::Invalid,
-        };
-        codec::append(&answer, result);
-    }
-
-    fn read_set_in_release_0_1(&self, at: Moment, role: Participant, command: &[u8]) -> Vec<u8> {
-        self.offer(at, role, command)
-    }
-
-    fn commit_in_release_0_1(
-        &mut self,
-        _: Moment,
-        role: Participant,
-        command: &[u8],
-        offers: [&[u8]; 2],
-        result: &mut Vec<u8>,
-    ) {
-        codec::append(&self.swap(role, command, offers), result);
     }
 
     fn read(&self, _log_ms: u64, query: &[u8], result: &mut Vec<u8>) {
@@ -165,6 +126,51 @@ impl StateMachine for Store {
             store.set(&key, Some(&value));
         }
         Ok(store)
+    }
+}
+
+impl Transactions for Store {
+    fn locks(command: &[u8], _is_transaction: bool, locks: &mut Locks) {
+        match Op::parse(command) {
+            Some(Op::Put { key, .. } | Op::Delete { key } | Op::Increment { key, .. }) => {
+                locks.add_key(key);
+            }
+            Some(Op::Swap { first, second }) => {
+                [first, second].iter().for_each(|it| locks.add_key(it))
+            }
+            Some(Op::Get { .. }) | None => {}
+        }
+    }
+
+    fn vote(&mut self, at: Moment, swap: &Transaction<'_>, _: &mut Actions) -> Voting {
+        Voting::Cast(
+            self.role_in(swap).map_or(Vec::new(), |role| self.offer(at, role, swap.command)),
+        )
+    }
+
+    fn commit(&mut self, _: Moment, swap: &Transaction<'_>, result: &mut Vec<u8>, _: &mut Actions) {
+        let answer = match (self.role_in(swap), swap.votes) {
+            (Some(role), [one, other]) => self.swap(role, swap.command, [&one.bytes, &other.bytes]),
+            _ => Answer::Invalid,
+        };
+        codec::append(&answer, result);
+    }
+}
+
+impl Release01Replay for Store {
+    fn read_set_in_release_0_1(&self, at: Moment, role: Participant, command: &[u8]) -> Vec<u8> {
+        self.offer(at, role, command)
+    }
+
+    fn commit_in_release_0_1(
+        &mut self,
+        _: Moment,
+        role: Participant,
+        command: &[u8],
+        offers: [&[u8]; 2],
+        result: &mut Vec<u8>,
+    ) {
+        codec::append(&self.swap(role, command, offers), result);
     }
 }
 

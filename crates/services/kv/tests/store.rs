@@ -1,4 +1,5 @@
 use gridlog_kv::{Answer, Op, PARTITIONS, Store, partition_of};
+use gridlog_machine::parts::Transactions;
 use gridlog_machine::{
     Actions, Growth, Moment, PartitionId, Position, Route, StateMachine, Transaction, Vote, Voting,
 };

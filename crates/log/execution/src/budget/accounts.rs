@@ -12,13 +12,13 @@ use crate::budget::{Budget, Charges, Cost};
 
 /// The fixed cost of a query: decoding it, finding its partition and addressing its answer.
 const QUERY_COST: Cost = 200;
-/// The cost of each lookup that [`StateMachine::lookups`] counts.
+/// The cost of each lookup that [`lookups`](gridlog_machine::parts::Costs::lookups) counts.
 const LOOKUP_COST: Cost = 30;
 
 /// What it costs to answer `query` from a state machine, apart from the bytes of the answer.
 #[inline]
 pub(crate) fn cost_of<S: StateMachine>(query: &[u8]) -> Cost {
-    QUERY_COST + LOOKUP_COST * S::lookups(query) as Cost + query.len() as Cost / 2
+    QUERY_COST + LOOKUP_COST * (S::PARTS.costs.lookups)(query) as Cost + query.len() as Cost / 2
 }
 
 /// The account of one [`Channel`]. It is valid until the next round begins.

@@ -20,7 +20,7 @@ impl<S: StateMachine> Partition<S> {
         if !arrival.watched {
             return;
         }
-        let (mut change, topics) = (None, self.machine.topics(self.id, command));
+        let (mut change, topics) = (None, (S::PARTS.feed.topics)(&self.machine, self.id, command));
         for &topic in topics.iter() {
             let is_watched = sink.out.watches.as_ref().is_none_or(|watches| watches.covers(topic));
             if !is_watched || recorder(topic, participants) != self.id {
@@ -46,6 +46,6 @@ fn describe<S: StateMachine>(command: &[u8], result: &[u8]) -> Vec<u8> {
     /// Most changes are a little shorter than their commands, but an import's is far shorter.
     const MOST_RESERVED_BYTES: usize = 256;
     let mut change = Vec::with_capacity(command.len().min(MOST_RESERVED_BYTES));
-    S::describe_change(command, result, &mut change);
+    (S::PARTS.feed.describe_change)(command, result, &mut change);
     change
 }

@@ -69,7 +69,7 @@ impl<S: StateMachine> Lane<S> {
     fn spread_until(&self, scope: Scope, filter: &[u8]) -> Position {
         let home = scope.topic().filter(|&home| self.owns(home));
         let home = home.and_then(|home| self.partitions.get(&home));
-        home.map_or(Position(0), |home| home.machine.spread_until(filter))
+        home.map_or(Position(0), |home| (S::PARTS.feed.spread_until)(&home.machine, filter))
     }
 
     /// The change lists in `scope` that have entries beyond `after`, and the position up to which
@@ -154,7 +154,7 @@ fn merge<S: StateMachine>(
         cost += CHANGE_COST + (change.len() + filter.len()) as Cost;
         last = position;
         shown.clear();
-        S::show_change(filter, change, &mut shown);
+        (S::PARTS.feed.show_change)(filter, change, &mut shown);
         if !shown.is_empty() {
             codec::append(&Entry { position, change: &shown }, entries);
         }

@@ -174,7 +174,7 @@ impl<S: StateMachine> Lane<S> {
             usage.state_bytes += bytes + partition.upkeep().map_or(0, |(_, bytes)| bytes);
             // A partition that is moving here takes memory already, so this shard may stop it too.
             if self.global.placement().sees(self.config.shard, id) {
-                let others = partition.machine.bytes_of_other_accounts();
+                let others = (S::PARTS.costs.bytes_of_other_accounts)(&partition.machine);
                 let others_bytes = others.iter().map(|&(_, bytes)| bytes).sum();
                 usage.accounts.push((id, bytes.saturating_sub(others_bytes)));
                 usage.accounts.extend(others);

@@ -104,9 +104,12 @@ impl<S: StateMachine> Lane<S> {
         weights.filter(|&(id, _)| self.held.contains(id)).collect()
     }
 
-    /// The partitions that the shard holds, and that [have routes](StateMachine::has_routes).
+    /// The partitions that the shard holds, and that [have routes](gridlog_machine::parts::Routing::has_routes).
     pub fn with_routes(&self) -> Vec<PartitionId> {
-        let all = self.partitions.iter().filter(|(_, partition)| partition.machine.has_routes());
+        let all = self
+            .partitions
+            .iter()
+            .filter(|(_, partition)| (S::PARTS.routing.has_routes)(&partition.machine));
         all.map(|(&id, _)| id).filter(|&id| self.holds(id)).collect()
     }
 

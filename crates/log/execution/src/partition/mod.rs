@@ -292,7 +292,7 @@ fn keep_and_answer<S: StateMachine>(
     command: &[u8],
     sink: &mut Sink<'_>,
 ) {
-    if S::is_stored(command, sink.scratch) {
+    if (S::PARTS.routing.is_stored)(command, sink.scratch) {
         sink.answer(arrival, Ok(window.keep(arrival.seq, arrival.floor, sink.scratch)));
     } else {
         let result = std::mem::take(sink.scratch);

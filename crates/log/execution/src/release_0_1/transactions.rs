@@ -219,7 +219,12 @@ impl<S: StateMachine> Partition<S> {
                 queue.cast(at.position, participation, &Vote::Abort);
                 return true;
             }
-            let read_set = self.machine.read_set_in_release_0_1(at, participant, command);
+            let read_set = (S::PARTS.release_0_1_replay.read_set_in_release_0_1)(
+                &self.machine,
+                at,
+                participant,
+                command,
+            );
             queue.cast(at.position, participation, &Vote::ReadSet(read_set.clone()));
             participation.ours = Some(read_set);
         }
@@ -228,7 +233,14 @@ impl<S: StateMachine> Partition<S> {
         {
             let read_sets: [&[u8]; 2] = if is_first { [ours, theirs] } else { [theirs, ours] };
             sink.scratch.clear();
-            self.machine.commit_in_release_0_1(at, participant, command, read_sets, sink.scratch);
+            (S::PARTS.release_0_1_replay.commit_in_release_0_1)(
+                &mut self.machine,
+                at,
+                participant,
+                command,
+                read_sets,
+                sink.scratch,
+            );
             if is_first {
                 self.store_and_answer(arrival, command, sink);
             }

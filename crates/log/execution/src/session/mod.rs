@@ -160,7 +160,7 @@ impl Sessions {
     }
 
     /// As [`judge`](Self::judge), and also checks the session that the command
-    /// [acts for](StateMachine::on_behalf_of). Its end is no `SessionExpired`, for which the client
+    /// [acts for](gridlog_machine::parts::Routing::on_behalf_of). Its end is no `SessionExpired`, for which the client
     /// would give up the session that numbered the command.
     #[inline]
     pub fn judge_for<S: StateMachine>(
@@ -171,7 +171,7 @@ impl Sessions {
     ) -> Result<Seq, Refusal> {
         let floor = self.judge(command, home, now_ms)?;
         let owner = |session| self.alive(ClientId(session), now_ms).map(|it| it.principal);
-        match S::on_behalf_of(command.bytes) {
+        match (S::PARTS.routing.on_behalf_of)(command.bytes) {
             Some(session) if owner(session) != Some(command.principal) => Err(Refusal::Denied),
             _ => Ok(floor),
         }

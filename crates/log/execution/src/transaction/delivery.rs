@@ -88,7 +88,8 @@ impl<S: StateMachine> Lane<S> {
         if self.global.sessions.judge_for::<S>(command, participants[0], log_ms).is_err() {
             return Admission::default();
         }
-        let (tenant, extra_bytes) = (command.principal, S::extra_footprint(command.bytes));
+        let (tenant, extra_bytes) =
+            (command.principal, (S::PARTS.costs.extra_footprint)(command.bytes));
         let claim = Claim { position, log_ms, tenant, participants, command_bytes, extra_bytes };
         self.global.admit(self.config.shard, &claim)
     }

@@ -64,7 +64,11 @@ impl LockQueue {
         for queued in is_sound.then_some(commands)? {
             let (position, is_blocked) = (queued.position(), queued.stage == Stage::Blocked);
             locks.clear();
-            S::locks(&queued.command, queued.kind == Kind::Transaction, &mut locks);
+            (S::PARTS.transactions.locks)(
+                &queued.command,
+                queued.kind == Kind::Transaction,
+                &mut locks,
+            );
             let is_granted = queued.kind == Kind::Transaction && !is_blocked;
             if is_granted && !queue.would_be_free(queued.kind, position, &locks) {
                 return None;

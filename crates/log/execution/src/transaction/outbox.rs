@@ -67,7 +67,7 @@ enum Body {
 }
 
 /// Who pays for a large vote, and its size together with the
-/// [work](gridlog_machine::StateMachine::extra_work) that it stands for.
+/// [work](gridlog_machine::parts::Costs::extra_work) that it stands for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VoteCharge {
     pub tenant: Principal,

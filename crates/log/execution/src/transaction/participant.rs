@@ -51,7 +51,7 @@ impl<S: StateMachine> Partition<S> {
         }
         let is_blocked = queue.has_granted_locks() && {
             sink.out.locks.clear();
-            S::locks(command, false, &mut sink.out.locks);
+            (S::PARTS.transactions.locks)(command, false, &mut sink.out.locks);
             queue.conflicts_with_granted(&sink.out.locks)
         };
         if !is_blocked {
@@ -77,7 +77,7 @@ impl<S: StateMachine> Participant<'_, '_, S> {
         let (arrival, kind) = (&queued.arrival, queued.kind);
         let (position, mut locks) = (queued.position(), std::mem::take(&mut self.sink.out.locks));
         locks.clear();
-        S::locks(&queued.command, kind == Kind::Transaction, &mut locks);
+        (S::PARTS.transactions.locks)(&queued.command, kind == Kind::Transaction, &mut locks);
         let is_free = self.queue.would_be_free(kind, position, &locks);
         if queued.is_first() && self.partition.answer_without_running(arrival, self.sink) {
             self.submit_abort(&queued);
@@ -126,7 +126,10 @@ impl<S: StateMachine> Participant<'_, '_, S> {
             return self.abort(position);
         }
         if queued.has_all_first_votes() {
-            match S::tally(self.now.moment_of(&queued.arrival), &queued.as_transaction()) {
+            match (S::PARTS.transactions.tally)(
+                self.now.moment_of(&queued.arrival),
+                &queued.as_transaction(),
+            ) {
                 Tally::Commit => return self.commit(position),
                 Tally::Ask(voter) => match self.queue.update(position, |it| it.give_turn_to(voter))
                 {
@@ -149,7 +152,14 @@ impl<S: StateMachine> Participant<'_, '_, S> {
         if from == self.partition.id {
             self.partition.ledger.outbox.confirm_message(number);
         }
-        self.partition.machine.on_message(self.now.at, from, to, message, &mut self.actions);
+        (S::PARTS.transactions.on_message)(
+            &mut self.partition.machine,
+            self.now.at,
+            from,
+            to,
+            message,
+            &mut self.actions,
+        );
     }
 
     /// Drops every command in the queue without running it, for a restore. Every other participant
@@ -196,7 +206,12 @@ impl<S: StateMachine> Participant<'_, '_, S> {
         let (at, transaction) = (self.now.moment_of(&queued.arrival), queued.as_transaction());
         let voting = match queued.kind {
             Kind::Write => return self.cast(position, Bytes::new()),
-            Kind::Transaction => self.partition.machine.vote(at, &transaction, &mut self.actions),
+            Kind::Transaction => (S::PARTS.transactions.vote)(
+                &mut self.partition.machine,
+                at,
+                &transaction,
+                &mut self.actions,
+            ),
         };
         let has_room = || self.queue.has_room_for_votes(queued.arrival.tenant);
         match voting {
@@ -271,7 +286,11 @@ impl<S: StateMachine> Participant<'_, '_, S> {
 
     fn undo(&mut self, queued: &Queued) {
         if queued.kind == Kind::Transaction && queued.stage != Stage::Blocked {
-            self.partition.machine.abort(&queued.as_transaction(), &mut self.actions);
+            (S::PARTS.transactions.abort)(
+                &mut self.partition.machine,
+                &queued.as_transaction(),
+                &mut self.actions,
+            );
         }
         self.tell_to_retry(queued);
     }
@@ -287,7 +306,13 @@ impl<S: StateMachine> Participant<'_, '_, S> {
         let (arrival, result) = (self.now.resume(&queued.arrival), &mut *self.sink.scratch);
         result.clear();
         let transaction = queued.as_transaction();
-        self.partition.machine.commit(arrival.at, &transaction, result, &mut self.actions);
+        (S::PARTS.transactions.commit)(
+            &mut self.partition.machine,
+            arrival.at,
+            &transaction,
+            result,
+            &mut self.actions,
+        );
         self.finish(&queued, &arrival);
         self.release_footprint(&queued);
     }

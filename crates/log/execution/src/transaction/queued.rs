@@ -185,16 +185,17 @@ impl Queued {
     /// end drops the command.
     pub fn vote_record<S: StateMachine>(&self, vote: &Bytes, cast_ms: u64) -> Submission {
         let charge = self.charge_for::<S>(vote);
-        let caller = S::on_behalf_of(&self.command).map(ClientId);
+        let caller = (S::PARTS.routing.on_behalf_of)(&self.command).map(ClientId);
         let transaction = (self.position(), self.arrival.client, caller);
         let record =
             Submission::vote(&self.participants, transaction, self.own, self.turn(), vote, charge);
-        let account = || S::account_of(self.participants[usize::from(self.own)], &self.command);
-        record.with_payload(S::payload_of(vote), account, cast_ms)
+        let account =
+            || (S::PARTS.costs.account_of)(self.participants[usize::from(self.own)], &self.command);
+        record.with_payload((S::PARTS.costs.payload_of)(vote), account, cast_ms)
     }
 
     pub fn charge_for<S: StateMachine>(&self, vote: &[u8]) -> Option<VoteCharge> {
-        let (tenant, bytes) = (self.arrival.tenant, vote.len() + S::extra_work(vote));
+        let (tenant, bytes) = (self.arrival.tenant, vote.len() + (S::PARTS.costs.extra_work)(vote));
         (bytes > PREPAID_VOTE_BYTES).then_some(VoteCharge { tenant, bytes })
     }
 

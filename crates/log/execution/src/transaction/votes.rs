@@ -162,7 +162,10 @@ impl List {
                 (self.bytes + bytes.len() + logged.withheld_bytes as usize, true);
         }
         if has_news && self.missing == 0 && participants.len() > FEW_PARTICIPANTS {
-            self.summary = S::summarize(&Transaction { votes: &self.votes, ..*transaction });
+            self.summary = (S::PARTS.transactions.summarize)(&Transaction {
+                votes: &self.votes,
+                ..*transaction
+            });
         }
         has_news
     }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use gridlog_execution::budget::Budget;
 use gridlog_execution::{Output, ReadLimits};
+use gridlog_machine::parts::{ChangeFeed, Parts};
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::{Op, partition_of};
 use gridlog_protocol::wire::feed::{Question, Scope};
@@ -37,6 +38,7 @@ struct Filler;
 impl StateMachine for Filler {
     const NAME: &'static str = "filler";
     const VERSION: u32 = 1;
+    const PARTS: Parts<Self> = Parts::NONE.with_feed();
 
     fn new(_: PartitionId) -> Filler {
         Filler
@@ -49,15 +51,6 @@ impl StateMachine for Filler {
     fn read(&self, _: u64, query: &[u8], result: &mut Vec<u8>) {
         result.resize(codec::decode(query).unwrap_or(0), 7);
         WORK.set(WORK.get() + result.len());
-    }
-
-    fn describe_change(_: &[u8], _: &[u8], change: &mut Vec<u8>) {
-        change.push(1);
-    }
-
-    /// No filter matches.
-    fn show_change(_: &[u8], _: &[u8], _: &mut Vec<u8>) {
-        WORK.set(WORK.get() + 1);
     }
 
     fn digest(&self) -> u64 {
@@ -74,6 +67,17 @@ impl StateMachine for Filler {
 
     fn restore(_: PartitionId, _: &mut dyn io::BufRead) -> io::Result<Filler> {
         Ok(Filler)
+    }
+}
+
+impl ChangeFeed for Filler {
+    fn describe_change(_: &[u8], _: &[u8], change: &mut Vec<u8>) {
+        change.push(1);
+    }
+
+    /// No filter matches.
+    fn show_change(_: &[u8], _: &[u8], _: &mut Vec<u8>) {
+        WORK.set(WORK.get() + 1);
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use gridlog_machine::parts::{ChangeFeed, Parts, Release01Replay, Transactions};
 use gridlog_machine::{Actions, Transaction};
 use gridlog_protocol::{
     Moment, Participant, Participants, PartitionId, Position, StateMachine, codec,
@@ -28,6 +29,8 @@ pub struct Seen {
 impl StateMachine for Probe {
     const NAME: &'static str = "probe";
     const VERSION: u32 = 1;
+    const PARTS: Parts<Self> =
+        Parts::NONE.with_transactions().with_feed().with_release_0_1_replay();
 
     fn new(_: PartitionId) -> Probe {
         Probe { runs: 0 }
@@ -38,39 +41,8 @@ impl StateMachine for Probe {
         codec::append(&Seen { runs: self.runs, log_ms: at.log_ms, at: Some(at) }, result);
     }
 
-    fn commit(&mut self, at: Moment, _: &Transaction<'_>, result: &mut Vec<u8>, _: &mut Actions) {
-        self.apply(at, &[], result);
-    }
-
-    fn commit_in_release_0_1(
-        &mut self,
-        at: Moment,
-        _: Participant,
-        _: &[u8],
-        _: [&[u8]; 2],
-        result: &mut Vec<u8>,
-    ) {
-        self.apply(at, &[], result);
-    }
-
     fn read(&self, log_ms: u64, _: &[u8], result: &mut Vec<u8>) {
         codec::append(&Seen { runs: self.runs, log_ms, at: None }, result);
-    }
-
-    fn describe_change(_: &[u8], result: &[u8], change: &mut Vec<u8>) {
-        change.extend_from_slice(result);
-    }
-
-    fn topics(&self, here: PartitionId, command: &[u8]) -> Participants {
-        match command.strip_prefix(TOPICS) {
-            Some(topics) => topics.iter().map(|&topic| PartitionId(topic.into())).collect(),
-            None => [here].into(),
-        }
-    }
-
-    /// Whatever position the filter encodes.
-    fn spread_until(&self, filter: &[u8]) -> Position {
-        codec::decode(filter).unwrap_or_default()
     }
 
     fn digest(&self) -> u64 {
@@ -89,5 +61,46 @@ impl StateMachine for Probe {
         let mut runs = [0; 8];
         from.read_exact(&mut runs)?;
         Ok(Probe { runs: u64::from_le_bytes(runs) })
+    }
+}
+
+impl Transactions for Probe {
+    fn commit(&mut self, at: Moment, _: &Transaction<'_>, result: &mut Vec<u8>, _: &mut Actions) {
+        self.apply(at, &[], result);
+    }
+}
+
+impl ChangeFeed for Probe {
+    fn describe_change(_: &[u8], result: &[u8], change: &mut Vec<u8>) {
+        change.extend_from_slice(result);
+    }
+
+    fn topics(&self, here: PartitionId, command: &[u8]) -> Participants {
+        match command.strip_prefix(TOPICS) {
+            Some(topics) => topics.iter().map(|&topic| PartitionId(topic.into())).collect(),
+            None => [here].into(),
+        }
+    }
+
+    /// Whatever position the filter encodes.
+    fn spread_until(&self, filter: &[u8]) -> Position {
+        codec::decode(filter).unwrap_or_default()
+    }
+}
+
+impl Release01Replay for Probe {
+    fn read_set_in_release_0_1(&self, _: Moment, _: Participant, _: &[u8]) -> Vec<u8> {
+        Vec::new()
+    }
+
+    fn commit_in_release_0_1(
+        &mut self,
+        at: Moment,
+        _: Participant,
+        _: &[u8],
+        _: [&[u8]; 2],
+        result: &mut Vec<u8>,
+    ) {
+        self.apply(at, &[], result);
     }
 }

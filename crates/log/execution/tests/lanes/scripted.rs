@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 
+use gridlog_machine::parts::{Parts, Routing, Transactions};
 use gridlog_machine::{Actions, Locks, Tally, Transaction, Voting};
 use gridlog_protocol::{ClientId, Moment, PartitionId, Position, Route, StateMachine, Tag, codec};
 use serde::{Deserialize, Serialize};
@@ -68,6 +69,7 @@ fn script(command: &[u8]) -> Script {
 impl StateMachine for Scripted {
     const NAME: &'static str = "scripted";
     const VERSION: u32 = 1;
+    const PARTS: Parts<Self> = Parts::NONE.with_transactions().with_routing();
 
     fn new(partition: PartitionId) -> Scripted {
         Scripted { id: partition.0, ..Scripted::default() }
@@ -78,6 +80,31 @@ impl StateMachine for Scripted {
         codec::append(&Seen { runs: self.runs, log_ms: at.log_ms, at: Some(at) }, result);
     }
 
+    fn read(&self, _: u64, _: &[u8], result: &mut Vec<u8>) {
+        codec::append(self, result);
+    }
+
+    fn digest(&self) -> u64 {
+        self.runs
+    }
+
+    fn size_bytes(&self) -> u64 {
+        0
+    }
+
+    fn checkpoint(&self, to: &mut dyn io::Write) -> io::Result<()> {
+        to.write_all(&codec::encode(self))
+    }
+
+    /// It takes all that is left, so a stream can hold only one snapshot.
+    fn restore(_: PartitionId, from: &mut dyn io::BufRead) -> io::Result<Scripted> {
+        let mut bytes = Vec::new();
+        from.read_to_end(&mut bytes)?;
+        codec::decode(&bytes).map_err(io::Error::other)
+    }
+}
+
+impl Transactions for Scripted {
     fn locks(command: &[u8], _: bool, locks: &mut Locks) {
         for (start, end) in script(command).locks {
             locks.add_range(&start.to_be_bytes(), &end.to_be_bytes());
@@ -139,36 +166,15 @@ impl StateMachine for Scripted {
             }
         }
     }
+}
 
+impl Routing for Scripted {
     fn is_stored(command: &[u8], _: &[u8]) -> bool {
         !script(command).is_not_stored
     }
 
     fn on_behalf_of(command: &[u8]) -> Option<u64> {
         codec::decode::<Script>(command).ok()?.on_behalf_of
-    }
-
-    fn read(&self, _: u64, _: &[u8], result: &mut Vec<u8>) {
-        codec::append(self, result);
-    }
-
-    fn digest(&self) -> u64 {
-        self.runs
-    }
-
-    fn size_bytes(&self) -> u64 {
-        0
-    }
-
-    fn checkpoint(&self, to: &mut dyn io::Write) -> io::Result<()> {
-        to.write_all(&codec::encode(self))
-    }
-
-    /// It takes all that is left, so a stream can hold only one snapshot.
-    fn restore(_: PartitionId, from: &mut dyn io::BufRead) -> io::Result<Scripted> {
-        let mut bytes = Vec::new();
-        from.read_to_end(&mut bytes)?;
-        codec::decode(&bytes).map_err(io::Error::other)
     }
 }
 

@@ -9,9 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::ControlFlow;
 
+use gridlog_machine::parts::{ChangeFeed, Costs, Parts, Routing, Transactions, UnevenRepair};
 use gridlog_machine::{
-    Actions, Growth, Locks, Moment, Participant, Participants, PartitionId, Position, Reading,
-    StateMachine, Tally, Transaction, Voting,
+    Actions, Growth, Locks, Moment, Participants, PartitionId, Position, Reading, StateMachine,
+    Tally, Transaction, Voting,
 };
 use gridlog_metadata::Namespace;
 
@@ -101,6 +102,12 @@ fn report(at: Moment, command: &[u8], result: &[u8], transaction: Option<&Transa
 impl StateMachine for Spy {
     const NAME: &str = Namespace::NAME;
     const VERSION: u32 = Namespace::VERSION;
+    const PARTS: Parts<Self> = Parts::NONE
+        .with_transactions()
+        .with_feed()
+        .with_costs()
+        .with_routing()
+        .with_uneven_repair();
 
     fn restores(version: u32) -> bool {
         Namespace::restores(version)
@@ -116,6 +123,69 @@ impl StateMachine for Spy {
         report(at, command, &result[start..], None);
     }
 
+    fn read(&self, log_ms: u64, query: &[u8], result: &mut Vec<u8>) {
+        if query == INSPECT {
+            return REPORTS.with_borrow_mut(|it| it.copies.push(self.1.clone()));
+        }
+        // The fast path, which answers groups of queries, must agree with the plain one.
+        let start = result.len();
+        self.1.read(log_ms, query, result);
+        Namespace::read_all(&[Reading { machine: &self.1, log_ms, query }], |_, fast| {
+            assert_eq!(
+                fast,
+                &result[start..],
+                "{:?}",
+                gridlog_metadata::api::decode_command(query)
+            );
+            ControlFlow::Continue(())
+        });
+    }
+
+    /// Goes through [`read`](Self::read), which runs both of the namespace's paths.
+    fn read_all(
+        readings: &[Reading<'_, Spy>],
+        mut answer: impl FnMut(usize, &[u8]) -> ControlFlow<()>,
+    ) {
+        _ = readings.iter().enumerate().try_for_each(|(index, reading)| {
+            let mut result = Vec::new();
+            reading.machine.read(reading.log_ms, reading.query, &mut result);
+            answer(index, &result)
+        });
+    }
+
+    /// Only commands arrive here, because [`read_all`](Self::read_all) does not announce queries.
+    fn prefetch(upcoming: &[(&Spy, &[u8])]) {
+        let inner = upcoming.iter().map(|&(spy, command)| (&spy.1, split(command).1));
+        Namespace::prefetch(&inner.collect::<Vec<_>>());
+    }
+
+    fn digest(&self) -> u64 {
+        self.1.digest()
+    }
+
+    fn audit(&self) -> Result<(), String> {
+        self.1.audit()
+    }
+
+    fn size_bytes(&self) -> u64 {
+        self.1.size_bytes()
+    }
+
+    fn checkpoint(&self, to: &mut dyn io::Write) -> io::Result<()> {
+        self.1.checkpoint(to)
+    }
+
+    fn into_checkpoint(self, to: &mut dyn io::Write) -> io::Result<()> {
+        self.1.into_checkpoint(to)
+    }
+
+    fn restore(partition: PartitionId, from: &mut dyn io::BufRead) -> io::Result<Spy> {
+        Ok(Spy(partition, Namespace::restore(partition, from)?))
+    }
+}
+
+#[deny(clippy::missing_trait_methods)]
+impl Transactions for Spy {
     fn locks(command: &[u8], is_transaction: bool, locks: &mut Locks) {
         Namespace::locks(split(command).1, is_transaction, locks);
     }
@@ -167,52 +237,29 @@ impl StateMachine for Spy {
         note("a message");
         self.1.on_message(self.adjust(at), from, to, message, actions);
     }
+}
 
-    fn is_stored(command: &[u8], result: &[u8]) -> bool {
-        Namespace::is_stored(split(command).1, result)
+#[deny(clippy::missing_trait_methods)]
+impl ChangeFeed for Spy {
+    fn describe_change(command: &[u8], result: &[u8], change: &mut Vec<u8>) {
+        Namespace::describe_change(split(command).1, result, change);
     }
 
-    fn on_behalf_of(command: &[u8]) -> Option<u64> {
-        Namespace::on_behalf_of(split(command).1)
+    fn topics(&self, here: PartitionId, command: &[u8]) -> Participants {
+        self.1.topics(here, split(command).1)
     }
 
-    fn read_set_in_release_0_1(&self, _: Moment, _: Participant, _: &[u8]) -> Vec<u8> {
-        unreachable!("these tests restore no backup of release 0.1")
+    fn spread_until(&self, filter: &[u8]) -> Position {
+        self.1.spread_until(filter)
     }
 
-    fn commit_in_release_0_1(
-        &mut self,
-        _: Moment,
-        _: Participant,
-        _: &[u8],
-        _: [&[u8]; 2],
-        _: &mut Vec<u8>,
-    ) {
-        unreachable!("these tests restore no backup of release 0.1")
+    fn show_change(filter: &[u8], change: &[u8], shown: &mut Vec<u8>) {
+        Namespace::show_change(filter, change, shown);
     }
+}
 
-    fn read(&self, log_ms: u64, query: &[u8], result: &mut Vec<u8>) {
-        if query == INSPECT {
-            return REPORTS.with_borrow_mut(|it| it.copies.push(self.1.clone()));
-        }
-        // The fast path, which answers groups of queries, must agree with the plain one.
-        let start = result.len();
-        self.1.read(log_ms, query, result);
-        Namespace::read_all(&[Reading { machine: &self.1, log_ms, query }], |_, fast| {
-            assert_eq!(
-                fast,
-                &result[start..],
-                "{:?}",
-                gridlog_metadata::api::decode_command(query)
-            );
-            ControlFlow::Continue(())
-        });
-    }
-
-    fn read_part(&self, log_ms: u64, query: &[u8], result: &mut Vec<u8>) {
-        self.1.read_part(log_ms, query, result);
-    }
-
+#[deny(clippy::missing_trait_methods)]
+impl Costs for Spy {
     fn lookups(query: &[u8]) -> usize {
         Namespace::lookups(query)
     }
@@ -229,52 +276,6 @@ impl StateMachine for Spy {
         Namespace::extra_work(vote)
     }
 
-    /// Goes through [`read`](Self::read), which runs both of the namespace's paths.
-    fn read_all(
-        readings: &[Reading<'_, Spy>],
-        mut answer: impl FnMut(usize, &[u8]) -> ControlFlow<()>,
-    ) {
-        _ = readings.iter().enumerate().try_for_each(|(index, reading)| {
-            let mut result = Vec::new();
-            reading.machine.read(reading.log_ms, reading.query, &mut result);
-            answer(index, &result)
-        });
-    }
-
-    fn describe_change(command: &[u8], result: &[u8], change: &mut Vec<u8>) {
-        Namespace::describe_change(split(command).1, result, change);
-    }
-
-    fn topics(&self, here: PartitionId, command: &[u8]) -> Participants {
-        self.1.topics(here, split(command).1)
-    }
-
-    fn spread_until(&self, filter: &[u8]) -> Position {
-        self.1.spread_until(filter)
-    }
-
-    fn show_change(filter: &[u8], change: &[u8], shown: &mut Vec<u8>) {
-        Namespace::show_change(filter, change, shown);
-    }
-
-    /// Only commands arrive here, because [`read_all`](Self::read_all) does not announce queries.
-    fn prefetch(upcoming: &[(&Spy, &[u8])]) {
-        let inner = upcoming.iter().map(|&(spy, command)| (&spy.1, split(command).1));
-        Namespace::prefetch(&inner.collect::<Vec<_>>());
-    }
-
-    fn digest(&self) -> u64 {
-        self.1.digest()
-    }
-
-    fn audit(&self) -> Result<(), String> {
-        self.1.audit()
-    }
-
-    fn size_bytes(&self) -> u64 {
-        self.1.size_bytes()
-    }
-
     fn account_of(here: PartitionId, command: &[u8]) -> PartitionId {
         Namespace::account_of(here, split(command).1)
     }
@@ -282,11 +283,29 @@ impl StateMachine for Spy {
     fn bytes_of_other_accounts(&self) -> Vec<(PartitionId, u64)> {
         self.1.bytes_of_other_accounts()
     }
+}
+
+#[deny(clippy::missing_trait_methods)]
+impl Routing for Spy {
+    fn is_stored(command: &[u8], result: &[u8]) -> bool {
+        Namespace::is_stored(split(command).1, result)
+    }
+
+    fn on_behalf_of(command: &[u8]) -> Option<u64> {
+        Namespace::on_behalf_of(split(command).1)
+    }
+
+    fn read_part(&self, log_ms: u64, query: &[u8], result: &mut Vec<u8>) {
+        self.1.read_part(log_ms, query, result);
+    }
 
     fn has_routes(&self) -> bool {
         self.1.has_routes()
     }
+}
 
+#[deny(clippy::missing_trait_methods)]
+impl UnevenRepair for Spy {
     fn add_shared_state(&self, totals: &mut BTreeMap<String, u64>) {
         self.1.add_shared_state(totals);
     }
@@ -309,17 +328,5 @@ impl StateMachine for Spy {
 
     fn replace_ids(&mut self, ambiguous: &BTreeSet<u64>) {
         self.1.replace_ids(ambiguous);
-    }
-
-    fn checkpoint(&self, to: &mut dyn io::Write) -> io::Result<()> {
-        self.1.checkpoint(to)
-    }
-
-    fn into_checkpoint(self, to: &mut dyn io::Write) -> io::Result<()> {
-        self.1.into_checkpoint(to)
-    }
-
-    fn restore(partition: PartitionId, from: &mut dyn io::BufRead) -> io::Result<Spy> {
-        Ok(Spy(partition, Namespace::restore(partition, from)?))
     }
 }

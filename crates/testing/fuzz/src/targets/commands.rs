@@ -14,7 +14,7 @@ fn run<S: StateMachine>(participants: [PartitionId; 3], input: &[u8], spans: fn(
         let (width, log_ms) = (command.len().max(1) as u32, position * 10);
         let at = Moment::new(Position(position), width, log_ms, 0);
         position += u64::from(width);
-        S::locks(command, spans(command), &mut Default::default());
+        (S::PARTS.transactions.locks)(command, spans(command), &mut Default::default());
         if spans(command) {
             transact_without_log(&mut machines, at, &participants, command);
             continue;

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use gridlog_machine::parts::Transactions;
 use gridlog_machine::{
     Actions, MAX_VOTE_BYTES, Moment, PartitionId, Position, StateMachine, Tally, Transaction, Vote,
     Voting, codec,

@@ -17,6 +17,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read};
 
+use gridlog_machine::parts::{ChangeFeed, Parts, Transactions};
 use gridlog_machine::{Actions, Locks, Tally, Transaction, Voting};
 use gridlog_metadata::{Namespace, stays_within};
 use gridlog_protocol::wire::feed;
@@ -181,6 +182,7 @@ impl Chain {
 impl StateMachine for Chain {
     const NAME: &'static str = "chain";
     const VERSION: u32 = 1;
+    const PARTS: Parts<Self> = Parts::NONE.with_transactions().with_feed();
 
     fn new(partition: PartitionId) -> Chain {
         let (tip, versions, open, messages, spread) = Default::default();
@@ -208,6 +210,45 @@ impl StateMachine for Chain {
         codec::append(&self.tip, result);
     }
 
+    fn read(&self, log_ms: u64, _query: &[u8], result: &mut Vec<u8>) {
+        codec::append(&Reading { tip: self.tip, log_ms, undecided: self.open.len() }, result);
+    }
+
+    fn digest(&self) -> u64 {
+        self.tip.hash
+    }
+
+    fn audit(&self) -> Result<(), String> {
+        self.namespace.audit()
+    }
+
+    fn size_bytes(&self) -> u64 {
+        self.tip.length * 100 + self.kept_bytes as u64
+    }
+
+    fn checkpoint(&self, to: &mut dyn io::Write) -> io::Result<()> {
+        let mut own =
+            codec::encode(&(self.tip, self.versions, &self.open, self.messages, &self.spread));
+        own.resize(own.len() + self.kept_bytes, 0);
+        to.write_all(&(own.len() as u32).to_le_bytes())?;
+        to.write_all(&own)?;
+        self.namespace.checkpoint(to)
+    }
+
+    fn restore(partition: PartitionId, from: &mut dyn io::BufRead) -> io::Result<Chain> {
+        let (mut length, mut own) = ([0; 4], Vec::new());
+        from.read_exact(&mut length)?;
+        (&mut *from).take(u32::from_le_bytes(length).into()).read_to_end(&mut own)?;
+        let damaged = |error| io::Error::new(io::ErrorKind::InvalidData, error);
+        let mut rest = &own[..];
+        let (tip, versions, open, messages, spread) = codec::take(&mut rest).map_err(damaged)?;
+        let kept_bytes = rest.len();
+        let namespace = Namespace::restore(partition, from)?;
+        Ok(Chain { partition, tip, versions, open, messages, spread, kept_bytes, namespace })
+    }
+}
+
+impl Transactions for Chain {
     fn locks(command: &[u8], is_transaction: bool, locks: &mut Locks) {
         match decode(command) {
             Command { op: [], plan, .. } => locks.add_range(&[plan.keys.start], &[plan.keys.end]),
@@ -273,11 +314,9 @@ impl StateMachine for Chain {
             None => self.namespace.on_message(at, from, to, message, actions),
         }
     }
+}
 
-    fn read(&self, log_ms: u64, _query: &[u8], result: &mut Vec<u8>) {
-        codec::append(&Reading { tip: self.tip, log_ms, undecided: self.open.len() }, result);
-    }
-
+impl ChangeFeed for Chain {
     /// A change is its command's ID. Some are padded, so that a few fill a block of the feed.
     fn describe_change(command: &[u8], _result: &[u8], change: &mut Vec<u8>) {
         let Command { id, .. } = decode(command);
@@ -301,38 +340,5 @@ impl StateMachine for Chain {
         if matches(filter, id) {
             codec::append(&id, shown);
         }
-    }
-
-    fn digest(&self) -> u64 {
-        self.tip.hash
-    }
-
-    fn audit(&self) -> Result<(), String> {
-        self.namespace.audit()
-    }
-
-    fn size_bytes(&self) -> u64 {
-        self.tip.length * 100 + self.kept_bytes as u64
-    }
-
-    fn checkpoint(&self, to: &mut dyn io::Write) -> io::Result<()> {
-        let mut own =
-            codec::encode(&(self.tip, self.versions, &self.open, self.messages, &self.spread));
-        own.resize(own.len() + self.kept_bytes, 0);
-        to.write_all(&(own.len() as u32).to_le_bytes())?;
-        to.write_all(&own)?;
-        self.namespace.checkpoint(to)
-    }
-
-    fn restore(partition: PartitionId, from: &mut dyn io::BufRead) -> io::Result<Chain> {
-        let (mut length, mut own) = ([0; 4], Vec::new());
-        from.read_exact(&mut length)?;
-        (&mut *from).take(u32::from_le_bytes(length).into()).read_to_end(&mut own)?;
-        let damaged = |error| io::Error::new(io::ErrorKind::InvalidData, error);
-        let mut rest = &own[..];
-        let (tip, versions, open, messages, spread) = codec::take(&mut rest).map_err(damaged)?;
-        let kept_bytes = rest.len();
-        let namespace = Namespace::restore(partition, from)?;
-        Ok(Chain { partition, tip, versions, open, messages, spread, kept_bytes, namespace })
     }
 }

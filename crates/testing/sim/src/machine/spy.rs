@@ -4,9 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::ControlFlow;
 
-use gridlog_machine::{
-    Actions, Growth, Locks, Participant, Payload, Reading, Tally, Transaction, Voting,
-};
+use gridlog_machine::parts::{ChangeFeed, Costs, Parts, Routing, Transactions, UnevenRepair};
+use gridlog_machine::{Actions, Growth, Locks, Payload, Reading, Tally, Transaction, Voting};
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::{Op, Wanted, decode_command};
 use gridlog_protocol::{Moment, Participants, PartitionId, Position, StateMachine};
@@ -109,6 +108,12 @@ impl Spy {
 impl StateMachine for Spy {
     const NAME: &str = "spy";
     const VERSION: u32 = 1;
+    const PARTS: Parts<Self> = Parts::NONE
+        .with_transactions()
+        .with_feed()
+        .with_costs()
+        .with_routing()
+        .with_uneven_repair();
 
     fn restores(version: u32) -> bool {
         version == Self::VERSION
@@ -124,6 +129,62 @@ impl StateMachine for Spy {
         self.on_ran(at, command, &result[start..], None);
     }
 
+    fn read(&self, log_ms: u64, query: &[u8], result: &mut Vec<u8>) {
+        report(TreeEvent::Read { log_ms });
+        self.namespace.read(log_ms, query, result);
+    }
+
+    fn read_all(
+        readings: &[Reading<'_, Spy>],
+        answer: impl FnMut(usize, &[u8]) -> ControlFlow<()>,
+    ) {
+        let mut inner = Vec::new();
+        for &Reading { machine, log_ms, query } in readings {
+            report(TreeEvent::Read { log_ms });
+            inner.push(Reading { machine: &machine.namespace, log_ms, query });
+        }
+        Namespace::read_all(&inner, answer);
+    }
+
+    fn prefetch(upcoming: &[(&Spy, &[u8])]) {
+        let inner = upcoming.iter().map(|&(spy, request)| (&spy.namespace, request));
+        Namespace::prefetch(&inner.collect::<Vec<_>>());
+    }
+
+    fn digest(&self) -> u64 {
+        self.namespace.digest()
+    }
+
+    fn audit(&self) -> Result<(), String> {
+        self.namespace.audit()
+    }
+
+    fn size_bytes(&self) -> u64 {
+        self.namespace.size_bytes()
+    }
+
+    fn checkpoint(&self, to: &mut dyn io::Write) -> io::Result<()> {
+        self.clone().into_checkpoint(to)
+    }
+
+    fn into_checkpoint(self, to: &mut dyn io::Write) -> io::Result<()> {
+        to.write_all(&self.version.position.0.to_le_bytes())?;
+        to.write_all(&self.version.calls.to_le_bytes())?;
+        self.namespace.into_checkpoint(to)
+    }
+
+    fn restore(partition: PartitionId, from: &mut dyn io::BufRead) -> io::Result<Spy> {
+        let mut number = || {
+            let mut bytes = [0; 8];
+            from.read_exact(&mut bytes).map(|()| u64::from_le_bytes(bytes))
+        };
+        let version = Version { position: Position(number()?), calls: number()? };
+        Ok(Spy { partition, version, namespace: Namespace::restore(partition, from)? })
+    }
+}
+
+#[deny(clippy::missing_trait_methods)]
+impl Transactions for Spy {
     fn locks(command: &[u8], is_transaction: bool, locks: &mut Locks) {
         Namespace::locks(command, is_transaction, locks);
     }
@@ -142,18 +203,6 @@ impl StateMachine for Spy {
             }
         }
         voting
-    }
-
-    fn payload_of(vote: &[u8]) -> Payload {
-        Namespace::payload_of(vote)
-    }
-
-    fn extra_footprint(command: &[u8]) -> usize {
-        Namespace::extra_footprint(command)
-    }
-
-    fn extra_work(vote: &[u8]) -> usize {
-        Namespace::extra_work(vote)
     }
 
     fn summarize(transaction: &Transaction<'_>) -> Vec<u8> {
@@ -202,61 +251,10 @@ impl StateMachine for Spy {
         self.on_called(Some(at));
         report(TreeEvent::Note("messages_received"));
     }
+}
 
-    fn is_stored(command: &[u8], result: &[u8]) -> bool {
-        Namespace::is_stored(command, result)
-    }
-
-    fn on_behalf_of(command: &[u8]) -> Option<u64> {
-        Namespace::on_behalf_of(command)
-    }
-
-    fn read_set_in_release_0_1(&self, _: Moment, _: Participant, _: &[u8]) -> Vec<u8> {
-        unreachable!("the simulator restores no backup of release 0.1")
-    }
-
-    fn commit_in_release_0_1(
-        &mut self,
-        _: Moment,
-        _: Participant,
-        _: &[u8],
-        _: [&[u8]; 2],
-        _: &mut Vec<u8>,
-    ) {
-        unreachable!("the simulator restores no backup of release 0.1")
-    }
-
-    fn read(&self, log_ms: u64, query: &[u8], result: &mut Vec<u8>) {
-        report(TreeEvent::Read { log_ms });
-        self.namespace.read(log_ms, query, result);
-    }
-
-    fn read_part(&self, log_ms: u64, query: &[u8], result: &mut Vec<u8>) {
-        report(TreeEvent::Read { log_ms });
-        report(TreeEvent::Note(match decode_command(query) {
-            Ok((Op::ListPart { wanted: Wanted::Counts, .. }, _)) => "page_parts_counted",
-            Ok((Op::ListPart { .. }, _)) => "page_parts_limited_by_counts",
-            _ => "page_parts",
-        }));
-        self.namespace.read_part(log_ms, query, result);
-    }
-
-    fn lookups(query: &[u8]) -> usize {
-        Namespace::lookups(query)
-    }
-
-    fn read_all(
-        readings: &[Reading<'_, Spy>],
-        answer: impl FnMut(usize, &[u8]) -> ControlFlow<()>,
-    ) {
-        let mut inner = Vec::new();
-        for &Reading { machine, log_ms, query } in readings {
-            report(TreeEvent::Read { log_ms });
-            inner.push(Reading { machine: &machine.namespace, log_ms, query });
-        }
-        Namespace::read_all(&inner, answer);
-    }
-
+#[deny(clippy::missing_trait_methods)]
+impl ChangeFeed for Spy {
     fn describe_change(command: &[u8], result: &[u8], change: &mut Vec<u8>) {
         Namespace::describe_change(command, result, change);
     }
@@ -272,22 +270,24 @@ impl StateMachine for Spy {
     fn show_change(filter: &[u8], change: &[u8], shown: &mut Vec<u8>) {
         Namespace::show_change(filter, change, shown);
     }
+}
 
-    fn prefetch(upcoming: &[(&Spy, &[u8])]) {
-        let inner = upcoming.iter().map(|&(spy, request)| (&spy.namespace, request));
-        Namespace::prefetch(&inner.collect::<Vec<_>>());
+#[deny(clippy::missing_trait_methods)]
+impl Costs for Spy {
+    fn payload_of(vote: &[u8]) -> Payload {
+        Namespace::payload_of(vote)
     }
 
-    fn digest(&self) -> u64 {
-        self.namespace.digest()
+    fn extra_footprint(command: &[u8]) -> usize {
+        Namespace::extra_footprint(command)
     }
 
-    fn audit(&self) -> Result<(), String> {
-        self.namespace.audit()
+    fn extra_work(vote: &[u8]) -> usize {
+        Namespace::extra_work(vote)
     }
 
-    fn size_bytes(&self) -> u64 {
-        self.namespace.size_bytes()
+    fn lookups(query: &[u8]) -> usize {
+        Namespace::lookups(query)
     }
 
     fn account_of(here: PartitionId, command: &[u8]) -> PartitionId {
@@ -297,11 +297,35 @@ impl StateMachine for Spy {
     fn bytes_of_other_accounts(&self) -> Vec<(PartitionId, u64)> {
         self.namespace.bytes_of_other_accounts()
     }
+}
+
+#[deny(clippy::missing_trait_methods)]
+impl Routing for Spy {
+    fn is_stored(command: &[u8], result: &[u8]) -> bool {
+        Namespace::is_stored(command, result)
+    }
+
+    fn on_behalf_of(command: &[u8]) -> Option<u64> {
+        Namespace::on_behalf_of(command)
+    }
+
+    fn read_part(&self, log_ms: u64, query: &[u8], result: &mut Vec<u8>) {
+        report(TreeEvent::Read { log_ms });
+        report(TreeEvent::Note(match decode_command(query) {
+            Ok((Op::ListPart { wanted: Wanted::Counts, .. }, _)) => "page_parts_counted",
+            Ok((Op::ListPart { .. }, _)) => "page_parts_limited_by_counts",
+            _ => "page_parts",
+        }));
+        self.namespace.read_part(log_ms, query, result);
+    }
 
     fn has_routes(&self) -> bool {
         self.namespace.has_routes()
     }
+}
 
+#[deny(clippy::missing_trait_methods)]
+impl UnevenRepair for Spy {
     fn add_shared_state(&self, totals: &mut BTreeMap<String, u64>) {
         self.namespace.add_shared_state(totals);
     }
@@ -324,24 +348,5 @@ impl StateMachine for Spy {
 
     fn replace_ids(&mut self, ambiguous: &BTreeSet<u64>) {
         self.namespace.replace_ids(ambiguous);
-    }
-
-    fn checkpoint(&self, to: &mut dyn io::Write) -> io::Result<()> {
-        self.clone().into_checkpoint(to)
-    }
-
-    fn into_checkpoint(self, to: &mut dyn io::Write) -> io::Result<()> {
-        to.write_all(&self.version.position.0.to_le_bytes())?;
-        to.write_all(&self.version.calls.to_le_bytes())?;
-        self.namespace.into_checkpoint(to)
-    }
-
-    fn restore(partition: PartitionId, from: &mut dyn io::BufRead) -> io::Result<Spy> {
-        let mut number = || {
-            let mut bytes = [0; 8];
-            from.read_exact(&mut bytes).map(|()| u64::from_le_bytes(bytes))
-        };
-        let version = Version { position: Position(number()?), calls: number()? };
-        Ok(Spy { partition, version, namespace: Namespace::restore(partition, from)? })
     }
 }

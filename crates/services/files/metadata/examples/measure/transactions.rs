@@ -1,5 +1,6 @@
 //! Runs commands on partitions directly, so that only the namespace's own time is measured.
 
+use gridlog_machine::parts::Transactions;
 use gridlog_machine::{
     Actions, Moment, PartitionId, Position, StateMachine, Tally, Transaction, Vote, Voting,
 };

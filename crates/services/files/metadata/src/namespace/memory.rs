@@ -1,6 +1,6 @@
 //! Charges each volume's memory to its home partition, wherever the volume's parts are.
 //!
-//! A shard that is filling up stops its largest [accounts](StateMachine::account_of) first. A volume
+//! A shard that is filling up stops its largest [accounts](gridlog_machine::parts::Costs::account_of) first. A volume
 //! that is spread would otherwise pass for many small ones.
 
 use std::ops::ControlFlow;

@@ -44,6 +44,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::ControlFlow;
 
+use gridlog_machine::parts::{
+    ChangeFeed, Costs, Parts, Release01Replay, Routing, Transactions, UnevenRepair,
+};
 use gridlog_machine::{
     Actions, Locks, Moment, Participant, Participants, PartitionId, Position, Reading, Rules,
     StateMachine, Tally, Transaction, Voting, codec,
@@ -82,6 +85,13 @@ pub struct Namespace {
 impl StateMachine for Namespace {
     const NAME: &'static str = "metadata";
     const VERSION: u32 = 1;
+    const PARTS: Parts<Self> = Parts::NONE
+        .with_transactions()
+        .with_feed()
+        .with_costs()
+        .with_routing()
+        .with_uneven_repair()
+        .with_release_0_1_replay();
 
     fn new(partition: PartitionId) -> Self {
         let (layout, pending, counts, spread_history, disputed) = Default::default();
@@ -93,6 +103,56 @@ impl StateMachine for Namespace {
         codec::append(&self.write(at, command).unwrap_or_else(Reply::from), result);
     }
 
+    fn read(&self, log_ms: u64, query: &[u8], result: &mut Vec<u8>) {
+        let query = Command::parse(query).map_err(Refusal::from);
+        if let Err(refusal) = query.and_then(|query| self.query(log_ms, query, result)) {
+            codec::append(&Reply::from(refusal), result);
+        }
+    }
+
+    fn read_all(
+        readings: &[Reading<'_, Self>],
+        answer: impl FnMut(usize, &[u8]) -> ControlFlow<()>,
+    ) {
+        read::read_all(readings, answer);
+    }
+
+    fn prefetch(upcoming: &[(&Self, &[u8])]) {
+        let mut requests = Vec::with_capacity(upcoming.len() + upcoming.len() / 4);
+        for (Namespace { store, .. }, command) in upcoming {
+            if let Some((header, _)) = OperationHeader::of(command) {
+                header.add_prefetch_requests(store, &mut requests);
+            }
+        }
+        store::prefetch(&mut requests);
+    }
+
+    fn digest(&self) -> u64 {
+        self.store.digest().wrapping_add(self.layout.digest())
+    }
+
+    fn audit(&self) -> Result<(), String> {
+        Ok(self.store.audit().and_then(|()| self.layout.audit())?)
+    }
+
+    fn size_bytes(&self) -> u64 {
+        self.store.size_bytes() + self.layout.size_bytes()
+    }
+
+    fn checkpoint(&self, to: &mut dyn io::Write) -> io::Result<()> {
+        self.clone().into_checkpoint(to)
+    }
+
+    fn into_checkpoint(self, to: &mut dyn io::Write) -> io::Result<()> {
+        checkpoint::write(self, to)
+    }
+
+    fn restore(partition: PartitionId, from: &mut dyn io::BufRead) -> io::Result<Self> {
+        checkpoint::read(partition, from)
+    }
+}
+
+impl Transactions for Namespace {
     fn locks(command: &[u8], is_transaction: bool, locks: &mut Locks) {
         locks::add(command, is_transaction, locks);
     }
@@ -134,78 +194,9 @@ impl StateMachine for Namespace {
     ) {
         self.on_count_message(at, from, to, message, actions);
     }
+}
 
-    /// Every attempt at an anchored write has the same sequence number, so a redirect must not use
-    /// the number up.
-    fn is_stored(command: &[u8], result: &[u8]) -> bool {
-        !is_redirect(result)
-            || !decode_command(command).is_ok_and(|(_, options)| options.is_anchored)
-    }
-
-    #[inline]
-    fn on_behalf_of(command: &[u8]) -> Option<u64> {
-        crate::api::on_behalf_of(command)
-    }
-
-    fn read_set_in_release_0_1(
-        &self,
-        at: Moment,
-        participant: Participant,
-        command: &[u8],
-    ) -> Vec<u8> {
-        codec::encode(&self.gather_read_set(at, participant, command))
-    }
-
-    fn commit_in_release_0_1(
-        &mut self,
-        _at: Moment,
-        participant: Participant,
-        command: &[u8],
-        read_sets: [&[u8]; 2],
-        result: &mut Vec<u8>,
-    ) {
-        codec::append(&self.commit_read_sets(participant, command, read_sets), result);
-    }
-
-    fn read(&self, log_ms: u64, query: &[u8], result: &mut Vec<u8>) {
-        let query = Command::parse(query).map_err(Refusal::from);
-        if let Err(refusal) = query.and_then(|query| self.query(log_ms, query, result)) {
-            codec::append(&Reply::from(refusal), result);
-        }
-    }
-
-    fn read_part(&self, log_ms: u64, query: &[u8], result: &mut Vec<u8>) {
-        match Command::parse(query).ok().and_then(|query| self.page_part(log_ms, query)) {
-            Some(part) => codec::append(&part, result),
-            None => self.read(log_ms, query, result),
-        }
-    }
-
-    /// One for each name in the path. Counting slashes needs no decoding, and misses none.
-    #[inline]
-    fn lookups(query: &[u8]) -> usize {
-        count_slashes(query)
-    }
-
-    fn payload_of(vote: &[u8]) -> gridlog_machine::Payload {
-        transaction::payload_of(vote)
-    }
-
-    fn extra_footprint(command: &[u8]) -> usize {
-        transaction::extra_footprint(command)
-    }
-
-    fn extra_work(vote: &[u8]) -> usize {
-        transaction::extra_work(vote)
-    }
-
-    fn read_all(
-        readings: &[Reading<'_, Self>],
-        answer: impl FnMut(usize, &[u8]) -> ControlFlow<()>,
-    ) {
-        read::read_all(readings, answer);
-    }
-
+impl ChangeFeed for Namespace {
     fn describe_change(command: &[u8], result: &[u8], change: &mut Vec<u8>) {
         change::of(command, result).iter().for_each(|it| codec::append(it, change));
     }
@@ -225,22 +216,63 @@ impl StateMachine for Namespace {
             change.seen_from(path).iter().for_each(|it| codec::append(it, shown));
         }
     }
+}
 
-    fn prefetch(upcoming: &[(&Self, &[u8])]) {
-        let mut requests = Vec::with_capacity(upcoming.len() + upcoming.len() / 4);
-        for (Namespace { store, .. }, command) in upcoming {
-            if let Some((header, _)) = OperationHeader::of(command) {
-                header.add_prefetch_requests(store, &mut requests);
-            }
+impl Costs for Namespace {
+    /// One for each name in the path. Counting slashes needs no decoding, and misses none.
+    #[inline]
+    fn lookups(query: &[u8]) -> usize {
+        count_slashes(query)
+    }
+
+    fn payload_of(vote: &[u8]) -> gridlog_machine::Payload {
+        transaction::payload_of(vote)
+    }
+
+    fn extra_footprint(command: &[u8]) -> usize {
+        transaction::extra_footprint(command)
+    }
+
+    fn extra_work(vote: &[u8]) -> usize {
+        transaction::extra_work(vote)
+    }
+
+    fn account_of(here: PartitionId, command: &[u8]) -> PartitionId {
+        memory::account_of(here, command)
+    }
+
+    fn bytes_of_other_accounts(&self) -> Vec<(PartitionId, u64)> {
+        self.bytes_of_guest_volumes()
+    }
+}
+
+impl Routing for Namespace {
+    /// Every attempt at an anchored write has the same sequence number, so a redirect must not use
+    /// the number up.
+    fn is_stored(command: &[u8], result: &[u8]) -> bool {
+        !is_redirect(result)
+            || !decode_command(command).is_ok_and(|(_, options)| options.is_anchored)
+    }
+
+    #[inline]
+    fn on_behalf_of(command: &[u8]) -> Option<u64> {
+        crate::api::on_behalf_of(command)
+    }
+
+    fn read_part(&self, log_ms: u64, query: &[u8], result: &mut Vec<u8>) {
+        match Command::parse(query).ok().and_then(|query| self.page_part(log_ms, query)) {
+            Some(part) => codec::append(&part, result),
+            None => self.read(log_ms, query, result),
         }
-        store::prefetch(&mut requests);
     }
 
     fn has_routes(&self) -> bool {
         let volumes = self.layout.children(EntryId::ROOT);
         volumes.values().any(|&volume| self.layout[volume].row.ledger.is_some())
     }
+}
 
+impl UnevenRepair for Namespace {
     fn add_shared_state(&self, totals: &mut BTreeMap<String, u64>) {
         self.add_layout_hashes(totals);
     }
@@ -264,37 +296,27 @@ impl StateMachine for Namespace {
     fn replace_ids(&mut self, ambiguous: &BTreeSet<u64>) {
         self.renumber_directories(ambiguous);
     }
+}
 
-    fn digest(&self) -> u64 {
-        self.store.digest().wrapping_add(self.layout.digest())
+impl Release01Replay for Namespace {
+    fn read_set_in_release_0_1(
+        &self,
+        at: Moment,
+        participant: Participant,
+        command: &[u8],
+    ) -> Vec<u8> {
+        codec::encode(&self.gather_read_set(at, participant, command))
     }
 
-    fn audit(&self) -> Result<(), String> {
-        Ok(self.store.audit().and_then(|()| self.layout.audit())?)
-    }
-
-    fn size_bytes(&self) -> u64 {
-        self.store.size_bytes() + self.layout.size_bytes()
-    }
-
-    fn account_of(here: PartitionId, command: &[u8]) -> PartitionId {
-        memory::account_of(here, command)
-    }
-
-    fn bytes_of_other_accounts(&self) -> Vec<(PartitionId, u64)> {
-        self.bytes_of_guest_volumes()
-    }
-
-    fn checkpoint(&self, to: &mut dyn io::Write) -> io::Result<()> {
-        self.clone().into_checkpoint(to)
-    }
-
-    fn into_checkpoint(self, to: &mut dyn io::Write) -> io::Result<()> {
-        checkpoint::write(self, to)
-    }
-
-    fn restore(partition: PartitionId, from: &mut dyn io::BufRead) -> io::Result<Self> {
-        checkpoint::read(partition, from)
+    fn commit_in_release_0_1(
+        &mut self,
+        _at: Moment,
+        participant: Participant,
+        command: &[u8],
+        read_sets: [&[u8]; 2],
+        result: &mut Vec<u8>,
+    ) {
+        codec::append(&self.commit_read_sets(participant, command, read_sets), result);
     }
 }
 

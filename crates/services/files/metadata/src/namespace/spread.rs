@@ -4,8 +4,9 @@
 //! the home takes part in every change to it, so a watcher need ask nobody else. A volume stops being
 //! spread only when a transaction of its home commits, and the home remembers where.
 
+use gridlog_machine::Position;
 use gridlog_machine::feed::STILL_SPREAD;
-use gridlog_machine::{Position, StateMachine};
+use gridlog_machine::parts::Routing;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -47,7 +48,7 @@ impl SpreadHistory {
 }
 
 impl Namespace {
-    /// See [`StateMachine::spread_until`].
+    /// See [`spread_until`](crate::parts::ChangeFeed::spread_until).
     pub(super) fn volume_spread_until(&self, volume: &str) -> Position {
         if self.is_spread(volume) { STILL_SPREAD } else { self.spread_history.end_of(volume) }
     }

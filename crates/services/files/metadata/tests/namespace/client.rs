@@ -1,6 +1,7 @@
 //! The simplest client that follows redirects. It caches nothing, and asks the home partition.
 
-use gridlog_machine::{PartitionId, Route, StateMachine, codec};
+use gridlog_machine::parts::Routing;
+use gridlog_machine::{PartitionId, Route, codec};
 use gridlog_metadata::api::MAX_EXTRA_ROUTE_BYTES;
 use gridlog_metadata::api::*;
 

@@ -1,7 +1,8 @@
 //! Input that no honest client or replica would send.
 
+use gridlog_machine::parts::{Release01Replay, Transactions};
 use gridlog_machine::{
-    Actions, Participant, PartitionId, Route, StateMachine, Tally, Transaction, Vote, Voting, codec,
+    Actions, Participant, PartitionId, Route, Tally, Transaction, Vote, Voting, codec,
 };
 use gridlog_metadata::api::{Error, MAX_NUMBER, Op, ROOT_PARTITION, Redirect, Reply, partition_of};
 use gridlog_metadata::{ImportBatch, Namespace, NewEntry};

@@ -4,9 +4,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use gridlog_machine::parts::{Costs, Transactions};
 use gridlog_machine::{
-    Actions, Growth, Locks, MAX_VOTE_BYTES, Moment, PartitionId, Position, StateMachine, Tally,
-    Transaction, Vote, Voting, codec,
+    Actions, Growth, Locks, MAX_VOTE_BYTES, Moment, PartitionId, Position, Tally, Transaction,
+    Vote, Voting, codec,
 };
 use gridlog_metadata::api::{Op, Reply};
 use gridlog_metadata::{Namespace, check_invariants};

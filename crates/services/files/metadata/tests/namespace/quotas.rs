@@ -1,4 +1,5 @@
-use gridlog_machine::{Growth, Moment, Participant, StateMachine, codec};
+use gridlog_machine::parts::Release01Replay;
+use gridlog_machine::{Growth, Moment, Participant, codec};
 use gridlog_metadata::api::{Answer, Error, MAX_NUMBER};
 
 use crate::random::Chooser;

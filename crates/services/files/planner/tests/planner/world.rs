@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use gridlog_client::{Failure, Reader};
+use gridlog_machine::parts::{Costs, Routing};
 use gridlog_machine::{
     Growth, Moment, PartitionId, Position, Route, StateMachine, codec, transact_with_growth,
 };

@@ -20,9 +20,10 @@ use gridlog_check::history::{OwnedOp, import_entries};
 use gridlog_check::model::{Circumstances, Namespace as Model};
 use gridlog_client::routing::Limits;
 use gridlog_client::{Failure, Identity};
+use gridlog_machine::parts::ChangeFeed;
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::{Answer, Op, Outcome, Reply, decode_command, decode_reply};
-use gridlog_protocol::{PartitionId, Position, StateMachine, codec};
+use gridlog_protocol::{PartitionId, Position, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::copies::Copies;

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use gridlog_machine::feed::{Question, STILL_SPREAD, Scope};
+use gridlog_machine::parts::ChangeFeed;
 use gridlog_machine::{Position, StateMachine};
 use gridlog_metadata::stays_within;
 

@@ -1,5 +1,6 @@
 //! Votes and messages that a server has made up. They may spoil the tree, but must stop no replica.
 
+use gridlog_machine::parts::{Costs, Routing, Transactions, UnevenRepair};
 use gridlog_machine::{Actions, Moment, Position, StateMachine, Tally, Transaction, Vote, Voting};
 use rand::prelude::*;
 

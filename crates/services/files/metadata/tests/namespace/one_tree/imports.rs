@@ -1,6 +1,7 @@
 //! Atomic imports into a split volume.
 
-use gridlog_machine::{Position, StateMachine, Transaction};
+use gridlog_machine::parts::{Costs, Routing};
+use gridlog_machine::{Position, Transaction};
 use gridlog_metadata::{ImportBatch, ImportItem, NewEntry, check_invariants};
 use rand::prelude::*;
 

@@ -1,6 +1,7 @@
 //! Splits, transfers and merges, and the queries about the routing table.
 
 use gridlog_machine::StateMachine;
+use gridlog_machine::parts::Routing;
 use gridlog_metadata::api::MAX_EXTRA_ROUTE_BYTES;
 
 use super::*;

@@ -1,6 +1,7 @@
 //! Renames between partitions.
 
 use super::*;
+use gridlog_machine::parts::Routing;
 
 #[test]
 fn room_that_a_rename_has_reserved_is_not_given_to_another_write() {
@@ -127,7 +128,6 @@ fn nothing_arrives_in_a_partition_that_is_out_of_memory() {
 
 #[test]
 fn a_redirect_does_not_use_up_the_number_of_an_anchored_write() {
-    use gridlog_machine::StateMachine;
     let (plain, misrouted) = (codec::encode(&delete("/v/a")), redirect(Redirect::Misrouted));
     let mut anchored = plain.clone();
     Options { is_anchored: true, ..Options::default() }.append_to(&mut anchored);

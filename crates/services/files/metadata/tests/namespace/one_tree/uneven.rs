@@ -1,7 +1,8 @@
 //! Restores of uneven backups, in which some partitions are as of an earlier position than others.
 
+use gridlog_machine::codec;
+use gridlog_machine::parts::Routing;
 use gridlog_machine::uneven::Comparison;
-use gridlog_machine::{StateMachine, codec};
 use gridlog_metadata::check_invariants;
 use rand::prelude::*;
 

@@ -1,0 +1,63 @@
+//! The part that gives a service a change feed.
+
+use super::Parts;
+use crate::{Participants, PartitionId, Position, StateMachine};
+
+/// Says what the [change feed](crate::feed) records and shows. The feed of a machine without this
+/// part is empty.
+pub trait ChangeFeed: StateMachine {
+    /// Appends what the change feed should say of a command that gave `result`, or nothing if it
+    /// changed nothing. Called only while somebody watches one of its [topics](Self::topics).
+    fn describe_change(command: &[u8], result: &[u8], change: &mut Vec<u8>);
+
+    /// The [topics](crate::feed) under which to record a command that has just run in this
+    /// partition, `here`. Called for every command while anything is watched, so it must be quick.
+    ///
+    /// Any topic but `here` must be named by all the participants of a transaction alike.
+    fn topics(&self, here: PartitionId, _command: &[u8]) -> Participants {
+        [here].into()
+    }
+
+    /// Asked of a topic's home: the last position at which a change that `filter` shows could have
+    /// been made without this partition taking part. [`STILL_SPREAD`](crate::feed::STILL_SPREAD) if
+    /// one still could. Too high an answer only makes watchers ask more questions.
+    fn spread_until(&self, _filter: &[u8]) -> Position {
+        Position(0)
+    }
+
+    /// Appends as much of a change as a watcher with this `filter` should see, which may be nothing.
+    fn show_change(_filter: &[u8], change: &[u8], shown: &mut Vec<u8>) {
+        shown.extend_from_slice(change);
+    }
+}
+
+/// The methods of [`ChangeFeed`], as the log calls them.
+#[allow(clippy::type_complexity, reason = "each field has the signature of its method")]
+pub struct FeedCalls<S> {
+    pub describe_change: fn(&[u8], &[u8], &mut Vec<u8>),
+    pub topics: fn(&S, PartitionId, &[u8]) -> Participants,
+    pub spread_until: fn(&S, &[u8]) -> Position,
+    pub show_change: fn(&[u8], &[u8], &mut Vec<u8>),
+}
+
+impl<S: StateMachine> FeedCalls<S> {
+    pub(super) const ABSENT: Self = FeedCalls {
+        describe_change: |_, _, _| {},
+        topics: |_, here, _| [here].into(),
+        spread_until: |_, _| Position(0),
+        show_change: |_, _, _| {},
+    };
+}
+
+impl<S: ChangeFeed> Parts<S> {
+    /// Adds the machine's [`ChangeFeed`].
+    pub const fn with_feed(mut self) -> Self {
+        self.feed = FeedCalls {
+            describe_change: S::describe_change,
+            topics: S::topics,
+            spread_until: S::spread_until,
+            show_change: S::show_change,
+        };
+        self
+    }
+}
