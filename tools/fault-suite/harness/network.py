@@ -1,6 +1,7 @@
 """Faults of the network, all on the loopback device of the case's own namespace."""
 
 import contextlib
+import re
 import socket
 import subprocess
 import threading
@@ -9,14 +10,18 @@ from pathlib import Path
 
 from .case import now, shell
 
-TABLE = "table ip faults"
 
-
-def firewall(*rules, hook="input", kind="filter", priority=0):
-    """Replaces all nftables rules with these."""
+def firewall(*rules, hook="input", kind="filter", priority=0, table="faults"):
+    """Replaces all the nftables rules of a table with these."""
     chain = "\n".join([f"type {kind} hook {hook} priority {priority}", *rules])
-    script = f"{TABLE}\ndelete {TABLE}\n{TABLE} {{\nchain rules {{\n{chain}\n}}\n}}\n"
+    table = f"table ip {table}"
+    script = f"{table}\ndelete {table}\n{table} {{\nchain rules {{\n{chain}\n}}\n}}\n"
     shell("nft", "-f", "-", input=script)
+
+
+def counted_packets():
+    """How many packets each rule that has a `counter` has met."""
+    return [int(count) for count in re.findall(r"counter packets (\d+)", shell("nft", "list", "ruleset"))]
 
 
 def towards(sources, targets, action="drop"):
