@@ -1,51 +1,46 @@
-//! The `gridlog` program. Results go to standard output, and everything else to standard error.
+//! The `gridlog` program: the log's command line, with the services that are built in and their
+//! commands.
 
-mod built_in;
 mod commands;
-mod common;
 mod errors;
-mod escape;
-mod heap;
-mod logging;
-mod mover;
-mod operator;
-mod table;
 
-use std::io;
+use std::pin::Pin;
 use std::process::ExitCode;
 
-use anstream::eprintln;
-use clap::Parser;
-use gridlog_node::NodeError;
+use gridlog_client::routing::RouteCache;
+use gridlog_log_client::Cluster;
+use gridlog_node::Publish;
+use gridlog_planner::Live;
+use gridlog_program::{Machine, Program, common, escape, heap, logging, mover, operator, table};
 
-/// A replicated command log, and a file-metadata service on top of it.
-///
-/// Try `gridlog demo`. To keep a cluster, run `gridlog up` and use it from another terminal.
-#[derive(Parser)]
-#[command(name = "gridlog", version)]
-struct Cli {
-    #[command(flatten)]
-    config: common::ConfigPath,
-    #[command(subcommand)]
-    command: commands::Command,
-}
+const ABOUT: &str = "A replicated command log, and a file-metadata service on top of it";
+const FIRST_STEPS: &str =
+    "Try `gridlog demo`. To keep a cluster, run `gridlog up` and use it from another terminal.";
 
 fn main() -> ExitCode {
-    let cli = Cli::parse();
-    match cli.command.run(&cli.config) {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) if is_closed_output(&error) => ExitCode::FAILURE,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            match error.downcast_ref() {
-                Some(NodeError::Removed(_)) => ExitCode::from(common::EXIT_REMOVED),
-                _ => ExitCode::FAILURE,
-            }
-        }
-    }
+    let description = clap::Command::new("gridlog").version(env!("CARGO_PKG_VERSION"));
+    let description = description.about(ABOUT).long_about(format!("{ABOUT}.\n\n{FIRST_STEPS}"));
+    let files = Machine::of::<gridlog_metadata::Namespace>();
+    Program::new(files.with_gate(gridlog_metadata::permits).with_planner(plan))
+        .with(Machine::of::<gridlog_kv::Store>())
+        .described_by(description)
+        .main::<commands::Command>()
 }
 
-/// As in `gridlog ls | head`, where there is nothing to explain.
-fn is_closed_output(error: &anyhow::Error) -> bool {
-    error.downcast_ref().is_some_and(|error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe)
+fn plan(cluster: Cluster, publish: Publish) -> Pin<Box<dyn Future<Output = ()>>> {
+    let cluster = cluster.with_routes(RouteCache::default());
+    Box::pin(async { gridlog_planner::run(&Live::reporting(cluster, publish)).await })
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlog_cluster::stock;
+    use gridlog_protocol::MachineId;
+
+    /// The `cluster` crate depends on no machine, so it repeats their names and versions.
+    #[test]
+    fn configurations_name_the_machines_as_they_name_themselves() {
+        assert_eq!(stock::METADATA, MachineId::of::<gridlog_metadata::Namespace>());
+        assert_eq!(stock::KV, MachineId::of::<gridlog_kv::Store>());
+    }
 }

@@ -248,7 +248,7 @@ impl Target {
 }
 
 pub fn run(command: Command, config: &ConfigPath) -> anyhow::Result<()> {
-    let cluster = config.cluster_of(stock::METADATA)?;
+    let cluster: gridlog_client::Cluster = config.cluster_of(stock::METADATA)?;
     let (op, timeout) = command.op();
     let format = if let Command::Ls { format, .. } = command { format } else { Default::default() };
     block_on(async {

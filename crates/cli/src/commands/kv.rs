@@ -27,7 +27,7 @@ enum Order {
 }
 
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
-    let cluster = config.cluster_of(stock::KV)?;
+    let cluster: gridlog_client::Cluster = config.cluster_of(stock::KV)?;
     let op = match &args.order {
         Order::Get { key } => Op::Get { key: key.as_bytes() },
         Order::Put { key, value } => Op::Put { key: key.as_bytes(), value: value.as_bytes() },

@@ -35,7 +35,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
-    config.cluster_of(stock::METADATA)?;
+    config.cluster_of::<()>(stock::METADATA)?;
     let operator = Operator::new(config, args.patience)?;
     block_on(async {
         match args.path.zip(args.at) {
@@ -47,7 +47,8 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
 }
 
 async fn split(operator: &Operator, path: &str, name: &str) -> anyhow::Result<()> {
-    let (membership, live) = (operator.membership().await?, Live::new(operator.cluster.clone()));
+    let cluster = operator.cluster.clone().with_routes(Default::default());
+    let (membership, live) = (operator.membership().await?, Live::new(cluster));
     let owner = gridlog_planner::split_at(&live, path, name).await;
     live.close().await;
     let (path, name) = (escape::word(path), escape::word(name));

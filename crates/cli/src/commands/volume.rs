@@ -3,6 +3,7 @@ use std::collections::BTreeSet;
 use anstream::eprintln;
 use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use gridlog_client::routing::RouteCache;
 use gridlog_client::{Client, Namespace};
 use gridlog_cluster::{balance, stock};
 use gridlog_metadata::api::{Entry, partition_of};
@@ -10,9 +11,8 @@ use gridlog_protocol::wire::status::Weight;
 use gridlog_protocol::{PartitionId, ShardId, ShardMap};
 use indicatif::HumanBytes;
 
-use super::shard::STEP_BYTES;
 use crate::common::{ConfigPath, block_on, say};
-use crate::mover::{self, at_rest, census_of, existing, replicas};
+use crate::mover::{self, STEP_BYTES, at_rest, census_of, existing, replicas};
 use crate::operator::{Force, Operator, Patience};
 use crate::{escape, table};
 
@@ -48,10 +48,10 @@ enum Order {
 }
 
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
-    config.cluster_of(stock::METADATA)?;
+    config.cluster_of::<()>(stock::METADATA)?;
     let operator = Operator::new(config, args.patience)?.with_force(args.force);
     block_on(async {
-        let client = operator.cluster.client();
+        let client = operator.cluster.clone().with_routes(RouteCache::default()).client();
         let volumes = volumes(&client.clone().into()).await?;
         match args.order {
             Order::List => list(&operator, &client, volumes).await,

@@ -36,7 +36,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
-    let cluster = config.cluster_of(stock::METADATA)?;
+    let cluster: Cluster = config.cluster_of(stock::METADATA)?;
     block_on(async {
         let mut interrupted = pin!(interrupted()?);
         let files = Namespace::from(args.timeout.client(&cluster));

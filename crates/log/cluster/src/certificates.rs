@@ -8,6 +8,8 @@ use gridlog_transport::tls::{Authority, Holder, Kind, TlsError, TlsFiles, revoke
 use crate::Tls;
 
 pub const DEFAULT_DAYS: u32 = 365;
+/// The certificate that a gateway shows unless it is given another.
+pub const GATEWAY: &str = "gateway";
 
 pub fn days(count: u32) -> Duration {
     Duration::from_hours(24) * count

@@ -10,7 +10,7 @@ pub const METADATA: MachineId = MachineId::constant("metadata", 1);
 pub const KV: MachineId = MachineId::constant("kv", 1);
 
 /// Parses `NAME` or `NAME@VERSION`. A bare name means the built-in machine, or else version 1.
-pub(crate) fn parse_machine(text: &str) -> Result<MachineId, String> {
+pub fn parse_machine(text: &str) -> Result<MachineId, String> {
     if let Some(built_in) = [METADATA, KV].into_iter().find(|machine| machine.name() == text) {
         return Ok(built_in);
     }

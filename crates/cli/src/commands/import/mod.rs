@@ -76,7 +76,7 @@ Example:
     gridlog import acme.list --into /acme";
 
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
-    let cluster = config.cluster_of(stock::METADATA)?;
+    let cluster: gridlog_client::Cluster = config.cluster_of(stock::METADATA)?;
     let (input, bytes) =
         open(&args).with_context(|| format!("cannot read {}", args.listing.display()))?;
     let terminator = if args.newlines { Terminator::Newline } else { Terminator::Nul };

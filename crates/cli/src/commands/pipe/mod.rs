@@ -52,7 +52,7 @@ in place of `unavailable` and `overloaded`: send it again. `invalid` and `denied
 the line that they answer."#;
 
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
-    let cluster = config.cluster_of(stock::METADATA)?;
+    let cluster: Cluster = config.cluster_of(stock::METADATA)?;
     // The client has a thread of its own, to keep its session alive while this one waits for input.
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;

@@ -20,9 +20,6 @@ pub use self::in_process::{Handlers, handlers};
 pub use self::refusal::ERROR_TRAILER;
 pub use self::server::{Gateway, GatewayError, Options};
 
-/// The certificate that a gateway shows unless it is given another.
-pub const DEFAULT_HOLDER: &str = "gateway";
-
 /// The messages, client and server of `proto/gridlog/v1/namespace.proto`.
 pub mod pb {
     tonic::include_proto!("gridlog.v1");

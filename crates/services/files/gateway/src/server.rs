@@ -8,7 +8,7 @@ use std::time::Duration;
 use axum::middleware::{from_fn, from_fn_with_state};
 use futures_util::{Stream, future, stream};
 use gridlog_client::{Cluster, admin};
-use gridlog_cluster::{Config, raise_file_limit, stock};
+use gridlog_cluster::{Config, certificates, raise_file_limit, stock};
 use gridlog_protocol::{ClusterId, MachineMismatch};
 use gridlog_transport::tls::{Kind, Tls, TlsError, TlsFiles};
 use tokio::net::TcpListener;
@@ -23,7 +23,7 @@ use crate::callers::{CALLS_ON_A_CONNECTION, Callers};
 use crate::door::{Connection, Door};
 use crate::pb::namespace_server::{NamespaceServer, SERVICE_NAME};
 use crate::service::{LONGEST_CALL, Service};
-use crate::{DEFAULT_HOLDER, cluster_id, memory, pb};
+use crate::{cluster_id, memory, pb};
 
 const STRANGERS: usize = 512;
 const CONNECTIONS: usize = 1 << 15;
@@ -156,7 +156,7 @@ fn incoming(
 }
 
 fn credentials(config: &gridlog_cluster::Tls) -> Result<Tls, GatewayError> {
-    let name = config.client.as_deref().unwrap_or(DEFAULT_HOLDER);
+    let name = config.client.as_deref().unwrap_or(certificates::GATEWAY);
     let tls = Tls::load(TlsFiles::in_folder(&config.dir, name))?;
     // Nodes would take all the callers of any other holder for one, with one set of sessions.
     let is_gateway = tls.holder().kind == Kind::Gateway;

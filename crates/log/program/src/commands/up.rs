@@ -6,13 +6,14 @@ use std::time::{Duration, SystemTime};
 
 use anstream::{eprintln, println};
 use anyhow::ensure;
-use gridlog_client::admin::health::Health;
-use gridlog_client::{Cluster, admin};
-use gridlog_cluster::{FIRST_EPHEMERAL_PORT, Layout, LocalCluster, LocalError};
+use gridlog_cluster::{Config, FIRST_EPHEMERAL_PORT, Layout, LocalCluster, LocalError};
+use gridlog_log_client::admin::health::Health;
+use gridlog_log_client::{Cluster, admin};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::built_in::BuiltIn;
 use crate::common::{DEFAULT_DIR, EXIT_REMOVED, announce_page, block_on, interrupted};
+use crate::machines::Machines;
+use crate::naming;
 
 const POLL: Duration = Duration::from_millis(250);
 /// So that a node that cannot start does not spin.
@@ -43,8 +44,8 @@ pub struct Args {
     layout: Layout,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
-    args.layout.machine.map(BuiltIn::find).transpose()?;
+pub fn run(args: Args, machines: &Machines) -> anyhow::Result<()> {
+    let machine = machines.find(args.layout.machine.unwrap_or(machines.default_id()))?.id();
     if args.base_port.is_some_and(|port| port >= FIRST_EPHEMERAL_PORT) {
         eprintln!(
             "warning: while this cluster is stopped, other programs' connections may take its \
@@ -53,9 +54,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     block_on(async {
         let mut interrupted = pin!(interrupted()?);
+        let (program, choose) =
+            (std::env::current_exe()?, |new: &mut Config| new.machine = machine);
         let mut local =
-            LocalCluster::open(std::env::current_exe()?, &args.dir, &args.layout, args.base_port)?;
-        BuiltIn::find(local.config().machine)?;
+            LocalCluster::open_with(program, &args.dir, &args.layout, args.base_port, choose)?;
+        machines.find(local.config().machine)?;
         let cluster = Cluster::new(local.config())?;
         cluster.directory().learn(local.membership().clone());
         let (nodes, config) = (local.names().len(), local.config_path());
@@ -170,7 +173,8 @@ impl Keeper {
             let (config, data) = (self.local.config_path(), self.local.data_dir(&name));
             let (config, data) = (config.display(), data.display());
             eprintln!(
-                "  bring it back with: gridlog node --config {config} --name {name} --data {data}"
+                "  bring it back with: {} node --config {config} --name {name} --data {data}",
+                naming::name()
             );
         }
     }

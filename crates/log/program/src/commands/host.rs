@@ -11,8 +11,8 @@ use gridlog_cluster::{Config, Process, open_log, terminate};
 use gridlog_node::{NodeError, Options};
 use gridlog_protocol::{Member, Role};
 
-use crate::built_in::BuiltIn;
 use crate::common::{ConfigPath, EXIT_REMOVED, block_on, interrupted};
+use crate::machines::Machines;
 
 const POLL: Duration = Duration::from_secs(1);
 /// This file is in the machine's folder from when `--format` begins until the nodes first start.
@@ -43,9 +43,9 @@ pub struct Args {
     node_args: Vec<String>,
 }
 
-pub fn run(args: Args, path: &ConfigPath) -> anyhow::Result<()> {
+pub fn run(args: Args, path: &ConfigPath, machines: &Machines) -> anyhow::Result<()> {
     let config = path.load()?;
-    BuiltIn::find(config.machine)?;
+    machines.find(config.machine)?;
     let members = members_on(&config, args.host.as_deref())?;
     fs::create_dir_all(&args.data)
         .with_context(|| format!("cannot make {}", args.data.display()))?;

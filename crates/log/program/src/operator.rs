@@ -11,13 +11,13 @@ use std::time::Duration;
 
 use anstream::eprintln;
 use anyhow::{Context, anyhow, bail, ensure};
-use gridlog_client::Cluster;
-use gridlog_client::admin::health::Untested;
-use gridlog_client::admin::{self, Survey, health};
 use gridlog_cluster::Config;
 use gridlog_cluster::change::{Change, Step};
 use gridlog_cluster::edit::{self, Purpose, Stale};
 use gridlog_cluster::{LocalCluster, Ports, Tolerance, Weakening, is_local};
+use gridlog_log_client::Cluster;
+use gridlog_log_client::admin::health::Untested;
+use gridlog_log_client::admin::{self, Survey, health};
 use gridlog_protocol::readdressing::Addresses;
 use gridlog_protocol::{Member, Membership, NodeId, Role, ShardId};
 use tokio::time::{Instant, sleep};
@@ -281,7 +281,10 @@ impl Operator {
         if !self.is_launched(member) {
             let (config, name) = (self.config_path.display(), &member.name);
             eprintln!("start it there, where DIR is {data}:");
-            eprintln!("  gridlog node --config {config} --name {name} --data DIR");
+            eprintln!(
+                "  {} node --config {config} --name {name} --data DIR",
+                crate::naming::name()
+            );
         }
     }
 

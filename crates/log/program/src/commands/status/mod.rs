@@ -4,8 +4,8 @@ mod text;
 
 use std::time::SystemTime;
 
-use gridlog_client::admin::health::Health;
-use gridlog_client::admin::{self, Survey};
+use gridlog_log_client::admin::health::Health;
+use gridlog_log_client::admin::{self, Survey};
 use gridlog_protocol::Member;
 use gridlog_protocol::wire::status::Status;
 

@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use anstream::eprintln;
 use anyhow::ensure;
-use gridlog_client::admin::{self, ShardVerdict};
+use gridlog_log_client::admin::{self, ShardVerdict};
 
 use crate::common::{ConfigPath, block_on, say, seconds};
 use crate::table::some_of;

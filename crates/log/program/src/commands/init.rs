@@ -7,6 +7,8 @@ use gridlog_protocol::{Membership, Role};
 
 use super::restore::{Backup, Overrides, announce};
 use crate::common::{block_on, say};
+use crate::machines::Machines;
+use crate::naming;
 
 /// Write the configuration of a cluster on real machines
 ///
@@ -45,7 +47,10 @@ pub struct Args {
     layout: Layout,
 }
 
-pub fn run(mut args: Args) -> anyhow::Result<()> {
+pub fn run(mut args: Args, machines: &Machines) -> anyhow::Result<()> {
+    if args.restore.is_none() {
+        args.layout.machine.get_or_insert(machines.default_id());
+    }
     let (listing, output) = (args.hosts.display(), args.output.display());
     let text = fs::read_to_string(&args.hosts).with_context(|| format!("cannot read {listing}"))?;
     let hosts = hosts::parse(&text).map_err(|fault| anyhow!("{listing}: {fault}"))?;
@@ -68,7 +73,7 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     match &args.restore {
         None => plan(&args.layout)?.save(&args.output)?,
         Some(place) => block_on(async {
-            let backup = Backup::open(place).await?;
+            let backup = Backup::open(place, machines).await?;
             // Only the hosts file says where sidecars run.
             let sidecars = args.layout.sidecars;
             let layout = Layout { sidecars, ..backup.layout(&args.layout, &args.overrides)? };
@@ -80,7 +85,9 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     if !sizing.is_empty() && hosts.len() < config.first.nodes.len() {
         say!("Those figures are for a machine a node. With {} hosts, expect less.", hosts.len())?;
     }
-    explain(&config.first, &args.output, args.restore.as_deref())?;
+    // Only a program that has the cluster's machine can run its nodes.
+    let program = machines.find(config.machine).map_or("YOUR-PROGRAM".into(), |_| naming::name());
+    explain(&config.first, &args.output, args.restore.as_deref(), &program)?;
     secure(&config)
 }
 
@@ -143,7 +150,12 @@ fn secure(config: &Config) -> anyhow::Result<()> {
     Ok(say!("Keep ca.key and admin.pem off the hosts.")?)
 }
 
-fn explain(first: &Membership, output: &Path, backup: Option<&str>) -> io::Result<()> {
+fn explain(
+    first: &Membership,
+    output: &Path,
+    backup: Option<&str>,
+    program: &str,
+) -> io::Result<()> {
     let (grid, output) = (&first.grid, output.display());
     for member in first.nodes.values() {
         say!("{:<16} {:<24} {}", member.name, member.address, member.zone)?;
@@ -157,9 +169,9 @@ fn explain(first: &Membership, output: &Path, backup: Option<&str>) -> io::Resul
     say!("{}", Tolerance::of(first))?;
     if let Some(place) = backup {
         say!("Copy {output} to every host, and there run these, the first only once:")?;
-        say!("  gridlog restore --config {output} --data DIR --from {place}")?;
-        return say!("  gridlog host --config {output} --data DIR");
+        say!("  {program} restore --config {output} --data DIR --from {place}")?;
+        return say!("  {program} host --config {output} --data DIR");
     }
     say!("Copy {output} to every host, and there run this, with --format only the first time:")?;
-    say!("  gridlog host --config {output} --data DIR --format")
+    say!("  {program} host --config {output} --data DIR --format")
 }

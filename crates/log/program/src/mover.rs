@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use gridlog_client::admin::Survey;
 use gridlog_cluster::balance::{Census, Overflow};
+use gridlog_log_client::admin::Survey;
 use gridlog_protocol::wire::status::ReplicaStatus;
 use gridlog_protocol::{Membership, PartitionId, ShardId, ShardMap};
 use indicatif::HumanBytes;
@@ -15,6 +15,8 @@ use tokio::time::{Instant, sleep};
 use crate::operator::{Operator, POLL};
 
 pub const RESUME: &str = "run `gridlog shard finish` or `gridlog shard cancel`";
+/// Both shards hold what is moving, and the log is not trimmed meanwhile, so steps are kept small.
+pub const STEP_BYTES: u64 = 2 << 30;
 /// Once enough replicas are ready, how long the rest may take. One that is left behind copies from
 /// its peers afterwards, and does not serve until it has.
 const GRACE: Duration = Duration::from_secs(20);

@@ -1,6 +1,6 @@
 use anstream::eprintln;
 use anyhow::Context;
-use gridlog_client::admin;
+use gridlog_log_client::admin;
 
 use crate::common::{ConfigPath, block_on};
 use crate::operator::id_of;

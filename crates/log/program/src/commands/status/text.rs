@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use gridlog_client::admin::health::Health;
-use gridlog_client::admin::{NodeReport, SlowHost, Survey};
 use gridlog_cluster::Config;
+use gridlog_log_client::admin::health::Health;
+use gridlog_log_client::admin::{NodeReport, SlowHost, Survey};
 use gridlog_protocol::wire::status::Status;
 use gridlog_protocol::{NodeId, Role};
 use indicatif::HumanBytes;

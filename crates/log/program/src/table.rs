@@ -2,7 +2,7 @@
 
 use std::io;
 
-pub use gridlog_client::admin::health::some_of;
+pub use gridlog_log_client::admin::health::some_of;
 
 use crate::common::say;
 

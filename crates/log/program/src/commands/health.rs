@@ -3,8 +3,8 @@
 use std::time::SystemTime;
 
 use anstream::eprintln;
-use gridlog_client::admin;
-use gridlog_client::admin::health::{Health, Severity, Trouble, some_of};
+use gridlog_log_client::admin;
+use gridlog_log_client::admin::health::{Health, Severity, Trouble, some_of};
 
 use crate::common::{ConfigPath, block_on, say};
 

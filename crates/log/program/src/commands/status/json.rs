@@ -1,8 +1,8 @@
 //! The status for scripts.
 
-use gridlog_client::admin::health::Health;
-use gridlog_client::admin::{NodeReport, Survey};
 use gridlog_cluster::Config;
+use gridlog_log_client::admin::health::Health;
+use gridlog_log_client::admin::{NodeReport, Survey};
 use gridlog_protocol::NodeId;
 use gridlog_protocol::wire::status::Status;
 use serde_json::{Value, json};

@@ -3,20 +3,16 @@
 use std::convert::Infallible;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::pin::Pin;
 use std::process::Command;
 use std::{env, io};
 
 use anstream::eprintln;
-use gridlog_client::routing::RouteCache;
 use gridlog_cluster::Config;
-use gridlog_log_client::Cluster;
-use gridlog_node::{FirstStart, NodeError, Options, Publish};
-use gridlog_planner::Live;
+use gridlog_node::{FirstStart, NodeError, Options};
 
-use crate::built_in::BuiltIn;
 use crate::common::ConfigPath;
 use crate::logging::Logging;
+use crate::machines::Machines;
 
 /// Run one node
 ///
@@ -75,7 +71,7 @@ struct Node {
     data: PathBuf,
 }
 
-pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
+pub fn run(args: Args, config: &ConfigPath, machines: &Machines) -> anyhow::Result<()> {
     anyhow::ensure!(
         !args.original_deleted,
         "--original-deleted is no longer enough, since it says nothing of saved images of this \
@@ -93,14 +89,7 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
         fit_allocator: crate::heap::fit_node,
         ..Options::new(args.node.name, args.node.data)
     };
-    let outcome = match BuiltIn::find(config.machine)? {
-        BuiltIn::Metadata => {
-            let options =
-                Options { gate: gridlog_metadata::permits, planner: Some(plan), ..options };
-            gridlog_node::run::<gridlog_metadata::Namespace>(&config, &options)
-        }
-        BuiltIn::Kv => gridlog_node::run::<gridlog_kv::Store>(&config, &options),
-    };
+    let outcome = machines.find(config.machine)?.run_node(&config, options);
     if let Err(error @ NodeError::MustRestart(_)) = &outcome {
         eprintln!("{error}; check the disk");
         let Err(cause) = restart();
@@ -122,11 +111,6 @@ fn restart() -> io::Result<Infallible> {
         return Err(io::Error::other("it has been told to stop"));
     }
     Err(command.exec())
-}
-
-fn plan(cluster: Cluster, publish: Publish) -> Pin<Box<dyn Future<Output = ()>>> {
-    let cluster = cluster.with_routes(RouteCache::default());
-    Box::pin(async { gridlog_planner::run(&Live::reporting(cluster, publish)).await })
 }
 
 pub fn format(FormatArgs { node }: FormatArgs, config: &ConfigPath) -> anyhow::Result<()> {

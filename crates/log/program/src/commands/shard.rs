@@ -2,21 +2,18 @@ use std::collections::BTreeSet;
 
 use anstream::eprintln;
 use anyhow::ensure;
-use gridlog_client::admin::Survey;
 use gridlog_cluster::balance::{self, Census};
 use gridlog_cluster::edit::{self, Purpose};
 use gridlog_cluster::hosts;
+use gridlog_log_client::admin::Survey;
 use gridlog_protocol::wire::status::Weight;
 use gridlog_protocol::{Member, Membership, Role, ShardId, ShardMap};
 use indicatif::HumanBytes;
 
 use crate::common::{ConfigPath, block_on, say};
-use crate::mover::{self, at_rest, census_of, existing, replicas};
+use crate::mover::{self, STEP_BYTES, at_rest, census_of, existing, replicas};
 use crate::operator::{Force, Operator, Patience, report};
 use crate::table;
-
-/// Both shards hold what is moving, and the log is not trimmed meanwhile, so steps are kept small.
-pub const STEP_BYTES: u64 = 2 << 30;
 
 /// List, add, drain or rebalance the shards of a serving cluster
 ///

@@ -4,16 +4,15 @@ use std::sync::Arc;
 use anyhow::ensure;
 use gridlog_backup::{
     Error, GenerationChoice, Grounds, Manifest, Place, Reservation, check_made_for, check_vacant,
-    restore,
 };
 use gridlog_cluster::{CONFIG_FILE, Config, Layout, LocalCluster};
 use gridlog_protocol::{Generation, Member};
 
 use super::backup::{progress, warn_if_uneven};
 use super::host::members_on;
-use crate::built_in::BuiltIn;
 use crate::common::{ConfigPath, block_on, say};
-use crate::escape;
+use crate::machines::Machines;
+use crate::{escape, naming};
 
 /// Make a new cluster from a backup
 ///
@@ -102,11 +101,12 @@ pub async fn announce(reservation: &Reservation, config: &Config) {
 pub struct Backup {
     place: Place,
     manifest: Manifest,
+    machines: Machines,
 }
 
-pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
+pub fn run(args: Args, config: &ConfigPath, machines: &Machines) -> anyhow::Result<()> {
     block_on(async {
-        let mut backup = Backup::open(&args.from).await?;
+        let mut backup = Backup::open(&args.from, machines).await?;
         let manifest = &mut backup.manifest;
         if let Some(seconds) = args.session_ttl {
             manifest.confirm_session_ttl(seconds)?;
@@ -127,9 +127,9 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
 }
 
 impl Backup {
-    pub async fn open(place: &str) -> anyhow::Result<Backup> {
+    pub async fn open(place: &str, machines: &Machines) -> anyhow::Result<Backup> {
         let place = Place::new(place)?;
-        Ok(Backup { manifest: Manifest::read(&place).await?, place })
+        Ok(Backup { manifest: Manifest::read(&place).await?, place, machines: machines.clone() })
     }
 
     /// The layout of the new cluster, which is the original's wherever `flags` leave it open.
@@ -152,7 +152,7 @@ impl Backup {
         config: &mut Config,
     ) -> anyhow::Result<Reservation> {
         let old = self.manifest.machine();
-        config.machine = layout.machine.unwrap_or(BuiltIn::successor_of(old));
+        config.machine = layout.machine.unwrap_or(self.machines.successor_of(old));
         ensure!(
             config.machine.name() == old.name(),
             "the backup is of a {} cluster, not a {} cluster; leave out --machine",
@@ -193,7 +193,7 @@ impl Backup {
             );
         }
         let (slot, dir) = (self.manifest.slot, dir.display());
-        Ok(say!("restored slot {slot}; start the cluster with: gridlog up --dir {dir}")?)
+        Ok(say!("restored slot {slot}; start the cluster with: {} up --dir {dir}", naming::name())?)
     }
 
     async fn make_host(&self, config: &Config, data: &Path, args: &Args) -> anyhow::Result<()> {
@@ -202,7 +202,10 @@ impl Backup {
         let grounds = if args.unrecorded { Grounds::Unrecorded } else { Grounds::Recorded };
         self.make_nodes(config, &members, data, grounds).await?;
         let (slot, nodes) = (self.manifest.slot, members.len());
-        Ok(say!("restored slot {slot} for {nodes} nodes; run `gridlog host`, without --format")?)
+        Ok(say!(
+            "restored slot {slot} for {nodes} nodes; run `{} host`, without --format",
+            naming::name()
+        )?)
     }
 
     async fn make_nodes(
@@ -219,19 +222,9 @@ impl Backup {
                 ttl.as_secs()
             );
         }
-        let (Backup { place, manifest }, bar) = (self, progress("restoring", 0));
-        let disputed = match BuiltIn::find(config.machine)? {
-            BuiltIn::Metadata => {
-                restore::<gridlog_metadata::Namespace>(
-                    place, manifest, config, members, dir, grounds, &bar,
-                )
-                .await
-            }
-            BuiltIn::Kv => {
-                restore::<gridlog_kv::Store>(place, manifest, config, members, dir, grounds, &bar)
-                    .await
-            }
-        }?;
+        let (Backup { place, manifest, machines }, bar) = (self, progress("restoring", 0));
+        let restore = machines.find(config.machine)?.restore;
+        let disputed = restore(place, manifest, config, members, dir, grounds, &bar).await?;
         for volume in disputed {
             say!(
                 "UNEVEN: the shards disagree about the layout of volume {}; it refuses writes that \

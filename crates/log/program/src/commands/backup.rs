@@ -1,18 +1,14 @@
 use std::time::Duration;
 
 use anstream::eprintln;
-use gridlog_backup::{
-    Extent, Manifest, Place, Salvage, Salvaged, check_volumes, mark_as_original, salvage, take,
-};
-use gridlog_client::Cluster;
+use gridlog_backup::{Extent, Manifest, Place, Salvage, Salvaged, mark_as_original, salvage, take};
 use gridlog_cluster::Config;
-use gridlog_kv::Store;
-use gridlog_metadata::Namespace;
+use gridlog_log_client::Cluster;
 use gridlog_protocol::LogId;
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 
-use crate::built_in::BuiltIn;
 use crate::common::{ConfigPath, block_on, say, seconds};
+use crate::machines::Machines;
 
 /// Copy a serving cluster as it is at one slot
 ///
@@ -47,14 +43,14 @@ pub struct Args {
     allow_dropped: bool,
 }
 
-pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
+pub fn run(args: Args, config: &ConfigPath, machines: &Machines) -> anyhow::Result<()> {
     let (config, place) = (config.load()?, Place::new(&args.to)?);
     let cluster = Cluster::new(&config)?;
     let manifest = block_on(async {
         let progress = progress("copying", 0);
         let manifest = match args.from_replicas {
             false => take(&config, &cluster, &place, args.timeout, &progress).await?,
-            true => from_replicas(&args, &config, &cluster, &place, &progress).await?,
+            true => from_replicas(&args, &config, &cluster, &place, machines, &progress).await?,
         };
         if let Err(error) = mark_as_original(&place, &manifest).await {
             progress.suspend(|| eprintln!("warning: a restore will need --generation: {error}"));
@@ -71,6 +67,7 @@ async fn from_replicas(
     config: &Config,
     cluster: &Cluster,
     place: &Place,
+    machines: &Machines,
     progress: &ProgressBar,
 ) -> anyhow::Result<Manifest> {
     let order = Salvage {
@@ -91,11 +88,8 @@ async fn from_replicas(
     if !manifest.unproven_shards().is_empty() {
         let scratch = tempfile::tempdir()?;
         let dir = scratch.path();
-        match BuiltIn::find(config.machine) {
-            Ok(BuiltIn::Metadata) => {
-                check_volumes::<Namespace>(place, &manifest, dir, progress).await?
-            }
-            Ok(BuiltIn::Kv) => check_volumes::<Store>(place, &manifest, dir, progress).await?,
+        match machines.find(config.machine) {
+            Ok(machine) => (machine.check_volumes)(place, &manifest, dir, progress).await?,
             Err(_) => eprintln!("warning: only a restore can show that no shard lacks moved data"),
         }
     }

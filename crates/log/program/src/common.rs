@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anstream::eprintln;
 use anyhow::{bail, ensure};
-use gridlog_client::{Client, Cluster, Options};
 use gridlog_cluster::{CONFIG_FILE, Config};
+use gridlog_log_client::{Client, Cluster, ClusterWith, Options, Routes};
 use gridlog_protocol::{MachineId, Membership, Role};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -18,14 +18,16 @@ pub const EXIT_REMOVED: u8 = 3;
 
 /// `println!`, but a reader that has gone away is an error and not a panic. Remarks go through
 /// `anstream`'s `eprintln!`, which carries on without one.
+#[macro_export]
 macro_rules! say {
     ($($format:tt)*) => {{
         use std::io::Write;
         writeln!(std::io::stdout(), $($format)*)
     }};
 }
-pub(crate) use say;
+pub use say;
 
+// The options that say which cluster a command is for. A doc comment would replace the program's help.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Global options")]
 pub struct ConfigPath {
@@ -57,7 +59,7 @@ impl ConfigPath {
     }
 
     /// The cluster, provided that it runs `machine`: another would misread the commands.
-    pub fn cluster_of(&self, machine: MachineId) -> anyhow::Result<Cluster> {
+    pub fn cluster_of<R: Routes>(&self, machine: MachineId) -> anyhow::Result<ClusterWith<R>> {
         let config = self.load()?;
         ensure!(
             config.machine == machine,
@@ -68,7 +70,7 @@ impl ConfigPath {
             config.machine,
             name = machine.name(),
         );
-        Ok(Cluster::new(&config)?)
+        Ok(ClusterWith::new(&config)?)
     }
 }
 
@@ -80,7 +82,7 @@ pub struct Timeout {
 }
 
 impl Timeout {
-    pub fn client(&self, cluster: &Cluster) -> Client {
+    pub fn client(&self, cluster: &ClusterWith<impl Routes>) -> Client {
         Client::new(cluster, Options { timeout: self.timeout, ..Options::default() })
     }
 }

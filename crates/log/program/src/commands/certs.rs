@@ -37,7 +37,7 @@ enum Order {
     Admin { name: String },
     /// For a gateway, which acts for its callers and so may use every volume and session
     Gateway {
-        #[arg(default_value = gridlog_gateway::DEFAULT_HOLDER)]
+        #[arg(default_value = gridlog_cluster::certificates::GATEWAY)]
         name: String,
     },
     /// For a client, which may use only the volumes granted to it

@@ -1,0 +1,130 @@
+//! The state machines that a program can run.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use anyhow::anyhow;
+use futures_util::future::LocalBoxFuture;
+use gridlog_backup::{Grounds, Manifest, Place};
+use gridlog_cluster::{Config, stock};
+use gridlog_node::{NodeError, Options, Planner};
+use gridlog_protocol::access::{Gate, NO_VOLUMES};
+use gridlog_protocol::{MachineId, Member, StateMachine};
+use indicatif::ProgressBar;
+
+/// A state machine, with all the work that needs its type: running a node, and replaying a backup.
+#[derive(Clone, Copy)]
+pub struct Machine {
+    id: MachineId,
+    gate: Gate,
+    planner: Option<Planner>,
+    run_node: fn(&Config, &Options) -> Result<(), NodeError>,
+    pub(crate) restore: Restore,
+    pub(crate) check_volumes: CheckVolumes,
+}
+
+type Replaying<'a, T> = LocalBoxFuture<'a, Result<T, gridlog_backup::Error>>;
+
+/// [`gridlog_backup::restore`], for one machine.
+type Restore = for<'a> fn(
+    &'a Place,
+    &'a Manifest,
+    &'a Config,
+    &'a [&'a Member],
+    &'a Path,
+    Grounds<'a>,
+    &'a ProgressBar,
+) -> Replaying<'a, BTreeSet<String>>;
+
+/// [`gridlog_backup::check_volumes`], for one machine.
+type CheckVolumes =
+    for<'a> fn(&'a Place, &'a Manifest, &'a Path, &'a ProgressBar) -> Replaying<'a, ()>;
+
+impl Machine {
+    pub fn of<S: StateMachine>() -> Machine {
+        Machine {
+            id: MachineId::of::<S>(),
+            gate: NO_VOLUMES,
+            planner: None,
+            run_node: gridlog_node::run::<S>,
+            restore: |place, manifest, config, members, dir, grounds, progress| {
+                Box::pin(gridlog_backup::restore::<S>(
+                    place, manifest, config, members, dir, grounds, progress,
+                ))
+            },
+            check_volumes: |place, manifest, scratch, progress| {
+                Box::pin(gridlog_backup::check_volumes::<S>(place, manifest, scratch, progress))
+            },
+        }
+    }
+
+    /// Lets `gate` judge the requests of clients whose certificates name only some volumes.
+    /// Without one, such clients may do nothing.
+    pub fn with_gate(self, gate: Gate) -> Machine {
+        Machine { gate, ..self }
+    }
+
+    /// Runs `planner` on the node that leads.
+    pub fn with_planner(self, planner: Planner) -> Machine {
+        Machine { planner: Some(planner), ..self }
+    }
+
+    pub fn id(&self) -> MachineId {
+        self.id
+    }
+
+    pub(crate) fn run_node(&self, config: &Config, options: Options) -> Result<(), NodeError> {
+        (self.run_node)(config, &Options { gate: self.gate, planner: self.planner, ..options })
+    }
+}
+
+/// A program's machines. There is at least one, and the first is the default.
+#[derive(Clone)]
+pub struct Machines(Vec<Machine>);
+
+impl Machines {
+    pub fn new(default: Machine) -> Machines {
+        Machines(vec![default])
+    }
+
+    pub fn add(&mut self, machine: Machine) {
+        self.0.push(machine);
+    }
+
+    pub fn default_id(&self) -> MachineId {
+        self.0[0].id
+    }
+
+    /// The machine with this name and version.
+    pub fn find(&self, id: MachineId) -> anyhow::Result<&Machine> {
+        self.0.iter().find(|machine| machine.id == id).ok_or_else(|| {
+            let ids: Vec<_> = self.0.iter().map(|machine| machine.id.to_string()).collect();
+            anyhow!(
+                "this program has the state machine{} {}, not {id}; \
+                 use a program that was built with that one (see docs/state-machines.md)",
+                if ids.len() > 1 { "s" } else { "" },
+                ids.join(", "),
+            )
+        })
+    }
+
+    /// The machine that takes over a backup of `old`, which may be of an earlier version.
+    pub fn successor_of(&self, old: MachineId) -> MachineId {
+        self.named(old.name()).unwrap_or(old)
+    }
+
+    /// Makes a command's `--machine` list these machines, and take a bare name for the version here.
+    pub fn offer_to(&self, command: clap::Command) -> clap::Command {
+        let names: Vec<_> = self.0.iter().map(|machine| machine.id.name()).collect();
+        let help =
+            format!("The service to replicate: {} [default: {}]", names.join(", "), names[0]);
+        let machines = self.clone();
+        let parse =
+            move |text: &str| machines.named(text).map_or_else(|| stock::parse_machine(text), Ok);
+        command.mut_arg("machine", |arg| arg.help(help).value_parser(parse))
+    }
+
+    fn named(&self, name: &str) -> Option<MachineId> {
+        self.0.iter().map(Machine::id).find(|id| id.name() == name)
+    }
+}
