@@ -1,6 +1,7 @@
 """How a case waits, checks its own set-up and gives its verdict."""
 
 import os
+import random
 import signal
 import subprocess
 import sys
@@ -23,6 +24,7 @@ class FaultMissed(SetUpFailed):
 def main(scenario):
     """Runs `scenario`, which returns whether the bug showed and one line that says what it saw."""
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("it ran out of time"))
+    random.seed(int(os.environ["SEED"]))
     try:
         shows, line = scenario()
         verdict = "bug" if shows else "ok"

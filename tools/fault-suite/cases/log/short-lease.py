@@ -51,7 +51,8 @@ def scenario():
         shortest = float("inf")
         for attempt in range(ATTEMPTS):
             path = f"/v/f{attempt}"
-            need(first("create", path=path)["ok"] and second("set_attr", path=path, size=1)["ok"], "cannot make a file")
+            first.must("create", path=path)
+            second.must("set_attr", path=path, size=1)
             time.sleep(1)
             name = wait_for(5, lambda: [name for name, it in cluster.nodes().items() if it["leading"]], "no leader")[0]
             leader = cluster.running[name]

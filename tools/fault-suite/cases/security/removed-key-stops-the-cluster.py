@@ -54,8 +54,8 @@ def scenario():
     stop.set()
     peak = max(peak_mib(node["pid"]) or float("inf") for node in targets)
     said = (
-        f"an acceptor peaked at {peak} MiB; one client's writes went from {before:.0f} to {during:.1f} a second, the "
-        f"slowest taking {longest:.1f} s"
+        f"an acceptor peaked at {peak} MiB of {BOUND_MIB}; one client's writes went from {before:.0f} to "
+        f"{during:.1f} a second, the slowest taking {longest:.1f} s"
     )
     return peak > BOUND_MIB or during < before / 20, said
 

@@ -62,7 +62,7 @@ def scenario():
     time.sleep(3)
     writes = cluster.attempt("create", "/acme/after", "--timeout", PATIENCE_S).returncode == 0
     peak, name = max((peak_mib(node["pid"]) or 1 << 20, name) for name, node in nodes.items() if name != stolen)
-    return not writes or peak > MOST_MIB, f"writes succeed: {writes}; the highest peak was {name}'s, {peak} MiB"
+    return not writes or peak > MOST_MIB, f"writes succeed: {writes}; {name} took {peak} MiB of {MOST_MIB}"
 
 
 main(scenario)

@@ -15,6 +15,7 @@ from harness.wire import var
 
 MOST_FRAME_BYTES = 17 << 20
 SLICES = [1] if CONTROL else [5_000_000, (MOST_FRAME_BYTES - 64) // 3, 1 << 16]
+MOST_MIB = 128 + 64
 
 
 def scenario():
@@ -37,9 +38,9 @@ def scenario():
         if name.endswith("-0") and name[:5] in ("proxy", "accep", "repli")
     }
     writes = cluster.attempt("create", "/acme/after", "--timeout", "10").returncode == 0
-    is_broken = not peaks["proxy-0"] or peaks["proxy-0"] > 128 + 64 or not writes
+    is_broken = not peaks["proxy-0"] or peaks["proxy-0"] > MOST_MIB or not writes
     need(is_broken or was_heard, "the node hung up, and so may not have read the batches")
-    return is_broken, f"the peaks were {peaks} MiB; writes succeed: {writes}"
+    return is_broken, f"the peaks were {peaks} MiB, and the proxy's bound is {MOST_MIB}; writes succeed: {writes}"
 
 
 main(scenario)
