@@ -1,9 +1,11 @@
 //! Timeouts follow the network.
 
+use std::sync::Mutex;
+use std::thread;
 use std::time::Duration;
 
 use gridlog_sim::{
-    TransactionOverload, simulate_distant, simulate_draining_of_transactions,
+    TransactionOverload, Violation, simulate_distant, simulate_draining_of_transactions,
     simulate_end_of_transaction_overload, simulate_slow, simulate_stutter,
     simulate_transaction_overload,
 };
@@ -38,12 +40,31 @@ fn a_rolling_restart_gets_round_every_node_though_all_keep_freezing() {
     }
 }
 
-fn assert_all_drain(runs: impl Iterator<Item = (TransactionOverload, u64)>) {
-    let failure = |(load, seed)| {
-        simulate_transaction_overload(load, seed).err().map(|it| (load, seed, it.promise))
-    };
-    let failures: Vec<_> = runs.filter_map(failure).collect();
+/// Simulates each load with its seed, on all the cores.
+fn assert_all_pass<T>(
+    simulate: fn(TransactionOverload, u64) -> Result<T, Violation>,
+    runs: impl Iterator<Item = (TransactionOverload, u64)> + Send,
+) {
+    let (runs, failures) = (Mutex::new(runs), Mutex::new(Vec::new()));
+    let next_run = || runs.lock().unwrap().next();
+    thread::scope(|scope| {
+        for _ in 0..thread::available_parallelism().map_or(1, usize::from) {
+            scope.spawn(|| {
+                while let Some((load, seed)) = next_run() {
+                    if let Err(violation) = simulate(load, seed) {
+                        let failure = format!("{load:?}, seed {seed}: {violation}");
+                        failures.lock().unwrap().push(failure);
+                    }
+                }
+            });
+        }
+    });
+    let failures = failures.into_inner().unwrap();
     assert!(failures.is_empty(), "{} failed: {failures:#?}", failures.len());
+}
+
+fn assert_all_drain(runs: impl Iterator<Item = (TransactionOverload, u64)> + Send) {
+    assert_all_pass(simulate_transaction_overload, runs);
 }
 
 fn with_one_tenant_or_many(
@@ -83,18 +104,14 @@ fn a_lock_queue_drains_at_one_write_for_each_trip_in_every_cluster_of_a_sweep() 
     let pairs = [100, 150, 200].into_iter().flat_map(|rate| [(rate, 12), (rate, 24)]);
     let shapes = pairs.flat_map(|(rate, clients)| [2, 4, 6].map(|it| (rate, clients, it)));
     let sweep = shapes.flat_map(|shape| with_one_tenant_or_many(shape, 0..5));
-    for (load, seed) in sweep.chain(with_one_tenant_or_many((100, 24, 4), 5..20)) {
-        simulate_draining_of_transactions(load, seed)
-            .unwrap_or_else(|violation| panic!("{load:?}, seed {seed}: {violation}"));
-    }
+    let runs = sweep.chain(with_one_tenant_or_many((100, 24, 4), 5..20));
+    assert_all_pass(simulate_draining_of_transactions, runs);
 }
 
 #[test]
 fn no_transaction_is_left_two_seconds_after_an_overload_in_any_cluster_of_a_sweep() {
     let pairs = [100, 150, 200].into_iter().flat_map(|rate| [(rate, 12), (rate, 24)]);
     let shapes = pairs.flat_map(|(rate, clients)| [2, 4, 6].map(|it| (rate, clients, it)));
-    for (load, seed) in shapes.flat_map(|shape| with_one_tenant_or_many(shape, 0..5)) {
-        simulate_end_of_transaction_overload(load, seed)
-            .unwrap_or_else(|violation| panic!("{load:?}, seed {seed}: {violation}"));
-    }
+    let runs = shapes.flat_map(|shape| with_one_tenant_or_many(shape, 0..5));
+    assert_all_pass(simulate_end_of_transaction_overload, runs);
 }
