@@ -34,8 +34,8 @@ pub struct Args {
     http_listen: Option<String>,
     /// Give your word that this disk was not restored from an older copy
     ///
-    /// An acceptor then counts in elections before it has caught up. If the word is false,
-    /// acknowledged writes can be lost.
+    /// This is `gridlog vouch`, given at the start: an acceptor then counts in elections before it
+    /// has caught up. If the word is false, acknowledged writes can be lost.
     #[arg(long)]
     trust_disk: bool,
     /// Promise that no copy of this folder, and no saved image of this machine, will ever be started

@@ -13,6 +13,10 @@ use crate::operator::id_of;
 /// vouching for a disk whose last write before a power cut was damaged afterwards: to the acceptor
 /// that looks like a write that was never finished.
 ///
+/// Do not vouch for a machine that has been replaced since it last ran: its disk lacks what its
+/// successor acknowledged. If another acceptor knows of a successor, the promise does not count, and
+/// `gridlog status` says so.
+///
 /// If an acceptor last served while another was down, the promise counts only together with the
 /// acceptors that were up then. If one of those is gone for good, see --only-copy.
 #[derive(clap::Args)]
@@ -26,6 +30,12 @@ pub struct Args {
     /// writes can be lost.
     #[arg(long)]
     only_copy: bool,
+    /// Also promise that they have run on no other folder or machine since these disks last served
+    ///
+    /// This is for an acceptor that stopped again before it had caught up, since its peers cannot
+    /// tell that from a replacement. If it WAS replaced, acknowledged writes can be lost.
+    #[arg(long)]
+    never_replaced: bool,
 }
 
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
@@ -39,11 +49,16 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
         );
         for name in &args.acceptors {
             let id = id_of(&membership, name)?;
-            let vouched = match args.only_copy {
-                true => admin::vouch_for_only_copy(&cluster, &membership, id).await,
-                false => admin::vouch(&cluster, &membership, id).await,
-            };
-            vouched.with_context(|| format!("cannot vouch for {name}"))?;
+            let failed = || format!("cannot vouch for {name}");
+            admin::vouch(&cluster, &membership, id).await.with_context(failed)?;
+            if args.only_copy {
+                admin::vouch_for_only_copy(&cluster, &membership, id).await.with_context(failed)?;
+            }
+            if args.never_replaced {
+                admin::vouch_never_replaced(&cluster, &membership, id)
+                    .await
+                    .with_context(failed)?;
+            }
             eprintln!("vouched for {name}");
             // The acceptor says there whether the word is enough. It has the word even if this fails.
             let status = admin::node_status(&cluster, &membership, id).await;

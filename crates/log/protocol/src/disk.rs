@@ -37,6 +37,8 @@ pub enum Record {
     EndOfWrite(WriteId),
     /// Replaces the earlier partners.
     Partners(Option<Partners>),
+    /// The process with this name in the [`Roster`] has caught up on this disk. Replaces the earlier name.
+    VoterName(Ballot),
 }
 
 /// The voters that an acceptor serves with while some other is down. They include a write quorum.
@@ -120,6 +122,8 @@ pub struct Recovered {
     /// The last [`Record::EndOfWrite`].
     pub last_write: Option<WriteId>,
     pub partners: Option<Partners>,
+    /// The last [`Record::VoterName`].
+    pub voter_name: Option<Ballot>,
     /// This is not from the disk. The driver sets it, if it can keep a [`ResumeRecord`].
     pub can_keep_record: bool,
     /// Nor is this. The driver adds it, if the last process on this machine left one.

@@ -44,7 +44,7 @@ pub use episodes::{
     simulate_overtaken_copy, simulate_overtaken_half_copy, simulate_replacements, simulate_revival,
     simulate_runaway_changes, simulate_transaction_overload,
 };
-pub use faults::simulate_restore_after_a_word;
+pub use faults::{simulate_restore_after_a_word, simulate_word_for_a_replaced_machine};
 pub use lasting::{simulate_lasting, simulate_small_disks};
 pub use oracle::{Promise, Violation};
 pub use service::{simulate_absent_replica, simulate_collapse, simulate_drill, simulate_service};

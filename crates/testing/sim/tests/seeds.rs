@@ -120,6 +120,13 @@ fn a_machine_that_is_restored_with_its_memory_after_a_word_breaks_no_promise() {
 }
 
 #[test]
+fn a_word_for_a_machine_that_has_been_replaced_breaks_no_promise() {
+    for seed in 0..10 {
+        gridlog_sim::simulate_word_for_a_replaced_machine(seed).expect("no promise is broken");
+    }
+}
+
+#[test]
 fn a_replica_can_be_removed_when_the_timeouts_are_far_shorter_than_a_save() {
     for seed in 0..10 {
         simulate_upkeep(Duration::from_millis(5), seed).expect("no promise is broken");

@@ -224,6 +224,15 @@ pub async fn vouch_for_only_copy(
     done(order(cluster, membership, acceptor, Admin::VouchForOnlyCopy, PATIENCE * 5).await?)
 }
 
+/// As [`vouch`], and that the acceptor has run on no other disk since this one last caught up.
+pub async fn vouch_never_replaced(
+    cluster: &ClusterWith<impl Routes>,
+    membership: &Membership,
+    acceptor: NodeId,
+) -> Result<(), Error> {
+    done(order(cluster, membership, acceptor, Admin::VouchNeverReplaced, PATIENCE * 5).await?)
+}
+
 /// Has the active `leader` of the `present` membership make `next` the membership.
 ///
 /// If no answer comes, the change may or may not be made: look at the membership.

@@ -12,8 +12,8 @@ use crate::wire::message::{Found, Progress};
 use crate::{Ballot, Context, Incarnation, NodeId, Note, Role, Slot, Ticket};
 
 pub(super) enum Goal {
-    /// Copy everything from all of these, which promised the ballot that admitted this run.
-    Rejoin { sources: Vec<(NodeId, Incarnation)> },
+    /// Copy everything from all of these, which promised the ballot that admitted this run as `name`.
+    Rejoin { sources: Vec<(NodeId, Incarnation)>, name: Ballot },
     /// Copy these columns' chosen slots from a read quorum, in the name of `copier`.
     Inherit { leader: NodeId, columns: Vec<usize>, through: Slot, copier: Incarnation },
 }
@@ -106,10 +106,13 @@ impl CatchUp {
                 }
                 return download.has_failed().then_some(Outcome::Failed);
             }
-            ledger.record(match self.goal {
-                Goal::Rejoin { .. } => Record::Whole,
-                Goal::Inherit { copier, .. } => Record::Inherited(copier),
-            });
+            match self.goal {
+                Goal::Rejoin { name, .. } => {
+                    ledger.record(Record::VoterName(name));
+                    ledger.record(Record::Whole);
+                }
+                Goal::Inherit { copier, .. } => ledger.record(Record::Inherited(copier)),
+            }
             self.stage = Stage::Syncing(ledger.flush(cx));
         }
         let Stage::Syncing(write) = self.stage else { return None };
@@ -123,7 +126,7 @@ impl CatchUp {
 impl Goal {
     fn survey(&self, from: Slot, cx: &mut Context) -> Survey {
         match self {
-            Goal::Rejoin { sources } => {
+            Goal::Rejoin { sources, .. } => {
                 let mut survey = Survey::new(Role::Acceptor, from, Slot::MAX, cx);
                 sources.iter().for_each(|&(node, run)| survey.include(node, Expect::Run(run)));
                 survey
@@ -145,7 +148,9 @@ impl Goal {
         // An heir does not copy the column that it stays in, so it must not be a replaced run.
         let is_listed_by = |ballot| grid.column_of(cx.me).is_none() || voter_in == Some(ballot);
         match self {
-            Goal::Rejoin { sources } => sources.iter().all(|&(node, _)| survey.has_finished(node)),
+            Goal::Rejoin { sources, .. } => {
+                sources.iter().all(|&(node, _)| survey.has_finished(node))
+            }
             Goal::Inherit { columns, .. } => {
                 let are_known = columns.iter().all(|&column| column < grid.columns.len());
                 columns.is_empty() || are_known && survey.read_quorums(grid).any(is_listed_by)

@@ -16,6 +16,7 @@ mod recent_votes;
 mod resuming;
 mod short_path;
 mod space;
+mod vouching;
 
 use std::time::Duration;
 
@@ -25,6 +26,8 @@ use self::fetches::{Fetches, Requester, SYNC_DELAY_PER_LOAD};
 use self::ledger::Ledger;
 use self::resuming::Resuming;
 use self::space::Space;
+pub(crate) use self::vouching::Word;
+use self::vouching::remember;
 use crate::disk::{DiskEvent, Record, Recovered};
 use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
@@ -44,8 +47,6 @@ use crate::{
 };
 
 const HEADERS_PER_PAGE: usize = 4096;
-/// Forgetting one of these can only make an operator vouch again.
-const MAX_VOUCHED_BALLOTS: usize = 32;
 /// Long enough that any other column is preferred. But a full acceptor must not pass for dead: it
 /// still answers for reads, and the leader treats a full log differently from an unreachable one.
 pub(crate) const FULL_DISK_DELAY: Duration = Duration::from_secs(DOWN.as_secs() / 4);
@@ -55,6 +56,8 @@ pub(crate) struct Acceptor {
     enrolment: Option<Enrolment>,
     /// The rosters of all the ballots that this disk has promised, merged.
     roster: Roster,
+    /// The name under which a process last became a voter on this disk.
+    voter_name: Option<Ballot>,
     /// The ballots that candidates have lately found promised.
     probed: Vec<Ballot>,
     vouch: Option<Vouch>,
@@ -94,6 +97,7 @@ impl Acceptor {
             standing: if disk.whole { standing_of_whole_disk(cx) } else { Standing::Lost },
             enrolment: None,
             roster: disk.roster.clone(),
+            voter_name: disk.voter_name,
             probed: Vec::new(),
             vouch: None,
             offered: Ballot::default(),
@@ -119,13 +123,7 @@ impl Acceptor {
             Some(word) => acceptor.resume(word, cx),
             None => acceptor.distrust_second_format(cx),
         }
-        // The disk took partners before it was trusted, so a machine may hold a record for a copy of it.
-        if acceptor.standing == Standing::Vouched
-            && acceptor.vouch.is_none()
-            && !acceptor.resuming.partners_of_operators_word(cx).is_empty()
-        {
-            acceptor.take_word(cx);
-        }
+        acceptor.take_word_of_settings(cx);
         acceptor
     }
 
@@ -325,11 +323,10 @@ impl Acceptor {
     ) {
         let meant_for_me = incarnation == cx.incarnation && ballot <= self.ledger.promised();
         // A ballot below its name knew nothing of the run that this one was named to replace.
-        let knows_name = self.name().is_some_and(|name| name <= ballot);
-        if meant_for_me && knows_name && self.standing != Standing::Voter && self.catch_up.is_none()
-        {
+        let Some(name) = self.name().filter(|&name| name <= ballot) else { return };
+        if meant_for_me && self.standing != Standing::Voter && self.catch_up.is_none() {
             let from = self.ledger.progress().trimmed.next();
-            self.begin_catch_up(Goal::Rejoin { sources }, from, cx);
+            self.begin_catch_up(Goal::Rejoin { sources, name }, from, cx);
         }
     }
 
@@ -445,8 +442,10 @@ impl Acceptor {
         if let Some((since, _)) = inherited {
             let name = Ballot::opening(since);
             self.enrolment = Some(Enrolment { name, ballot: name });
-            self.standing = Standing::Voter;
+            (self.standing, self.vouch) = (Standing::Voter, None);
             self.ledger.hold_log(cx);
+            self.voter_name = Some(name);
+            self.ledger.record(Record::VoterName(name));
         } else if was_lost && new_seat.is_some_and(|(_, copier)| Some(copier) == self.heir) {
             self.standing = standing_of_whole_disk(cx);
         }
@@ -459,35 +458,6 @@ impl Acceptor {
             self.made_whole = self.ledger.flush(cx);
         }
         self.ledger.record(Record::Membership(cx.membership.clone()));
-    }
-
-    /// An operator's word that the disk lacks nothing that its seat has voted for so far.
-    /// If it `is_only_copy`, the word needs no partners, and nor does a later one to this process.
-    pub fn vouch(&mut self, is_only_copy: bool, cx: &Context) -> Result<(), String> {
-        match self.standing {
-            Standing::Lost => return Err("its disk is empty or damaged; it must catch up".into()),
-            Standing::Voter => {}
-            // With `trust_disks`, the word holds for all time.
-            Standing::Vouched if self.vouch.is_none() => {}
-            Standing::Restarted | Standing::Vouched => {
-                self.resuming.is_only_copy |= is_only_copy;
-                self.take_word(cx);
-            }
-        }
-        Ok(())
-    }
-
-    fn take_word(&mut self, cx: &Context) {
-        self.standing = Standing::Vouched;
-        // A vote at or above the stored name shows that a ballot which listed it has won.
-        let voted = self.ledger.votes_from(Slot::default()).map(|vote| vote.ballot).max();
-        let stored = self.roster.name_of(cx.me).filter(|&name| Some(name) <= voted);
-        let won = stored.max(cx.membership.grid.roster.name_of(cx.me));
-        let mut ballots = self.probed.clone();
-        remember(&mut ballots, self.ledger.promised());
-        let partners = self.resuming.partners_of_operators_word(cx);
-        self.vouch = Some(Vouch { through: won.unwrap_or_default(), ballots, partners });
-        self.resuming.is_machines_word = false;
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
@@ -520,8 +490,8 @@ impl Acceptor {
             Outcome::Rejoined => {
                 cx.note(Note::Rejoins);
                 tracing::info!(was = %self.standing, "caught up, and voting again");
-                self.format = None;
-                self.standing = Standing::Voter;
+                (self.format, self.voter_name) = (None, self.name());
+                (self.standing, self.vouch) = (Standing::Voter, None);
             }
             Outcome::Inherited { leader, through } => {
                 self.inherited.1 = through;
@@ -562,12 +532,6 @@ impl Acceptor {
     }
 }
 
-fn remember(latest: &mut Vec<Ballot>, ballot: Ballot) {
-    latest.retain(|&other| other != ballot);
-    latest.insert(0, ballot);
-    latest.truncate(MAX_VOUCHED_BALLOTS);
-}
-
 fn standing_of_whole_disk(cx: &Context) -> Standing {
-    if cx.settings.trusts_own_disk() { Standing::Vouched } else { Standing::Restarted }
+    if cx.settings.trust_disks { Standing::Vouched } else { Standing::Restarted }
 }

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use super::{Host, ReplicaRole};
+use crate::acceptor::Word;
 use crate::access::{Credentials, Rights};
 use crate::batcher::Sender;
 use crate::codec::{self, Malformed};
@@ -226,9 +227,14 @@ impl<R: ReplicaRole> Host<R> {
                 return leader.reconfigure(next, (conn, tag), &mut self.cx);
             }
             (Admin::Reconfigure(_), None, _) => Err("this node is not a leader".into()),
-            (Admin::Vouch, _, Some(acceptor)) => acceptor.vouch(false, &self.cx),
-            (Admin::VouchForOnlyCopy, _, Some(acceptor)) => acceptor.vouch(true, &self.cx),
-            (Admin::Vouch | Admin::VouchForOnlyCopy, _, None) => {
+            (Admin::Vouch, _, Some(acceptor)) => acceptor.vouch(Word::Plain, &self.cx),
+            (Admin::VouchForOnlyCopy, _, Some(acceptor)) => {
+                acceptor.vouch(Word::OnlyCopy, &self.cx)
+            }
+            (Admin::VouchNeverReplaced, _, Some(acceptor)) => {
+                acceptor.vouch(Word::NeverReplaced, &self.cx)
+            }
+            (Admin::Vouch | Admin::VouchForOnlyCopy | Admin::VouchNeverReplaced, _, None) => {
                 Err("this node is not an acceptor".into())
             }
         };

@@ -81,7 +81,10 @@ impl Probe {
                 (Standing::Vouched, Some(Vouch { through, ballots, .. })) => {
                     let is_later = |names: &Roster| names.name_of(acceptor) > Some(*through);
                     let mut unknown = self.known.values().filter(|it| !ballots.contains(&it.0));
-                    is_later(&cx.membership.grid.roster) || unknown.any(|it| is_later(&it.1))
+                    let listed = cx.membership.grid.roster.name_of(acceptor).unwrap_or_default();
+                    // Of the earlier epochs' runs, only the listed one has entered this epoch.
+                    let was_left_behind = through.epoch < cx.membership.epoch && listed < *through;
+                    listed > *through || was_left_behind || unknown.any(|it| is_later(&it.1))
                 }
                 _ => false,
             };
@@ -190,8 +193,8 @@ impl Probe {
         let grid = &cx.membership.grid;
         if self.has_quorum(cx) && self.may_revive_grid(cx) {
             let why = "a node that is not one of its servers says that there is a later membership, and \
-                the acceptors have restarted. If no disk was restored, revoke that node's key, or \
-                say so with `gridlog vouch`";
+                the acceptors have restarted. If no disk was restored or replaced, revoke that node's \
+                key, or say so with `gridlog vouch`";
             return Some(why.into());
         }
         if self.has_quorum(cx) {
@@ -210,6 +213,12 @@ impl Probe {
         };
         let partnered = self.reports.iter().filter(lacks_partners);
         let partnered: Vec<_> = partnered.map(|(&node, _)| cx.membership.name_of(node)).collect();
+        // These have a word, which a later name for their seats has ended.
+        let is_superseded = |(_, report): &(_, &Report)| {
+            report.standing == Standing::Restarted && report.vouch.is_some()
+        };
+        let superseded = self.reports.iter().filter(is_superseded);
+        let superseded: Vec<_> = superseded.map(|(&node, _)| cx.membership.name_of(node)).collect();
         Some(match (absent.is_empty(), restarted.is_empty()) {
             (true, _) if cx.log.is_none() => format!(
                 "too many acceptors have empty or damaged disks: {lost}. If the cluster has never \
@@ -218,6 +227,13 @@ impl Probe {
             ),
             (true, _) => format!("too many acceptors have empty or damaged disks: {lost}"),
             (false, true) => format!("waiting for {absent}"),
+            (false, false) if !superseded.is_empty() => format!(
+                "waiting for {absent}, because another process has taken the seat of {} since its \
+                 disk last caught up. If that process ran on another folder or machine, this disk \
+                 lacks acknowledged writes: bring back {absent}. Only if it ran on this very folder, \
+                 and no disk was restored, `gridlog vouch --never-replaced` says so",
+                superseded.join(", ")
+            ),
             (false, false) if !partnered.is_empty() => format!(
                 "waiting for {absent}, because {restarted} restarted, and the word for the disk of {} \
                  counts only with the acceptors that it last served with. If those are gone for good, \
@@ -227,7 +243,8 @@ impl Probe {
             ),
             (false, false) => format!(
                 "waiting for {absent}, because {restarted} restarted and may have an old disk; \
-                 if no disk was restored, `gridlog vouch` says so"
+                 if no disk was restored, and none has been replaced by another folder or machine \
+                 since it last ran, `gridlog vouch` says so"
             ),
         })
     }

@@ -177,6 +177,8 @@ pub enum Admin {
     Greet(Vec<NodeId>),
     /// To a replica: check that all your state in memory still matches its digests.
     Audit,
+    /// As `Vouch`, and no process has run in your seat on another disk since yours last caught up.
+    VouchNeverReplaced,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

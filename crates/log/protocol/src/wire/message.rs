@@ -301,7 +301,7 @@ pub struct ProxyDistances {
     pub lifetime: Duration,
 }
 
-/// An operator's or a machine's word for a disk. It says nothing of a process that takes the seat later.
+/// An operator's or a machine's word for a disk. It says nothing of a later process in the seat.
 ///
 /// An acceptor that helped to admit such a process has a name for the seat that is above `through`,
 /// and has promised none of `ballots`. The name alone cannot tell: a failed election may have given
@@ -311,7 +311,7 @@ pub struct Vouch {
     /// A ballot that had won when the word was given listed this name for the seat. So a process that
     /// is admitted later has a higher one, though perhaps not higher than that ballot.
     pub through: Ballot,
-    /// Ballots that had begun by then, and later ones that have taken the word.
+    /// Ballots that have taken the word. With `--never-replaced`, also those that had begun before it.
     pub ballots: Vec<Ballot>,
     /// The word counts only in an election that all of these take part in.
     pub partners: Vec<NodeId>,

@@ -5,6 +5,7 @@ use gridlog_protocol::wire::frontend::{Admin, Request};
 use gridlog_protocol::wire::message::{
     Envelope, Found, Listing, LogInquiry, Message, ToAcceptor, ToBatcher, ToLeader,
 };
+use gridlog_protocol::wire::vote::Vote;
 use gridlog_protocol::{Ballot, Epoch, Membership, Note, Slot, Ticket};
 
 use crate::harness::{Cluster, Disk, GRID, MAJORITY, Reply, Sent, Shape};
@@ -456,8 +457,8 @@ fn an_old_process_does_not_help_to_lead_a_node_out_of_its_log() {
 
 /// The entry lists the old process, since it was proposed before the new one was named. So the old
 /// one holds the seat in the next epoch, although the peers' disks have a higher name for it.
-#[test]
-fn a_process_that_was_named_while_a_change_was_chosen_does_not_return_by_skipping_that_epoch() {
+/// Returns a vote that the old one has then cast.
+fn name_a_process_while_a_change_is_chosen() -> (Cluster, Vote) {
     let mut c = after_one_write(Shape { spares: 1, ..MAJORITY });
     c.crash("l2");
     let mut next = Membership { epoch: Epoch(1), ..Membership::clone(&c.host("l1").cx.membership) };
@@ -485,8 +486,25 @@ fn a_process_that_was_named_while_a_change_was_chosen_does_not_return_by_skippin
     let (_, vote) = c.propose("new");
     c.value_at("r1", vote.slot);
     c.run_ms(500);
-
     c.crash("o1");
+    (c, vote)
+}
+
+#[test]
+fn a_word_does_not_count_for_a_process_that_was_named_while_a_change_was_chosen() {
+    let (mut c, _) = name_a_process_while_a_change_is_chosen();
+    c.heal();
+    c.crash("a4");
+    c.start("l1");
+    c.run_until("it is in the next epoch", |c| c.host("a1").cx.membership.epoch == Epoch(1));
+    c.order("a1", Admin::Vouch).unwrap();
+    c.run_ms(2000);
+    assert_eq!(c.count("l1", Note::ElectionsWon), 0);
+}
+
+#[test]
+fn a_process_that_was_named_while_a_change_was_chosen_does_not_return_by_skipping_that_epoch() {
+    let (mut c, vote) = name_a_process_while_a_change_is_chosen();
     c.heal();
     c.isolate("a1");
     c.start("l1");
@@ -505,7 +523,7 @@ fn a_vouched_process_is_not_believed_once_another_has_taken_its_seat() {
     let mut c = after_one_write(MAJORITY);
     c.isolate("a1");
     c.start("a1");
-    c.order("a1", Admin::Vouch).unwrap();
+    c.order("a1", Admin::VouchNeverReplaced).unwrap();
     c.heal();
     replace(&mut c, &["a1"], empty);
     split_and_write(&mut c, "o1,a3", "a1,a2");
@@ -519,14 +537,14 @@ fn a_name_from_a_failed_election_does_not_hide_that_a_vouched_process_was_replac
         c.lose("a1 > l1");
         c.start("a1");
         if is_vouched_first {
-            c.order("a1", Admin::Vouch).unwrap();
+            c.order("a1", Admin::VouchNeverReplaced).unwrap();
         }
         c.lose("l2 > a2,a3 Prepare");
         c.inject("l1", "l2", Message::Leader(ToLeader::TakeOver));
         c.run_until("it has a name", |c| c.acceptor("a1").promised.leader == c.id("l2"));
         c.crash("l2");
         if !is_vouched_first {
-            c.order("a1", Admin::Vouch).unwrap();
+            c.order("a1", Admin::VouchNeverReplaced).unwrap();
         }
         c.heal();
         replace(&mut c, &["a1"], empty);
@@ -549,7 +567,7 @@ fn a_name_from_a_paused_candidate_does_not_hide_that_a_vouched_process_was_repla
     }
     c.lose("a1 > l1");
     c.start("a1");
-    c.order("a1", Admin::Vouch).unwrap();
+    c.order("a1", Admin::VouchNeverReplaced).unwrap();
     c.isolate("o");
     c.start_beside("a1", Disk::default());
     c.hold("a1 > l2 Report");
@@ -600,7 +618,7 @@ fn an_operator_can_vouch_for_a_disk_that_missed_the_election_that_named_its_last
     c.heal();
     c.run_ms(2000);
     assert!(!c.is_voter("a1"));
-    c.order("a1", Admin::Vouch).unwrap();
+    c.order("a1", Admin::VouchNeverReplaced).unwrap();
     c.run_until("it votes", |c| c.is_voter("a1"));
     c.commit("new");
 }

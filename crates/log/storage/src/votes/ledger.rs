@@ -24,6 +24,9 @@ pub struct Summary {
     pub membership: Option<Arc<Membership>>,
     pub last_write: Option<WriteId>,
     pub partners: Option<Partners>,
+    /// It is stored beside the rest, in an [`Entry::NamedHead`](super::segment::Entry::NamedHead).
+    #[serde(skip)]
+    pub voter_name: Option<Ballot>,
 }
 
 impl Summary {
@@ -69,6 +72,7 @@ impl Ledger {
             Record::Roster(roster) => self.summary.roster.clone_from(roster),
             Record::EndOfWrite(write) => self.summary.last_write = Some(*write),
             Record::Partners(partners) => self.summary.partners.clone_from(partners),
+            Record::VoterName(name) => self.summary.voter_name = Some(*name),
             Record::Log(log) => self.summary.log = Some(*log),
             Record::Inherited(run) => self.summary.heir = Some(*run),
         }
@@ -82,6 +86,7 @@ impl Ledger {
         self.summary.roster.clone_from(&summary.roster);
         self.summary.membership.clone_from(&summary.membership);
         self.summary.last_write = summary.last_write;
+        self.summary.voter_name = summary.voter_name;
         self.summary.partners.clone_from(&summary.partners);
         self.promise(summary.promised);
         self.advance(summary.progress);

@@ -203,6 +203,7 @@ impl<F: File> Replay<F> {
             membership,
             last_write,
             partners,
+            voter_name,
         } = self.ledger.summary.clone();
         let votes = self.votes.into_values().filter(|vote| vote.slot > progress.trimmed).collect();
         let recovered = Recovered {
@@ -218,6 +219,7 @@ impl<F: File> Replay<F> {
             votes,
             last_write,
             partners,
+            voter_name,
             can_keep_record: false,
             resume: None,
         };

@@ -51,10 +51,8 @@ impl<F: File> Opened<F> {
         let mut payload = Vec::new();
         reader.offset = PAGES_BEFORE_HEAD * file.page_bytes();
         let read = frame::read(salt.at(reader.offset), reader, &mut payload);
-        let head = match unless_damaged(read)?.and_then(|_| codec::decode(&payload).ok()) {
-            Some(Entry::Head(head)) => Some(head.into_owned()),
-            _ => None,
-        };
+        let entry = unless_damaged(read)?.and_then(|_| codec::decode(&payload).ok());
+        let head = entry.and_then(Head::from_entry);
         Ok(Some(Opened { number, file, salt, head }))
     }
 
@@ -100,7 +98,7 @@ impl<F: File> Opened<F> {
                     scan.synced_end = scan.synced_end.max(end);
                     scan.marks.push((end, offset));
                 }
-                Entry::Head(_) => {}
+                Entry::Head(_) | Entry::NamedHead(..) => {}
             }
             match &mut copy {
                 Some(copy) => copy.end = next,

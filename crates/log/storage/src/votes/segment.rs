@@ -13,7 +13,7 @@ use std::{fmt, io};
 
 use gridlog_protocol::disk::Record;
 use gridlog_protocol::wire::vote::Vote;
-use gridlog_protocol::{ClusterId, NodeId, Slot, codec};
+use gridlog_protocol::{Ballot, ClusterId, NodeId, Slot, codec};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -68,6 +68,8 @@ pub enum Entry<'a> {
     /// Begins a commit that copies the sound records from this offset on. Once the commit is
     /// complete it takes their place, and nothing between that offset and this frame counts.
     Copy(u64),
+    /// A head whose summary has this voter's name.
+    NamedHead(Cow<'a, Head>, Ballot),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -133,9 +135,27 @@ impl Name {
 }
 
 impl Head {
+    /// The head that `entry` holds, if it is one.
+    pub fn from_entry(entry: Entry) -> Option<Head> {
+        let (mut head, voter_name) = match entry {
+            Entry::Head(head) => (head.into_owned(), None),
+            Entry::NamedHead(head, name) => (head.into_owned(), Some(name)),
+            _ => return None,
+        };
+        head.summary.voter_name = voter_name;
+        Some(head)
+    }
+
+    fn entry(&self) -> Entry<'_> {
+        match self.summary.voter_name {
+            Some(name) => Entry::NamedHead(Cow::Borrowed(self), name),
+            None => Entry::Head(Cow::Borrowed(self)),
+        }
+    }
+
     /// The size of the smallest segment with this head that has room for `record_bytes`.
     pub fn least_segment_bytes(&self, record_bytes: u64, page_bytes: u64) -> u64 {
-        let head_pages = frame_bytes(&Entry::Head(Cow::Borrowed(self))).div_ceil(page_bytes);
+        let head_pages = frame_bytes(&self.entry()).div_ceil(page_bytes);
         let commit_pages = (record_bytes + CLOSE_BYTES).div_ceil(page_bytes);
         (PAGES_BEFORE_HEAD + head_pages + commit_pages) * page_bytes
     }
@@ -168,7 +188,7 @@ impl<F: File> Segment<F> {
         (segment.size_bytes, segment.marks) = (head.size_bytes, [page_bytes, 2 * page_bytes]);
         segment.staged = FORMAT.preamble(salt);
         segment.staged.resize((PAGES_BEFORE_HEAD * page_bytes) as usize, 0);
-        segment.push_last(&Entry::Head(Cow::Borrowed(head)));
+        segment.push_last(&head.entry());
         let stage = |record| segment.stage(record).expect("the spare was chosen to fit them");
         let places: Vec<_> = records.iter().map(stage).collect();
         if !places.is_empty() {

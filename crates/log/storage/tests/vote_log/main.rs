@@ -86,6 +86,7 @@ fn model(records: &[Record]) -> (Recovered, Vec<Vote>) {
             Record::EndOfWrite(write) => state.last_write = Some(write),
             Record::Partners(partners) => state.partners = partners,
             Record::Roster(roster) => state.roster = roster,
+            Record::VoterName(name) => state.voter_name = Some(name),
             Record::Log(log) => state.log = Some(log),
         }
     }
@@ -468,6 +469,7 @@ fn the_format_and_the_history_of_disks_outlive_the_segment_that_they_were_writte
     let last_write = WriteId { incarnation: gridlog_protocol::Incarnation(5), ticket: Ticket(6) };
     let partners = Some(Partners::new(vec![Default::default()], Default::default()));
     write(&mut log, &[Record::Partners(partners.clone()), Record::EndOfWrite(last_write)]);
+    write(&mut log, &[Record::VoterName(ballot(3))]);
     for slot in (1..=200).map(Slot) {
         let trim = Record::Progress(Progress { committed: slot, trimmed: slot });
         write(&mut log, &[vote(slot.0, 1, 100), trim]);
@@ -477,7 +479,7 @@ fn the_format_and_the_history_of_disks_outlive_the_segment_that_they_were_writte
     let (mut log, found) = open(&fs);
     assert_eq!((found.format, found.history), (Some(FormatId::default()), history));
     assert_eq!((found.roster, found.last_write), (roster, Some(last_write)));
-    assert_eq!(found.partners, partners);
+    assert_eq!((found.partners, found.voter_name), (partners, Some(ballot(3))));
 
     write(&mut log, &[Record::Whole]);
     assert_eq!(open(&fs).1.format, None);

@@ -8,6 +8,10 @@ const TWO_OF_A_COLUMN: &[Fault] = &[Replace(0), Replace(1)];
 /// Of a 2 × 2 grid, as when one host is replaced.
 const A_ROW: &[Fault] = &[Replace(0), Replace(2)];
 const VOUCHED_THEN_REPLACED: &[Fault] = &[Restart(0), Vouch(0), Replace(0)];
+const REPLACED_THEN_VOUCHED: &[Fault] = &[Replace(0), Restart(0), PlainVouch(0)];
+const SUCCESSOR_VOUCHED: &[Fault] = &[Replace(0), Restart(3), PlainVouch(3)];
+const REPLACED_THEN_TWO_VOUCHED: &[Fault] = &[Replace(0), PowerCut, Vouch(2), PlainVouch(0)];
+const REPLACED_ROW_THEN_VOUCHED: &[Fault] = &[Replace(0), Replace(2), Restart(0), PlainVouch(0)];
 const VOUCHED_TWICE: &[Fault] = &[Restart(0), Vouch(0), Vouch(0), Replace(0)];
 const TWO_VOUCHED: &[Fault] = &[PowerCut, Vouch(1), Vouch(0), Replace(0)];
 const VOUCHED_ROW: &[Fault] = &[Restart(0), Vouch(0), Replace(0), Replace(2)];
@@ -35,6 +39,11 @@ fn word(order: &'static [u8]) -> Scenario {
     majority(VOUCHED_THEN_REPLACED).in_order(order).with_pauses()
 }
 
+/// A machine that has been replaced comes back, and gets a plain word.
+fn back(order: &'static [u8]) -> Scenario {
+    majority(REPLACED_THEN_VOUCHED).in_order(order).with_pauses()
+}
+
 fn majority(faults: &'static [Fault]) -> Scenario {
     Scenario::grid(3, 1, 2, faults)
 }
@@ -59,6 +68,7 @@ pub fn quick() -> Vec<(&'static str, Scenario)> {
         ("twin-resume-old-disk-3x1q2", majority(&[Resume(1, &[2]), ResumeOnOldDisk(0, &[1])])),
         ("twin-change-3x1q2", majority(ONE).then_change(1)),
         ("twin-word-213-3x1q2", word(&[2, 1, 3])),
+        ("twin-back-3x1q2", majority(REPLACED_THEN_VOUCHED).ballots(3).in_turns()),
         ("twin-moved-3x1q2", majority(MOVED).ballots(3).in_turns()),
         ("twin-restored-3x1q2", majority(RESTORED).ballots(3).in_turns()),
         ("twin-home-3x1q2", majority(VOUCHED_THEN_RESTORED).ballots(3).in_turns()),
@@ -98,6 +108,15 @@ pub fn large() -> Vec<(&'static str, Scenario)> {
         ("twin-word-row-2x2q2", grid(2, 2, 2, VOUCHED_ROW).in_order(&[1, 2])),
         ("twin-word-row-213-2x2q2", grid(2, 2, 2, VOUCHED_ROW).in_order(&[2, 1, 3])),
         ("twin-word-overlap-2134-3x1q2", word(&[2, 1, 3, 4]).at_once(2)),
+        ("twin-back-any-order-3x1q2", majority(REPLACED_THEN_VOUCHED).ballots(3).with_pauses()),
+        ("twin-back-123-3x1q2", back(&[1, 2, 3])),
+        ("twin-back-213-3x1q2", back(&[2, 1, 3])),
+        ("twin-back-1234-3x1q2", back(&[1, 2, 3, 4])),
+        ("twin-back-2134-3x1q2", back(&[2, 1, 3, 4])),
+        ("twin-back-peer-3x1q2", majority(REPLACED_THEN_TWO_VOUCHED).in_order(&[1, 2, 3])),
+        ("twin-back-row-2x2q2", grid(2, 2, 2, REPLACED_ROW_THEN_VOUCHED).in_order(&[1, 2])),
+        ("twin-back-change-3x1q2", majority(REPLACED_THEN_VOUCHED).then_change(1)),
+        ("twin-back-successor-3x1q2", majority(SUCCESSOR_VOUCHED).then_change(1)),
         ("twin-moved-any-order-3x1q2", majority(MOVED).ballots(3).with_pauses()),
         ("twin-moved-1234-3x1q2", majority(MOVED).in_order(&[1, 2, 3, 4])),
         ("twin-moved-213-3x1q2", majority(MOVED).in_order(&[2, 1, 3]).with_pauses().at_once(2)),
@@ -184,6 +203,10 @@ pub fn weakened() -> Vec<(Defence, Scenario)> {
         (VouchEndsWithSeat, word(&[1, 2])),
         (VouchCoversOnlyWinners, word(&[2, 1, 3])),
         (VouchCoversNameNotVote, word(&[2, 1, 3, 4])),
+        (PlainWordIgnoresProbes, back(&[1, 2])),
+        (PlainWordIgnoresPromise, back(&[1, 2, 3])),
+        (PlainWordIgnoresChange, majority(REPLACED_THEN_VOUCHED).then_change(1).in_turns()),
+        (ChangeListsVouchedName, majority(SUCCESSOR_VOUCHED).then_change(1)),
     ]
 }
 

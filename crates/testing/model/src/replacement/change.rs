@@ -25,6 +25,7 @@ impl Scenario {
         let mut heir = Process::first_in(last_seat);
         (heir.name, heir.enrolled) = (Some(opening), Some(opening));
         (heir.disk.is_in_later_epoch, heir.disk.vote) = (true, state.chosen);
+        heir.disk.voter_name = opening;
         state.processes[HEIR] = heir;
         state.alive.insert(HEIR)
     }

@@ -49,7 +49,11 @@ impl Scenario {
                 }
             }
             if let Some(vouch) = vouch {
+                let was_left_behind = self.is_later(ballot)
+                    && !self.is_later(vouch.through)
+                    && listed[seat] < vouch.through;
                 let is_ended = listed[seat] > vouch.through && self.has(Defence::ChangeEndsVouch)
+                    || was_left_behind && self.has(Defence::ChangeListsVouchedName)
                     || heard.members().any(|other| self.ends_word(vouch, seat, report(other)));
                 if is_ended || !state.seats_of(heard).includes(vouch.partners) {
                     standing = Standing::Restarted;
@@ -171,6 +175,9 @@ impl Scenario {
         let process = &mut state.processes[id];
         (process.standing, process.sources, process.has_bad_disk) = (Standing::Voter, None, false);
         process.partners = Set(0);
+        if self.faults.iter().any(|it| it.gives_word()) {
+            process.disk.voter_name = process.name.unwrap_or(process.disk.voter_name);
+        }
         state.forget_word(id);
         Some(())
     }

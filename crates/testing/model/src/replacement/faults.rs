@@ -36,6 +36,7 @@ impl Scenario {
                     self.vouch(state, id, false)?;
                 }
             }
+            Fault::PlainVouch(id) => self.vouch_plainly(state, id)?,
             Fault::Vouch(id) => self.vouch(state, id, is_unseen)?,
             Fault::VouchForOnlyCopy(id) => {
                 state.processes[id].partners = Set(0);

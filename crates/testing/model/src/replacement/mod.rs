@@ -62,7 +62,10 @@ pub enum Fault {
     /// It restarts on a whole disk, which is trusted for all time, as with `trust_disks`.
     /// If the disk has partners, that is only an operator's word.
     VouchedRestart(usize),
-    /// An operator truthfully runs `gridlog vouch` for it, while its seat has no other process.
+    /// An operator runs `gridlog vouch` for it, and knows only that its disk was not rolled back.
+    PlainVouch(usize),
+    /// The same with `--never-replaced`, truthfully, while its seat has no other process. This word
+    /// covers all that a plain one does, so a case that survives it would survive a plain one.
     Vouch(usize),
     /// The same with `--only-copy`. That word is false if a `Restore` follows.
     VouchForOnlyCopy(usize),
@@ -139,9 +142,22 @@ pub enum Defence {
     VouchCoversOnlyWinners,
     /// A word covers the name that its last vote was cast under, and not all names below that vote.
     VouchCoversNameNotVote,
+    /// A plain word does not cover the names that ballots had given before it.
+    PlainWordIgnoresProbes,
+    /// That includes the ballot that the disk has promised, which may have named it after a successor.
+    PlainWordIgnoresPromise,
+    /// Nor does it cover the name that a change lists, which may be a successor's.
+    PlainWordIgnoresChange,
+    /// A word for a name of the first epoch counts in the second only if the change lists that name.
+    ChangeListsVouchedName,
 }
 
 impl Fault {
+    fn gives_word(self) -> bool {
+        use Fault::*;
+        matches!(self, PlainVouch(_) | Vouch(_) | VouchForOnlyCopy(_) | VouchedRestart(_))
+    }
+
     fn starts_second_process(self) -> bool {
         matches!(self, Fault::Replace(_) | Fault::ResumeBeside(..) | Fault::Move(..))
     }

@@ -93,6 +93,8 @@ pub struct Disk {
     pub promised: Ballot,
     pub vote: Option<Vote>,
     pub roster: Roster,
+    /// The name under which a process last became a voter on it. It is kept only if it is needed.
+    pub voter_name: Ballot,
 }
 
 /// One ballot's leader and proxies. A restart takes a process out of the sets that stand for one run of it.
@@ -138,6 +140,7 @@ impl Process {
                 promised: first,
                 vote: None,
                 roster: FIRST_ROSTER,
+                voter_name: first,
             },
             standing: Standing::Voter,
             vouch: None,

@@ -2,34 +2,42 @@
 
 use gridlog_protocol::grid::Standing;
 
-use super::state::{FIRST_ROSTER, Report, State, Vouch};
+use super::state::{Process, Report, State, Vouch};
 use super::{Defence, Scenario};
 use crate::state::{Ballot, Set, Stage, only_if};
 
 impl Scenario {
-    /// Probes have shown the process either every ballot that has begun, or none.
+    /// The word of `--never-replaced`. Probes have shown the process either every ballot that has begun,
+    /// or none.
     pub(super) fn vouch(&self, state: &mut State, id: usize, was_probed: bool) -> Option<()> {
-        let process = state.processes[id];
-        only_if(matches!(process.standing, Standing::Restarted | Standing::Vouched))?;
-        only_if(!process.has_bad_disk && state.all(|it| it.seat == process.seat).len() == 1)?;
-
-        let seat = usize::from(process.seat);
-        let (stored, voted) = (process.disk.roster[seat], process.disk.vote.map(|it| it.ballot));
-        let through = if !self.has(Defence::VouchCoversNameNotVote) {
-            voted
+        let Process { seat, disk, .. } = state.processes[id];
+        only_if(state.all(|it| it.seat == seat).len() == 1)?;
+        let own = if !self.has(Defence::VouchCoversNameNotVote) {
+            disk.vote.map_or(Ballot(0), |vote| vote.ballot)
+        } else if !self.has(Defence::VouchCoversOnlyWinners) {
+            disk.roster[usize::from(seat)]
         } else {
-            (Some(stored) <= voted || !self.has(Defence::VouchCoversOnlyWinners)).then_some(stored)
+            disk.voter_name
         };
-        let listed = state.change.filter(|_| process.disk.is_in_later_epoch);
-        let through = through.max(listed.map(|change| change.roster[seat]));
-        let is_known = |&it: &Ballot| was_probed && state[it].stage != Stage::Unused;
-        let known = self.all_ballots().filter(is_known).chain([process.disk.promised]);
+        let own = Some(own).filter(|&name| self.is_later(name) == disk.is_in_later_epoch);
+        let through = own.max(state.listed_name(id))?;
+        let known = self.begun(state).filter(|_| was_probed).chain([disk.promised]);
         let ballots = Set::of(known.map(|it| it.0.into()));
-        let process = &mut state.processes[id];
-        process.standing = Standing::Vouched;
-        let (through, partners) = (through.unwrap_or(FIRST_ROSTER[seat]), process.partners);
-        process.vouch = Some(Vouch { through, ballots, partners, is_machines: false });
-        Some(())
+        state.give_word(id, through, ballots)
+    }
+
+    /// A plain word. Another process may have had the seat, and may still have it.
+    pub(super) fn vouch_plainly(&self, state: &mut State, id: usize) -> Option<()> {
+        let disk = state.processes[id].disk;
+        let listed = state.listed_name(id).filter(|_| !self.has(Defence::PlainWordIgnoresChange));
+        let probed = self.begun(state).filter(|_| !self.has(Defence::PlainWordIgnoresProbes));
+        let promised = Some(disk.promised).filter(|_| !self.has(Defence::PlainWordIgnoresPromise));
+        let ballots = Set::of(probed.chain(promised).map(|it| it.0.into()));
+        state.give_word(id, listed.unwrap_or(disk.voter_name), ballots)
+    }
+
+    fn begun(&self, state: &State) -> impl Iterator<Item = Ballot> {
+        self.all_ballots().filter(|&it| state[it].stage != Stage::Unused)
     }
 
     /// Whether this report makes a candidate count a vouched process as merely restarted.
@@ -49,6 +57,21 @@ impl Scenario {
 }
 
 impl State {
+    /// The name that the change lists for the process's seat, if the process has learned of the change.
+    fn listed_name(&self, id: usize) -> Option<Ballot> {
+        let Process { seat, disk, .. } = self.processes[id];
+        self.change.filter(|_| disk.is_in_later_epoch).map(|it| it.roster[usize::from(seat)])
+    }
+
+    /// An operator never vouches for a disk that was rolled back.
+    fn give_word(&mut self, id: usize, through: Ballot, ballots: Set) -> Option<()> {
+        let process = &mut self.processes[id];
+        only_if(process.standing.relies_on_disk() && !process.has_bad_disk)?;
+        let word = Vouch { through, ballots, partners: process.partners, is_machines: false };
+        (process.standing, process.vouch) = (Standing::Vouched, Some(word));
+        Some(())
+    }
+
     /// A word is of no more use once its process has ended or has become a voter.
     pub(super) fn forget_word(&mut self, id: usize) {
         self.processes[id].vouch = None;

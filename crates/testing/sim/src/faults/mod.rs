@@ -3,12 +3,13 @@
 mod budget;
 mod disk;
 mod operator;
+mod replaced_machine;
 mod replacement;
 mod restored_machine;
 mod revival;
 mod sharding;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use gridlog_protocol::wire::frontend::Admin;
@@ -20,6 +21,7 @@ use strum::VariantArray;
 use self::budget::Budget;
 use self::disk::DiskImage;
 pub use self::disk::damage_in_place;
+pub use self::replaced_machine::simulate_word_for_a_replaced_machine;
 pub use self::restored_machine::simulate_restore_after_a_word;
 use self::revival::Past;
 use crate::agenda::{Event, Packet};
@@ -85,6 +87,8 @@ pub struct Nemesis {
     budget: Budget,
     images: BTreeMap<NodeId, DiskImage>,
     past: Option<Past>,
+    /// The replaced acceptors whose old machines have disks that were never rolled back.
+    sound_old_disks: BTreeSet<NodeId>,
 }
 
 impl Nemesis {

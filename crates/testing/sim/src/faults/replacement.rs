@@ -4,11 +4,12 @@
 //! time with the old processes on one side and the new ones on the other, or not at all.
 
 use gridlog_protocol::grid::Standing;
+use gridlog_protocol::wire::frontend::Admin;
 use gridlog_protocol::{NodeId, Time};
 use rand::Rng;
 
 use super::{Nemesis, Nodes};
-use crate::agenda::Event;
+use crate::agenda::{Event, Packet};
 use crate::connections::endpoint;
 use crate::env::{Env, PATIENCE};
 use crate::network::{Cut, CutEffect};
@@ -58,6 +59,7 @@ impl Nemesis {
             if env.oracle.log.membership().grid.column_of(id).is_none() {
                 env.replaced_when_retired.insert(id);
             }
+            self.sound_old_disks.extend((!self.budget.has_bad_votes(id)).then_some(id));
             // A word for one of two exact clones would not hold, but no bad disk gets a word.
             match node.disk.resume_record.is_some() && env.rng.random_bool(0.7) {
                 true => node.clone_with_memory(env),
@@ -76,7 +78,7 @@ impl Nemesis {
                     self.budget.on_old_process_ended(&old, &env.oracle.log);
                 }
             }
-            return;
+            return self.sound_old_disks.clear();
         }
         // A machine vouches for its disk, whether or not its last process still held the seat.
         let share = pick(&mut env.rng, [0.0, 0.0, 0.3]);
@@ -89,6 +91,14 @@ impl Nemesis {
         }
         let until = env.now + PATIENCE * pick(&mut env.rng, [2, 8, 8, 15]);
         let until = until.min(env.scenario.calm_at);
+        // An operator who does not know of the replacement may vouch for the old machine.
+        for &id in &self.sound_old_disks {
+            if env.rng.random_bool(0.3) {
+                let at = env.soon(PATIENCE * 6).min(until);
+                env.agenda.add(at, Event::Arrival(old_address(id), Packet::Order(Admin::Vouch)));
+                env.count("old_machines_vouched_for", 1);
+            }
+        }
         if env.rng.random_bool(0.8) {
             let (old, new) = draw_sides(nodes, env);
             separate(&old, &new, until, env);

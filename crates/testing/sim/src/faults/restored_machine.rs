@@ -18,7 +18,7 @@ use crate::oracle::{Verdict, Violation, require};
 use crate::world::{Run, World};
 
 /// Long enough for an election, and for some writes after it.
-const STAGE: Duration = Duration::from_secs(2);
+pub(super) const STAGE: Duration = Duration::from_secs(2);
 
 /// The acceptor serves with its partner, gets a word while only the third is there, and is restored while
 /// only its partner is.
@@ -49,7 +49,7 @@ pub fn simulate_restore_after_a_word(seed: u64) -> Result<Run, Violation> {
 }
 
 /// Runs one stage with this acceptor cut off.
-fn run_without(acceptor: NodeId, world: &mut World) -> Verdict {
+pub(super) fn run_without(acceptor: NodeId, world: &mut World) -> Verdict {
     let (env, others) = (&mut world.env, Vec::from_iter(world.nodes.keys().copied()));
     let until = env.now + STAGE;
     for (from, to) in [(vec![acceptor], others.clone()), (others, vec![acceptor])] {

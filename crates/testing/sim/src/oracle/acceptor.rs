@@ -133,6 +133,7 @@ impl AcceptorAudit {
                 Record::History(history) => disk.history = history,
                 Record::Membership(_) | Record::Inherited(_) | Record::Log(_) => {}
                 Record::Roster(_) | Record::EndOfWrite(_) | Record::Partners(_) => {}
+                Record::VoterName(_) => {}
             }
         }
         Ok(())

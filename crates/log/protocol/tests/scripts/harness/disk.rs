@@ -66,6 +66,7 @@ impl Disk {
             Record::History(history) => self.rest.history = history,
             Record::EndOfWrite(write) => self.rest.last_write = Some(write),
             Record::Partners(partners) => self.rest.partners = partners,
+            Record::VoterName(name) => self.rest.voter_name = Some(name),
             Record::Roster(roster) => self.rest.roster = roster,
         }
     }

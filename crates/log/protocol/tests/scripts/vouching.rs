@@ -1,0 +1,166 @@
+//! A machine is replaced, and later boots on its own disk. An operator who knows that no disk was
+//! restored then vouches for it.
+
+use gridlog_protocol::wire::frontend::Admin;
+use gridlog_protocol::{Epoch, Note};
+
+use crate::harness::{Cluster, Disk, MAJORITY};
+
+/// `a1` is started on an empty disk. Returns the disk of its first machine.
+fn with_a1_replaced(c: &mut Cluster) -> Disk {
+    c.commit("old");
+    c.crash("a1");
+    let first = c.node("a1").disk.clone();
+    c.start_on("a1", Disk::default());
+    first
+}
+
+/// The successor and `a2` choose a write that `a3` misses, and the successor then dies.
+fn write_without_a3(c: &mut Cluster) {
+    c.run_until("the successor votes", |c| c.is_voter("a1"));
+    c.isolate("a3");
+    c.commit("new");
+    c.crash("a1");
+    c.heal();
+}
+
+/// Leaves `a1` and `a3` with a leader that knows nothing, and lets it probe them.
+fn lose_a2(c: &mut Cluster) {
+    ["a2", "l1", "l2", "p1", "p2"].into_iter().for_each(|node| c.crash(node));
+    c.start("l2");
+    c.run_ms(1000);
+}
+
+#[track_caller]
+fn assert_waits_for_a2(mut c: Cluster) {
+    c.run_ms(2000);
+    assert_eq!(c.count("l2", Note::ElectionsWon), 0, "the replaced disk was believed");
+    let waiting = c.host("l2").status().waiting;
+    assert!(waiting.iter().any(|why| why.contains("taken the seat of a1")), "{waiting:?}");
+    ["a2", "p1", "p2"].into_iter().for_each(|node| c.start(node));
+    c.run_until("it has caught up", |c| c.is_voter("a1"));
+    assert_eq!(c.contents(), "new");
+}
+
+fn vouch_twice(c: &mut Cluster, word: Admin) {
+    for _ in 0..2 {
+        c.order("a1", word.clone()).unwrap();
+        c.run_ms(500);
+    }
+}
+
+#[test]
+fn a_word_does_not_count_for_a_machine_that_has_been_replaced() {
+    for word in [Admin::Vouch, Admin::VouchForOnlyCopy] {
+        let mut c = Cluster::new(MAJORITY);
+        let first = with_a1_replaced(&mut c);
+        write_without_a3(&mut c);
+        lose_a2(&mut c);
+        c.start_on("a1", first);
+        c.run_ms(1000);
+        vouch_twice(&mut c, word);
+        assert_waits_for_a2(c);
+    }
+}
+
+#[test]
+fn a_word_at_the_start_does_not_count_for_a_machine_that_has_been_replaced() {
+    let mut c = Cluster::new(MAJORITY);
+    let first = with_a1_replaced(&mut c);
+    write_without_a3(&mut c);
+    lose_a2(&mut c);
+    c.settings.is_disk_trusted = true;
+    c.start_on("a1", first);
+    c.settings.is_disk_trusted = false;
+    assert_waits_for_a2(c);
+}
+
+#[test]
+fn a_peer_that_never_saw_the_successor_vote_still_ends_the_word() {
+    let mut c = Cluster::new(MAJORITY);
+    let first = with_a1_replaced(&mut c);
+    c.lose("l,p > a3 Enrol,Accept");
+    write_without_a3(&mut c);
+    lose_a2(&mut c);
+    c.start("a3");
+    c.order("a3", Admin::Vouch).unwrap();
+    c.start_on("a1", first);
+    c.run_ms(1000);
+    vouch_twice(&mut c, Admin::Vouch);
+    assert_waits_for_a2(c);
+}
+
+/// Its own name is then the latest, and its own promise is the same as its peer's.
+#[test]
+fn a_word_does_not_count_for_a_replaced_machine_that_was_admitted_but_has_not_caught_up() {
+    let mut c = Cluster::new(MAJORITY);
+    let first = with_a1_replaced(&mut c);
+    write_without_a3(&mut c);
+    c.lose("a > a1 Listing");
+    c.start_on("a1", first);
+    c.next("l > a1 Admit");
+    c.run_ms(10);
+    assert_eq!(c.acceptor("a1").promised, c.acceptor("a3").promised);
+    lose_a2(&mut c);
+    c.start("a1");
+    c.heal();
+    vouch_twice(&mut c, Admin::Vouch);
+    assert_waits_for_a2(c);
+}
+
+#[test]
+fn a_word_does_not_cover_a_successor_that_the_membership_lists() {
+    let mut c = Cluster::new(MAJORITY);
+    let first = with_a1_replaced(&mut c);
+    c.run_until("the successor votes", |c| c.is_voter("a1"));
+    c.reconfigure(|next| next.settings.session_ttl_ms += 1).unwrap();
+    write_without_a3(&mut c);
+    lose_a2(&mut c);
+    c.start_on("a1", first);
+    c.run_ms(1000);
+    assert_eq!(c.host("a1").cx.membership.epoch, Epoch(1));
+    vouch_twice(&mut c, Admin::Vouch);
+    assert_waits_for_a2(c);
+}
+
+#[test]
+fn a_plain_word_counts_for_the_successors_own_disk_after_elections_and_changes_that_it_missed() {
+    let mut c = Cluster::new(MAJORITY);
+    with_a1_replaced(&mut c);
+    c.run_until("the successor votes", |c| c.is_voter("a1"));
+    c.crash("a1");
+    c.start("a3");
+    c.start("a1");
+    c.run_until("all vote", |c| c.is_voter("a1") && c.is_voter("a3"));
+    c.run_ms(400);
+    c.crash("a1");
+    c.reconfigure(|next| next.settings.session_ttl_ms += 1).unwrap();
+    c.commit("new");
+    lose_a2(&mut c);
+    ["a1", "p1", "p2"].into_iter().for_each(|node| c.start(node));
+    c.run_ms(1000);
+    c.order("a1", Admin::Vouch).unwrap();
+    c.run_until("it votes", |c| c.is_voter("a1"));
+    assert_eq!(c.contents(), "new");
+}
+
+#[test]
+fn a_disk_that_stopped_before_it_had_caught_up_counts_once_it_is_said_never_to_have_been_replaced()
+{
+    let mut c = Cluster::new(MAJORITY);
+    c.commit("old");
+    c.lose("a > a1 Listing");
+    c.start("a1");
+    c.next("l > a1 Admit");
+    lose_a2(&mut c);
+    ["a1", "p1", "p2"].into_iter().for_each(|node| c.start(node));
+    c.heal();
+    vouch_twice(&mut c, Admin::Vouch);
+    let waiting = c.host("l2").status().waiting;
+    assert!(waiting.iter().any(|why| why.contains("vouch --never-replaced")), "{waiting:?}");
+    c.order("a1", Admin::VouchNeverReplaced).unwrap();
+    // A plain word does not take the stronger one back.
+    c.order("a1", Admin::Vouch).unwrap();
+    c.run_until("it votes", |c| c.is_voter("a1"));
+    assert_eq!(c.contents(), "old");
+}
