@@ -69,6 +69,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Generations](generations.md): why a restore cannot repeat a fencing token
 - [Naming the state machine](naming-the-state-machine.md), and [claiming ports](claiming-ports.md)
 - [A small `StateMachine`](a-small-state-machine.md): optional parts without associated types
+- [Your own state machine, without a fork](your-own-program.md): the command line as a library, and the test kit
 - [The status page](status-page.md), and [one judgement of health](one-judgement-of-health.md) for it, the commands and the alerts
 
 **Speed**
