@@ -67,6 +67,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [The change feed](change-feed.md), [backups](backups.md) and [the gateway](gateway.md)
 - [Half a transaction in an uneven backup](half-a-transaction-in-an-uneven-backup.md)
 - [Generations](generations.md): why a restore cannot repeat a fencing token
+- [Regrouping the crates](regrouping.md), and three ways to split the client
 - [Naming the state machine](naming-the-state-machine.md), and [claiming ports](claiming-ports.md)
 - [A small `StateMachine`](a-small-state-machine.md): optional parts without associated types
 - [Your own state machine, without a fork](your-own-program.md): the command line as a library, and the test kit
@@ -74,7 +75,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 
 **Speed**
 
-- [The baseline](baseline.md)
+- [The baseline](baseline.md), and the earlier figures [on one machine](figures-on-one-machine.md) and [on many](figures-on-many-machines.md), whose raw reports are in [`results/`](results)
 - [The load generator](load-generator.md), and [workloads that a split namespace will find hard](unkind-workloads.md)
 - [What makes the tail](the-tail.md)
 - The bottlenecks in turn, [on one machine](one-machine-bottlenecks.md) and [between machines](many-machines.md)

@@ -21,5 +21,5 @@ LAYOUT=--plain scripts/figures.sh number larchmont 1000000
 ```
 
 The generator has 11 threads, not that commit's default of 8, so that old and new are offered alike.
-[Performance](../docs/performance.md) has the comparison. The tuning since then made the log alone 2.7
+[Performance](figures-on-one-machine.md) has the comparison. The tuning since then made the log alone 2.7
 times as fast, and the mix 1.5 times.

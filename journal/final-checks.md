@@ -95,7 +95,7 @@ beyond it, and rest on the project's own tests.
 `gridlog-sim --from 10000000 --seeds 1000000` had one failure at `9a7cc37`, [in which two disks of a shard
 were bad at once](bugs-found-by-simulation.md). After the fix and the change to the budget of faults, the
 same million passed at `0c95020`. A fresh million, from 20000000, passed at `8f93987` on the first try
-([the report](../docs/results/million-seeds.txt)).
+([the report](results/million-seeds.txt)).
 
 That fix made one rare path, a copy that must start again, rarer: 663 seeds against 841, probably because fewer
 peers now lend. The test of 2,000 seeds then missed it, as it would have one time in five anyway. Our first
@@ -111,7 +111,7 @@ but a replica grew from 214 MiB at 10 minutes to 250 at 60, and **the script fai
 [was leaving files behind](memory.md) whenever a request was refused, which we estimate, from the growth of the disks, was over half of that. The rest we take
 for memory that stalls left, some of which replicas now give back.
 
-With both mended, and the same limits, rate and workload, it passed at `8f93987` ([its output](../docs/results/soak.txt)).
+With both mended, and the same limits, rate and workload, it passed at `8f93987` ([its output](results/soak.txt)).
 It had 8 cores to itself, and shared the disk with the other checks. So it met fewer stalls: 807 requests were refused,
 against 8.5 million.
 
@@ -127,5 +127,5 @@ The other roles stayed under 40 MiB of memory, and an acceptor's disk at 119. No
 All 36 [planted bugs](planted-bugs.md) were caught. `gridlog drill failover` had no gap over 468 ms in its 48 cases, in one
 run on the Xeon. The fuzzers and the model checker's long cases were not run again.
 
-[The figures](../docs/performance.md) were taken again, alternating with the baseline: 1.5 times its number. Ten minutes at 2.4 million,
+[The figures](figures-on-one-machine.md) were taken again, alternating with the baseline: 1.5 times its number. Ten minutes at 2.4 million,
 which had failed twice on a disturbed host, held. Memory under churn did not level off, and is reported as missed.

@@ -4,7 +4,7 @@ Two results had no explanation: stalls of 60 to 150 ms in the first load after a
 shards that did little better than four. For each tenth of a second of a trial we laid side by side the
 slowest answer, the longest sync of each role (`perf record -a` on `ext4_sync_file_enter` and `_exit`),
 each thread's samples, `/proc/diskstats` and `/proc/vmstat`. Unless it says otherwise the machine is the
-quiet one of [the figures](../docs/performance.md), and a figure is one run.
+quiet one of [the figures](figures-on-one-machine.md), and a figure is one run.
 
 ## The stall
 

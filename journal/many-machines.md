@@ -3,7 +3,7 @@
 All of it ran on shared virtual machines with a round trip of 1.3 to 2 ms, whose packets pass through a
 tunnel that has one thread on each machine. Clients were frontends, each sending 130 requests a second
 on its own connection. Runs here are single and 6 s long, made to find things; pairs are p50/p99 in ms.
-[The results](../docs/performance-cluster.md) are elsewhere, and [batch sizes](fan-in.md) came first.
+[The results](figures-on-many-machines.md) are elsewhere, and [batch sizes](fan-in.md) came first.
 
 ## 1. A connection that costs 309 µs a request
 

@@ -3,7 +3,7 @@
 Two machines of 32 virtual cores were used. The *busy* one (Intel) had a load average of 40 to 150
 from other work, so only its CPU times mean much. The *quiet* one (AMD EPYC) ran nothing else, and
 needs about a quarter more CPU for the same operation. Every figure is a single run of 4 to 35 s,
-made to find things; `docs/performance.md` has the repeated ones. The mix ran on 20 million files with
+made to find things; `figures-on-one-machine.md` has the repeated ones. The mix ran on 20 million files with
 `--shards 4 --replicas 2 --lanes 2 --batchers 3 --unbatchers 3`, unless it says otherwise.
 
 ## 1. The hottest lane

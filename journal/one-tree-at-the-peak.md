@@ -1,7 +1,7 @@
 # One volume at the peak, on separate machines
 
 The goal was 900,000 writes and 3 million reads a second for 10 minutes, over 2 billion files in one volume, with
-under 0.01% refused. It took two attempts. [The results](../docs/performance-cluster.md#the-peak-in-one-volume) give the layout.
+under 0.01% refused. It took two attempts. [The results](figures-on-many-machines.md#the-peak-in-one-volume) give the layout.
 
 | | Commit | Machines | Loading | Refused | p99 of writes/reads | The floor's p99 | CPU withheld, mean |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -12,7 +12,7 @@ under 0.01% refused. It took two attempts. [The results](../docs/performance-clu
 
 ## Why the first attempt failed
 
-![The first attempt](../docs/results/cluster/one-tree/timeline-first.svg)
+![The first attempt](results/cluster/one-tree/timeline-first.svg)
 
 The refusals came in bursts, and each burst began when the planner's log said that it had started a job. Up to two thirds
 of all writes were refused, on every host, even while a single range moved.

@@ -3,7 +3,7 @@
 The pacing of moves was replaced by [One design for flow control](one-flow-control.md).
 
 [One tree](one-tree.md) was built before any rate was measured. This is what the first measurements
-found, on the quiet 32-core machine. [Performance](../docs/performance.md#one-volume) has the final
+found, on the quiet 32-core machine. [Performance](figures-on-one-machine.md#one-volume) has the final
 figures. **Three of its main targets are missed,** and the last section says what we would try.
 
 ## A move was too slow just when it was needed

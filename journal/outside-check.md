@@ -168,7 +168,7 @@ The reviewer thought the reason for leaving it sound. It has since been fixed.
 ## On separate machines
 
 `run record`, `reread` and `check`, with TLS and three shards, through real power cuts and a destroyed
-machine ([the faults](../docs/performance-cluster.md#power-cuts)), at `a2ee603`.
+machine ([the faults](figures-on-many-machines.md#power-cuts)), at `a2ee603`.
 
 The first run lost nothing and gave no wrong answer, but failed "keeps working": the watcher of `/` never
 reached the end of the feed. It had fallen behind at a steady pace from the start, faults or none. The

@@ -82,7 +82,7 @@ failover was twenty times slower. Now a peer counts once for each round of pings
 
 ## Slow slots that still cost elections
 
-On [many machines](../docs/performance-cluster.md) a bulk load caused 16 elections, nearly all for an overdue slot.
+On [many machines](figures-on-many-machines.md) a bulk load caused 16 elections, nearly all for an overdue slot.
 Reading the rule showed four ways in which a live proxy could be taken for a lost one. Each now has a script
 that failed before.
 

@@ -110,6 +110,6 @@ A full log has more and smaller slots, and spare proxy leaders get work while an
 | Shares follow the price list | No. That defines a share |
 | A client that does not read is cut off | No. That is how memory stays bounded, and no other client is affected |
 | A new TLS connection is not charged to its tenant | No. Its tenant is unknown until the handshake has ended, so handshakes have one limit between them |
-| No rate held for `rising-names` in `gridlog drill triggers` | No promise names a rate. The benchmark itself [held 400,000 a second](../../docs/performance.md). The drill was not run again |
+| No rate held for `rising-names` in `gridlog drill triggers` | No promise names a rate. The benchmark itself [held 400,000 a second](../figures-on-one-machine.md). The drill was not run again |
 | A move under many renames causes an overload | No. The new boundary turns renames into transactions, which lowered the capacity from about 145,000 to 77,000 a second in an independent review. The excess was refused, and service was normal within a second of lowering the load |
 | With 400 ms of delay there was hardly any service | Not any more. A new cluster takes about 20 s to give its first answer, and then answers every request that has the default timeout, [in 199 of 200 runs](distant-client-keeps-changing-batchers.md): `a_cluster_whose_messages_take_400_ms_answers_every_request_once_it_has_started` |

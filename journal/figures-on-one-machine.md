@@ -1,14 +1,16 @@
-# Performance
+# Earlier figures on one machine
+
+This was the manual's page of figures up to `766c1b1c`, with every target, miss and failed run. [The current figures](../docs/performance.md) are there now.
 
 One machine held **2.4 million operations a second for 10 minutes**, and 2.8 to 3.4 million for 5 s,
 with p99 within 20 ms. It did not hold 2.7 million for 10 minutes. **The target of 3.9 million is missed.**
-No run gave a wrong answer, and the replicas agreed after each. [Benchmarking](benchmarking.md) has the rules.
+No run gave a wrong answer, and the replicas agreed after each. [Benchmarking](../docs/benchmarking.md) has the rules.
 
-The figures here, and those on many machines, predate the bug fixes since `6d81b22`, which [lowered the peak](../journal/cost-of-the-fixes.md#speed) in a shorter comparison.
+The figures here, and those on many machines, predate the bug fixes since `6d81b22`, which [lowered the peak](cost-of-the-fixes.md#speed) in a shorter comparison.
 
 ## On many machines
 
-See [its own page](performance-cluster.md).
+See [its own page](figures-on-many-machines.md).
 
 ## On one machine
 
@@ -43,7 +45,7 @@ within 10%. Pairs are for writes/reads. [Every result](results/one-machine.txt) 
 **The mix** runs short of cores. The plot is `hold larchmont 3 250000 … 3900000` at `b7aae57`. Offered
 3.9 million for those 3 s, the cluster answered 3.89 million, but with a p99 of 49/80 ms. It used 25 cores:
 12 for replicas, 7 for the load, 4 for batchers and unbatchers and 2 for the log. No thread was over 78%
-busy; [threads wait for a core](../journal/the-tail.md), about 14 times a write. A long run holds less
+busy; [threads wait for a core](the-tail.md), about 14 times a write. A long run holds less
 than a short one, probably because the mix creates more than it deletes: a listed page grows from 35
 entries to a mean of 67. Next to try: the load on another machine, and fewer hand-overs between threads.
 
@@ -54,7 +56,7 @@ entries to a mean of 67. Next to try: the load on another machine, and fewer han
 | 2.4M/s | 14.6/11.6 ms | 43/21 ms | 0.001% | 0.08 | held |
 | 2.7M/s | 27.2/30.4 ms | 362/89 ms | 0.06% | 0.03 | **failed** |
 
-Of [three runs of older commits](../journal/the-tail.md#the-long-runs) at 2.4 million, one held, and two failed while the
+Of [three runs of older commits](the-tail.md#the-long-runs) at 2.4 million, one held, and two failed while the
 host withheld 2.1 and 6.6 cores.
 
 **At half the peak** the median write already takes 4 to 5 ms, in those same hand-overs and a sync.
@@ -70,23 +72,23 @@ the limit. With long names the batchers were 95% busy and refused half the load.
 
 **30,000 connections** make every request a packet in and a packet out. Of the 91 µs, the load takes 35 and the
 batchers 28. The memory is the batchers', without the kernel's buffers. Such clients need more batchers,
-each with its unbatcher: `--batchers 10 --unbatchers 0`. Or give them [sidecars](sidecars.md), with which 8 cores
-[held 150,000 a second](../journal/small-requests.md) from 7,500 connections in two runs of three.
+each with its unbatcher: `--batchers 10 --unbatchers 0`. Or give them [sidecars](../docs/sidecars.md), with which 8 cores
+[held 150,000 a second](small-requests.md) from 7,500 connections in two runs of three.
 
 ### The present code against release 0.1
 
 The aim is 97% of release 0.1's rate for the mix, and **it has not been shown**. In three alternating rounds of
 `number larchmont 2800000`, `06ad6d2` held 2.10, 1.58 and 1.28 million a second, and `de49fa7` held 1.48, 1.38 and 1.28.
 The ratio of the medians is 0.875. The host withheld 2.7 to 4.7 cores, and the rates fell as that rose. At the one equal rate
-the newer code took 5% more CPU an operation. [On a quieter host](../journal/plumbing.md) its servers had taken about 4% more.
+the newer code took 5% more CPU an operation. [On a quieter host](plumbing.md) its servers had taken about 4% more.
 
-In the same rounds, 30,000 connections through four [sidecars](sidecars.md) got 400,000 and 600,000 answers a second, but with
+In the same rounds, 30,000 connections through four [sidecars](../docs/sidecars.md) got 400,000 and 600,000 answers a second, but with
 a p99 of 170 to 440 ms, so **neither rate held**. The command was `hold frontends 5 400000 600000`, with
 `LAYOUT='--shards 2 --replicas 2 --lanes 2 --unbatchers 0 --sidecars 4'`.
 
 ### One volume
 
-A volume [spreads by itself](sharding.md#spreading-one-volume). These are at `267fda8`, before moves were [slowed](../journal/home-shard.md), on the mix's layout, with nothing
+A volume [spreads by itself](../docs/sharding.md#spreading-one-volume). These are at `267fda8`, before moves were [slowed](home-shard.md), on the mix's layout, with nothing
 declared or tuned. Three rounds alternated the workloads. In them the host withheld 0.07 to 0.22 cores, and in the other runs 0.02 to 0.07.
 
 | | Target | Measured, in millions of operations a second | | Command |
@@ -129,13 +131,13 @@ one run each of `number WORKLOAD GUESS` and `spread WORKLOAD 15 RATE GUESS --vol
 | `rename-heavy` | 1,024,000, on 20 million files | 246,000 | 24%, **missed** | above; `500000 500000` |
 
 The two that miss rename many files between directories, and in one volume most such renames are transactions.
-[The journal](../journal/one-tree-rates.md) has what was found, and what to try next. We did not measure what a full quota on a
+[The journal](one-tree-rates.md) has what was found, and what to try next. We did not measure what a full quota on a
 split directory costs other volumes. On the busy machine, 100 renames a second of 1,000 large directories left 2,209, 2,477 and 2,561
 split directories after 15, 30 and 45 s (`BENCH='--threads 3' large_renames 2 15 100 $(yes 2000 | head -1000)`).
 
 ### Against the baseline
 
-Each row alternated with [the baseline](../journal/baseline.md), `331305f`, which ran with
+Each row alternated with [the baseline](baseline.md), `331305f`, which ran with
 `GRIDLOG=its/gridlog BENCH='--threads 11'`. On the mix it kept its own layout, 4 shards of 2 lanes, and it
 has no `--volumes`. The last two rows have `TRIAL=3`. Millions of operations a second:
 
@@ -146,7 +148,7 @@ has no `--volumes`. The last two rows have `TRIAL=3`. Millions of operations a s
 | `one-volume` | 0.75, 0.75, 0.75 | 1.20, 1.20, 1.20 | `56cf63b` | 1.6 |
 
 Three more runs of the mix at `8f93987` gave 3.08, 3.36 and 3.08. One volume gave 1.00 in five runs of seven there,
-and [an older commit varied alike](../journal/the-tail.md#the-long-runs). The baseline was not run on the other rows.
+and [an older commit varied alike](the-tail.md#the-long-runs). The baseline was not run on the other rows.
 
 ### Other workloads
 
@@ -161,7 +163,7 @@ One run each of `number WORKLOAD GUESS`, at `b7aae57`.
 ### Against etcd and ZooKeeper
 
 `ROUNDS=1 DEPTHS='256 384 512 768 1024 1536' peers/compare.sh 5` at `b7aae57`, with the mix's layout in
-`LAYOUT`. It is one round, and the peers have [the easier job](benchmarking.md#against-etcd-and-zookeeper).
+`LAYOUT`. It is one round, and the peers have [the easier job](../docs/benchmarking.md#against-etcd-and-zookeeper).
 
 | | Best with p99 within 20 ms | Highest seen, and its p99 |
 | --- | --- | --- |
@@ -226,22 +228,22 @@ which is that one while it was busy.
 
 The host disturbed the older rounds, so each is compared with the best at 20 million. At 400 million an operation
 takes 4.5 µs of the replicas' CPU, against 3.6, and the busiest lane was 92% busy at the rate that failed.
-[The journal](../journal/four-hundred-million.md) has what was tried.
+[The journal](four-hundred-million.md) has what was tried.
 
 **A restart** is as slow as its journal is long. The 80 million took 7.8 to 13.0 s. On a busy machine, with 30 million
 files, `68d6351` made 4.0 to 7.1M a second and **missed in 2 of 10**. Under 120,000 writes a second to one volume, and 50 ms from
-its peers, it caught up in 4.2 to 5.0 s (`catch_up 3 120000 50`). [The journal](../journal/restarts-and-catching-up.md) has
+its peers, it caught up in 4.2 to 5.0 s (`catch_up 3 120000 50`). [The journal](restarts-and-catching-up.md) has
 every run. The small disk is a loop device. The page cache was never dropped.
 
 **Memory.** Each turn of `churn` makes and deletes as many files as were loaded, and reads the memory as the load ends.
 In these eight turns it stayed under 79 for four turns, and rose in the three that refused some
 of the load (0.02 to 0.8%). The last three missed the limit on p99, with 66, 107 and 27 ms. On a busy machine an older commit reached
 86.7. The store alone, with every file replaced three times, goes from 66.6 to 69.4
-(`cbfb44a`, `cargo run --release -p gridlog-metadata --example measure -- 20`). [The rest](../journal/memory.md)
+(`cbfb44a`, `cargo run --release -p gridlog-metadata --example measure -- 20`). [The rest](memory.md)
 is mostly holes and free memory that bursts leave. **Small replicas miss by more:** those of 5 million files had 85 bytes
 a file after `large 20000000 2600000` at `8f93987`.
 
-**It levels off,** as two longer runs on a million files [show](../journal/memory.md#churn-levels-off). In 32 turns the replica grew for the first ten, and then stayed
+**It levels off,** as two longer runs on a million files [show](memory.md#churn-levels-off). In 32 turns the replica grew for the first ten, and then stayed
 between 261 and 300 MiB. That growth is the stored results of each turn's clients, which hang up without closing their sessions, and it ends
 when the first of those expire. Under one load that kept its sessions for 22 turnovers, a replica with a limit of 128 MiB took 136 to 151, against a bound of 256.
 The run on 20 million files was not repeated, so its target still counts as missed.
@@ -257,7 +259,7 @@ The run on 20 million files was not repeated, so its target still counts as miss
 | `8 1300000 --proxies 4 --grid 2x2`, twice | 1,560,000 and 1,300,000 | 5.5 and 4.5 | The disk's tail; at 1.7 million, a replica's core too |
 
 **Eight shards outgrow the log of one machine.** A proxy leader sends each write five times, and two of them
-[are full](../journal/four-hundred-million.md#eight-shards) at about 1.5 million a second. Four carry more, but then
+[are full](four-hundred-million.md#eight-shards) at about 1.5 million a second. Four carry more, but then
 19 or 20 nodes sync 1.1 to 1.7 GB/s on the one disk, and p99 passes its limit. At `d7a5a05` the Xeon gave
 288,000, 540,000, 1,056,000 and 1,219,000.
 
@@ -286,7 +288,7 @@ for pipelined clients, and 9 times for frontends.
 ### Two trade-offs
 
 Three alternating rounds of `hold larchmont 6 1500000` on 4 million files (`fb4e93b`, 4 shards, busy). Seven of 12 runs
-met a stall, in every layout, so only medians and CPU are compared. The [journal](../journal/trade-offs.md)
+met a stall, in every layout, so only medians and CPU are compared. The [journal](trade-offs.md)
 has the other trade-offs.
 
 | | Median write, ms | CPU an operation, µs |
