@@ -1,0 +1,79 @@
+# The gate
+
+**The problem.** `.ci/run` took 23 to 27 minutes on 32 cores, did not time its steps, and had twice refused good work for one fault case. The aim was 15 minutes, with no test weakened.
+[CONTRIBUTING.md](../CONTRIBUTING.md) describes the result.
+
+All figures here come from a machine of 32 cores that other builds kept at a load of 50 to 170. So processor times can be trusted, and times on the clock are too long.
+
+## Where the time went
+
+**Running the tests.** `cargo test --workspace` ran 63 programs one after another. That took 1,223 s and 5,075 s of processor time, so it used about four cores.
+
+| Program | Clock, s | Processor, s |
+| --- | --: | --: |
+| The simulator's `seeds` | 151 | 1,252 |
+| `slow` | 144 | 314 |
+| `service` | 142 | 810 |
+| `census` | 87 | 84 |
+| `tree` | 48 | 295 |
+| `lasting` | 42 | 208 |
+| The model checker | 80 | 205 |
+| The planner's scripts | 69 | 172 |
+| The five programs with real processes, in `crates/cli/tests` | 198 | Not measured |
+
+The Go and Python clients' tests then took two minutes each, mostly waiting.
+
+**Compiling the tests.** Our own crates took 4,060 s of processor time, without incremental builds. The first guess was that linking 63 programs of up to 180 MB was the cost. That was wrong: each of the simulator's six
+test programs takes 2 to 4 s to compile and link. The cost is in optimizing a few large crates: `gridlog` 360 s, the test program `data` 305 s, the simulator 282 s, and the simulator again for its five unit tests, 257 s.
+
+**The fault suite.** By the times in `cases.toml`, its cases need 462 s of all 32 cores. A simulation of the runner's schedule gives 470 s, so a better order has nothing to gain.
+
+## What was done
+
+| Change | What it gains by itself |
+| --- | --- |
+| The release program, the tests, clippy and the installs run at once | Each build ends in a chain of a few crates, which leaves most cores idle. Not measured alone |
+| `.ci/monitoring` uses the program that the tests built | 40 units are not compiled again with other features |
+| Groups of eight cores share out the test programs, the clients' tests and the demo | Up to four times, on the longest part |
+| The three sweeps in `slow` run on all cores | SLOW |
+
+The demo's `cargo run --release` compiles nothing, since its 440 units are those of the release build.
+
+### Sharing out the test programs
+
+| Option | Verdict |
+| --- | --- |
+| cargo-nextest | It is another tool to install, and is not the command in the README. It also gives each test a process, which defeats the locks by which `faults` and `replica` take turns |
+| Merge the test programs of each crate | Tests would overlap only within a crate, and linking was not the cost |
+| Run the tests beside the fault suite, on a quarter of the cores | The simulator alone needs six minutes of eight cores, the other programs would still run in turn, and the fault suite would take a third longer |
+| Run several programs at once on all the cores | The simulator would starve the tests that have real processes and deadlines |
+| Give each group of cores its own `cargo test --workspace`, with a runner that skips the programs that another group has claimed | Chosen. Cargo still picks the programs and their environment, so a new one cannot be missed. Each sees what looks like a machine of eight cores, and shares only the disk |
+
+The cost is that each group compiles and runs the documentation's examples, which takes about 10 s of processor time.
+
+Two traps of the shell have tests in `.ci/gate_test.py`. Background jobs ignore SIGINT, and their children inherit that. And `jobs -p` can leave out a job that has already ended, so the first version passed when a group died between two steps.
+
+### The disk
+
+The test programs take 4.4 GB, and most of that is line tables. With its debug sections compressed, `seeds` shrank from 181 to 52 MB, and without them to 21 MB. Neither is in use: the linker's flag
+makes every checkout compile everything again, and backtraces need the tables. CI does turn off incremental builds.
+
+## Chance in the tests
+
+- [The plain leader's case](bugs/plain-leader-keeps-a-bad-link.md) failed in 2 of 8 runs, because its fault often began late. That was by far the largest risk found.
+- Eight cases that judge a rate or a wait no longer share their cores. That adds about 30 s to the suite, by calculation.
+- Cases that use `random` print their seed. Six others take names from `os.urandom`, and still have no seed.
+- **Races to place a fault were left alone.** `stalled-log-is-named`, `undecided-change-has-old-addresses` and both `failed-sync-is-forgotten` cases missed their fault in none of 50 runs on the busy machine, and it takes three misses in a row to fail.
+  The other four cases with `need_luck` were not measured.
+- **Fixed sleeps were left alone.** None is known to have failed a run, and many are part of the fault or of a measurement.
+- Every memory case but `untrimmed-log-fills-memory` now prints its bound beside its peak. In 20 runs each, `removed-key-stops-the-cluster` took 30 MiB of 256, `sidecar-sends-empty-slices` at most 59 of 192, and
+  `sidecar-frame-stops-a-node` at most 76 of 192.
+
+Four tests had each failed once on an overloaded machine:
+
+| Test | What was found |
+| --- | --- |
+| `watchers_see_every_change_once_and_in_order_while_nodes_die`, when syncs take 126 ms | It fails in 2 of 2 runs with that delay added to every sync, waiting 60 s for each writer to take 100 steps. A step is four trips through the log, so 100 steps need 50 s at one sync a trip, and more when a trip waits for a sync that is under way. So the wait hides a demand on the disk's speed. It is unchanged, since a longer wait would be a weaker test |
+| The set-up of `short-lease` | It passed 20 of 20. It had failed to make a file, with a client whose first request opens a session. So the cause may have been `brief-outage-refuses-sessions`, which is fixed, but that is a guess. The case now prints the answer that it got |
+| `a_planned_stop_answers_the_calls_that_it_has_begun` | It passed 200 of 200. The cause is not known |
+| `a_large_directory_is_renamed_between_partitions_to_a_very_deep_path` | It passed 60 of 60. The cause is not known |
