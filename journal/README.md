@@ -6,7 +6,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 **Bugs**
 
 - [`bugs/`](bugs) has a page for each bug since `6d81b22`, under the bug's name: how it showed, its cause, its fix, its test and its cost.
-  Those that are still open are among the [known issues](../README.md#known-issues). Older entries below may describe a limit that one of these fixes has removed
+  Those that are still open are among the [known issues](../docs/known-issues.md). Older entries below may describe a limit that one of these fixes has removed
 - [What the fixes cost](cost-of-the-fixes.md) in speed and availability, and every change of format or protocol
 
 **The protocol**
@@ -68,6 +68,8 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Half a transaction in an uneven backup](half-a-transaction-in-an-uneven-backup.md)
 - [Generations](generations.md): why a restore cannot repeat a fencing token
 - [Naming the state machine](naming-the-state-machine.md), and [claiming ports](claiming-ports.md)
+- [A small `StateMachine`](a-small-state-machine.md): optional parts without associated types
+- [Your own state machine, without a fork](your-own-program.md): the command line as a library, and the test kit
 - [The status page](status-page.md), and [one judgement of health](one-judgement-of-health.md) for it, the commands and the alerts
 
 **Speed**

@@ -8,7 +8,7 @@ use std::str::FromStr;
 use clap::value_parser;
 use gridlog_protocol::membership::Unsound;
 use gridlog_protocol::{
-    Epoch, Grid, MachineId, Member, Membership, NodeId, Placement, Role, ShardId, Slot,
+    Epoch, Grid, LogFormat, MachineId, Member, Membership, NodeId, Placement, Role, ShardId, Slot,
 };
 use strum::VariantArray;
 
@@ -107,7 +107,7 @@ impl Layout {
     pub(crate) fn with_volumes(&self) -> Result<Membership, LayoutError> {
         let mut first = self.membership()?;
         if let Some(path) = &self.volumes {
-            let text = std::fs::read_to_string(path).map_err(|cause| cause.to_string());
+            let text = gridlog_text::read(path).map_err(|cause| cause.to_string());
             let weights = text.and_then(|text| volumes::parse(&text));
             let weights = weights.map_err(|fault| LayoutError::Volumes(path.clone(), fault))?;
             volumes::pin(&mut first.placement, &weights);
@@ -124,6 +124,7 @@ impl Layout {
         let columns =
             if self.plain { self.plain_nodes(&mut roster) } else { self.nodes(&mut roster) };
         let membership = Membership {
+            format: LogFormat::LATEST,
             log: None,
             epoch: Epoch::default(),
             since: Slot::default(),

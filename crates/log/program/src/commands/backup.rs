@@ -1,0 +1,115 @@
+use std::time::Duration;
+
+use anstream::eprintln;
+use gridlog_backup::{Extent, Manifest, Place, Salvage, Salvaged, mark_as_original, salvage, take};
+use gridlog_cluster::Config;
+use gridlog_log_client::Cluster;
+use gridlog_protocol::LogId;
+use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
+
+use crate::common::{ConfigPath, block_on, say, seconds};
+use crate::machines::Machines;
+
+/// Copy a serving cluster as it is at one slot
+///
+/// The copy has every write that was acknowledged before the command began. For a bucket, set
+/// AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION; for a store other than Amazon's,
+/// AWS_ENDPOINT too.
+#[derive(clap::Args)]
+pub struct Args {
+    /// A new or empty folder, or s3://BUCKET/PREFIX
+    #[arg(long, value_name = "PLACE")]
+    to: String,
+    /// Give up once a shard has given nothing for this long
+    #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
+    timeout: Duration,
+    /// Copy what the running replicas have, without any acceptor or leader. This is for a cluster
+    /// whose acceptors are lost, or whose log has begun again
+    #[arg(long)]
+    from_replicas: bool,
+    /// Which log to copy, if the replicas are of more than one
+    #[arg(long, value_name = "ID", requires = "from_replicas")]
+    log: Option<LogId>,
+    /// Copy each shard as far as it goes, and not only to a slot that all have. This keeps the most,
+    /// but a rename between shards in the last slots may be half done
+    #[arg(long, requires = "from_replicas")]
+    uneven: bool,
+    /// Do without these replicas, and without any writes that only they have. Each that is down,
+    /// damaged or diverged must be named
+    #[arg(long, value_name = "NAME", value_delimiter = ',', requires = "from_replicas")]
+    without: Vec<String>,
+    /// Go on even if a replica has writes from after the slot that is copied
+    #[arg(long, requires = "from_replicas")]
+    allow_dropped: bool,
+}
+
+pub fn run(args: Args, config: &ConfigPath, machines: &Machines) -> anyhow::Result<()> {
+    let (config, place) = (config.load()?, Place::new(&args.to)?);
+    let cluster = Cluster::new(&config)?;
+    let manifest = block_on(async {
+        let progress = progress("copying", 0);
+        let manifest = match args.from_replicas {
+            false => take(&config, &cluster, &place, args.timeout, &progress).await?,
+            true => from_replicas(&args, &config, &cluster, &place, machines, &progress).await?,
+        };
+        if let Err(error) = mark_as_original(&place, &manifest).await {
+            progress.suspend(|| eprintln!("warning: a restore will need --generation: {error}"));
+        }
+        Ok(manifest)
+    })?;
+    warn_if_uneven(&manifest)?;
+    let size = HumanBytes(manifest.size_bytes());
+    Ok(say!("backed up slot {} to {place}: {size}", manifest.slot)?)
+}
+
+async fn from_replicas(
+    args: &Args,
+    config: &Config,
+    cluster: &Cluster,
+    place: &Place,
+    machines: &Machines,
+    progress: &ProgressBar,
+) -> anyhow::Result<Manifest> {
+    let order = Salvage {
+        log: args.log,
+        extent: if args.uneven { Extent::EndOfEachShard } else { Extent::CommonSlot },
+        without: &args.without,
+        may_drop_writes: args.allow_dropped,
+        patience: args.timeout,
+        on_waiting: &|name, deed| progress.suspend(|| eprintln!("waiting for {name} to {deed}")),
+    };
+    let Salvaged { manifest, log, replicas, ends } =
+        salvage(config, cluster, &order, place, progress).await?;
+    say!("copied the replicas of log {log}")?;
+    replicas.iter().try_for_each(|(name, end)| say!("{name} ends at slot {end}"))?;
+    for (shard, end) in ends.into_iter().filter(|&(_, end)| end > manifest.slot) {
+        say!("shard {shard} goes on to slot {end}, but another shard lacks those slots")?;
+    }
+    if !manifest.unproven_shards().is_empty() {
+        let scratch = tempfile::tempdir()?;
+        let dir = scratch.path();
+        match machines.find(config.machine) {
+            Ok(machine) => (machine.check_volumes)(place, &manifest, dir, progress).await?,
+            Err(_) => eprintln!("warning: only a restore can show that no shard lacks moved data"),
+        }
+    }
+    Ok(manifest)
+}
+
+pub fn warn_if_uneven(manifest: &Manifest) -> anyhow::Result<()> {
+    let ends = manifest.uneven.iter().flat_map(|uneven| &uneven.ends);
+    for (shard, end) in ends.filter(|&(_, &end)| end < manifest.slot) {
+        say!(
+            "UNEVEN: shard {shard} ends at slot {end}, before slot {}; it lacks its later writes, \
+             and its part of any later command that spans shards",
+            manifest.slot
+        )?;
+    }
+    Ok(())
+}
+
+pub fn progress(doing: &'static str, bytes: u64) -> ProgressBar {
+    let template = "{msg} {bar:30} {bytes} of {total_bytes}, {bytes_per_sec}";
+    let style = ProgressStyle::with_template(template).expect("the template is sound");
+    ProgressBar::new(bytes).with_style(style).with_message(doing)
+}

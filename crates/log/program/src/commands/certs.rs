@@ -1,0 +1,156 @@
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anstream::eprintln;
+use anyhow::{Context, ensure};
+use gridlog_cluster::certificates::{self, DEFAULT_DAYS};
+use gridlog_transport::tls::{self, Authority, Grant, Holder, Kind, TlsError, TlsFiles};
+
+use crate::common::{ConfigPath, say};
+
+/// Make and renew certificates for mutual TLS
+///
+/// On its own, makes whichever of these are missing: an authority, a certificate for each node in
+/// the configuration, and one named `admin`. A holder needs ca.pem and its own NAME.pem, which
+/// includes its key. ca.key is needed only here. Nodes and clients take up a renewed file without
+/// a restart.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    order: Option<Order>,
+    /// The folder of certificates [default: the one in the configuration's [tls] table]
+    #[arg(long, global = true, value_name = "DIR")]
+    dir: Option<PathBuf>,
+    /// How long a certificate is good for
+    #[arg(long, global = true, value_name = "N", default_value_t = DEFAULT_DAYS, value_parser = clap::value_parser!(u32).range(1..))]
+    days: u32,
+    /// Overwrite the key of a holder that has one. The old certificate stays good until it expires or its name is revoked. With `revoke`: take a name that has no file here
+    #[arg(long, global = true)]
+    force: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum Order {
+    /// For a node, such as one that is about to be added
+    Node { name: String },
+    /// For an operator, who may inspect and change the cluster and use every volume
+    Admin { name: String },
+    /// For a gateway, which acts for its callers and so may use every volume and session
+    Gateway {
+        #[arg(default_value = gridlog_cluster::certificates::GATEWAY)]
+        name: String,
+    },
+    /// For a client, which may use only the volumes granted to it
+    Client {
+        name: String,
+        /// A volume to grant; or several, by repeating this
+        #[arg(long = "volume", value_name = "NAME", required_unless_present = "all_volumes", value_parser = volume)]
+        volumes: Vec<String>,
+        /// Grant every volume, and `/`
+        #[arg(long, conflicts_with = "volumes")]
+        all_volumes: bool,
+    },
+    /// Replace every certificate in the folder with a new one that says the same
+    Renew,
+    /// Withdraw every certificate of a name, for good
+    ///
+    /// Adds a line to ca.pem. Copy that file to every node, gateway and client, also to those that
+    /// are down. Each node and gateway closes the name's connections within two seconds of getting it.
+    Revoke { name: String },
+}
+
+fn volume(text: &str) -> Result<String, &'static str> {
+    let name = text.strip_prefix('/').unwrap_or(text);
+    let is_name = !name.is_empty() && !name.contains('/');
+    is_name.then(|| name.to_owned()).ok_or("give the name of a volume, such as acme")
+}
+
+pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
+    let folder = args.dir.map_or_else(|| configured_folder(config), Ok)?;
+    let lifetime = certificates::days(args.days);
+    let one =
+        |name, kind| issue(&folder, Holder { name, kind }, lifetime, args.force).map(|it| vec![it]);
+    let made = match args.order {
+        None => {
+            let first = config.load()?.first;
+            let names = first.nodes.values().map(|member| &member.name);
+            certificates::issue_missing(&folder, names, lifetime)?
+        }
+        Some(Order::Node { name }) => one(name, Kind::Node)?,
+        Some(Order::Admin { name }) => one(name, Kind::Admin)?,
+        Some(Order::Gateway { name }) => one(name, Kind::Gateway)?,
+        Some(Order::Client { name, all_volumes: true, .. }) => one(name, Kind::Client(Grant::All))?,
+        Some(Order::Client { name, volumes, .. }) => {
+            one(name, Kind::Client(Grant::Only(volumes.into_iter().collect())))?
+        }
+        Some(Order::Renew) => renew(&folder, lifetime)?,
+        Some(Order::Revoke { name }) => return revoke(&folder, &name, args.force),
+    };
+    for holder in &made {
+        say!("{}", TlsFiles::in_folder(&folder, &holder.name).identity.display())?;
+    }
+    eprintln!("certificates made: {}, good for {} days", made.len(), args.days);
+    Ok(())
+}
+
+fn configured_folder(config: &ConfigPath) -> anyhow::Result<PathBuf> {
+    let tls = config.load()?.tls.with_context(|| {
+        let path = config.path();
+        format!(
+            "{} has no [tls] table; add one with dir = \"certs\", or give --dir",
+            path.display()
+        )
+    })?;
+    Ok(tls.dir)
+}
+
+fn issue(folder: &Path, holder: Holder, lifetime: Duration, force: bool) -> anyhow::Result<Holder> {
+    let authority = Authority::open_or_create(folder)?;
+    ensure!(!tls::revoked_in(folder)?.contains(&holder.name), TlsError::Revoked(holder.name));
+    let clashes =
+        |other: &Holder| other.name == holder.name && other.principal() != holder.principal();
+    ensure!(
+        !authority.holders()?.iter().any(clashes),
+        "{} already has a certificate of another kind; choose another name",
+        holder.name
+    );
+    let files = TlsFiles::in_folder(folder, &holder.name);
+    // No holder may take the authority's name, which `issue` explains.
+    ensure!(
+        force || !files.identity.exists() || files.identity == files.authorities,
+        "{} holds a key already; choose another name, or overwrite it with --force",
+        files.identity.display()
+    );
+    authority.issue(&holder, lifetime)?;
+    Ok(holder)
+}
+
+fn renew(folder: &Path, lifetime: Duration) -> anyhow::Result<Vec<Holder>> {
+    let authority = Authority::open(folder)?;
+    if let Some(stray) = authority.strays()?.first() {
+        anyhow::bail!(
+            "{} cannot be read as a certificate of that name, so it would be left to expire. Make \
+             it again with --force, or move it out of the folder. Nothing has been renewed",
+            stray.display()
+        );
+    }
+    let holders = authority.holders()?;
+    authority.issue_all(&holders, lifetime)?;
+    Ok(holders)
+}
+
+fn revoke(folder: &Path, name: &str, force: bool) -> anyhow::Result<()> {
+    let TlsFiles { authorities, identity } = TlsFiles::in_folder(folder, name);
+    ensure!(identity != authorities, TlsError::BadName(name.into()));
+    // A mistyped name would leave the stolen key working, and the operator sure that it does not.
+    ensure!(
+        force || tls::revoked_in(folder)?.contains(name) || identity.exists(),
+        "there is no {}; check the name, or revoke it all the same with --force",
+        identity.display()
+    );
+    let is_new = tls::revoke(folder, name)?;
+    say!("{}", authorities.display())?;
+    eprintln!("{name} {}", if is_new { "is revoked" } else { "was revoked already" });
+    eprintln!("copy this file to every node, gateway and client, also to those that are down");
+    Ok(())
+}

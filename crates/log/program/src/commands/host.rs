@@ -1,0 +1,164 @@
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::process::Command;
+use std::time::Duration;
+
+use anstream::{eprintln, println};
+use anyhow::{Context, bail, ensure};
+use gridlog_cluster::hosts::split_address;
+use gridlog_cluster::{Config, Process, open_log, terminate};
+use gridlog_node::{NodeError, Options};
+use gridlog_protocol::{Member, Role};
+
+use crate::common::{ConfigPath, EXIT_REMOVED, block_on, interrupted};
+use crate::machines::Machines;
+
+const POLL: Duration = Duration::from_secs(1);
+/// This file is in the machine's folder from when `--format` begins until the nodes first start.
+/// While it is, the command may be repeated, and formats the acceptors that are left.
+const UNFINISHED_FORMAT: &str = "format-unfinished";
+
+/// Run every node that the configuration places on one machine
+///
+/// Each is its own process, with its data in DIR/NAME and its log in DIR/NAME.log. One that dies or
+/// is stopped is started again, unless it has been removed. SIGINT or SIGTERM to this command stops
+/// them all.
+#[derive(clap::Args)]
+pub struct Args {
+    /// This machine, as the hosts file named it [default: its host name]
+    #[arg(long)]
+    host: Option<String>,
+    /// The folder for its nodes' folders
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// Format its acceptors' folders. Only for this machine's first start in the cluster's life
+    #[arg(long)]
+    format: bool,
+    /// Refuse --format. A service passes this, because it runs again after a disk is replaced
+    #[arg(long, conflicts_with = "format")]
+    never_format: bool,
+    /// More arguments for each `gridlog node`, such as --insecure
+    #[arg(last = true)]
+    node_args: Vec<String>,
+}
+
+pub fn run(args: Args, path: &ConfigPath, machines: &Machines) -> anyhow::Result<()> {
+    let config = path.load()?;
+    machines.find(config.machine)?;
+    let members = members_on(&config, args.host.as_deref())?;
+    fs::create_dir_all(&args.data)
+        .with_context(|| format!("cannot make {}", args.data.display()))?;
+
+    if args.format {
+        format_acceptors(&config, &members, &args.data)?;
+    }
+    end_formatting(&args.data)?;
+    let launcher = Launcher { program: std::env::current_exe()?, config: path.path(), args: &args };
+    block_on(launcher.keep_running(members.iter().map(|member| member.name.as_str())))
+}
+
+fn format_acceptors(config: &Config, members: &[&Member], data: &Path) -> anyhow::Result<()> {
+    let options_of = |member: &&Member| Options::new(&member.name, data.join(&member.name));
+    let acceptors = members.iter().filter(|member| member.roles.contains(&Role::Acceptor));
+    let acceptors: Vec<_> = acceptors.map(options_of).collect();
+    if acceptors.is_empty() {
+        eprintln!("this machine has no acceptor, so --format does nothing; leave it out");
+        return Ok(());
+    }
+    let marker = data.join(UNFINISHED_FORMAT);
+    // A machine's nodes start together, so one that has started shows that all have.
+    let claimed = members.iter().map(options_of).find(|it| gridlog_node::is_claimed(&it.data));
+    if let Some(node) = claimed.filter(|_| !marker.exists()) {
+        bail!(
+            "will not format: {} shows that this machine has been in a cluster before. \
+             Leave out --format, and a node whose folder is empty will copy what it needs. \
+             If the cluster has never served, because this machine first ran without \
+             --format, delete {} and run this again",
+            node.data.display(),
+            data.display()
+        );
+    }
+    fs::write(&marker, "").with_context(|| format!("cannot write {}", marker.display()))?;
+    for acceptor in acceptors.iter().filter(|it| !gridlog_node::is_claimed(&it.data)) {
+        let formatted = super::node::format_node(config, acceptor);
+        // This refusal is final, or a retry would format the others once the peers were down.
+        if let Err(error) = &formatted
+            && let Some(NodeError::HasRun { .. }) = error.downcast_ref()
+        {
+            end_formatting(data)?;
+        }
+        formatted?;
+    }
+    Ok(())
+}
+
+/// From now on, `--format` is refused if any of the machine's folders is in use.
+fn end_formatting(data: &Path) -> anyhow::Result<()> {
+    let marker = data.join(UNFINISHED_FORMAT);
+    if marker.exists() {
+        let removed = fs::remove_file(&marker).and_then(|()| File::open(data)?.sync_all());
+        removed.with_context(|| format!("cannot remove {}", marker.display()))?;
+    }
+    Ok(())
+}
+
+/// The first members that are on `host`, or else on this machine.
+pub fn members_on<'a>(config: &'a Config, host: Option<&str>) -> anyhow::Result<Vec<&'a Member>> {
+    let own_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
+    let host = host.map_or_else(own_name, String::from);
+    let is_here =
+        |member: &&Member| split_address(&member.address).is_some_and(|(at, _)| at == host);
+    let members: Vec<_> = config.first.nodes.values().filter(is_here).collect();
+    ensure!(
+        !members.is_empty(),
+        "the configuration has no node on {host}; give this machine's name with --host, \
+         as the hosts file had it"
+    );
+    Ok(members)
+}
+
+struct Launcher<'a> {
+    program: PathBuf,
+    config: PathBuf,
+    args: &'a Args,
+}
+
+impl Launcher<'_> {
+    async fn keep_running(&self, names: impl Iterator<Item = &str>) -> anyhow::Result<()> {
+        let mut interrupted = pin!(interrupted()?);
+        let started = names.map(|name| Ok((name, self.start(name)?)));
+        let mut nodes = started.collect::<anyhow::Result<Vec<_>>>()?;
+        while !nodes.is_empty() && tokio::time::timeout(POLL, &mut interrupted).await.is_err() {
+            for (name, mut process) in std::mem::take(&mut nodes) {
+                match process.exit_status() {
+                    None => nodes.push((name, process)),
+                    Some(exit) if exit.code() == Some(EXIT_REMOVED.into()) => {
+                        eprintln!("{name} has been removed from the cluster, and stays down");
+                    }
+                    Some(exit) => {
+                        match exit.success() {
+                            true => eprintln!("{name} was stopped; stop the host to keep it down"),
+                            false => eprintln!("{name} died ({exit}); see its log"),
+                        }
+                        nodes.push((name, self.start(name)?));
+                    }
+                }
+            }
+        }
+        terminate(nodes.into_iter().map(|(_, process)| process).collect());
+        Ok(())
+    }
+
+    fn start(&self, name: &str) -> anyhow::Result<Process> {
+        let log = self.args.data.join(format!("{name}.log"));
+        let log = open_log(&log)?;
+        let mut command = Command::new(&self.program);
+        command.args(["node", "--name", name, "--config"]).arg(&self.config);
+        command.arg("--data").arg(self.args.data.join(name));
+        command.args(&self.args.node_args);
+        let process = Process::spawn(command, log)?;
+        println!("started {name} as process {}", process.pid());
+        Ok(process)
+    }
+}

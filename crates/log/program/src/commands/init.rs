@@ -1,0 +1,178 @@
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use anyhow::{Context, anyhow, ensure};
+use gridlog_cluster::{CONFIG_FILE, Config, Layout, Tls, Tolerance, certificates, hosts};
+use gridlog_protocol::{Membership, Role};
+
+use super::restore::{Backup, Overrides, announce};
+use crate::common::{block_on, say};
+use crate::machines::Machines;
+use crate::naming;
+
+/// Write the configuration of a cluster on real machines
+///
+/// Spreads each column of acceptors, each shard's replicas and each other role over the hosts and
+/// zones, and says which failures the result tolerates.
+#[derive(clap::Args)]
+#[command(mut_group("Overrides", |group| group.requires("restore")))]
+pub struct Args {
+    /// A line for each machine: HOST [ZONE] [ROLE,ROLE...]. Roles keep the host for those alone.
+    /// The role `sidecar` marks a frontend's host, which gets a batcher for its own clients
+    #[arg(long, value_name = "FILE")]
+    hosts: PathBuf,
+    /// Size the layout for this many operations a second, of which about a quarter are writes
+    #[arg(long, value_name = "OPS", conflicts_with = "plain")]
+    rate: Option<u64>,
+    /// Size the layout for this many files
+    #[arg(long, value_name = "N", conflicts_with = "plain")]
+    files: Option<u64>,
+    /// Where to write the configuration
+    #[arg(long, short, value_name = "FILE", default_value = CONFIG_FILE)]
+    output: PathBuf,
+    /// With TLS: the folder for the new certificates. It may hold an authority of your own, as ca.pem
+    /// and ca.key, which must be for this cluster alone [default: certs, beside the configuration]
+    #[arg(long, value_name = "DIR")]
+    certs: Option<PathBuf>,
+    /// The first port on each host. A node takes two: its own, then one for HTTP
+    #[arg(long, value_name = "P", default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..))]
+    base_port: u16,
+    /// The cluster will begin from this backup, with its layout and TLS unless flags say otherwise:
+    /// a folder, or s3://BUCKET/PREFIX
+    #[arg(long, value_name = "PLACE")]
+    restore: Option<String>,
+    #[command(flatten)]
+    overrides: Overrides,
+    #[command(flatten)]
+    layout: Layout,
+}
+
+pub fn run(mut args: Args, machines: &Machines) -> anyhow::Result<()> {
+    if args.restore.is_none() {
+        args.layout.machine.get_or_insert(machines.default_id());
+    }
+    let (listing, output) = (args.hosts.display(), args.output.display());
+    let text = gridlog_text::read(&args.hosts).with_context(|| format!("cannot read {listing}"))?;
+    let hosts = hosts::parse(&text).map_err(|fault| anyhow!("{listing}: {fault}"))?;
+    let frontends = hosts.iter().filter(|host| host.roles.contains(&Role::Sidecar)).count();
+    if frontends > 0 {
+        args.layout.sidecars.get_or_insert(frontends.try_into().unwrap_or(u16::MAX));
+    }
+    let sizing = match (args.rate, args.files) {
+        (None, None) => Vec::new(),
+        (rate, files) => args.layout.size_for(rate.unwrap_or(0), files.unwrap_or(0)),
+    };
+    ensure!(
+        !args.output.exists(),
+        "{output} exists, and may be a cluster's only configuration; move it, or choose another --output"
+    );
+    let plan = |layout: &Layout| {
+        let mut config = layout.config(|first| hosts::spread(first, &hosts, args.base_port))?;
+        choose_certificates(&mut config, &args).map(|()| config)
+    };
+    match &args.restore {
+        None => plan(&args.layout)?.save(&args.output)?,
+        Some(place) => block_on(async {
+            let backup = Backup::open(place, machines).await?;
+            // Only the hosts file says where sidecars run.
+            let sidecars = args.layout.sidecars;
+            let layout = Layout { sidecars, ..backup.layout(&args.layout, &args.overrides)? };
+            save_restored(&backup, &layout, plan(&layout)?, &args).await
+        })?,
+    }
+    let config = Config::load(&args.output)?;
+    sizing.iter().try_for_each(|reason| say!("{reason}"))?;
+    if !sizing.is_empty() && hosts.len() < config.first.nodes.len() {
+        say!("Those figures are for a machine a node. With {} hosts, expect less.", hosts.len())?;
+    }
+    // Only a program that has the cluster's machine can run its nodes.
+    let program = machines.find(config.machine).map_or("YOUR-PROGRAM".into(), |_| naming::name());
+    explain(&config.first, &args.output, args.restore.as_deref(), &program)?;
+    secure(&config)
+}
+
+/// Refuses a folder with keys in it, unless they are just an authority that the operator has named.
+fn choose_certificates(config: &mut Config, args: &Args) -> anyhow::Result<()> {
+    let Some(tls) = &mut config.tls else {
+        ensure!(args.certs.is_none(), "--certs is for a cluster that uses TLS; add --tls");
+        return Ok(());
+    };
+    let mut beside = std::path::absolute(&args.output)?;
+    beside.pop();
+    if let Some(folder) = args.certs.as_ref().map(std::path::absolute).transpose()? {
+        tls.dir = folder.strip_prefix(&beside).unwrap_or(&folder).into();
+    }
+    let folder = beside.join(&tls.dir);
+    let entries = match fs::read_dir(&folder) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        listed => listed.with_context(|| format!("cannot list {}", folder.display()))?,
+    };
+    for entry in entries {
+        let name = entry?.file_name();
+        ensure!(
+            args.certs.is_some() && (name == "ca.pem" || name == "ca.key"),
+            "{} has files in it, and another cluster's keys must not open this one; name a new \
+             folder with --certs DIR",
+            folder.display()
+        );
+    }
+    // Now, since the configuration is written and a generation is used up before any certificate.
+    Ok(certificates::check_authority(&folder)?)
+}
+
+async fn save_restored(
+    backup: &Backup,
+    layout: &Layout,
+    mut config: Config,
+    args: &Args,
+) -> anyhow::Result<()> {
+    loop {
+        let reservation = backup.inherit((layout, &args.overrides), &mut config).await?;
+        // First, so that a file which cannot be written uses up no generation. A file that is left
+        // without its record does no harm, since a restore refuses it.
+        config.save(&args.output)?;
+        let Err(error) = reservation.record(config.cluster).await.map_err(anyhow::Error::from)
+        else {
+            announce(&reservation, &config).await;
+            return Ok(());
+        };
+        fs::remove_file(&args.output)?;
+        ensure!(args.overrides.may_try_again(&error), error);
+    }
+}
+
+fn secure(config: &Config) -> anyhow::Result<()> {
+    let Some(Tls { dir, .. }) = &config.tls else {
+        return Ok(say!("Without --tls, nodes listen beyond loopback only if given --insecure.")?);
+    };
+    let names = config.first.nodes.values().map(|member| &member.name);
+    certificates::issue_missing(dir, names, certificates::days(certificates::DEFAULT_DAYS))?;
+    say!("Each host also needs ca.pem and its own nodes' NAME.pem, from {}.", dir.display())?;
+    Ok(say!("Keep ca.key and admin.pem off the hosts.")?)
+}
+
+fn explain(
+    first: &Membership,
+    output: &Path,
+    backup: Option<&str>,
+    program: &str,
+) -> io::Result<()> {
+    let (grid, output) = (&first.grid, output.display());
+    for member in first.nodes.values() {
+        say!("{:<16} {:<24} {}", member.name, member.address, member.zone)?;
+    }
+    say!("\nWrote {output}, with {} nodes.", first.nodes.len())?;
+    say!(
+        "A write needs {} acceptors of one column. Reads and elections need as many, and {} of every column.",
+        grid.write_quorum,
+        grid.read_quorum()
+    )?;
+    say!("{}", Tolerance::of(first))?;
+    if let Some(place) = backup {
+        say!("Copy {output} to every host, and there run these, the first only once:")?;
+        say!("  {program} restore --config {output} --data DIR --from {place}")?;
+        return say!("  {program} host --config {output} --data DIR");
+    }
+    say!("Copy {output} to every host, and there run this, with --format only the first time:")?;
+    say!("  {program} host --config {output} --data DIR --format")
+}

@@ -1,0 +1,242 @@
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::ensure;
+use gridlog_backup::{
+    Error, GenerationChoice, Grounds, Manifest, Place, Reservation, check_made_for, check_vacant,
+};
+use gridlog_cluster::{CONFIG_FILE, Config, Layout, LocalCluster};
+use gridlog_protocol::{Generation, Member};
+
+use super::backup::{progress, warn_if_uneven};
+use super::host::members_on;
+use crate::common::{ConfigPath, block_on, say};
+use crate::machines::Machines;
+use crate::{escape, naming};
+
+/// Make a new cluster from a backup
+///
+/// With --dir, makes a folder for `gridlog up`. It has the original's layout and TLS, except where
+/// flags say otherwise. For real machines, first run `gridlog init --restore PLACE`; then on each
+/// host run this with --data, and `gridlog host` without --format. The whole backup is checked before anything is written.
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("into").required(true))]
+pub struct Args {
+    /// The backup: a folder, or s3://BUCKET/PREFIX
+    #[arg(long, value_name = "PLACE")]
+    from: String,
+    /// The new cluster's folder, which must be new or empty
+    #[arg(long, value_name = "DIR", group = "into")]
+    dir: Option<PathBuf>,
+    /// The folder for this host's nodes' folders, as for `gridlog host`
+    #[arg(long, value_name = "DIR", group = "into", conflicts_with_all = ["Layout", "Overrides"])]
+    data: Option<PathBuf>,
+    /// Only check that the backup is whole
+    #[arg(long, group = "into", conflicts_with_all = ["Layout", "Overrides"])]
+    check: bool,
+    /// With --data: this machine, as the hosts file named it [default: its host name]
+    #[arg(long, conflicts_with_all = ["dir", "check"])]
+    host: Option<String>,
+    /// With --data: go on although the records beside the backup cannot be written, are a copy, or
+    /// show a later restore. IDs and fencing tokens repeat if this configuration has served before
+    #[arg(long, conflicts_with_all = ["dir", "check"])]
+    unrecorded: bool,
+    /// With --dir: use the ports from this one up, two for each node [default: any that are free]
+    #[arg(long, value_name = "P", conflicts_with_all = ["data", "check"], value_parser = clap::value_parser!(u16).range(1..))]
+    base_port: Option<u16>,
+    /// For a backup of release 0.1.0: the `session_ttl_s` in its replicas' own cluster.toml
+    /// [default: that of the file with which the backup was taken, unless it refuses a write]
+    #[arg(long, value_name = "SECONDS", conflicts_with = "check", value_parser = clap::value_parser!(u64).range(1..))]
+    session_ttl: Option<u64>,
+    /// Go on even if replaying the backup gives another state than the old replicas had
+    #[arg(long, conflicts_with = "check")]
+    ignore_state_hash: bool,
+    #[command(flatten)]
+    overrides: Overrides,
+    #[command(flatten)]
+    layout: Layout,
+}
+
+/// The ways in which a restored cluster may depart from the safe defaults.
+#[derive(clap::Args)]
+pub struct Overrides {
+    /// The range of IDs and fencing tokens to give out, up to 31 [default: the next that is not
+    /// recorded beside the backup, if that is still where it was taken]
+    #[arg(long, value_name = "N")]
+    generation: Option<u8>,
+    /// Do without TLS. If the original had it, this needs --force
+    #[arg(long, conflicts_with = "tls")]
+    no_tls: bool,
+    /// Allow --no-tls, or a --generation that has been used
+    #[arg(long)]
+    force: bool,
+}
+
+impl Overrides {
+    /// Whether another restore has just taken the generation, and the next one will do as well.
+    pub fn may_try_again(&self, error: &anyhow::Error) -> bool {
+        self.generation.is_none() && matches!(error.downcast_ref(), Some(Error::GenerationUsed(_)))
+    }
+}
+
+pub async fn announce(reservation: &Reservation, config: &Config) {
+    let generation = reservation.generation;
+    match reservation.recorded_in(config.cluster).await {
+        Some(place) => anstream::eprintln!(
+            "The new cluster is of generation {generation}. Keep {place}, which records that."
+        ),
+        None => anstream::eprintln!(
+            "The new cluster is of generation {generation}. No record of that was made, so give \
+             the next restore a higher --generation."
+        ),
+    }
+    for place in reservation.missing_from().await {
+        anstream::eprintln!(
+            "It could not be recorded in {place}, so give a restore from beside that folder a \
+             higher --generation."
+        );
+    }
+}
+
+pub struct Backup {
+    place: Place,
+    manifest: Manifest,
+    machines: Machines,
+}
+
+pub fn run(args: Args, config: &ConfigPath, machines: &Machines) -> anyhow::Result<()> {
+    block_on(async {
+        let mut backup = Backup::open(&args.from, machines).await?;
+        let manifest = &mut backup.manifest;
+        if let Some(seconds) = args.session_ttl {
+            manifest.confirm_session_ttl(seconds)?;
+        }
+        if args.ignore_state_hash {
+            manifest.ignore_state_hashes();
+        }
+        warn_if_uneven(manifest)?;
+        match (&args.dir, &args.data) {
+            (Some(dir), _) => backup.make_local(dir, &args).await,
+            (_, Some(data)) => backup.make_host(&config.load()?, data, &args).await,
+            (None, None) => {
+                backup.verify().await?;
+                Ok(say!("{} is a whole backup of slot {}", backup.place, backup.manifest.slot)?)
+            }
+        }
+    })
+}
+
+impl Backup {
+    pub async fn open(place: &str, machines: &Machines) -> anyhow::Result<Backup> {
+        let place = Place::new(place)?;
+        Ok(Backup { manifest: Manifest::read(&place).await?, place, machines: machines.clone() })
+    }
+
+    /// The layout of the new cluster, which is the original's wherever `flags` leave it open.
+    pub fn layout(&self, flags: &Layout, overrides: &Overrides) -> anyhow::Result<Layout> {
+        let had_tls = self.manifest.config().tls.is_some();
+        ensure!(
+            !(had_tls && overrides.no_tls) || overrides.force,
+            "the original cluster used TLS, and without it anybody who can connect may read and \
+             change every volume; leave out --no-tls, or add --force"
+        );
+        let tls = flags.tls || (had_tls && !overrides.no_tls);
+        Ok(Layout { tls, ..flags.or_as_in(&self.manifest.membership()) })
+    }
+
+    /// Makes `config` that of a cluster which begins where the backup ends. The caller must have the
+    /// reservation recorded.
+    pub async fn inherit(
+        &self,
+        (layout, overrides): (&Layout, &Overrides),
+        config: &mut Config,
+    ) -> anyhow::Result<Reservation> {
+        let old = self.manifest.machine();
+        config.machine = layout.machine.unwrap_or(self.machines.successor_of(old));
+        ensure!(
+            config.machine.name() == old.name(),
+            "the backup is of a {} cluster, not a {} cluster; leave out --machine",
+            old.name(),
+            config.machine.name()
+        );
+        let choice = match overrides.generation.map(Generation) {
+            None => GenerationChoice::Next,
+            Some(generation) if overrides.force => GenerationChoice::Forced(generation),
+            Some(generation) => GenerationChoice::Unused(generation),
+        };
+        let reservation = Reservation::make(&self.place, &self.manifest, choice).await?;
+        self.manifest.bequeath(config, reservation.generation);
+        if layout.volumes.is_none() {
+            self.manifest.place_partitions(Arc::make_mut(&mut config.first));
+        }
+        Ok(reservation)
+    }
+
+    async fn make_local(&self, dir: &Path, args: &Args) -> anyhow::Result<()> {
+        check_vacant(dir)?;
+        let layout = self.layout(&args.layout, &args.overrides)?;
+        let (mut config, _ports) = LocalCluster::plan(&layout, args.base_port)?;
+        let reservation = loop {
+            let reservation = self.inherit((&layout, &args.overrides), &mut config).await?;
+            let members: Vec<_> = config.first.nodes.values().collect();
+            match self.make_nodes(&config, &members, dir, Grounds::Reserved(&reservation)).await {
+                Err(error) if args.overrides.may_try_again(&error) => {}
+                made => break made.map(|()| reservation)?,
+            }
+        };
+        // Last, for `gridlog up` refuses a folder that has files and no configuration.
+        config.save(dir.join(CONFIG_FILE))?;
+        announce(&reservation, &config).await;
+        if layout.tls {
+            anstream::eprintln!(
+                "It uses TLS, with a new authority. Give its clients new certificates."
+            );
+        }
+        let (slot, dir) = (self.manifest.slot, dir.display());
+        Ok(say!("restored slot {slot}; start the cluster with: {} up --dir {dir}", naming::name())?)
+    }
+
+    async fn make_host(&self, config: &Config, data: &Path, args: &Args) -> anyhow::Result<()> {
+        check_made_for(&self.place, &self.manifest, config)?;
+        let members = members_on(config, args.host.as_deref())?;
+        let grounds = if args.unrecorded { Grounds::Unrecorded } else { Grounds::Recorded };
+        self.make_nodes(config, &members, data, grounds).await?;
+        let (slot, nodes) = (self.manifest.slot, members.len());
+        Ok(say!(
+            "restored slot {slot} for {nodes} nodes; run `{} host`, without --format",
+            naming::name()
+        )?)
+    }
+
+    async fn make_nodes(
+        &self,
+        config: &Config,
+        members: &[&Member],
+        dir: &Path,
+        grounds: Grounds<'_>,
+    ) -> anyhow::Result<()> {
+        if let Some(ttl) = self.manifest.assumed_session_ttl() {
+            anstream::eprintln!(
+                "replaying a backup of release 0.1.0 with a session TTL of {} s; if its replicas \
+                 had another session_ttl_s, restore with --session-ttl",
+                ttl.as_secs()
+            );
+        }
+        let (Backup { place, manifest, machines }, bar) = (self, progress("restoring", 0));
+        let restore = machines.find(config.machine)?.restore;
+        let disputed = restore(place, manifest, config, members, dir, grounds, &bar).await?;
+        for volume in disputed {
+            say!(
+                "UNEVEN: the shards disagree about the layout of volume {}; it refuses writes that \
+                 need several partitions, so copy its data to a new volume",
+                escape::word(&volume)
+            )?;
+        }
+        Ok(())
+    }
+
+    async fn verify(&self) -> anyhow::Result<()> {
+        let progress = progress("checking", self.manifest.size_bytes());
+        Ok(gridlog_backup::verify(&self.place, &self.manifest, &progress).await?)
+    }
+}

@@ -1,0 +1,193 @@
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::pin::pin;
+use std::process::ExitStatus;
+use std::time::{Duration, SystemTime};
+
+use anstream::{eprintln, println};
+use anyhow::ensure;
+use gridlog_cluster::{Config, FIRST_EPHEMERAL_PORT, Layout, LocalCluster, LocalError};
+use gridlog_log_client::admin::health::Health;
+use gridlog_log_client::{Cluster, admin};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::common::{DEFAULT_DIR, EXIT_REMOVED, announce_page, block_on, interrupted};
+use crate::machines::Machines;
+use crate::naming;
+
+const POLL: Duration = Duration::from_millis(250);
+/// So that a node that cannot start does not spin.
+const RESTART_DELAY: Duration = Duration::from_secs(1);
+/// How long the nodes may take to listen, and how long `up` waits for one before it asks the others
+/// whether that node has moved.
+const START_TIMEOUT: Duration = Duration::from_secs(60);
+const LISTEN_WAIT: Duration = Duration::from_secs(1);
+const READY_REPORT: Duration = Duration::from_secs(5);
+
+/// Run a cluster on this machine, a process for each node
+///
+/// Formats the folder if it is new, and otherwise resumes the cluster in it. Prints a line that
+/// begins `ready` once requests succeed, and stays until SIGINT or SIGTERM. Each node keeps its
+/// data in DIR/NAME and its log in DIR/NAME.log.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The cluster's folder
+    #[arg(long, value_name = "DIR", default_value = DEFAULT_DIR)]
+    dir: PathBuf,
+    /// Use the ports from this one up, two for each node, also for those added later [default: any that are free]
+    #[arg(long, value_name = "P", value_parser = clap::value_parser!(u16).range(1..))]
+    base_port: Option<u16>,
+    /// Start a node again when it dies
+    #[arg(long)]
+    restart: bool,
+    #[command(flatten)]
+    layout: Layout,
+}
+
+pub fn run(args: Args, machines: &Machines) -> anyhow::Result<()> {
+    let machine = machines.find(args.layout.machine.unwrap_or(machines.default_id()))?.id();
+    if args.base_port.is_some_and(|port| port >= FIRST_EPHEMERAL_PORT) {
+        eprintln!(
+            "warning: while this cluster is stopped, other programs' connections may take its \
+             ports; a --base-port below {FIRST_EPHEMERAL_PORT} avoids that"
+        );
+    }
+    block_on(async {
+        let mut interrupted = pin!(interrupted()?);
+        let (program, choose) =
+            (std::env::current_exe()?, |new: &mut Config| new.machine = machine);
+        let mut local =
+            LocalCluster::open_with(program, &args.dir, &args.layout, args.base_port, choose)?;
+        machines.find(local.config().machine)?;
+        let cluster = Cluster::new(local.config())?;
+        cluster.directory().learn(local.membership().clone());
+        let (nodes, config) = (local.names().len(), local.config_path());
+        ensure!(
+            nodes > 0,
+            "no node in {} has a loopback address; start those with `gridlog host` or `gridlog node`",
+            config.display()
+        );
+        eprintln!("starting {nodes} nodes in {}", args.dir.display());
+        start_nodes(&mut local, &cluster).await?;
+        announce_page(local.membership());
+
+        let announce = async {
+            wait_ready(&cluster).await;
+            println!("ready: {nodes} nodes; use them with --config {}", config.display());
+            Ok(())
+        };
+        let mut keeper = Keeper { local, restart: args.restart, dead: BTreeMap::new() };
+        let outcome = tokio::select! {
+            () = &mut interrupted => Ok(()),
+            failed = async { tokio::try_join!(announce, keeper.watch(&cluster)) } => failed.map(drop),
+        };
+        eprintln!("stopping");
+        keeper.local.stop_all();
+        outcome
+    })
+}
+
+/// Starts the nodes and waits until they listen. The folder's record of the membership is out of
+/// date if the last launcher was killed just after a change, so a node may turn out to have been
+/// removed, or to listen at another address.
+async fn start_nodes(local: &mut LocalCluster, cluster: &Cluster) -> Result<(), LocalError> {
+    local.names().iter().try_for_each(|name| local.start(name))?;
+    let deadline = Instant::now() + START_TIMEOUT;
+    loop {
+        match local.names().iter().try_for_each(|name| wait_listening(local, name)) {
+            Err(LocalError::Silent { .. }) if Instant::now() < deadline => {}
+            outcome => return outcome,
+        }
+        if let Ok(Ok(membership)) = timeout(LISTEN_WAIT, admin::membership(cluster)).await {
+            local.follow(&membership)?;
+        }
+    }
+}
+
+fn wait_listening(local: &mut LocalCluster, name: &str) -> Result<(), LocalError> {
+    match local.wait_listening(name, LISTEN_WAIT) {
+        Err(LocalError::Exited { status, .. }) if was_removed(status) => Ok(()),
+        outcome => outcome,
+    }
+}
+
+fn was_removed(status: ExitStatus) -> bool {
+    status.code() == Some(EXIT_REMOVED.into())
+}
+
+async fn wait_ready(cluster: &Cluster) {
+    while admin::wait_ready(cluster, READY_REPORT).await.is_err() {
+        eprintln!("not serving yet");
+        let Ok(survey) = admin::status(cluster).await else { continue };
+        for trouble in Health::of(&survey, SystemTime::now()).troubles {
+            eprintln!("  {}", super::health::headline(&trouble));
+        }
+    }
+}
+
+struct Keeper {
+    local: LocalCluster,
+    restart: bool,
+    /// When each node that is to be restarted died.
+    dead: BTreeMap<String, Instant>,
+}
+
+impl Keeper {
+    async fn watch(&mut self, cluster: &Cluster) -> anyhow::Result<()> {
+        loop {
+            sleep(POLL).await;
+            let exited = self.local.reap();
+            // A node that has been removed exits by itself, and must not be taken for dead.
+            let latest = match exited.is_empty() {
+                true => admin::membership(cluster).await,
+                false => admin::status(cluster).await.map(|survey| survey.membership),
+            };
+            if let Ok(membership) = latest {
+                let changes = self.local.follow(&membership)?;
+                changes
+                    .stopped
+                    .iter()
+                    .for_each(|name| eprintln!("stopped {name}, as the membership says"));
+                changes
+                    .started
+                    .iter()
+                    .for_each(|name| eprintln!("started {name}, as the membership says"));
+            }
+            exited.into_iter().for_each(|(name, status)| self.mourn(name, status));
+            self.revive()?;
+        }
+    }
+
+    fn is_wanted(&self, name: &str) -> bool {
+        self.local.names().iter().any(|member| member == name) && self.local.pid(name).is_none()
+    }
+
+    fn mourn(&mut self, name: String, status: ExitStatus) {
+        if !self.is_wanted(&name) || was_removed(status) {
+            return;
+        }
+        eprintln!("{name} died ({status}); its log is {}", self.local.log_path(&name).display());
+        if self.restart {
+            self.dead.insert(name, Instant::now());
+        } else {
+            let (config, data) = (self.local.config_path(), self.local.data_dir(&name));
+            let (config, data) = (config.display(), data.display());
+            eprintln!(
+                "  bring it back with: {} node --config {config} --name {name} --data {data}",
+                naming::name()
+            );
+        }
+    }
+
+    fn revive(&mut self) -> anyhow::Result<()> {
+        let due: Vec<_> =
+            self.dead.extract_if(.., |_, died| died.elapsed() >= RESTART_DELAY).collect();
+        for (name, _) in due {
+            if self.is_wanted(&name) {
+                eprintln!("restarting {name}");
+                self.local.start(&name)?;
+            }
+        }
+        Ok(())
+    }
+}
