@@ -35,9 +35,14 @@ test programs takes 2 to 4 s to compile and link. The cost is in optimizing a fe
 | The release program, the tests, clippy and the installs run at once | Each build ends in a chain of a few crates, which leaves most cores idle. Not measured alone |
 | `.ci/monitoring` uses the program that the tests built | 40 units are not compiled again with other features |
 | Groups of eight cores share out the test programs, the clients' tests and the demo | Up to four times, on the longest part |
-| The three sweeps in `slow` run on all cores | SLOW |
+| The three sweeps in `slow` run on all cores | 87 s on four cores, where it took 144 s on 32. Its 290 s of processor time are the limit now |
 
 The demo's `cargo run --release` compiles nothing, since its 440 units are those of the release build.
+
+The aim is probably missed. On 32 quiet cores the estimate is five minutes to build, five or six to test and eight for the fault suite, or about 18 in all. The stages cannot overlap without
+putting tests that have deadlines beside a compiler or the simulator.
+
+A trial on two groups of four cores ran the clients' tests, the monitoring checks, the demo and the first 42 test programs, among them all five with real processes. None failed, and none ran twice.
 
 ### Sharing out the test programs
 
