@@ -106,7 +106,7 @@ class Thief:
         """Nodes answer on connections of their own, to the address of the node that the key was stolen from."""
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         context.load_cert_chain(f"{self.certs}/{self.name}.pem")
-        reply = b"gridlog\0" + struct.pack("<H", wire().VERSION) + wire().frame(identity)
+        reply = wire().handshake(identity)
 
         def take(plain):
             with contextlib.suppress(OSError), context.wrap_socket(plain, server_side=True) as call:

@@ -10,6 +10,8 @@ import time
 
 HANDSHAKE = open("crates/log/transport/src/handshake.rs").read()
 VERSION = int(re.search(r"WIRE_VERSION: u16 = (\d+)", HANDSHAKE)[1])
+# The oldest and the newest log format that is served.
+FORMATS = bytes([4, 4])
 # A request with the tag 2, and its refusal.
 OPEN_SESSION, UNAVAILABLE = b"\2\2", b"\1\2\1"
 TCP_ESTABLISHED = 1
@@ -40,6 +42,11 @@ def blob(data):
 
 def frame(payload):
     return struct.pack("<II", len(payload), xxh3(payload) & 0xFFFFFFFF) + payload
+
+
+def handshake(body):
+    """A greeting, or the reply to one."""
+    return b"gridlog\0" + struct.pack("<H", VERSION) + frame(body + FORMATS)
 
 
 def partition_of(volume):
@@ -91,7 +98,7 @@ class Line:
             greeting = var(0, 0, 0, 1, 0)
         else:
             greeting = var(1, callee.cluster, 1) + callee.machine + var(1, callee.genesis, 0, node, 1, 1, callee.id)
-        self.socket.sendall(b"gridlog\0" + struct.pack("<H", VERSION) + frame(greeting))
+        self.socket.sendall(handshake(greeting))
         assert self.exactly(10) == b"gridlog\0" + struct.pack("<H", VERSION), "another wire version"
         reply = self.receive()
         if reply.var() != 0:

@@ -20,7 +20,7 @@ mod without_log;
 
 pub use ids::{NodeId, PartitionId, Position};
 pub use locks::{KeyRange, Locks};
-pub use log_format::LogFormat;
+pub use log_format::{Formats, LogFormat};
 pub use machine_id::{BadMachineName, MachineId, MachineMismatch};
 pub use moment::{Growth, Moment};
 pub use route::{MAX_PARTICIPANTS, Participants, Route};

@@ -45,6 +45,42 @@ impl fmt::Display for LogFormat {
     }
 }
 
+/// The formats in which a build can serve clients and talk to other nodes, from `oldest` to `newest`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Formats {
+    pub oldest: LogFormat,
+    pub newest: LogFormat,
+}
+
+impl Formats {
+    /// Those of this build. It also replays format 3, but raises that before it serves.
+    pub const SERVED: Formats = Formats { oldest: LogFormat::V4, newest: LogFormat::LATEST };
+
+    pub const fn only(format: LogFormat) -> Formats {
+        Formats { oldest: format, newest: format }
+    }
+
+    pub fn overlaps(self, other: Formats) -> bool {
+        self.oldest.max(other.oldest) <= self.newest.min(other.newest)
+    }
+}
+
+impl Default for Formats {
+    fn default() -> Formats {
+        Formats::SERVED
+    }
+}
+
+/// Such as `format 4` or `formats 4 to 5`.
+impl fmt::Display for Formats {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.oldest == self.newest {
+            true => write!(f, "format {}", self.oldest),
+            false => write!(f, "formats {} to {}", self.oldest, self.newest),
+        }
+    }
+}
+
 /// The encoding of a [`Moment`](crate::Moment)'s format. Snapshots hold the moments of queued commands,
 /// and format 3 wrote a zero for itself.
 pub(crate) mod in_moment {

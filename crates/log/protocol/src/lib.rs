@@ -67,9 +67,9 @@ pub use genesis::GenesisHash;
 pub use grid::Grid;
 pub use gridlog_flow::{Cost, Time};
 pub use gridlog_machine::{
-    Growth, LogFormat, MAX_PARTICIPANTS, MachineId, MachineMismatch, Moment, NodeId, Participant,
-    Participants, PartitionId, Position, Reading, Route, StateMachine, alteration, codec,
-    transact_without_log, uneven,
+    Formats, Growth, LogFormat, MAX_PARTICIPANTS, MachineId, MachineMismatch, Moment, NodeId,
+    Participant, Participants, PartitionId, Position, Reading, Route, StateMachine, alteration,
+    codec, transact_without_log, uneven,
 };
 pub use host::{Host, ReplicaContext, ReplicaRole, Served};
 pub use ids::*;

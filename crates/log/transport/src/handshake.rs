@@ -3,17 +3,20 @@
 //! Each is the magic, the wire version and one small frame. The magic and the version keep their
 //! place for ever, so that any two releases can tell each other why they cannot talk. The caller
 //! need not wait for the reply: frames may follow the greeting at once.
+//!
+//! The frame ends with the [`Formats`] in which its sender serves. Messages are laid out as the log's
+//! format says, so two releases can talk if they have a format in common.
 
 use gridlog_protocol::codec::{self, Malformed};
 use gridlog_protocol::wire::message::MAX_MESSAGE_BYTES;
-use gridlog_protocol::{ClusterId, GenesisHash, MachineId, MachineMismatch, NodeId};
+use gridlog_protocol::{ClusterId, Formats, GenesisHash, MachineId, MachineMismatch, NodeId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::frame::{self, Deframer, FrameError};
 
 pub const MAGIC: [u8; 8] = *b"gridlog\0";
-/// Goes up whenever the meaning of any bytes on the wire changes.
+/// Goes up only if the greeting itself changes, which rules out a rolling upgrade.
 pub const WIRE_VERSION: u16 = 7;
 /// No frame that a node sends, to a node or to a client, is larger.
 pub const MAX_NODE_FRAME_BYTES: usize = MAX_MESSAGE_BYTES + (1 << 20);
@@ -95,6 +98,11 @@ pub enum WireError {
          run matching releases of gridlog"
     )]
     Version(u16),
+    #[error(
+        "the other side serves log {0} and this side {ours}; upgrade the one that is older",
+        ours = Formats::SERVED
+    )]
+    Formats(Formats),
     #[error(transparent)]
     Rejected(#[from] Rejection),
     #[error(transparent)]
@@ -152,7 +160,7 @@ impl Reply {
 fn append(body: &impl Serialize, out: &mut Vec<u8>) {
     out.extend_from_slice(&MAGIC);
     out.extend_from_slice(&WIRE_VERSION.to_le_bytes());
-    frame::append(&codec::encode(body), out);
+    frame::append(&codec::encode(&(body, Formats::SERVED)), out);
 }
 
 fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<Option<T>, WireError> {
@@ -170,7 +178,12 @@ fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<Option<T>, WireError> 
     }
     let Some(body) = frame::take(&mut rest, MAX_BODY_BYTES)? else { return Ok(None) };
     *bytes = rest;
-    Ok(Some(codec::decode(body)?))
+    let (body, formats) = codec::decode(body)?;
+    if Formats::SERVED.overlaps(formats) {
+        Ok(Some(body))
+    } else {
+        Err(WireError::Formats(formats))
+    }
 }
 
 /// The caller's reading half of a connection: the reply, and then frames.

@@ -1,6 +1,8 @@
 //! The handshake and the framing, without sockets.
 
-use gridlog_protocol::{ClusterId, GenesisHash, MachineId, MachineMismatch, NodeId};
+use gridlog_protocol::{
+    ClusterId, Formats, GenesisHash, LogFormat, MachineId, MachineMismatch, NodeId, codec,
+};
 use gridlog_transport::frame::{self, Deframer, FrameError, Payload};
 use gridlog_transport::handshake::*;
 use proptest::collection::vec;
@@ -125,9 +127,30 @@ fn a_caller_whose_log_begins_from_another_state_is_refused() {
 }
 
 #[test]
-fn nodes_whose_logs_mean_different_things_speak_different_wire_versions() {
-    let versions = (gridlog_protocol::log_format::VERSION, WIRE_VERSION);
-    assert_eq!(versions, (3, 7), "a new log format needs a new wire version; record both here");
+fn releases_talk_only_if_they_serve_a_format_in_common() {
+    let (greeting, reply) = (Greeting::client(None, None), Reply(Ok(LISTENER)));
+    for (oldest, newest, can_talk) in [(3, 3, false), (3, 4, true), (4, 5, true), (5, 6, false)] {
+        let formats = Formats { oldest: LogFormat(oldest), newest: LogFormat(newest) };
+        let said = |body: Vec<u8>| {
+            let mut bytes = [&MAGIC[..], &WIRE_VERSION.to_le_bytes()].concat();
+            frame::append(&[body, codec::encode(&formats)].concat(), &mut bytes);
+            bytes
+        };
+        let outcome = if can_talk { Ok(()) } else { Err(WireError::Formats(formats)) };
+        let taken = Greeting::take(&mut &said(codec::encode(&greeting))[..]);
+        assert_eq!(taken, outcome.clone().map(|()| Some(greeting)));
+        let taken = Reply::take(&mut &said(codec::encode(&reply))[..]);
+        assert_eq!(taken, outcome.map(|()| Some(reply)));
+    }
+}
+
+#[test]
+fn the_greeting_is_that_of_release_0_2() {
+    let mut bytes = Vec::new();
+    Greeting::client(None, None).append(&mut bytes);
+    let (head, body) = (&bytes[..10], &bytes[10 + frame::HEADER_BYTES..]);
+    let advice = "a release that greets in another way cannot be rolled out beside that one";
+    assert_eq!((head, body), (&b"gridlog\0\x07\0"[..], &[0, 0, 0, 1, 0, 4, 4][..]), "{advice}");
 }
 
 #[test]

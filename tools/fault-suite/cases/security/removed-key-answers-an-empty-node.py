@@ -12,7 +12,6 @@ import shutil
 import signal
 import socket
 import ssl
-import struct
 import threading
 import time
 
@@ -39,11 +38,7 @@ def scenario():
     forged.members[forged.next_id - 1] = blob(stolen) + blob("127.0.0.1:9") + blob("127.0.0.1:10") + var(0, 1, 2, 0)
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(f"{certs}/{stolen}.pem")
-    reply = (
-        b"gridlog\0"
-        + struct.pack("<H", wire.VERSION)
-        + wire.frame(var(0, line.cluster) + line.machine + var(line.genesis, old_id))
-    )
+    reply = wire.handshake(var(0, line.cluster) + line.machine + var(line.genesis, old_id))
 
     def answer(plain):
         try:

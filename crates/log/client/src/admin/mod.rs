@@ -55,11 +55,14 @@ pub enum Error {
 
 impl Error {
     /// Whether the node is of the caller's cluster, but has another state machine or starting state
-    /// than the caller's configuration. Asking again will not help.
+    /// than the caller's configuration, or serves no format that the caller does. Asking again will not help.
     pub fn is_mismatch(&self) -> bool {
         matches!(
             self,
-            Error::Wire(WireError::Rejected(Rejection::OtherMachine(_) | Rejection::OtherGenesis))
+            Error::Wire(
+                WireError::Rejected(Rejection::OtherMachine(_) | Rejection::OtherGenesis)
+                    | WireError::Formats(_)
+            )
         )
     }
 
