@@ -8,8 +8,8 @@ use gridlog_cluster::{Config, Restored};
 use gridlog_protocol::wire::catch_up::FileInfo;
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::{
-    ClusterSettings, Generation, MachineId, MachineMismatch, Membership, ShardId, ShardMap, Slot,
-    codec, log_format,
+    ClusterSettings, Generation, LogFormat, MachineId, MachineMismatch, Membership, ShardId,
+    ShardMap, Slot, codec, log_format,
 };
 use gridlog_storage::frame::Format;
 use serde::{Deserialize, Serialize};
@@ -18,8 +18,8 @@ use crate::place::{Part, checksum};
 use crate::{Error, Place, format_2, release_0_1};
 
 const NAME: &str = "manifest.json";
-/// It has the fields of version 3, whose programs would pass over the journal's atomic imports.
-const VERSION: u32 = 4;
+/// The latest log format that the backup may hold. Version 3 has the same fields.
+const VERSION: u32 = LogFormat::LATEST.0 as u32;
 /// The manifest version of release 0.1.
 const OLDEST_VERSION: u32 = 1;
 /// The format of a journal part, which is one list of log values.

@@ -44,7 +44,7 @@ pub async fn verify(
     manifest: &Manifest,
     progress: &ProgressBar,
 ) -> Result<(), Error> {
-    // A backup's journal is all of one format, but its manifest does not say which.
+    // A backup's journal is all of one layout, but its manifest does not say which.
     let journal: FormatOf = match manifest.is_of_release_0_1() {
         true => |_| release_0_1::JOURNAL,
         false => format_2::format_of,

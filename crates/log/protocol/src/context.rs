@@ -18,8 +18,8 @@ use crate::wire::planner::PlannerStatus;
 use crate::wire::status::ProcessStatus;
 use crate::wire::value::Stamp;
 use crate::{
-    ConnId, Epoch, Fingerprint, Incarnation, LogId, Member, Membership, NodeId, Note, Readdressing,
-    Role, Settings, Ticket, Time, codec, timeouts,
+    ConnId, Epoch, Fingerprint, Formats, Incarnation, LogId, Member, Membership, NodeId, Note,
+    Readdressing, Role, Settings, Ticket, Time, codec, timeouts,
 };
 
 const PATIENCE_IN_ROUND_TRIPS: u32 = 3;
@@ -59,6 +59,8 @@ pub struct Context {
     /// The log that the acceptors were last found to be in.
     pub acceptors_log: Option<LogId>,
     pub settings: Settings,
+    /// Those in which this node serves. A test lowers them to play an earlier release.
+    pub formats: Formats,
     /// The driver drains these, in order.
     pub effects: Vec<Effect>,
     /// The driver keeps this fresh, for the node's status.
@@ -104,6 +106,7 @@ impl Context {
             log: None,
             acceptors_log: None,
             settings,
+            formats: Formats::SERVED,
             effects: Vec::new(),
             tickets: rng.random::<u64>() >> 1,
             process: ProcessStatus::default(),
@@ -246,6 +249,13 @@ impl Context {
         let before = answers.len();
         codec::append(response, answers);
         self.answered_bytes += answers.len() - before;
+    }
+
+    /// Whether the log is still in an earlier release's format. No request is served until the leader
+    /// has raised it, so this release never logs a command that the old rules would run.
+    #[inline]
+    pub(crate) fn awaits_upgrade(&self) -> bool {
+        self.membership.format < self.formats.oldest
     }
 
     /// Each is higher than the one before.

@@ -1,14 +1,15 @@
 //! The constants that decide what a logged command does.
 //!
 //! Every replica must use the same values, and so must every later replay of the same log. That
-//! makes them part of the log's format, as much as the encoding of a value is: to change one, raise
-//! [`VERSION`]. A limit that operators need to change belongs in
+//! makes them part of the log's format, as much as the encoding of a value is: a new value needs a new
+//! [`LogFormat`](crate::LogFormat), and the slots of earlier formats keep the old one. A limit that operators need to change belongs in
 //! [`ClusterSettings`](crate::ClusterSettings) instead. A state machine's own limits are covered by
 //! its [`VERSION`](crate::StateMachine::VERSION).
 
 use std::time::Duration;
 
-/// The version of every file that holds log entries: votes, journals and backups' journals.
+/// The layout of every file that holds log entries: votes, journals and backups' journals. One file may
+/// hold entries of several formats, since the entry that raises the format names it.
 pub const VERSION: u32 = 3;
 
 // Sessions.
@@ -130,14 +131,14 @@ mod tests {
     use gridlog_machine::{MAX_LATER_VOTES, MAX_VOTE_BYTES};
 
     use super::*;
-    use crate::{ClusterSettings, PartitionId};
+    use crate::{ClusterSettings, LogFormat, PartitionId};
 
     const ADVICE: &str = "this changes what existing logs mean, so it needs a new format version: \
-        raise log_format::VERSION and the wire version, and keep the old value for old backups";
+        add a LogFormat, and keep the old value for the slots of earlier ones";
 
     #[test]
     fn no_constant_changes_without_a_new_format_version() {
-        assert_eq!(VERSION, 3, "record here the values that the new version has");
+        assert_eq!(LogFormat::LATEST.0, 4, "record here the values that the new format has");
         let sessions = (MAX_SESSIONS, MIN_SESSIONS, NEWCOMERS_DIVISOR, FEW_SESSIONS);
         assert_eq!(sessions, (655_360, 64, 16, 8), "{ADVICE}");
         let first_ttl_ms = ClusterSettings::INITIAL.session_ttl_ms;

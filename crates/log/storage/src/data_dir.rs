@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use gridlog_protocol::{
-    BackupPlaces, ClusterId, GenesisHash, MachineId, MachineMismatch, Membership,
+    BackupPlaces, ClusterId, GenesisHash, LogFormat, MachineId, MachineMismatch, Membership,
 };
 use serde::{Deserialize, Serialize};
 
@@ -15,11 +15,11 @@ use crate::{File, Fs, RealFs};
 const IDENTITY_FILE: &str = "identity";
 /// No peer can say whose a folder is, so the identity is kept twice, to outlast a bad sector.
 const IDENTITY_COPY_FILE: &str = "copy-of-identity";
-/// Its version stands for all that the folder holds, including the meaning of the logged commands.
-const IDENTITY: Format = Format { kind: *b"identity", version: 4 };
-/// Such a folder is taken over. Its program would read later files, but would pass over their atomic
-/// imports, so the version is raised before anything else is written.
-const FORMER_IDENTITY: Format = Format { version: 3, ..IDENTITY };
+/// Its version is the latest log format of which the folder may hold anything.
+const IDENTITY: Format = Format { kind: *b"identity", version: LogFormat::LATEST.0 as u32 };
+/// Such a folder is taken over. Its program would take later records for damage, so the version is
+/// raised before anything else is written, and that program then refuses the folder.
+const FORMER_IDENTITY: Format = Format { version: LogFormat::V3.0 as u32, ..IDENTITY };
 const GENESIS_FILE: &str = "genesis";
 const GENESIS: Format = Format { kind: *b"genesis ", version: 1 };
 const MEMBERSHIP_FILE: &str = "membership";
@@ -81,10 +81,16 @@ pub enum Refusal {
     )]
     AlreadyFormatted,
     #[error(
-        "another release of gridlog wrote it: {0}. To change releases, back up the cluster with \
-         that release, and restore the backup with this one"
+        "an earlier release of gridlog wrote it, in format version {0}, which this one can only \
+         restore; back up the cluster with that release, and restore the backup with this one"
     )]
-    OtherRelease(BadFrame),
+    EarlierRelease(u32),
+    #[error(
+        "a later release of gridlog wrote it, in format version {0}, and this one reads up to {latest}; \
+         run that release or a newer one",
+        latest = LogFormat::LATEST
+    )]
+    LaterRelease(u32),
     #[error(
         "its identity file is unreadable ({0}), and so is the copy; move the folder aside, and \
          the node will catch up"
@@ -97,7 +103,10 @@ pub enum Refusal {
 impl From<BadFrame> for Refusal {
     fn from(bad: BadFrame) -> Refusal {
         match bad {
-            BadFrame::UnknownVersion { .. } => Refusal::OtherRelease(bad),
+            BadFrame::UnknownVersion { found, known } if found < known => {
+                Refusal::EarlierRelease(found)
+            }
+            BadFrame::UnknownVersion { found, .. } => Refusal::LaterRelease(found),
             _ => Refusal::BadIdentity(bad),
         }
     }

@@ -56,11 +56,28 @@ fn a_folder_of_the_previous_release_is_refused_with_advice_and_left_alone() {
     assert_eq!(fs::read_dir(root.path()).unwrap().count(), 1);
 }
 
+#[test]
+fn a_folder_of_a_later_format_is_refused_with_advice_and_left_alone() {
+    let (root, me) = (tempfile::tempdir().unwrap(), identity(1, "a"));
+    let later = Format { kind: *b"identity", version: 5 }.encode(&me);
+    for name in IDENTITY_FILES {
+        fs::write(root.path().join(name), &later).unwrap();
+        let said = DataDir::open(root.path(), &me).unwrap_err().to_string();
+        assert!(
+            said.contains("a later release of gridlog wrote it, in format version 5"),
+            "{said}"
+        );
+        assert_eq!(fs::read(root.path().join(name)).unwrap(), later);
+        assert_eq!(fs::read_dir(root.path()).unwrap().count(), 1);
+        fs::remove_file(root.path().join(name)).unwrap();
+    }
+}
+
 /// The files that say whose a folder is. An unreadable page reads as a garbled one.
 const IDENTITY_FILES: [&str; 2] = ["identity", "copy-of-identity"];
 
 #[test]
-fn a_folder_from_before_atomic_imports_is_taken_over_and_then_refused_by_its_program() {
+fn a_folder_of_format_3_is_taken_over_and_then_refused_by_its_program() {
     let (root, me) = (tempfile::tempdir().unwrap(), identity(1, "a"));
     let former = Format { kind: *b"identity", version: 3 };
     let (old, paths) = (former.encode(&me), IDENTITY_FILES.map(|name| root.path().join(name)));

@@ -7,7 +7,7 @@ use std::time::Duration;
 use gridlog_protocol::access::Credentials;
 use gridlog_protocol::grid::Standing;
 use gridlog_protocol::wire::message::{Envelope, LogInquiry, Message, ToAcceptor, ToLeader};
-use gridlog_protocol::{ClientId, ConnId, LogId, NodeId, Ticket, Time, codec};
+use gridlog_protocol::{ClientId, ConnId, Formats, LogId, NodeId, Ticket, Time, codec};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -35,6 +35,8 @@ pub struct Env {
     pub now: Time,
     pub rng: SmallRng,
     pub scenario: Scenario,
+    /// Those in which the nodes that start from now on serve.
+    pub formats: Formats,
     pub agenda: Agenda,
     pub network: Network,
     /// The latest vote that was kept from all acceptors but one.
@@ -72,6 +74,7 @@ impl Env {
         Env {
             now: Time::default(),
             rng,
+            formats: Formats::SERVED,
             agenda: Agenda::default(),
             network: Network::new(scenario.weather),
             stranded: None,

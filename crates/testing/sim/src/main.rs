@@ -8,6 +8,7 @@ use clap::Parser;
 use gridlog_sim::{
     Campaign, Simulation, census, current_seed, run_seeds, simulate, simulate_collapse,
     simulate_lasting, simulate_replacements, simulate_service, simulate_small_disks, simulate_tree,
+    simulate_upgrade,
 };
 
 #[global_allocator]
@@ -37,6 +38,9 @@ struct Args {
     /// Leave one bad disk, bad link or cut in place, and require service while it lasts
     #[arg(long, conflicts_with_all = ["tree", "service", "replacements"])]
     lasting: bool,
+    /// Begin in the previous release's format, and upgrade during the storm
+    #[arg(long, conflicts_with_all = ["tree", "service", "replacements", "lasting"])]
+    upgrade: bool,
     /// With --lasting, only let the log fill disks that hold little more than is in flight
     #[arg(long, requires = "lasting")]
     small_disks: bool,
@@ -64,6 +68,7 @@ impl Args {
             _ if self.replacements => (simulate_replacements, "--replacements "),
             _ if self.small_disks => (simulate_small_disks, "--lasting --small-disks "),
             _ if self.lasting => (simulate_lasting, "--lasting "),
+            _ if self.upgrade => (simulate_upgrade, "--upgrade "),
             _ => (simulate, ""),
         }
     }

@@ -298,6 +298,7 @@ impl World {
         let Some(status) = self.nodes[&node].status() else { return false };
         let is_spare = membership.grid.column_of(node).is_none();
         status.epoch == membership.epoch
+            && status.format >= self.env.formats.oldest
             && status.acceptor.is_none_or(|it| is_spare || it.standing == Standing::Voter)
             && status.replica.is_none_or(|it| it.serving && it.durable >= slot)
     }

@@ -8,7 +8,7 @@ use gridlog_sim::{
     Run, Violation, run_seeds, simulate, simulate_full_session_table, simulate_lapsed_sessions,
     simulate_late_new_log, simulate_overtaken_backup, simulate_overtaken_copy,
     simulate_overtaken_half_copy, simulate_replacements, simulate_revival,
-    simulate_runaway_changes, simulate_upkeep,
+    simulate_runaway_changes, simulate_upgrade, simulate_upkeep,
 };
 
 /// Replicas that disagree fail a seed before they could note it.
@@ -71,6 +71,14 @@ fn thousands_of_seeds_keep_every_promise_and_reach_every_recovery_path() {
         let is_excused = UNREACHABLE.contains(what) || RARE.iter().any(|(rare, _)| rare == what);
         assert!(reach.seeds > 0 || is_excused, "{what} was never reached");
     }
+}
+
+#[test]
+fn an_upgrade_in_the_middle_of_a_storm_keeps_every_promise() {
+    let threads = thread::available_parallelism().map_or(1, usize::from);
+    let campaign = run_seeds(simulate_upgrade, 0..200, threads, |_| {});
+    assert!(campaign.failed.is_empty(), "{campaign}");
+    assert!(campaign.reach["upgrades_of_a_begun_log"].seeds > 100, "{campaign}");
 }
 
 #[test]

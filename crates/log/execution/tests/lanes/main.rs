@@ -22,4 +22,5 @@ mod session_table;
 mod sessions;
 mod time;
 mod transactions;
+mod upgrade;
 mod workload;

@@ -270,6 +270,12 @@ impl Batcher {
     pub fn status(&self, status: &mut Status, cx: &Context) {
         status.lateness.extend(self.writes.proxies.lateness(cx));
         status.lateness.extend(self.shards.lateness(cx).filter(|&(node, _)| node != cx.me));
+        status.waiting.extend(cx.awaits_upgrade().then(|| {
+            let (from, to) = (cx.membership.format, cx.formats.oldest);
+            format!(
+                "it refuses requests until a leader has raised the log's format from {from} to {to}"
+            )
+        }));
     }
 
     /// Its distance from the furthest part of the cluster that a client of `unbatcher` needs.

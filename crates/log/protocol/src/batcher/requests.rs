@@ -150,7 +150,8 @@ impl Batcher {
             | Request::Renew { .. } => self.bill_for_broadcasts(1),
             _ => return Err(Refusal::Invalid),
         };
-        if self.is_stuck(bill.way) { Err(Refusal::Unavailable) } else { Ok(bill) }
+        let is_unavailable = self.is_stuck(bill.way) || cx.awaits_upgrade();
+        if is_unavailable { Err(Refusal::Unavailable) } else { Ok(bill) }
     }
 
     /// Replicas pass over a batch that the generation has no room for. They cannot refuse its writes,

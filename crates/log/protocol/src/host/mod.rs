@@ -338,6 +338,8 @@ impl<R: ReplicaRole> Host<R> {
             self.cx.latencies().map(|(stage, it)| (<&str>::from(stage).into(), it.clone()));
         let mut status = Status {
             epoch: self.cx.membership.epoch,
+            format: self.cx.membership.format,
+            formats: self.cx.formats,
             log: self.cx.log,
             is_cut_off: self.is_cut_off(),
             counts: counts.collect(),

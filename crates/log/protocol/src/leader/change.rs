@@ -26,8 +26,8 @@ use crate::grid::Standing;
 use crate::wire::frontend::Response;
 use crate::wire::message::{Message, ToAcceptor, ToReplica};
 use crate::{
-    Ballot, ConnId, Context, Grid, Incarnation, Membership, NodeId, ShardId, Slot, Tag, Ticket,
-    Time, timeouts,
+    Ballot, ConnId, Context, Epoch, Grid, Incarnation, Membership, NodeId, ShardId, Slot, Tag,
+    Ticket, Time, timeouts,
 };
 
 /// The log pauses once the copies are within this many slots of it, or have stopped gaining on it.
@@ -37,7 +37,8 @@ pub(super) struct Change {
     pub next: Arc<Membership>,
     /// The next epoch begins with an election, so the change waits until one could be won.
     pub probe: Probe,
-    operator: (ConnId, Tag),
+    /// Who asked for it, unless it is an [upgrade](Self::upgrade).
+    operator: Option<(ConnId, Tag)>,
     ticket: Ticket,
     heirs: BTreeMap<NodeId, Heir>,
     copies: Copies,
@@ -94,7 +95,7 @@ impl Change {
     pub fn new(
         next: Arc<Membership>,
         copies: Copies,
-        operator: (ConnId, Tag),
+        operator: Option<(ConnId, Tag)>,
         cx: &mut Context,
     ) -> Change {
         let (old, new) = (&cx.membership.grid, &next.grid);
@@ -120,6 +121,17 @@ impl Change {
             advanced: now,
             unelectable_since: None,
         }
+    }
+
+    /// The change that raises the format to the oldest that this release serves, and alters nothing else.
+    ///
+    /// It needs no operator: a release that lacks the new format cannot connect to this one, so every
+    /// node that hears of the change can follow it. Its slot is the *seam*, at which replicas change rules.
+    pub fn upgrade(cx: &mut Context) -> Change {
+        let (format, epoch) = (cx.formats.oldest, Epoch(cx.membership.epoch.0 + 1));
+        tracing::info!(from = %cx.membership.format, to = %format, "raising the log's format");
+        let next = Membership { format, epoch, ..Membership::clone(&cx.membership) };
+        Change::new(Arc::new(next), Copies::new(), None, cx)
     }
 
     pub fn pauses_log(&self) -> bool {
@@ -358,13 +370,17 @@ impl Change {
 
     /// The leader cannot know the outcome. Another leader may find the entry and have it chosen.
     pub fn abandon(self, cx: &mut Context) {
-        let (conn, tag) = self.operator;
-        cx.answer(conn, &Response::InDoubt { tag });
+        if let Some((conn, tag)) = self.operator {
+            cx.answer(conn, &Response::InDoubt { tag });
+        }
     }
 
     /// An error promises that the change has not been made and never will be.
     pub fn finish(self, outcome: Result<(), String>, cx: &mut Context) {
-        let (conn, tag) = self.operator;
-        cx.answer(conn, &Response::Done { tag, outcome });
+        match (self.operator, outcome) {
+            (Some((conn, tag)), outcome) => cx.answer(conn, &Response::Done { tag, outcome }),
+            (None, Ok(())) => tracing::info!(to = %self.next.format, "raised the log's format"),
+            (None, Err(why)) => tracing::warn!("the log's format was not raised this time: {why}"),
+        }
     }
 }

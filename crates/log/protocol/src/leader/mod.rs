@@ -215,7 +215,7 @@ impl Leader {
         cx: &mut Context,
     ) {
         match self.vet(&next, cx) {
-            Ok(copies) => self.change = Some(Change::new(next, copies, operator, cx)),
+            Ok(copies) => self.change = Some(Change::new(next, copies, Some(operator), cx)),
             Err(why) => {
                 cx.answer(operator.0, &Response::Done { tag: operator.1, outcome: Err(why) })
             }
@@ -226,7 +226,7 @@ impl Leader {
         if !self.is_in_office() {
             return Err("this node is not leading".into());
         }
-        if self.change.is_some() {
+        if self.change.is_some() || cx.awaits_upgrade() {
             return Err("another change is under way; wait for it, and retry".into());
         }
         let is_up = |node, role| match role {
@@ -297,6 +297,9 @@ impl Leader {
 
     fn poll_change(&mut self, cx: &mut Context) {
         let Some(term) = self.term.as_mut().filter(|term| term.has_room()) else { return };
+        if self.change.is_none() && cx.awaits_upgrade() {
+            self.change = Some(Change::upgrade(cx));
+        }
         let Some(change) = &mut self.change else { return };
         match change.poll(term, &self.checkpoints, cx) {
             Step::Wait => {}

@@ -7,6 +7,9 @@
 //!
 //! Format 3 had no number, and state hashes cover its memberships' bytes, so those must stay as they
 //! were. They begin with the 0 or 1 of an `Option`, which no later format has for its number.
+//!
+//! A membership of a later format than this release knows does not decode. So no node takes one up,
+//! votes for one, or runs the slots after one.
 
 use std::fmt;
 
@@ -55,8 +58,10 @@ impl<'de> Visitor<'de> for Fields {
         let (format, log) = match next(&mut fields)? {
             LogFormat(0) => (LogFormat::V3, None),
             LogFormat(1) => (LogFormat::V3, Some(next(&mut fields)?)),
-            format if format > LogFormat::V3 => (format, next(&mut fields)?),
-            format => return Err(A::Error::custom(format!("format {format} had no number"))),
+            format if (LogFormat::V4..=LogFormat::LATEST).contains(&format) => {
+                (format, next(&mut fields)?)
+            }
+            format => return Err(A::Error::custom(format!("format {format} is unknown"))),
         };
         let OtherFields(others) = next(&mut fields)?;
         Ok(Membership { format, log, ..others })
@@ -95,10 +100,16 @@ mod tests {
 
     #[test]
     fn each_format_is_read_back() {
-        for (format, log) in [3, 4, 5].into_iter().flat_map(|it| logs().map(|log| (it, log))) {
+        for (format, log) in [3, 4].into_iter().flat_map(|it| logs().map(|log| (it, log))) {
             let it = membership(LogFormat(format), log);
             assert_eq!(codec::decode(&codec::encode(&it)), Ok(it));
         }
+    }
+
+    #[test]
+    fn a_later_format_does_not_decode() {
+        let later = membership(LogFormat(LogFormat::LATEST.0 + 1), None);
+        assert!(codec::decode::<Membership>(&codec::encode(&later)).is_err());
     }
 
     #[test]

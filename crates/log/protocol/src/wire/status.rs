@@ -10,11 +10,14 @@ use super::message::Progress;
 use super::planner::PlannerStatus;
 use crate::grid::Standing;
 use crate::latency::{Histogram, Stalls};
-use crate::{Ballot, Epoch, LogId, NodeId, PartitionId, Principal, Slot};
+use crate::{Ballot, Epoch, Formats, LogFormat, LogId, NodeId, PartitionId, Principal, Slot};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     pub epoch: Epoch,
+    /// The log's format in that epoch, and those in which the node can serve.
+    pub format: LogFormat,
+    pub formats: Formats,
     /// The log that the node is in.
     pub log: Option<LogId>,
     /// Why the node is not doing its job, and what it is waiting for.
@@ -40,6 +43,8 @@ pub struct Status {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ProcessStatus {
+    /// The release of gridlog that it runs.
+    pub version: String,
     pub pid: u32,
     pub uptime_ms: u64,
     pub cpu_ms: u64,

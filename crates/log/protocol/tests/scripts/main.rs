@@ -34,3 +34,4 @@ mod tenants;
 mod thin_leader;
 mod transcripts;
 mod trimming;
+mod upgrade;

@@ -108,6 +108,7 @@ impl Process {
         let settings = draw_settings(env);
         let mut cx = Context::new(me, disk.membership.clone(), settings, env.rng.random());
         cx.now = env.now + clock_offset;
+        cx.formats = env.formats;
         // The simulated tenants also set their volumes' limits, which takes an administrator on a node.
         let gate: Gate = match env.scenario.tree {
             Some(_) => |only, route, bytes| only.is_none_or(|it| stays_within(it, route, bytes)),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridlog_protocol::{Membership, Tag};
+use gridlog_protocol::{LogFormat, Membership, Tag};
 
 use super::{Log, Verdict, require};
 
@@ -27,10 +27,15 @@ impl Changes {
     }
 
     /// The same change may be asked for twice. So each one in the log needs some request that was
-    /// not refused.
+    /// not refused, unless it raises the format and changes nothing else.
     pub fn check(&self, log: &Log) -> Verdict {
-        for made in &log.memberships()[1..] {
-            let is_allowed = self.0.iter().any(|it| !it.is_refused && asks_for(&it.next, made));
+        for (before, made) in log.memberships().iter().zip(&log.memberships()[1..]) {
+            let (format, epoch) = (LogFormat::LATEST, made.epoch);
+            let upgrade = Membership { format, epoch, ..Membership::clone(before) };
+            let is_allowed = match made.format == before.format {
+                true => self.0.iter().any(|it| !it.is_refused && asks_for(&it.next, made)),
+                false => asks_for(&upgrade, made),
+            };
             require!(DefiniteRefusal, is_allowed, "epoch {} was refused, but made", made.epoch);
             require!(Agreement, made.log == log.id(), "epoch {} names {:?}", made.epoch, made.log);
         }

@@ -22,8 +22,8 @@ use gridlog_protocol::wire::status::AcceptorStatus;
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::wire::vote::Vote;
 use gridlog_protocol::{
-    Ballot, Context, Effect, LogId, Membership, NodeId, Note, Readdressing, Role, Settings,
-    ShardId, Slot, Tag, Time, codec,
+    Ballot, Context, Effect, Formats, LogId, Membership, NodeId, Note, Readdressing, Role,
+    Settings, ShardId, Slot, Tag, Time, codec,
 };
 use gridlog_replica::{Event, Host, Saved};
 
@@ -39,6 +39,7 @@ pub struct Cluster {
     first: Arc<Membership>,
     /// For the nodes that start from now on.
     pub settings: Settings,
+    pub formats: Formats,
     /// The `[addresses]` of the nodes that start from now on.
     pub listed: BTreeMap<String, [String; 2]>,
     /// How long the script waits, in simulated time, for something that should happen.
@@ -141,6 +142,7 @@ impl Cluster {
         let mut cluster = Cluster {
             first: Arc::new(shape.membership()),
             settings: Settings { short_path: shape.short_path, ..Settings::default() },
+            formats: Formats::SERVED,
             listed: BTreeMap::new(),
             limit_ms: 10_000,
             nodes: BTreeMap::new(),
@@ -185,7 +187,7 @@ impl Cluster {
         self.starts += 1;
         let me = self.id(name);
         let mut cx = Context::new(me, self.first.clone(), self.settings.clone(), self.starts);
-        cx.now = self.now;
+        (cx.now, cx.formats) = (self.now, self.formats);
         cx.readdressing = Readdressing::new(&self.first, &self.first, self.listed.clone());
         let votes = self.first.has_role(me, Role::Acceptor).then(|| self.node(name).disk.recover());
         let resume = self.node(name).resume_record.take();

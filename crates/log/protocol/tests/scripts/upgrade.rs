@@ -1,0 +1,159 @@
+//! Raising the format of a log that an earlier release has left behind.
+
+use gridlog_protocol::wire::frontend::{Admin, Refusal, Request};
+use gridlog_protocol::wire::message::{Message, ToProxy};
+use gridlog_protocol::{Epoch, Formats, LogFormat};
+
+use crate::harness::{Cluster, Disk, GRID, MAJORITY, Reply, Sent, Shape};
+
+/// A cluster of the release that serves in format 3.
+fn of_earlier_release(shape: Shape) -> Cluster {
+    let mut c = Cluster::formatted(shape);
+    c.formats = Formats::only(LogFormat::V3);
+    c.restart_all_with(|first| first.format = LogFormat::V3);
+    c.run_ms(1500);
+    c.commit("old");
+    c
+}
+
+fn start_this_release(c: &mut Cluster) {
+    c.formats = Formats::SERVED;
+    c.restart_all_with(|_| {});
+}
+
+fn wait_until_raised(c: &mut Cluster) {
+    let knows = |c: &mut Cluster, node| c.host(node).cx.membership.format == LogFormat::V4;
+    c.run_until("the format is raised", |c| knows(c, "b1") && knows(c, "b2"));
+    c.run_ms(1500);
+}
+
+/// Checks that the replica's log has these writes, and then one seam, and then only the write `new`.
+#[track_caller]
+fn assert_upgraded_after(c: &mut Cluster, replica: &str, old: &[&str]) {
+    c.run_until("it has the last write", |c| c.writes(replica).contains(&"new".into()));
+    assert_eq!(c.writes(replica), [old, &["new"]].concat());
+    let log = c.log(replica);
+    let changes = Vec::from_iter(log.iter().filter_map(|value| value.membership()));
+    let [seam] = changes[..] else { panic!("the changes are {changes:?}") };
+    assert_eq!((seam.format, seam.epoch), (LogFormat::V4, Epoch(1)));
+    let before = log[..seam.since.0 as usize].iter().flat_map(crate::harness::writes);
+    assert_eq!(Vec::from_iter(before), old);
+}
+
+#[test]
+fn the_earlier_release_leaves_the_format_as_it_is() {
+    let mut c = of_earlier_release(MAJORITY);
+    assert_eq!(c.host("l1").cx.membership.format, LogFormat::V3);
+    assert!(c.reconfigure(|next| next.format = LogFormat::V4).unwrap_err().contains("format"));
+}
+
+#[test]
+fn a_write_that_only_the_acceptors_hold_comes_before_the_seam() {
+    for shape in [MAJORITY, GRID] {
+        let mut c = of_earlier_release(shape);
+        c.lose("a > p Accepted");
+        let (_, vote) = c.propose("undecided");
+        c.run_ms(5);
+        c.heal();
+        start_this_release(&mut c);
+        wait_until_raised(&mut c);
+        c.commit("new");
+        assert_eq!(c.value_at("r2", vote.slot), vote.value);
+        assert_upgraded_after(&mut c, "r1", &["old", "undecided"]);
+    }
+}
+
+#[test]
+fn nothing_is_served_until_the_format_is_raised() {
+    let mut c = of_earlier_release(MAJORITY);
+    c.crash("l2");
+    c.formats = Formats::SERVED;
+    // The earlier release's leader keeps the log running, as a new one does until the seam.
+    ["b1", "b2"].into_iter().for_each(|batcher| c.start(batcher));
+    c.run_ms(1500);
+    for request in [c.write("early"), c.read()] {
+        assert_eq!(c.wait_for(request), Reply::Refused(Refusal::Unavailable));
+    }
+    assert!(c.host("b1").status().waiting.concat().contains("format from 3 to 4"));
+
+    c.start("l1");
+    wait_until_raised(&mut c);
+    c.commit("new");
+    assert_upgraded_after(&mut c, "r1", &["old"]);
+    assert!(c.host("b1").status().waiting.is_empty());
+}
+
+#[test]
+fn a_change_of_membership_that_was_undecided_is_made_first() {
+    let mut c = of_earlier_release(MAJORITY);
+    let mut next = c.host("l1").cx.membership.as_ref().clone();
+    (next.epoch, next.settings.session_ttl_ms) = (Epoch(1), 77_000);
+    c.after_tick();
+    c.lose("a > p Accepted");
+    let (operator, order) = (c.connect("l1", 0), Admin::Reconfigure(next.into()));
+    c.request(operator, |tag| Request::Admin { tag, order: order.clone() });
+    assert!(c.next("p > a Accept").proposal().unwrap().value.membership().is_some());
+    c.run_ms(5);
+    c.heal();
+    start_this_release(&mut c);
+    wait_until_raised(&mut c);
+    c.commit("new");
+    let last = c.host("r1").cx.membership.clone();
+    assert_eq!((last.epoch, last.settings.session_ttl_ms), (Epoch(2), 77_000));
+}
+
+/// Runs until the leader proposes the seam, and returns that message undelivered.
+fn hold_the_seam(c: &mut Cluster) -> Sent {
+    c.lose("l > p Propose");
+    c.forget_sent();
+    loop {
+        c.run_until("the leader proposes", |c| !c.sent("l > p Propose").is_empty());
+        let proposals = c.sent("l > p Propose");
+        c.forget_sent();
+        for sent in proposals {
+            let Message::Proxy(ToProxy::Propose { vote, .. }) = sent.message() else { continue };
+            if vote.value.membership().is_some() {
+                return sent;
+            }
+            c.deliver(sent);
+        }
+    }
+}
+
+#[test]
+fn there_is_one_seam_whoever_is_killed_at_whichever_step() {
+    let steps =
+        ["l > p Propose", "p > a Accept", "p > a2,a3 Accept", "a > p Accepted", "p > l Chosen"];
+    let victims = ["l1 l2", "p1 p2", "a1", "l1 l2 p1 p2 a1 a2 a3 b1 b2 r1 r2 u1"];
+    for (step, victims) in steps.into_iter().flat_map(|step| victims.map(|it| (step, it))) {
+        let mut c = of_earlier_release(MAJORITY);
+        start_this_release(&mut c);
+        let proposal = hold_the_seam(&mut c);
+        c.heal();
+        c.lose(step);
+        if !proposal.matches(step) {
+            c.deliver(proposal);
+        }
+        c.run_ms(5);
+        assert_eq!(c.host("l1").cx.membership.format, LogFormat::V3, "{step} was not needed");
+        victims.split(' ').for_each(|node| c.start(node));
+        c.heal();
+        wait_until_raised(&mut c);
+        c.commit("new");
+        assert_upgraded_after(&mut c, "r2", &["old"]);
+    }
+}
+
+#[test]
+fn an_acceptor_with_an_empty_disk_and_a_node_that_was_down_follow_the_upgrade() {
+    let mut c = of_earlier_release(MAJORITY);
+    start_this_release(&mut c);
+    c.crash("r2");
+    wait_until_raised(&mut c);
+    c.commit("new");
+    c.start_on("a3", Disk::default());
+    c.start("r2");
+    c.run_until("a3 votes again", |c| c.is_voter("a3"));
+    assert_eq!(c.host("a3").cx.membership.format, LogFormat::V4);
+    assert_upgraded_after(&mut c, "r2", &["old"]);
+}
