@@ -13,16 +13,21 @@ mod table;
 
 use std::io;
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use anstream::eprintln;
 use clap::Parser;
 use gridlog_node::NodeError;
+use gridlog_protocol::Formats;
+
+static VERSION: LazyLock<String> =
+    LazyLock::new(|| format!("{} (log {})", env!("CARGO_PKG_VERSION"), Formats::SERVED));
 
 /// A replicated command log, and a file-metadata service on top of it.
 ///
 /// Try `gridlog demo`. To keep a cluster, run `gridlog up` and use it from another terminal.
 #[derive(Parser)]
-#[command(name = "gridlog", version)]
+#[command(name = "gridlog", version = VERSION.as_str())]
 struct Cli {
     #[command(flatten)]
     config: common::ConfigPath,

@@ -20,6 +20,7 @@ pub fn of(survey: &Survey, health: &Health, config: &Config) -> Value {
         "machine_version": config.machine.version(),
         "health": health,
         "epoch": membership.epoch,
+        "format": membership.format,
         "plain": membership.plain,
         "settings": membership.settings,
         "shards": membership.shards().len(),
@@ -62,6 +63,9 @@ fn node(id: NodeId, NodeReport { member, status }: &NodeReport, is_leading: bool
 fn details(status: &Status) -> Value {
     json!({
         "epoch": status.epoch,
+        "version": status.process.version,
+        "format": status.format,
+        "formats": status.formats,
         "waiting": status.waiting,
         "process": status.process,
         "counts": status.counts,

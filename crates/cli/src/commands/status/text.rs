@@ -40,6 +40,7 @@ fn headline(survey: &Survey, config: &Config) -> io::Result<()> {
     let (rows, columns, shards) = (grid.rows(), grid.columns.len(), membership.shards().len());
     say!("grid {rows}x{columns}, write quorum {}, shards {shards}", grid.write_quorum)?;
     say!("settings: {}", settings::summary(&membership.settings))?;
+    say!("log format {}, {}", membership.format, versions(survey))?;
     say!("leader: {}", survey.leader_name().unwrap_or("none"))?;
     slow_hosts(survey)?;
     let Some((member, status)) = busiest(survey) else { return Ok(()) };
@@ -49,6 +50,20 @@ fn headline(survey: &Survey, config: &Config) -> io::Result<()> {
         member.name,
         percent(status.process.busy)
     )
+}
+
+/// Such as `version 0.2.0`, or `versions 0.2.0 on 9 nodes, 0.3.0 on 5 nodes`.
+fn versions(survey: &Survey) -> String {
+    let mut counts = BTreeMap::<&str, usize>::new();
+    survey.up().for_each(|(_, _, it)| *counts.entry(&it.process.version).or_default() += 1);
+    match Vec::from_iter(counts).as_slice() {
+        [] => "version unknown".into(),
+        [(only, _)] => format!("version {only}"),
+        many => {
+            let each = many.iter().map(|(version, nodes)| format!("{version} on {nodes} nodes"));
+            format!("versions {}", each.collect::<Vec<_>>().join(", "))
+        }
+    }
 }
 
 fn slow_hosts(survey: &Survey) -> io::Result<()> {

@@ -7,7 +7,7 @@ use gridlog_protocol::grid::Standing;
 use gridlog_protocol::latency::Histogram;
 use gridlog_protocol::wire::planner::{PlannerCounts, PlannerStatus};
 use gridlog_protocol::wire::status::{
-    AcceptorStatus, LeaderStatus, ProcessStatus, ReplicaStatus, TenantUsage,
+    AcceptorStatus, LeaderStatus, ProcessStatus, ReplicaStatus, Status, TenantUsage,
 };
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet, text};
@@ -51,8 +51,10 @@ impl Collector for Snapshot {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
         let (mut page, status) = (Page(encoder), &self.status);
         page.roles(self)?;
+        page.build(status)?;
         page.gauge("ready", "Whether the node is doing its job.", self.troubles().is_empty())?;
         page.gauge("epoch", "The latest membership that the node knows of.", status.epoch.0)?;
+        page.gauge("log_format", "The log's format in that membership.", status.format.0)?;
         for (note, &count) in &status.counts {
             page.counter(note, &format!("Count of {}.", note.replace('_', " ")), count)?;
         }
@@ -91,6 +93,19 @@ impl Page<'_> {
             ConstGauge::new(1i64).encode(family.encode_family(&labels)?)?;
         }
         Ok(())
+    }
+
+    fn build(&mut self, Status { process, formats, .. }: &Status) -> fmt::Result {
+        let (name, help) =
+            ("gridlog_build_info", "The release, and the log formats that it serves.");
+        let mut family = self.0.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        let [oldest, newest] = [formats.oldest, formats.newest].map(|it| it.to_string());
+        let labels = [
+            ("version", &*process.version),
+            ("oldest_format", &oldest),
+            ("newest_format", &newest),
+        ];
+        ConstGauge::new(1i64).encode(family.encode_family(&labels)?)
     }
 
     fn latency(&mut self, stage: &str, times: &Histogram) -> fmt::Result {
