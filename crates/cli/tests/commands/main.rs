@@ -6,6 +6,7 @@ mod harness;
 mod import;
 mod membership;
 mod old_backups;
+mod old_folders;
 mod pipe;
 mod ports;
 mod settings;

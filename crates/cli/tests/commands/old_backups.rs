@@ -35,9 +35,16 @@ fn restore_and_compare(sample: &str, flags: &str) -> Shell {
     shell.run("restore --from backup --check");
     shell.run(&format!("{RESTORE} {flags}"));
     shell.up("");
+    assert_eq!(shell.status()["format"], 4);
+    compare_answers(&shell, &fs::read_to_string(sample.join("answers.jsonl")).unwrap());
+    shell
+}
 
+/// Sends each recorded request again, and checks that it gets the recorded answer.
+#[track_caller]
+pub fn compare_answers(shell: &Shell, answers: &str) {
     let mut pipe = shell.pipe("--timeout 60");
-    for line in fs::read_to_string(sample.join("answers.jsonl")).unwrap().lines() {
+    for line in answers.lines() {
         let Value::Object(recorded) = serde_json::from_str(line).unwrap() else { panic!("{line}") };
         let (request, then) = (&recorded["request"], &recorded["answer"]);
         let now = pipe.ask(request.clone());
@@ -46,7 +53,6 @@ fn restore_and_compare(sample: &str, flags: &str) -> Shell {
             "{request} was answered with\n{then}\nand now with\n{now}"
         );
     }
-    shell
 }
 
 #[test]

@@ -1,0 +1,155 @@
+//! What commit 766c1b1c wrote in format 3 opens with every write that it acknowledged: the folders of a
+//! cluster that was killed under load, and two backups. `crates/log/backup/samples/README.md` describes them.
+//!
+//! If this fails, leave the sample as it is: users have folders like it. A replica that reports "another
+//! state" has run an old slot under a new rule, or hashed it in a new way. Put that change behind the
+//! format, as "Changing what is stored" in `docs/architecture.md` says.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use gridlog_cluster::{Config, Ports};
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::harness::{Shell, Watched, eventually};
+use crate::old_backups::compare_answers;
+
+const REPLICAS: [&str; 4] = ["replica-0-0", "replica-0-1", "replica-1-0", "replica-1-1"];
+
+fn unpack() -> Shell {
+    let shell = Shell::new();
+    let samples = Path::new(env!("CARGO_MANIFEST_DIR")).join("../log/backup/samples");
+    let mut tar = Command::new("tar");
+    tar.args(["--no-same-owner", "-xf"]).arg(samples.join("format-3/sample.tar.xz"));
+    assert!(tar.current_dir(shell.path("")).status().unwrap().success(), "it needs tar and xz");
+    shell
+}
+
+/// Gives the cluster ports that no other test has, and leaves the rest of its file as it was written.
+fn move_to_free_ports(shell: &Shell) -> Ports {
+    let (name, mut ports) = ("gridlog-data/cluster.toml", Ports::default());
+    let mut text = shell.read(name);
+    for member in Config::load(shell.path(name)).unwrap().first.nodes.values() {
+        for old in [&member.address, &member.http] {
+            text = text.replace(&format!("{old:?}"), &format!("{:?}", ports.take().unwrap()));
+        }
+    }
+    shell.write(name, text);
+    ports
+}
+
+/// Starts the cluster, and waits until every node is well. If one cannot start, this shows its log.
+#[track_caller]
+fn start(shell: &mut Shell) {
+    shell.up_unheard("");
+    let deadline = Instant::now() + Duration::from_secs(60);
+    let is_well = |node: &serde_json::Value| {
+        let is_serving = node["replica"].is_null() || node["replica"]["serving"] == true;
+        node["format"] == 4 && node["waiting"] == json!([]) && is_serving
+    };
+    loop {
+        let status = shell.command("status --json").output().unwrap().stdout;
+        let status: serde_json::Value = serde_json::from_slice(&status).unwrap_or_default();
+        if status["nodes"].as_array().is_some_and(|nodes| nodes.iter().all(is_well)) {
+            return;
+        }
+        let logs = REPLICAS
+            .map(|name| fs::read_to_string(shell.path(&format!("gridlog-data/{name}.log"))));
+        let logs = logs.map(Result::unwrap_or_default).concat();
+        let is_hopeless = logs.contains("another state") || Instant::now() > deadline;
+        assert!(!is_hopeless, "{}\n{logs}", status["health"]);
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// A replica that cannot read its files would copy a peer's, which hides the fault.
+#[track_caller]
+fn assert_no_file_seemed_damaged(shell: &Shell) {
+    for node in shell.nodes() {
+        for note in ["checkpoints_damaged", "damaged_files_found", "divergences", "rebuilds"] {
+            assert_eq!(node["counts"][note], 0, "{note} on {}", node["name"]);
+        }
+    }
+}
+
+#[track_caller]
+fn compare(shell: &Shell, answers: &str) {
+    compare_answers(shell, &shell.read(answers));
+}
+
+/// Uses what the old release left, in the ways that have changed since.
+fn go_on_writing(shell: &Shell) {
+    let mut pipe = shell.pipe("--timeout 60");
+    pipe.refused(json!({"op": "delete", "path": "/wide/late/leased"}), "lease_held");
+    pipe.refused(json!({"op": "create", "path": "/wide/late/full"}), "quota_exceeded");
+    shell.write("listing", "/wide/a-new\0/wide/k-new\0/wide/z-new\0");
+    shell.run("import listing");
+    let id = pipe.ok(json!({"op": "stat", "path": "/wide/z-new"}))["id"].clone();
+    pipe.ok(json!({"op": "rename", "from": "/wide/z-new", "to": "/there/new"}));
+    assert_eq!(pipe.ok(json!({"op": "stat", "path": "/there/new"}))["id"], id);
+    shell.run("verify");
+}
+
+fn restore(from: &Path) -> Shell {
+    let (mut shell, from) = (Shell::new(), from.display());
+    shell.run(&format!("restore --from {from} --check"));
+    let layout = "--shards 3 --replicas 2 --lanes 1 --generation 1";
+    shell.run(&format!("restore --from {from} --dir gridlog-data {layout}"));
+    shell.up("");
+    assert_eq!(shell.status()["format"], 4);
+    shell
+}
+
+#[test]
+fn folders_of_format_3_that_were_killed_under_load_open_and_serve() {
+    let mut shell = unpack();
+    let _ports = move_to_free_ports(&shell);
+    start(&mut shell);
+    assert_no_file_seemed_damaged(&shell);
+    compare(&shell, "folders.jsonl");
+    go_on_writing(&shell);
+    assert!(!shell.run("shard finish").contains("nothing is moving"));
+
+    // Journals now span the seam. A replica with an empty disk begins in format 3 too.
+    let nodes = Vec::from_iter(shell.nodes().iter().map(Watched::node));
+    shell.end_up(Signal::KILL);
+    eventually("the nodes have ended", || !nodes.iter().any(Watched::is_running));
+    fs::remove_dir_all(shell.path("gridlog-data/replica-0-0")).unwrap();
+    start(&mut shell);
+    compare(&shell, "folders.jsonl");
+    shell.run("verify");
+}
+
+#[test]
+fn a_backup_whose_journal_spans_the_seam_restores() {
+    let mut old = unpack();
+    let _ports = move_to_free_ports(&old);
+    let bases = |old: &Shell| {
+        let base = |name| old.path(&format!("gridlog-data/{name}/replica/base"));
+        ["replica-0-0", "replica-0-1"].map(|name| fs::read(base(name)).unwrap())
+    };
+    let before = bases(&old);
+    start(&mut old);
+    go_on_writing(&old);
+    old.run("shard cancel");
+    old.run("backup --to backup");
+    assert!(bases(&old) == before, "shard 0 has taken a checkpoint since the seam");
+    old.end_up(Signal::TERM);
+
+    let restored = restore(&old.path("backup"));
+    compare_answers(&restored, &old.read("backups.jsonl"));
+    restored.run("stat /there/new");
+}
+
+#[test]
+fn backups_of_format_3_restore_into_format_4() {
+    for backup in ["backup-of-journals", "backup-of-checkpoints"] {
+        let sample = unpack();
+        let restored = restore(&sample.path(backup));
+        compare_answers(&restored, &sample.read("backups.jsonl"));
+        go_on_writing(&restored);
+    }
+}
