@@ -1,0 +1,51 @@
+# One format number
+
+## The problem
+
+Until format 3, a change to stored data meant a backup, a full stop, a restore and new certificates for every client. Tried as a new user would,
+that was the second reason not to adopt gridlog. The code had five ways to say "old": a version for each kind of file, `Rules` in a command's
+`Moment`, `Era` in the global state, the wire version, and the manifest's version. None of them could change while a log ran.
+
+Several changes that were about to be made alter what a command does, such as how an entry's version is chosen. They needed one switch.
+
+## Options
+
+| Option | For | Against | Outcome |
+| --- | --- | --- | --- |
+| Convert each folder alone, at its first start | No protocol | Replicas stop at different slots, and acceptors hold acknowledged writes beyond them. One replica would run a slot under the old rules, and another under the new | Wrong, and not built |
+| Freeze a copy of the old executor, and convert at one slot | No branches in live code | About 30,000 lines to keep, and two executors in one process | Not built |
+| Roll from format 3 with no stop | No outage | `766c1b1c` talks only to its exact wire version. The new build would have to speak that protocol in full | Not built |
+| **A number in the membership** | A membership already changes at one slot, and every role, file and message already carries one | Each changed rule keeps a branch | Chosen |
+
+The upgrade is then an ordinary change of membership that nobody ordered. The leader gained one constructor, and the batcher one condition.
+Recovery, gossip, caching and the replicas' switch at a slot were all there.
+
+## Details that were not obvious
+
+- **A membership of format 3 must keep its bytes,** because the log's digest covers them and every recorded state hash includes that digest. It began with an
+  `Option`'s tag, so later formats begin with their number, which is never 0 or 1.
+- **The first encoding was a tuple, and would have broken `gridlog up`.** That command keeps the membership as JSON in `members.json`, and silently falls back to the
+  first membership if it cannot read the file. So the derived, named form stays for text.
+- **`Moment` is stored,** in the snapshots of queued commands, where format 3 wrote a zero for itself. The number is encoded as itself, except for that case.
+- **Commands that wait across the seam.** A transaction could have had some votes from each format. Letting it keep its old format would run old rules after
+  new ones in the same partition. Instead, a vote on any command from before the seam counts as an abort. That is one comparison, in the place where a vote for an ended session
+  already counts as one, and clients already retry aborts.
+- **`Era` stays.** Its variants are stored, and two of them carry state that only old replays have. It gained one variant for all numbered formats. `Rules` is gone.
+- **Files keep their versions.** A vote segment or a journal may hold entries of both formats, since the entry at the seam says where they change. Only the identity files and a backup's
+  manifest take the format as their version. They are what an old program reads first.
+- **Reads are refused before the seam too.** Serving them would shorten the outage by one election, but a read can log a record, and the rule "nothing is served" needs no argument.
+
+## An audit of the fixes that came before the number
+
+Two rounds of fixes were written after `766c1b1c` with no regard for stored data. Each change in them was read against the question whether format 3 replays or loads differently.
+
+| Change | Verdict |
+| --- | --- |
+| Atomic imports: a transaction, two kinds of fact, a reply | Reached only by a new flag at the end of the command. The old kind of import keeps its code. The variants are appended |
+| That flag in a log of format 3 | `766c1b1c` refused those bytes as invalid, and no client of its sent them. A hand-made command could still differ, since locks are computed without a format. The replay's hash would then stop the replica |
+| `is_stored` knows the new reply | Old commands never get that reply |
+| A version wraps where it overflowed | The same in a release build |
+| Sealed pages, and checksums of stored results and recorded changes | Only in memory. They are computed again at each load, and are in no state hash or size |
+| `Partners` lost its `home` | Eight unused bytes keep the record's layout |
+| The vote log writes again what only old segments say | It uses existing records |
+| The client no longer resumes a numbered import in steps | A repeat across the upgrade fails as `session_expired`, which says that it may have happened. The page on upgrading says so |
