@@ -109,6 +109,9 @@ fn folders_of_format_3_that_were_killed_under_load_open_and_serve() {
     let _ports = move_to_free_ports(&shell);
     start(&mut shell);
     assert_no_file_seemed_damaged(&shell);
+    let version = env!("CARGO_PKG_VERSION");
+    assert!(shell.run("status").contains(&format!("log format 4, version {version}")));
+    assert_eq!(shell.run("--version"), format!("gridlog {version} (log format 4)"));
     compare(&shell, "folders.jsonl");
     go_on_writing(&shell);
     assert!(!shell.run("shard finish").contains("nothing is moving"));
