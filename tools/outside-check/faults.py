@@ -43,7 +43,7 @@ class Faults:
             deck += [self.reshape]
         return random.sample(deck, len(deck))
 
-    def run(self, seconds, only, extras_first=False):
+    def run(self, seconds, only, extras_first=False, goes_on=False):
         """Deals faults until the time is up or the cluster does not recover from one, and says whether it is whole."""
         wanted = lambda deck: [fault for fault in deck if not only or fault.__name__ in only]
         deadline, deck = time.monotonic() + seconds, wanted(random.sample(self.extras, len(self.extras)) * extras_first)
@@ -58,7 +58,8 @@ class Faults:
             is_whole = self.recovers(fault.__name__)
             wait_for(lambda: self.recorder.has_served_all(over), over + NORMAL_SECONDS - self.recorder.now())
             time.sleep(0.3)
-        self.probe.close()
+        if not goes_on:
+            self.probe.close()
         if not is_whole:
             self.recorder.patience = RECOVERY_SECONDS / 2
         return is_whole

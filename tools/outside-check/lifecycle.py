@@ -14,6 +14,7 @@ from faults import RECOVERY_SECONDS
 from interface import Expectations
 from program import Pipe, Program
 
+IDENTITY_VERSION_OFFSET = 24
 HOSTS = ["127.0.0.81", "127.0.0.82", "127.0.0.83"]
 PORTS_PER_CLUSTER = 40
 
@@ -193,6 +194,8 @@ def old_folders_are_refused(t, folder, old_binary):
     with running(old_binary, folder, "--lanes", "1") as old:
         ask(old, "mkdir", path="/v")
         t.holds(Program(t.binary, old.config).run("stat", "/v", "--timeout", 3).returncode != 0, "two wire versions talked")
+    if (folder / "proxy-0/identity").read_bytes()[IDENTITY_VERSION_OFFSET] >= 3:
+        return  # The layout `upgrade-in-place` takes such folders over.
     for name in ("replica-0-0", "acceptor-0-0"):
         before = contents(folder / name)
         said = Program(t.binary, old.config).run("node", "--name", name, "--data", folder / name, timeout=30)

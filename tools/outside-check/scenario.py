@@ -22,6 +22,7 @@ from recording import END_SECONDS, Recording
 from resume_faults import ResumeFaults
 from salvages import UNEVEN_WORKS, SalvageFaults
 from tree_faults import TreeFaults
+from upgrades import UpgradeFaults
 
 WORKLOADS = Path(__file__).resolve().parents[2] / "workloads"
 GRID_FAULTS = ["kill_most_tolerated", "spoil_most_tolerated"]
@@ -43,7 +44,7 @@ JUDGED_BACKUPS = 12
 AIMED_SETTINGS = {"journal_floor_kib": [16, 64]}
 
 
-class AllFaults(ResumeFaults, EdgeFaults, MemoryFaults, ImportFaults, BatchFaults, BucketFaults, SalvageFaults, TreeFaults):
+class AllFaults(ResumeFaults, EdgeFaults, MemoryFaults, ImportFaults, BatchFaults, BucketFaults, SalvageFaults, TreeFaults, UpgradeFaults):
     pass
 
 
@@ -59,6 +60,7 @@ class Layout:
     settings: dict = None  # The values from which each start of a node draws its settings.
     greedy_tenant: bool = False
     old_release: bool = False  # An earlier release runs it, and this one restores its backups.
+    upgrades: bool = False  # And this release takes over its folders halfway.
     auto_split: str = None  # If given, the clients of tree.py take part, and the load is all in one volume.
     own_hosts: bool = False  # Each node has a loopback address of its own.
     counters: list = field(default_factory=list)  # What the cluster must have counted, or the run proves too little.
@@ -88,6 +90,7 @@ LAYOUTS = {
                       settings={"memory_limit_mib": [tenant.MEMORY_LIMIT_MIB]}, greedy_tenant=True),
     "upgrade": Layout("--lanes 2 --shards 2", length=0.3, old_release=True),
     "upgrade-tree": Layout("--lanes 2 --shards 3", ["take_backup"] * 5, length=0.5, old_release=True, auto_split="stress", counters=STRESS_COUNTERS),
+    "upgrade-in-place": Layout("--lanes 2 --shards 3", TREE_FAULTS, old_release=True, upgrades=True, auto_split="stress", counters=STRESS_COUNTERS),
     "spread": Layout("--lanes 2 --shards 3", TREE_FAULTS, length=2, auto_split="stress", counters=STRESS_COUNTERS),
     "sidecars": Layout("--lanes 2 --shards 2 --proxies 3 --sidecars 2 --tls", TREE_FAULTS + HOST_FAULTS, length=2, auto_split="stress",
                        own_hosts=True, counters=[*STRESS_COUNTERS, "reads_hedged", "duplicate_results_dropped"]),
@@ -163,6 +166,11 @@ def run(options):
         faults.steals_server_keys, faults.greedy = options.steal_server_keys, greedy
         if greedy:
             greedy.reach_limits(60)
+        if layout.upgrades:
+            seconds //= 2
+            if faults.run(seconds, options.only, goes_on=True) and faults.upgrade(options.gridlog):
+                bench = load.start(options.rate * layout.weight, seconds)
+                cleanup.callback(bench.kill)
         is_whole = faults.run(seconds, options.only, extras_first=layout.is_aimed)
         if layout.old_release or layout.is_aimed and is_whole and not faults.backups:
             faults.take_backup()

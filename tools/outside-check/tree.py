@@ -189,7 +189,10 @@ class TreeClients(Clients):
                 break
         deadline.cancel()
         watch.kill()
-        self.recorder.note("replay", written=paths, seen=seen, said=watch.communicate()[1])
+        said = watch.communicate()[1]
+        if self.program.has_replaced(watch):
+            return self.replay(volume, after, paths)
+        self.recorder.note("replay", written=paths, seen=seen, said=said)
 
     def split(self, _pipe):
         """Any of these may fail, since there are faults and the caravans move."""

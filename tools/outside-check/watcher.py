@@ -74,8 +74,17 @@ class Watcher:
 
     def attend(self):
         said = self.long_watch.stderr.read()
+        if self.program.has_replaced(self.long_watch):
+            self.long_watch = self.resume_after_upgrade()
+            said = self.long_watch.stderr.read()
         if not self.done.is_set():
             self.note("watch-failed", said=f"the long watch ended: {said[-500:]}")
+
+    def resume_after_upgrade(self):
+        self.long_watch.wait()
+        position, end = self.long.last()
+        self.long.file.truncate(end)
+        return self.spawn(self.long, "--from", position or self.opened_at)
 
     def resume(self):
         position, long_offset = self.opened_at, 0
@@ -89,7 +98,9 @@ class Watcher:
             if self.done.is_set():
                 self.short_watch.kill()
             said = self.short_watch.communicate()[1]
-            if self.short_watch.returncode != 0 and not self.done.is_set():
+            if self.program.has_replaced(self.short_watch):
+                self.short.file.truncate(self.short.last()[1])
+            elif self.short_watch.returncode != 0 and not self.done.is_set():
                 self.note("watch-failed", said=said)
             last, end = self.short.last()
             if end > offset:
