@@ -35,3 +35,4 @@ mod thin_leader;
 mod transcripts;
 mod trimming;
 mod upgrade;
+mod vouching;
