@@ -25,7 +25,7 @@ use std::process::ExitCode;
 use anstream::eprintln;
 use clap::{Args, FromArgMatches, Subcommand};
 use gridlog_node::NodeError;
-use gridlog_protocol::StateMachine;
+use gridlog_protocol::{Formats, StateMachine};
 
 use crate::commands::Command;
 pub use crate::common::ConfigPath;
@@ -35,6 +35,11 @@ use crate::machines::Machines;
 /// Runs the command that the program was given, for clusters that replicate `S`.
 pub fn main<S: StateMachine>() -> ExitCode {
     Program::new(Machine::of::<S>()).main::<NoCommands>()
+}
+
+/// The version of gridlog and the log formats that it serves, such as `0.2.0 (log format 4)`.
+pub fn release() -> String {
+    format!("{} (log {})", env!("CARGO_PKG_VERSION"), Formats::SERVED)
 }
 
 /// A program's own commands, which `--help` lists after those of the log.
@@ -66,7 +71,7 @@ pub struct Program {
 impl Program {
     /// A new cluster runs `machine`, unless `--machine` names another.
     pub fn new(machine: Machine) -> Program {
-        let (id, release) = (machine.id(), env!("CARGO_PKG_VERSION"));
+        let (id, release) = (machine.id(), release());
         let description = clap::Command::new(naming::name())
             .about(format!("Runs and operates clusters that replicate the state machine {id}"))
             .version(format!("{id} on gridlog {release}"));
