@@ -36,6 +36,12 @@ pub enum NodeError {
     #[error("this node's configuration does not match its peers': {0}")]
     Mismatch(gridlog_log_client::admin::Error),
     #[error(
+        "{0} still runs the earlier release, which cannot run beside this one. Stop every node \
+         before you start any with this program (see docs/upgrading.md). The folder is unchanged, \
+         so the earlier release can still run on it"
+    )]
+    OldReleaseRuns(String),
+    #[error(
         "will not format {name}: {evidence}. Formatting it could lose acknowledged writes. \
          Start it without formatting, and it will copy what it needs from its peers"
     )]

@@ -7,6 +7,7 @@ use gridlog_cluster::Config;
 use gridlog_log_client::{Cluster, admin};
 use gridlog_protocol::{Membership, NodeId, Readdressing};
 use gridlog_storage::DataDir;
+use gridlog_transport::handshake::WireError;
 use gridlog_transport::tls::Tls;
 use tokio::runtime::Runtime;
 
@@ -37,6 +38,18 @@ pub fn join(
     dir.pin_genesis(config.genesis())?;
     let me = membership.id_of(name).ok_or_else(|| NodeError::Removed(name.into()))?;
     Ok((me, membership))
+}
+
+/// Opening the earlier release's folder closes it to that release for good, and this one cannot talk to it.
+/// So an operator who upgrades one machine at a time is stopped while there is still a way back.
+pub async fn check_old_release_has_stopped(
+    config: &Config,
+    tls: Option<&Tls>,
+) -> Result<(), NodeError> {
+    let survey = admin::status(&Cluster::with_tls(config, tls.cloned())).await;
+    let mut nodes = survey.into_iter().flat_map(|survey| survey.nodes.into_values());
+    let old = nodes.find(|it| matches!(it.status, Err(admin::Error::Wire(WireError::Version(_)))));
+    old.map_or(Ok(()), |old| Err(NodeError::OldReleaseRuns(old.member.name)))
 }
 
 /// Corrects `membership` by the addresses that have been changed in the configuration, and caches that.

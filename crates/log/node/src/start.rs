@@ -38,6 +38,9 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     config.machine.must_be(MachineId::of::<S>())?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let tls = load_certificate(config, &options.name)?;
+    if DataDir::is_of_former_format(&options.data) {
+        runtime.block_on(joining::check_old_release_has_stopped(config, tls.as_ref()))?;
+    }
     let dir = DataDir::open(&options.data, &options.identity(config))?;
     let (me, membership) = joining::join(config, &options.name, &dir, tls.as_ref(), &runtime)?;
     let member = &membership.nodes[&me];

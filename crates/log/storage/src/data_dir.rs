@@ -129,6 +129,11 @@ impl DataDir {
         [IDENTITY_FILE, IDENTITY_COPY_FILE].iter().any(|name| path.join(name).exists())
     }
 
+    /// Whether the folder is still as the previous format's release left it. Takes no lock and writes nothing.
+    pub fn is_of_former_format(path: &Path) -> bool {
+        fs::read(path.join(IDENTITY_FILE)).is_ok_and(|file| FORMER_IDENTITY.split(&file).is_ok())
+    }
+
     /// Whose folder this is, if it has a readable identity. Takes no lock and writes nothing.
     pub fn owner(path: &Path) -> Option<Identity> {
         let read = |name| Identity::decode_one(&fs::read(path.join(name)).ok()?).ok();
