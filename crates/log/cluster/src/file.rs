@@ -112,6 +112,8 @@ impl Pin {
 struct Versioned {
     #[serde(default = "first_version")]
     version: u32,
+    #[serde(default = "LogFormat::unnumbered")]
+    format: LogFormat,
 }
 
 fn is_initial(settings: &ClusterSettings) -> bool {
@@ -129,10 +131,17 @@ fn first_version() -> u32 {
 impl File {
     pub fn parse(text: &str) -> Result<File, String> {
         match toml::from_str(text) {
-            Ok(Versioned { version }) if version != VERSION => Err(format!(
+            Ok(Versioned { version, .. }) if version != VERSION => Err(format!(
                 "it is of format version {version}, and this release reads version {VERSION}; \
                  run the release that wrote it"
             )),
+            Ok(Versioned { format, .. })
+                if !(LogFormat::V3..=LogFormat::LATEST).contains(&format) =>
+            {
+                Err(format!(
+                    "format = {format} is not one that this release runs; run the release that wrote it"
+                ))
+            }
             _ => toml::from_str(text).map_err(|error| error.to_string()),
         }
     }
@@ -177,14 +186,6 @@ impl File {
         })?;
         let machine = MachineId::new(&self.machine, self.machine_version)
             .map_err(|bad| format!("machine = {:?}: {bad}", self.machine))?;
-        if !(LogFormat::V3..=LogFormat::LATEST).contains(&self.format) {
-            return Err(format!(
-                "format = {} is not one that this release runs ({} to {}); run the release that wrote it",
-                self.format,
-                LogFormat::V3,
-                LogFormat::LATEST
-            ));
-        }
         self.settings.check()?;
         self.seeds.iter().try_for_each(|seed| check_address(seed))?;
         let listed = self.addresses.into_iter().map(|(name, it)| (name, [it.address, it.http]));

@@ -12,7 +12,8 @@ use gridlog_protocol::{
     NodeId, PartitionId, PartitionSet, Placement, Position, Principal, Seq, ShardId, Slot,
     StateMachine, codec,
 };
-use serde::{Deserialize, Serialize};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::bulk::{BulkCommand, BulkLimiter, growth_bytes, is_bulk};
@@ -72,6 +73,7 @@ pub(crate) enum Era {
 /// Format 4 and every later one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Numbered {
+    #[serde(deserialize_with = "known_format")]
     format: LogFormat,
     /// The first position that was given out under this format, or zero if the log began in it.
     since: Position,
@@ -84,6 +86,13 @@ pub(crate) struct TransactionLimits {
     growth: GrowthLimiter,
     /// The next position when a shard last stopped an account.
     restricted_at: Position,
+}
+
+/// A checkpoint of a later format must not load, or this release would run its slots by the wrong rules.
+fn known_format<'de, D: Deserializer<'de>>(from: D) -> Result<LogFormat, D::Error> {
+    let format = LogFormat::deserialize(from)?;
+    let unknown = || D::Error::custom(format!("format {format} is unknown"));
+    (format <= LogFormat::LATEST).then_some(format).ok_or_else(unknown)
 }
 
 impl Era {

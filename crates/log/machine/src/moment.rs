@@ -24,8 +24,9 @@ pub struct Moment {
     pub wall_ms: u64,
     /// Whether the command may take more memory in this partition, as of `position`.
     pub growth: Growth,
-    /// The log's format, which is the same at `position` and `commit`. A command must have the effect and the result that it had in
-    /// the release which logged it, so a rule that has changed since depends on this.
+    /// The log's format. A command must have the effect and the result that it had in the release
+    /// which logged it, so a rule that has changed since depends on this. A command that is still
+    /// waiting when the format rises is aborted.
     #[serde(with = "crate::log_format::in_moment")]
     pub format: LogFormat,
 }

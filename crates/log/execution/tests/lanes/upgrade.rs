@@ -5,7 +5,7 @@ use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{LogFormat, ShardId, codec};
 
-use crate::harness::{Cluster, lanes, one};
+use crate::harness::{Cluster, lanes, membership, one};
 use crate::scripted::{Script, Scripted, many};
 
 fn in_format_3() -> Cluster<Scripted> {
@@ -36,6 +36,13 @@ fn a_command_is_told_the_format_of_its_slot_and_sessions_go_on() {
 
     let global = cluster.lanes[0].global();
     assert_eq!(codec::decode::<GlobalState>(&codec::encode(global)).as_ref(), Ok(global));
+}
+
+#[test]
+fn a_global_state_of_a_later_format_does_not_decode() {
+    let mut first = membership(1);
+    first.format.0 += 1;
+    assert!(codec::decode::<GlobalState>(&codec::encode(&GlobalState::genesis(&first))).is_err());
 }
 
 #[test]
