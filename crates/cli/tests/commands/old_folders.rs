@@ -6,6 +6,8 @@
 //! format, as "Changing what is stored" in `docs/architecture.md` says.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpListener;
 use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -112,6 +114,7 @@ fn folders_of_format_3_that_were_killed_under_load_open_and_serve() {
     let version = env!("CARGO_PKG_VERSION");
     assert!(shell.run("status").contains(&format!("log format 4, version {version}")));
     assert_eq!(shell.run("--version"), format!("gridlog {version} (log format 4)"));
+    assert_eq!(shell.run("upgrade finish"), "the log is in format 4");
     compare(&shell, "folders.jsonl");
     go_on_writing(&shell);
     assert!(!shell.run("shard finish").contains("nothing is moving"));
@@ -124,6 +127,27 @@ fn folders_of_format_3_that_were_killed_under_load_open_and_serve() {
     start(&mut shell);
     compare(&shell, "folders.jsonl");
     shell.run("verify");
+}
+
+#[test]
+fn a_folder_is_left_to_the_old_release_while_a_node_of_that_release_runs() {
+    let shell = unpack();
+    let _ports = move_to_free_ports(&shell);
+    let first = Config::load(shell.path("gridlog-data/cluster.toml")).unwrap().first;
+    let address = &first.nodes[&first.id_of("leader-1").unwrap()].address;
+    let old_node = TcpListener::bind(address).unwrap();
+    std::thread::spawn(move || {
+        for mut caller in old_node.incoming().map_while(Result::ok) {
+            _ = caller.write_all(b"gridlog\0\x06\0");
+            _ = caller.read_to_end(&mut Vec::new());
+        }
+    });
+
+    let identity = || fs::read(shell.path("gridlog-data/acceptor-0-0/identity")).unwrap();
+    let before = identity();
+    let start = "node --name acceptor-0-0 --data gridlog-data/acceptor-0-0";
+    shell.fail(start, "leader-1 still runs the earlier release");
+    assert!(identity() == before);
 }
 
 #[test]

@@ -14,6 +14,7 @@ mod settings;
 mod shard;
 mod status;
 mod up;
+mod upgrade;
 mod verify;
 mod vouch;
 
@@ -37,6 +38,7 @@ pub enum Command<C: Commands> {
     Grid(grid::Args),
     Shard(shard::Args),
     Settings(settings::Args),
+    Upgrade(upgrade::Args),
     Vouch(vouch::Args),
     #[command(flatten)]
     Own(C),
@@ -67,6 +69,7 @@ impl<C: Commands> Command<C> {
             Command::Grid(args) => grid::run(args, config),
             Command::Shard(args) => shard::run(args, config),
             Command::Settings(args) => settings::run(args, config),
+            Command::Upgrade(args) => upgrade::run(args, config),
             Command::Vouch(args) => vouch::run(args, config),
             Command::Own(command) => command.run(config),
             Command::Completions(args) => completions::run(args, program.command_line::<C>()),

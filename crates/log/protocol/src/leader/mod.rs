@@ -229,6 +229,12 @@ impl Leader {
         if self.change.is_some() || cx.awaits_upgrade() {
             return Err("another change is under way; wait for it, and retry".into());
         }
+        if next.format > cx.formats.newest {
+            return Err(format!(
+                "the leader cannot serve format {}; upgrade it first",
+                next.format
+            ));
+        }
         let is_up = |node, role| match role {
             Role::Leader => node == cx.me || self.watch.standbys(cx).contains(&node),
             _ => self.proxies.delay(node, cx) < DOWN,

@@ -28,8 +28,8 @@ pub(super) fn vet(now: &Membership, next: &Membership, health: &Health) -> Resul
     if next.plain != now.plain {
         return Err("a cluster cannot change between the plain layout and another".into());
     }
-    if next.format != now.format {
-        return Err("a change of membership cannot change the log's format".into());
+    if next.format < now.format {
+        return Err(format!("the log is in format {}, and its format never falls", now.format));
     }
     seats(now, next)?;
     placement(now, next, health)?;

@@ -44,7 +44,22 @@ fn assert_upgraded_after(c: &mut Cluster, replica: &str, old: &[&str]) {
 fn the_earlier_release_leaves_the_format_as_it_is() {
     let mut c = of_earlier_release(MAJORITY);
     assert_eq!(c.host("l1").cx.membership.format, LogFormat::V3);
-    assert!(c.reconfigure(|next| next.format = LogFormat::V4).unwrap_err().contains("format"));
+    let why = c.reconfigure(|next| next.format = LogFormat::V4).unwrap_err();
+    assert!(why.contains("cannot serve format 4"), "{why}");
+}
+
+#[test]
+fn a_release_that_serves_both_formats_waits_for_the_operator_and_never_goes_back() {
+    let mut c = of_earlier_release(MAJORITY);
+    c.formats = Formats { oldest: LogFormat::V3, newest: LogFormat::V4 };
+    c.restart_all_with(|_| {});
+    c.run_ms(3000);
+    c.commit("still old");
+    c.reconfigure(|next| next.format = LogFormat::V4).unwrap();
+    c.commit("new");
+    assert_upgraded_after(&mut c, "r1", &["old", "still old"]);
+    let why = c.reconfigure(|next| next.format = LogFormat::V3).unwrap_err();
+    assert!(why.contains("never falls"), "{why}");
 }
 
 #[test]

@@ -1,0 +1,97 @@
+use anyhow::{bail, ensure};
+use gridlog_log_client::admin::{NodeReport, Survey};
+use gridlog_protocol::{LogFormat, Membership};
+
+use crate::common::{ConfigPath, block_on, say};
+use crate::operator::{Operator, Patience};
+use crate::table::some_of;
+
+/// End an upgrade, once every node runs the new release
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    order: Order,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+#[derive(clap::Subcommand)]
+enum Order {
+    /// Raise the log's format to the newest that this program serves
+    ///
+    /// Every member must be up and must serve that format. Afterwards no node can go back to a release
+    /// that lacks it. A repeat is harmless.
+    Finish,
+}
+
+pub fn run(
+    Args { order: Order::Finish, patience }: Args,
+    config: &ConfigPath,
+) -> anyhow::Result<()> {
+    let operator = Operator::new(config, patience)?;
+    block_on(async {
+        let (survey, _) = operator.survey().await?;
+        let raise = |next: &mut Membership| raise(next, LogFormat::LATEST, &survey);
+        Ok(say!("the log is in format {}", operator.change(raise).await?.format)?)
+    })
+}
+
+/// A node that goes back to the old release after the survey cannot read the new membership. To the others
+/// it has then merely crashed, so this check protects only the cluster's redundancy.
+fn raise(next: &mut Membership, format: LogFormat, survey: &Survey) -> anyhow::Result<()> {
+    if next.format >= format {
+        return Ok(());
+    }
+    let (mut silent, mut older) = (Vec::new(), Vec::new());
+    for (id, member) in &next.nodes {
+        match survey.nodes.get(id) {
+            Some(NodeReport { status: Ok(status), .. }) if status.formats.newest >= format => {}
+            Some(NodeReport { status: Ok(_), .. }) => older.push(member.name.clone()),
+            _ => silent.push(member.name.clone()),
+        }
+    }
+    if !older.is_empty() {
+        bail!("{} cannot serve format {format}; upgrade those nodes first", some_of(&older));
+    }
+    ensure!(
+        silent.is_empty(),
+        "{} did not say which formats it serves; start or remove those nodes first",
+        some_of(&silent)
+    );
+    next.format = format;
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlog_log_client::admin::Error;
+    use gridlog_protocol::wire::status::Status;
+    use gridlog_protocol::{Formats, NodeId, testing};
+
+    use super::*;
+
+    /// Raises format 3 to 4 in a cluster of two nodes, of which `p2` gives this answer.
+    fn raise_beside(answer: Option<Result<Formats, Error>>) -> Result<LogFormat, String> {
+        let membership = testing::two_proxies().membership;
+        let answers = [(NodeId(1), Some(Ok(Formats::SERVED))), (NodeId(2), answer)];
+        let nodes = answers.into_iter().filter_map(|(id, answer)| {
+            let status = answer?.map(|formats| Status { formats, ..Status::default() });
+            Some((id, NodeReport { member: membership.nodes[&id].clone(), status }))
+        });
+        let (nodes, revoked, stray_seeds) = (nodes.collect(), Default::default(), Vec::new());
+        let mut next = Membership { format: LogFormat::V3, ..Membership::clone(&membership) };
+        let survey = Survey { membership, nodes, revoked, stray_seeds };
+        raise(&mut next, LogFormat::V4, &survey).map(|()| next.format).map_err(|it| it.to_string())
+    }
+
+    #[test]
+    fn the_format_is_raised_only_if_every_member_has_said_that_it_serves_it() {
+        assert_eq!(raise_beside(Some(Ok(Formats::SERVED))), Ok(LogFormat::V4));
+        let older = raise_beside(Some(Ok(Formats::only(LogFormat::V3)))).unwrap_err();
+        assert!(older.starts_with("p2 cannot serve format 4"), "{older}");
+        for down_or_added_since in [Some(Err(Error::TimedOut)), None] {
+            let silent = raise_beside(down_or_added_since).unwrap_err();
+            assert!(silent.starts_with("p2 did not say"), "{silent}");
+        }
+    }
+}
