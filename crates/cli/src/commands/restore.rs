@@ -1,10 +1,10 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use gridlog_backup::{
-    Error, GenerationChoice, Grounds, Manifest, Place, Reservation, check_made_for, check_vacant,
-    restore,
+    Disputed, Error, GenerationChoice, Grounds, Manifest, Place, Reservation, check,
+    check_made_for, check_vacant, restore, verify,
 };
 use gridlog_cluster::{CONFIG_FILE, Config, Layout, LocalCluster};
 use gridlog_protocol::{Generation, Member};
@@ -32,7 +32,8 @@ pub struct Args {
     /// The folder for this host's nodes' folders, as for `gridlog host`
     #[arg(long, value_name = "DIR", group = "into", conflicts_with_all = ["Layout", "Overrides"])]
     data: Option<PathBuf>,
-    /// Only check that the backup is whole
+    /// Only check that the backup can be restored. This replays it, one shard at a time, in memory
+    /// and in $TMPDIR
     #[arg(long, group = "into", conflicts_with_all = ["Layout", "Overrides"])]
     check: bool,
     /// With --data: this machine, as the hosts file named it [default: its host name]
@@ -47,10 +48,10 @@ pub struct Args {
     base_port: Option<u16>,
     /// For a backup of release 0.1.0: the `session_ttl_s` in its replicas' own cluster.toml
     /// [default: that of the file with which the backup was taken, unless it refuses a write]
-    #[arg(long, value_name = "SECONDS", conflicts_with = "check", value_parser = clap::value_parser!(u64).range(1..))]
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..))]
     session_ttl: Option<u64>,
     /// Go on even if replaying the backup gives another state than the old replicas had
-    #[arg(long, conflicts_with = "check")]
+    #[arg(long)]
     ignore_state_hash: bool,
     #[command(flatten)]
     overrides: Overrides,
@@ -118,10 +119,7 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
         match (&args.dir, &args.data) {
             (Some(dir), _) => backup.make_local(dir, &args).await,
             (_, Some(data)) => backup.make_host(&config.load()?, data, &args).await,
-            (None, None) => {
-                backup.verify().await?;
-                Ok(say!("{} is a whole backup of slot {}", backup.place, backup.manifest.slot)?)
-            }
+            (None, None) => backup.check().await,
         }
     })
 }
@@ -232,18 +230,45 @@ impl Backup {
                     .await
             }
         }?;
-        for volume in disputed {
-            say!(
-                "UNEVEN: the shards disagree about the layout of volume {}; it refuses writes that \
-                 need several partitions, so copy its data to a new volume",
-                escape::word(&volume)
-            )?;
-        }
-        Ok(())
+        warn_of_disputes(disputed)
     }
 
-    async fn verify(&self) -> anyhow::Result<()> {
-        let progress = progress("checking", self.manifest.size_bytes());
-        Ok(gridlog_backup::verify(&self.place, &self.manifest, &progress).await?)
+    async fn check(&self) -> anyhow::Result<()> {
+        let Backup { place, manifest } = self;
+        let bar = &progress("checking", manifest.size_bytes());
+        let scratch = tempfile::tempdir().context("cannot make a folder in $TMPDIR")?;
+        let dir = scratch.path();
+        let checked = match BuiltIn::find(BuiltIn::successor_of(manifest.machine())) {
+            Ok(BuiltIn::Metadata) => {
+                check::<gridlog_metadata::Namespace>(place, manifest, dir, bar).await
+            }
+            Ok(BuiltIn::Kv) => check::<gridlog_kv::Store>(place, manifest, dir, bar).await,
+            Err(_) => {
+                verify(place, manifest, bar).await?;
+                return Ok(say!(
+                    "{place} is a whole backup of slot {}, by its checksums. Only a program with \
+                     the machine {} can show that it restores (see docs/state-machines.md)",
+                    manifest.slot,
+                    manifest.machine()
+                )?);
+            }
+        };
+        warn_of_disputes(
+            checked.with_context(|| {
+                format!("a trial restore of {place} in {} failed", dir.display())
+            })?,
+        )?;
+        Ok(say!("{place} is a whole backup of slot {}", manifest.slot)?)
     }
+}
+
+fn warn_of_disputes(disputed: Disputed) -> anyhow::Result<()> {
+    for volume in disputed {
+        say!(
+            "UNEVEN: the shards disagree about the layout of volume {}; it refuses writes that \
+             need several partitions, so copy its data to a new volume",
+            escape::word(&volume)
+        )?;
+    }
+    Ok(())
 }

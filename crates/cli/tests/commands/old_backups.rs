@@ -32,7 +32,7 @@ fn beside(sample: &str) -> (Shell, PathBuf) {
 /// Restores and starts a sample, and checks that it answers as it did in its own release.
 fn restore_and_compare(sample: &str, flags: &str) -> Shell {
     let (mut shell, sample) = beside(sample);
-    shell.run("restore --from backup --check");
+    shell.run(&format!("restore --from backup --check {flags}"));
     shell.run(&format!("{RESTORE} {flags}"));
     shell.up("");
 
@@ -70,6 +70,7 @@ fn a_backup_of_release_0_1_0_restores_with_the_same_ids_and_versions() {
 #[test]
 fn a_backup_of_release_0_1_0_drops_no_write_because_of_the_ttl_in_the_operators_file() {
     let (shell, _) = beside("0.1.0-other-ttl");
+    shell.fail("restore --from backup --check", "the replay refuses 3 writes");
     shell.fail(RESTORE, "with a session TTL of 2 s, the replay refuses 3 writes");
     assert!(!shell.path("gridlog-data/cluster.toml").exists());
     restore_and_compare("0.1.0-other-ttl", "--session-ttl 90");

@@ -5,12 +5,12 @@ use std::{fs, io};
 
 use gridlog_cluster::Config;
 use gridlog_node::Options;
-use gridlog_protocol::{MachineId, MachineMismatch, Member, Role, StateMachine};
+use gridlog_protocol::{MachineId, Member, Role, StateMachine};
 use gridlog_storage::RealFs;
 use indicatif::ProgressBar;
 
 use crate::generations::{Claim, Grounds};
-use crate::restore::{Disputed, Target, verify, write_checkpoints};
+use crate::restore::{Disputed, Target, check_restores, verify, write_checkpoints};
 use crate::{Error, Manifest, Place};
 
 /// The folder in which checkpoints are built. They move to their nodes' folders only once all are
@@ -99,11 +99,8 @@ pub fn check_made_for(place: &Place, manifest: &Manifest, config: &Config) -> Re
 }
 
 fn check_machine<S: StateMachine>(manifest: &Manifest, config: &Config) -> Result<(), Error> {
-    let (found, wanted) = (manifest.machine(), MachineId::of::<S>());
-    if found.name() != wanted.name() || !S::restores(found.version()) {
-        return Err(Error::OtherMachine(MachineMismatch { found, wanted }));
-    }
-    Ok(config.machine.must_be(wanted).map_err(gridlog_node::NodeError::from)?)
+    check_restores::<S>(manifest)?;
+    Ok(config.machine.must_be(MachineId::of::<S>()).map_err(gridlog_node::NodeError::from)?)
 }
 
 /// Fails if `folder` cannot be listed, or holds anything but what an interrupted restore leaves.

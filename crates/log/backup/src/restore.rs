@@ -12,7 +12,9 @@ use gridlog_execution::release_0_1::Unfinished;
 use gridlog_execution::{GlobalState, Snapshot};
 use gridlog_protocol::uneven::{Comparison, Repairs};
 use gridlog_protocol::wire::status::StateHash;
-use gridlog_protocol::{Membership, NodeId, ShardId, ShardMap, Slot, StateMachine};
+use gridlog_protocol::{
+    MachineId, MachineMismatch, Membership, NodeId, ShardId, ShardMap, Slot, StateMachine,
+};
 use gridlog_replica::{Recipients, Setup, SourceShard, Tuning};
 use gridlog_storage::checkpoint::{SNAPSHOT_FORMAT, SNAPSHOT_FORMAT_2, claim_for};
 use gridlog_storage::frame::{BadFrame, Format};
@@ -94,6 +96,29 @@ pub(crate) async fn write_checkpoints<S: StateMachine>(
     let lanes = std::thread::available_parallelism().map_or(1, usize::from).min(MOST_LANES);
     let replay = Replay { place, manifest, old: &manifest.config(), lanes, progress };
     replay.onto::<S, _>(recipients, &scratch.folder("shard")?).await
+}
+
+/// Does all that a restore to `S` does with the backup, and keeps nothing. It holds one shard at a
+/// time in memory, and its files in the empty folder `scratch`.
+pub async fn check<S: StateMachine>(
+    place: &Place,
+    manifest: &Manifest,
+    scratch: &Path,
+    progress: &ProgressBar,
+) -> Result<Disputed, Error> {
+    check_restores::<S>(manifest)?;
+    progress.set_length(2 * manifest.size_bytes());
+    verify(place, manifest, progress).await?;
+    write_checkpoints::<S>(place, manifest, &manifest.config(), &[], scratch, progress).await
+}
+
+/// Fails unless `S` can take over the data of the backup's machine.
+pub(crate) fn check_restores<S: StateMachine>(manifest: &Manifest) -> Result<(), Error> {
+    let (found, wanted) = (manifest.machine(), MachineId::of::<S>());
+    if found.name() != wanted.name() || !S::restores(found.version()) {
+        return Err(Error::OtherMachine(MachineMismatch { found, wanted }));
+    }
+    Ok(())
 }
 
 /// Fails if a backup from replicas has a shard without the volumes that were moved to it, which no
@@ -282,5 +307,29 @@ fn fault(place: &Place, part: &Part, bad: BadFrame) -> Error {
     match bad {
         BadFrame::UnknownVersion { found, known } => Error::UnknownVersion { name, found, known },
         _ => Error::Damaged { name, fault: format!("cannot be read ({bad})") },
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlog_kv::Store;
+    use gridlog_metadata::Namespace;
+
+    use super::*;
+
+    /// The backup does not name its machine, so its snapshots can be given to one that rejects them.
+    #[tokio::test]
+    async fn a_check_fails_if_a_snapshot_does_not_load_though_every_checksum_is_right() {
+        let sample = concat!(env!("CARGO_MANIFEST_DIR"), "/samples/0.1.0/backup");
+        let (place, progress) = (&Place::new(sample).unwrap(), &ProgressBar::hidden());
+        let [right, wrong] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let mut manifest = Manifest::read(place).await.unwrap();
+        manifest.confirm_session_ttl(4).unwrap();
+        check::<Namespace>(place, &manifest, right.path(), progress).await.unwrap();
+
+        manifest.assume_machine(MachineId::of::<Store>()).unwrap();
+        verify(place, &manifest, progress).await.unwrap();
+        let error = check::<Store>(place, &manifest, wrong.path(), progress).await.unwrap_err();
+        assert!(error.to_string().contains("cannot read the file"), "{error}");
     }
 }

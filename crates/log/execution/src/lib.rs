@@ -36,6 +36,7 @@ mod partition;
 pub mod release_0_1;
 mod sampler;
 mod session;
+mod summing;
 mod transaction;
 
 pub use feed::{DEFAULT_FEED_BYTES, DEFAULT_FEED_PAGE_COST};
@@ -48,9 +49,10 @@ pub use lane::{Lane, LaneConfig, Leftovers, ReadLimits, lane_of};
 pub use migration::memory_budget::MemoryBudget;
 pub use migration::pending::Backlog;
 pub use output::Output;
-pub use partition::snapshot::{Snapshot, SnapshotHeader};
+pub use partition::snapshot::{Altered, Snapshot, SnapshotHeader};
 pub use partition::vacancy::{PARTITION_BYTES, Vacancy};
 pub use sampler::SAMPLE_PERIOD;
+pub use summing::Summing;
 pub use transaction::outbox::{Submission, VoteCharge};
 
 /// Seeded the same in every process, so that a simulated run replays exactly.

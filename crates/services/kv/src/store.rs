@@ -134,6 +134,9 @@ impl StateMachine for Store {
     }
 
     fn audit(&self) -> Result<(), String> {
+        if self.entries.unordered().count() != self.entries.len() {
+            return Err("its entries do not match their count".into());
+        }
         let mut totals = Totals::default();
         for (key, value) in self.entries.unordered() {
             if self.entries.get(key) != Some(value) {
@@ -307,6 +310,14 @@ mod tests {
         (0..=u8::MAX).for_each(|key| store.set(&[key], Some(b"value")));
         assert_eq!(store.audit(), Ok(()));
         store.entries.replace(&[7], Some(b"valud"));
+        assert!(store.audit().is_err());
+    }
+
+    /// A checkpoint begins with the count, so a load would misread it.
+    #[test]
+    fn a_count_that_is_altered_in_memory_fails_the_audit() {
+        let mut store = Store::new(PartitionId(1));
+        store.entries.spoil_count();
         assert!(store.audit().is_err());
     }
 }

@@ -160,6 +160,13 @@ mod tests {
 
     use super::*;
 
+    impl Table {
+        /// Changes one bit of the count of entries, as bad memory would.
+        pub fn spoil_count(&mut self) {
+            self.pages[0].len ^= 1;
+        }
+    }
+
     #[test]
     fn keys_that_collide_in_one_table_do_not_in_another_and_both_list_them_alike() {
         let (mut known, mut other) = (Table::new(), Table::new());

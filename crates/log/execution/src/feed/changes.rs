@@ -28,8 +28,8 @@ pub(crate) struct Changes {
     #[serde(with = "serde_bytes")]
     open: Vec<u8>,
     last: Position,
-    /// The sum of [`checksum`] over the entries. Replicas keep different amounts, so it is not in
-    /// their state hashes.
+    /// The sum of [`checksum`] over the entries, plus `dropped`. Replicas keep different amounts, so it
+    /// is not in their state hashes.
     #[serde(skip)]
     checksum: u64,
 }
@@ -61,12 +61,20 @@ impl Changes {
     }
 
     pub fn is_intact(&self) -> bool {
+        let ends_at = |block: &[u8], last: Position| {
+            let newest = codec::decode_each::<Entry>(block).map_while(Result::ok).last();
+            newest.is_some_and(|entry| entry.position == last)
+        };
+        let last_sealed = self.sealed.back().map_or(self.dropped, |&(last, _)| last);
         self.checksum == self.recomputed_checksum()
+            && self.sealed_bytes == self.sealed.iter().map(|(_, block)| block.len()).sum::<usize>()
+            && self.sealed.iter().all(|(last, block)| ends_at(block, *last))
+            && (ends_at(&self.open, self.last) || self.open.is_empty() && self.last == last_sealed)
     }
 
     fn recomputed_checksum(&self) -> u64 {
         let blocks = self.sealed.iter().map(|(_, block)| &block[..]).chain([&self.open[..]]);
-        blocks.map(checksum_of_block).fold(0, u64::wrapping_add)
+        blocks.map(checksum_of_block).fold(self.dropped.0, u64::wrapping_add)
     }
 
     pub fn dropped(&self) -> Position {
@@ -93,11 +101,15 @@ impl Changes {
     pub fn drop_oldest(&mut self) {
         match self.sealed.pop_front() {
             Some((last, block)) => {
+                self.checksum = self.checksum.wrapping_add(last.0.wrapping_sub(self.dropped.0));
                 self.dropped = last;
                 self.sealed_bytes -= block.len();
                 self.checksum = self.checksum.wrapping_sub(checksum_of_block(&block));
             }
-            None => *self = Changes { dropped: self.last, last: self.last, ..Changes::default() },
+            None => {
+                let last = self.last;
+                *self = Changes { dropped: last, last, checksum: last.0, ..Changes::default() };
+            }
         }
     }
 
@@ -123,7 +135,17 @@ mod tests {
         (1..=100).for_each(|at| changes.push(Entry { position: Position(at), change: &[7; 100] }));
         changes.drop_oldest();
         assert!(changes.is_intact());
-        changes.spoil();
-        assert!(!changes.is_intact());
+        let alterations: [fn(&mut Changes); 5] = [
+            Changes::spoil,
+            |it| it.dropped.0 ^= 1,
+            |it| it.last.0 ^= 1,
+            |it| it.sealed[0].0.0 ^= 1,
+            |it| it.sealed_bytes ^= 1,
+        ];
+        for (index, alter) in alterations.into_iter().enumerate() {
+            let mut altered = changes.clone();
+            alter(&mut altered);
+            assert!(!altered.is_intact(), "alteration {index}");
+        }
     }
 }

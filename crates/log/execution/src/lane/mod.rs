@@ -11,8 +11,10 @@
 //!   answers those that are reads.
 //! - [`read`] answers queries, and [`defer`] resumes those that went over the read budget.
 //! - [`share`] assigns partitions to lanes, and moves them between lanes.
+//! - [`audit`] checks the global state for bad memory.
 
 mod addressed;
+mod audit;
 mod defer;
 mod logged_read;
 mod read;
@@ -29,9 +31,11 @@ use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{
     ClientId, Epoch, NodeId, PartitionId, PartitionSet, Position, ShardId, Slot, StateMachine,
+    alteration,
 };
 use indexmap::IndexMap;
 
+use self::audit::Checksums;
 pub use self::defer::ReadLimits;
 pub use self::read::Leftovers;
 pub use self::share::lane_of;
@@ -72,6 +76,7 @@ pub struct LaneConfig {
 pub struct Lane<S> {
     pub(crate) config: LaneConfig,
     pub(crate) global: GlobalState,
+    pub(crate) checksums: Checksums,
     /// They are boxed so that the keys lie close together, and a lookup misses no cache.
     pub(crate) partitions: IndexMap<PartitionId, Box<Partition<S>>, Hasher>,
     /// The partitions that the shard holds. Asking the placement would search a tree each time.
@@ -115,6 +120,7 @@ impl<S: StateMachine> Lane<S> {
             config,
             whole_from: global.slot(),
             held: global.placement().map.held_by(config.shard),
+            checksums: Checksums::of(&global),
             global,
             partitions: IndexMap::default(),
             vacancies: BTreeMap::new(),
@@ -236,6 +242,9 @@ impl<S: StateMachine> Lane<S> {
         let now = if self.is_live(partition) { self.now() } else { Point::default() };
         let freed = self.vacancies.get(&partition).map(|it| it.into_partition(partition).into());
         let state = self.partitions.get(&partition).or(freed.as_ref())?;
+        if state.id != partition {
+            alteration::report("a partition is not under its own ID");
+        }
         Some(Snapshot::of(state, now, self.global.log()))
     }
 
@@ -288,10 +297,14 @@ impl<S: StateMachine> Lane<S> {
         let selected = self.select(&index.records);
         let mut upcoming = Upcoming::new(index, &selected);
         out.watches = Some(self.global.watches.clone());
+        if !slots.is_empty() {
+            self.check_counters();
+        }
         for ((slot, value), &hash) in slots.iter().zip(&index.hashes) {
             let (before_ms, before_wall_ms) = (self.global.log_ms(), self.global.wall_ms);
             if let Some(change) = self.global.enter(*slot, value, hash, self.config.shard) {
                 self.held = self.global.placement().map.held_by(self.config.shard);
+                self.sum_placement();
                 self.reshuffle(change, me.is_some(), out);
             }
             let mut scratch = std::mem::take(&mut self.scratch);
@@ -303,6 +316,9 @@ impl<S: StateMachine> Lane<S> {
             self.bound_backlogs();
             self.bound_feed(std::mem::take(&mut out.recorded_bytes));
             self.keep_time(before_ms, before_wall_ms, out);
+        }
+        if !slots.is_empty() {
+            self.sum_counters();
         }
         out.has_unsettled |= self.has_footprints();
     }

@@ -1,5 +1,6 @@
 //! Snapshots of one partition, which are used for checkpoints and for migration.
 
+use std::fmt;
 use std::io::{self, BufRead, Read, Write};
 
 use gridlog_protocol::{LogId, Moment, PartitionId, Position, Slot, StateMachine, codec};
@@ -9,7 +10,7 @@ use crate::output::Sink;
 use crate::partition::{Ledger, Partition, Point, RecordContext};
 use crate::transaction::lock_queue::LockQueue;
 use crate::transaction::queued::Queued;
-use crate::{Backlog, Output, Vacancy, release_0_1};
+use crate::{Backlog, Output, Summing, Vacancy, release_0_1};
 
 /// The version of a snapshot's header. A snapshot begins with eight bytes: seven for the length of
 /// the header, and one for this.
@@ -106,12 +107,39 @@ impl<S: StateMachine> Snapshot<S> {
         if !ledger.changes.values().all(Changes::is_intact) {
             return Err("its recorded changes do not match their checksum".into());
         }
+        let queued = || self.partition.queued().cloned().collect();
+        if ledger.queue.is_some() && LockQueue::restore::<S>(queued()).is_none() {
+            return Err("its lock queue could not be loaded".into());
+        }
         machine.audit()
+    }
+
+    /// As [`write_to`](Self::write_to), but fails with [`Altered`] unless the bytes are those of a
+    /// state that passes its audit. The caller must then discard what was written.
+    ///
+    /// The snapshot is encoded once before the audit, only to be summed, and is summed again as it is
+    /// written. So the audit finds a bit that changed before it, and the sums find one that changed
+    /// later. An audit after the write could not serve, since the write frees the state as it goes.
+    pub fn write_audited(self, to: &mut dyn Write) -> io::Result<()> {
+        let (mut before, mut written) = (Summing::new(io::sink()), Summing::new(to));
+        let partition = self.partition();
+        let altered = |fault| io::Error::other(Altered(format!("partition {partition}: {fault}")));
+        self.write_header(&mut before)?;
+        self.partition.machine.checkpoint(&mut before)?;
+        self.audit().map_err(altered)?;
+        self.write_to(&mut written)?;
+        let is_same = written.sum() == before.sum();
+        if is_same { Ok(()) } else { Err(altered("it changed while it was written".into())) }
     }
 
     /// Encodes the snapshot. It makes many small writes and adds no checksum, so the caller should
     /// buffer and checksum the stream.
     pub fn write_to(self, to: &mut dyn Write) -> io::Result<()> {
+        self.write_header(to)?;
+        self.partition.machine.into_checkpoint(to)
+    }
+
+    fn write_header(&self, to: &mut dyn Write) -> io::Result<()> {
         let Partition { id, restored, ledger, .. } = &self.partition;
         if ledger.release_0_1.is_some() {
             return Err(invalid("a partition has unfinished transactions of release 0.1"));
@@ -122,8 +150,7 @@ impl<S: StateMachine> Snapshot<S> {
             codec::encode(&(self.log, (id, restored, results, queued, outbox, trip_ms, changes)));
         let prefix = u64::from(HEADER_VERSION) << VERSION_SHIFT | head.len() as u64;
         to.write_all(&prefix.to_le_bytes())?;
-        to.write_all(&head)?;
-        self.partition.machine.into_checkpoint(to)
+        to.write_all(&head)
     }
 
     /// Reads exactly the bytes that [`write_to`](Self::write_to) wrote.
@@ -131,6 +158,18 @@ impl<S: StateMachine> Snapshot<S> {
         SnapshotHeader::read_from(from)?.read_state(from)
     }
 }
+
+/// State has changed in memory, though no command changed it. The text says which.
+#[derive(Debug)]
+pub struct Altered(pub String);
+
+impl fmt::Display for Altered {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the state has been altered in memory: {}", self.0)
+    }
+}
+
+impl std::error::Error for Altered {}
 
 /// The start of an encoded snapshot, which tells a reader whether it wants the rest.
 pub struct SnapshotHeader {
@@ -235,6 +274,14 @@ mod tests {
             alter(&mut snapshot.partition.ledger);
             assert!(snapshot.audit().is_err(), "alteration {index}");
         }
+    }
+
+    #[test]
+    fn a_stored_result_that_is_altered_is_not_written() {
+        let mut written = snapshot();
+        written.partition.ledger.results.window(ClientId(1), Principal(0)).spoil();
+        let error = written.write_audited(&mut io::sink()).unwrap_err();
+        assert!(error.downcast::<Altered>().is_ok());
     }
 
     /// The checksums are not saved, and a replica whose loads failed their audit would reload for ever.

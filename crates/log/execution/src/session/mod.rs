@@ -17,6 +17,7 @@ mod shares;
 pub(crate) mod window;
 
 use std::collections::{BTreeSet, HashMap};
+use std::hash::BuildHasher;
 
 use gridlog_protocol::log_format::REVIEWS_PER_SLOT;
 use gridlog_protocol::wire::frontend::Refusal;
@@ -34,17 +35,33 @@ const TREE_ENTRY_BYTES: usize = 40;
 /// The session table.
 ///
 /// Invariant: each session in `table` appears exactly once in `reviews`, and is counted in
-/// `shares`.
+/// `shares`. `checksum` is the sum of [`checksum`] over `table`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Stored")]
 pub(crate) struct Sessions {
     table: HashMap<ClientId, Session, Hasher>,
     /// The expiry queue, ordered by the log time at which to check each session. A renewal leaves
     /// the entry alone, and the check queues the session again if it is still alive.
     reviews: BTreeSet<(u64, ClientId)>,
     pub shares: Shares,
+    #[serde(skip)]
+    checksum: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+type Stored = (HashMap<ClientId, Session, Hasher>, BTreeSet<(u64, ClientId)>, Shares);
+
+impl From<Stored> for Sessions {
+    fn from((table, reviews, shares): Stored) -> Sessions {
+        let sessions = Sessions { table, reviews, shares, checksum: 0 };
+        Sessions { checksum: sessions.recomputed_checksum(), ..sessions }
+    }
+}
+
+fn checksum(client: ClientId, session: &Session) -> u64 {
+    Hasher::default().hash_one((client, session))
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Session {
     principal: Principal,
     floor: Seq,
@@ -112,16 +129,19 @@ impl Sessions {
         now_ms: u64,
         ttl_ms: u64,
     ) -> bool {
-        let alive = self.owned(client, principal).filter(|it| now_ms <= it.until_ms);
-        let Some(session) = alive else { return false };
-        session.raise_floor(floor);
-        session.until_ms = session.until_ms.max(now_ms + ttl_ms.max(session.promised_ttl_ms));
-        true
+        let is_owned = self.alive(client, now_ms).is_some_and(|it| it.principal == principal);
+        if is_owned {
+            self.change(client, |it| {
+                it.raise_floor(floor);
+                it.until_ms = it.until_ms.max(now_ms + ttl_ms.max(it.promised_ttl_ms));
+            });
+        }
+        is_owned
     }
 
     /// Overwrites a session's expiry time, to replay a renewal as release 0.1 applied it.
     pub fn set_end(&mut self, client: ClientId, until_ms: u64) {
-        self.table.entry(client).and_modify(|session| session.until_ms = until_ms);
+        self.change(client, |session| session.until_ms = until_ms);
     }
 
     /// The session's expiry time, or `None` if it has ended.
@@ -133,10 +153,12 @@ impl Sessions {
     /// partition `at`. A tenant that is over budget may still send each session's oldest command,
     /// and this keeps it from storing that result in many partitions.
     pub fn reserve(&mut self, client: ClientId, tenant: Principal, seq: Seq, at: PartitionId) {
-        if let Some(session) = self.owned(client, tenant).filter(|it| it.floor <= seq) {
-            session.raise_floor(seq);
-            session.reserved.get_or_insert(at);
-        }
+        self.change(client, |session| {
+            if session.principal == tenant && session.floor <= seq {
+                session.raise_floor(seq);
+                session.reserved.get_or_insert(at);
+            }
+        });
     }
 
     /// Checks that `command` belongs to a live session of its sender, and may store its result in
@@ -189,15 +211,30 @@ impl Sessions {
             else {
                 return;
             };
-            match self.table.get_mut(&client).filter(|session| now_ms <= session.until_ms) {
-                Some(session) => {
+            match self.end_ms(client, now_ms) {
+                Some(review_ms) => {
                     self.reviews.pop_first();
-                    session.review_ms = session.until_ms;
-                    self.reviews.insert((session.review_ms, client));
+                    self.change(client, |session| session.review_ms = review_ms);
+                    self.reviews.insert((review_ms, client));
                 }
                 None => self.remove(client),
             }
         }
+    }
+
+    /// Whether the invariant holds, which only bad memory can break.
+    pub fn is_intact(&self) -> bool {
+        let is_due = |(due_ms, client): &(u64, ClientId)| {
+            self.table.get(client).is_some_and(|session| session.review_ms == *due_ms)
+        };
+        self.checksum == self.recomputed_checksum()
+            && self.reviews.len() == self.table.len()
+            && self.reviews.iter().all(is_due)
+            && self.shares.are_of(self.table.values().map(|session| session.principal))
+    }
+
+    fn recomputed_checksum(&self) -> u64 {
+        self.table.iter().map(|(&client, it)| checksum(client, it)).fold(0, u64::wrapping_add)
     }
 
     pub fn len(&self) -> usize {
@@ -227,6 +264,7 @@ impl Sessions {
         let (review_ms, reserved) = (until_ms, None);
         let session = Session { principal, floor, until_ms, promised_ttl_ms, review_ms, reserved };
         self.table.insert(client, session);
+        self.checksum = self.checksum.wrapping_add(checksum(client, &session));
         self.reviews.insert((review_ms, client));
     }
 
@@ -234,13 +272,19 @@ impl Sessions {
         let session = self.table.remove(&client).expect("it is in the table");
         assert!(self.reviews.remove(&(session.review_ms, client)), "every session has a review");
         self.shares.give_back(session.principal);
+        self.checksum = self.checksum.wrapping_sub(checksum(client, &session));
         if self.table.capacity() > 4 * self.table.len() {
             self.table.shrink_to(2 * self.table.len());
         }
     }
 
-    fn owned(&mut self, client: ClientId, tenant: Principal) -> Option<&mut Session> {
-        self.table.get_mut(&client).filter(|session| session.principal == tenant)
+    /// Every change to a session comes through here, which keeps the checksum true.
+    fn change(&mut self, client: ClientId, change: impl FnOnce(&mut Session)) {
+        if let Some(session) = self.table.get_mut(&client) {
+            let others = self.checksum.wrapping_sub(checksum(client, session));
+            change(session);
+            self.checksum = others.wrapping_add(checksum(client, session));
+        }
     }
 
     #[inline]
@@ -259,5 +303,37 @@ impl Session {
     #[inline]
     fn is_reserved_elsewhere(&self, seq: Seq, home: PartitionId) -> bool {
         seq == self.floor && self.reserved.is_some_and(|reserved| reserved != home)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlog_protocol::codec;
+
+    use super::*;
+
+    const CLIENT: ClientId = ClientId(1);
+
+    #[test]
+    fn an_altered_session_is_found_even_after_it_has_been_renewed() {
+        let mut sessions = Sessions::default();
+        for client in (1..=3).map(ClientId) {
+            sessions.open(client, Principal(7), Term { until_ms: 100, ttl_ms: 100 }).unwrap();
+        }
+        sessions.close(ClientId(2), Principal(7)).unwrap();
+        assert_eq!(codec::decode(&codec::encode(&sessions)).ok().as_ref(), Some(&sessions));
+        let alterations: [fn(&mut Sessions); 5] = [
+            |_| {},
+            |it| it.table.get_mut(&CLIENT).unwrap().floor.0 ^= 1,
+            |it| it.table.get_mut(&CLIENT).unwrap().until_ms ^= 1,
+            |it| _ = it.reviews.pop_last(),
+            |it| it.shares.take(Principal(7)),
+        ];
+        for (index, alter) in alterations.into_iter().enumerate() {
+            let mut sessions = sessions.clone();
+            alter(&mut sessions);
+            assert!(sessions.renew(CLIENT, Principal(7), Seq(5), 50, 100));
+            assert_eq!(sessions.is_intact(), index == 0, "alteration {index}");
+        }
     }
 }

@@ -88,9 +88,9 @@ impl Results {
         digests.fold(0, u64::wrapping_add)
     }
 
-    /// Whether the results still match their digests.
+    /// Whether the results still match their checksums, and can be found by their sessions.
     pub fn are_intact(&self) -> bool {
-        self.windows.values().all(Window::is_intact)
+        self.windows.iter().all(|(client, it)| it.is_intact() && self.windows.contains_key(client))
     }
 
     pub fn is_empty(&self) -> bool {

@@ -65,6 +65,13 @@ impl Shares {
         self.capacity = self.capacities.values().copied().min();
     }
 
+    /// Whether the counts are those of sessions with these owners.
+    pub fn are_of(&self, owners: impl Iterator<Item = Principal>) -> bool {
+        let mut counted = Shares::default();
+        owners.for_each(|tenant| counted.take(tenant));
+        (counted.open, &counted.by_tenant) == (self.open, &self.by_tenant)
+    }
+
     pub fn capacity(&self) -> u32 {
         self.capacity.unwrap_or(MAX_SESSIONS)
     }

@@ -19,8 +19,8 @@ type Kept = (Seq, SmallVec<[u8; INLINE_RESULT_BYTES]>);
 
 /// The results of one session's recent commands, by sequence number.
 ///
-/// Invariant: `kept` is sorted by sequence number, and `long_bytes` and `digest` are the sums of
-/// [`long_bytes()`] and [`digest()`] over it. A command that has run is either in `kept` or below
+/// Invariant: `kept` is sorted by sequence number, and `long_bytes` is the sum of [`long_bytes()`] over
+/// it. `checksum` is the sum of [`digest()`] over it, plus `floor` and `tenant`. A command that has run is either in `kept` or below
 /// `floor`, so it cannot run again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Window {
@@ -31,7 +31,7 @@ pub(crate) struct Window {
     #[serde(skip)]
     long_bytes: usize,
     #[serde(skip)]
-    digest: u64,
+    checksum: u64,
     newest: Option<Box<Newest>>,
     tenant: Principal,
 }
@@ -69,27 +69,33 @@ pub(crate) enum Verdict<'a> {
 impl Window {
     pub(super) fn new(tenant: Principal) -> Window {
         let kept = VecDeque::with_capacity(1);
-        Window { floor: Seq(0), kept, long_bytes: 0, digest: 0, newest: None, tenant }
+        Window { floor: Seq(0), kept, long_bytes: 0, checksum: tenant.0, newest: None, tenant }
     }
 
     /// Restores the invariant of a window that has just been decoded.
     pub(super) fn recount(&mut self) {
         self.long_bytes = self.kept.iter().map(|(_, result)| long_bytes(result)).sum();
-        self.digest = self.recomputed_digest();
+        self.checksum = self.recomputed_checksum();
     }
 
     pub(super) fn is_intact(&self) -> bool {
-        self.digest == self.recomputed_digest()
+        self.checksum == self.recomputed_checksum()
     }
 
-    fn recomputed_digest(&self) -> u64 {
-        self.kept.iter().map(|(seq, it)| digest(*seq, it)).fold(0, u64::wrapping_add)
+    fn recomputed_checksum(&self) -> u64 {
+        let digests = self.kept.iter().map(|(seq, it)| digest(*seq, it));
+        digests.fold(self.checksum_if_empty(), u64::wrapping_add)
+    }
+
+    fn checksum_if_empty(&self) -> u64 {
+        self.floor.0.wrapping_add(self.tenant.0)
     }
 
     /// A digest of the results that are not below `floor`. It is zero if there are none.
     pub(super) fn digest_from(&self, floor: Seq) -> u64 {
         let below = self.kept.iter().take_while(|(seq, _)| *seq < floor);
-        below.map(|(seq, result)| digest(*seq, result)).fold(self.digest, u64::wrapping_sub)
+        let all = self.checksum.wrapping_sub(self.checksum_if_empty());
+        below.map(|(seq, result)| digest(*seq, result)).fold(all, u64::wrapping_sub)
     }
 
     pub(super) fn tenant(&self) -> Principal {
@@ -144,7 +150,7 @@ impl Window {
         }
         self.kept.insert(index, (seq, SmallVec::from_slice(result)));
         self.long_bytes += long_bytes(result);
-        self.digest = self.digest.wrapping_add(digest(seq, result));
+        self.checksum = self.checksum.wrapping_add(digest(seq, result));
         if floor == NO_FLOOR {
             self.count(seq);
             index = self.find(seq).expect("the newest is kept");
@@ -193,25 +199,31 @@ impl Window {
     fn forget(&mut self, seq: Seq) {
         if let Some((_, result)) = self.find(seq).ok().and_then(|index| self.kept.remove(index)) {
             self.discount(seq, &result);
-            self.floor = self.floor.max(Seq(seq.0 + 1));
+            self.set_floor(self.floor.max(Seq(seq.0 + 1)));
         }
     }
 
     #[inline]
     fn raise(&mut self, floor: Seq) {
         if floor > self.floor {
-            self.floor = floor;
+            self.set_floor(floor);
             while let Some((seq, result)) = self.kept.pop_front_if(|(seq, _)| *seq < floor) {
                 self.discount(seq, &result);
             }
         }
     }
 
+    #[inline]
+    fn set_floor(&mut self, floor: Seq) {
+        self.checksum = self.checksum.wrapping_add(floor.0.wrapping_sub(self.floor.0));
+        self.floor = floor;
+    }
+
     /// Restores the invariant after a result has been dropped.
     #[inline]
     fn discount(&mut self, seq: Seq, result: &[u8]) {
         self.long_bytes -= long_bytes(result);
-        self.digest = self.digest.wrapping_sub(digest(seq, result));
+        self.checksum = self.checksum.wrapping_sub(digest(seq, result));
     }
 
     /// Frees unused capacity. A stall makes every client's window long at once, and the window of a
@@ -272,6 +284,20 @@ mod tests {
         assert!(window.is_intact());
         window.spoil();
         assert!(!window.is_intact());
+    }
+
+    /// A floor that has fallen would let a command run twice.
+    #[test]
+    fn an_altered_floor_or_tenant_is_found_even_after_the_floor_has_risen_again() {
+        let alterations: [fn(&mut Window); 2] = [|it| it.floor.0 ^= 4, |it| it.tenant.0 ^= 4];
+        for alter in alterations {
+            let mut window = Window::new(Principal(3));
+            window.raise(Seq(5));
+            assert!(window.is_intact());
+            alter(&mut window);
+            window.raise(Seq(9));
+            assert!(!window.is_intact());
+        }
     }
 
     #[test]

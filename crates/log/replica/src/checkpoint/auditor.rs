@@ -4,14 +4,15 @@
 //! again. An *audit* recomputes a partition's digests from its contents. Replicas whose hashes agree,
 //! and which pass an audit, therefore hold the same.
 //!
-//! A partition is audited whenever it is written to a checkpoint or sent to another shard, when an
-//! operator asks, and slowly in the background. After a failure nothing more is written or sent, so the
-//! disk stays as it was, and the role has the state loaded from there.
+//! A partition is audited when an operator asks, and slowly in the background. State that is saved or
+//! sent follows one rule: its bytes are summed, then it is audited, and the bytes that leave must have
+//! that sum. After a failure nothing more is written or sent, so the disk stays as it was, and the role
+//! has the state loaded from there.
 
-use std::io;
+use std::io::{self, Write};
 
-use gridlog_execution::{PARTITION_BYTES, Snapshot};
-use gridlog_protocol::{PartitionId, Slot, StateMachine, alteration};
+use gridlog_execution::{Altered, GlobalState, PARTITION_BYTES, Snapshot};
+use gridlog_protocol::{PartitionId, Slot, StateMachine, alteration, codec};
 
 use super::copy_guard::CopyGuard;
 use crate::Tuning;
@@ -59,6 +60,10 @@ impl Auditor {
         guard: &CopyGuard,
         tuning: &Tuning,
     ) -> io::Result<()> {
+        for index in 0..lanes.count() {
+            let global = lanes.lock(index).checked_global();
+            lanes.encode_global(&global)?;
+        }
         let mut pass = Auditor { left: lanes.used_partitions(), steps_to_skip: 0 };
         while !pass.left.is_empty() {
             pass.audit_next(lanes, guard, tuning)?;
@@ -102,10 +107,27 @@ impl<S: StateMachine> Lanes<S> {
         self.check_unaltered()
     }
 
+    /// Writes a snapshot, and fails as [`audit`](Self::audit) does. What was written must then be
+    /// discarded.
+    pub fn write_audited(&self, snapshot: Snapshot<S>, to: &mut dyn Write) -> io::Result<()> {
+        self.check_unaltered()?;
+        if let Err(error) = snapshot.write_audited(to) {
+            let Altered(fault) = error.downcast()?;
+            self.alteration.lock().get_or_insert(fault);
+        }
+        self.check_unaltered()
+    }
+
+    /// Encodes a [checked](gridlog_execution::Lane::checked_global) global state, and fails as
+    /// [`audit`](Self::audit) does.
+    pub fn encode_global(&self, global: &GlobalState) -> io::Result<Vec<u8>> {
+        let encoded = codec::encode(global);
+        global.audit(&encoded).unwrap_or_else(alteration::report);
+        self.check_unaltered().map(|()| encoded)
+    }
+
     pub fn check_unaltered(&self) -> io::Result<()> {
-        self.alteration().map_or(Ok(()), |fault| {
-            Err(io::Error::other(format!("the state has been altered in memory: {fault}")))
-        })
+        self.alteration().map_or(Ok(()), |fault| Err(io::Error::other(Altered(fault))))
     }
 
     /// The first fault that has been found in this state, counting this thread's report.

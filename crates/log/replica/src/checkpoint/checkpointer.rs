@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use gridlog_execution::GlobalState;
+use gridlog_execution::{GlobalState, Summing};
 use gridlog_protocol::wire::catch_up::{FileId, FileInfo};
 use gridlog_protocol::{PartitionId, ShardId, Slot, StateMachine, Ticket, codec};
 use gridlog_storage::Fs;
@@ -165,7 +165,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
     /// full it is left empty, and if the chunk does not decode it is left alone. The replica then
     /// asks again.
     fn start_from(&mut self, chunk: &[u8]) -> io::Result<()> {
-        let Ok(global) = codec::decode::<GlobalState>(chunk) else {
+        let Some(Ok(global)) = Summing::unseal(chunk).map(codec::decode::<GlobalState>) else {
             tracing::warn!("the global state that another replica sent cannot be decoded");
             return Ok(());
         };

@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, Write};
 use std::sync::atomic::Ordering::Relaxed;
 
-use gridlog_execution::GlobalState;
+use gridlog_execution::{GlobalState, Summing};
 use gridlog_protocol::wire::catch_up::FileId;
-use gridlog_protocol::{PartitionId, Slot, StateMachine};
+use gridlog_protocol::{PartitionId, Slot, StateMachine, alteration, codec};
 use gridlog_storage::Fs;
 use gridlog_storage::checkpoint::{Floors, Manifest, Pace, bundle_of};
 use gridlog_storage::fs::is_out_of_space;
@@ -37,6 +37,8 @@ pub(crate) struct Checkpoint {
     global: GlobalState,
     /// It has every partition that has been used.
     floors: Floors,
+    /// The checksum of `global` and `floors`, which may wait for minutes to be written.
+    manifest_sum: u64,
     /// The files that remain to be written, each with the memory size of its contents.
     files: VecDeque<(FileId, u64)>,
     state_bytes: u64,
@@ -64,6 +66,7 @@ impl Checkpoint {
         journal_writer.copy_guard.on_measured(state_bytes);
         // A later change is in the journal, so the manifest does not depend on a snapshot of it.
         all.values_mut().for_each(|changed| *changed = global.slot().min(*changed));
+        let manifest_sum = sum_manifest(&global, &all);
         let mut files = BTreeMap::from([(FileId::Manifest, 0)]);
         let mut holding_newest: BTreeSet<_> = also.iter().copied().map(bundle_of).collect();
         for partition in changed.into_iter().chain(also) {
@@ -84,6 +87,7 @@ impl Checkpoint {
         Checkpoint {
             global,
             floors: all,
+            manifest_sum,
             files,
             state_bytes,
             journal_bytes,
@@ -165,7 +169,7 @@ impl Checkpoint {
         match self.files.pop_front() {
             None => Ok(()),
             Some((FileId::Manifest, _)) if self.is_stuck => Err(io::ErrorKind::StorageFull.into()),
-            Some((FileId::Manifest, _)) => self.write_manifest(journal_writer, pace),
+            Some((FileId::Manifest, _)) => self.write_manifest(lanes, journal_writer, pace),
             Some(file) => match self.write_if_it_fits(file, lanes, journal_writer, pace) {
                 Err(error) if is_out_of_space(&error) => {
                     self.is_stuck = true;
@@ -207,12 +211,18 @@ impl Checkpoint {
         if fits { files.write(id, log, pace, fill) } else { Err(io::ErrorKind::StorageFull.into()) }
     }
 
-    fn write_manifest<F: Fs>(
+    fn write_manifest<S: StateMachine, F: Fs>(
         &self,
+        lanes: &Lanes<S>,
         journal_writer: &JournalWriter<F>,
         pace: Pace,
     ) -> io::Result<()> {
         let (slot, log, floors) = (self.global.slot(), self.global.log(), self.floors.clone());
+        lanes.encode_global(&self.global)?;
+        if sum_manifest(&self.global, &floors) != self.manifest_sum {
+            alteration::report("a manifest changed while its snapshots were written");
+        }
+        lanes.check_unaltered()?;
         let manifest = Manifest { slot, log, floors, global: &self.global };
         journal_writer.files.write_manifest(manifest, pace)?;
         tracing::debug!(manifest_slot = %slot, "compacted");
@@ -221,6 +231,12 @@ impl Checkpoint {
         }
         journal_writer.on_checkpointed(slot, pace)
     }
+}
+
+fn sum_manifest(global: &GlobalState, floors: &Floors) -> u64 {
+    let mut summing = Summing::new(io::sink());
+    summing.write_all(&codec::encode(&(global, floors))).expect("a sink takes everything");
+    summing.sum()
 }
 
 /// Orders the files: snapshots, then bundles, then the manifest. Snapshots that have shrunk to
@@ -251,10 +267,37 @@ fn write_snapshots<S: StateMachine>(
     partitions.into_iter().try_fold(Slot::default(), |latest, partition| {
         let snapshot = lanes.snapshot(partition);
         let _counted = copy_guard.count_clone(snapshot.size_bytes());
-        lanes.audit(&snapshot)?;
         let slot = latest.max(snapshot.slot());
-        snapshot.write_to(to)?;
-        // A paced write can take minutes, and its file is about to replace a good one.
-        lanes.check_unaltered().map(|()| slot)
+        lanes.write_audited(snapshot, to).map(|()| slot)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use gridlog_kv::Store;
+    use gridlog_protocol::NodeId;
+    use gridlog_storage::MemFs;
+
+    use super::*;
+    use crate::Tuning;
+    use crate::checkpoint::checkpointer::Checkpointer;
+    use crate::runtime::schedules::log::{membership, setup};
+
+    /// A load would take that floor to show that a snapshot is missing.
+    #[test]
+    fn a_manifest_that_is_altered_while_it_waits_for_its_snapshots_is_not_written() {
+        let test = || {
+            let setup = setup(NodeId(0), &Arc::new(membership(1)), Tuning::tiny());
+            let Checkpointer { lanes, journal_writer, .. } =
+                Checkpointer::<Store, _>::new(MemFs::new(), &setup, false);
+            let survey = lanes.survey(Slot(0)).unwrap();
+            let mut checkpoint = Checkpoint::plan(&lanes, &journal_writer, survey, Vec::new());
+            checkpoint.floors.insert(PartitionId(1), Slot(1));
+            assert!(checkpoint.step(&lanes, &journal_writer, &mut |_| Ok(())).is_err());
+            assert!(lanes.alteration().is_some() && journal_writer.files.list().is_empty());
+        };
+        shuttle::check_random(test, 1);
+    }
 }

@@ -118,7 +118,7 @@ pub struct Recipients<F> {
 }
 
 impl<F: Fs> Recipients<F> {
-    /// All the folders must be empty.
+    /// All the folders must be empty. With none, every partition is checked and nothing is kept.
     pub fn new(
         cluster: ClusterId,
         first: Arc<Membership>,
@@ -138,12 +138,18 @@ impl<F: Fs> Recipients<F> {
     /// undecided transactions are aborted first.
     pub fn give<S: StateMachine>(&mut self, mut snapshot: Snapshot<S>) -> io::Result<()> {
         let shard = self.first.placement.shard_of(snapshot.partition());
-        let Some(replicas) = self.replicas.get(&shard) else { return Ok(()) };
+        if !self.replicas.is_empty() && !self.replicas.contains_key(&shard) {
+            return Ok(());
+        }
         snapshot.abort_undecided();
         snapshot.leave_log();
+        let Some(replicas) = self.replicas.get(&shard) else {
+            return snapshot.write_audited(&mut io::sink());
+        };
         self.floors.entry(shard).or_default().insert(snapshot.partition(), snapshot.slot());
         if snapshot.size_bytes() >= Tuning::default().large_partition_bytes {
-            let fill = |to: &mut dyn Write| snapshot.clone().write_to(to).map(|()| snapshot.slot());
+            let fill =
+                |to: &mut dyn Write| snapshot.clone().write_audited(to).map(|()| snapshot.slot());
             let own = FileId::Snapshot(snapshot.partition());
             return replicas
                 .iter()
@@ -157,7 +163,7 @@ impl<F: Fs> Recipients<F> {
             self.scratch.open(&name)
         }?;
         let mut bytes = Vec::new();
-        snapshot.write_to(&mut bytes)?;
+        snapshot.write_audited(&mut bytes)?;
         file.append(&bytes)
     }
 

@@ -269,18 +269,18 @@ impl<S: StateMachine> Lanes<S> {
     pub fn survey(&self, since: Slot) -> Option<Survey> {
         let _staying_put = self.moved.lock();
         let mut survey = Survey {
-            global: self.global(),
+            global: self.lock(0).checked_global(),
             all: BTreeMap::new(),
             changed: Vec::new(),
             state_bytes: 0,
         };
         for cell in &self.cells {
-            let lane = &cell.write().lane;
+            let lane = &mut cell.write().lane;
             if lane.has_pending() || lane.global().placed_at() != survey.global.placed_at() {
                 return None;
             }
             if lane.global().slot() < survey.global.slot() {
-                survey.global = lane.global().clone();
+                survey.global = lane.checked_global();
             }
             survey.all.extend(lane.last_changes());
             survey.changed.extend(lane.changed_since(since));

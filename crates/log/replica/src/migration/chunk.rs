@@ -3,11 +3,13 @@
 //!
 //! This runs on the checkpointer's thread. A lane pauses only to have partitions cloned, or to
 //! apply the last few records that an imported partition has missed.
+//!
+//! A chunk ends in a checksum, because it waits in the memory of both replicas while it is sent.
 
 use std::cmp::Reverse;
-use std::io::{self, BufRead};
+use std::io::{self, BufRead, Write};
 
-use gridlog_execution::Snapshot;
+use gridlog_execution::{Snapshot, Summing};
 use gridlog_protocol::wire::migration::Wanted;
 use gridlog_protocol::wire::status::{Weight, Weights};
 use gridlog_protocol::{PartitionId, PartitionSet, ShardId, Slot, StateMachine, codec};
@@ -53,31 +55,40 @@ impl<S: StateMachine> Lanes<S> {
         })
     }
 
+    /// Gives `None` if this replica lacks what is wanted, or its state has been altered.
     pub fn export(&self, wanted: Wanted, tuning: &Tuning) -> io::Result<Option<Chunk>> {
-        let chunk = |through, bytes: Vec<u8>| Chunk {
+        let built = self.build_chunk(wanted, tuning);
+        if self.alteration().is_some() { Ok(None) } else { built }
+    }
+
+    fn build_chunk(&self, wanted: Wanted, tuning: &Tuning) -> io::Result<Option<Chunk>> {
+        let chunk = |through, bytes: Summing<Vec<u8>>| Chunk {
             through,
-            bytes: bytes.into(),
+            bytes: bytes.seal().into(),
             piece_bytes: tuning.chunk_bytes.saturating_mul(4),
         };
         let (partitions, since) = match wanted {
             Wanted::Partitions { partitions, since } => (partitions, since),
             Wanted::GlobalState(shard) => {
-                let global = self.global().for_vacant(shard);
-                return Ok(global.map(|global| chunk(global.slot(), codec::encode(&global))));
+                let global = self.lock(0).checked_global();
+                let Some(global) = global.for_vacant(shard) else { return Ok(None) };
+                let mut bytes = Summing::new(Vec::new());
+                bytes.write_all(&self.encode_global(&global)?)?;
+                return Ok(Some(chunk(global.slot(), bytes)));
             }
         };
         let (header, snapshots) = self.gather(partitions, tuning.migration_chunk_bytes);
-        let is_altered =
-            || self.alteration().is_some() || snapshots.iter().any(|it| self.audit(it).is_err());
-        if header.partitions.is_empty() || header.from < since || is_altered() {
+        if header.partitions.is_empty() || header.from < since {
             return Ok(None);
         }
         let head = codec::encode(&header);
-        let mut bytes = [&(head.len() as u32).to_le_bytes()[..], &head].concat();
         // Reserve once, since reallocating would hold two copies. Untouched pages take no memory.
-        bytes.reserve(snapshots.iter().map(|snapshot| snapshot.size_bytes() as usize).sum());
-        snapshots.into_iter().try_for_each(|snapshot| snapshot.write_to(&mut bytes))?;
-        Ok(self.alteration().is_none().then(|| chunk(header.through, bytes)))
+        let state_bytes: u64 = snapshots.iter().map(Snapshot::size_bytes).sum();
+        let mut bytes = Summing::new(Vec::with_capacity(head.len() + state_bytes as usize));
+        bytes.write_all(&(head.len() as u32).to_le_bytes())?;
+        bytes.write_all(&head)?;
+        snapshots.into_iter().try_for_each(|snapshot| self.write_audited(snapshot, &mut bytes))?;
+        Ok(Some(chunk(header.through, bytes)))
     }
 
     /// Clones partitions of `wanted` until they amount to `most_bytes`.
@@ -105,7 +116,8 @@ impl<S: StateMachine> Lanes<S> {
 
     /// Installs a chunk. If the lanes have come to need later snapshots, the rest of it is dropped.
     /// If a snapshot does not decode, that partition and those after it stay pending.
-    pub fn import(&self, mut chunk: &[u8]) -> io::Result<()> {
+    pub fn import(&self, chunk: &[u8]) -> io::Result<()> {
+        let mut chunk = Summing::unseal(chunk).ok_or_else(garbled)?;
         let header = read_header(&mut chunk)?;
         while !chunk.is_empty() {
             if !self.admit(Snapshot::read_from(&mut chunk)?, &header) {
@@ -186,8 +198,11 @@ impl<S: StateMachine> Lanes<S> {
     }
 }
 
+fn garbled() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "a migration chunk is garbled")
+}
+
 fn read_header(chunk: &mut &[u8]) -> io::Result<ChunkHeader> {
-    let garbled = || io::Error::new(io::ErrorKind::InvalidData, "a migration chunk is garbled");
     let (length, rest) = chunk.split_first_chunk().ok_or_else(garbled)?;
     let head = rest.get(..u32::from_le_bytes(*length) as usize).ok_or_else(garbled)?;
     let header = codec::decode(head).map_err(|_| garbled())?;

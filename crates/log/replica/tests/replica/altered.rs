@@ -17,6 +17,8 @@ use crate::shard::{Shard, TICK};
 thread_local! {
     /// What goes wrong with the next command, read or snapshot. A replay of it is sound.
     static FAULT: Cell<Option<fn(&mut Counter)>> = const { Cell::new(None) };
+    /// What goes wrong with the next snapshot after it has passed its audit.
+    static LATE_FAULT: Cell<Option<fn(&mut Counter)>> = const { Cell::new(None) };
 }
 
 /// A partition that has run this many commands has a file of its own.
@@ -62,6 +64,11 @@ impl StateMachine for Counter {
         let mut written = self.clone();
         FAULT.take().inspect(|fault| fault(&mut written));
         to.write_all(&written.count.to_le_bytes())
+    }
+
+    fn into_checkpoint(mut self, to: &mut dyn io::Write) -> io::Result<()> {
+        LATE_FAULT.take().inspect(|fault| fault(&mut self));
+        self.checkpoint(to)
     }
 
     fn restore(_: PartitionId, from: &mut dyn io::BufRead) -> io::Result<Self> {
@@ -124,6 +131,14 @@ impl Rig {
         };
         self.executor.save().unwrap();
         outcome
+    }
+
+    fn export(&mut self, wanted: Wanted) -> Option<Vec<u8>> {
+        let events = self.executor.run(Job::Migration(Task::Export { id: Ticket(0), wanted }));
+        match events.unwrap().remove(0) {
+            Event::Migration(Report::Exported { chunk, .. }) => chunk.map(|it| it.bytes.to_vec()),
+            other => panic!("{other:?}"),
+        }
     }
 
     fn audit(&mut self) -> Option<String> {
@@ -301,4 +316,48 @@ fn what_is_altered_after_its_audit_reaches_no_checkpoint_and_no_other_shard() {
         events[..],
         [Event::Migration(Report::Exported { chunk: None, .. }), Event::Altered(_)]
     ));
+}
+
+fn every_partition() -> Wanted {
+    Wanted::Partitions { partitions: Placement::even(1).map.held_by(ShardId(0)), since: Slot(0) }
+}
+
+/// The state machine reports nothing, and would load the wrong count without complaint.
+#[test]
+fn a_bit_that_changes_unnoticed_during_the_write_reaches_no_checkpoint_and_no_other_shard() {
+    let mut rig = Rig::new(Tuning { migration_chunk_bytes: 1 << 20, ..Tuning::tiny() });
+    LATE_FAULT.set(FLIP);
+    while rig.executor.checkpoint().unwrap() {}
+    assert_eq!(rig.alarms(), 1);
+    rig.assert_is_healed_by_a_load();
+
+    assert!(rig.export(every_partition()).is_some());
+    LATE_FAULT.set(FLIP);
+    assert_eq!(rig.export(every_partition()), None);
+}
+
+#[test]
+fn a_chunk_in_which_any_bit_has_changed_on_its_way_is_not_installed() {
+    let mut rig = Rig::new(Tuning { migration_chunk_bytes: 1, ..without_checkpoints() });
+    let sound = rig.export(every_partition()).unwrap();
+    let mut is_taken = |chunk: Vec<u8>| {
+        let events = rig.twin.run(Job::Migration(Task::Import(chunk.into()))).unwrap();
+        matches!(events[..], [Event::Migration(Report::Imported)])
+    };
+    assert!(is_taken(sound.clone()));
+    for bit in sound.len().saturating_sub(200) * 8..sound.len() * 8 {
+        let mut chunk = sound.clone();
+        chunk[bit / 8] ^= 1 << (bit % 8);
+        assert!(!is_taken(chunk), "bit {bit}");
+    }
+}
+
+#[test]
+fn a_global_state_that_has_changed_on_its_way_replaces_no_disk() {
+    let mut rig = Rig::new(without_checkpoints());
+    let mut chunk = rig.export(Wanted::GlobalState(ShardId(1))).unwrap();
+    // The ID of the log, which would decode.
+    chunk[1] ^= 2;
+    rig.executor.run(Job::Migration(Task::StartFrom(chunk.into()))).unwrap();
+    rig.assert_is_healed_by_a_load();
 }

@@ -1,10 +1,11 @@
 //! Files that have gone back in time, come from elsewhere, or cannot be read.
 
 use std::io;
+use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gridlog_execution::GlobalState;
+use gridlog_execution::{GlobalState, Summing};
 use gridlog_kv::{Op, Store};
 use gridlog_protocol::wire::value::Body;
 use gridlog_protocol::{
@@ -549,8 +550,9 @@ fn a_manifest_from_before_a_move_does_not_let_the_log_replace_the_moved_partitio
     let early = MemFs::new();
     let setup = setup(NodeId(0), &shard.first, Tuning::tiny());
     let mut executor = Inline::<Store, _>::new(early.clone(), setup);
-    let genesis = codec::encode(&GlobalState::genesis(&shard.first));
-    executor.run(Job::Migration(Task::StartFrom(genesis.into()))).unwrap();
+    let mut genesis = Summing::new(Vec::new());
+    genesis.write_all(&codec::encode(&GlobalState::genesis(&shard.first))).unwrap();
+    executor.run(Job::Migration(Task::StartFrom(genesis.seal().into()))).unwrap();
     let fs = shard.nodes[0].fs.clone();
     fs.put_file("base", Some(early.snapshot().0["base"].clone()));
     fs.damage(&names(&fs, "pack-")[0], 100).unwrap();

@@ -4,7 +4,7 @@
 use std::io::{self, BufRead, Read, Write};
 
 use gridlog_protocol::wire::catch_up::{FileId, FileInfo};
-use gridlog_protocol::{Slot, codec};
+use gridlog_protocol::{Slot, alteration, codec};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -152,12 +152,18 @@ impl Write for FileMeter {
     }
 }
 
+/// Writes a file, which is about to replace a good one. So its bytes are summed as they enter and leave
+/// each buffer, in case a bit changes while they wait there.
 pub(super) struct FileWriter<'a, D> {
     draft: Draft<D>,
     pace: Pace<'a>,
     salt: Salt,
     block: Vec<u8>,
     framed: Vec<u8>,
+    /// The sums of all that has entered `block`, left it, and entered `framed`.
+    taken: Xxh3,
+    passed_on: Xxh3,
+    sealed: Xxh3,
 }
 
 impl<'a, D: File> FileWriter<'a, D> {
@@ -168,7 +174,10 @@ impl<'a, D: File> FileWriter<'a, D> {
         let salt = earlier.map_or(Salt::default(), |salt| Salt(salt.0.wrapping_add(1)));
         let mut framed = SNAPSHOT_FORMAT.preamble(salt);
         frame::append_value(salt, &mut framed, &header);
-        FileWriter { draft: Draft::new(file, stride), pace, salt, block: Vec::new(), framed }
+        let (taken, passed_on, mut sealed) = (Xxh3::new(), Xxh3::new(), Xxh3::new());
+        sealed.update(&framed);
+        let draft = Draft::new(file, stride);
+        FileWriter { draft, pace, salt, block: Vec::new(), framed, taken, passed_on, sealed }
     }
 
     pub(super) fn finish(mut self, id: FileId, slot: Slot) -> io::Result<FileInfo> {
@@ -180,6 +189,13 @@ impl<'a, D: File> FileWriter<'a, D> {
         let Draft { file, bytes, stride, .. } = &self.draft;
         shrink(file, *bytes, *stride, &mut |_| (self.pace)(stride.0))?;
         self.draft.append(&self.framed, self.pace)?;
+        if self.taken.digest() != self.passed_on.digest()
+            || self.sealed.digest() != self.draft.hash.digest()
+        {
+            let fault = "a checkpoint file changed in memory while it was written";
+            alteration::report(fault);
+            return Err(io::Error::other(fault));
+        }
         self.draft.finish(id, slot, self.pace)
     }
 
@@ -193,8 +209,11 @@ impl<'a, D: File> FileWriter<'a, D> {
     }
 
     fn frame_block(&mut self) {
-        let salt = self.salt.at(self.draft.bytes + self.framed.len() as u64);
+        let start = self.framed.len();
+        let salt = self.salt.at(self.draft.bytes + start as u64);
         frame::append(salt, &mut self.framed, |framed| framed.append(&mut self.block));
+        self.sealed.update(&self.framed[start..]);
+        self.passed_on.update(&self.framed[start + frame::HEADER_BYTES..]);
     }
 }
 
@@ -205,6 +224,7 @@ impl<D: File> Write for FileWriter<'_, D> {
             self.write_whole_pages()?;
         }
         let taken = bytes.len().min(BLOCK_BYTES - self.block.len());
+        self.taken.update(&bytes[..taken]);
         self.block.extend_from_slice(&bytes[..taken]);
         Ok(taken)
     }
@@ -299,5 +319,30 @@ impl<D: File> Read for Hashed<D> {
         self.offset += read as u64;
         self.hash.update(&buffer[..read]);
         Ok(read)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlog_protocol::{ClusterId, ShardId};
+
+    use super::*;
+    use crate::checkpoint::Owner;
+    use crate::{Fs, MemFs};
+
+    #[test]
+    fn a_file_is_not_finished_if_a_bit_changes_in_either_of_its_buffers() {
+        let (id, owner) = (FileId::Manifest, Owner { cluster: ClusterId(1), shard: ShardId(0) });
+        let header = Header { origin: Origin { owner, log: None }, id };
+        for (in_block, in_framed) in [(0, 0), (1, 0), (0, 1)] {
+            let (file, pace) = (MemFs::new().create("draft").unwrap(), &mut |_| Ok(()));
+            let mut writer = FileWriter::new(file, header, Stride::SHORT, pace);
+            writer.write_all(&vec![7; BLOCK_BYTES + 1]).unwrap();
+            writer.block[0] ^= in_block;
+            writer.framed[0] ^= in_framed;
+            let is_sound = in_block == in_framed;
+            assert_eq!(writer.finish(id, Slot(1)).is_ok(), is_sound);
+            assert_eq!(alteration::take().is_none(), is_sound);
+        }
     }
 }

@@ -9,7 +9,7 @@
 mod disk;
 #[allow(dead_code, reason = "only the membership is needed here")]
 #[path = "../../../tests/replica/log.rs"]
-mod log;
+pub(crate) mod log;
 mod replica;
 mod scheduler;
 pub(crate) mod time;

@@ -11,6 +11,9 @@ impl Store {
     /// from those, and used in answers, is derived again.
     pub fn audit(&self) -> Result<(), &'static str> {
         let (mut digest, mut waiting) = (0u64, vec![DirectoryId::ROOT]);
+        if self.directory(DirectoryId::ROOT).id != 0 {
+            return Err("the root has another ID");
+        }
         while let Some(id) = waiting.pop() {
             let (directory, mut used) = (self.directory(id), Usage::ZERO);
             digest = digest.wrapping_add(limits_digest(directory.id(), directory.limits()));
@@ -49,6 +52,7 @@ impl Store {
         let leads_back = |id: DirectoryId| {
             (id.0 as usize) < self.directories.len()
                 && (self.directory(id).parent, self.directory(id).name()) == (parent, name)
+                && self.directory(id).id == record.id
         };
         if !contents.is_none_or(leads_back) {
             return Err("a directory and its entry disagree");
@@ -72,15 +76,18 @@ mod tests {
 
     const DIRECTORY: DirectoryId = DirectoryId(2);
 
+    fn record(kind: Kind, id: u64) -> Record {
+        let (size, mode, owner, mtime_ms) = (u64::from(kind == Kind::File), 0, 0, 0);
+        Record { kind, id, size, mode, owner, mtime_ms, version: 1, grant: None }
+    }
+
     fn store() -> Store {
         let mut store = Store::new();
         let directories = ["/v", "/v/d", "/v/e"].map(|path| (path.to_owned(), Kind::Directory));
         let files = (0..200).map(|n| (format!("/v/d/file-{n}"), Kind::File));
         for ((path, kind), id) in directories.into_iter().chain(files).zip(1..) {
-            let (size, mode, owner, mtime_ms) = (u64::from(kind == Kind::File), 0, 0, 0);
-            let record = Record { kind, id, size, mode, owner, mtime_ms, version: 1, grant: None };
             let place = store.locate(Path::parse(&path).unwrap()).unwrap();
-            store.set(&place, Some(&record));
+            store.set(&place, Some(&record(kind, id)));
         }
         store.set_limits(DIRECTORY, Usage::limited_to(Some(1000), None));
         store
@@ -99,6 +106,19 @@ mod tests {
                 assert_eq!(store.digest(), sound.digest());
                 assert!(store.audit().is_err(), "bit {bit} of {name}");
             }
+        }
+    }
+
+    /// Its entries are then summed under the wrong ID, so a load would reject their snapshot.
+    #[test]
+    fn an_id_that_changed_while_its_directory_was_empty_is_found() {
+        let mut stores =
+            [(Store::new(), DirectoryId::ROOT, "/w"), (store(), DirectoryId(3), "/v/e/w")];
+        for (store, empty, path) in &mut stores {
+            store.directory_mut(*empty).id ^= 1 << 20;
+            let place = store.locate(Path::parse(path).unwrap()).unwrap();
+            store.set(&place, Some(&record(Kind::Directory, 999)));
+            assert!(store.audit().is_err(), "{path}");
         }
     }
 
