@@ -13,7 +13,7 @@ This was the case of `altered-memory-is-read-before-its-audit`, which stays open
 - The lane collects the report before it hands anything over. From then on the lanes give out no reply, vote or state hash, and no checkpoint or move passes its audit.
   The replica does not confirm the reads to their batcher, stops serving, and loads its disk as after a failed audit. The commands of those rounds are in the log, so they run again on sound state.
 - A snapshot is given up if a page fails while it is being written. An independent review flipped a bit after the audit and during that paced write. The bad file replaced the good one,
-  and a lone replica never loaded again. That gap was older than the checksum.
+  and a lone replica never loaded again. That gap was older than the checksum, and is now [closed for all that a snapshot holds](altered-snapshot-replaces-the-good-file.md).
 
 The report is kept for each thread. No method of `StateMachine` can return an error, and a new method that asked a partition would have to be called after each of the others.
 A panic would have been simpler. But it ends the node's other roles too, and needs something to start the process again.
@@ -46,6 +46,5 @@ A leaf of the longest names is about six times as large as one of usual names, a
 - The rest of the state is [checked only by audits, or not at all](altered-memory-passes-verify.md#what-remains). That includes each directory's own record, with its usage, its limits and its pointer to its entries,
   and the branches of a large directory's tree. A wrong bit in a branch can lead a lookup to a sound leaf that lacks the name.
 - A bit can change between the check and the use. If that happens during a change, the new checksum covers the wrong bit, and only the audit finds it.
-- If a bit changes during the write of a snapshot, in anything but a page of entries, that file can still be bad and replace a good one. The replica then needs a peer or the whole log.
 - An operation that carries on with a garbled page may panic. The node then ends without having answered, and must be started again.
 - The key-value store makes no such checks.

@@ -33,5 +33,5 @@ since a sidecar's key must not be able to keep replicas busy. It also fails whil
 No program on one machine can close that gap. More checks would narrow it further, but a bit can still change after the last check, in the answer or in the code that checks it.
 Only ECC memory, or clients that compare the answers of several replicas, can do more.
 
-Audits do not cover the session table, the placement, open transactions with their reservations, or buffers. A change there is found by the state hashes once it alters a result, and not before.
+The session table and the placement [are audited less often](altered-snapshot-replaces-the-good-file.md). Audits do not cover open transactions with their reservations, or buffers. A change there is found by the state hashes once it alters a result, and not before.
 A state machine that does not implement `audit` has only its stored results and recorded changes audited.
