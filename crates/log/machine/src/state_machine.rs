@@ -65,7 +65,8 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
     /// the partition is [stopped](crate::Growth::Stopped). Replicas need not agree on this number.
     fn size_bytes(&self) -> u64;
 
-    /// Writes the contents in a form that [`restore`](Self::restore) can read.
+    /// Writes the contents in a form that [`restore`](Self::restore) can read. Each call on one
+    /// clone must write the same bytes: the replica compares two, and takes a difference for bad memory.
     fn checkpoint(&self, to: &mut dyn io::Write) -> io::Result<()>;
 
     /// Reads back exactly the bytes that [`checkpoint`](Self::checkpoint) wrote.

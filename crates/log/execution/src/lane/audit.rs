@@ -45,6 +45,14 @@ impl<S: StateMachine> Lane<S> {
         global
     }
 
+    /// [Reports](alteration) if the session table has been altered. The table decides which commands
+    /// run and which results are kept, so no snapshot is sound unless it passes afterwards.
+    pub fn check_sessions(&self) {
+        if !self.global.sessions.match_checksum() {
+            alteration::report("the session table does not match its checksum");
+        }
+    }
+
     pub(super) fn check_counters(&mut self) {
         if counters(&self.global, &mut self.scratch) != self.checksums.counters {
             alteration::report("the global state's counters do not match their checksum");

@@ -131,9 +131,10 @@ impl Sessions {
     ) -> bool {
         let is_owned = self.alive(client, now_ms).is_some_and(|it| it.principal == principal);
         if is_owned {
-            self.change(client, |it| {
-                it.raise_floor(floor);
-                it.until_ms = it.until_ms.max(now_ms + ttl_ms.max(it.promised_ttl_ms));
+            self.change(client, |session| {
+                session.raise_floor(floor);
+                let until_ms = now_ms + ttl_ms.max(session.promised_ttl_ms);
+                session.until_ms = session.until_ms.max(until_ms);
             });
         }
         is_owned
@@ -227,10 +228,15 @@ impl Sessions {
         let is_due = |(due_ms, client): &(u64, ClientId)| {
             self.table.get(client).is_some_and(|session| session.review_ms == *due_ms)
         };
-        self.checksum == self.recomputed_checksum()
+        self.match_checksum()
             && self.reviews.len() == self.table.len()
             && self.reviews.iter().all(is_due)
             && self.shares.are_of(self.table.values().map(|session| session.principal))
+    }
+
+    /// The quick part of [`is_intact`](Self::is_intact). It stays false after the altered session ends.
+    pub fn match_checksum(&self) -> bool {
+        self.checksum == self.recomputed_checksum()
     }
 
     fn recomputed_checksum(&self) -> u64 {

@@ -7,7 +7,7 @@
 use std::collections::HashMap;
 use std::ops::{Deref, DerefMut};
 
-use gridlog_protocol::{ClientId, Principal, Seq};
+use gridlog_protocol::{ClientId, Principal, Seq, alteration};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -23,11 +23,13 @@ const TABLE_BYTES_PER_WINDOW: u64 = 2 * size_of::<(ClientId, Window)>() as u64;
 
 /// One partition's stored results, for all sessions.
 ///
-/// Invariant: each tenant's entry in `holdings` is the sum of [`charge_for`] over its windows.
+/// Invariant: each tenant's entry in `holdings` is the sum of [`charge_for`] over its windows, and
+/// `clients_sum` is the wrapping sum of the keys of `windows`.
 #[derive(Debug, Default)]
 pub(crate) struct Results {
     windows: Windows,
     holdings: ByTenant,
+    clients_sum: u64,
 }
 
 /// Bytes by tenant, sorted by tenant. Most partitions have only one.
@@ -47,6 +49,7 @@ impl Results {
     pub fn window(&mut self, client: ClientId, tenant: Principal) -> WindowMut<'_> {
         let window = self.windows.entry(client).or_insert_with(|| {
             let window = Window::new(tenant);
+            self.clients_sum = self.clients_sum.wrapping_add(client.0);
             *self.holdings.of(tenant) += charge_for(&window);
             window
         });
@@ -68,13 +71,20 @@ impl Results {
     /// replicas may sweep at different times and still answer alike.
     pub fn sweep(&mut self, lowest_floor: impl Fn(ClientId) -> Option<Seq>) {
         self.holdings = ByTenant::default();
+        let mut unseen = std::mem::take(&mut self.clients_sum);
         self.windows.retain(|&client, window| {
+            unseen = unseen.wrapping_sub(client.0);
             let is_needed = lowest_floor(client).is_some_and(|floor| window.sweep(floor));
             if is_needed {
                 *self.holdings.of(window.tenant()) += charge_for(window);
+                self.clients_sum = self.clients_sum.wrapping_add(client.0);
             }
             is_needed
         });
+        // A window under an altered ID has just been dropped, so no audit could find it.
+        if unseen != 0 {
+            alteration::report("stored results are not under their session's ID");
+        }
         self.windows.shrink_to(self.windows.len() * 2);
     }
 
@@ -88,9 +98,10 @@ impl Results {
         digests.fold(0, u64::wrapping_add)
     }
 
-    /// Whether the results still match their checksums, and can be found by their sessions.
+    /// Whether the results still match their checksums.
     pub fn are_intact(&self) -> bool {
-        self.windows.iter().all(|(client, it)| it.is_intact() && self.windows.contains_key(client))
+        self.clients_sum == sum_clients(&self.windows)
+            && self.windows.values().all(Window::is_intact)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -101,6 +112,10 @@ impl Results {
     pub fn holdings(&self) -> impl Iterator<Item = (Principal, u64)> {
         self.holdings.0.iter().copied()
     }
+}
+
+fn sum_clients(windows: &Windows) -> u64 {
+    windows.keys().fold(0, |sum, client| sum.wrapping_add(client.0))
 }
 
 #[inline]
@@ -150,13 +165,13 @@ impl From<Windows> for Results {
     fn from(windows: Windows) -> Results {
         let mut holdings = ByTenant::default();
         windows.values().for_each(|window| *holdings.of(window.tenant()) += charge_for(window));
-        Results { windows, holdings }
+        Results { clients_sum: sum_clients(&windows), windows, holdings }
     }
 }
 
 impl Clone for Results {
     fn clone(&self) -> Results {
-        self.windows.clone().into()
+        Results { clients_sum: self.clients_sum, ..self.windows.clone().into() }
     }
 }
 
@@ -171,5 +186,30 @@ impl<'de> Deserialize<'de> for Results {
         let mut windows = Windows::deserialize(deserializer)?;
         windows.values_mut().for_each(Window::recount);
         Ok(windows.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlog_protocol::wire::frontend::NO_FLOOR;
+
+    use super::*;
+
+    /// Without its results, a repeat of the session's command would run again.
+    #[test]
+    fn results_under_an_altered_id_fail_an_audit_and_are_not_swept_in_silence() {
+        let (mut results, client) = (Results::default(), ClientId(1));
+        let floor = |it| (it == client).then_some(NO_FLOOR);
+        for client in [client, ClientId(2)] {
+            results.window(client, Principal(0)).keep(Seq(1), NO_FLOOR, b"done");
+        }
+        results.sweep(floor);
+        assert!(results.clone().are_intact() && alteration::take().is_none());
+
+        let window = results.windows.remove(&client).unwrap();
+        results.windows.insert(ClientId(client.0 ^ 64), window);
+        assert!(!results.clone().are_intact());
+        results.sweep(floor);
+        assert!(alteration::take().is_some());
     }
 }

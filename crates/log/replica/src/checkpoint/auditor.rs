@@ -126,6 +126,13 @@ impl<S: StateMachine> Lanes<S> {
         self.check_unaltered().map(|()| encoded)
     }
 
+    /// Must follow the snapshots of a file or a chunk, and fails as [`audit`](Self::audit) does. It
+    /// pauses each lane for one pass over its sessions.
+    pub fn check_sessions(&self) -> io::Result<()> {
+        (0..self.count()).for_each(|index| self.lock(index).check_sessions());
+        self.check_unaltered()
+    }
+
     pub fn check_unaltered(&self) -> io::Result<()> {
         self.alteration().map_or(Ok(()), |fault| Err(io::Error::other(Altered(fault))))
     }

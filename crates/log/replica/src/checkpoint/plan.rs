@@ -264,12 +264,13 @@ fn write_snapshots<S: StateMachine>(
     partitions: impl IntoIterator<Item = PartitionId>,
     to: &mut dyn Write,
 ) -> io::Result<Slot> {
-    partitions.into_iter().try_fold(Slot::default(), |latest, partition| {
+    let latest = partitions.into_iter().try_fold(Slot::default(), |latest, partition| {
         let snapshot = lanes.snapshot(partition);
         let _counted = copy_guard.count_clone(snapshot.size_bytes());
         let slot = latest.max(snapshot.slot());
         lanes.write_audited(snapshot, to).map(|()| slot)
-    })
+    })?;
+    lanes.check_sessions().map(|()| latest)
 }
 
 #[cfg(test)]

@@ -88,6 +88,7 @@ impl<S: StateMachine> Lanes<S> {
         bytes.write_all(&(head.len() as u32).to_le_bytes())?;
         bytes.write_all(&head)?;
         snapshots.into_iter().try_for_each(|snapshot| self.write_audited(snapshot, &mut bytes))?;
+        self.check_sessions()?;
         Ok(Some(chunk(header.through, bytes)))
     }
 
