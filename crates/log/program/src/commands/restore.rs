@@ -3,17 +3,17 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use gridlog_backup::{
-    Disputed, Error, GenerationChoice, Grounds, Manifest, Place, Reservation, check,
-    check_made_for, check_vacant, restore, verify,
+    Disputed, Error, GenerationChoice, Grounds, Manifest, Place, Reservation, check_made_for,
+    check_vacant, verify,
 };
 use gridlog_cluster::{CONFIG_FILE, Config, Layout, LocalCluster};
 use gridlog_protocol::{Generation, Member};
 
 use super::backup::{progress, warn_if_uneven};
 use super::host::members_on;
-use crate::built_in::BuiltIn;
 use crate::common::{ConfigPath, block_on, say};
-use crate::escape;
+use crate::machines::Machines;
+use crate::{escape, naming};
 
 /// Make a new cluster from a backup
 ///
@@ -103,11 +103,12 @@ pub async fn announce(reservation: &Reservation, config: &Config) {
 pub struct Backup {
     place: Place,
     manifest: Manifest,
+    machines: Machines,
 }
 
-pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
+pub fn run(args: Args, config: &ConfigPath, machines: &Machines) -> anyhow::Result<()> {
     block_on(async {
-        let mut backup = Backup::open(&args.from).await?;
+        let mut backup = Backup::open(&args.from, machines).await?;
         let manifest = &mut backup.manifest;
         if let Some(seconds) = args.session_ttl {
             manifest.confirm_session_ttl(seconds)?;
@@ -125,9 +126,9 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
 }
 
 impl Backup {
-    pub async fn open(place: &str) -> anyhow::Result<Backup> {
+    pub async fn open(place: &str, machines: &Machines) -> anyhow::Result<Backup> {
         let place = Place::new(place)?;
-        Ok(Backup { manifest: Manifest::read(&place).await?, place })
+        Ok(Backup { manifest: Manifest::read(&place).await?, place, machines: machines.clone() })
     }
 
     /// The layout of the new cluster, which is the original's wherever `flags` leave it open.
@@ -150,7 +151,7 @@ impl Backup {
         config: &mut Config,
     ) -> anyhow::Result<Reservation> {
         let old = self.manifest.machine();
-        config.machine = layout.machine.unwrap_or(BuiltIn::successor_of(old));
+        config.machine = layout.machine.unwrap_or(self.machines.successor_of(old));
         ensure!(
             config.machine.name() == old.name(),
             "the backup is of a {} cluster, not a {} cluster; leave out --machine",
@@ -191,7 +192,7 @@ impl Backup {
             );
         }
         let (slot, dir) = (self.manifest.slot, dir.display());
-        Ok(say!("restored slot {slot}; start the cluster with: gridlog up --dir {dir}")?)
+        Ok(say!("restored slot {slot}; start the cluster with: {} up --dir {dir}", naming::name())?)
     }
 
     async fn make_host(&self, config: &Config, data: &Path, args: &Args) -> anyhow::Result<()> {
@@ -200,7 +201,10 @@ impl Backup {
         let grounds = if args.unrecorded { Grounds::Unrecorded } else { Grounds::Recorded };
         self.make_nodes(config, &members, data, grounds).await?;
         let (slot, nodes) = (self.manifest.slot, members.len());
-        Ok(say!("restored slot {slot} for {nodes} nodes; run `gridlog host`, without --format")?)
+        Ok(say!(
+            "restored slot {slot} for {nodes} nodes; run `{} host`, without --format",
+            naming::name()
+        )?)
     }
 
     async fn make_nodes(
@@ -217,47 +221,29 @@ impl Backup {
                 ttl.as_secs()
             );
         }
-        let (Backup { place, manifest }, bar) = (self, progress("restoring", 0));
-        let disputed = match BuiltIn::find(config.machine)? {
-            BuiltIn::Metadata => {
-                restore::<gridlog_metadata::Namespace>(
-                    place, manifest, config, members, dir, grounds, &bar,
-                )
-                .await
-            }
-            BuiltIn::Kv => {
-                restore::<gridlog_kv::Store>(place, manifest, config, members, dir, grounds, &bar)
-                    .await
-            }
-        }?;
+        let (Backup { place, manifest, machines }, bar) = (self, progress("restoring", 0));
+        let restore = machines.find(config.machine)?.restore;
+        let disputed = restore(place, manifest, config, members, dir, grounds, &bar).await?;
         warn_of_disputes(disputed)
     }
 
     async fn check(&self) -> anyhow::Result<()> {
-        let Backup { place, manifest } = self;
+        let Backup { place, manifest, machines } = self;
         let bar = &progress("checking", manifest.size_bytes());
-        let scratch = tempfile::tempdir().context("cannot make a folder in $TMPDIR")?;
-        let dir = scratch.path();
-        let checked = match BuiltIn::find(BuiltIn::successor_of(manifest.machine())) {
-            Ok(BuiltIn::Metadata) => {
-                check::<gridlog_metadata::Namespace>(place, manifest, dir, bar).await
-            }
-            Ok(BuiltIn::Kv) => check::<gridlog_kv::Store>(place, manifest, dir, bar).await,
-            Err(_) => {
-                verify(place, manifest, bar).await?;
-                return Ok(say!(
-                    "{place} is a whole backup of slot {}, by its checksums. Only a program with \
-                     the machine {} can show that it restores (see docs/state-machines.md)",
-                    manifest.slot,
-                    manifest.machine()
-                )?);
-            }
+        let Ok(machine) = machines.find(machines.successor_of(manifest.machine())) else {
+            verify(place, manifest, bar).await?;
+            return Ok(say!(
+                "{place} is a whole backup of slot {}, by its checksums. Only a program with the \
+                 machine {} can show that it restores (see docs/state-machines.md)",
+                manifest.slot,
+                manifest.machine()
+            )?);
         };
-        warn_of_disputes(
-            checked.with_context(|| {
-                format!("a trial restore of {place} in {} failed", dir.display())
-            })?,
-        )?;
+        let scratch = tempfile::tempdir().context("cannot make a folder in $TMPDIR")?;
+        let failed =
+            || format!("a trial restore of {place} in {} failed", scratch.path().display());
+        let checked = (machine.check)(place, manifest, scratch.path(), bar).await;
+        warn_of_disputes(checked.with_context(failed)?)?;
         Ok(say!("{place} is a whole backup of slot {}", manifest.slot)?)
     }
 }
