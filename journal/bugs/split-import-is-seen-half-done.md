@@ -47,3 +47,7 @@ An import that needs a transaction takes three trips through the log. For two of
 If an owner's shard hangs, each attempt does so for a second. An import no longer makes its first entries while the owner of later ones is down, and one that stops at a full quota after creating something needs every holder's shard.
 The widest transactions wait while their partitions move between shards, and a volume that an uneven backup has left disputed refuses every transaction, and so these imports too.
 In a split volume, an import for one owner looks each name up twice. `Op::Import` may be followed by one more flag, and `Reply` and the votes' facts have new last variants.
+
+**An independent attack** found no wrong answer. It sent the same 2,054 random numbered imports to whole and to split volumes through a gateway, with changing quotas, deletes, duplicates, missing parents and missing volumes.
+Meanwhile it made 2,672 calls of `gridlog split`, and killed 18 replicas, leaders and batchers. Every answer and every final tree was the same in both, and every repeat of an earlier import got its first answer.
+The three original reproductions passed too. Listings showed 0 or 400 of 400 entries, and 380 imports into a volume that had just been deleted all failed as `not_found`.

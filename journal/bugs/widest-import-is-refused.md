@@ -19,3 +19,6 @@ directory at whose quota the import stops. After a stale route they may include 
 | Keep entries hidden until a small transaction reveals them | That would fix it too. It needs new replicated state, with checkpoints, expiry and a memory limit, which must follow a range that is transferred |
 
 **Test.** `a_full_batch_is_imported_however_many_owners_it_has` in `crates/cli/tests/data/routing.rs` is expected to fail.
+
+**Upgrading.** `766c1b1c` accepted such an import, so the changelog has the step. With 150 owners on one shard, it took 4.6 s for 1,150 long names that are now refused at once. Each half is accepted under a new sequence number.
+A half under the refused import's number is refused too, since that number has been used to withdraw it.
