@@ -445,7 +445,6 @@ impl Acceptor {
             (self.standing, self.vouch) = (Standing::Voter, None);
             self.ledger.hold_log(cx);
             self.voter_name = Some(name);
-            self.ledger.record(Record::VoterName(name));
         } else if was_lost && new_seat.is_some_and(|(_, copier)| Some(copier) == self.heir) {
             self.standing = standing_of_whole_disk(cx);
         }
@@ -458,6 +457,11 @@ impl Acceptor {
             self.made_whole = self.ledger.flush(cx);
         }
         self.ledger.record(Record::Membership(cx.membership.clone()));
+        // The name goes last. A torn write must not leave it on a disk that is still in the old epoch,
+        // where a word for that name would cover every other.
+        if let Some(name) = self.voter_name.filter(|_| has_copied) {
+            self.ledger.record(Record::VoterName(name));
+        }
     }
 
     pub fn poll(&mut self, cx: &mut Context) {

@@ -192,10 +192,15 @@ impl Probe {
         }
         let grid = &cx.membership.grid;
         if self.has_quorum(cx) && self.may_revive_grid(cx) {
-            let why = "a node that is not one of its servers says that there is a later membership, and \
-                the acceptors have restarted. If no disk was restored or replaced, revoke that node's \
-                key, or say so with `gridlog vouch`";
-            return Some(why.into());
+            let word = match self.describe_ended_words(cx) {
+                Some(advice) => format!(". A plain word is not enough, because {advice}"),
+                None => ", or say so with `gridlog vouch`".into(),
+            };
+            return Some(format!(
+                "a node that is not one of its servers says that there is a later membership, and the \
+                 acceptors have restarted. If no disk was restored or replaced, revoke that node's \
+                 key{word}"
+            ));
         }
         if self.has_quorum(cx) {
             let why = "the acceptors that answer have none of this log; were they formatted again?";
@@ -213,12 +218,6 @@ impl Probe {
         };
         let partnered = self.reports.iter().filter(lacks_partners);
         let partnered: Vec<_> = partnered.map(|(&node, _)| cx.membership.name_of(node)).collect();
-        // These have a word, which a later name for their seats has ended.
-        let is_superseded = |(_, report): &(_, &Report)| {
-            report.standing == Standing::Restarted && report.vouch.is_some()
-        };
-        let superseded = self.reports.iter().filter(is_superseded);
-        let superseded: Vec<_> = superseded.map(|(&node, _)| cx.membership.name_of(node)).collect();
         Some(match (absent.is_empty(), restarted.is_empty()) {
             (true, _) if cx.log.is_none() => format!(
                 "too many acceptors have empty or damaged disks: {lost}. If the cluster has never \
@@ -227,13 +226,9 @@ impl Probe {
             ),
             (true, _) => format!("too many acceptors have empty or damaged disks: {lost}"),
             (false, true) => format!("waiting for {absent}"),
-            (false, false) if !superseded.is_empty() => format!(
-                "waiting for {absent}, because another process has taken the seat of {} since its \
-                 disk last caught up. If that process ran on another folder or machine, this disk \
-                 lacks acknowledged writes: bring back {absent}. Only if it ran on this very folder, \
-                 and no disk was restored, `gridlog vouch --never-replaced` says so",
-                superseded.join(", ")
-            ),
+            (false, false) if let Some(advice) = self.describe_ended_words(cx) => {
+                format!("waiting for {absent}, because {advice}")
+            }
             (false, false) if !partnered.is_empty() => format!(
                 "waiting for {absent}, because {restarted} restarted, and the word for the disk of {} \
                  counts only with the acceptors that it last served with. If those are gone for good, \
@@ -246,6 +241,24 @@ impl Probe {
                  if no disk was restored, and none has been replaced by another folder or machine \
                  since it last ran, `gridlog vouch` says so"
             ),
+        })
+    }
+
+    /// Tells an operator of the words that a later name for their seats has ended, if there are any.
+    fn describe_ended_words(&self, cx: &Context) -> Option<String> {
+        let has_ended = |(_, report): &(_, &Report)| {
+            report.standing == Standing::Restarted && report.vouch.is_some()
+        };
+        let ended = self.reports.iter().filter(has_ended);
+        let ended: Vec<_> = ended.map(|(&node, _)| cx.membership.name_of(node)).collect();
+        (!ended.is_empty()).then(|| {
+            format!(
+                "another process has taken the seat of {} since its disk last caught up, or it last \
+                 caught up under an earlier release. If it has run on any other folder or machine \
+                 since then, this disk may lack acknowledged writes, and must not be vouched for. \
+                 Only if it has not, and no disk was restored, `gridlog vouch --never-replaced` says so",
+                ended.join(", ")
+            )
         })
     }
 }

@@ -269,6 +269,26 @@ fn a_false_claim_of_a_later_epoch_stops_restarted_acceptors_until_an_operator_vo
     assert!(c.leads("l1"));
 }
 
+#[test]
+fn status_says_which_word_overcomes_a_false_claim_once_a_plain_one_has_not_counted() {
+    let mut c = Cluster::new(MAJORITY);
+    c.commit("x");
+    c.crash("l2");
+    ["a1", "a2", "a3"].into_iter().for_each(|node| c.node(node).disk.forget_voter_name());
+    ["a1", "a2", "a3", "l1"].into_iter().for_each(|node| c.start(node));
+    c.lose("l > a Probe");
+    c.run_ms(500);
+    dispute_the_epoch(&mut c, "a1", 500);
+    c.heal();
+    ["a1", "a2"].into_iter().for_each(|node| c.order(node, Admin::Vouch).unwrap());
+    dispute_the_epoch(&mut c, "a1", 8000);
+    let waiting = c.host("l1").status().waiting;
+    assert!(waiting.iter().any(|why| why.contains("vouch --never-replaced")), "{waiting:?}");
+    ["a1", "a2"].into_iter().for_each(|node| c.order(node, Admin::VouchNeverReplaced).unwrap());
+    dispute_the_epoch(&mut c, "a1", 1000);
+    assert!(c.leads("l1"));
+}
+
 /// The power fails just as a change is chosen, and only a new member has heard of it.
 #[test]
 fn a_change_that_only_a_new_member_knows_of_is_found_after_a_power_cut() {

@@ -1,8 +1,9 @@
 //! A machine is replaced, and later boots on its own disk. An operator who knows that no disk was
 //! restored then vouches for it.
 
-use gridlog_protocol::wire::frontend::Admin;
-use gridlog_protocol::{Epoch, Note};
+use gridlog_protocol::wire::frontend::{Admin, Request};
+use gridlog_protocol::wire::message::Message;
+use gridlog_protocol::{Epoch, Membership, Note};
 
 use crate::harness::{Cluster, Disk, MAJORITY};
 
@@ -162,5 +163,74 @@ fn a_disk_that_stopped_before_it_had_caught_up_counts_once_it_is_said_never_to_h
     // A plain word does not take the stronger one back.
     c.order("a1", Admin::Vouch).unwrap();
     c.run_until("it votes", |c| c.is_voter("a1"));
+    assert_eq!(c.contents(), "old");
+}
+
+/// `o1` has copied the votes for a change that takes `a3`'s seat away, and has then been replaced. Its
+/// successor and `a2` have made the change and chosen a write. `o1`, `a3` and `l2` know of neither.
+fn replace_an_heir_while_its_change_is_chosen() -> Cluster {
+    let mut c = Cluster::new(MAJORITY);
+    c.commit("old");
+    c.crash("l2");
+    let mut next = Membership { epoch: Epoch(1), ..Membership::clone(&c.host("l1").cx.membership) };
+    next.grid.columns[0].pop();
+    let (operator, order) = (c.connect("l1", 0), Admin::Reconfigure(next.into()));
+    c.lose("p > a1,a3 Accept");
+    c.request(operator, |tag| Request::Admin { tag, order: order.clone() });
+    c.run_until("a2 votes for the change", |c| {
+        c.node("a2").disk.votes.values().any(|vote| vote.value.membership().is_some())
+    });
+    c.isolate("o");
+    c.start_beside("a1", Disk::default());
+    c.start("l1");
+    c.run_until("the successor votes", |c| c.is_voter("a1"));
+    c.heal();
+    c.isolate("o,a3");
+    c.run_until("the change is made", |c| c.host("l1").cx.membership.epoch == Epoch(1));
+    c.commit("new");
+    c
+}
+
+#[test]
+fn a_word_does_not_count_for_a_replaced_machine_that_lost_power_as_it_took_a_new_seat() {
+    for kept in 0.. {
+        let mut c = replace_an_heir_while_its_change_is_chosen();
+        let entry = c.host("l1").cx.membership.clone();
+        "a1,a2,l1,p1,p2,b1,b2,r1,r2,u1".split(',').for_each(|node| c.crash(node));
+        c.heal();
+        c.isolate("a3");
+        c.node("o1").disk_stalled = true;
+        c.inject("l1", "o1", Message::Membership(entry));
+        assert_eq!(c.host("o1").cx.membership.epoch, Epoch(1));
+        let is_torn = c.tear_write("o1", kept);
+        let first = c.node("o1").disk.clone();
+        c.start_on("a1", first);
+        c.heal();
+        c.start("l2");
+        vouch_twice(&mut c, Admin::Vouch);
+        c.run_ms(2000);
+        assert_eq!(c.count("l2", Note::ElectionsWon), 0, "it was believed with {kept} records");
+        if !is_torn {
+            break;
+        }
+    }
+}
+
+#[test]
+fn folders_without_a_voters_name_count_once_they_are_said_never_to_have_been_replaced() {
+    let mut c = Cluster::new(MAJORITY);
+    c.commit("old");
+    for name in ["a1", "a3"] {
+        c.node(name).disk.forget_voter_name();
+        c.crash(name);
+    }
+    lose_a2(&mut c);
+    ["a1", "a3", "p1", "p2"].into_iter().for_each(|node| c.start(node));
+    ["a1", "a3"].into_iter().for_each(|node| c.order(node, Admin::Vouch).unwrap());
+    c.run_ms(1000);
+    let waiting = c.host("l2").status().waiting;
+    assert!(waiting.iter().any(|why| why.contains("an earlier release")), "{waiting:?}");
+    ["a1", "a3"].into_iter().for_each(|node| c.order(node, Admin::VouchNeverReplaced).unwrap());
+    c.run_until("they vote", |c| c.is_voter("a1") && c.is_voter("a3"));
     assert_eq!(c.contents(), "old");
 }

@@ -30,6 +30,11 @@ impl Disk {
         disk
     }
 
+    /// Makes it a disk that was written before [`Record::VoterName`] existed.
+    pub fn forget_voter_name(&mut self) {
+        self.rest.voter_name = None;
+    }
+
     pub fn recover(&self) -> Recovered {
         Recovered { votes: self.votes.values().map(Vote::header).collect(), ..self.rest.clone() }
     }

@@ -173,6 +173,20 @@ impl Cluster {
         node.disk_jobs.clear();
     }
 
+    /// Crashes a node whose disk is stalled, as if the power had failed after this many of the records
+    /// that wait. Returns whether that lost any.
+    pub fn tear_write(&mut self, name: &str, kept: usize) -> bool {
+        let node = self.node(name);
+        let mut records =
+            std::mem::take(&mut node.disk_jobs).into_iter().flat_map(|job| match job {
+                DiskJob::Write(_, records) => records,
+                DiskJob::Load(..) => Vec::new(),
+            });
+        records.by_ref().take(kept).for_each(|record| node.disk.write(record));
+        self.crash(name);
+        records.next().is_some()
+    }
+
     /// Reboots the node's machine, and starts a new process on its disk.
     pub fn start(&mut self, name: &str) {
         self.node(name).resume_record = None;
