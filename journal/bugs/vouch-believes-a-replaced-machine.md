@@ -57,3 +57,23 @@ A true plain word is no longer enough if the acceptor was given a name and stopp
 The operator must then add `--never-replaced`. The script `an_operator_can_vouch_for_a_disk_that_missed_the_election_that_named_its_last_process` now does.
 
 The vote log has one new kind of record and one new kind of head, so earlier logs load as they are. Catching up takes no further sync.
+
+## Independent review
+
+A review of the fix found three faults. Each has a script that failed before it was corrected.
+
+| Fault | Correction | Script |
+| --- | --- | --- |
+| An heir recorded its name for the next epoch before that epoch's membership. A power cut between the two left a disk in the old epoch, with a name above every name there. If the machine had been replaced while the change was chosen, a plain word for it counted, and the ended epoch elected a leader without the later writes | The name is recorded last. The planted bug is `heir-named-before-its-epoch` | `a_word_does_not_count_for_a_replaced_machine_that_lost_power_as_it_took_a_new_seat`, which tears the write after each record |
+| While an epoch was disputed, `status` went on advising a plain word after that word had been dropped | It names `--never-replaced` there too | `status_says_which_word_overcomes_a_false_claim_once_a_plain_one_has_not_counted` |
+| For a folder without the record, `status` said that another process had taken the seat, which was false. It also asked where "that process" had run. A replaced machine that has been admitted again ran the *last* process on its own folder, so that question could invite the stronger word | It allows for an earlier release, and asks about any other folder or machine | `folders_without_a_voters_name_count_once_they_are_said_never_to_have_been_replaced` |
+
+These suspicions came to nothing, by reading:
+
+- **A power cut between the name and `Whole`.** The copied votes come before both, and recovery keeps only a prefix of a torn write. A disk that was lost stays lost.
+- **Recycled segments.** Every head is written by `Head::entry` and read by `Head::from_entry`, so each carries the name.
+- **A peer that answers with an empty disk hides the advice.** If all answer and there is still no quorum, `Q` disks of a column are lost, and no word could help.
+- **`trust_disks`.** It checks nothing, as before. `--trust-disk` still sets the machine's own word aside, so a process that had resumed and not yet caught up may now need `--never-replaced`, which `status` then advises.
+
+With the corrections, 600 new seeds of `--replacements` and the model's quick cases passed. So did the first four of the large `twin-back` cases; the rest were not waited for.
+Scripts caught each of the six planted bugs that the fix had aimed anew.

@@ -218,6 +218,9 @@ impl Probe {
         };
         let partnered = self.reports.iter().filter(lacks_partners);
         let partnered: Vec<_> = partnered.map(|(&node, _)| cx.membership.name_of(node)).collect();
+        if let Some(advice) = self.describe_ended_words(cx).filter(|_| !absent.is_empty()) {
+            return Some(format!("waiting for {absent}, because {advice}"));
+        }
         Some(match (absent.is_empty(), restarted.is_empty()) {
             (true, _) if cx.log.is_none() => format!(
                 "too many acceptors have empty or damaged disks: {lost}. If the cluster has never \
@@ -226,9 +229,6 @@ impl Probe {
             ),
             (true, _) => format!("too many acceptors have empty or damaged disks: {lost}"),
             (false, true) => format!("waiting for {absent}"),
-            (false, false) if let Some(advice) = self.describe_ended_words(cx) => {
-                format!("waiting for {absent}, because {advice}")
-            }
             (false, false) if !partnered.is_empty() => format!(
                 "waiting for {absent}, because {restarted} restarted, and the word for the disk of {} \
                  counts only with the acceptors that it last served with. If those are gone for good, \
