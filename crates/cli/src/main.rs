@@ -18,7 +18,7 @@ const FIRST_STEPS: &str =
     "Try `gridlog demo`. To keep a cluster, run `gridlog up` and use it from another terminal.";
 
 fn main() -> ExitCode {
-    let description = clap::Command::new("gridlog").version(env!("CARGO_PKG_VERSION"));
+    let description = clap::Command::new("gridlog").version(gridlog_program::release());
     let description = description.about(ABOUT).long_about(format!("{ABOUT}.\n\n{FIRST_STEPS}"));
     let files = Machine::of::<gridlog_metadata::Namespace>();
     Program::new(files.with_gate(gridlog_metadata::permits).with_planner(plan))
