@@ -11,3 +11,13 @@ An acceptor that catches up downloads votes in the same way.
 **Test.** `a_holder_that_now_has_a_lower_vote_than_it_listed_fails_a_download_at_once`, which fails without the fix. The seed passes with it.
 
 **Cost.** An acceptor that is catching up then needs another election, even where a peer of the holder could still have sent the vote.
+
+## A second way, which that fix missed
+
+**How it showed.** In an independent attack, a replica listed a vote, its holder died with the leader, and the next leader had the slot voted again. The shard stood still for 10 s.
+
+**Cause.** The living acceptors now had a *higher* vote. That counts only from the holder, so the replica dropped their answers and kept asking.
+
+**Fix.** A peer's answer that has nothing but higher votes fails the download too. Peers are asked only once the holder is late, so a prompt holder is not affected.
+
+**Test.** The script `a_replica_does_not_wait_for_a_vote_that_the_living_have_cast_again`, and the planted bug `fetch-waits-for-a-recast-vote`.

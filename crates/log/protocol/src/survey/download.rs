@@ -130,7 +130,8 @@ impl Download {
         self.holders.is_empty()
     }
 
-    /// A holder no longer has a vote, or nobody has sent one for a long time. Only a new survey can help.
+    /// A holder no longer has a vote, its peers have voted again since, or nobody has sent one for a long
+    /// time. Only a new survey can help.
     pub fn has_failed(&self) -> bool {
         self.failed
     }
@@ -183,6 +184,10 @@ impl Download {
         let has_fallen =
             |vote: &Vote| wanted.get(&vote.slot).is_some_and(|seen| vote.ballot < seen.ballot);
         self.failed |= from == node && (votes.is_empty() || votes.iter().any(has_fallen));
+        // The others are asked only once the holder is late, and they will never have its ballot again.
+        let has_risen =
+            |vote: &Vote| wanted.get(&vote.slot).is_some_and(|seen| vote.ballot > seen.ballot);
+        self.failed |= from != node && !votes.is_empty() && votes.iter().all(has_risen);
         votes.retain(|vote| {
             wanted.get(&vote.slot).is_some_and(|seen| {
                 vote.ballot == seen.ballot || from == node && vote.ballot > seen.ballot

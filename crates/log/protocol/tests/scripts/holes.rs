@@ -247,3 +247,20 @@ fn a_round_does_not_wait_for_seconds_because_the_acceptors_were_briefly_silent()
     c.run_ms(600);
     assert!(c.leads("l1"), "the first slot is not chosen");
 }
+
+/// The vote's holder dies with the leader, and the next leader has the slot voted again.
+#[test]
+fn a_replica_does_not_wait_for_a_vote_that_the_living_have_cast_again() {
+    let mut c = Cluster::new(Shape { replicas: 1, ..MAJORITY });
+    c.lose("p > r Chosen");
+    c.lose("r > a Fetch");
+    c.propose("x");
+    c.lose("l1 > p,a");
+    c.read();
+    let holder = c.next("r > a Fetch").to;
+    [&holder, "l1"].into_iter().for_each(|node| c.crash(node));
+    c.run_until("the standby leads", |c| c.leads("l2"));
+    c.heal();
+    c.run_ms(2000);
+    assert_eq!(c.writes("r1"), ["x"]);
+}
