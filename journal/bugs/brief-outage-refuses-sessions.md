@@ -15,3 +15,6 @@ With the fix, the unchanged fault case passed 64 of 64 runs.
 
 The case was also wrong in one point. If the replicas take over a second to start, a batcher may rightly refuse until it next hears from them, since service need only be normal within 2 s.
 So the cases' own small client now retries that one refusal for 2 s while it opens its session. Their loads and verdicts are unchanged.
+
+**An independent attack** restarted both replicas, reset the batcher's links to them, and sent a write and a request for a session together. Neither was refused. By reading, the only other use of the replicas' momentary state
+tells a client that another batcher would be better, which refuses nothing. Nothing more was found.

@@ -11,3 +11,6 @@ and so the vote's file would have been deleted once the log was whole. That lose
 **Test.** `a_damaged_log_with_no_room_keeps_its_last_sound_head` in `crates/log/storage/tests/vote_log/faults.rs`, which fails without the fix.
 
 **Cost.** Such an acceptor used to get room from that segment. If it has no other trimmed one, it now cannot write, and so cannot catch up, until space is freed on its disk. No format changes.
+
+**An independent attack** used another history: the reserve had become the newest segment, whose head was then damaged, and the process had been killed before it recycled the one before. Two starts reported the same promise, membership
+and trim point. By reading, the only other code that removes a segment's file runs once the log is whole, which takes a new head. Nothing more was found.

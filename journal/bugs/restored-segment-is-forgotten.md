@@ -11,3 +11,6 @@ On a full disk it appends the promise and the progress to the newest segment. No
 
 **Tests.** `what_a_start_reports_from_a_segment_that_was_put_back_is_durable` scripts the history for a promise, a vote and a trim, with and without room on the disk.
 `an_acceptor_remembers_a_promise_that_it_has_read_from_a_restored_segment` replays the seed. Both failed without the fix.
+
+**An independent attack** zeroed a segment's records, started, put the segment back, started, and let the log recycle it. The promise was kept. A later head replaces all else in the summary, the roster and the voter's name included, so a start
+never reports those from the restored segment, and the disk counts as lost until it has caught up. Nothing more was found.

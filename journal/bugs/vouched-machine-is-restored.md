@@ -75,3 +75,8 @@ machine stops a moment before the others. Such a word also ends when the accepto
 `trust_disks` has the same limit for a disk that took its partners before the setting was made, until that acceptor has been a voter again. Without that setting, a disk that is exhausted keeps its partners until it has room, even once all acceptors are up.
 
 A node whose arguments still have `--original-deleted` does not start, and says why. The protocol has one new order, for `--only-copy`. The vote log's format is unchanged: the eight bytes that named the home are still there, and are not read.
+
+## An independent attack
+
+The scripts and the simulator's history above pass. By reading, `vouch`, `--trust-disk` and `trust_disks` all take their partners from one function, and a second word to the same process keeps them.
+The attack found no way to be believed without the partners. It found that [a disk with no partners was believed after its machine had been replaced](vouch-believes-a-replaced-machine.md), with or without `--only-copy`.
