@@ -9,8 +9,11 @@ This is what was left of [order-trusts-an-old-membership](order-trusts-an-old-me
 **Fix.** A command says that there is nothing to change only if, in the same survey, a write quorum of voters is in that epoch and has promised exactly that leader's ballot.
 Every election has a promise from one of those, so no other leader had been elected when the survey began. Otherwise the command asks again until its timeout, and then fails.
 
-A command that only shows something, such as `gridlog settings` or `status`, still shows what the nodes that it reaches say.
+`gridlog status` and `health` still show what the nodes that they reach say.
 
 **Test.** The fault suite's case of this name.
 
 **Cost.** An order that changes nothing now fails while the leader lacks a write quorum, or the operator cannot reach one.
+
+**An independent attack** cut off the leader's host, with the operator on it. `settings set` then failed, as it should. But the check was only in the function that makes a change, and
+[`shard drain --keep` still succeeded falsely](drain-trusts-a-deposed-leader.md). The check is now in the survey that every command begins with.

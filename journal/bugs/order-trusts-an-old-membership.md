@@ -14,3 +14,6 @@ and `verify` and `health` could judge an old list of replicas.
 **Cost.** `gridlog status` fails in that case, where it showed the old membership.
 
 **What this does not cover.** A command that reaches only a deposed leader is [another bug](order-trusts-a-deposed-leader.md).
+
+**An independent attack** let one call to each node through, and reset the rest. `settings set` failed and changed nothing. By reading, every operator's command gets its membership from `Operator::survey`, which has this check.
+`Outdated` needs a node of the later epoch that is at work. Without one, [the acceptors' confirmation](drain-trusts-a-deposed-leader.md) fails instead.

@@ -275,7 +275,7 @@ class DiskFaults(Faults):
             return
         cluster.kill(self.say("kill", [absent]))
         time.sleep(4)
-        reshape = cluster.program.run("grid", "reshape", "5x1", "--timeout", 10)
+        reshape = cluster.program.run("grid", "reshape", "5x1", "--force", "--timeout", 10)
         self.say(f"reshaping ended with {reshape.returncode}", reshape.stderr)
         if reshape.returncode == 0:
             cluster.kill(self.say("kill and wipe", peers[:2]))

@@ -39,8 +39,9 @@ pub struct Patience {
 
 #[derive(clap::Args)]
 pub struct Force {
-    /// Allow a change that leaves a shard with one copy, a node that the cluster cannot lose, or a
-    /// role with no running node, and a move whose copy takes a shard far past its memory limit
+    /// Allow a change that leaves a shard with one copy, a node that the cluster cannot lose, a host
+    /// or zone with every copy of a write, or a role with no running node, and a move whose copy takes
+    /// a shard far past its memory limit
     #[arg(long, global = true)]
     force: bool,
 }
@@ -89,7 +90,8 @@ impl Operator {
         Instant::now() + self.timeout
     }
 
-    /// Looks at the cluster, once it has a leader.
+    /// Looks at the cluster, once it has a leader that its acceptors confirm. A deposed leader's
+    /// membership may be out of date, and a command that found nothing to do there would succeed falsely.
     ///
     /// The first look gives up early, as the configuration may be wrong. Later ones wait out an
     /// outage, so that a command is not left half done.
@@ -105,14 +107,21 @@ impl Operator {
                 }
                 survey => survey?,
             };
-            if let Some(leader) = survey.leader() {
+            if let Some(leader) = survey.leader().filter(|_| survey.is_leader_confirmed()) {
                 self.initial.get_or_init(|| survey.membership.clone());
                 return Ok((survey, leader));
             }
             let has_time = Instant::now() < deadline;
             let any_answers = survey.up().next().is_some();
             ensure!(any_answers || (has_begun && has_time), admin::Error::Unreachable);
-            ensure!(has_time, "no leader is active; `gridlog status` says why");
+            match survey.leader_name() {
+                _ if has_time => {}
+                None => bail!("no leader is active; `gridlog status` says why"),
+                Some(name) => bail!(
+                    "{name} says that it leads, but too few acceptors confirm that its membership is \
+                     the latest; see `gridlog status`"
+                ),
+            }
             sleep(POLL).await;
         }
     }
@@ -138,16 +147,6 @@ impl Operator {
             })?;
             let present = survey.membership.clone();
             let next = match change.step(&present, &edit)? {
-                // A deposed leader's membership may lack a change that has undone this one.
-                Step::Done if change == Change::NotMade && !survey.is_leader_confirmed() => {
-                    ensure!(
-                        Instant::now() < deadline,
-                        "there seems to be nothing to change, but too few acceptors confirm that the \
-                         node which says so still leads; see `gridlog status`"
-                    );
-                    sleep(POLL).await;
-                    continue;
-                }
                 Step::Done => return Ok(present),
                 Step::Wait => {
                     ensure!(Instant::now() < deadline, "the change was made, but no node shows it");
@@ -203,7 +202,7 @@ impl Operator {
 
     /// Refuses a step that gives up redundancy, unless it only takes back what the command itself
     /// has added, as when it replaces a shard's only replica.
-    fn check_redundancy(&self, present: &Membership, next: &Membership) -> anyhow::Result<()> {
+    pub fn check_redundancy(&self, present: &Membership, next: &Membership) -> anyhow::Result<()> {
         let initial = self.initial.get().map_or(present, |initial| initial);
         match Weakening::between(initial, next).and(Weakening::between(present, next)) {
             Some(weakening) if !self.may_weaken => {

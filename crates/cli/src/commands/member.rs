@@ -168,6 +168,12 @@ async fn replace(operator: &mut Operator, order: Replace) -> anyhow::Result<()> 
         None => {
             let draft = Member { zone, ..Operator::draft(&membership, roles, shard) };
             let member = order.newcomer.complete(draft, &membership, operator)?;
+            // A refusal at the last step would leave the new node behind.
+            let mut outcome = Membership::clone(&membership);
+            let heir = edit::add(&mut outcome, member.clone());
+            edit::pass_seat(&mut outcome, old, heir)?;
+            edit::retire(&mut outcome, old, heir)?;
+            operator.check_redundancy(&membership, &outcome)?;
             operator.add(&[member], Purpose::Replace(old)).await?[0]
         }
     };

@@ -143,7 +143,7 @@ fn a_node_of_the_plain_layout_can_be_replaced() {
 fn the_grid_can_be_reshaped() {
     let shell = Shell::with_cluster("--unbatchers 0");
     while_serving(&shell, || {
-        for (shape, columns) in [("2x2", 2), ("3x2 --write-quorum 3", 2), ("3x1", 1)] {
+        for (shape, columns) in [("2x2", 2), ("3x2 --write-quorum 3 --force", 2), ("3x1", 1)] {
             assert_eq!(shell.run(&format!("grid reshape {shape}")).lines().count(), columns);
         }
     });
@@ -197,6 +197,24 @@ fn giving_up_redundancy_needs_force() {
     shell.run("member remove replica-0-1 --force");
     // This passes through two copies, and leaves as many as there were.
     shell.run("member replace replica-0-0");
+}
+
+#[test]
+fn putting_a_write_quorum_in_one_zone_needs_force_and_is_a_trouble_until_it_is_undone() {
+    let shell = Shell::with_cluster("--unbatchers 0");
+    for (row, zone) in ["north", "east", "west"].into_iter().enumerate() {
+        shell.run(&format!("member move acceptor-0-{row} --zone {zone}"));
+    }
+    let refusal = "with zone east, which would hold a whole write quorum";
+    shell.fail("member replace acceptor-0-0 --zone east", refusal);
+    shell.fail("member move acceptor-0-0 --zone east", refusal);
+    assert_eq!(shell.status()["epoch"], 3);
+
+    let is_named = || shell.status()["health"].to_string().contains("copies_in_one_place");
+    let heir = shell.run("member replace acceptor-0-0 --zone east --force");
+    assert!(is_named());
+    shell.run(&format!("member replace {heir} --zone north"));
+    assert!(!is_named());
 }
 
 #[test]

@@ -94,6 +94,7 @@ fn at_work(member: &Member) -> Status {
     status.process.uptime_ms = 60_000;
     status.leader = has(Role::Leader).then(|| LeaderStatus {
         leading: member.name == "leader-0",
+        is_change_undecided: false,
         ballot: Default::default(),
         progress: Default::default(),
     });
@@ -213,6 +214,58 @@ fn a_layout_without_redundancy_is_a_trouble_only_for_data() {
         membership.nodes.retain(|_, member| !gone.contains(&&*member.name));
     });
     reports.expect(Severity::Warning, &["redundancy_lost shard 1"]);
+}
+
+#[test]
+fn a_shard_with_fewer_replicas_up_than_the_write_quorum_is_said_to_stop_trimming() {
+    for (replicas, is_trimmed) in [(3, false), (4, true)] {
+        let layout = Layout {
+            grid: Some("5x1".parse().unwrap()),
+            replicas: Some(replicas),
+            ..Layout::default()
+        };
+        let mut reports = Reports::of(layout.membership().unwrap());
+        reports.stop("replica-0-0");
+        let says_so = reports.health().troubles.iter().any(|it| it.detail.contains("not trimmed"));
+        assert_eq!(says_so, !is_trimmed);
+    }
+}
+
+#[test]
+fn a_host_or_zone_with_every_copy_of_a_write_is_a_trouble_unless_it_is_the_only_one() {
+    let with = |names: [&str; 2], place: fn(&mut Member)| {
+        Reports::with(|membership| {
+            for (id, member) in &mut membership.nodes {
+                member.zone = format!("z{id}");
+                if names.contains(&&*member.name) {
+                    place(member);
+                }
+            }
+        })
+    };
+    let (acceptors, replicas) = (["acceptor-0-0", "acceptor-0-2"], ["replica-1-0", "replica-1-1"]);
+    for names in [acceptors, replicas] {
+        with(names, |it| it.zone = "east".into())
+            .expect(Severity::Warning, &["copies_in_one_place zone east"]);
+        with(names, |it| it.address = "db1:7400".into())
+            .expect(Severity::Warning, &["copies_in_one_place host db1"]);
+    }
+    with([acceptors[0], replicas[0]], |it| it.zone = "east".into()).expect_all_well();
+    Reports::with(|it| it.nodes.values_mut().for_each(|it| it.zone = "east".into()))
+        .expect_all_well();
+}
+
+#[test]
+fn a_leader_is_confirmed_only_by_a_write_quorum_and_while_it_has_proposed_no_change() {
+    let mut reports = Reports::new();
+    reports.stop("acceptor-0-0");
+    assert!(reports.0.is_leader_confirmed());
+    reports.acceptor("acceptor-0-1").promised.round += 1;
+    assert!(!reports.0.is_leader_confirmed());
+
+    let mut reports = Reports::new();
+    reports.status("leader-0").leader.as_mut().unwrap().is_change_undecided = true;
+    assert!(!reports.0.is_leader_confirmed());
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use gridlog_protocol::{Member, Membership, NodeId, Placement, Role, ShardId};
 
-use crate::Shape;
+use crate::{Domain, Shape};
 
 /// Another change has made the plan out of date.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -138,8 +138,8 @@ pub fn spares(membership: &Membership) -> impl Iterator<Item = NodeId> + '_ {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Shortfall(pub usize);
 
-/// Seats running acceptors in a grid of `shape`. As many as can stay in their columns, and the
-/// other seats go to acceptors of the zones that their columns have least of.
+/// Seats running acceptors in a grid of `shape`. As many as can stay in their columns. Those that
+/// must leave are of the zones and hosts that their column has most of, and those that join of the least.
 pub fn reshape(
     membership: &Membership,
     shape: Shape,
@@ -153,18 +153,24 @@ pub fn reshape(
     }
     let mut columns = membership.grid.columns.clone();
     columns.resize(width, Vec::new());
+    let crowding = |column: &[NodeId], node: NodeId| {
+        [Domain::Zone, Domain::Host].map(|domain| {
+            let place = |it| domain.of(&membership.nodes[&it]);
+            column.iter().filter(|&&other| place(other) == place(node)).count()
+        })
+    };
     for column in &mut columns {
         column.retain(|&node| is_up(node));
-        column.truncate(rows);
+        while column.len() > rows {
+            let worst = (0..column.len()).max_by_key(|&index| crowding(column, column[index]));
+            column.remove(worst.expect("it is not empty"));
+        }
         free.retain(|node| !column.contains(node));
     }
-    let zone = |node: &NodeId| &membership.nodes[node].zone;
     for column in &mut columns {
         while column.len() < rows {
-            let crowding =
-                |&index: &usize| column.iter().filter(|it| zone(it) == zone(&free[index])).count();
-            let best = (0..free.len()).min_by_key(crowding).expect("there are enough");
-            column.push(free.remove(best));
+            let best = (0..free.len()).min_by_key(|&index| crowding(column, free[index]));
+            column.push(free.remove(best.expect("there are enough")));
         }
     }
     Ok(columns)

@@ -26,4 +26,4 @@ pub use layout::{Layout, LayoutError, Shape};
 pub use local::{CONFIG_FILE, Changes, LocalCluster, LocalError, is_local};
 pub use ports::{FIRST_EPHEMERAL_PORT, Ports};
 pub use process::{Process, exit_with_launcher, open_log, raise_file_limit, terminate};
-pub use tolerance::{Loss, Tolerance, Weakening};
+pub use tolerance::{Concentration, Copies, Domain, Loss, Tolerance, Weakening, copies_to_trim};

@@ -5,7 +5,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 
 use gridlog_cluster::{
-    Config, Layout, LayoutError, Loss, Ports, Tolerance, Weakening, edit, hosts,
+    Config, Copies, Domain, Layout, LayoutError, Loss, Ports, Tolerance, Weakening, edit, hosts,
 };
 use gridlog_protocol::{Membership, NodeId, Role, ShardId};
 
@@ -50,6 +50,20 @@ fn a_layout_that_cannot_lose_a_node_says_what_it_would_cost() {
     assert!(matches!(cost(Layout { replicas: Some(1), ..Layout::default() }), Loss::Data(_)));
     assert!(matches!(cost(Layout { write_quorum: Some(1), ..Layout::default() }), Loss::Data(_)));
     assert_eq!(cost(grid("2x2")), Loss::Nothing);
+}
+
+#[test]
+fn a_layout_whose_log_would_fill_without_a_node_or_a_zone_says_so() {
+    let with = |shape, replicas| Layout { replicas: Some(replicas), ..grid(shape) };
+    let cost = |layout: Layout| Tolerance::of(&layout.membership().unwrap()).node.0;
+    for layout in [with("5x1", 3), with("5x1", 2), with("6x2", 4), with("3x1", 2)] {
+        assert!(matches!(cost(layout), Loss::Trimming(_)));
+    }
+    assert_eq!(cost(with("5x1", 4)), Loss::Nothing);
+
+    let of_zone = |layout| Tolerance::of(&spread(&layout, THREE_ZONES).unwrap()).zone.unwrap().0;
+    assert!(matches!(of_zone(with("5x1", 4)), Loss::Trimming(_)));
+    assert_eq!(of_zone(with("5x1", 5)), Loss::Nothing);
 }
 
 #[test]
@@ -217,6 +231,59 @@ fn a_restored_layout_is_the_originals_except_where_flags_say_otherwise() {
     }
 }
 
+const THREE_ZONES: &str = "a1 a\na2 a\nb1 b\nb2 b\nc1 c\nc2 c";
+
+/// Puts the first of these nodes in the second's zone, and on its host if that is the domain.
+fn join(membership: &mut Membership, [node, other]: [&str; 2], domain: Domain) {
+    let other = membership.nodes[&membership.id_of(other).unwrap()].clone();
+    let id = membership.id_of(node).unwrap();
+    let member = membership.nodes.get_mut(&id).unwrap();
+    member.zone = other.zone.to_uppercase();
+    if domain == Domain::Host {
+        member.address = other.address;
+    }
+}
+
+#[test]
+fn putting_every_copy_of_a_write_in_one_zone_or_on_one_host_counts_as_weakening() {
+    let layout = Layout { replicas: Some(2), ..Layout::default() };
+    let (acceptors, replicas) = (["acceptor-0-0", "acceptor-0-1"], ["replica-0-0", "replica-0-1"]);
+    let mut membership = spread(&layout, THREE_ZONES).unwrap();
+    // Each step is a new risk, though the cluster runs the earlier ones.
+    for domain in [Domain::Zone, Domain::Host] {
+        for (nodes, copies) in
+            [(acceptors, Copies::WriteQuorum), (replicas, Copies::Shard(ShardId(0)))]
+        {
+            let before = membership.clone();
+            join(&mut membership, nodes, domain);
+            let Some(Weakening::Concentration(it)) = Weakening::between(&before, &membership)
+            else {
+                panic!("{copies} may share a {domain}")
+            };
+            assert_eq!((it.domain, it.copies), (domain, copies));
+            assert_eq!(Weakening::between(&membership, &before), None);
+        }
+    }
+}
+
+#[test]
+fn a_new_shard_must_be_spread_as_well_as_the_others() {
+    let layout = |shards| Layout { shards: Some(shards), replicas: Some(2), ..Layout::default() };
+    let [before, mut after] = [1, 2].map(|it| spread(&layout(it), THREE_ZONES).unwrap());
+    assert_eq!(Weakening::between(&before, &after), None);
+    join(&mut after, ["replica-1-0", "replica-1-1"], Domain::Zone);
+    assert!(matches!(Weakening::between(&before, &after), Some(Weakening::Concentration(_))));
+}
+
+#[test]
+fn a_column_that_shrinks_keeps_an_acceptor_of_each_zone() {
+    let mut membership = spread(&grid("5x1"), THREE_ZONES).unwrap();
+    membership.grid.columns[0].sort_by_key(|id| membership.nodes[id].zone.clone());
+    let columns = edit::reshape(&membership, "3x1".parse().unwrap(), |_| true).unwrap();
+    let zones: Vec<_> = columns[0].iter().map(|id| &membership.nodes[id].zone).collect();
+    assert_eq!(zones, ["a", "b", "c"]);
+}
+
 #[test]
 fn only_a_risk_that_is_new_counts_as_weakening() {
     let between = |before: &Layout, after: &Layout| {
@@ -225,7 +292,12 @@ fn only_a_risk_that_is_new_counts_as_weakening() {
     let usual = Layout::default;
     let copies =
         |shards, replicas| Layout { shards: Some(shards), replicas: Some(replicas), ..usual() };
-    assert_eq!(between(&copies(1, 3), &copies(1, 2)), None);
+    assert_eq!(between(&copies(1, 4), &copies(1, 3)), None);
+    assert!(matches!(
+        between(&copies(1, 3), &copies(1, 2)),
+        Some(Weakening::TrimmingAtRisk { .. })
+    ));
+    assert_eq!(between(&copies(1, 2), &copies(2, 2)), None);
     assert_eq!(between(&copies(1, 2), &copies(1, 1)), Some(Weakening::OneCopy(ShardId(0))));
     assert_eq!(between(&copies(1, 1), &copies(2, 1)), None);
 

@@ -18,7 +18,7 @@ from harness.network import firewall, heal
 def scenario():
     hosts = ("127.0.1.1 acceptor", "127.0.1.2 acceptor", "127.0.1.3 acceptor", "127.0.1.4")
     with Hosts(hosts=hosts) as cluster:
-        cluster.start_all()
+        cluster.start_all(ready=cluster.is_whole)  # `health` warns that one host has every replica.
         need(cluster.once("mkdir", path="/v")["ok"], "no first write")
         away = cluster.host["acceptor-0-2"]
         firewall(f"ip saddr {away} drop", f"ip daddr {away} drop", hook="output")

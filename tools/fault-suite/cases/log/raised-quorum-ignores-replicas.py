@@ -31,7 +31,8 @@ def scenario():
         need(cluster.once("mkdir", path="/v")["ok"] and cluster.once("create", path="/v/a")["ok"], "no write")
         time.sleep(5)
         if not CONTROL:
-            reshape = cluster.attempt("grid", "reshape", "5x1", "--timeout", "30")
+            # Without --force the command would refuse by itself, and the leader would not be asked.
+            reshape = cluster.attempt("grid", "reshape", "5x1", "--force", "--timeout", "30")
             say(reshape.stdout, reshape.stderr)
             if reshape.returncode != 0:
                 return False, f"the reshape was refused: {' '.join(reshape.stderr.split())[-150:]}"

@@ -170,8 +170,11 @@ impl Survey {
         active.max_by_key(|(_, leader)| leader.ballot).map(|(id, _)| id)
     }
 
-    /// Whether no other leader had been elected when the survey began. One that is cut off goes on
-    /// saying that it leads, but an election needs a promise from some acceptor of every write quorum.
+    /// Whether the membership was the latest when the survey began.
+    ///
+    /// A leader that is cut off goes on saying that it leads, but another's election needs a promise
+    /// from some acceptor of every write quorum. The leader's own change may have been chosen too, and
+    /// the next grid may serve without these acceptors.
     pub fn is_leader_confirmed(&self) -> bool {
         let status_of = |node| self.nodes.get(&node)?.status.as_ref().ok();
         let leader = self.leader().and_then(status_of).and_then(|it| it.leader.as_ref());
@@ -182,7 +185,8 @@ impl Survey {
                 acceptor.standing == Standing::Voter && acceptor.promised == leader.ballot
             })
         };
-        self.membership.grid.is_write_quorum(follows)
+        leader.is_some_and(|it| !it.is_change_undecided)
+            && self.membership.grid.is_write_quorum(follows)
     }
 
     /// The last slot that the active leader knows to be committed.

@@ -363,8 +363,9 @@ impl Leader {
     pub fn status(&self, status: &mut Status, cx: &Context) {
         status.lateness.extend(self.proxies.lateness(cx));
         let leading = self.term.as_ref().is_some_and(Term::is_open);
-        status.leader =
-            Some(LeaderStatus { leading, ballot: self.ballot, progress: self.progress });
+        let is_change_undecided = self.term.as_ref().is_some_and(Term::is_ending);
+        let (ballot, progress) = (self.ballot, self.progress);
+        status.leader = Some(LeaderStatus { leading, is_change_undecided, ballot, progress });
         status.waiting.extend(self.obstacle.clone());
     }
 }

@@ -82,6 +82,8 @@ pub struct RequestCounts {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LeaderStatus {
     pub leading: bool,
+    /// It has proposed a change of membership, and does not know yet whether that was chosen.
+    pub is_change_undecided: bool,
     pub ballot: Ballot,
     pub progress: Progress,
 }

@@ -63,6 +63,7 @@ pub enum Kind {
     CertificateExpiring,
     RevocationMissing,
     StraySeed,
+    CopiesInOnePlace,
 }
 
 impl Kind {
@@ -77,7 +78,9 @@ impl Kind {
             | ShardNearlyFull | GenerationEnding | PlannerFailing | CertificateExpiring => {
                 Severity::Warning
             }
-            DiskStalled | MoveUnfinished | RevocationMissing | StraySeed => Severity::Warning,
+            DiskStalled | MoveUnfinished | RevocationMissing | StraySeed | CopiesInOnePlace => {
+                Severity::Warning
+            }
         }
     }
 
@@ -168,6 +171,10 @@ impl Kind {
             Kind::CertificateExpiring => {
                 "Run `gridlog certs renew`, and copy the new files to the nodes and clients. None \
                  needs a restart."
+            }
+            Kind::CopiesInOnePlace => {
+                "Put one of those nodes elsewhere with `gridlog member replace`, or correct its zone \
+                 with `gridlog member move`. Until then, losing those disks can lose acknowledged writes."
             }
             Kind::StraySeed => {
                 "Take it out of `seeds` in every copy of cluster.toml. A node that starts may \

@@ -1,5 +1,8 @@
 //! Whether each part that requests need is at work, and would survive one more failure.
 
+use std::collections::BTreeSet;
+
+use gridlog_cluster::{Concentration, Copies, Domain, copies_to_trim};
 use gridlog_protocol::grid::Standing;
 use gridlog_protocol::wire::status::Status;
 use gridlog_protocol::{Grid, NodeId, Role};
@@ -16,7 +19,7 @@ pub fn findings(survey: &Survey) -> impl Iterator<Item = Finding> {
         (Role::Unbatcher, "the unbatchers"),
     ];
     let roles = roles.into_iter().filter_map(|(role, subject)| stateless(survey, role, subject));
-    roles.chain(acceptors(survey)).chain(shards(survey))
+    roles.chain(acceptors(survey)).chain(shards(survey)).chain(concentrations(survey))
 }
 
 /// Whether the node has answered, and passes `test`.
@@ -125,15 +128,46 @@ fn shards(survey: &Survey) -> impl Iterator<Item = Finding> {
             replicas.iter().filter(|&&id| is(survey, id, |it| serves(it) && test(id, it))).count()
         };
         let in_touch = count(&|id, status| is_in_touch(survey, id, status));
-        let (kind, detail) = match (count(&|_, _| true), in_touch, count(&|_, it| is_saving(it))) {
+        let saving = count(&|id, it| is_saving(it) && is_in_touch(survey, id, it));
+        let (kind, detail) = match (count(&|_, _| true), in_touch, saving) {
             (0, ..) => (Kind::ShardDown, "no replica is serving"),
             (_, 0, _) => (Kind::ShardDown, "its replicas are cut off from the log or the clients"),
             (_, 1, _) => (Kind::RedundancyLost, "only one replica is serving"),
-            (.., 0) => (Kind::RedundancyLost, "no replica is saving, so the log is not trimmed"),
+            (.., 0) => (Kind::RedundancyLost, "no replica is saving"),
             (.., 1) => (Kind::RedundancyLost, "only one replica is saving"),
+            _ if saving < copies_to_trim(&survey.membership, shard) => {
+                (Kind::RedundancyLost, "too few replicas are saving")
+            }
             _ => return None,
         };
-        Some(Finding::new(kind, format!("shard {shard}"), detail))
+        let consequence = match saving < copies_to_trim(&survey.membership, shard) {
+            true => ", so the log is not trimmed, and writes stop once it is full",
+            false => "",
+        };
+        let consequence = if kind == Kind::ShardDown { "" } else { consequence };
+        Some(Finding::new(kind, format!("shard {shard}"), format!("{detail}{consequence}")))
+    })
+}
+
+/// A cluster whose servers are all on one host, or in one zone, has nowhere else to put its copies.
+/// A shard's only replica has a trouble already, and a write quorum of one cannot be spread.
+fn concentrations(survey: &Survey) -> impl Iterator<Item = Finding> {
+    let membership = &*survey.membership;
+    let is_trouble = move |Concentration { domain, name, copies }: &Concentration| {
+        let has_server =
+            |nodes: &&BTreeSet<_>| nodes.iter().any(|id| membership.nodes[id].is_trusted());
+        let is_in_use = match copies {
+            Copies::Shard(shard) => membership.placement.shards().contains(shard),
+            Copies::WriteQuorum => true,
+        };
+        is_in_use
+            && name != Domain::UNNAMED_ZONE
+            && copies.count(membership) > 1
+            && domain.members(membership).values().filter(has_server).count() > 1
+    };
+    Concentration::all(membership).into_iter().filter(is_trouble).map(|it| {
+        let subject = format!("{} {}", it.domain, it.name);
+        Finding::new(Kind::CopiesInOnePlace, subject, format!("it holds {}", it.copies))
     })
 }
 
