@@ -52,7 +52,7 @@ pub fn run(mut args: Args, machines: &Machines) -> anyhow::Result<()> {
         args.layout.machine.get_or_insert(machines.default_id());
     }
     let (listing, output) = (args.hosts.display(), args.output.display());
-    let text = fs::read_to_string(&args.hosts).with_context(|| format!("cannot read {listing}"))?;
+    let text = gridlog_text::read(&args.hosts).with_context(|| format!("cannot read {listing}"))?;
     let hosts = hosts::parse(&text).map_err(|fault| anyhow!("{listing}: {fault}"))?;
     let frontends = hosts.iter().filter(|host| host.roles.contains(&Role::Sidecar)).count();
     if frontends > 0 {
@@ -116,7 +116,8 @@ fn choose_certificates(config: &mut Config, args: &Args) -> anyhow::Result<()> {
             folder.display()
         );
     }
-    Ok(())
+    // Now, since the configuration is written and a generation is used up before any certificate.
+    Ok(certificates::check_authority(&folder)?)
 }
 
 async fn save_restored(
