@@ -155,7 +155,7 @@ pub fn reshape(
     columns.resize(width, Vec::new());
     let crowding = |column: &[NodeId], node: NodeId| {
         [Domain::Zone, Domain::Host].map(|domain| {
-            let place = |it| domain.of(&membership.nodes[&it]);
+            let place = |it| domain.key(&membership.nodes[&it]);
             column.iter().filter(|&&other| place(other) == place(node)).count()
         })
     };

@@ -6,7 +6,7 @@ use std::fmt;
 use gridlog_protocol::{Member, Membership, NodeId, Role, ShardId};
 use strum::VariantArray;
 
-use crate::hosts::split_address;
+use crate::hosts::{host_key, split_address, zone_key};
 
 /// What it costs to lose some nodes for good, mildest first.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,23 +33,32 @@ impl Domain {
     /// The zone of the nodes that were given none. They may all be in one.
     pub const UNNAMED_ZONE: &str = "(none given)";
 
-    /// The name of the member's domain, in one spelling.
-    pub(crate) fn of(self, member: &Member) -> String {
+    fn name(self, member: &Member) -> &str {
         match self {
-            Domain::Node => member.name.clone(),
-            Domain::Host => split_address(&member.address).unwrap_or_default().0.to_lowercase(),
-            Domain::Zone if member.zone.is_empty() => Domain::UNNAMED_ZONE.into(),
-            Domain::Zone => member.zone.to_lowercase(),
+            Domain::Node => &member.name,
+            Domain::Host => split_address(&member.address).unwrap_or_default().0,
+            Domain::Zone if member.zone.is_empty() => Domain::UNNAMED_ZONE,
+            Domain::Zone => &member.zone,
         }
     }
 
-    /// The members of each domain of this kind.
-    pub fn members(self, membership: &Membership) -> BTreeMap<String, BTreeSet<NodeId>> {
-        let mut domains = BTreeMap::<_, BTreeSet<_>>::new();
-        for (&id, member) in &membership.nodes {
-            domains.entry(self.of(member)).or_default().insert(id);
+    /// What all the members of this one's domain have in common, however they spell its name.
+    pub(crate) fn key(self, member: &Member) -> String {
+        match self {
+            Domain::Node => member.name.clone(),
+            Domain::Host => host_key(self.name(member)),
+            Domain::Zone => zone_key(self.name(member)),
         }
-        domains
+    }
+
+    /// The name and the members of each domain of this kind.
+    pub fn members(self, membership: &Membership) -> BTreeMap<String, BTreeSet<NodeId>> {
+        let mut domains = BTreeMap::new();
+        for (&id, member) in &membership.nodes {
+            let first = || (self.name(member).to_owned(), BTreeSet::new());
+            domains.entry(self.key(member)).or_insert_with(first).1.insert(id);
+        }
+        domains.into_values().collect()
     }
 }
 
