@@ -201,4 +201,5 @@ class Membership:
 
     def encode(self):
         members = b"".join(var(node) + member for node, member in sorted(self.members.items()))
-        return var(self.format) + self.log + var(self.epoch, self.since, len(self.members)) + members + var(self.next_id) + self.tail
+        head = var(self.format) + self.log + var(self.epoch, self.since, len(self.members))
+        return head + members + var(self.next_id) + self.tail
