@@ -51,6 +51,18 @@ The exception is a successor that was itself believed on a word: if a folder is 
 
       cargo run --release -p gridlog-model -- --large twin-back
 
+With the fix as first written, 600 seeds of `--replacements` passed, with 1,543 words for old machines. No promise was broken in any state of these cases, which are on 3 × 1 unless marked:
+
+| Case | States |
+| --- | --- |
+| Two elections in any order, with pauses and reads | 7,376,798 |
+| Three in the orders 1 2 3 and 2 1 3 | 874,005 and 603,850 |
+| Four in the orders 1 2 3 4 and 2 1 3 4 | 22,909,103 and 4,868,699 |
+| A change, with a word for the old disk, or for the successor's | 3,125,648 and 1,355,056 |
+| A replaced row of 2 × 2 | 697,621 |
+
+`twin-back-peer`, in which a peer is vouched for too, was stopped after four minutes with three elections. It now has two, and has not been run so.
+
 ## The cost
 
 A true plain word is no longer enough if the acceptor was given a name and stopped before it had caught up, or [restarted during a change](restart-during-a-change-waits.md), or has not been a voter since an upgrade from a build without the record.
