@@ -51,9 +51,41 @@ The exception is a successor that was itself believed on a word: if a folder is 
 
       cargo run --release -p gridlog-model -- --large twin-back
 
+With the fix as first written, 600 seeds of `--replacements` passed, with 1,543 words for old machines. No promise was broken in any state of these cases, which are on 3 × 1 unless marked:
+
+| Case | States |
+| --- | --- |
+| Two elections in any order, with pauses and reads | 7,376,798 |
+| Three in the orders 1 2 3 and 2 1 3 | 874,005 and 603,850 |
+| Four in the orders 1 2 3 4 and 2 1 3 4 | 22,909,103 and 4,868,699 |
+| A change, with a word for the old disk, or for the successor's | 3,125,648 and 1,355,056 |
+| A replaced row of 2 × 2 | 697,621 |
+
+`twin-back-peer`, in which a peer is vouched for too, was stopped after four minutes with three elections. It now has two, and has not been run so.
+
 ## The cost
 
 A true plain word is no longer enough if the acceptor was given a name and stopped before it had caught up, or [restarted during a change](restart-during-a-change-waits.md), or has not been a voter since an upgrade from a build without the record.
 The operator must then add `--never-replaced`. The script `an_operator_can_vouch_for_a_disk_that_missed_the_election_that_named_its_last_process` now does.
 
 The vote log has one new kind of record and one new kind of head, so earlier logs load as they are. Catching up takes no further sync.
+
+## Independent review
+
+A review of the fix found three faults. Each has a script that failed before it was corrected.
+
+| Fault | Correction | Script |
+| --- | --- | --- |
+| An heir recorded its name for the next epoch before that epoch's membership. A power cut between the two left a disk in the old epoch, with a name above every name there. If the machine had been replaced while the change was chosen, a plain word for it counted, and the ended epoch elected a leader without the later writes | The name is recorded last. The planted bug is `heir-named-before-its-epoch` | `a_word_does_not_count_for_a_replaced_machine_that_lost_power_as_it_took_a_new_seat`, which tears the write after each record |
+| While an epoch was disputed, `status` went on advising a plain word after that word had been dropped | It names `--never-replaced` there too | `status_says_which_word_overcomes_a_false_claim_once_a_plain_one_has_not_counted` |
+| For a folder without the record, `status` said that another process had taken the seat, which was false. It also asked where "that process" had run. A replaced machine that has been admitted again ran the *last* process on its own folder, so that question could invite the stronger word | It allows for an earlier release, and asks about any other folder or machine | `folders_without_a_voters_name_count_once_they_are_said_never_to_have_been_replaced` |
+
+These suspicions came to nothing, by reading:
+
+- **A power cut between the name and `Whole`.** The copied votes come before both, and recovery keeps only a prefix of a torn write. A disk that was lost stays lost.
+- **Recycled segments.** Every head is written by `Head::entry` and read by `Head::from_entry`, so each carries the name.
+- **A peer that answers with an empty disk hides the advice.** If all answer and there is still no quorum, `Q` disks of a column are lost, and no word could help.
+- **`trust_disks`.** It checks nothing, as before. `--trust-disk` still sets the machine's own word aside, so a process that had resumed and not yet caught up may now need `--never-replaced`, which `status` then advises.
+
+With the corrections, 600 new seeds of `--replacements` and the model's quick cases passed. So did the first four of the large `twin-back` cases; the rest were not waited for.
+Scripts caught each of the six planted bugs that the fix had aimed anew.
