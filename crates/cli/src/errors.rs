@@ -1,6 +1,7 @@
 //! How a failed operation is explained to people.
 
 use gridlog_client::{Cluster, Error, Failure};
+use gridlog_log_client::{ClusterWith, Routes};
 use gridlog_metadata::Path;
 use gridlog_metadata::api::{self, Op};
 
@@ -17,7 +18,7 @@ pub fn explain(error: Error, op: Op<'_>, cluster: &Cluster) -> String {
     }
 }
 
-pub fn explain_failure(failure: Failure, cluster: &Cluster) -> String {
+pub fn explain_failure(failure: Failure, cluster: &ClusterWith<impl Routes>) -> String {
     match cluster.directory().trouble() {
         Some(trouble) if matches!(failure, Failure::Unavailable | Failure::OtherCluster) => {
             format!("{failure} ({trouble})")

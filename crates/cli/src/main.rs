@@ -23,6 +23,7 @@ fn main() -> ExitCode {
     let files = Machine::of::<gridlog_metadata::Namespace>();
     Program::new(files.with_gate(gridlog_metadata::permits).with_planner(plan))
         .with(Machine::of::<gridlog_kv::Store>())
+        .with(Machine::of::<gridlog_stream::Store>().with_gate(gridlog_stream::permits))
         .described_by(description)
         .main::<commands::Command>()
 }
@@ -42,5 +43,6 @@ mod tests {
     fn configurations_name_the_machines_as_they_name_themselves() {
         assert_eq!(stock::METADATA, MachineId::of::<gridlog_metadata::Namespace>());
         assert_eq!(stock::KV, MachineId::of::<gridlog_kv::Store>());
+        assert_eq!(stock::STREAM, MachineId::of::<gridlog_stream::Store>());
     }
 }

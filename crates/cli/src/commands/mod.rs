@@ -7,6 +7,7 @@ mod import;
 mod kv;
 mod pipe;
 mod split;
+mod stream;
 mod volume;
 mod watch;
 
@@ -25,6 +26,7 @@ pub enum Command {
     Import(import::Args),
     Volume(volume::Args),
     Split(split::Args),
+    Stream(stream::Args),
     Kv(kv::Args),
     Bench(gridlog_bench::Args),
     Chaos(gridlog_check::chaos::Args),
@@ -43,6 +45,7 @@ impl Commands for Command {
             Command::Import(args) => import::run(args, config),
             Command::Volume(args) => volume::run(args, config),
             Command::Split(args) => split::run(args, config),
+            Command::Stream(args) => stream::run(args, config),
             Command::Kv(args) => kv::run(args, config),
             Command::Bench(args) => gridlog_bench::run(args, || config.load()),
             Command::Chaos(args) => gridlog_check::chaos::run(args, &std::env::current_exe()?),

@@ -11,4 +11,5 @@ mod ports;
 mod settings;
 mod shards;
 mod splits;
+mod streams;
 mod up;

@@ -17,6 +17,7 @@ mod recovery;
 pub mod report;
 mod schedule;
 mod search;
+pub mod streams;
 mod tally;
 mod traffic;
 pub mod workload;

@@ -1,0 +1,134 @@
+//! `gridlog stream`
+
+mod append;
+mod bench;
+mod read;
+
+use anyhow::anyhow;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use gridlog_cluster::stock;
+use gridlog_stream::{Cluster, Error, Info, Retention, Streams, WhenFull};
+use serde_json::json;
+use strum::VariantNames;
+
+use crate::common::{ConfigPath, Timeout, block_on, say};
+use crate::errors::explain_failure;
+
+/// Append to streams and follow them, in a cluster made by `gridlog up --machine stream`
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    order: Order,
+    #[command(flatten)]
+    timeout: Timeout,
+}
+
+#[derive(clap::Subcommand)]
+enum Order {
+    Append(append::Args),
+    Read(read::Args),
+    /// Show where a stream begins and ends, and how much it keeps
+    Info {
+        name: String,
+        /// Print one JSON object
+        #[arg(long)]
+        json: bool,
+    },
+    /// Drop a stream's oldest records for good. Later records keep their positions
+    Trim {
+        name: String,
+        /// The first position to keep
+        #[arg(long, value_name = "POSITION")]
+        before: u64,
+    },
+    /// Set how much a stream keeps, and make it if it is new
+    ///
+    /// A new stream keeps 1 GiB, and then refuses appends. All that it keeps is in memory.
+    #[command(group = clap::ArgGroup::new("retention").required(true).multiple(true))]
+    Retain {
+        name: String,
+        /// The most that its records may take
+        #[arg(long, value_name = "BYTES", group = "retention")]
+        max_bytes: Option<u64>,
+        /// Whether a full stream refuses appends, or trims its oldest records, read or not
+        #[arg(long, group = "retention", value_parser = when_full())]
+        when_full: Option<WhenFull>,
+    },
+    Bench(bench::Args),
+}
+
+fn when_full() -> impl TypedValueParser<Value = WhenFull> {
+    PossibleValuesParser::new(WhenFull::VARIANTS).try_map(|name| name.parse::<WhenFull>())
+}
+
+/// Makes clients, and explains their errors.
+struct Service {
+    cluster: Cluster,
+    timeout: Timeout,
+}
+
+impl Service {
+    /// A client with a session and connections of its own.
+    fn connect(&self) -> anyhow::Result<Streams> {
+        Ok(Streams::new(self.timeout.client(&self.cluster))?)
+    }
+
+    fn explain(&self, error: Error) -> anyhow::Error {
+        match error {
+            Error::Failed(failure) => anyhow!(explain_failure(failure, &self.cluster)),
+            _ => error.into(),
+        }
+    }
+
+    /// Runs a command's work with a client, whose session is closed however the work ends.
+    fn with_client<T>(
+        &self,
+        work: impl AsyncFnOnce(&Streams) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        block_on(async {
+            let streams = self.connect()?;
+            let outcome = work(&streams).await;
+            streams.client().close().await;
+            outcome
+        })
+    }
+
+    fn show(
+        &self,
+        as_json: bool,
+        ask: impl AsyncFnOnce(&Streams) -> Result<Info, Error>,
+    ) -> anyhow::Result<()> {
+        let info =
+            self.with_client(async |it| ask(it).await.map_err(|error| self.explain(error)))?;
+        let Info { first, end, bytes, retention: Retention { max_bytes, when_full } } = info;
+        match as_json {
+            true => say!(
+                "{}",
+                json!({"first": first, "end": end, "bytes": bytes, "max_bytes": max_bytes,
+                    "when_full": when_full.to_string()})
+            )?,
+            false => say!(
+                "first={first} end={end} bytes={bytes} max_bytes={max_bytes} when_full={when_full}"
+            )?,
+        }
+        Ok(())
+    }
+}
+
+pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
+    let service = Service { cluster: config.cluster_of(stock::STREAM)?, timeout: args.timeout };
+    match args.order {
+        Order::Append(args) => {
+            service.with_client(async |it| append::run(args, it, &service).await)
+        }
+        Order::Read(args) => service.with_client(async |it| read::run(args, it, &service).await),
+        Order::Info { name, json } => service.show(json, async |it| it.info(&name).await),
+        Order::Trim { name, before } => {
+            service.show(false, async |it| it.trim(&name, before).await)
+        }
+        Order::Retain { name, max_bytes, when_full } => {
+            service.show(false, async |it| it.retain(&name, max_bytes, when_full).await)
+        }
+        Order::Bench(args) => bench::run(args, &service),
+    }
+}

@@ -1,0 +1,222 @@
+//! The Rust client.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use gridlog_log_client::{Call, Client, Failure, Identity};
+use gridlog_machine::{MachineId, MachineMismatch, Route, codec};
+use gridlog_protocol::Seq;
+use gridlog_protocol::wire::frontend::NO_FLOOR;
+
+use crate::api::{Answer, Info, MAX_PAGE_BYTES, Op, Rejection, Request, WhenFull};
+use crate::batch::{Batch, unpack};
+use crate::store::Store;
+
+/// A follower that has caught up asks again after the first of these, and doubles its wait up to
+/// the second for as long as nothing comes.
+const FOLLOW_WAIT: Range<Duration> = Duration::from_millis(1)..Duration::from_millis(16);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The service refused the request, which changed nothing.
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    /// The request got no answer. The failure says whether a write may have happened.
+    #[error(transparent)]
+    Failed(#[from] Failure),
+    #[error("the answer cannot be read, so a write may have happened; check the versions")]
+    Unreadable,
+}
+
+impl Error {
+    /// The name that scripts and gateways use, such as `trimmed`.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Error::Rejected(rejection) => rejection.into(),
+            Error::Failed(failure) => failure.into(),
+            Error::Unreadable => Failure::Unknown.into(),
+        }
+    }
+}
+
+/// A client of a cluster of streams. Clones share one session and its connections.
+///
+/// Every write runs at most once, however often it has to be sent. Appends that are in flight
+/// together may take effect in any order, so a writer that needs its own order waits for each
+/// append, and puts all the records that have come meanwhile into the next [`Batch`].
+#[derive(Clone, Debug)]
+pub struct Streams {
+    client: Client,
+    numbered: Option<(Identity, Seq)>,
+}
+
+impl Streams {
+    /// Fails if the client's cluster runs another state machine.
+    pub fn new(client: Client) -> Result<Streams, MachineMismatch> {
+        client.machine().map(|found| found.must_be(MachineId::of::<Store>())).transpose()?;
+        Ok(Streams { client, numbered: None })
+    }
+
+    /// The client for one write that any process may repeat, and that still runs at most once. Its
+    /// session comes from [`Client::open_session`].
+    pub fn with_identity(&self, identity: Identity) -> Streams {
+        self.with_identity_above(NO_FLOOR, identity)
+    }
+
+    /// The same, and lets the cluster forget the results of the session's writes below `floor`.
+    pub fn with_identity_above(&self, floor: Seq, identity: Identity) -> Streams {
+        Streams { client: self.client.clone(), numbered: Some((identity, floor)) }
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Appends all of the batch or none of it, and gives the positions of its records. The first
+    /// append makes the stream.
+    pub async fn append(&self, stream: &str, batch: &Batch) -> Result<Range<u64>, Error> {
+        self.append_if(stream, None, batch).await
+    }
+
+    /// As [`append`](Self::append). With `end`, it succeeds only if the first record gets that position.
+    pub async fn append_if(
+        &self,
+        stream: &str,
+        end: Option<u64>,
+        batch: &Batch,
+    ) -> Result<Range<u64>, Error> {
+        let result = self.send(stream, Op::Append { if_end: end, packed: batch.packed() }).await?;
+        let Answer::Appended { first } = decode(&result)? else { return Err(Error::Unreadable) };
+        Ok(first..first + batch.len())
+    }
+
+    /// Reads up to a mebibyte of records, from a position or else from the oldest that is kept. The
+    /// page is empty only at the end of the stream.
+    pub async fn read(&self, stream: &str, from: Option<u64>) -> Result<Page, Error> {
+        self.read_up_to(stream, from, MAX_PAGE_BYTES).await
+    }
+
+    /// As [`read`](Self::read), with a lower limit. The page has one record even if that is larger.
+    pub async fn read_up_to(
+        &self,
+        stream: &str,
+        from: Option<u64>,
+        max_bytes: u32,
+    ) -> Result<Page, Error> {
+        let answer = self.send(stream, Op::Read { from, max_bytes }).await?;
+        let Answer::Page { first, next, end, packed } = decode(&answer)? else {
+            return Err(Error::Unreadable);
+        };
+        Ok(Page { positions: first..next, end, records_at: answer.len() - packed.len(), answer })
+    }
+
+    /// Follows a stream from a position, or else from the oldest that is kept. The stream need not
+    /// exist yet.
+    pub fn follow(&self, stream: &str, from: Option<u64>) -> Follower {
+        Follower { streams: self.clone(), stream: stream.into(), next: from }
+    }
+
+    /// Drops the records before a position. It is no error if they are gone already.
+    pub async fn trim(&self, stream: &str, before: u64) -> Result<Info, Error> {
+        self.info_after(stream, Op::Trim { before }).await
+    }
+
+    /// Changes what is given of a stream's retention, and makes the stream if it is new.
+    pub async fn retain(
+        &self,
+        stream: &str,
+        max_bytes: Option<u64>,
+        when_full: Option<WhenFull>,
+    ) -> Result<Info, Error> {
+        self.info_after(stream, Op::Retain { max_bytes, when_full }).await
+    }
+
+    pub async fn info(&self, stream: &str) -> Result<Info, Error> {
+        self.info_after(stream, Op::Info).await
+    }
+
+    async fn info_after(&self, stream: &str, op: Op<'_>) -> Result<Info, Error> {
+        match decode(&self.send(stream, op).await?)? {
+            Answer::Info(info) => Ok(info),
+            _ => Err(Error::Unreadable),
+        }
+    }
+
+    async fn send(&self, stream: &str, op: Op<'_>) -> Result<Vec<u8>, Error> {
+        let request = Request { stream, op }.checked()?;
+        let (partition, bytes) = (request.partition(), &codec::encode(&request));
+        let route = Route::One(partition);
+        let call = match self.numbered {
+            _ if request.is_read() => Call::Read { partition, query: bytes },
+            None => Call::Write { route, width: 1, command: bytes },
+            Some((identity, floor)) => {
+                Call::WriteAs { identity, floor, route, width: 1, command: bytes }
+            }
+        };
+        Ok(self.client.call(call).await?)
+    }
+}
+
+fn decode(answer: &[u8]) -> Result<Answer<'_>, Error> {
+    match codec::decode(answer).map_err(|_| Error::Unreadable)? {
+        Answer::Rejected(rejection) => Err(rejection.into()),
+        answer => Ok(answer),
+    }
+}
+
+/// Consecutive records of one stream.
+#[derive(Clone, Debug)]
+pub struct Page {
+    /// The positions of the records. The next page begins at `positions.end`.
+    pub positions: Range<u64>,
+    /// The position that the stream's next record was to get, when the page was read.
+    pub end: u64,
+    answer: Vec<u8>,
+    records_at: usize,
+}
+
+impl Page {
+    /// Each record, with its position.
+    pub fn records(&self) -> impl Iterator<Item = (u64, &[u8])> {
+        let records = unpack(&self.answer[self.records_at..]);
+        self.positions.clone().zip(records.map(|record| record.bytes))
+    }
+}
+
+/// Gives every record of a stream once, in order. The cluster keeps nothing for it.
+#[derive(Debug)]
+pub struct Follower {
+    streams: Streams,
+    stream: String,
+    next: Option<u64>,
+}
+
+impl Follower {
+    /// Waits for the next records. After a [`Failure`], or if the future is dropped, nothing is
+    /// lost: call it again. It gives [`Rejection::Trimmed`] if records went before it had read them.
+    pub async fn next(&mut self) -> Result<Page, Error> {
+        let mut wait = FOLLOW_WAIT.start;
+        loop {
+            if let Some(page) = self.poll().await?.filter(|page| !page.positions.is_empty()) {
+                return Ok(page);
+            }
+            tokio::time::sleep(wait).await;
+            wait = (wait * 2).min(FOLLOW_WAIT.end);
+        }
+    }
+
+    /// Asks once, without waiting. The page may be empty, and is `None` until the stream exists.
+    pub async fn poll(&mut self) -> Result<Option<Page>, Error> {
+        let page = match self.streams.read(&self.stream, self.next).await {
+            Err(Error::Rejected(Rejection::NotFound)) if self.next.unwrap_or(0) == 0 => None,
+            page => Some(page?),
+        };
+        self.next = Some(page.as_ref().map_or(0, |page| page.positions.end));
+        Ok(page)
+    }
+
+    /// The position of the next record that it will give, once that is known.
+    pub fn position(&self) -> Option<u64> {
+        self.next
+    }
+}

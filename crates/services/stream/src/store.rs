@@ -1,0 +1,284 @@
+//! One partition of the service: the streams whose names hash to it.
+
+use std::io;
+
+use gridlog_machine::parts::{Costs, Parts};
+use gridlog_machine::{Growth, MAX_COMMAND_BYTES, Moment, PartitionId, StateMachine, codec};
+use rpds::RedBlackTreeMapSync;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::api::{Answer, Info, MAX_PAGE_BYTES, Op, Rejection, Request, Retention, WhenFull};
+use crate::batch;
+use crate::records::{Mark, Records};
+
+/// About what a stream takes beside its name and its records.
+const STREAM_OVERHEAD_BYTES: u64 = 192;
+/// Finding the ends of a page means a scan of two chunks, which takes about as long as this many
+/// lookups when records have 64 bytes.
+const LOOKUPS_IN_A_READ: usize = 32;
+
+/// The state machine. A stream is never removed, so that a position never names two records.
+#[derive(Clone)]
+pub struct Store {
+    partition: PartitionId,
+    streams: RedBlackTreeMapSync<String, Stream>,
+    /// Sums over the streams.
+    digest: u64,
+    size_bytes: u64,
+}
+
+#[derive(Clone)]
+struct Stream {
+    name_hash: u64,
+    retention: Retention,
+    records: Records,
+}
+
+/// What a checkpoint has before each stream's chunks.
+#[derive(Serialize, Deserialize)]
+struct Header<'a> {
+    name: &'a str,
+    retention: Retention,
+    held_from: Mark,
+    first: Mark,
+    end: Mark,
+}
+
+impl StateMachine for Store {
+    const NAME: &'static str = "stream";
+    const VERSION: u32 = 1;
+    const PARTS: Parts<Self> = Parts::NONE.with_costs();
+
+    fn new(partition: PartitionId) -> Store {
+        Store { partition, streams: Default::default(), digest: 0, size_bytes: 0 }
+    }
+
+    fn apply(&mut self, at: Moment, command: &[u8], result: &mut Vec<u8>) {
+        let answer = self.own(command).and_then(|request| self.write(request, at.growth));
+        codec::append(&answer.unwrap_or_else(Answer::Rejected), result);
+    }
+
+    fn read(&self, _log_ms: u64, query: &[u8], result: &mut Vec<u8>) {
+        if let Err(rejection) = self.own(query).and_then(|request| self.answer(request, result)) {
+            codec::append(&Answer::Rejected(rejection), result);
+        }
+    }
+
+    fn digest(&self) -> u64 {
+        self.digest
+    }
+
+    fn size_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
+    fn checkpoint(&self, to: &mut dyn io::Write) -> io::Result<()> {
+        write_piece(&codec::encode(&(self.streams.size() as u64)), to)?;
+        for (name, Stream { retention, records, .. }) in &self.streams {
+            let (held_from, first, end) = (records.held_from(), records.first(), records.end());
+            let header = Header { name, retention: *retention, held_from, first, end };
+            write_piece(&codec::encode(&header), to)?;
+            records.between(held_from, end).try_for_each(|chunk| write_piece(chunk, to))?;
+        }
+        Ok(())
+    }
+
+    fn restore(partition: PartitionId, from: &mut dyn io::BufRead) -> io::Result<Store> {
+        let (mut store, mut header, mut chunk) = (Store::new(partition), Vec::new(), Vec::new());
+        let count: u64 = codec::decode(read_piece(from, &mut header)?).map_err(invalid)?;
+        for _ in 0..count {
+            let Header { name, retention, held_from, first, end } =
+                codec::decode(read_piece(from, &mut header)?).map_err(invalid)?;
+            let mut records = Records::starting_at(held_from);
+            while records.end().position < end.position {
+                records.append(read_piece(from, &mut chunk)?);
+            }
+            let is_held = (held_from.position..=end.position).contains(&first.position);
+            if !(is_held && records.end() == end && records.mark_at(first.position) == first) {
+                return Err(invalid("a stream's records do not match its header"));
+            }
+            records.trim(first);
+            store.change(name, |stream| (stream.retention, stream.records) = (retention, records));
+        }
+        Ok(store)
+    }
+
+    fn audit(&self) -> Result<(), String> {
+        let mut digest = 0u64;
+        for (name, stream) in &self.streams {
+            if stream.name_hash != xxh3_64(name.as_bytes()) || !stream.records.is_sound() {
+                return Err(format!("the stream {name:?} does not match its digest"));
+            }
+            digest = digest.wrapping_add(stream.digest());
+        }
+        if digest == self.digest {
+            Ok(())
+        } else {
+            Err("its streams do not match their digest".into())
+        }
+    }
+}
+
+impl Costs for Store {
+    fn lookups(_query: &[u8]) -> usize {
+        LOOKUPS_IN_A_READ
+    }
+}
+
+impl Store {
+    /// The request, if it really is for this partition. The client chose the route.
+    fn own<'a>(&self, request: &'a [u8]) -> Result<Request<'a>, Rejection> {
+        let request = Request::parse(request)?;
+        if request.partition() == self.partition { Ok(request) } else { Err(Rejection::Invalid) }
+    }
+
+    fn write(
+        &mut self,
+        request: Request<'_>,
+        growth: Growth,
+    ) -> Result<Answer<'static>, Rejection> {
+        let (name, may_grow) = (request.stream, growth == Growth::Allowed);
+        let before = self.streams.get(name).map(Stream::info);
+        match request.op {
+            Op::Append { if_end, packed } => {
+                let first = admit(before, if_end, packed, may_grow)?;
+                self.change(name, |stream| stream.records.append(packed));
+                Ok(Answer::Appended { first })
+            }
+            Op::Trim { before: position } => {
+                let Info { first, end, .. } = before.ok_or(Rejection::NotFound)?;
+                if position > end {
+                    return Err(Rejection::BeyondEnd { end });
+                }
+                Ok(Answer::Info(self.change(name, |Stream { records, .. }| {
+                    records.trim(records.mark_at(position.max(first)));
+                })))
+            }
+            Op::Retain { .. } if before.is_none() && !may_grow => Err(Rejection::NoSpace),
+            Op::Retain { max_bytes, when_full } => {
+                Ok(Answer::Info(self.change(name, |Stream { retention, .. }| {
+                    retention.max_bytes = max_bytes.unwrap_or(retention.max_bytes);
+                    retention.when_full = when_full.unwrap_or(retention.when_full);
+                })))
+            }
+            Op::Read { .. } | Op::Info => Err(Rejection::Invalid),
+        }
+    }
+
+    /// Every change comes through here, which makes a new stream, enforces its retention and keeps
+    /// the sums true.
+    fn change(&mut self, name: &str, change: impl FnOnce(&mut Stream)) -> Info {
+        if !self.streams.contains_key(name) {
+            let (name_hash, records) = (xxh3_64(name.as_bytes()), Records::default());
+            let stream = Stream { name_hash, retention: Retention::DEFAULT, records };
+            self.digest = self.digest.wrapping_add(stream.digest());
+            self.size_bytes +=
+                STREAM_OVERHEAD_BYTES + name.len() as u64 + stream.records.size_bytes();
+            self.streams.insert_mut(name.into(), stream);
+        }
+        let stream = self.streams.get_mut(name).expect("it has been made");
+        let (old_digest, old_bytes) = (stream.digest(), stream.records.size_bytes());
+        change(stream);
+        if stream.retention.when_full == WhenFull::Trim {
+            stream.records.trim_to_fit(stream.retention.max_bytes);
+        }
+        self.digest = self.digest.wrapping_sub(old_digest).wrapping_add(stream.digest());
+        self.size_bytes = self.size_bytes - old_bytes + stream.records.size_bytes();
+        stream.info()
+    }
+
+    fn answer(&self, request: Request<'_>, result: &mut Vec<u8>) -> Result<(), Rejection> {
+        let stream = self.streams.get(request.stream).ok_or(Rejection::NotFound);
+        match request.op {
+            Op::Read { from, max_bytes } => stream?.read(from, max_bytes, result),
+            Op::Info => stream.map(|it| codec::append(&Answer::Info(it.info()), result)),
+            Op::Append { .. } | Op::Trim { .. } | Op::Retain { .. } => Err(Rejection::Invalid),
+        }
+    }
+}
+
+/// Judges an append to a stream that may not exist yet, and gives the position of its first record.
+fn admit(
+    stream: Option<Info>,
+    if_end: Option<u64>,
+    packed: &[u8],
+    may_grow: bool,
+) -> Result<u64, Rejection> {
+    let largest_record = batch::check(packed)?;
+    let new = Info { first: 0, end: 0, bytes: 0, retention: Retention::DEFAULT };
+    let Info { end, bytes, retention: Retention { max_bytes, when_full }, .. } =
+        stream.unwrap_or(new);
+    let needed = match when_full {
+        WhenFull::Refuse => bytes + packed.len() as u64,
+        WhenFull::Trim => largest_record,
+    };
+    match if_end {
+        Some(expected) if expected != end => Err(Rejection::EndMismatch { end }),
+        _ if needed > max_bytes => Err(Rejection::Full { max_bytes }),
+        _ if !may_grow => Err(Rejection::NoSpace),
+        _ => Ok(end),
+    }
+}
+
+impl Stream {
+    fn info(&self) -> Info {
+        let (first, end) = (self.records.first().position, self.records.end().position);
+        Info { first, end, bytes: self.records.kept_bytes(), retention: self.retention }
+    }
+
+    fn digest(&self) -> u64 {
+        let Info { first, end, bytes, retention: Retention { max_bytes, when_full } } = self.info();
+        let facts = [first, end, bytes, max_bytes, when_full as u64, self.records.digest()];
+        xxh3_64_with_seed(facts.map(u64::to_le_bytes).as_flattened(), self.name_hash)
+    }
+
+    /// Appends an encoded [`Answer::Page`], whose records are copied straight from their chunks.
+    fn read(
+        &self,
+        from: Option<u64>,
+        max_bytes: u32,
+        result: &mut Vec<u8>,
+    ) -> Result<(), Rejection> {
+        let Info { first, end, .. } = self.info();
+        let from = match from {
+            None => self.records.first(),
+            Some(position) if position < first => return Err(Rejection::Trimmed { first }),
+            Some(position) if position > end => return Err(Rejection::BeyondEnd { end }),
+            Some(position) => self.records.mark_at(position),
+        };
+        let to = self.records.end_of_page(from, max_bytes.min(MAX_PAGE_BYTES).into());
+        let length = (to.offset - from.offset) as usize;
+        codec::append(
+            &Answer::Page { first: from.position, next: to.position, end, packed: &[] },
+            result,
+        );
+        // The encoding ends with the length of `packed`, which is one byte for an empty one.
+        result.pop();
+        codec::append(&length, result);
+        result.reserve(length);
+        self.records.between(from, to).for_each(|piece| result.extend_from_slice(piece));
+        Ok(())
+    }
+}
+
+fn write_piece(piece: &[u8], to: &mut dyn io::Write) -> io::Result<()> {
+    to.write_all(&(piece.len() as u32).to_le_bytes())?;
+    to.write_all(piece)
+}
+
+fn read_piece<'a>(from: &mut dyn io::BufRead, piece: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
+    let mut length = [0; 4];
+    from.read_exact(&mut length)?;
+    let length = u32::from_le_bytes(length) as usize;
+    if length > MAX_COMMAND_BYTES {
+        return Err(invalid("a chunk is too long"));
+    }
+    piece.resize(length, 0);
+    from.read_exact(piece)?;
+    Ok(piece)
+}
+
+fn invalid(why: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, why)
+}
