@@ -31,11 +31,16 @@ type cluster struct {
 }
 
 func start(t *testing.T) *cluster {
+	c := startMachine(t, "metadata")
+	c.run("mkdir", "/acme")
+	return c
+}
+
+func startMachine(t *testing.T, machine string) *cluster {
 	c := &cluster{t: t, dir: t.TempDir()}
-	c.spawn("up", "--tls", "--dir", c.dir)
+	c.spawn("up", "--tls", "--dir", c.dir, "--machine", machine)
 	c.run("certs", "gateway")
 	c.run("certs", "client", "shop", "--volume", "acme")
-	c.run("mkdir", "/acme")
 	for range 2 {
 		process, address := c.spawn("gateway", "--listen", "127.0.0.1:0")
 		c.gateways, c.addresses = append(c.gateways, process), append(c.addresses, address)

@@ -102,7 +102,7 @@ func attempt[Q, A any](ctx context.Context, g *gateway, method rpc[Q, A], reques
 	defer g.giveBack(l)
 	ctx, wasSent := trackSending(g.cluster.naming(ctx))
 	var header, trailer metadata.MD
-	answer, err := method(pb.NewNamespaceClient(l), ctx, request, grpc.Header(&header), grpc.Trailer(&trailer))
+	answer, err := method(stubsOf(l), ctx, request, grpc.Header(&header), grpc.Trailer(&trailer))
 	if why := g.examine(header, trailer, err); why != nil {
 		return none, ErrOtherCluster, why
 	}

@@ -4,6 +4,7 @@ from . import errors
 from ._tls import Tls
 from .client import Client
 from .lease import Lease
+from .stream import Stream
 from .watch import Watch
 
-__all__ = ["Client", "Lease", "Tls", "Watch", "errors"]
+__all__ = ["Client", "Lease", "Stream", "Tls", "Watch", "errors"]

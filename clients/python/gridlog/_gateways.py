@@ -14,6 +14,7 @@ from . import errors
 from ._process import Process, this_process
 from ._tls import GATEWAY_DNS_NAME, Roots, Tls, Trust
 from .v1.namespace_pb2_grpc import NamespaceStub
+from .v1.streams_pb2_grpc import StreamsStub
 
 # An attempt gets this long at first, and twice as long after each that used it up.
 FIRST_PATIENCE = 1.0
@@ -55,6 +56,14 @@ class Cluster:
         """Every later call names the first log that answers, so one that begins again refuses it."""
         if log:
             self._header.setdefault(LOG_HEADER, log)
+
+
+class Stub(NamespaceStub, StreamsStub):
+    """The methods of both services, whose names all differ."""
+
+    def __init__(self, channel: grpc.Channel):
+        NamespaceStub.__init__(self, channel)
+        StreamsStub.__init__(self, channel)
 
 
 class Link(NamedTuple):
@@ -104,7 +113,7 @@ class Gateway:
             channel = grpc.secure_channel(self.address, credentials, options)
         else:
             channel = grpc.insecure_channel(self.address, options)
-        link = self._links[this_process()] = Link(channel, NamespaceStub(channel), roots)
+        link = self._links[this_process()] = Link(channel, Stub(channel), roots)
         return link
 
     def may_be_revoked(self, link: Link) -> bool:

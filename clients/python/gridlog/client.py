@@ -9,6 +9,7 @@ from ._requests import build
 from ._sessions import Sessions
 from ._tls import Tls
 from .lease import Lease
+from .stream import Stream
 from .v1 import namespace_pb2 as pb
 from .watch import Watch
 
@@ -134,6 +135,10 @@ class Client:
     def watch(self, path: str, *, after: int | None = None) -> Watch:
         """Follows the changes at or below `path`, after a position or else from now."""
         return Watch(self._gateways, path, after, self.timeout)
+
+    def stream(self, name: str) -> Stream:
+        """Names a stream, in a cluster of the state machine `stream`. It need not exist yet."""
+        return Stream(name, self._read, self._write)
 
     def _read(self, method: str, request):
         return self._gateways.call(method, request, time.monotonic() + self.timeout)

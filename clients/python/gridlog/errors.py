@@ -86,7 +86,23 @@ class OtherCluster(NoEffect):
 
 
 class Trimmed(NoEffect):
-    """Those changes are no longer kept. Start a new watch, and then list what it covers."""
+    """Those records or changes are no longer kept. A watcher starts again, and then lists."""
+
+
+class EndMismatch(NoEffect):
+    """The stream does not end where the append expected."""
+
+
+class BeyondEnd(NoEffect):
+    """The position is after the stream's end."""
+
+
+class Full(NoEffect):
+    """The records do not fit within the stream's retention."""
+
+
+class TooLarge(NoEffect):
+    """A record has over 255 KiB, or the records together have over 255.5 KiB."""
 
 
 class Future(NoEffect):
@@ -114,4 +130,8 @@ BY_NAME: dict[str, type[Error]] = {
     "other_cluster": OtherCluster,
     "trimmed": Trimmed,
     "future": Future,
+    "end_mismatch": EndMismatch,
+    "beyond_end": BeyondEnd,
+    "full": Full,
+    "too_large": TooLarge,
 }

@@ -29,11 +29,12 @@ class Cluster:
         self.folder, self.processes = folder, []
         self.env = os.environ | {"GRIDLOG_CONFIG": str(folder / "cluster.toml")}
 
-    def start(self):
-        self.spawn("up", "--tls", "--dir", self.folder)
+    def start(self, machine="metadata"):
+        self.spawn("up", "--tls", "--dir", self.folder, "--machine", machine)
         self.run("certs", "gateway")
         self.run("certs", "client", "shop", "--volume", "acme")
-        self.run("mkdir", "/acme")
+        if machine == "metadata":
+            self.run("mkdir", "/acme")
         self.addresses = [self.spawn("gateway", "--listen", "127.0.0.1:0") for _ in range(2)]
         self.gateways = self.processes[1:]
 
@@ -79,10 +80,15 @@ class Cluster:
 
 
 @pytest.fixture
-def cluster(tmp_path):
+def machine():
+    return "metadata"
+
+
+@pytest.fixture
+def cluster(tmp_path, machine):
     cluster = Cluster(tmp_path)
     try:
-        cluster.start()
+        cluster.start(machine)
         yield cluster
     finally:
         cluster.stop()

@@ -7,7 +7,7 @@ use crate::logging::Logging;
 /// machine of any size.
 const MOST_THREADS: usize = 8;
 
-/// Serve the metadata service over gRPC, with reflection and health checks
+/// Serve the metadata service or streams over gRPC, with reflection and health checks
 ///
 /// A gateway keeps no state: run as many as you like, anywhere. It prints `ready HOST:PORT` once it
 /// listens, and SIGTERM lets its calls finish. If the cluster uses TLS, so must its callers, and it

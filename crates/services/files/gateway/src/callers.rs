@@ -136,6 +136,11 @@ impl Caller {
         is_permitted.then_some(()).ok_or(Failure::Denied)
     }
 
+    /// The only volumes that its certificate covers, unless that covers all.
+    pub fn volumes(&self) -> Option<&BTreeSet<String>> {
+        self.only.as_ref()
+    }
+
     pub fn turn(&self) -> Result<Turn, Failure> {
         let permit = self.upstream.calls.clone().try_acquire_owned();
         Ok(Turn {

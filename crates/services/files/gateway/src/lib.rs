@@ -1,4 +1,4 @@
-//! A gRPC gateway to the file-metadata service.
+//! A gRPC gateway to the file-metadata service, or to streams.
 //!
 //! It keeps nothing that an answer depends on. Sessions live in the replicas, so a caller may
 //! repeat a write through any gateway, and a gateway may be killed at any moment.
@@ -14,13 +14,14 @@ mod memory;
 mod refusal;
 mod server;
 mod service;
+mod streams;
 
 pub use self::cluster_id::{CLUSTER_HEADER, LOG_HEADER};
 pub use self::in_process::{Handlers, handlers};
 pub use self::refusal::ERROR_TRAILER;
 pub use self::server::{Gateway, GatewayError, Options};
 
-/// The messages, client and server of `proto/gridlog/v1/namespace.proto`.
+/// The messages, clients and servers of the files in `proto/gridlog/v1`.
 pub mod pb {
     tonic::include_proto!("gridlog.v1");
 

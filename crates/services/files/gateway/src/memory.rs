@@ -50,7 +50,7 @@ pub async fn charge_call(request: Request, next: Next) -> Response {
         Ok(reserved) => Arc::new(Call { budget, reserved: Mutex::new(reserved) }),
         Err(failure) => return status(failure).into_http(),
     };
-    let is_import = request.uri().path().ends_with("/Import");
+    let is_import = ["/Import", "/Append"].iter().any(|it| request.uri().path().ends_with(it));
     let copies = if is_import { COPIES_OF_AN_IMPORT } else { COPIES };
     let request = request.map(|body| Body::new(RequestBody { body, call: call.clone(), copies }));
     let handler =

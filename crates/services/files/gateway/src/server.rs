@@ -22,8 +22,9 @@ use tonic_health::server::HealthReporter;
 use crate::callers::{CALLS_ON_A_CONNECTION, Callers};
 use crate::door::{Connection, Door};
 use crate::pb::namespace_server::{NamespaceServer, SERVICE_NAME};
+use crate::pb::streams_server::{self, StreamsServer};
 use crate::service::{LONGEST_CALL, Service};
-use crate::{cluster_id, memory, pb};
+use crate::{cluster_id, memory, pb, streams};
 
 const STRANGERS: usize = 512;
 const CONNECTIONS: usize = 1 << 15;
@@ -41,7 +42,7 @@ pub struct Options {
 
 #[derive(Debug, thiserror::Error)]
 pub enum GatewayError {
-    #[error("the gateway serves the metadata service, and this cluster {0}")]
+    #[error("the gateway serves the metadata service and streams, and this cluster {0}")]
     OtherMachine(#[from] MachineMismatch),
     #[error("a gateway needs the certificate that `gridlog certs gateway` makes")]
     Tls(#[from] TlsError),
@@ -69,7 +70,9 @@ pub struct Gateway {
 
 impl Gateway {
     pub async fn bind(config: &Config, options: &Options) -> Result<Gateway, GatewayError> {
-        config.machine.must_be(stock::METADATA)?;
+        if config.machine != stock::STREAM {
+            config.machine.must_be(stock::METADATA)?;
+        }
         let tls = config.tls.as_ref().map(credentials).transpose()?;
         let deaf = |error| GatewayError::Listen(options.listen.clone(), error);
         let listener = TcpListener::bind(&options.listen).await.map_err(deaf)?;
@@ -106,6 +109,9 @@ impl Gateway {
         let service = NamespaceServer::new(Service { is_stopping: is_stopping.clone() });
         let routes = reflection()
             .add_service(health_service)
+            .add_service(
+                StreamsServer::new(streams::Service).max_decoding_message_size(REQUEST_BYTES),
+            )
             .add_service(service.max_decoding_message_size(REQUEST_BYTES));
         let served = cluster_id::Served::new(id, cluster.directory().clone());
         let router = (routes.into_axum_router())
@@ -214,7 +220,7 @@ async fn tend(cluster: &Cluster, callers: &Callers, health: &HealthReporter) {
 }
 
 async fn report(health: &HealthReporter, status: ServingStatus) {
-    for service in ["", SERVICE_NAME] {
+    for service in ["", SERVICE_NAME, streams_server::SERVICE_NAME] {
         health.set_service_status(service, status).await;
     }
 }

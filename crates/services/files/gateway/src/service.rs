@@ -201,12 +201,12 @@ async fn execute<T>(
     namespace.execute_above(floor, Some(identity), op).await
 }
 
-fn caller<T>(request: &Request<T>) -> &Arc<Caller> {
+pub fn caller<T>(request: &Request<T>) -> &Arc<Caller> {
     request.extensions().get().expect("every connection came through the door")
 }
 
 /// Less than the caller's deadline, so that it hears "nothing was done" while it still listens.
-fn patience<T>(request: &Request<T>) -> Duration {
+pub fn patience<T>(request: &Request<T>) -> Duration {
     let header = request.metadata().get("grpc-timeout").and_then(|it| it.to_str().ok());
     header.and_then(parse_timeout).map_or(LONGEST_CALL, |it| LONGEST_CALL.min(it / 5 * 4))
 }

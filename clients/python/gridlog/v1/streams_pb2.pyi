@@ -1,0 +1,88 @@
+from gridlog.v1 import namespace_pb2 as _namespace_pb2
+from google.protobuf.internal import containers as _containers
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from collections.abc import Iterable as _Iterable, Mapping as _Mapping
+from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class AppendRequest(_message.Message):
+    __slots__ = ("identity", "stream", "records", "if_end")
+    IDENTITY_FIELD_NUMBER: _ClassVar[int]
+    STREAM_FIELD_NUMBER: _ClassVar[int]
+    RECORDS_FIELD_NUMBER: _ClassVar[int]
+    IF_END_FIELD_NUMBER: _ClassVar[int]
+    identity: _namespace_pb2.Identity
+    stream: str
+    records: _containers.RepeatedScalarFieldContainer[bytes]
+    if_end: int
+    def __init__(self, identity: _Optional[_Union[_namespace_pb2.Identity, _Mapping]] = ..., stream: _Optional[str] = ..., records: _Optional[_Iterable[bytes]] = ..., if_end: _Optional[int] = ...) -> None: ...
+
+class AppendResponse(_message.Message):
+    __slots__ = ("first",)
+    FIRST_FIELD_NUMBER: _ClassVar[int]
+    first: int
+    def __init__(self, first: _Optional[int] = ...) -> None: ...
+
+class ReadRequest(_message.Message):
+    __slots__ = ("stream", "position", "wait")
+    STREAM_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    WAIT_FIELD_NUMBER: _ClassVar[int]
+    stream: str
+    position: int
+    wait: bool
+    def __init__(self, stream: _Optional[str] = ..., position: _Optional[int] = ..., wait: _Optional[bool] = ...) -> None: ...
+
+class ReadResponse(_message.Message):
+    __slots__ = ("first", "records", "end")
+    FIRST_FIELD_NUMBER: _ClassVar[int]
+    RECORDS_FIELD_NUMBER: _ClassVar[int]
+    END_FIELD_NUMBER: _ClassVar[int]
+    first: int
+    records: _containers.RepeatedScalarFieldContainer[bytes]
+    end: int
+    def __init__(self, first: _Optional[int] = ..., records: _Optional[_Iterable[bytes]] = ..., end: _Optional[int] = ...) -> None: ...
+
+class TrimRequest(_message.Message):
+    __slots__ = ("identity", "stream", "before")
+    IDENTITY_FIELD_NUMBER: _ClassVar[int]
+    STREAM_FIELD_NUMBER: _ClassVar[int]
+    BEFORE_FIELD_NUMBER: _ClassVar[int]
+    identity: _namespace_pb2.Identity
+    stream: str
+    before: int
+    def __init__(self, identity: _Optional[_Union[_namespace_pb2.Identity, _Mapping]] = ..., stream: _Optional[str] = ..., before: _Optional[int] = ...) -> None: ...
+
+class RetainRequest(_message.Message):
+    __slots__ = ("identity", "stream", "max_bytes", "trim_when_full")
+    IDENTITY_FIELD_NUMBER: _ClassVar[int]
+    STREAM_FIELD_NUMBER: _ClassVar[int]
+    MAX_BYTES_FIELD_NUMBER: _ClassVar[int]
+    TRIM_WHEN_FULL_FIELD_NUMBER: _ClassVar[int]
+    identity: _namespace_pb2.Identity
+    stream: str
+    max_bytes: int
+    trim_when_full: bool
+    def __init__(self, identity: _Optional[_Union[_namespace_pb2.Identity, _Mapping]] = ..., stream: _Optional[str] = ..., max_bytes: _Optional[int] = ..., trim_when_full: _Optional[bool] = ...) -> None: ...
+
+class InfoRequest(_message.Message):
+    __slots__ = ("stream",)
+    STREAM_FIELD_NUMBER: _ClassVar[int]
+    stream: str
+    def __init__(self, stream: _Optional[str] = ...) -> None: ...
+
+class StreamInfo(_message.Message):
+    __slots__ = ("first", "end", "bytes", "max_bytes", "trim_when_full")
+    FIRST_FIELD_NUMBER: _ClassVar[int]
+    END_FIELD_NUMBER: _ClassVar[int]
+    BYTES_FIELD_NUMBER: _ClassVar[int]
+    MAX_BYTES_FIELD_NUMBER: _ClassVar[int]
+    TRIM_WHEN_FULL_FIELD_NUMBER: _ClassVar[int]
+    first: int
+    end: int
+    bytes: int
+    max_bytes: int
+    trim_when_full: bool
+    def __init__(self, first: _Optional[int] = ..., end: _Optional[int] = ..., bytes: _Optional[int] = ..., max_bytes: _Optional[int] = ..., trim_when_full: _Optional[bool] = ...) -> None: ...

@@ -1,0 +1,54 @@
+import itertools
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from gridlog import errors
+
+
+@pytest.fixture
+def machine():
+    return "stream"
+
+
+def test_a_stream_answers_or_fails_with_typed_errors(files):
+    stream = files.stream("acme/orders")
+    with pytest.raises(errors.NotFound):
+        stream.info()
+    assert stream.append([b"a", b"", b"\xff\n"]) == range(3)
+    assert stream.append([b"d"], if_end=3) == range(3, 4)
+    assert list(stream.read()) == [(0, b"a"), (1, b""), (2, b"\xff\n"), (3, b"d")]
+    assert stream.trim(2).first == 2
+    assert stream.retain(max_bytes=6).bytes == 5
+    for error, call in [
+        (errors.EndMismatch, lambda: stream.append([b""], if_end=3)),
+        (errors.Full, lambda: stream.append([b"e"])),
+        (errors.Trimmed, lambda: list(stream.read(1))),
+        (errors.Trimmed, lambda: next(stream.follow(1))),
+        (errors.BeyondEnd, lambda: list(stream.read(5))),
+        (errors.TooLarge, lambda: stream.append([bytes(256 << 10)])),
+        (errors.TooLarge, lambda: stream.append([bytes(2 << 20)])),
+        (errors.Invalid, lambda: stream.append(b"not a list")),
+        (errors.Invalid, lambda: files.stream("acme/\n").info()),
+        (errors.Denied, lambda: files.stream("rival/orders").info()),
+        (errors.Invalid, lambda: files.stat("/acme")),
+    ]:
+        with pytest.raises(error):
+            call()
+    assert stream.retain(trim_when_full=True).max_bytes == 6
+    assert stream.append([b"e"]) == range(4, 5)
+    assert list(stream.read()) == [(3, b"d"), (4, b"e")]
+
+
+def test_a_follower_gets_every_record_once_through_a_leader_kill_and_a_gateway_kill(cluster, files):
+    stream, records = files.stream("acme/orders"), [b"%d" % n for n in range(60_000)]
+    with ThreadPoolExecutor() as pool:
+        followed = pool.submit(lambda: list(itertools.islice(stream.follow(), len(records))))
+        for first in range(0, len(records), 1000):
+            if first == 20_000:
+                cluster.kill_leader()
+            if first == 40_000:
+                cluster.gateways[0].kill()
+            assert stream.append(records[first : first + 1000]).start == first
+        assert followed.result() == list(enumerate(records))
+    assert list(stream.read()) == list(enumerate(records))

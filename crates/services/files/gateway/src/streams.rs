@@ -1,0 +1,147 @@
+//! The service for a cluster of streams. Each call is sent on its caller's behalf.
+
+use std::time::Duration;
+
+use gridlog_protocol::Seq;
+use gridlog_stream::{
+    Batch, Error, Failure, Identity, Info, Page, Rejection, Retention, Streams, WhenFull,
+};
+use tokio::time::{Instant, timeout};
+use tonic::{Code, Request, Response, Status};
+
+use crate::cluster_id::UncheckedLog;
+use crate::service::{caller, patience};
+use crate::{pb, refusal};
+
+/// Clients give a first attempt a second, and take a gateway that needs over half of that for slow.
+const LONGEST_WAIT: Duration = Duration::from_millis(400);
+/// Each record of a response is allocated, so a page of tiny ones is cut short.
+const MOST_RECORDS_IN_A_PAGE: usize = 16 << 10;
+
+pub struct Service;
+
+type Reply<T> = Result<Response<T>, Status>;
+
+#[tonic::async_trait]
+impl pb::streams_server::Streams for Service {
+    async fn append(&self, request: Request<pb::AppendRequest>) -> Reply<pb::AppendResponse> {
+        let pb::AppendRequest { identity, ref stream, ref records, if_end } = *request.get_ref();
+        let work = |streams: Streams| async move {
+            let positions = streams.append_if(stream, if_end, &Batch::of(records)?).await?;
+            Ok(pb::AppendResponse { first: positions.start })
+        };
+        serve(&request, stream, identity, work).await
+    }
+
+    async fn read(&self, request: Request<pb::ReadRequest>) -> Reply<pb::ReadResponse> {
+        let pb::ReadRequest { ref stream, position, wait } = *request.get_ref();
+        let work = |streams: Streams| async move {
+            match wait {
+                true => read_or_wait(&streams, stream, position).await,
+                false => streams.read(stream, position).await.map(Into::into),
+            }
+        };
+        serve(&request, stream, None, work).await
+    }
+
+    async fn trim(&self, request: Request<pb::TrimRequest>) -> Reply<pb::StreamInfo> {
+        let pb::TrimRequest { identity, ref stream, before } = *request.get_ref();
+        let work = |it: Streams| async move { it.trim(stream, before).await.map(Into::into) };
+        serve(&request, stream, identity, work).await
+    }
+
+    async fn retain(&self, request: Request<pb::RetainRequest>) -> Reply<pb::StreamInfo> {
+        let pb::RetainRequest { identity, ref stream, max_bytes, trim_when_full } =
+            *request.get_ref();
+        let when_full = trim_when_full.map(|it| if it { WhenFull::Trim } else { WhenFull::Refuse });
+        let work = |it: Streams| async move {
+            it.retain(stream, max_bytes, when_full).await.map(Into::into)
+        };
+        serve(&request, stream, identity, work).await
+    }
+
+    async fn info(&self, request: Request<pb::InfoRequest>) -> Reply<pb::StreamInfo> {
+        let stream = &request.get_ref().stream;
+        let work = |it: Streams| async move { it.info(stream).await.map(Into::into) };
+        serve(&request, stream, None, work).await
+    }
+}
+
+/// Checks the caller's rights and limits, and gives `work` a client that acts for the caller.
+async fn serve<Q, A, Work: Future<Output = Result<A, Error>>>(
+    request: &Request<Q>,
+    stream: &str,
+    identity: Option<pb::Identity>,
+    work: impl FnOnce(Streams) -> Work,
+) -> Reply<A> {
+    let (caller, deadline) = (caller(request), Instant::now() + patience(request));
+    if !gridlog_stream::api::covers(caller.volumes(), stream) {
+        return Err(status(Failure::Denied.into()));
+    }
+    let _turn = caller.turn().map_err(refusal::status)?;
+    let connect = || {
+        Streams::new(caller.client_for_call(deadline - Instant::now())).map_err(|mismatch| {
+            refusal::named("invalid", Code::InvalidArgument, format!("this cluster {mismatch}"))
+        })
+    };
+    if let Some(log) = request.extensions().get::<UncheckedLog>().filter(|_| identity.is_none()) {
+        // Any answer shows the log, and a write without a session must not run in another.
+        let info = connect()?.info(stream).await;
+        if !log.is_confirmed() {
+            return Err(status(info.err().unwrap_or(Failure::OtherCluster.into())));
+        }
+    }
+    let mut streams = connect()?;
+    if let Some(given) = identity {
+        let identity = Identity::from(given);
+        let floor = identity.floor_if_consecutive().max(Seq(given.floor));
+        streams = streams.with_identity_above(floor, identity);
+    }
+    work(streams).await.map(Response::new).map_err(status)
+}
+
+async fn read_or_wait(
+    streams: &Streams,
+    stream: &str,
+    position: Option<u64>,
+) -> Result<pb::ReadResponse, Error> {
+    let mut follower = streams.follow(stream, position);
+    if let Ok(page) =
+        timeout(LONGEST_WAIT.min(streams.client().timeout() / 2), follower.next()).await
+    {
+        return page.map(Into::into);
+    }
+    follower.poll().await.map(|page| page.map_or(pb::ReadResponse::default(), Into::into))
+}
+
+impl From<Page> for pb::ReadResponse {
+    fn from(page: Page) -> pb::ReadResponse {
+        let records = page.records().take(MOST_RECORDS_IN_A_PAGE).map(|(_, it)| it.to_vec());
+        pb::ReadResponse { first: page.positions.start, records: records.collect(), end: page.end }
+    }
+}
+
+impl From<Info> for pb::StreamInfo {
+    fn from(Info { first, end, bytes, retention }: Info) -> pb::StreamInfo {
+        let Retention { max_bytes, when_full } = retention;
+        pb::StreamInfo { first, end, bytes, max_bytes, trim_when_full: when_full == WhenFull::Trim }
+    }
+}
+
+fn status(error: Error) -> Status {
+    let code = match error {
+        Error::Failed(failure) => return refusal::status(failure),
+        Error::Unreadable => Code::Unknown,
+        Error::Rejected(rejection) => match rejection {
+            Rejection::NotFound => Code::NotFound,
+            Rejection::EndMismatch { .. } => Code::Aborted,
+            Rejection::Trimmed { .. } | Rejection::BeyondEnd { .. } => Code::FailedPrecondition,
+            Rejection::Full { .. } | Rejection::NoSpace => Code::ResourceExhausted,
+            Rejection::Invalid
+            | Rejection::BadName
+            | Rejection::RecordTooLarge
+            | Rejection::BatchTooLarge => Code::InvalidArgument,
+        },
+    };
+    refusal::named(error.name(), code, error)
+}
