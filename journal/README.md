@@ -65,6 +65,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [One design for flow control](one-flow-control.md): three were built, and why windows replaced the limiters
 - [Addressed records and logged reads](addressed-records.md), and [the change feed of a spread volume](feed-of-a-spread-volume.md)
 - [The change feed](change-feed.md), [backups](backups.md) and [the gateway](gateway.md)
+- [Streams](streams.md): the plain log
 - [Half a transaction in an uneven backup](half-a-transaction-in-an-uneven-backup.md)
 - [Generations](generations.md): why a restore cannot repeat a fencing token
 - [Naming the state machine](naming-the-state-machine.md), and [claiming ports](claiming-ports.md)

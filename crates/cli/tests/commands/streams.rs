@@ -31,7 +31,10 @@ fn refused(shell: &Shell, args: &str, input: impl AsRef<[u8]>, printed: &str, co
 fn lines_are_appended_read_and_trimmed_and_each_limit_has_its_error() {
     let shell = Shell::with_cluster("--machine stream --plain");
     shell.fail("stream read s", "no such stream");
-    assert_eq!(append(&shell, "s", "one\r\n\n{\"a\\\":\t2}\nlast"), ("0\n1\n2\n3\n".into(), None));
+    assert_eq!(
+        append(&shell, "s", "\u{feff}one\r\n\n{\"a\\\":\t2}\nlast"),
+        ("0\n1\n2\n3\n".into(), None)
+    );
     assert_eq!(shell.run("stream read s"), "0\tone\n1\t\n2\t{\"a\\\":\t2}\n3\tlast");
     assert_eq!(append(&shell, "s --base64 --if-end 4", "YQpi\n"), ("4\n".into(), None));
     assert_eq!(shell.run("stream read s --from 4"), "4\ta\\nb");
@@ -53,6 +56,13 @@ fn lines_are_appended_read_and_trimmed_and_each_limit_has_its_error() {
     shell.run("stream retain s --when-full trim");
     assert_eq!(append(&shell, "s", "abc\n"), ("6\n".into(), None));
     assert_eq!(shell.run("stream read s"), "5\tok\n6\tabc");
+
+    let mut writer = shell.command("stream append t");
+    let mut writer = writer.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    writer.stdin.as_ref().unwrap().write_all(b"a\n").unwrap();
+    let position = BufReader::new(writer.stdout.take().unwrap()).lines().next();
+    assert_eq!(position.unwrap().unwrap(), "0", "it must not wait for more input");
+    assert!(writer.wait().unwrap().success());
     shell.fail("ls /", "is of a stream cluster");
 }
 

@@ -256,5 +256,5 @@ fn nothing_that_is_stored_changes_without_a_new_version() {
     }
     store.checkpoint(&mut stored).unwrap();
     let found = (Store::VERSION, store.digest(), xxhash_rust::xxh3::xxh3_64(&stored));
-    assert_eq!(found, (1, 0, 0));
+    assert_eq!(found, (1, 15_088_412_208_678_859_628, 10_045_329_385_079_433_141));
 }

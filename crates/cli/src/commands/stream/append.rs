@@ -1,6 +1,6 @@
 //! `gridlog stream append`
 
-use std::io::{self, BufWriter, Read, Write};
+use std::io::{self, BufRead, BufWriter, Read, Write};
 use std::thread;
 
 use anyhow::Context;
@@ -66,9 +66,14 @@ pub async fn run(args: Args, streams: &Streams, service: &Service) -> anyhow::Re
 fn read_input() -> mpsc::Receiver<io::Result<Vec<u8>>> {
     let (sender, blocks) = mpsc::channel(QUEUED_BLOCKS);
     thread::spawn(move || {
-        let mut buffer = vec![0; BLOCK_BYTES];
+        let (mut stdin, mut buffer) = (io::stdin().lock(), vec![0; BLOCK_BYTES]);
+        // The decoder waits for three bytes, and a writer may be waiting for a shorter line's position.
+        let mut input: Box<dyn Read> = match stdin.fill_buf() {
+            Ok([] | [b'\n'] | [_, b'\n']) => Box::new(stdin),
+            _ => Box::new(gridlog_text::decoded(stdin)),
+        };
         loop {
-            let read = io::stdin().read(&mut buffer).map(|length| buffer[..length].to_vec());
+            let read = input.read(&mut buffer).map(|length| buffer[..length].to_vec());
             if read.as_ref().is_ok_and(Vec::is_empty) || sender.blocking_send(read).is_err() {
                 return;
             }
