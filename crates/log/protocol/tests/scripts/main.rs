@@ -34,4 +34,5 @@ mod tenants;
 mod thin_leader;
 mod transcripts;
 mod trimming;
+mod upgrade;
 mod vouching;
