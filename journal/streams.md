@@ -64,3 +64,7 @@ The profile is flat. Of one node of each busy role, about a fifth was `memmove`,
 
 With six or eight unpaced writers the follower fell behind, by up to a second. It has one read of 1 MiB in flight, and on saturated cores
 that read waits as long as an append does. Reading several pages at once is the first thing to try if that also shows on idle cores.
+
+Under faults, two streams of 256 MiB each took 400,000 records a second for 45 s, while eight nodes of all six roles were killed 5 s apart and
+started again. All 18 million records were followed once, in order, at their acknowledged positions, and the replicas agreed. The longest wait
+was 418 ms. A replica's folder grew to 1.3 GB, or two and a half times the state.
