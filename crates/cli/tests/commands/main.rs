@@ -13,5 +13,6 @@ mod ports;
 mod settings;
 mod shards;
 mod splits;
+mod streams;
 mod typed_files;
 mod up;
