@@ -20,7 +20,8 @@ pub struct Machine {
     planner: Option<Planner>,
     run_node: fn(&Config, &Options) -> Result<(), NodeError>,
     pub(crate) restore: Restore,
-    pub(crate) check_volumes: CheckVolumes,
+    pub(crate) check: Check<BTreeSet<String>>,
+    pub(crate) check_volumes: Check<()>,
 }
 
 type Replaying<'a, T> = LocalBoxFuture<'a, Result<T, gridlog_backup::Error>>;
@@ -36,9 +37,8 @@ type Restore = for<'a> fn(
     &'a ProgressBar,
 ) -> Replaying<'a, BTreeSet<String>>;
 
-/// [`gridlog_backup::check_volumes`], for one machine.
-type CheckVolumes =
-    for<'a> fn(&'a Place, &'a Manifest, &'a Path, &'a ProgressBar) -> Replaying<'a, ()>;
+/// [`gridlog_backup::check`] or [`gridlog_backup::check_volumes`], for one machine.
+type Check<T> = for<'a> fn(&'a Place, &'a Manifest, &'a Path, &'a ProgressBar) -> Replaying<'a, T>;
 
 impl Machine {
     pub fn of<S: StateMachine>() -> Machine {
@@ -51,6 +51,9 @@ impl Machine {
                 Box::pin(gridlog_backup::restore::<S>(
                     place, manifest, config, members, dir, grounds, progress,
                 ))
+            },
+            check: |place, manifest, scratch, progress| {
+                Box::pin(gridlog_backup::check::<S>(place, manifest, scratch, progress))
             },
             check_volumes: |place, manifest, scratch, progress| {
                 Box::pin(gridlog_backup::check_volumes::<S>(place, manifest, scratch, progress))
