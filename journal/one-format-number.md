@@ -49,3 +49,34 @@ Two rounds of fixes were written after `766c1b1c` with no regard for stored data
 | `Partners` lost its `home` | Eight unused bytes keep the record's layout |
 | The vote log writes again what only old segments say | It uses existing records |
 | The client no longer resumes a numbered import in steps | A repeat across the upgrade fails as `session_expired`, which says that it may have happened. The page on upgrading says so |
+
+## A mistake that the manual invited
+
+The manual of `766c1b1c` says to upgrade one machine at a time. At first, a node that was started so raised its identity files and then found that it could not talk to anybody.
+Nothing was lost, but that node could not go back. Now a node with a folder of format 3 first asks the members in its configuration, and exits if one answers in the old wire version.
+That is only a courtesy, since a node that it cannot reach is not found, and nothing depends on it.
+
+## What a rolling upgrade to the next format still needs
+
+This release has the parts that must be in the *older* of two releases: a range of formats in each greeting and status, and a refusal to decode a membership or a global state of an unknown format.
+It also has `gridlog upgrade finish`. The command checks that every member serves the new format, and the leader checks only itself. A leader does not hear from spares and sidecars, so a check
+there would need a new message, and a node that goes back unseen is only a crashed node.
+
+The release that adds format 5 must also:
+
+- raise a folder's identity only just before it first stores a byte of format 5, and not at its start, or nobody could go back;
+- greet with format 5 alone from then on;
+- lay out each message, and each snapshot that it writes, as the membership's format says.
+
+No two real builds have been rolled yet. The scripts play such a pair with formats 3 and 4.
+
+## Checks
+
+| Check | Result |
+| --- | --- |
+| The sample that `766c1b1c` wrote: killed folders and two backups, opened, compared, written to, killed again, with one replica wiped | Passed 20 runs of 20 |
+| Scripts that lose each of five messages of the seam, and restart four sets of nodes | 20 combinations, each with exactly one seam |
+| The simulator, with the upgrade at a random moment of the storm | 200 seeds in the tests |
+| `766c1b1c` under `gridlog bench`, mostly with forced splits, stopped or killed, and then this build on its folders: `verify`, the benchmark with every answer checked, a backup, a restart and a restore | 15 runs of 15, over seven workloads, with and without TLS, plain and in grids of 2x2 and 3x2. In seven, the new build was killed four times while it started. The cluster was ready 0.3 to 1.1 s after its last start, with 60,000 files |
+| The same with one acceptor down for good | After a restart of the processes it served at once. After a reboot it needed `gridlog vouch`, as any cluster does |
+| The outside check's layout `upgrade-in-place`, whose record of calls and changes spans the upgrade | No breach by the cluster in six runs. Three of those reported a fault of the check itself: a call that still waited in the old client, a killed read that it recorded as in doubt, and advice that it did not recognize because the program's file had another name |
