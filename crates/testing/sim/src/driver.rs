@@ -1,5 +1,6 @@
 //! Connects the production client's session to the simulated network and clock.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -22,6 +23,12 @@ const SERVICE_NAME: &str = "any";
 
 const GATEWAY: Credentials =
     Credentials { principal: Principal(u64::MAX), rights: Rights::Gateway };
+
+thread_local! {
+    /// The [host](Driver::host) of the client that is running. A directory asks its process's
+    /// surroundings for sidecars, and this stands for them.
+    static HOST: Cell<Option<NodeId>> = const { Cell::new(None) };
+}
 
 /// Anything outside the cluster that talks to it. Events name it by its index.
 pub trait Actor {
@@ -54,6 +61,8 @@ pub struct Driver {
     pub index: usize,
     pub session: Session,
     pub directory: Arc<Directory>,
+    /// The one sidecar that it can find, if it does not share a host with them all.
+    pub host: Option<NodeId>,
     caller: Caller,
     conns: BTreeMap<LinkId, ConnId>,
     done: Vec<(Token, Outcome)>,
@@ -90,7 +99,7 @@ impl Driver {
         Driver::placed(index, caller, options, false, env)
     }
 
-    /// With `has_sidecar`, it is on the same host as every sidecar.
+    /// With `has_sidecar`, it is on the same host as every sidecar, until it is given a `host`.
     pub fn placed(
         index: usize,
         caller: Caller,
@@ -102,15 +111,16 @@ impl Driver {
         let seeds = first.chain([SERVICE_NAME.into()]).collect();
         let directory = Directory::new(Some(CLUSTER), seeds, draw_settings(env));
         let directory =
-            Arc::new(if has_sidecar { directory.with_sidecars(|_| true) } else { directory });
+            Arc::new(if has_sidecar { directory.with_sidecars(is_here) } else { directory });
         let session = Session::new(directory.clone(), options, env.rng.random());
         let session = session.acting_for(caller.acting_for());
         let (conns, done) = Default::default();
-        Driver { index, session, directory, caller, conns, done, wake: Time::NEVER }
+        Driver { index, session, directory, host: None, caller, conns, done, wake: Time::NEVER }
     }
 
     pub fn on_bytes(&mut self, link: LinkId, bytes: Option<Vec<u8>>, now: Time) {
         let keep = |id, outcome: Result<&[u8], _>| self.done.push((id, outcome.map(Vec::from)));
+        HOST.set(self.host);
         match bytes {
             Some(bytes) => self.session.on_bytes(now, link, &bytes, keep),
             None => self.session.on_closed(link, "connection reset"),
@@ -137,6 +147,7 @@ impl Driver {
     /// Lets the session act, and returns the requests that have ended.
     pub fn poll(&mut self, env: &mut Env) -> Vec<(Token, Outcome)> {
         let keep = |id, outcome: Result<&[u8], _>| self.done.push((id, outcome.map(Vec::from)));
+        HOST.set(self.host);
         let wake = self.session.poll(env.now, keep);
         self.wake_by(wake, env);
         self.flush_links(env);
@@ -176,6 +187,10 @@ impl Driver {
         }
         unwanted.into_values().for_each(|conn| env.send_to_node(conn, None));
     }
+}
+
+fn is_here(sidecar_address: &str) -> bool {
+    HOST.get().is_none_or(|host| sidecar_address == host.to_string())
 }
 
 fn resolve(address: &str, directory: &Directory, env: &mut Env) -> NodeId {

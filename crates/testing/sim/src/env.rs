@@ -161,7 +161,9 @@ impl Env {
         let sender = node_at_old_address(from).unwrap_or(from);
         let bytes = codec::encode(envelope);
         self.absorb(&bytes);
-        self.traffic.iter_mut().for_each(|traffic| traffic.on_message(from, to, self.now));
+        if let Some(traffic) = &mut self.traffic {
+            traffic.on_message(from, to, envelope.message.is_bulky(), bytes.len());
+        }
         if is_delicate(&envelope.message) {
             self.consider_ambush(sender, 1.0);
         }

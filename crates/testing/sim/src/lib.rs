@@ -48,7 +48,10 @@ pub use episodes::{
 pub use faults::{simulate_restore_after_a_word, simulate_word_for_a_replaced_machine};
 pub use lasting::{simulate_lasting, simulate_small_disks};
 pub use oracle::{Promise, Violation};
-pub use service::{simulate_absent_replica, simulate_collapse, simulate_drill, simulate_service};
+pub use service::{
+    Conditions, Growth, Size, Summary, measure_growth, simulate_absent_replica, simulate_collapse,
+    simulate_drill, simulate_service,
+};
 pub use stutter::{Stutter, simulate_stutter};
 pub use tree::simulate_tree;
 pub use upgrade::simulate_upgrade;

@@ -4,11 +4,11 @@ use std::process::ExitCode;
 use std::time::Instant;
 use std::{panic, thread};
 
-use clap::Parser;
+use clap::{Parser, Subcommand, ValueEnum};
 use gridlog_sim::{
-    Campaign, Simulation, census, current_seed, run_seeds, simulate, simulate_collapse,
-    simulate_lasting, simulate_replacements, simulate_service, simulate_small_disks, simulate_tree,
-    simulate_upgrade,
+    Campaign, Conditions, Simulation, Size, census, current_seed, measure_growth, run_seeds,
+    simulate, simulate_collapse, simulate_lasting, simulate_replacements, simulate_service,
+    simulate_small_disks, simulate_tree, simulate_upgrade,
 };
 
 #[global_allocator]
@@ -16,6 +16,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Simulates clusters under faults, and checks every promise at every step.
 #[derive(Parser)]
+#[command(args_conflicts_with_subcommands = true)]
 struct Args {
     /// How many seeds to run
     #[arg(long, default_value_t = 1000)]
@@ -56,6 +57,20 @@ struct Args {
     /// Instead, count each role's messages in a cluster of this many nodes, idle and under load
     #[arg(long, value_name = "NODES", exclusive = true)]
     census: Option<usize>,
+    #[command(subcommand)]
+    command: Option<Command>,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Measure each role's messages, links and CPU, and the latency, in a cluster of a given size
+    Growth {
+        #[command(flatten)]
+        size: Size,
+        /// Separated by commas [default: all]
+        #[arg(long, value_delimiter = ',')]
+        conditions: Vec<Conditions>,
+    },
 }
 
 impl Args {
@@ -77,10 +92,11 @@ impl Args {
 fn main() -> ExitCode {
     let args = Args::parse();
     let (simulate, _) = args.world();
-    let passed = match (args.seed, args.census) {
-        (Some(seed), _) => replay(simulate, seed, args.trace),
-        (None, Some(nodes)) => count(nodes),
-        (None, None) => explore(simulate, &args),
+    let passed = match (&args.command, args.seed, args.census) {
+        (Some(Command::Growth { size, conditions }), ..) => measure(*size, conditions),
+        (None, Some(seed), _) => replay(simulate, seed, args.trace),
+        (None, None, Some(nodes)) => count(nodes),
+        (None, None, None) => explore(simulate, &args),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -98,6 +114,15 @@ fn count(nodes: usize) -> bool {
     [("idle", false), ("under load", true)].into_iter().all(|(name, loaded)| {
         let counted = census(nodes, loaded).inspect_err(|violation| println!("{violation}"));
         counted.inspect(|census| println!("{nodes} nodes, {name}\n{census}")).is_ok()
+    })
+}
+
+fn measure(size: Size, chosen: &[Conditions]) -> bool {
+    let all = if chosen.is_empty() { Conditions::value_variants() } else { chosen };
+    all.iter().all(|&conditions| {
+        println!("{}", conditions.to_possible_value().expect("none is hidden").get_name());
+        let measured = measure_growth(size, conditions).inspect_err(|broken| println!("{broken}"));
+        measured.inspect(|growth| println!("{growth}")).is_ok()
     })
 }
 

@@ -1,5 +1,6 @@
 //! When packets arrive, if they do.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use gridlog_protocol::wire::message::{Message, ToAcceptor, ToLeader, ToProxy, ToReplica};
@@ -89,6 +90,8 @@ impl Topic {
 pub struct Network {
     pub weather: Weather,
     cuts: Vec<Cut>,
+    /// The pairs that share a host, in both orders. Their streams are neither delayed nor lost.
+    local: BTreeSet<(NodeId, NodeId)>,
 }
 
 impl Weather {
@@ -104,7 +107,11 @@ impl Weather {
 
 impl Network {
     pub fn new(weather: Weather) -> Network {
-        Network { weather, cuts: Vec::new() }
+        Network { weather, cuts: Vec::new(), local: BTreeSet::new() }
+    }
+
+    pub fn put_on_one_host(&mut self, client: NodeId, node: NodeId) {
+        self.local.extend([(client, node), (node, client)]);
     }
 
     pub fn cut(&mut self, cut: Cut, now: Time) {
@@ -136,6 +143,9 @@ impl Network {
 
     /// When bytes of a stream arrive. Whatever is lost is sent again.
     pub fn stream_arrival(&self, from: NodeId, to: NodeId, now: Time, rng: &mut SmallRng) -> Time {
+        if self.local.contains(&(from, to)) {
+            return now;
+        }
         let resent = if rng.random_bool(self.weather.loss) { PATIENCE / 2 } else { Duration::ZERO };
         self.departure(from, to, None, now).0 + resent + self.weather.delay.mul_f64(rng.random())
     }

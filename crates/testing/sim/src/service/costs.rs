@@ -66,16 +66,35 @@ pub fn settings(slowdown: f64) -> Settings {
 }
 
 impl Costs {
-    /// Records take `slowdown` times as long as on a real machine. Messages and syncs are as quick as
-    /// real ones, since a slow cluster sends as many of those.
+    /// Those of a real machine, with links of 10 Gbit/s.
+    pub fn usual() -> Costs {
+        let link_byte = 0.0008;
+        Costs { link_byte, log_link_byte: link_byte, ..Costs::near_usual(1.0, |usual| usual) }
+    }
+
     pub fn draw(slowdown: f64, rng: &mut SmallRng) -> Costs {
         use Narrowest::*;
         let narrowest = pick(rng, [Lanes, Lanes, Lanes, Batchers, Disks, Links]);
         let mut about = |usual: f64| usual * 3f64.powf(rng.random_range(-0.5..0.5));
+        let usual = Costs { narrowest, ..Costs::near_usual(slowdown, &mut about) };
+        let mut slowed = |real_nanos: f64| about(real_nanos * slowdown / 1000.0);
+        let Costs { slot_byte, counted_nano, .. } = usual;
+        let roomy = Costs { slot_byte: slot_byte / 4.0, counted_nano: counted_nano / 4.0, ..usual };
+        match narrowest {
+            Lanes => usual,
+            Batchers => Costs { request_byte: slowed(50.0), admission: slowed(1500.0), ..roomy },
+            Disks => Costs { synced_byte: slowed(100.0), ..roomy },
+            Links => Costs { log_link_byte: slowed(100.0), ..roomy },
+        }
+    }
+
+    /// Records take `slowdown` times as long as on a real machine. Messages and syncs are as quick as
+    /// real ones, since a slow cluster sends as many of those. `about` varies each cost.
+    fn near_usual(slowdown: f64, mut about: impl FnMut(f64) -> f64) -> Costs {
         let (message, sync, link_byte) = (about(10.0), about(400.0), about(0.05));
         let mut slowed = |real_nanos: f64| about(real_nanos * slowdown / 1000.0);
-        let usual = Costs {
-            narrowest,
+        Costs {
+            narrowest: Narrowest::default(),
             message,
             sync,
             link_byte,
@@ -88,14 +107,6 @@ impl Costs {
             answer_byte: slowed(0.57),
             synced_byte: slowed(2.0),
             log_link_byte: slowed(2.0),
-        };
-        let Costs { slot_byte, counted_nano, .. } = usual;
-        let roomy = Costs { slot_byte: slot_byte / 4.0, counted_nano: counted_nano / 4.0, ..usual };
-        match narrowest {
-            Lanes => usual,
-            Batchers => Costs { request_byte: slowed(50.0), admission: slowed(1500.0), ..roomy },
-            Disks => Costs { synced_byte: slowed(100.0), ..roomy },
-            Links => Costs { log_link_byte: slowed(100.0), ..roomy },
         }
     }
 

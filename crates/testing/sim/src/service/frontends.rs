@@ -6,14 +6,16 @@ use std::time::Duration;
 use gridlog_client::core::LinkId;
 use gridlog_client::routing::{RouteCache, Router};
 use gridlog_client::{Failure, Options, Token};
+use gridlog_metadata::api::Op;
 use gridlog_protocol::access::{Credentials, Rights};
-use gridlog_protocol::{Time, codec};
+use gridlog_protocol::{NodeId, Time, codec};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
 use super::rng_for;
 use super::traffic::Mix;
 use crate::agenda::Event;
+use crate::connections::endpoint;
 use crate::driver::{Actor, Caller, Driver, principal_of};
 use crate::env::Env;
 use crate::oracle::Verdict;
@@ -91,6 +93,14 @@ impl Frontend {
         }
     }
 
+    /// A frontend of the first tenant, on the host of one `sidecar`.
+    pub fn beside(sidecar: NodeId, index: usize, rank: usize, env: &mut Env) -> Frontend {
+        let mut frontend = Frontend::new(index, (0, rank), None, env);
+        frontend.driver.host = Some(sidecar);
+        env.network.put_on_one_host(endpoint(index), sidecar);
+        frontend
+    }
+
     /// How many requests have fallen due since the last tick. In an open loop they are Poisson.
     fn count_due(&mut self, pace: &Pace) -> usize {
         match pace {
@@ -149,7 +159,8 @@ impl Actor for Frontend {
         for _ in 0..self.count_due(pace) {
             let token = service.meter.on_due(self.tenant, self.rank, now);
             let is_closed = matches!(pace, Pace::Closed(_));
-            let op = self.failed.pop_if(|_| is_closed).unwrap_or_else(|| mix.draw(&mut self.rng));
+            let draw = || mix.draw(&service.spread_files, &mut self.rng);
+            let op = self.failed.pop_if(|_| is_closed).unwrap_or_else(draw);
             self.unfinished.extend(is_closed.then(|| (token, op.clone())));
             self.kept_back.push_back((token, op));
         }
@@ -157,7 +168,8 @@ impl Actor for Frontend {
             return Ok(());
         }
         for (token, op) in self.kept_back.drain(..) {
-            let op = codec::decode(&op).expect("it was encoded");
+            let op: Op = codec::decode(&op).expect("it was encoded");
+            service.meter.on_submitted(token, op.is_read());
             self.router.submit(&mut self.driver.session, op, token).expect("the window is large");
         }
         self.poll(env)

@@ -30,25 +30,32 @@ struct Request {
     tenant: usize,
     frontend: usize,
     due: Time,
+    is_read: bool,
     /// When it ended, and whether it was answered.
     ended: Option<(Time, bool)>,
 }
 
-/// What became of one tenant's requests that were due in some span of time.
+/// What became of some requests that were due in some span of time.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Summary {
     pub due: usize,
     /// They were refused, timed out, or are still unanswered.
     pub failed: usize,
-    /// Of those that were answered.
+    /// These three are of the requests that were answered.
+    pub p50: Duration,
     pub p99: Duration,
+    pub longest: Duration,
 }
 
 impl Meter {
     /// Returns the request's number.
     pub fn on_due(&mut self, tenant: usize, frontend: usize, due: Time) -> u64 {
-        self.requests.push(Request { tenant, frontend, due, ended: None });
+        self.requests.push(Request { tenant, frontend, due, is_read: false, ended: None });
         self.requests.len() as u64 - 1
+    }
+
+    pub fn on_submitted(&mut self, number: u64, is_read: bool) {
+        self.requests[number as usize].is_read = is_read;
     }
 
     pub fn on_ended(&mut self, number: u64, is_answered: bool, now: Time) {
@@ -64,13 +71,24 @@ impl Meter {
     }
 
     pub fn summary(&self, tenant: usize, span: Range<Time>) -> Summary {
-        let due = self.requests.iter().filter(|it| it.tenant == tenant && span.contains(&it.due));
+        self.summarize(|it| it.tenant == tenant && span.contains(&it.due))
+    }
+
+    /// The same for all tenants' reads, or for their writes.
+    pub fn summary_of(&self, is_read: bool, span: Range<Time>) -> Summary {
+        self.summarize(|it| it.is_read == is_read && span.contains(&it.due))
+    }
+
+    fn summarize(&self, counts: impl Fn(&Request) -> bool) -> Summary {
+        let due = self.requests.iter().filter(|it| counts(it));
         let latency = |it: &Request| it.ended.filter(|it| it.1).map(|(at, _)| at.since(it.due));
         let mut latencies: Vec<_> = due.clone().filter_map(latency).collect();
         latencies.sort_unstable();
-        let p99 = latencies.get(latencies.len() * 99 / 100).copied().unwrap_or_default();
+        let at = |percent: usize| latencies.get(latencies.len() * percent / 100);
+        let [p50, p99, longest] =
+            [at(50), at(99), latencies.last()].map(|it| it.copied().unwrap_or_default());
         let due = due.count();
-        Summary { due, failed: due - latencies.len(), p99 }
+        Summary { due, failed: due - latencies.len(), p50, p99, longest }
     }
 
     /// The frontend of each request that was answered in the span.

@@ -6,10 +6,12 @@
 //! cluster can carry, and then holds it to one of the [`oracles`].
 //!
 //! The machines are 100 to 200 times slower than real ones, so that a seed takes a second or two.
+//! Only [`growth`], which measures and does not judge, has machines of real speed.
 
 mod costs;
 mod faults;
 mod frontends;
+mod growth;
 mod meter;
 mod oracles;
 mod traffic;
@@ -18,21 +20,22 @@ mod trial;
 use std::sync::Arc;
 
 use gridlog_protocol::wire::message::{Message, ToBatcher};
-use gridlog_protocol::{Cost, Membership, Role, Settings, ShardId};
+use gridlog_protocol::{Cost, Membership, Role, Settings, ShardId, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 pub use self::costs::{Costs, Links};
 use self::frontends::Offer;
+pub use self::growth::{Conditions, Growth, Size, measure_growth};
 use self::meter::Meter;
-pub use self::meter::Resource;
+pub use self::meter::{Resource, Summary};
 use self::oracles::Standard;
 pub use self::traffic::operate;
 use self::trial::{SECOND, Trial};
-use crate::oracle::Violation;
+use crate::oracle::{Verdict, Violation, require};
 use crate::scenario::{Scenario, enrol, pick, unstaffed};
 use crate::scripts::ScriptKind;
-use crate::world::Run;
+use crate::world::{Run, World};
 
 /// The tenant that usually has the cluster to itself, and one other.
 const TENANTS: usize = 2;
@@ -45,6 +48,8 @@ pub struct Service {
     pub links: Links,
     pub meter: Meter,
     offers: [Offer; TENANTS],
+    /// The files of [`traffic::Mix::EveryShard`]. If there are any, the operator creates no others.
+    spread_files: Arc<[String]>,
     /// The operator has created the files.
     is_ready: bool,
     /// The operator should move a range.
@@ -122,16 +127,23 @@ fn draw(slowdown: f64, rng: &mut SmallRng) -> Scenario {
     hire(rng.random_range(0..=1), &Role::OF_SIDECAR, None);
     first.grid.columns = columns;
     let settings = Settings { short_path: rng.random_bool(0.8), ..costs::settings(slowdown) };
+    Scenario { settings, ..world_of(first) }
+}
+
+/// A world of finite capacity, with the default settings and no faults.
+fn world_of(first: Membership) -> Scenario {
     let usual = Scenario::large(1, false);
     let scripts = vec![ScriptKind::Operator];
-    Scenario {
-        first: Arc::new(first),
-        settings,
-        tiny_share: 0.0,
-        scripts,
-        judges_service: true,
-        ..usual
+    Scenario { first: Arc::new(first), tiny_share: 0.0, scripts, judges_service: true, ..usual }
+}
+
+/// Runs until the operator has created the files.
+fn start(world: &mut World) -> Verdict {
+    while !world.env.service().is_ready {
+        require!(Progress, world.env.now < Time(0) + SECOND * 20, "the cluster did not start");
+        world.run_until(world.env.now + SECOND / 10)?;
     }
+    Ok(())
 }
 
 /// The streams of random numbers that one seed gives.

@@ -11,9 +11,9 @@ use super::costs::Costs;
 use super::frontends::{Frontend, Pace};
 use super::meter::Summary;
 use super::traffic::Mix;
-use super::{Service, TENANTS, draw, rng_for};
+use super::{Service, TENANTS, draw, rng_for, start};
 use crate::env::Env;
-use crate::oracle::{Verdict, Violation, require};
+use crate::oracle::{Verdict, Violation};
 use crate::scenario::pick;
 use crate::world::{Run, World};
 
@@ -50,12 +50,9 @@ impl Trial {
         let (mix, slowdown) =
             pick(&mut rng, [usual, usual, (Mix::LongPages, 130.0), (Mix::Renames, 100.0)]);
         let (scenario, costs) = (draw(slowdown, &mut rng), Costs::draw(slowdown, &mut rng));
-        let world = World::new(Env::new(scenario, rng_for(seed, 3), false));
+        let mut world = World::new(Env::new(scenario, rng_for(seed, 3), false));
+        start(&mut world)?;
         let mut trial = Trial { world, rng, mix, capacity: Vec::new(), is_tracing };
-        while !trial.service().is_ready {
-            require!(Progress, trial.now() < Time(0) + SECOND * 20, "the cluster did not start");
-            trial.run(SECOND / 10)?;
-        }
         trial.service().costs = costs;
         trial.add_frontends();
         let roles = trial.membership().nodes.iter().map(|(id, it)| (id.0, it.roles.clone()));

@@ -1,0 +1,168 @@
+//! Measures how a cluster's messages, links, CPU and latency grow with its size.
+//!
+//! Every node has a machine of its own with the [usual costs](Costs::usual), and every sidecar has
+//! one frontend. Requests fall evenly on the shards, which is the worst case for batching.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use gridlog_protocol::wire::frontend::Admin;
+use gridlog_protocol::{Epoch, Membership, NodeId, Role, ShardId};
+
+use super::costs::Costs;
+use super::frontends::{Frontend, Pace};
+use super::meter::Summary;
+use super::traffic::{Mix, files_on_every_shard};
+use super::{rng_for, start, world_of};
+use crate::agenda::{Event, Packet};
+use crate::census::{Census, Traffic};
+use crate::env::Env;
+use crate::network::Weather;
+use crate::oracle::{Violation, require};
+use crate::scenario::{enrol, unstaffed};
+use crate::world::World;
+
+/// Replicas of each shard, acceptors in each column, and leaders.
+const COPIES: usize = 3;
+/// Long enough for sessions to open, and for the windows of flow control to grow.
+const WARM_UP: Duration = Duration::from_secs(1);
+const COUNTING: Duration = Duration::from_millis(500);
+/// The load goes on for this long after the count. A request that is then unanswered has failed.
+const LAST_ANSWERS: Duration = Duration::from_millis(500);
+
+/// A cluster, and its load.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Size {
+    /// Each has one frontend
+    #[arg(long, default_value_t = 27, value_parser = clap::value_parser!(u16).range(1..=4000))]
+    pub sidecars: u16,
+    /// Each has three replicas
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..=1000))]
+    pub shards: u16,
+    /// Proxy leaders
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u16).range(1..=500))]
+    pub proxies: u16,
+    /// Of three acceptors each
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=100))]
+    pub columns: u16,
+    /// Requests a second, from all frontends together
+    #[arg(long, default_value_t = 39_000)]
+    pub rate: u32,
+}
+
+/// What a cluster is measured under.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Conditions {
+    /// No requests
+    Idle,
+    /// A message takes 0.25 to 0.5 ms
+    Fair,
+    /// A message takes 1 to 2 ms
+    Delay,
+    /// One message in a hundred is lost
+    Loss,
+    /// Both of those
+    DelayAndLoss,
+    /// A sidecar is added on the fair network
+    Join,
+}
+
+/// The figures of one cluster under one of the [`Conditions`].
+pub struct Growth {
+    pub census: Census,
+    pub writes: Summary,
+    pub reads: Summary,
+}
+
+/// The same size and conditions always give the same figures.
+pub fn measure_growth(size: Size, conditions: Conditions) -> Result<Growth, Violation> {
+    let mut env = Env::new(world_of(size.layout()), rng_for(0, 4), false);
+    env.traffic = Some(Traffic::default());
+    env.service().spread_files = files_on_every_shard(&env.scenario.first.placement).into();
+    let mut world = World::new(env);
+    start(&mut world)?;
+
+    let World { env, actors, .. } = &mut world;
+    let sidecars: Vec<NodeId> = env.scenario.first.with_role(Role::Sidecar).collect();
+    for (rank, &sidecar) in sidecars.iter().enumerate() {
+        actors.push(Box::new(Frontend::beside(sidecar, actors.len(), rank, env)));
+    }
+    env.network.weather = conditions.weather();
+    env.service().costs = Costs::usual();
+    if conditions != Conditions::Idle {
+        let rates = vec![f64::from(size.rate) / sidecars.len() as f64; sidecars.len()];
+        let offer = &mut env.service().offers[0];
+        (offer.mix, offer.pace) = (Mix::EveryShard, Pace::Open(rates));
+    }
+    world.run_until(world.env.now + WARM_UP)?;
+
+    let joining = (conditions == Conditions::Join).then(|| add_sidecar(&mut world.env));
+    let span = world.env.now..world.env.now + COUNTING;
+    let census = Census::take(&mut world, COUNTING)?;
+    let members = &world.env.oracle.log.membership().nodes;
+    require!(Progress, joining.is_none_or(|it| members.contains_key(&it)), "no sidecar joined");
+    if conditions != Conditions::Idle {
+        world.run_until(span.end + LAST_ANSWERS)?;
+    }
+    let meter = &world.env.service().meter;
+    let [writes, reads] = [false, true].map(|is_read| meter.summary_of(is_read, span.clone()));
+    Ok(Growth { census, writes, reads })
+}
+
+fn add_sidecar(env: &mut Env) -> NodeId {
+    let (present, leader) = (env.oracle.log.membership(), env.oracle.log.ballot.leader);
+    let mut next = Membership { epoch: Epoch(present.epoch.0 + 1), ..Membership::clone(present) };
+    let sidecar = enrol(&mut next, &Role::OF_SIDECAR, None);
+    let order = Packet::Order(Admin::Reconfigure(Arc::new(next)));
+    env.agenda.add(env.now, Event::Arrival(leader, order));
+    sidecar
+}
+
+impl Size {
+    fn layout(self) -> Membership {
+        let mut first = unstaffed(self.shards, COPIES / 2 + 1, false);
+        let mut hire = |count: usize, roles: &[Role], shard| -> Vec<_> {
+            (0..count).map(|_| enrol(&mut first, roles, shard)).collect()
+        };
+        let columns = (0..self.columns).map(|_| hire(COPIES, &[Role::Acceptor], None)).collect();
+        hire(COPIES, &[Role::Leader], None);
+        hire(self.proxies.into(), &[Role::Proxy], None);
+        for shard in (0..self.shards).map(ShardId) {
+            hire(COPIES, &[Role::Replica], Some(shard));
+        }
+        // For clients that have no sidecar, such as the operator.
+        hire(1, &[Role::Batcher, Role::Unbatcher], None);
+        hire(self.sidecars.into(), &Role::OF_SIDECAR, None);
+        first.grid.columns = columns;
+        first
+    }
+}
+
+impl Conditions {
+    fn weather(self) -> Weather {
+        use Conditions::*;
+        let mut weather = Weather::FAIR;
+        if matches!(self, Delay | DelayAndLoss) {
+            weather.delay = Duration::from_millis(2);
+        }
+        if matches!(self, Loss | DelayAndLoss) {
+            weather.loss = 0.01;
+        }
+        weather
+    }
+}
+
+impl fmt::Display for Growth {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.census)?;
+        for (kind, summary) in [("writes", self.writes), ("reads", self.reads)] {
+            let Summary { due, failed, p50, p99, longest } = summary;
+            if due > 0 {
+                let latency = format!("p50 {p50:.1?}, p99 {p99:.1?}, longest {longest:.1?}");
+                writeln!(f, "{kind}: {latency}; {failed} of {due} failed")?;
+            }
+        }
+        Ok(())
+    }
+}
