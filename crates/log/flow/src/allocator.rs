@@ -142,6 +142,8 @@ impl Queue {
 pub struct Allocator<B, K> {
     /// Each batcher's latest report, and when it came.
     reports: BTreeMap<B, (Time, Vec<Usage<K>>)>,
+    /// How many of those reports name any tenant.
+    busy_batchers: usize,
     tenants: BTreeMap<K, Account>,
     /// Of the tenants whose batchers must take turns.
     turns: BTreeMap<K, Turns<B>>,
@@ -184,6 +186,7 @@ impl<B, K> Default for Allocator<B, K> {
         let (capacity_secs, busiest_secs, level_secs) = (0.0, 0.0, 0.0);
         Allocator {
             reports,
+            busy_batchers: 0,
             tenants,
             turns: BTreeMap::new(),
             horizon,
@@ -212,7 +215,7 @@ impl<B: Ord + Copy, K: Tenant> Allocator<B, K> {
 
     /// How many batchers had any work in their latest reports.
     pub fn busy_batchers(&self) -> usize {
-        self.reports.values().filter(|(_, usage)| !usage.is_empty()).count()
+        self.busy_batchers
     }
 
     /// Charges for work that has been done, and that a batcher could not price.
@@ -235,6 +238,7 @@ impl<B: Ord + Copy, K: Tenant> Allocator<B, K> {
         let mut grant = self.divide(&usage, queue.least_window.as_secs());
         let waiting = usage.iter().filter(|it| !self.has_turn(from, it, queue, now));
         grant.closed = waiting.map(|it| it.tenant).collect();
+        self.busy_batchers += usize::from(!usage.is_empty());
         self.reports.insert(from, (now, usage));
         grant
     }
@@ -256,7 +260,9 @@ impl<B: Ord + Copy, K: Tenant> Allocator<B, K> {
     }
 
     fn forget(&mut self, batcher: B) {
-        for usage in self.reports.remove(&batcher).into_iter().flat_map(|(_, usage)| usage) {
+        let Some((_, report)) = self.reports.remove(&batcher) else { return };
+        self.busy_batchers -= usize::from(!report.is_empty());
+        for usage in report {
             let account = self.tenants.get_mut(&usage.tenant).expect("a reported tenant is known");
             account.wanted -= usage.wanted;
             account.next -= usage.next;

@@ -85,6 +85,8 @@ pub(super) struct Admission {
     grants: BTreeMap<(Resource, NodeId), Grant>,
     /// The memory that each replica has for this batcher's unlogged writes, and when it said so.
     rooms: BTreeMap<NodeId, (u64, Time)>,
+    /// When any replica last spoke of its room. A room lapses only while other replicas are heard.
+    last_room_report: Time,
 }
 
 #[derive(Default)]
@@ -378,14 +380,19 @@ impl Admission {
     }
 
     pub fn on_room(&mut self, replica: NodeId, room_bytes: Option<u64>, now: Time) {
-        self.rooms.retain(|&node, &mut (_, at)| node != replica && now.since(at) < IDLE_FLOW);
-        self.rooms.extend(room_bytes.map(|bytes| (replica, (bytes, now))));
+        self.last_room_report = now;
+        match room_bytes {
+            Some(bytes) => self.rooms.insert(replica, (bytes, now)),
+            None => self.rooms.remove(&replica),
+        };
     }
 
     /// The largest window at the log with which the tenants keep within every replica's room. Any of
     /// their writes may be for any shard.
     fn largest_log_window(&self) -> Option<Cost> {
-        let room = price::logged_within(self.rooms.values().map(|&(bytes, _)| bytes).min()?);
+        let rooms =
+            self.rooms.values().filter(|(_, at)| self.last_room_report.since(*at) < IDLE_FLOW);
+        let room = price::logged_within(rooms.map(|&(bytes, _)| bytes).min()?);
         let flows = self.tenants.values().map(|flows| &flows[Resource::Log.index()].flow);
         let demands = flows.map(|flow| (flow.wanted().as_secs(), 1.0));
         Some(Cost::from_secs(fair_level(room.as_secs(), demands)))
@@ -436,6 +443,7 @@ impl Admission {
     /// Lifts every limit until the next grants, since the resources that set them may be gone.
     pub fn on_membership(&mut self) {
         self.grants.clear();
+        self.rooms.retain(|_, (_, at)| self.last_room_report.since(*at) < IDLE_FLOW);
         // Only batches keep their marks. Reads start over, and may go to other shards.
         self.resources.iter_mut().skip(1).for_each(|it| *it = Outlet::default());
         self.resources.iter_mut().for_each(|it| it.default_window = None);

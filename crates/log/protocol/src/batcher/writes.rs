@@ -30,6 +30,8 @@ const MAX_DOUBLINGS: u32 = 5;
 
 pub(super) struct Writes {
     pub proxies: Pool,
+    /// How many proxies the membership has.
+    all_proxies: usize,
     /// The proxies that the leader would like used. The others are spares.
     active: Vec<NodeId>,
     /// How often it has given up on its few proxies and taken the next few.
@@ -90,6 +92,7 @@ impl Writes {
     pub fn new(cx: &Context) -> Writes {
         Writes {
             proxies: few_proxies(&[], 0, cx),
+            all_proxies: cx.membership.with_role(Role::Proxy).count(),
             active: Vec::new(),
 
             moves: 0,
@@ -258,6 +261,7 @@ impl Writes {
 
     pub fn on_membership(&mut self, cx: &Context) {
         self.proxies = few_proxies(&self.active, self.moves, cx);
+        self.all_proxies = cx.membership.with_role(Role::Proxy).count();
         self.last_logged_by.clear();
     }
 
@@ -310,7 +314,7 @@ impl Writes {
 
     /// Whether to try the next few proxies, because none of these seems able to log a batch.
     fn should_move_on(&self, cx: &Context) -> bool {
-        if cx.membership.with_role(Role::Proxy).count() <= PROXIES_PER_BATCHER {
+        if self.all_proxies <= PROXIES_PER_BATCHER {
             return false;
         }
         let tried_for = cx.now.since(self.last_move);
@@ -320,19 +324,19 @@ impl Writes {
         // During a failover, or with slow disks, the others are no better, and each move costs copies.
         match self.proxies.nearest(cx) >= timeouts::lag_penalty(cx) {
             true if self.stalled_for(cx) > timeouts::proxy_move_gap(cx) => {
-                tried_for > timeouts::unfit_proxies_trial(cx).after(self.laps(cx))
+                tried_for > timeouts::unfit_proxies_trial(cx).after(self.laps())
             }
             true => tried_for > timeouts::unfit_proxies_trial(cx).longest,
             false => {
-                let wait = Backoff::unbounded(self.outage(cx)).after(self.laps(cx).min(3));
+                let wait = Backoff::unbounded(self.outage(cx)).after(self.laps().min(3));
                 tried_for.min(self.stalled_for(cx)) > wait
             }
         }
     }
 
     /// How often it has tried all the proxies since a batch was last logged.
-    fn laps(&self, cx: &Context) -> u32 {
-        let count = cx.membership.with_role(Role::Proxy).count().div_ceil(PROXIES_PER_BATCHER);
+    fn laps(&self) -> u32 {
+        let count = self.all_proxies.div_ceil(PROXIES_PER_BATCHER);
         self.fruitless_moves / count as u32
     }
 

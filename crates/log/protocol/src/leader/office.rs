@@ -214,7 +214,9 @@ impl Leader {
 
     pub(super) fn poll_office(&mut self, cx: &mut Context) {
         if !self.is_in_office() && !self.draining {
-            self.watch.ping(self.delays(cx), cx);
+            if self.watch.is_time_to_ping(cx) {
+                self.watch.ping(self.delays(cx), cx);
+            }
             if self.election.is_none() && self.watch.should_stand(cx) {
                 self.stand(Motive::Silence, cx);
             }

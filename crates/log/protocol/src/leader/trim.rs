@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use crate::timeouts::{DISK_FULL_REPORT, DURABILITY_REPORT};
 use crate::wire::message::Dispute;
-use crate::{Context, Membership, NodeId, Role, ShardId, Slot, Time};
+use crate::{Context, Membership, NodeId, Role, Slot, Time};
 
 #[derive(Default)]
 pub(super) struct Checkpoints {
@@ -81,12 +81,11 @@ impl Checkpoints {
     /// How many shards have as many replicas reporting to this node as a trim needs.
     pub fn reporting_shards(&self, cx: &Context) -> usize {
         let membership = &cx.membership;
-        let reports = |&shard: &ShardId| {
-            let replicas = || membership.replicas_of(shard);
-            let heard = replicas().filter(|&node| self.recent(node, cx).is_some()).count();
-            heard >= replicas().count().min(membership.grid.write_quorum)
+        let reports = |replicas: &Vec<NodeId>| {
+            let heard = replicas.iter().filter(|&&node| self.recent(node, cx).is_some()).count();
+            heard >= replicas.len().min(membership.grid.write_quorum)
         };
-        membership.placement.shards().into_iter().filter(reports).count()
+        shards_in_use(membership).filter(reports).count()
     }
 
     /// How far the log may be trimmed now.
@@ -95,8 +94,7 @@ impl Checkpoints {
     /// catching up from the log is far cheaper than being rebuilt.
     pub fn trim_point(&mut self, cx: &Context) -> Slot {
         let membership = &cx.membership;
-        let shards = membership.placement.shards();
-        let safe = shards.into_iter().map(|shard| self.safe(membership, shard, cx)).min();
+        let safe = shards_in_use(membership).map(|shard| self.safe(membership, &shard, cx)).min();
         let safe = safe.unwrap_or_default();
         self.history.push_back((cx.now, safe));
         let mut overdue = Slot::default();
@@ -114,10 +112,17 @@ impl Checkpoints {
     }
 
     /// The slot that is on as many of the shard's disks as a vote is on acceptors'.
-    fn safe(&self, membership: &Membership, shard: ShardId, cx: &Context) -> Slot {
-        let durable = |node| self.durable(node, cx).unwrap_or_default();
-        let mut slots: Vec<_> = membership.replicas_of(shard).map(durable).collect();
+    fn safe(&self, membership: &Membership, replicas: &[NodeId], cx: &Context) -> Slot {
+        let durable = |&node| self.durable(node, cx).unwrap_or_default();
+        let mut slots: Vec<_> = replicas.iter().map(durable).collect();
         slots.sort_unstable();
         slots[slots.len().saturating_sub(membership.grid.write_quorum)]
     }
+}
+
+/// The replicas of each shard that holds or follows any partition.
+fn shards_in_use(membership: &Membership) -> impl Iterator<Item = Vec<NodeId>> {
+    let mut replicas = membership.replicas_by_shard();
+    let shards = membership.placement.shards().into_iter();
+    shards.map(move |shard| replicas.remove(&shard).unwrap_or_default())
 }

@@ -132,17 +132,20 @@ impl Watch {
         cx.due(self.stand_at)
     }
 
-    pub fn ping(&mut self, own: Delays, cx: &mut Context) {
-        if cx.every(&mut self.next_ping, STANDBY_PING.period(cx.patience())) {
-            let (me, membership) = (cx.me, cx.membership.clone());
-            let remembered = (cx.now < self.as_leader.1).then_some(self.as_leader.0);
-            let usual = own.usual.map(|usual| usual.max(remembered.unwrap_or_default()));
-            for other in membership.with_role(Role::Leader).filter(|&node| node != me) {
-                cx.send(
-                    other,
-                    Message::Leader(ToLeader::Ping { delay: own.now, usual, reach: own.reach }),
-                );
-            }
+    /// If it is, the caller must [`ping`](Self::ping). Its delays take a scan of all replicas to find.
+    pub fn is_time_to_ping(&mut self, cx: &mut Context) -> bool {
+        cx.every(&mut self.next_ping, STANDBY_PING.period(cx.patience()))
+    }
+
+    pub fn ping(&self, own: Delays, cx: &mut Context) {
+        let (me, membership) = (cx.me, cx.membership.clone());
+        let remembered = (cx.now < self.as_leader.1).then_some(self.as_leader.0);
+        let usual = own.usual.map(|usual| usual.max(remembered.unwrap_or_default()));
+        for other in membership.with_role(Role::Leader).filter(|&node| node != me) {
+            cx.send(
+                other,
+                Message::Leader(ToLeader::Ping { delay: own.now, usual, reach: own.reach }),
+            );
         }
     }
 
