@@ -28,6 +28,8 @@ const COPIES: usize = 3;
 /// Long enough for sessions to open, and for the windows of flow control to grow.
 const WARM_UP: Duration = Duration::from_secs(1);
 const COUNTING: Duration = Duration::from_millis(500);
+/// In a large cluster that is idle, pings come in bursts that are seconds apart.
+const COUNTING_IDLE: Duration = Duration::from_secs(10);
 /// The load goes on for this long after the count. A request that is then unanswered has failed.
 const LAST_ANSWERS: Duration = Duration::from_millis(500);
 
@@ -98,8 +100,9 @@ pub fn measure_growth(size: Size, conditions: Conditions) -> Result<Growth, Viol
     world.run_until(world.env.now + WARM_UP)?;
 
     let joining = (conditions == Conditions::Join).then(|| add_sidecar(&mut world.env));
-    let span = world.env.now..world.env.now + COUNTING;
-    let census = Census::take(&mut world, COUNTING)?;
+    let counting = if conditions == Conditions::Idle { COUNTING_IDLE } else { COUNTING };
+    let span = world.env.now..world.env.now + counting;
+    let census = Census::take(&mut world, counting)?;
     let members = &world.env.oracle.log.membership().nodes;
     require!(Progress, joining.is_none_or(|it| members.contains_key(&it)), "no sidecar joined");
     if conditions != Conditions::Idle {
