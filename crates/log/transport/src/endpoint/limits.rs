@@ -22,7 +22,7 @@ pub struct Limits {
     /// A link whose bytes go unacknowledged for this long is dropped and dialled afresh. Left to
     /// TCP's backoff, it would stay silent after a partition for as long as the partition lasted.
     pub stall: Duration,
-    /// The longest pause between two calls to a node that is down.
+    /// The pause between two calls to a node that is down. It grows only while many nodes stay down.
     pub redial: Duration,
     /// What all links of a class may have waiting together. A link takes no more messages while it
     /// has three times as much as is free. So one can take three quarters, and leaves room for others.

@@ -32,7 +32,10 @@ pub struct Link {
     /// What was sent while there was no connection. It lasts for one attempt to make one.
     waiting: Outbox,
     failures: u32,
+    failing_since: Option<Instant>,
     not_before: Option<Instant>,
+    /// A later time for the next call, while [many links](super::redials) are failing.
+    backed_off_until: Option<Instant>,
 }
 
 impl Link {
@@ -117,7 +120,9 @@ impl Endpoint {
         if link.waiting.is_empty() {
             return None;
         }
-        if let Some(later) = link.not_before.filter(|&then| then > self.now) {
+        if let Some(later) =
+            link.not_before.max(link.backed_off_until).filter(|&then| then > self.now)
+        {
             return Some(later);
         }
         let dialled = match self.book.look_up(id.node, link.failures, self.now) {
@@ -271,8 +276,23 @@ impl Endpoint {
 
     fn link_up(&mut self, id: LinkId) {
         let link = self.links.entry(id).or_default();
-        (link.failures, link.not_before) = (0, None);
+        (link.failures, link.not_before, link.backed_off_until) = (0, None, None);
+        if link.failing_since.take().is_some() {
+            self.end_backoffs(id.node);
+        }
         tracing::debug!(peer = self.book.name(id.node), class = ?id.class, "link up");
+    }
+
+    /// A peer has returned. Its other link may be called at once, and perhaps all links.
+    fn end_backoffs(&mut self, peer: NodeId) {
+        for class in [Class::Urgent, Class::Bulky] {
+            let link = self.links.get_mut(&LinkId { node: peer, class });
+            link.into_iter().for_each(|link| link.backed_off_until = None);
+        }
+        if self.redials.should_reset(self.now) {
+            self.links.values_mut().for_each(|link| link.backed_off_until = None);
+        }
+        self.sweep_by(self.now);
     }
 
     pub(super) fn link_closed(&mut self, id: LinkId, key: Key, why: &Hangup) {
@@ -305,6 +325,8 @@ impl Endpoint {
         }
         let pause = FIRST_REDIAL * 2u32.pow(link.failures.min(16));
         link.not_before = Some(self.now + pause.min(self.limits.redial));
+        let since = *link.failing_since.get_or_insert(self.now);
+        link.backed_off_until = self.redials.back_off(since, self.now, &mut rand::rng());
         link.failures = link.failures.wrapping_add(1);
         link.waiting = Outbox::default();
     }

@@ -11,6 +11,7 @@ mod links;
 mod outbox;
 mod poller;
 mod reading;
+mod redials;
 mod resolver;
 mod serving;
 mod socket;
@@ -45,6 +46,7 @@ use self::links::Link;
 pub use self::poller::Waker;
 use self::poller::{LISTENER, Poller, Readiness};
 use self::reading::{Buffers, Readable};
+use self::redials::Redials;
 use self::resolver::Resolver;
 use self::stream::Stream;
 use self::tenants::Tenants;
@@ -133,6 +135,7 @@ pub struct Endpoint {
     queued_bytes: [Option<usize>; 2],
     /// Links that wait to be dialled, or for a reply.
     unsettled: HashSet<LinkId>,
+    redials: Redials,
 
     readable: Readable,
     dirty: Vec<Key>,
@@ -162,6 +165,7 @@ impl Endpoint {
         let book = AddressBook::new(Resolver::start(poller.waker())?);
         let now = Instant::now();
         Ok(Endpoint {
+            redials: Redials::new(limits.redial, now),
             me,
             limits,
             tls,

@@ -1,12 +1,12 @@
 use std::io::{Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
 use gridlog_protocol::NodeId;
 use gridlog_protocol::wire::message::MAX_MESSAGE_BYTES;
 use gridlog_transport::Limits;
 use gridlog_transport::handshake::{Identity, Reply};
-use socket2::SockRef;
+use socket2::{Domain, SockRef, Socket, Type};
 
 use crate::harness::*;
 
@@ -212,4 +212,42 @@ fn a_link_that_has_failed_holds_little_until_it_is_up_again() {
     a.until(|a| a.heard.down == [NodeId(2)]);
     (0..100).for_each(|_| a.endpoint.send(NodeId(2), &bulky(2, 100_000)));
     assert!(a.endpoint.traffic().messages_dropped > 80);
+}
+
+#[test]
+fn calls_to_many_dead_peers_slow_down_and_still_find_one_that_returns() {
+    const DEAD: u32 = 200;
+    let redial = Duration::from_millis(50);
+    let mut a = Node::with(1, Limits { redial, ..limits() }, None);
+    // It is bound and does not listen, so it refuses every call.
+    let closed = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    closed.bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
+    let nowhere = closed.local_addr().unwrap().as_socket().unwrap();
+    let peers = || (2..2 + DEAD).map(NodeId);
+    let mut membership = membership_of(NodeId(2), nowhere);
+    membership.nodes = peers().flat_map(|peer| membership_of(peer, nowhere).nodes).collect();
+    a.endpoint.set_membership(&membership);
+
+    let calls_a_second = |a: &mut Node| {
+        let (began, before) = (Instant::now(), a.endpoint.traffic().link_failures);
+        a.until(|a| {
+            peers().for_each(|peer| a.endpoint.send(peer, &urgent(1)));
+            began.elapsed() > redial * 25
+        });
+        (a.endpoint.traffic().link_failures - before) as f64 / began.elapsed().as_secs_f64()
+    };
+    peers().for_each(|peer| a.endpoint.send(peer, &urgent(1)));
+    a.until(|a| a.heard.down.len() >= DEAD as usize);
+    let at_first = calls_a_second(&mut a);
+    let later = calls_a_second(&mut a);
+    // At the usual pace there would be 4,000. A slow machine only makes fewer.
+    assert!(later < 1500.0, "{at_first:.0} calls a second at first, and then {later:.0}");
+
+    let mut b = Node::new(2);
+    membership.nodes.extend(membership_of(b.id, b.address).nodes);
+    a.endpoint.set_membership(&membership);
+    both_until(&mut a, &mut b, |a, b| {
+        a.endpoint.send(b.id, &urgent(2));
+        !b.heard.messages.is_empty()
+    });
 }
