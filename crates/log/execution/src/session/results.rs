@@ -7,6 +7,7 @@
 use std::collections::HashMap;
 use std::ops::{Deref, DerefMut};
 
+use gridlog_machine::cache::fetch;
 use gridlog_protocol::{ClientId, Principal, Seq, alteration};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
@@ -20,6 +21,8 @@ type Windows = HashMap<ClientId, Window, Hasher>;
 /// A window's share of the hash table. It is doubled because a table that has just grown is about
 /// half empty.
 const TABLE_BYTES_PER_WINDOW: u64 = 2 * size_of::<(ClientId, Window)>() as u64;
+/// How far ahead a digest prefetches. Most tables are too short for the processor to do it unasked.
+const PREFETCHED_WINDOWS: usize = 16;
 
 /// One partition's stored results, for all sessions.
 ///
@@ -91,7 +94,10 @@ impl Results {
     /// A digest of the results at or above their session's `floor`, which is `None` once the session
     /// has ended. No sweep drops any of those.
     pub fn digest(&self, floor: impl Fn(ClientId) -> Option<Seq>) -> u64 {
+        let mut ahead = self.windows.values();
+        ahead.by_ref().take(PREFETCHED_WINDOWS).for_each(fetch);
         let digests = self.windows.iter().filter_map(|(&client, window)| {
+            ahead.next().into_iter().for_each(fetch);
             let digest = window.digest_from(floor(client)?);
             (digest != 0).then(|| xxh3_64_with_seed(&digest.to_le_bytes(), client.0))
         });

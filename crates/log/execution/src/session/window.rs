@@ -20,8 +20,8 @@ type Kept = (Seq, SmallVec<[u8; INLINE_RESULT_BYTES]>);
 /// The results of one session's recent commands, by sequence number.
 ///
 /// Invariant: `kept` is sorted by sequence number, and `long_bytes` is the sum of [`long_bytes()`] over
-/// it. `checksum` is the sum of [`digest()`] over it, plus `floor` and `tenant`. A command that has run is either in `kept` or below
-/// `floor`, so it cannot run again.
+/// it. `checksum` is the sum of [`digest()`] over it, plus `floor` and `tenant`, and `ends` is
+/// [`ends_of`] it. A command that has run is either in `kept` or below `floor`, so it cannot run again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Window {
     /// Results below this may be gone, so commands below it must never run.
@@ -32,6 +32,10 @@ pub(crate) struct Window {
     long_bytes: usize,
     #[serde(skip)]
     checksum: u64,
+    /// A copy of the lowest and highest numbers in `kept`. A state hash visits every window while its
+    /// lane waits, and reading them from `kept` would cost it a cache miss for each.
+    #[serde(skip)]
+    ends: (Seq, Seq),
     newest: Option<Box<Newest>>,
     tenant: Principal,
 }
@@ -69,17 +73,19 @@ pub(crate) enum Verdict<'a> {
 impl Window {
     pub(super) fn new(tenant: Principal) -> Window {
         let kept = VecDeque::with_capacity(1);
-        Window { floor: Seq(0), kept, long_bytes: 0, checksum: tenant.0, newest: None, tenant }
+        let (checksum, ends) = (tenant.0, ends_of(&kept));
+        Window { floor: Seq(0), kept, long_bytes: 0, checksum, ends, newest: None, tenant }
     }
 
     /// Restores the invariant of a window that has just been decoded.
     pub(super) fn recount(&mut self) {
         self.long_bytes = self.kept.iter().map(|(_, result)| long_bytes(result)).sum();
         self.checksum = self.recomputed_checksum();
+        self.ends = ends_of(&self.kept);
     }
 
     pub(super) fn is_intact(&self) -> bool {
-        self.checksum == self.recomputed_checksum()
+        self.checksum == self.recomputed_checksum() && self.ends == ends_of(&self.kept)
     }
 
     fn recomputed_checksum(&self) -> u64 {
@@ -92,9 +98,18 @@ impl Window {
     }
 
     /// A digest of the results that are not below `floor`. It is zero if there are none.
+    #[inline]
     pub(super) fn digest_from(&self, floor: Seq) -> u64 {
-        let below = self.kept.iter().take_while(|(seq, _)| *seq < floor);
+        debug_assert_eq!(self.ends, ends_of(&self.kept));
+        let (lowest, highest) = self.ends;
+        if highest < floor {
+            return 0;
+        }
         let all = self.checksum.wrapping_sub(self.checksum_if_empty());
+        if lowest >= floor {
+            return all;
+        }
+        let below = self.kept.iter().take_while(|(seq, _)| *seq < floor);
         below.map(|(seq, result)| digest(*seq, result)).fold(all, u64::wrapping_sub)
     }
 
@@ -151,6 +166,7 @@ impl Window {
         self.kept.insert(index, (seq, SmallVec::from_slice(result)));
         self.long_bytes += long_bytes(result);
         self.checksum = self.checksum.wrapping_add(digest(seq, result));
+        self.ends = ends_of(&self.kept);
         if floor == NO_FLOOR {
             self.count(seq);
             index = self.find(seq).expect("the newest is kept");
@@ -224,6 +240,7 @@ impl Window {
     fn discount(&mut self, seq: Seq, result: &[u8]) {
         self.long_bytes -= long_bytes(result);
         self.checksum = self.checksum.wrapping_sub(digest(seq, result));
+        self.ends = ends_of(&self.kept);
     }
 
     /// Frees unused capacity. A stall makes every client's window long at once, and the window of a
@@ -241,6 +258,12 @@ impl Window {
             _ => Err(self.kept.len()),
         }
     }
+}
+
+/// The lowest and highest sequence numbers, or zeros if there are no results.
+#[inline]
+fn ends_of(kept: &VecDeque<Kept>) -> (Seq, Seq) {
+    kept.front().zip(kept.back()).map(|(first, last)| (first.0, last.0)).unwrap_or_default()
 }
 
 /// The heap memory of a result that is too long to be stored inline.
@@ -284,6 +307,37 @@ mod tests {
         assert!(window.is_intact());
         window.spoil();
         assert!(!window.is_intact());
+    }
+
+    /// State hashes are stored in journals and backups, so this value must never change.
+    #[test]
+    fn the_digest_is_the_sum_over_the_results_from_the_floor_on_whatever_came_before() {
+        let check = |window: &Window| {
+            assert!(window.is_intact());
+            let numbers = window.kept.iter().map(|(seq, _)| seq.0);
+            let ends = numbers.clone().take(3).chain(numbers.rev().take(3));
+            for floor in ends.flat_map(|it| [it - 1, it, it + 1]).chain([0, u64::MAX]).map(Seq) {
+                let counted = window.kept.iter().filter(|(seq, _)| *seq >= floor);
+                let digests = counted.map(|(seq, result)| xxh3_64_with_seed(result, seq.0));
+                assert_eq!(window.digest_from(floor), digests.fold(0, u64::wrapping_add));
+            }
+        };
+        let mut window = Window::new(Principal(3));
+        for (floor, seq) in [(1, 5), (1, 3), (1, 9), (4, 7), (8, 2), (20, 21)] {
+            window.raise(Seq(floor));
+            check(&window);
+            window.keep(Seq(seq), Seq(floor), b"done");
+            check(&window);
+        }
+        for seq in 30..40 + REMEMBERED_WRITES as u64 {
+            window.keep(Seq(seq), NO_FLOOR, b"done");
+        }
+        check(&window);
+        let mut decoded: Window = codec::decode(&codec::encode(&window)).unwrap();
+        decoded.recount();
+        check(&decoded);
+        decoded.ends.0.0 ^= 4;
+        assert!(!decoded.is_intact());
     }
 
     /// A floor that has fallen would let a command run twice.
