@@ -31,8 +31,8 @@ pub struct Tuning {
     /// A journal smaller than this triggers no checkpoint for being slow to replay, except by the next
     /// figure. It is also the unit for how much journal is kept for an absent peer.
     pub journal_floor_bytes: u64,
-    /// So that a small shard restarts quickly, a checkpoint is also due once the journal has this much
-    /// and is larger than the snapshots, or once one thread would have to replay twice this much.
+    /// So that a small shard restarts quickly, a checkpoint is also due once one thread would have to
+    /// replay this much and the journal is larger than the snapshots, or twice this much.
     pub quick_replay_bytes: u64,
     pub segment_bytes: u64,
     /// How many bytes of slots may wait for a slow disk before further slots are left out of the

@@ -26,6 +26,8 @@ use crate::{Setup, Tuning};
 /// One thread replays a byte of commands in about the time that four threads take to load this many
 /// bytes of snapshots.
 const SNAPSHOT_BYTES_PER_REPLAY_BYTE: u64 = 6;
+/// A load reads at least this many bytes of journal while one thread replays a byte of commands.
+const JOURNAL_BYTES_PER_REPLAY_BYTE: u64 = 8;
 /// The journal that is kept for an absent peer may be this many times the size of the snapshots, or
 /// of the journal's floor. Past that, a state transfer is much the quicker.
 const ABSENT_PEER_JOURNAL_FACTOR: u64 = 4;
@@ -267,7 +269,9 @@ impl<F: Fs> JournalWriter<F> {
         let filling = |margin: u64| journal > self.tuning.segment_bytes && journal * margin > room;
         let slow_bytes = snapshots / SNAPSHOT_BYTES_PER_REPLAY_BYTE;
         let Tuning { journal_floor_bytes: floor, quick_replay_bytes: quick, .. } = self.tuning;
-        let large = slots >= snapshots.max(floor.min(quick))
+        // A load's threads share a journal that is spread over many partitions, so it may be longer.
+        let replay_work = replay_bytes.max(slots / JOURNAL_BYTES_PER_REPLAY_BYTE);
+        let large = slots >= snapshots && (slots >= floor || replay_work >= quick)
             || replay_bytes >= slow_bytes && (slots >= floor || replay_bytes / 2 >= quick)
             || journal >= snapshots.max(floor).max(PADDED_FLOOR_BYTES);
         // An acceptor beside this replica stops the log on such a disk, so no lapse may ever come.

@@ -255,6 +255,23 @@ fn checkpoints_that_restarts_keep_cutting_short_still_reach_every_snapshot() {
 }
 
 #[test]
+fn a_journal_that_several_threads_would_replay_may_be_that_much_longer() {
+    let mut shard = Shard::new(1);
+    shard.nodes[0].tuning = Tuning { quick_replay_bytes: 1 << 20, ..Tuning::default() };
+    shard.restart(0);
+    let value = vec![1; 16 << 10];
+    // Each key takes 16 KiB, so each turn adds 1 MiB for the four threads to share.
+    for (turns, checkpoints) in [(3, 0), (2, 1)] {
+        for key in (0..turns).flat_map(|_| 0..64u8) {
+            shard.log.write(Op::Put { key: &[key], value: &value });
+            shard.tick();
+        }
+        shard.run_for(Duration::from_secs(1));
+        assert_eq!(shard.count(0, Note::Checkpoints), checkpoints);
+    }
+}
+
+#[test]
 fn a_small_shard_with_the_default_settings_never_has_much_journal_to_replay() {
     let mut shard = Shard::new(1);
     shard.nodes[0].tuning = Tuning { scrub_bytes: 1, ..Tuning::default() };
