@@ -210,7 +210,7 @@ def fits(call, hop, floor):
 def check_once(history):
     """A session's writes are sent one after another, so each has exactly one right answer."""
     for calls in grouped(history.of("once"), lambda call: call.req["client"]).values():
-        answers, alive_at = {}, calls[0].t0
+        answers, versions, alive_at = {}, {}, calls[0].t0
         for call in calls:
             if call.error == "session_expired" and call.t1 - alive_at < 60:
                 yield "at most once", f"{call}\n  but the session was in use at {alive_at:.3f}"
@@ -221,18 +221,28 @@ def check_once(history):
             first = answers.setdefault(call.req["seq"], call)
             right = call.error == ("exists" if "mode" in call.req else None)
             if call.op == "set_attr":
-                right = right and call.ans["version"] == 1 + call.req["seq"] // 5
+                right = right and fits_versions(versions, call.req["seq"], call.ans["version"])
             if not right or call.ans != first.ans:
                 yield "at most once", f"{call}\n  is wrong; the first answer was {first}"
 
 
+def fits_versions(versions, seq, version):
+    """Notes the version that a session's write has made. It must be its first answer's, and in order with the others."""
+    if seq not in versions:
+        nearby = list(itertools.islice(reversed(versions.items()), REMEMBERED))
+        versions[seq] = version
+        return all(theirs != version and (theirs < version) == (other < seq) for other, theirs in nearby)
+    return versions[seq] == version
+
+
 def check_tally(history):
-    """The session's nth write makes version n + 1. Only an answer that need not be kept may be refused."""
-    ordinals, alive_at = {}, None
+    """Each of the session's writes is guarded by the last one's version, and so fails if either runs twice. Only an answer that need not be kept may be refused."""
+    ordinals, versions, alive_at = {}, {}, None
     for call in history.of("tally"):
         nth = ordinals.setdefault(call.req["seq"], len(ordinals) + 1)
         is_kept = len(ordinals) - nth < REMEMBERED and (alive_at is None or call.t1 - alive_at < 60)
-        if call.settled and call.ans.get("version") != nth + 1 or call.error == "session_expired" and is_kept:
+        is_right = call.ok and fits_versions(versions, call.req["seq"], call.ans["version"])
+        if call.settled and not is_right or call.error == "session_expired" and is_kept:
             yield "at most once", f"{call}\n  is write {nth} of the session's {len(ordinals)}"
         if call.ok and nth == len(ordinals):
             alive_at = call.t0

@@ -75,15 +75,19 @@ def check_lease_events(changes, calls):
 
 
 def check_counters(changes, calls):
-    """However often a session's write is sent, each version that it makes is shown once."""
-    versions = defaultdict(lambda: 1)
-    for change in (c for c in changes if c["op"] == "set_attr" and "/once" in c["path"]):
-        if change["version"] != versions[change["path"]] + 1:
-            yield PROMISE, f"{change} came after version {versions[change['path']]}"
-        versions[change["path"]] = change["version"]
-    for call in calls:
-        if call.ok and call.op == "set_attr" and call.ans["version"] > versions[call.path]:
-            yield PROMISE, f"a watch missed {call}"
+    """However often a session's write is sent, it is shown once: with its answer's version, if it has an answer."""
+    shown = grouped((c for c in changes if c["op"] == "set_attr" and "/once" in c["path"]), lambda change: change["path"])
+    sent = grouped((c for c in calls if c.op == "set_attr" and c.may_have_happened), lambda call: call.path)
+    for path in shown.keys() | sent.keys():
+        versions = [change["version"] for change in shown[path]]
+        if versions != sorted(set(versions)):
+            yield PROMISE, f"the versions of {path} did not rise"
+        answered = {call.ans["version"]: call for call in sent[path] if call.ok}
+        for version in answered.keys() - set(versions):
+            yield PROMISE, f"a watch missed {answered[version]}"
+        doubts = {call.req["seq"] for call in sent[path]} - {call.req["seq"] for call in sent[path] if call.ok}
+        if len(unclaimed := set(versions) - answered.keys()) > len(doubts):
+            yield "at most once", f"nobody was told of the versions {unclaimed} of {path}, and only {len(doubts)} writes were left in doubt"
 
 
 def check_same_positions(watched, changes, all_changes):
@@ -114,7 +118,8 @@ def check_changes(opened, changes, attempts):
             continue
         seen.add(key)
         for call in (call for call in causes if call.ok):
-            if call.t1 < reached or any(change[f] != call.ans[f] for f in ("id", "version") if f in call.ans):
+            given = "version" if call.op == "set_attr" else "id"
+            if call.t1 < reached or given in call.ans and change[given] != call.ans[given]:
                 yield PROMISE, f"{change} is out of order with, or differs from, {call}"
         reached = max(reached, causes[0].t0)
     for key, calls in attempts.items():

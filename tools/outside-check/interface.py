@@ -31,7 +31,7 @@ FLAGS = {
     **dict.fromkeys(["verify", "mkdir", "create", "stat", "ls", "mv", "rm", "lease", "quota"], ""),
 }
 ROLES = {"batcher", "leader", "proxy", "acceptor", "replica", "unbatcher"}
-ATTRIBUTES = {"kind", "id", "size", "mode", "owner", "mtime_ms", "version"}
+ATTRIBUTES = {"kind", "id", "size", "mode", "owner", "group", "mtime_ms", "ctime_ms", "version"}
 LIMIT = 2**53
 
 BAD_LINES = [
@@ -90,14 +90,15 @@ class Trial(Expectations):
 def odd_input(t):
     t.ask("mkdir", "/v", mode=0o700, owner=5)
     made = t.ask("create", "/v/f", size=7)
-    stat = t.ask("stat", "/v/f", gives={"kind": "file", "id": made["id"], "size": 7, "version": 1})
+    stat = t.ask("stat", "/v/f", gives={"kind": "file", "id": made["id"], "size": 7, "version": made["version"]})
     t.holds(ATTRIBUTES <= stat.keys(), f"stat gave {stat}")
     t.ask("stat", "/v", gives={"kind": "directory", "mode": 0o700, "owner": 5})
     for line in BAD_LINES:
         t.line(line, "invalid")
     t.line(b' {"path":"/v/f", "op":"stat"}\r', None)
-    t.ask("set_attr", "/v/f", size=LIMIT - 1, if_version=None, token=None, gives={"version": 2})
-    t.ask("set_attr", "/v/f", size=7, if_version=2)
+    second = t.ask("set_attr", "/v/f", size=LIMIT - 1, if_version=None, token=None)["version"]
+    t.holds(second > made["version"], "a version did not rise")
+    t.ask("set_attr", "/v/f", size=7, if_version=second)
     t.ask("stat", "/v/bad", "not_found")
     t.ask("create", "/top", "invalid")
     for path in BAD_PATHS:
@@ -123,12 +124,12 @@ def pages(t):
 def leases_and_quotas(t):
     for path in ("/a", "/b", "/a/d", "/a/d/e"):
         t.ask("mkdir", path)
-    t.ask("create", "/a/d/f", size=10)
+    first = t.ask("create", "/a/d/f", size=10)["version"]
     t.ask("create", "/a/g")
     token = t.ask("lease_acquire", "/a/d/f", ttl_ms=LIMIT - 1)["token"]
     t.holds(t.ask("stat", "/a/d/f")["lease"]["remaining_ms"] < LIMIT, "a number reached 2^53")
     t.ask("lease_acquire", "/a/d/f", "lease_held", ttl_ms=1)
-    t.ask("set_attr", "/a/d/f", "version_mismatch", if_version=9)
+    t.ask("set_attr", "/a/d/f", "version_mismatch", if_version=first + 1)
     t.ask("delete", "/a/d/f", "lease_held")
     t.ask("delete", "/a/d/f", "lease_lost", token=token - 1)
     t.ask("rename", ("/a/g", "/a/d/f"), "lease_held", replace=True)
@@ -144,7 +145,7 @@ def leases_and_quotas(t):
     t.ask("rename", ("/a/moved/f", "/b/f"), token=token)
     t.ask("lease_renew", "/b/f", token=token)
     t.ask("lease_renew", "/b/f", token=token, ttl_ms=60_000)
-    t.ask("stat", "/b/f", gives={"version": 1})
+    t.ask("stat", "/b/f", gives={"version": first})
     t.ask("quota_set", "/b", names=0, bytes=0)
     t.ask("quota_get", "/b", gives={"names": 0, "bytes": 0, "used_names": 1, "used_bytes": 10})
     t.ask("set_attr", "/b/f", size=5, token=token)
@@ -154,6 +155,35 @@ def leases_and_quotas(t):
     t.holds(last > token, "a token did not rise")
     t.ask("rename", ("/a/g", "/b/f"), replace=True, to_token=last)
     t.ask("quota_get", "/b", gives={"used_names": 1, "used_bytes": 0})
+
+
+def guards(t):
+    t.ask("mkdir", "/guards")
+    old, new = (t.ask("create", f"/guards/{name}") for name in "at")
+    t.ask("rename", ("/guards/t", "/guards/a"), "version_mismatch", replace=True, to_if_version=new["version"])
+    t.ask("rename", ("/guards/t", "/guards/a"), replace=True, to_if_version=old["version"], gives={"version": new["version"]})
+    for guard in {"if_version": old["version"]}, {"if_id": old["id"]}:
+        for op, path in ("delete", "/guards/a"), ("set_attr", "/guards/a"), ("rename", ("/guards/a", "/guards/b")):
+            t.ask(op, path, "version_mismatch", **guard)
+    t.ask("lease_acquire", "/guards/a", "version_mismatch", ttl_ms=1, if_id=old["id"])
+    t.ask("quota_set", "/guards", "version_mismatch", if_id=old["id"])
+    t.ask("delete", "/guards/a", if_id=new["id"], if_version=new["version"])
+
+
+def records(t):
+    t.ask("mkdir", "/records", xattrs={"a": "AQ=="})
+    t.ask("create", "/records/f", group=3, mtime_ms=4, data="/wA=", xattrs={"a": "AQ==", "b": ""})
+    t.holds("data" not in t.ask("stat", "/records/f", gives={"group": 3, "mtime_ms": 4}), "a plain stat gave data")
+    t.ask("set_attr", "/records/f", xattrs={"a": None, "c": "Ag=="})
+    kept = {"group": 3, "data": "/wA=", "xattrs": {"b": "", "c": "Ag=="}}
+    for fields in {"data": "A" * 5464}, {"data": "not base64"}, {"xattrs": {"d": "A" * 5460}}, {"xattrs": {"": ""}}, {"xattrs": []}:
+        t.ask("set_attr", "/records/f", "invalid", **fields)
+    t.ask("symlink", "/records/l", target="../f")
+    t.ask("stat", "/records/l/x", "not_a_directory")
+    file, link = t.ask("list", "/records", full=True)["entries"]
+    t.holds(kept.items() <= file.items() and (link["kind"], link["target"]) == ("symlink", "../f"), f"a full page has {file}, {link}")
+    t.ask("rename", ("/records/f", "/guards/f"))
+    t.ask("stat", "/guards/f", full=True, gives=kept)
 
 
 def identities(t):
@@ -167,14 +197,15 @@ def identities(t):
     answers = [t.ask("set_attr", "/v/counter", client=client, seq=seq) for seq in order]
     for seq, answer in zip(order, answers):
         t.ask("set_attr", "/v/counter", client=client, seq=seq, gives=answer)
-    t.ask("stat", "/v/counter", gives={"version": 1025})
+    t.ask("stat", "/v/counter", gives=answers[-1])
+    t.holds(len({answer["version"] for answer in answers}) == len(order), "two writes made one version")
     t.ask("create", "/v/never", "session_expired", client=LIMIT - 1, seq=1)
     # A script may number its writes by the clock, or leave gaps for any other reason.
     client = t.ask("open_session")["client"]
     answers = {seq: t.ask("set_attr", "/v/counter", client=client, seq=seq) for seq in (1, 5000, 10**12, LIMIT - 1)}
     for seq, answer in answers.items():
         t.ask("set_attr", "/v/counter", client=client, seq=seq, gives=answer)
-    t.ask("stat", "/v/counter", gives={"version": 1029})
+    t.ask("stat", "/v/counter", gives=answers[LIMIT - 1])
 
 
 def credentials(t):
@@ -201,14 +232,14 @@ def feed(t):
     t.ask("mkdir", "/feed/dd")
     file = t.ask("create", "/feed/d/f", size=3)["id"]
     t.ask("create", "/feed/d/f", "exists")
-    t.ask("set_attr", "/feed/d/f", mode=1)
+    version = t.ask("set_attr", "/feed/d/f", mode=1)["version"]
     t.ask("quota_set", "/feed/d", names=5)
     t.ask("rename", ("/feed/d/f", "/v/fed"))
     t.ask("rename", ("/feed/d", "/feed/away"))
     t.ask("create", "/feed/away/g")
     last = t.ask("mkdir", "/feed/d")["id"]
     expected = [{"op": "mkdir", "path": "/feed/d", "id": directory}, {"op": "create", "path": "/feed/d/f", "id": file, "size": 3},
-                {"op": "set_attr", "path": "/feed/d/f", "version": 2, "mode": 1}, {"op": "quota_set", "path": "/feed/d", "names": 5},
+                {"op": "set_attr", "path": "/feed/d/f", "version": version, "mode": 1}, {"op": "quota_set", "path": "/feed/d", "names": 5},
                 {"op": "rename", "from": "/feed/d/f"}, {"op": "rename", "from": "/feed/d", "to": "/feed/away"},
                 {"op": "mkdir", "path": "/feed/d", "id": last}]
     said = t.program.run("watch", "/feed/d", "--json", "--from", opened_at, "--count", len(expected)).stdout
@@ -344,14 +375,15 @@ def run(binary):
         up = bring_up(binary, folder, "--shards", "2", "--lanes", "2", "--tls")
         try:
             t = Trial(Program(binary, f"{folder}/cluster.toml"))
-            for part in (odd_input, pages, leases_and_quotas, identities, credentials, feed, backups, deepest_rename, like_linux):
+            for part in (odd_input, pages, leases_and_quotas, guards, records, identities, credentials, feed, backups, deepest_rename, like_linux):
                 part(t)
             nodes = commands(t)
+            before = t.ask("stat", "/v/f")
             up.send_signal(signal.SIGINT)
             t.holds(up.wait() == 0, "`up` failed on SIGINT")
             when_stopped(t, nodes)
             up = bring_up(binary, folder)
-            t.ask("stat", "/v/f", gives={"version": 3})
+            t.ask("stat", "/v/f", gives=before)
             t.ask("stat", "/v/late", "not_found")
             when_idle(t)
             t.pipe.communicate()

@@ -27,15 +27,19 @@ def check_rising(promise, calls, place):
 
 def check_register(calls):
     writes = {call.req["size"]: call for call in calls if call.op == "set_attr"}
-    yield from check_versions(calls, writes)
-    # A version is reached only once enough writes that may have happened have begun.
+    # Versions have gaps, so each is replaced by its rank among those that were seen. The first has rank 1.
+    seen = {call.ans["version"] for call in calls if call.ok} | {call.req["if_version"] for call in calls if "if_version" in call.req}
+    rank = {version: index + 1 for index, version in enumerate(sorted(seen))}
+    yield from check_versions(calls, writes, rank)
+    # A rank is reached only once enough writes that may have happened have begun.
     begun = [write.t0 for write in writes.values() if write.may_have_happened]
 
     def place(call, floor):
         if call.error == "version_mismatch":
-            version = max(floor, call.req["if_version"] + 1)
-        elif call.ok and call.ans["version"] >= floor + (call.op == "set_attr"):
-            version = call.ans["version"]
+            # The version after the guard's may be one that nobody saw.
+            version = max(floor, rank[call.req["if_version"]] + 0.5)
+        elif call.ok and rank[call.ans["version"]] >= floor + 0.5 * (call.op == "set_attr"):
+            version = rank[call.ans["version"]]
         else:
             # Whether a lease can have lived then is for `check_claims` to say.
             is_fenced = not call.ok and call.error == token_refusal(call) and call.path.endswith("/leased")
@@ -45,9 +49,9 @@ def check_register(calls):
     yield from check_rising("linearizable", [call for call in calls if call.settled], place)
 
 
-def check_versions(calls, writes):
+def check_versions(calls, writes, rank):
     """Every write has a size of its own, so sizes and versions must pair off."""
-    version_of, size_of = {0: 1}, {1: 0}
+    version_of, size_of = {}, {}
     for call in (call for call in calls if call.ok):
         size, version = (call.req if call.op == "set_attr" else call.ans)["size"], call.ans["version"]
         if version_of.setdefault(size, version) != version:
@@ -55,9 +59,11 @@ def check_versions(calls, writes):
         if size_of.setdefault(version, size) != size:
             yield "one order", f"{call}\n  but that version had size {size_of[version]}"
         write = writes.get(size)
-        if size and (write is None or write.t0 > call.t1):
+        if not size and (rank[version] != 1 or version not in (call.ans.get("id"), 1)):
+            yield "one order", f"{call}\n  shows the first size with a later version"
+        elif size and (write is None or write.t0 > call.t1):
             yield "linearizable", f"{call}\n  shows a size that nobody had sent"
         elif size and not write.may_have_happened:
             yield "definite errors", f"{call}\n  shows the effect of {write}"
-        elif size and write.req.get("if_version", version - 1) != version - 1:
+        elif size and "if_version" in write.req and rank[write.req["if_version"]] != rank[version] - 1:
             yield "linearizable", f"{call}\n  passed the guard of {write}"

@@ -274,13 +274,15 @@ class Clients:
         """Numbers one long session's writes with gaps, and repeats them on both sides of what is kept."""
         latecomer, client = Pipe(self.program, self.recorder, 1), self.open_long_session(pipe)
         fields, seqs = {"path": f"{self.places.volumes[3]}/once{client}", "client": client}, [0]
-        pipe.insist("setup", "create", path=fields["path"])
+        answer, guards = pipe.insist("setup", "create", path=fields["path"]), {}
         while self.going():
             for _ in range(3):
                 seqs.append(seqs[-1] + random.choice([1, 1, 2, REMEMBERED + 1, 10**9]))
-                pipe.insist("tally", "set_attr", **fields, seq=seqs[-1])
+                guards[seqs[-1]] = answer.get("version")
+                answer = pipe.insist("tally", "set_attr", **fields, seq=seqs[-1], if_version=guards[seqs[-1]])
             age = random.choice([REMEMBERED - 1, REMEMBERED, random.randrange(REMEMBERED), random.randrange(len(seqs))])
-            latecomer.call("tally", "set_attr", **fields, seq=seqs[max(1, len(seqs) - 1 - age)])
+            seq = seqs[max(1, len(seqs) - 1 - age)]
+            latecomer.call("tally", "set_attr", **fields, seq=seq, if_version=guards[seq])
         latecomer.close()
 
     def repeat(self, pipe):

@@ -1,12 +1,21 @@
 //! How a failed operation is explained to people.
 
+use anyhow::anyhow;
 use gridlog_client::{Cluster, Error, Failure};
 use gridlog_log_client::{ClusterWith, Routes};
 use gridlog_metadata::Path;
-use gridlog_metadata::api::{self, Op};
+use gridlog_metadata::api::{self, Kind, Op};
+
+use crate::escape;
 
 pub const PATH_RULES: &str = "a path is `/`, or names that each follow a `/`, in at most 4,096 \
     bytes; a name is 1 to 255 bytes without NUL, and is not `.` or `..`";
+
+/// A failure of a command that a person typed, with its paths and the name that scripts go by.
+pub fn about(error: Error, op: Op<'_>, cluster: &Cluster) -> anyhow::Error {
+    let to = op.destination().map(|to| format!(" to {}", escape::line(to))).unwrap_or_default();
+    anyhow!("{}{to}: {} [{}]", escape::line(op.path()), explain(error, op, cluster), error.name())
+}
 
 pub fn explain(error: Error, op: Op<'_>, cluster: &Cluster) -> String {
     match error {
@@ -29,19 +38,41 @@ pub fn explain_failure(failure: Failure, cluster: &ClusterWith<impl Routes>) -> 
 
 /// The service says only `invalid`, but the usual causes can be seen from here.
 fn why_invalid(op: Op<'_>) -> Option<String> {
-    let target = if let Op::Rename { to, .. } = op { to } else { op.path() };
+    let target = op.destination().unwrap_or(op.path());
     if [op.path(), target].into_iter().any(|path| Path::parse(path).is_err()) {
         return Some(format!("that is not a path: {PATH_RULES}"));
     }
     let (from, to) = (Path::parse(op.path()).ok()?, Path::parse(target).ok()?);
-    let why = match op {
-        _ if from.is_root() && !matches!(op, Op::List { .. }) => {
+    let why = match op.general() {
+        _ if from.is_root() && !matches!(op, Op::List { .. } | Op::ListFull { .. }) => {
             "`/` holds volumes and nothing else; name one"
         }
-        Op::Create { .. } | Op::Rename { .. } if to.depth() == 1 => {
+        Op::Make { kind: Kind::File | Kind::Symlink, .. } | Op::Move { .. } if to.depth() == 1 => {
             "files live only inside volumes; make one with mkdir, such as /acme"
         }
-        Op::Rename { .. } if to.is_below(from) => "a directory cannot move into itself",
+        Op::Move { .. } if to.is_below(from) => "a directory cannot move into itself",
+        Op::Make { fields, .. } | Op::Update { fields, .. }
+            if fields.size.max(fields.mtime_ms) > Some(api::MAX_NUMBER) =>
+        {
+            "a size or a time must be below 2^53"
+        }
+        Op::Make { kind: Kind::Symlink, fields, .. }
+            if !fields.data.is_some_and(api::is_link_target) =>
+        {
+            "a link's target is 1 to 4,096 bytes without NUL"
+        }
+        Op::Make { fields, .. } | Op::Update { fields, .. }
+            if fields.data.is_some_and(|data| data.len() > api::MAX_DATA_BYTES) =>
+        {
+            "an entry's data may take at most 4,096 bytes"
+        }
+        Op::Make { fields, .. } | Op::Update { fields, .. } if !fields.xattrs.is_empty() => {
+            "an entry may have 256 extended attributes, whose names and values take at most 4,096 \
+             bytes in all; a name is 1 to 255 bytes without NUL"
+        }
+        Op::Update { fields, .. } if fields.size.is_some() || fields.data.is_some() => {
+            "a link's size and target cannot be set; replace the link"
+        }
         _ => return None,
     };
     Some(why.into())

@@ -3,6 +3,7 @@
 
 mod commands;
 mod errors;
+mod json;
 
 use std::pin::Pin;
 use std::process::ExitCode;

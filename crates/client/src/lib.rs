@@ -35,7 +35,7 @@ pub use gridlog_metadata::api;
 
 pub use self::namespace::{Error, Namespace};
 pub use self::namespace_pipeline::NamespacePipeline;
-pub use self::watch::{Change, Event, Watch};
+pub use self::watch::{Change, Event, Watch, Written};
 
 /// Where a cluster is, and what has been learned about it and about its volumes' partitions.
 /// Make one for a process, and clone it.

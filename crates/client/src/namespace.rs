@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use gridlog_metadata::api::{self, Answer, Attributes, Entry, Op, Quota, Redirect, Reply};
+use gridlog_metadata::api::{
+    self, Answer, Attributes, Details, Entry, Fields, FullEntry, Guard, Kind, Op, Quota, Redirect,
+    Reply,
+};
 use gridlog_protocol::wire::frontend::NO_FLOOR;
 use gridlog_protocol::{MachineId, MachineMismatch, PartitionId, Route, Seq, Time, codec};
 
@@ -211,6 +214,38 @@ impl Namespace {
     pub async fn create(&self, path: &str, size: u64) -> Result<u64, Error> {
         let op = Op::Create { path, size: Some(size), mode: None, owner: None };
         expect!(self, op, Answer::Created { id } => id)
+    }
+
+    /// Makes an entry with any attributes, data and extended attributes. Returns its ID, which is
+    /// also its first version.
+    pub async fn make(&self, path: &str, kind: Kind, fields: Fields<'_>) -> Result<u64, Error> {
+        expect!(self, Op::Make { path, kind, fields }, Answer::Created { id } => id)
+    }
+
+    /// Makes a symbolic link. Returns its ID.
+    pub async fn symlink(&self, path: &str, target: &str) -> Result<u64, Error> {
+        let fields = Fields { data: Some(target.as_bytes()), ..Fields::default() };
+        self.make(path, Kind::Symlink, fields).await
+    }
+
+    /// Sets the fields that are given. Returns the new version.
+    pub async fn update(&self, path: &str, fields: Fields<'_>, guard: Guard) -> Result<u64, Error> {
+        expect!(self, Op::Update { path, fields, guard }, Answer::Changed { version } => version)
+    }
+
+    /// As [`stat`](Self::stat), with the data and the extended attributes.
+    pub async fn stat_full(&self, path: &str) -> Result<(Attributes, Details), Error> {
+        expect!(self, Op::StatFull { path }, Answer::FullStat(attributes, details) => (attributes, *details))
+    }
+
+    /// As [`list`](Self::list), with each entry's data and extended attributes.
+    pub async fn list_full(
+        &self,
+        path: &str,
+        after: Option<&str>,
+    ) -> Result<(Vec<FullEntry>, bool), Error> {
+        let op = Op::ListFull { path, after, limit: None };
+        expect!(self, op, Answer::FullPage { entries, more } => (entries, more))
     }
 
     pub async fn stat(&self, path: &str) -> Result<Attributes, Error> {

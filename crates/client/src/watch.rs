@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 
 use futures_util::Stream;
-pub use gridlog_metadata::Change;
-use gridlog_metadata::{Path, scope_of};
-use gridlog_protocol::{Position, codec};
+pub use gridlog_metadata::{Change, Written};
+use gridlog_metadata::{Path, decode_change, scope_of};
+use gridlog_protocol::Position;
 
 use crate::{Feed, Namespace, WatchError};
 
@@ -32,6 +32,8 @@ pub struct Event {
     /// Rises from each event to the next, and is the same for every watcher.
     pub position: Position,
     pub change: Change,
+    /// The group, time, data and extended attributes that the write gave.
+    pub written: Written,
 }
 
 impl Namespace {
@@ -58,9 +60,13 @@ impl Watch {
     /// [`position`](Self::position) may have moved on.
     pub async fn poll(&mut self) -> Result<Option<Event>, WatchError> {
         if self.unread.is_empty() {
-            let decode = |change: &[u8]| codec::decode(change).ok();
+            let decode = |change: &[u8]| decode_change(change).ok();
             let changes = self.feed.advance(decode).await?.into_iter();
-            self.unread.extend(changes.map(|(position, change)| Event { position, change }));
+            self.unread.extend(changes.map(|(position, (change, written))| Event {
+                position,
+                change,
+                written,
+            }));
         }
         let event = self.unread.pop_front();
         if self.unread.is_empty() {

@@ -9,6 +9,7 @@ mod pipe;
 mod split;
 mod stream;
 mod volume;
+mod walk;
 mod watch;
 
 use gridlog_program::{Commands, ConfigPath};
@@ -21,6 +22,8 @@ pub enum Command {
     Gateway(gateway::Args),
     #[command(flatten)]
     Files(files::Command),
+    #[command(flatten)]
+    Walk(walk::Command),
     Pipe(pipe::Args),
     Watch(watch::Args),
     Import(import::Args),
@@ -40,6 +43,7 @@ impl Commands for Command {
             Command::Demo(args) => demo::run(args),
             Command::Gateway(args) => gateway::run(args, config),
             Command::Files(command) => files::run(command, config),
+            Command::Walk(command) => walk::run(command, config),
             Command::Pipe(args) => pipe::run(args, config),
             Command::Watch(args) => watch::run(args, config),
             Command::Import(args) => import::run(args, config),

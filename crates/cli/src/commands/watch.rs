@@ -3,7 +3,9 @@ use std::pin::pin;
 
 use anstream::eprintln;
 use anyhow::{anyhow, bail};
-use gridlog_client::{Cluster, Error, Event, Failure, Namespace, Watch, WatchError};
+use gridlog_client::{
+    Change, Cluster, Error, Event, Failure, Namespace, Watch, WatchError, Written,
+};
 use gridlog_cluster::stock;
 use gridlog_protocol::Position;
 use serde_json::{Map, Value, json};
@@ -11,7 +13,7 @@ use serde_json::{Map, Value, json};
 use super::files::without_last_slash;
 use crate::common::{ConfigPath, Timeout, block_on, interrupted};
 use crate::errors::{PATH_RULES, explain_failure};
-use crate::escape;
+use crate::{escape, json};
 
 /// Print the changes at or below a path as they are committed, in log order
 ///
@@ -87,11 +89,12 @@ async fn follow(
     Ok(())
 }
 
-fn line(Event { position, change }: Event, as_json: bool) -> String {
+fn line(Event { position, change, written }: Event, as_json: bool) -> String {
     let Value::Object(tagged) = json!(change) else { unreachable!("a change has fields") };
     let Some((op, Value::Object(mut fields))) = tagged.into_iter().next() else {
         unreachable!("a change has fields")
     };
+    fields.extend(written_fields(&change, &written));
     fields.retain(|_, value| !value.is_null());
     if as_json {
         let head = [("position".to_owned(), json!(position)), ("op".to_owned(), json!(op))];
@@ -99,10 +102,24 @@ fn line(Event { position, change }: Event, as_json: bool) -> String {
     }
     let words = fields.iter().map(|(name, value)| match (name.as_str(), value.as_str()) {
         ("path", Some(path)) => format!(" {}", escape::word(path)),
-        (_, Some(path)) => format!(" {name} {}", escape::word(path)),
-        (_, None) => format!(" {name}={value}"),
+        ("from" | "to" | "target", Some(path)) => format!(" {name} {}", escape::word(path)),
+        (_, Some(base64)) => format!(" {name}={base64}"),
+        (_, None) => format!(" {name}={}", escape::word(value.to_string())),
     });
     format!("{position} {op}{}", words.collect::<String>())
+}
+
+/// What was not written is `null`.
+fn written_fields(change: &Change, written: &Written) -> [(String, Value); 4] {
+    let Written { group, mtime_ms, data, xattrs } = written;
+    let data = match change {
+        Change::Symlink { .. } => ("target", json!(data.as_deref().map(String::from_utf8_lossy))),
+        _ => ("data", json!(data.as_deref().map(json::bytes))),
+    };
+    let values = xattrs.iter().map(|(name, value)| (name, value.as_deref().map(json::bytes)));
+    let xattrs = if xattrs.is_empty() { Value::Null } else { values.collect() };
+    [("group", json!(group)), ("mtime_ms", json!(mtime_ms)), data, ("xattrs", xattrs)]
+        .map(|(name, value)| (name.into(), value))
 }
 
 fn explain(error: WatchError, cluster: &Cluster) -> anyhow::Error {

@@ -8,6 +8,51 @@ use serde_json::json;
 
 use crate::harness::Shell;
 
+/// What `stat --full` shows after `name:`.
+fn field(shell: &Shell, path: &str, name: &str) -> String {
+    let shown = shell.run(&format!("stat --full {path}"));
+    shown.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':')).unwrap().trim().into()
+}
+
+#[test]
+fn a_guard_does_not_match_the_file_that_has_replaced_its_own() {
+    let shell = Shell::with_cluster("--plain");
+    for line in ["mkdir /w", "create /w/a", "create /w/t --size 9", "create /w/u"] {
+        shell.run(line);
+    }
+    let [id, version] = ["id", "version"].map(|name| field(&shell, "/w/a", name));
+    shell.run(&format!("mv --replace /w/t /w/a --to-if-version {version}"));
+    for line in [
+        format!("rm /w/a --if-version {version}"),
+        format!("rm /w/a --if-id {id}"),
+        format!("set-attr /w/a --if-id {id}"),
+        format!("lease acquire /w/a --if-id {id}"),
+        format!("quota set /w --if-id {id}"),
+        format!("mv /w/a /w/b --if-id {id}"),
+        format!("mv --replace /w/u /w/a --to-if-version {version}"),
+        format!("mv --replace /w/u /w/free --to-if-id {id}"),
+    ] {
+        shell.fail(&line, "[version_mismatch]");
+    }
+    assert_eq!(field(&shell, "/w/a", "size"), "9");
+}
+
+#[test]
+fn data_extended_attributes_and_links_are_kept_and_shown() {
+    let shell = Shell::with_cluster("--plain");
+    shell.run("mkdir /w");
+    shell.run("create /w/a --group 7 --mtime-ms 5 --data blob-1 --xattr x=1 --xattr y=2");
+    shell.run("set-attr /w/a --remove-xattr x --mtime-ms 6");
+    let shown = ["group", "mtime_ms", "data", "xattr"].map(|name| field(&shell, "/w/a", name));
+    assert_eq!(shown, ["7", "6", "blob-1", "y=2"]);
+    shell.run("symlink /w/l ../a");
+    assert!(shell.run("ls -l /w").ends_with("l -> ../a"));
+    shell.fail("set-attr /w/l --size 1", "replace the link");
+    shell.fail("stat /w/l/x", "[not_a_directory]");
+    shell.fail("create /w/b --data-file /dev/zero", "data may take at most 4,096 bytes");
+    shell.fail(&format!("set-attr /w/a --xattr z={}", "z".repeat(4094)), "4,096 bytes in all");
+}
+
 #[test]
 fn files_are_made_listed_changed_moved_and_removed() {
     let shell = Shell::with_cluster("--shards 2 --replicas 2 --unbatchers 0");
@@ -21,13 +66,15 @@ fn files_are_made_listed_changed_moved_and_removed() {
     shell.fail("rm /acme/d", "[not_empty]");
     assert_eq!(shell.run("ls"), "acme/\nother/");
     assert!(shell.run("stat /acme/d/f").contains("mode:     0600"));
-    assert_eq!(shell.run("set-attr /acme/d/f --size 9 --if-version 1"), "2");
-    shell.fail("rm /acme/d/f --if-version 1", "[version_mismatch]");
+    let first = field(&shell, "/acme/d/f", "version");
+    let second = shell.run(&format!("set-attr /acme/d/f --size 9 --if-version {first}"));
+    assert_eq!(field(&shell, "/acme/d/f", "version"), second);
+    shell.fail(&format!("rm /acme/d/f --if-version {first}"), "[version_mismatch]");
     shell.fail("mv /acme/d/f /other", "/acme/d/f to /other: that name is taken");
     shell.run("mv /acme/d/f /other/g");
     assert_eq!(
         shell.run("ls -l /other").split_whitespace().collect::<Vec<_>>(),
-        ["0600", "0", "9", "v2", "g"]
+        ["0600", "0", "9", &format!("v{second}"), "g"]
     );
     shell.run("rm /other/g");
     shell.fail("stat /other/g", "[not_found]");
@@ -91,4 +138,24 @@ fn a_watch_that_is_interrupted_fails_if_it_is_short_of_its_count() {
         assert!(said.next().unwrap().unwrap().starts_with("resume with"));
         assert_eq!(watch.wait().unwrap().code(), Some(code), "{line}");
     }
+}
+
+#[test]
+fn the_shell_takes_what_people_type() {
+    let shell = Shell::with_cluster("--plain");
+    for line in
+        ["mkdir -p /v/a/b", "mkdir -p /v/a/b", "create /v/x.log --size 10K", "mv /v/x.log /v/a/"]
+    {
+        shell.run(line);
+    }
+    shell.fail("mkdir -p /v/a/x.log", "[exists]");
+    shell.fail("mkdir -p /v/a/x.log/y", "[not_a_directory]");
+    shell.run("mv /v/a/b /v/c/");
+    assert_eq!(shell.run("find"), "/\n/v\n/v/a\n/v/a/x.log\n/v/c");
+    assert_eq!(shell.run("find /v --name *.log --type f"), "/v/a/x.log");
+    assert_eq!(shell.run("du"), "10240\t3\t/v");
+    assert_eq!(shell.run("du /v/a/x.log"), "10240\t0\t/v/a/x.log");
+    shell.run("quota set /v --bytes 10KB");
+    assert!(shell.run("quota get /v").ends_with("limit 10000"));
+    shell.fail("find /v/none", "[not_found]");
 }

@@ -30,6 +30,34 @@ fn an_import_keeps_attributes_and_makes_missing_directories() {
 }
 
 #[test]
+fn what_is_exported_is_imported_as_it_was() {
+    let shell = Shell::with_cluster("--plain");
+    let (mut pipe, large) = (shell.pipe(""), "/".repeat(5460));
+    let xattrs = json!({"\n": "AA==", "b": ""});
+    for request in [
+        json!({"op": "mkdir", "path": "/v", "group": 1, "xattrs": xattrs}),
+        json!({"op": "mkdir", "path": "/v/d", "mode": 0o700, "data": "AQ==", "mtime_ms": 1}),
+        json!({"op": "create", "path": "/v/d/{a\n", "size": 7, "owner": 2, "group": 3}),
+        json!({"op": "symlink", "path": "/v/d/l", "target": "//a//b/"}),
+        json!({"op": "symlink", "path": "/v/m", "target": "d", "xattrs": xattrs}),
+    ] {
+        pipe.ok(request);
+    }
+    for n in 0..100 {
+        pipe.ok(json!({"op": "create", "path": format!("/v/f{n}"), "data": large}));
+    }
+    let exported = shell.run("export /v");
+    shell.write("list", &exported);
+    for created in [105, 0] {
+        assert!(shell.run("import list --into /w").contains(&format!("created {created} entries")));
+    }
+    assert_eq!(shell.run("export /w"), exported);
+    let mut full = |path| pipe.ok(json!({"op": "stat", "path": path, "full": true}));
+    assert_eq!((&full("/w")["xattrs"], &full("/w/d/l")["target"]), (&xattrs, &json!("//a//b/")));
+    assert_eq!((&full("/w/f99")["data"], &full("/w/d/{a\n")["group"]), (&json!(large), &json!(3)));
+}
+
+#[test]
 fn an_import_that_is_stopped_is_finished_by_running_it_again() {
     let shell = Shell::with_cluster("--plain");
     let mut listing = String::new();
@@ -100,7 +128,7 @@ fn a_listing_with_newlines_is_refused_unless_that_is_asked_for() {
     let shell = Shell::with_cluster("--plain");
     for lines in [1, 10_000] {
         shell.write("list", "/v/a\n".repeat(lines));
-        shell.fail("import list --allow-dropped", r"-printf '%y %s %m %U %T@ %P\0'");
+        shell.fail("import list --allow-dropped", r"-printf '%y %s %m %U:%G %T@ %P//%l\0'");
     }
     assert_eq!(shell.run("ls"), "");
     shell.run("import list --newlines");
@@ -134,7 +162,7 @@ fn sh(shell: &Shell, script: &str) {
 fn the_documented_find_forges_nothing_and_every_dropped_entry_is_named() {
     let shell = Shell::with_cluster("--plain");
     let tree = |name: &[u8]| shell.path("tree").join(OsStr::from_bytes(name));
-    let mut kept = [" lead", "a\nf 9 4755 0 0 forged", "f 1 644 0 0 x", "tab\t\r\x1b[2J", "z\n"];
+    let kept = [" lead", "a\nf 9 4755 0 0 forged", "f 1 644 0 0 x", "tab\t\r\x1b[2J", "z\n"];
     fs::create_dir_all(tree(b"bad\xff\n")).unwrap();
     for name in kept.map(str::as_bytes).into_iter().chain([&b"bad\xff\n/child"[..]]) {
         fs::write(tree(name), "").unwrap();
@@ -148,12 +176,14 @@ fn the_documented_find_forges_nothing_and_every_dropped_entry_is_named() {
 
     for (flags, code) in [("", 1), ("--allow-dropped", 0)] {
         let dropped = dropped_by(&shell, &format!("import acme.list --into /v {flags}"), code);
-        assert_eq!(dropped[..4], [r"/v/bad\xff\n", r"/v/bad\xff\n/child", "/v/link", "/v/pipe"]);
-        assert_eq!(dropped.len(), 4 + 24);
+        assert_eq!(dropped[..3], [r"/v/bad\xff\n", r"/v/bad\xff\n/child", "/v/pipe"]);
+        assert_eq!(dropped.len(), 3 + 24);
     }
+    let mut kept = [&kept[..], &["link"]].concat();
     kept.sort();
     assert_eq!(shell.run("ls /v --zero"), kept.join("\0") + "\0~deep/\0");
-    assert!(shell.run("quota get /v").starts_with("names: 22 used"));
+    assert!(shell.run("stat /v/link --full").ends_with("target:   z"));
+    assert!(shell.run("quota get /v").starts_with("names: 23 used"));
 }
 
 #[test]

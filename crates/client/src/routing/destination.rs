@@ -28,13 +28,13 @@ pub fn route(table: &Table, op: Op<'_>, needs: &Needs) -> Route {
     let owner = first_owner(table, op);
     let other = match op {
         Op::QuotaGet { path } if needs.homes => return Route::many([partition_of(path)]),
-        Op::Rename { to, .. } => entry_owner(table, to),
+        Op::Rename { to, .. } | Op::Move { to, .. } => entry_owner(table, to),
         Op::Transfer { to, .. } => to,
-        Op::QuotaSet { path, .. } if needs.homes => entry_owner(table, path),
+        Op::QuotaSet { path, .. } | Op::Limit { path, .. } if needs.homes => {
+            entry_owner(table, path)
+        }
         // The entry of a volume is also in the partition that lists the volumes.
-        Op::Mkdir { .. } | Op::SetAttr { .. } | Op::SetDirectory { .. } | Op::Delete { .. }
-            if is_volume(op.path()) =>
-        {
+        _ if op.is_copied_to_catalogue() && is_volume(op.path()) => {
             *op.route().partitions().last().expect("a route is never empty")
         }
         _ => owner,
@@ -72,15 +72,14 @@ fn route_of_import(table: &Table, volume: &str, items: &[u8], needs: &Needs) -> 
 }
 
 pub fn paths_of(op: Op<'_>) -> impl Iterator<Item = &str> {
-    let to = if let Op::Rename { to, .. } = op { Some(to) } else { None };
-    [op.path()].into_iter().chain(to)
+    [op.path()].into_iter().chain(op.destination())
 }
 
 /// The questions whose answers say where `op` must go: a path, and a name that its children follow.
 pub fn questions_for(op: Op<'_>) -> Vec<(String, Option<String>)> {
     let ask = |path: &str, after: Option<&str>| (path.to_owned(), after.map(str::to_owned));
     match op {
-        Op::List { path, after, .. } => vec![ask(path, after)],
+        Op::List { path, after, .. } | Op::ListFull { path, after, .. } => vec![ask(path, after)],
         Op::Transfer { path, start, .. } | Op::Survey { path, start, .. } => {
             vec![ask(path, Some(start))]
         }
@@ -104,12 +103,16 @@ pub fn child_owner(table: &Table, directory: &str, name: &str) -> PartitionId {
 fn first_owner(table: &Table, op: Op<'_>) -> PartitionId {
     match op {
         // A boundary has no NUL, so the least string that follows `after` is in the same range.
-        Op::List { path, after, .. } => child_owner(table, path, after.unwrap_or_default()),
+        Op::List { path, after, .. } | Op::ListFull { path, after, .. } => {
+            child_owner(table, path, after.unwrap_or_default())
+        }
         Op::Transfer { path, start, .. } | Op::Survey { path, start, .. } => {
             child_owner(table, path, start)
         }
         // The home partition keeps the limits of a split directory.
-        Op::QuotaGet { path } | Op::QuotaSet { path, .. } => owner_within(table, path, |_| None),
+        Op::QuotaGet { path } | Op::QuotaSet { path, .. } | Op::Limit { path, .. } => {
+            owner_within(table, path, |_| None)
+        }
         Op::Routes { .. } | Op::Holders { .. } | Op::Table { .. } | Op::Holdings { .. } => {
             partition_of(op.path())
         }

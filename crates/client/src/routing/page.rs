@@ -5,7 +5,7 @@
 //! and then only for the ranges that the page needs.
 
 use gridlog_metadata::api::{
-    Answer, COUNTED_PAGES, Entry, ListedRange, MAX_PAGE_ENTRIES, Op, Outcome, Reply, Wanted,
+    Answer, COUNTED_PAGES, FullEntry, ListedRange, MAX_PAGE_ENTRIES, Op, Outcome, Reply, Wanted,
     decode_reply,
 };
 use gridlog_protocol::Participants;
@@ -42,28 +42,54 @@ pub enum Joined {
     Gap(String),
 }
 
+/// What a plain or a full list asks for.
+#[derive(Clone, Copy)]
+pub struct Listing<'a> {
+    pub path: &'a str,
+    pub after: Option<&'a str>,
+    limit: Option<u32>,
+    is_full: bool,
+}
+
+impl<'a> Listing<'a> {
+    pub fn of(op: Op<'a>) -> Option<Listing<'a>> {
+        let (Op::List { path, after, limit } | Op::ListFull { path, after, limit }) = op else {
+            return None;
+        };
+        Some(Listing { path, after, limit, is_full: matches!(op, Op::ListFull { .. }) })
+    }
+}
+
 impl Page {
     /// What to ask the owners next, for the operation `list`.
     pub fn query<'a>(&'a self, list: Op<'a>, limits: Limits) -> Op<'a> {
-        let Op::List { path, after, limit } = list else { unreachable!("only a list has pages") };
+        let Listing { path, after, limit, is_full } =
+            Listing::of(list).expect("only a list has pages");
         let wanted = match &self.extent {
             Some(Extent::Before(name)) => Wanted::RangesBefore(name),
             None if self.owners.len() > limits.most_owners_without_counts => Wanted::Counts,
             Some(Extent::All) | None => return list,
         };
-        Op::ListPart { path, after, limit, wanted }
+        match is_full {
+            true => Op::ListFullPart { path, after, limit, wanted },
+            false => Op::ListPart { path, after, limit, wanted },
+        }
     }
 }
 
 /// Joins the result of one logged read. The parts of different reads must never be combined, since
 /// the directory may have changed between them.
-pub fn join(result: &[u8], after: Option<&str>, limit: Option<u32>) -> Result<Joined, Malformed> {
-    let (mut listed, mut counted) = (Vec::new(), Vec::new());
+pub fn join(result: &[u8], listing: Listing<'_>) -> Result<Joined, Malformed> {
+    let Listing { after, limit, is_full, .. } = listing;
+    let (mut listed, mut listed_fully, mut counted) = (Vec::new(), Vec::new(), Vec::new());
     for (part, number) in decode_parts(result)?.into_iter().zip(1..) {
         match decode_reply(part)? {
             Reply::Ok(answer) => return Ok(Joined::Whole(Ok(answer), number)),
             Reply::Err(error) => return Ok(Joined::Whole(Err(error), number)),
             Reply::PagePart(ranges) => listed.extend(ranges.into_iter().map(|it| (it, number))),
+            Reply::FullPagePart(ranges) => {
+                listed_fully.extend(ranges.into_iter().map(|it| (it, number)))
+            }
             Reply::PageCounts(ranges) => counted.extend(ranges.into_iter().map(|it| (it, number))),
             Reply::Redirect(_)
             | Reply::PartlyImported(..)
@@ -74,7 +100,15 @@ pub fn join(result: &[u8], after: Option<&str>, limit: Option<u32>) -> Result<Jo
     let after = after.unwrap_or_default();
     let limit = limit.map_or(MAX_PAGE_ENTRIES, |limit| limit.min(MAX_PAGE_ENTRIES)) as usize;
     Ok(match counted.is_empty() {
-        true => join_entries(consecutive(listed, after), after, limit),
+        true if is_full => {
+            let places = |entry: &FullEntry| entry.places(limit);
+            let page = |entries, more| Answer::FullPage { entries, more };
+            join_entries(consecutive(listed_fully, after), after, limit, places, page)
+        }
+        true => {
+            let page = |entries, more| Answer::Page { entries, more };
+            join_entries(consecutive(listed, after), after, limit, |_| 1, page)
+        }
         false => find_extent(consecutive(counted, after), after, limit),
     })
 }
@@ -92,19 +126,27 @@ fn consecutive<Entries>(mut ranges: Ranges<Entries>, after: &str) -> Ranges<Entr
     ranges
 }
 
-fn join_entries(ranges: Ranges<Vec<Entry>>, after: &str, limit: usize) -> Joined {
-    let (mut entries, mut parts_used, mut cursor) = (Vec::new(), 0, after.to_owned());
+/// `places` says how many entries one counts for, and `page` makes the answer.
+fn join_entries<E>(
+    ranges: Ranges<Vec<E>>,
+    after: &str,
+    limit: usize,
+    places: impl Fn(&E) -> usize,
+    page: impl FnOnce(Vec<E>, bool) -> Answer,
+) -> Joined {
+    let (mut entries, mut taken, mut parts_used) = (Vec::new(), 0, 0);
+    let mut cursor = after.to_owned();
     for (range, part) in ranges {
-        entries.extend(range.entries);
+        entries.extend(range.entries.into_iter().take_while(|entry| {
+            taken += places(entry);
+            taken <= limit
+        }));
         parts_used = parts_used.max(part);
         // Only an entry beyond the limit shows that there is more, since later ranges may be empty.
-        let more = entries.len() > limit;
+        let more = taken > limit;
         match range.end {
             Some(end) if !more => cursor = end,
-            _ => {
-                entries.truncate(limit);
-                return Joined::Whole(Ok(Answer::Page { entries, more }), parts_used);
-            }
+            _ => return Joined::Whole(Ok(page(entries, more)), parts_used),
         }
     }
     Joined::Gap(cursor)

@@ -14,9 +14,19 @@ const LIST: Op = Op::List { path: "/v", after: None, limit: Some(2) };
 const RANGES: [(&str, u16); 4] = [("", 1), ("g", 2), ("n", 3), ("t", 4)];
 
 fn entries(names: &str) -> Vec<Entry> {
-    let (id, size, mode, owner, mtime_ms, version, lease) = Default::default();
-    let attributes =
-        Attributes { kind: Kind::File, id, size, mode, owner, mtime_ms, version, lease };
+    let (id, size, mode, owner, group, mtime_ms, ctime_ms, version, lease) = Default::default();
+    let attributes = Attributes {
+        kind: Kind::File,
+        id,
+        size,
+        mode,
+        owner,
+        group,
+        mtime_ms,
+        ctime_ms,
+        version,
+        lease,
+    };
     names.chars().map(|name| Entry { name: name.into(), attributes }).collect()
 }
 

@@ -79,7 +79,18 @@ fn acquire(ttl_ms: u64) -> Op<'static> {
 
 fn attributes(id: u64, version: u64) -> Attributes {
     let (kind, mode) = (Kind::File, 0o644);
-    Attributes { kind, id, size: 0, mode, owner: 0, mtime_ms: 77, version, lease: None }
+    Attributes {
+        kind,
+        id,
+        size: 0,
+        mode,
+        owner: 0,
+        group: 0,
+        mtime_ms: 77,
+        ctime_ms: 77,
+        version,
+        lease: None,
+    }
 }
 
 fn file(id: u64, version: u64) -> Outcome {
@@ -89,10 +100,10 @@ fn file(id: u64, version: u64) -> Outcome {
 #[test]
 fn a_read_may_miss_a_write_only_until_it_is_acknowledged() {
     let stale_read_at = |ms| {
-        Story::new().answer([10, 20], touch(A), Ok(Answer::Changed { version: 2 })).answer(
+        Story::new().answer([10, 20], touch(A), Ok(Answer::Changed { version: 20 })).answer(
             [ms, 30],
             stat(A),
-            file(3, 1),
+            file(3, 3),
         )
     };
     assert!(stale_read_at(19).passes());
@@ -109,8 +120,8 @@ fn a_rename_between_volumes_is_never_seen_half_done() {
             then.1,
         )
     };
-    assert!(seen((A, file(3, 1)), (B, file(3, 1))).passes());
-    assert!(!seen((B, file(3, 1)), (A, file(3, 1))).passes());
+    assert!(seen((A, file(3, 3)), (B, file(3, 3))).passes());
+    assert!(!seen((B, file(3, 3)), (A, file(3, 3))).passes());
     assert!(!seen((A, Err(Error::NotFound)), (B, Err(Error::NotFound))).passes());
 }
 
@@ -119,7 +130,7 @@ fn a_list_of_the_root_shows_every_volume_of_the_group() {
     let listed = |volumes: &[(&str, u64)]| {
         let entry = |&(name, id): &(&str, u64)| Entry {
             name: name.into(),
-            attributes: Attributes { kind: Kind::Directory, mode: 0o755, ..attributes(id, 1) },
+            attributes: Attributes { kind: Kind::Directory, mode: 0o755, ..attributes(id, id) },
         };
         let page = Answer::Page { entries: volumes.iter().map(entry).collect(), more: true };
         Story::new().answer([10, 20], Generator::list_volumes("g-").get(), Ok(page))
@@ -134,7 +145,7 @@ fn a_lease_may_end_late_but_never_early() {
         Story::new().answer([10, 50], acquire(100), Ok(Answer::Leased { token: 4 })).answer(
             [60, ms],
             touch(A),
-            Ok(Answer::Changed { version: 2 }),
+            Ok(Answer::Changed { version: 20 }),
         )
     };
     assert!(changed_by(110).passes());
@@ -147,7 +158,7 @@ fn a_lease_may_end_late_but_never_early() {
 fn a_lease_that_was_seen_to_end_does_not_come_back() {
     let story = Story::new()
         .answer([10, 11], acquire(5), Ok(Answer::Leased { token: 4 }))
-        .answer([20, 21], stat(A), file(3, 1))
+        .answer([20, 21], stat(A), file(3, 3))
         .answer([30, 31], touch(A), Err(Error::LeaseHeld));
     assert!(!story.passes());
 }
@@ -184,7 +195,7 @@ fn two_leases_whose_tokens_nobody_saw_end_one_by_one() {
             .answer([20, 21], touch(A), Err(Error::LeaseHeld))
             .answer([22, 23], touch(B), Err(Error::LeaseHeld))
     };
-    let changed = || Ok(Answer::Changed { version: 2 });
+    let changed = || Ok(Answer::Changed { version: 20 });
     let a_has_ended = || story().answer([200, 201], touch(A), changed());
     assert!(a_has_ended().answer([210, 211], touch(B), Err(Error::LeaseHeld)).passes());
     assert!(!a_has_ended().answer([210, 211], touch(A), Err(Error::LeaseHeld)).passes());
@@ -225,26 +236,25 @@ fn an_unknown_write_may_happen_late_or_never_but_only_once() {
             file(3, then),
         )
     };
-    assert!(versions(1, 1).passes());
-    assert!(versions(1, 2).passes());
-    assert!(!versions(2, 1).passes());
-    assert!(!versions(2, 3).passes());
+    assert!(versions(3, 3).passes());
+    assert!(versions(3, 20).passes());
+    assert!(!versions(20, 3).passes());
+    assert!(!versions(20, 30).passes());
 }
 
 #[test]
 fn an_unknown_write_gives_out_one_identifier_or_token() {
     let ids = |first, then| {
-        Story::new().unknown([10, 20], create(B)).answer([30, 31], stat(B), file(first, 1)).answer(
-            [40, 41],
-            stat(B),
-            file(then, 1),
-        )
+        Story::new()
+            .unknown([10, 20], create(B))
+            .answer([30, 31], stat(B), file(first, first))
+            .answer([40, 41], stat(B), file(then, then))
     };
     assert!(ids(8, 8).passes());
     assert!(!ids(8, 9).passes());
     assert!(!ids(3, 3).passes());
     let leased =
-        Attributes { lease: Some(Lease { token: 8, remaining_ms: 1 }), ..attributes(3, 1) };
+        Attributes { lease: Some(Lease { token: 8, remaining_ms: 1 }), ..attributes(3, 3) };
     let story = Story::new().unknown([10, 20], acquire(50));
     assert!(story.answer([30, 31], stat(A), Ok(Answer::Stat(leased))).passes());
 }
@@ -258,8 +268,8 @@ fn a_refused_write_has_no_effect() {
             file(3, version),
         )
     };
-    assert!(version(1).passes());
-    assert!(!version(2).passes());
+    assert!(version(3).passes());
+    assert!(!version(20).passes());
 }
 
 #[test]
@@ -267,11 +277,14 @@ fn a_retry_under_one_identity_runs_once_and_gets_the_first_answer() {
     let changed = |version| Ok(Answer::Changed { version });
     let retried = |version| {
         let first = Story::new().unknown([10, 20], touch(A)).named();
-        first.answer([30, 31], touch(A), changed(version)).named()
+        first
+            .answer([22, 23], stat(A), file(3, 20))
+            .answer([30, 31], touch(A), changed(version))
+            .named()
     };
-    assert!(retried(2).passes());
-    assert!(!retried(3).passes());
-    let repeated = retried(2).answer([40, 41], touch(A), changed(3)).named();
+    assert!(retried(20).passes());
+    assert!(!retried(30).passes());
+    let repeated = retried(20).answer([40, 41], touch(A), changed(30)).named();
     assert_eq!(judge(&repeated.0), Err(Violation::TwoAnswers((ClientId(9), Seq(1)))));
 }
 
@@ -279,6 +292,19 @@ fn a_retry_under_one_identity_runs_once_and_gets_the_first_answer() {
 fn an_identifier_is_given_out_once() {
     let story = Story::new().answer([10, 11], create(B), Ok(Answer::Created { id: 3 }));
     assert_eq!(judge(&story.0), Err(Violation::DuplicateId(3)));
+}
+
+#[test]
+fn a_version_rises_and_is_given_out_once() {
+    let touched = |path, version| {
+        let story = Story::new().answer([6, 7], create(B), Ok(Answer::Created { id: 9 }));
+        let story = story.answer([10, 11], touch(A), Ok(Answer::Changed { version: 20 }));
+        story.answer([12, 13], touch(path), Ok(Answer::Changed { version }))
+    };
+    assert!(touched(A, 21).passes());
+    assert!(!touched(A, 19).passes());
+    assert_eq!(judge(&touched(B, 20).0), Err(Violation::DuplicateId(20)));
+    assert_eq!(judge(&touched(A, 9).0), Err(Violation::DuplicateId(9)));
 }
 
 #[test]

@@ -106,7 +106,7 @@ fn compare(group: &str, seed: u64, steps: u64) -> BTreeSet<String> {
         if number.is_multiple_of(500) {
             real.checkpoint_and_restore();
         }
-        if let (Op::Rename { from, to, .. }, Ok(_)) = (op.get(), &outcome)
+        if let (Op::Move { from, to, .. }, Ok(_)) = (op.get().general(), &outcome)
             && volume_of(from) != volume_of(to)
             && model.paths().any(|(path, _)| path.starts_with(&format!("{to}/")))
         {
@@ -128,6 +128,14 @@ fn long_random_sequences_have_the_same_outcomes() {
         "LeaseRenew Ok(())",
         "LeaseRelease Ok(())",
         "SetAttr Err(QuotaExceeded)",
+        "Update Err(Invalid)",
+        "Update Err(NoSpace)",
+        "Move Err(VersionMismatch)",
+        "Remove Err(VersionMismatch)",
+        "Lease Err(VersionMismatch)",
+        "Limit Err(VersionMismatch)",
+        "StatFull Ok(())",
+        "ListFull Ok(())",
         MOVE_BETWEEN_VOLUMES,
     ];
     for expected in renames.chain(others.map(String::from)) {

@@ -7,6 +7,8 @@ use crate::escape;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Reason {
     OtherKind,
+    NoTarget,
+    PastLimits,
     NotUtf8,
     TooLong,
     BadName,
@@ -30,16 +32,20 @@ pub struct Dropped {
 impl fmt::Display for Dropped {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let why = match self.reason {
-            Reason::OtherKind => "it is neither a file nor a directory",
+            Reason::OtherKind => "it is not a file, a directory or a symbolic link",
+            Reason::NoTarget => "the listing does not say where the link points; see --help",
+            Reason::PastLimits => {
+                "its target is not UTF-8, or its target, data, extended attributes or time are past their limits"
+            }
             Reason::NotUtf8 => "its path is not UTF-8",
             Reason::TooLong => "its path is over 4,096 bytes, or has a name of over 255",
             Reason::BadName => "its path has a name that is empty, `.` or `..`",
             Reason::TooLarge => "its size is 2^48 bytes (256 TiB) or more",
             Reason::OutsideVolumes => "a file must be inside a volume; name one with --into",
-            Reason::TakenByOtherKind => "an entry of the other kind has that name",
+            Reason::TakenByOtherKind => "an entry of another kind has that name",
             Reason::TakenByOtherFile => "a file with other attributes has that name",
             Reason::TakenByOtherDirectory => {
-                "a directory with another mode or owner has that name, and was given its entries"
+                "a directory with other attributes has that name, and was given its entries"
             }
             Reason::BelowFile => "a file has the name of a directory above it",
             Reason::OtherTime => "only its time, since the directory was given another meanwhile",

@@ -9,12 +9,13 @@ use anyhow::{Context, bail, ensure};
 use gridlog_metadata::NewEntry;
 use gridlog_metadata::api::{Kind, MAX_NUMBER, MAX_PATH_BYTES};
 
+use super::detailed::JsonRecord;
 use super::doubt::Doubt;
 use super::dropped::Reason;
 use crate::escape;
 
-/// Only this much of a record is kept. A longer one has a path that is too long.
-const MAX_RECORD_BYTES: u64 = 2 * MAX_PATH_BYTES as u64;
+/// Only this much of a record is kept. No entry's is longer, even in JSON with every byte escaped.
+const MAX_RECORD_BYTES: u64 = 24 * MAX_PATH_BYTES as u64;
 /// A listing with no terminator this near its start is in the wrong format, and is read no further.
 const MAX_FIRST_RECORD_BYTES: u64 = 16 << 20;
 /// A file of this size is dropped. It can only be sparse, and a few like it would use up the 2^53
@@ -23,7 +24,7 @@ const TOO_LARGE_BYTES: u64 = 1 << 48;
 
 const FORMS: &str = "write `/PATH`, `/PATH/` or `KIND SIZE MODE OWNER MTIME PATH`; see --help";
 const NOT_NUL_TERMINATED: &str = r"it does not end with NUL. Make the listing with
-  find DIRECTORY -printf '%y %s %m %U %T@ %P\0'
+  find DIRECTORY -printf '%y %s %m %U:%G %T@ %P//%l\0'
 If its records end with newlines, and you are sure that no name holds one, pass --newlines";
 const CUT_OFF: &str = "the listing is cut off in the middle of it; make the listing again";
 const LINE_CUT_OFF: &str = "it does not end with a newline, so the listing may be cut off; make the \
@@ -51,6 +52,8 @@ pub struct Listing<R> {
     terminator: Terminator,
     position: Position,
     record: Vec<u8>,
+    /// The latest record that was JSON.
+    json: Option<JsonRecord>,
     is_time_clamped: bool,
     /// Whether the first line ended with CRLF.
     is_crlf: bool,
@@ -77,6 +80,7 @@ impl<R: BufRead> Listing<R> {
             terminator,
             position,
             record,
+            json: None,
             is_time_clamped: false,
             is_crlf: false,
             is_at_start: true,
@@ -118,11 +122,17 @@ impl<R: BufRead> Listing<R> {
         if is_line {
             self.trim_line().with_context(place)?;
         }
-        let Fields { entry, path, is_time_clamped } =
-            parse_fields(&self.record).context(FORMS).with_context(place)?;
+        let Fields { entry, path, is_time_clamped } = if self.record.starts_with(b"{") {
+            let json = self.json.insert(serde_json::from_slice(&self.record).with_context(place)?);
+            let path = json.path.strip_prefix('/').unwrap_or(&json.path).as_bytes();
+            Fields { entry: Some(json.entry()), path, is_time_clamped: false }
+        } else {
+            parse_fields(&self.record).context(FORMS).with_context(place)?
+        };
         // Another format shows in the first record, before anything is changed. An odd name further
         // on is most likely real, and certainly so if a program has ended it with NUL.
         if (self.is_at_start || is_line)
+            && !self.record.starts_with(b"{")
             && let Some(doubt) = Doubt::about(&self.record, path, is_line)
         {
             let what = || format!("{} {doubt}: {}", place(), escape::word(&self.record));
@@ -189,7 +199,7 @@ impl<R: BufRead> Listing<R> {
 
 struct Fields<'a> {
     /// The attributes, or `None` for a kind that the namespace lacks.
-    entry: Option<NewEntry<'static>>,
+    entry: Option<NewEntry<'a>>,
     path: &'a [u8],
     is_time_clamped: bool,
 }
@@ -210,16 +220,24 @@ fn parse_detailed(kind: u8, rest: &[u8]) -> Option<Fields<'_>> {
     let mut text = || str::from_utf8(fields.next()?).ok();
     let size = text()?.parse().ok()?;
     let mode = Some(u32::from_str_radix(text()?, 8).ok()?);
-    let owner = Some(text()?.parse().ok()?);
+    let owner = text()?;
+    let (owner, group) = owner.split_once(':').unwrap_or((owner, "0"));
+    let (owner, group) = (Some(owner.parse().ok()?), group.parse().ok()?);
     let time = parse_milliseconds(text()?)?;
     let mtime_ms = Some(time.clamp(0, MAX_NUMBER as i64) as u64);
-    let path = fields.next()?;
+    // No path has two slashes in a row, so those begin the target. It is empty unless the entry is a link.
+    let last = fields.next()?;
+    let (path, target) = match last.windows(2).position(|pair| pair == b"//") {
+        Some(end) if kind == b'l' => (&last[..end], &last[end + 2..]),
+        _ => (last.strip_suffix(b"//").unwrap_or(last), &[][..]),
+    };
     let entry = match kind {
+        b'l' => Some(NewEntry { data: target, ..NewEntry::symlink("", "") }),
         b'f' => Some(NewEntry::file("", size)),
         b'd' => Some(NewEntry::directory("")),
         _ => None,
     };
-    let entry = entry.map(|entry| NewEntry { mode, owner, mtime_ms, ..entry });
+    let entry = entry.map(|entry| NewEntry { mode, owner, group, mtime_ms, ..entry });
     let is_time_clamped = mtime_ms != time.try_into().ok();
     Some(Fields { entry, path: path.strip_prefix(b"/").unwrap_or(path), is_time_clamped })
 }
@@ -243,12 +261,16 @@ fn parse_milliseconds(text: &str) -> Option<i64> {
     Some(digits.fold(0, |number, digit| (number * 10 + i64::from(digit - b'0')).min(too_late)))
 }
 
-fn with_name<'a>(entry: NewEntry<'static>, path: &'a [u8]) -> Record<'a> {
+fn with_name<'a>(entry: NewEntry<'a>, path: &'a [u8]) -> Record<'a> {
     match str::from_utf8(path) {
         Err(_) => Record::Unsupported(path, Reason::NotUtf8),
+        _ if entry.kind == Kind::Symlink && entry.data.is_empty() => {
+            Record::Unsupported(path, Reason::NoTarget)
+        }
+        _ if entry.size >= TOO_LARGE_BYTES => Record::Unsupported(path, Reason::TooLarge),
+        _ if !entry.fields().can_make(entry.kind) => Record::Unsupported(path, Reason::PastLimits),
         Ok("") if entry.kind == Kind::Directory => Record::Top(entry),
         Ok("") => Record::Unsupported(path, Reason::BadName),
-        Ok(_) if entry.size >= TOO_LARGE_BYTES => Record::Unsupported(path, Reason::TooLarge),
         Ok(name) => Record::Entry(NewEntry { name, ..entry }),
     }
 }

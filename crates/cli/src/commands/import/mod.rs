@@ -4,6 +4,7 @@
 //! entries are still there, so every run sends every entry.
 
 mod batch;
+mod detailed;
 mod doubt;
 mod dropped;
 mod existing;
@@ -26,6 +27,7 @@ use gridlog_metadata::{NewEntry, Path};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use self::batch::Batch;
+pub use self::detailed::write_record;
 use self::dropped::{Dropped, Reason};
 use self::listing::{Listing, Position, Record, Terminator};
 use self::packer::Packer;
@@ -66,15 +68,18 @@ pub struct Args {
     timeout: Duration,
 }
 
-const HELP: &str = r"Each record of the listing ends with a NUL byte, and is one of:
+const HELP: &str = r#"Each record of the listing ends with a NUL byte, and is one of:
   /PATH                            an empty file
   /PATH/                           a directory
-  KIND SIZE MODE OWNER MTIME PATH  KIND is f or d (others are dropped), MODE is octal,
-                                   and MTIME is in seconds since 1970
+  KIND SIZE MODE OWNER MTIME PATH  KIND is f, d or l (others are dropped), MODE is octal, OWNER may
+                                   be OWNER:GROUP, and MTIME is in seconds since 1970. PATH may be
+                                   followed by //, and for a link by // and its target
+  {"path":PATH,"kind":...}         JSON, with kind, mode, owner and mtime_ms, and any of size, group,
+                                   data, xattrs and target, as in `gridlog pipe`
 
-Example:
-  find /srv/acme -printf '%y %s %m %U %T@ %P\0' > acme.list &&
-    gridlog import acme.list --into /acme";
+`gridlog export` writes such a listing. Example:
+  find /srv/acme -printf '%y %s %m %U:%G %T@ %P//%l\0' > acme.list &&
+    gridlog import acme.list --into /acme"#;
 
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     let cluster: gridlog_client::Cluster = config.cluster_of(stock::METADATA)?;
@@ -243,7 +248,7 @@ fn check_path(path: &str, kind: Kind) -> Result<(), Reason> {
     let is_too_long =
         || path.len() > MAX_PATH_BYTES || path.split('/').any(|name| name.len() > MAX_NAME_BYTES);
     match Path::parse(path) {
-        Ok(parsed) if kind == Kind::File && parsed.depth() <= 1 => Err(Reason::OutsideVolumes),
+        Ok(parsed) if kind != Kind::Directory && parsed.depth() <= 1 => Err(Reason::OutsideVolumes),
         Ok(_) => Ok(()),
         Err(_) if is_too_long() => Err(Reason::TooLong),
         Err(_) => Err(Reason::BadName),

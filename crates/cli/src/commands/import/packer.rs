@@ -3,8 +3,9 @@
 //! Batches may be applied in any order, so each one makes every directory that it needs. One that
 //! exists already is skipped.
 
-use gridlog_metadata::NewEntry;
 use gridlog_metadata::api::Kind;
+use gridlog_metadata::{ImportItem, NewEntry};
+use gridlog_protocol::codec;
 
 use super::batch::{Batch, Origin, is_within};
 
@@ -20,8 +21,8 @@ pub struct Packer {
 
 struct Directory {
     path: String,
-    /// Without its name. `None` if the listing has not just given it.
-    listed: Option<NewEntry<'static>>,
+    /// Its encoded [`ImportItem`], or `None` if the listing has not just given it.
+    listed: Option<Vec<u8>>,
     /// What it is to the next batch that takes it.
     origin: Origin,
 }
@@ -40,13 +41,13 @@ impl Packer {
     /// this has filled.
     pub fn push(&mut self, path: &str, entry: NewEntry<'_>) -> Vec<Batch> {
         let (parent, name) = split(path);
-        let file = (entry.kind == Kind::File).then_some(NewEntry { name, ..entry });
+        let file = (entry.kind != Kind::Directory).then_some(NewEntry { name, ..entry });
         self.walk_to(parent);
         if file.is_none() {
             self.has_attributes |= entry.mode.is_some();
             self.trail.push(Directory {
                 path: path.into(),
-                listed: Some(NewEntry { name: "", ..entry }),
+                listed: Some(codec::encode(&ImportItem::Entry(NewEntry { name, ..entry }))),
                 origin: Origin::Listed,
             });
         }
@@ -88,8 +89,10 @@ impl Packer {
     fn try_push(&mut self, parent: &str, file: Option<NewEntry<'_>>) -> bool {
         while let Some(Directory { path, listed, origin }) = self.trail.get_mut(self.packed) {
             let (above, name) = split(path);
-            let entry =
-                listed.map_or(NewEntry::directory(name), |listed| NewEntry { name, ..listed });
+            let entry = match listed.as_deref().map(codec::decode) {
+                Some(Ok(ImportItem::Entry(listed))) => listed,
+                _ => NewEntry::directory(name),
+            };
             if !self.batch.push(above, entry, *origin) {
                 return false;
             }

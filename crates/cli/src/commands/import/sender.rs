@@ -7,7 +7,7 @@ use anstream::eprintln;
 use anyhow::bail;
 use gridlog_client::{Error, Namespace};
 use gridlog_metadata::NewEntry;
-use gridlog_metadata::api::{self, Op};
+use gridlog_metadata::api::{self, Kind};
 use indicatif::{HumanCount, ProgressBar};
 use tokio::task::JoinHandle;
 
@@ -54,14 +54,12 @@ impl Sender {
         path: &str,
         listed: NewEntry<'_>,
     ) -> anyhow::Result<Option<Dropped>> {
-        let NewEntry { mode, owner, .. } = listed;
-        match self.namespace.execute(Op::Mkdir { path, mode, owner }).await {
+        match self.namespace.make(path, Kind::Directory, listed.fields()).await {
             Ok(_) => self.created += 1,
             Err(Error::Rejected(api::Error::Exists)) => {}
             Err(error) => bail!("cannot make the volume {}: {error}", escape::word(path)),
         }
-        // Even a new volume still lacks its time.
-        if mode.is_none() {
+        if listed.mode.is_none() {
             Ok(None)
         } else {
             reconcile(&self.namespace, path.into(), listed).await

@@ -1,19 +1,28 @@
 //! The lines that come out.
 
-use gridlog_metadata::api::{Answer, Attributes, Entry};
+use gridlog_metadata::api::{Answer, Attributes, Details, Entry, FullEntry};
 use gridlog_protocol::ClientId;
 use serde_json::{Map, Value, json};
+
+use crate::json;
 
 pub fn of(answer: Answer) -> Value {
     let entry =
         |Entry { name, attributes }| join(json!({ "name": name }), of_attributes(attributes));
     let fields = match answer {
         Answer::Done => json!({}),
-        Answer::Created { id } => json!({ "id": id }),
+        Answer::Created { id } => json!({ "id": id, "version": id }),
         Answer::Changed { version } => json!({ "version": version }),
         Answer::Leased { token } => json!({ "token": token }),
         Answer::Stat(attributes) => of_attributes(attributes),
         Answer::Page { entries, more } => {
+            json!({ "entries": entries.into_iter().map(entry).collect::<Vec<_>>(), "more": more })
+        }
+        Answer::FullStat(attributes, details) => of_full(attributes, &details),
+        Answer::FullPage { entries, more } => {
+            let entry = |it: FullEntry| {
+                join(json!({ "name": it.name }), of_full(it.attributes, &it.details))
+            };
             json!({ "entries": entries.into_iter().map(entry).collect::<Vec<_>>(), "more": more })
         }
         Answer::Quota(quota) => json!(quota),
@@ -34,6 +43,15 @@ pub fn error(code: &str, message: &str) -> Value {
 /// `lease` is there only while one lives.
 fn of_attributes(attributes: Attributes) -> Value {
     fields(json!(attributes)).into_iter().filter(|(_, value)| !value.is_null()).collect()
+}
+
+fn of_full(attributes: Attributes, details: &Details) -> Value {
+    let xattrs = json::xattrs(&details.xattrs);
+    let details = match details.target(attributes.kind) {
+        Some(target) => json!({ "data": "", "xattrs": xattrs, "target": target }),
+        None => json!({ "data": json::bytes(&details.data), "xattrs": xattrs }),
+    };
+    join(of_attributes(attributes), details)
 }
 
 fn join(first: Value, second: Value) -> Value {

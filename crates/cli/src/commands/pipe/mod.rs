@@ -26,25 +26,29 @@ pub struct Args {
 }
 
 const HELP: &str = r#"Example:
-  {"op":"mkdir","path":"/acme"}              {"ok":true,"id":2}
-  {"op":"create","path":"/acme/a","size":7}  {"ok":true,"id":3}
+  {"op":"mkdir","path":"/acme"}              {"ok":true,"id":2,"version":2}
+  {"op":"create","path":"/acme/a","size":7}  {"ok":true,"id":3,"version":3}
   {"op":"create","path":"/acme/a"}           {"ok":false,"error":"exists","message":"..."}
 
 Operations, and their fields (? is optional):
-  mkdir          path mode? owner?
-  create         path size? mode? owner?
-  set_attr       path size? mode? owner? if_version? token?
-  delete         path if_version? token?
-  rename         from to replace? token? to_token?
-  stat           path
-  list           path after? limit?
-  lease_acquire  path ttl_ms
-  lease_renew    path token ttl_ms?
-  lease_release  path token
-  quota_set      path names? bytes?
+  mkdir          path data? ATTRIBUTES
+  create         path size? data? ATTRIBUTES
+  symlink        path target ATTRIBUTES
+  set_attr       path size? data? ATTRIBUTES if_id? if_version? token?
+  delete         path if_id? if_version? token?
+  rename         from to replace? if_id? if_version? token? to_if_id? to_if_version? to_token?
+  stat           path full?
+  list           path after? limit? full?
+  lease_acquire  path ttl_ms if_id?
+  lease_renew    path token ttl_ms? if_id?
+  lease_release  path token if_id?
+  quota_set      path names? bytes? if_id?
   quota_get      path
   open_session   gives a `client`. A write with `client` and `seq` (from 1) runs at most once,
                  and a repeat from any process gets the first answer, for the newest 1,024 writes
+
+ATTRIBUTES are mode? owner? group? mtime_ms? xattrs?. `data` is up to 4 KiB, in base64. `xattrs` is an
+object from names to values in base64, and `null` removes a name. `full` shows them and a link's `target`.
 
 After the errors `unknown` and `session_expired` a write may have happened, once.
 After any other it has not. A write with `client` and `seq` may be a repeat, so it gets `unknown`
@@ -90,7 +94,7 @@ fn read_line(input: &mut impl BufRead, line: &mut Vec<u8>) -> io::Result<bool> {
 }
 
 async fn serve(line: &Line, namespace: &Namespace, cluster: &Cluster) -> Value {
-    let Some(op) = line.request.op() else {
+    let Some(op) = line.op() else {
         return match namespace.client().open_session().await {
             Ok(client) => answer::session(client),
             Err(failure) => {

@@ -3,41 +3,47 @@
 use std::io::BufReader;
 
 use gridlog_client::Identity;
-use gridlog_metadata::api::{MAX_NUMBER, Op};
+use gridlog_metadata::api::{Fields, Guard, Kind, LeaseAction, MAX_NUMBER, Op, Xattrs};
 use gridlog_protocol::{ClientId, Seq};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
+use crate::json::{self, Base64};
+
 pub struct Line {
-    pub request: Request,
+    request: Request,
+    attributes: Attributes,
     pub identity: Option<Identity>,
 }
 
 /// Unknown fields are refused, because a misspelt `if_version` must not become a blind write.
 #[derive(Deserialize)]
 #[serde(tag = "op", rename_all = "snake_case", deny_unknown_fields)]
-pub enum Request {
+enum Request {
     Mkdir {
         path: String,
-        mode: Option<u32>,
-        owner: Option<u32>,
+        data: Option<Base64>,
     },
     Create {
         path: String,
         size: Option<u64>,
-        mode: Option<u32>,
-        owner: Option<u32>,
+        data: Option<Base64>,
+    },
+    Symlink {
+        path: String,
+        target: String,
     },
     SetAttr {
         path: String,
         size: Option<u64>,
-        mode: Option<u32>,
-        owner: Option<u32>,
+        data: Option<Base64>,
+        if_id: Option<u64>,
         if_version: Option<u64>,
         token: Option<u64>,
     },
     Delete {
         path: String,
+        if_id: Option<u64>,
         if_version: Option<u64>,
         token: Option<u64>,
     },
@@ -45,25 +51,33 @@ pub enum Request {
         from: String,
         to: String,
         replace: Option<bool>,
+        if_id: Option<u64>,
+        if_version: Option<u64>,
         token: Option<u64>,
+        to_if_id: Option<u64>,
+        to_if_version: Option<u64>,
         to_token: Option<u64>,
     },
     Stat {
         path: String,
+        full: Option<bool>,
     },
     List {
         path: String,
         after: Option<String>,
         limit: Option<u64>,
+        full: Option<bool>,
     },
     LeaseAcquire {
         path: String,
         ttl_ms: u64,
+        if_id: Option<u64>,
     },
     LeaseRenew {
         path: String,
         token: u64,
         ttl_ms: Option<u64>,
+        if_id: Option<u64>,
     },
     LeaseRelease {
         path: String,
@@ -71,17 +85,33 @@ pub enum Request {
         /// Allowed, so that a renewal and a release can be built alike.
         #[serde(rename = "ttl_ms")]
         _ttl_ms: Option<u64>,
+        if_id: Option<u64>,
     },
     QuotaSet {
         path: String,
         names: Option<u64>,
         bytes: Option<u64>,
+        if_id: Option<u64>,
     },
     QuotaGet {
         path: String,
     },
     OpenSession {},
 }
+
+/// The fields that all of [`SETTING_OPS`] have.
+#[derive(Deserialize)]
+struct Attributes {
+    mode: Option<u32>,
+    owner: Option<u32>,
+    group: Option<u32>,
+    mtime_ms: Option<u64>,
+    #[serde(default, deserialize_with = "json::read_xattrs")]
+    xattrs: Xattrs,
+}
+
+const SETTING_OPS: [&str; 4] = ["mkdir", "create", "symlink", "set_attr"];
+const ATTRIBUTES: [&str; 5] = ["mode", "owner", "group", "mtime_ms", "xattrs"];
 
 impl Line {
     pub fn parse(text: &[u8]) -> Result<Line, String> {
@@ -104,12 +134,84 @@ impl Line {
                 );
             }
         };
-        if !fields.get("op").is_some_and(Value::is_string) {
+        let Some(op) = fields.get("op").and_then(Value::as_str) else {
             return Err("name an operation in `op`; see `gridlog pipe --help`".into());
-        }
-        let request = serde_json::from_value(Value::Object(fields))
-            .map_err(|error| format!("{error}; see `gridlog pipe --help`"))?;
-        Ok(Line { request, identity })
+        };
+        let names: &[&str] = if SETTING_OPS.contains(&op) { &ATTRIBUTES } else { &[] };
+        let attributes = names.iter().filter_map(|&name| fields.remove_entry(name)).collect();
+        let fault = |error| format!("{error}; see `gridlog pipe --help`");
+        let attributes = serde_json::from_value(Value::Object(attributes)).map_err(fault)?;
+        let request = serde_json::from_value(Value::Object(fields)).map_err(fault)?;
+        Ok(Line { request, attributes, identity })
+    }
+
+    /// `None` for opening a session, which is not the namespace's business.
+    pub fn op(&self) -> Option<Op<'_>> {
+        let lease = |path, if_id, action| Op::Lease { path, if_id, action };
+        Some(match self.request {
+            Request::Mkdir { ref path, ref data } => {
+                Op::Make { path, kind: Kind::Directory, fields: self.fields(None, data) }
+            }
+            Request::Create { ref path, size, ref data } => {
+                Op::Make { path, kind: Kind::File, fields: self.fields(size, data) }
+            }
+            Request::Symlink { ref path, ref target } => {
+                let fields = Fields { data: Some(target.as_bytes()), ..self.fields(None, &None) };
+                Op::Make { path, kind: Kind::Symlink, fields }
+            }
+            Request::SetAttr { ref path, size, ref data, if_id, if_version, token } => {
+                let guard = Guard { if_id, if_version, token };
+                Op::Update { path, fields: self.fields(size, data), guard }
+            }
+            Request::Delete { ref path, if_id, if_version, token } => {
+                Op::Remove { path, guard: Guard { if_id, if_version, token } }
+            }
+            Request::Rename {
+                ref from,
+                ref to,
+                replace,
+                if_id,
+                if_version,
+                token,
+                to_if_id,
+                to_if_version,
+                to_token,
+            } => {
+                let guard = Guard { if_id, if_version, token };
+                let to_guard =
+                    Guard { if_id: to_if_id, if_version: to_if_version, token: to_token };
+                Op::Move { from, to, replace: replace.unwrap_or(false), guard, to_guard }
+            }
+            Request::Stat { ref path, full: Some(true) } => Op::StatFull { path },
+            Request::Stat { ref path, .. } => Op::Stat { path },
+            Request::List { ref path, ref after, limit, full } => {
+                let limit = limit.map(|limit| limit.try_into().unwrap_or(u32::MAX));
+                match (after.as_deref(), full) {
+                    (after, Some(true)) => Op::ListFull { path, after, limit },
+                    (after, _) => Op::List { path, after, limit },
+                }
+            }
+            Request::LeaseAcquire { ref path, ttl_ms, if_id } => {
+                lease(path, if_id, LeaseAction::Acquire { ttl_ms })
+            }
+            Request::LeaseRenew { ref path, token, ttl_ms, if_id } => {
+                lease(path, if_id, LeaseAction::Renew { token, ttl_ms })
+            }
+            Request::LeaseRelease { ref path, token, if_id, .. } => {
+                lease(path, if_id, LeaseAction::Release { token })
+            }
+            Request::QuotaSet { ref path, names, bytes, if_id } => {
+                Op::Limit { path, if_id, names, bytes }
+            }
+            Request::QuotaGet { ref path } => Op::QuotaGet { path },
+            Request::OpenSession {} => return None,
+        })
+    }
+
+    fn fields<'a>(&'a self, size: Option<u64>, data: &'a Option<Base64>) -> Fields<'a> {
+        let Attributes { mode, owner, group, mtime_ms, ref xattrs } = self.attributes;
+        let data = data.as_ref().map(|data| &data.0[..]);
+        Fields { size, mode, owner, group, mtime_ms, data, xattrs: xattrs.changes() }
     }
 }
 
@@ -118,38 +220,4 @@ fn take_number(fields: &mut Map<String, Value>, name: &str) -> Result<Option<u64
     let number = |value: Value| value.as_u64().filter(|&number| number <= MAX_NUMBER);
     let fault = || format!("`{name}` must be a whole number below 2^53");
     value.map(|value| number(value).ok_or_else(fault)).transpose()
-}
-
-impl Request {
-    /// `None` for opening a session, which is not the namespace's business.
-    pub fn op(&self) -> Option<Op<'_>> {
-        Some(match *self {
-            Request::Mkdir { ref path, mode, owner } => Op::Mkdir { path, mode, owner },
-            Request::Create { ref path, size, mode, owner } => {
-                Op::Create { path, size, mode, owner }
-            }
-            Request::SetAttr { ref path, size, mode, owner, if_version, token } => {
-                Op::SetAttr { path, size, mode, owner, if_version, token }
-            }
-            Request::Delete { ref path, if_version, token } => {
-                Op::Delete { path, if_version, token }
-            }
-            Request::Rename { ref from, ref to, replace, token, to_token } => {
-                Op::Rename { from, to, replace: replace.unwrap_or(false), token, to_token }
-            }
-            Request::Stat { ref path } => Op::Stat { path },
-            Request::List { ref path, ref after, limit } => {
-                let limit = limit.map(|limit| limit.try_into().unwrap_or(u32::MAX));
-                Op::List { path, after: after.as_deref(), limit }
-            }
-            Request::LeaseAcquire { ref path, ttl_ms } => Op::LeaseAcquire { path, ttl_ms },
-            Request::LeaseRenew { ref path, token, ttl_ms } => {
-                Op::LeaseRenew { path, token, ttl_ms }
-            }
-            Request::LeaseRelease { ref path, token, .. } => Op::LeaseRelease { path, token },
-            Request::QuotaSet { ref path, names, bytes } => Op::QuotaSet { path, names, bytes },
-            Request::QuotaGet { ref path } => Op::QuotaGet { path },
-            Request::OpenSession {} => return None,
-        })
-    }
 }

@@ -40,6 +40,9 @@ async fn every_field_of_every_operation_arrives() -> Outcome {
         mode: Some(7),
         owner: Some(8),
         mtime_ms: Some(9),
+        group: 15,
+        data: vec![16],
+        xattrs: [("x".into(), vec![17])].into(),
     };
     let orphan = pb::NewEntry { directory: "/v/none".into(), ..entry.clone() };
     let import = request!(ImportRequest, "/v", entries: [entry.clone(), entry, orphan]);
@@ -49,18 +52,22 @@ async fn every_field_of_every_operation_arrives() -> Outcome {
     let volume = files.stat(request!(StatRequest, "/v")).await?.into_inner().attributes.unwrap();
     assert_eq!((volume.kind(), volume.mode, volume.owner), (pb::Kind::Directory, 1, 2));
     let page = files.list(request!(ListRequest, "/v", limit: 1)).await?.into_inner();
-    let a = page.entries[0].attributes.unwrap();
-    assert_eq!((page.more, a.id, a.size, a.mode, a.owner, a.version), (true, id, 3, 4, 5, 1));
-    let page = files.list(request!(ListRequest, "/v", after: "a".to_owned())).await?.into_inner();
-    let b = page.entries[0].attributes.unwrap();
+    let a = page.entries[0].attributes.as_ref().unwrap();
+    assert_eq!((page.more, a.id, a.size, a.mode, a.owner, a.version), (true, id, 3, 4, 5, id));
+    let page = files
+        .list(request!(ListRequest, "/v", after: "a".to_owned(), full: true))
+        .await?
+        .into_inner();
+    let b = page.entries[0].attributes.as_ref().unwrap();
     assert_eq!((page.more, b.size, b.mode, b.owner, b.mtime_ms), (false, 6, 7, 8, 9));
+    assert_eq!((b.group, &b.data[..], &b.xattrs["x"][..]), (15, &[16][..], &[17][..]));
 
     let acquire = |path: &str| request!(LeaseAcquireRequest, path, ttl_ms: 100_000u64);
     let token = files.lease_acquire(acquire("/v/a")).await?.into_inner().token;
     let to_token = files.lease_acquire(acquire("/v/b")).await?.into_inner().token;
     files.lease_renew(request!(LeaseRenewRequest, "/v/a", token: token, ttl_ms: 900_000)).await?;
-    let set = request!(SetAttrRequest, "/v/a", size: 10, mode: 11, owner: 12, if_version: 1, token: token);
-    assert_eq!(files.set_attr(set.clone()).await?.into_inner().version, 2);
+    let set = request!(SetAttrRequest, "/v/a", size: 10, mode: 11, owner: 12, if_version: id, token: token);
+    assert!(files.set_attr(set.clone()).await?.into_inner().version > to_token);
     assert_eq!(error(files.set_attr(set).await), "version_mismatch");
     let rename = request!(RenameRequest, "/v/a", to: "/v/b", replace: true, token: token, to_token: to_token);
     files.rename(rename).await?;
@@ -74,7 +81,7 @@ async fn every_field_of_every_operation_arrives() -> Outcome {
     files.lease_release(request!(LeaseReleaseRequest, "/v/b", token: token)).await?;
     let stale = request!(DeleteRequest, "/v/b", token: token);
     assert_eq!(error(files.delete(stale).await), "lease_lost");
-    let stale = request!(DeleteRequest, "/v/b", if_version: 1);
+    let stale = request!(DeleteRequest, "/v/b", if_version: id);
     assert_eq!(error(files.delete(stale).await), "version_mismatch");
     files.delete(request!(DeleteRequest, "/v/b")).await?;
     assert_eq!(error(files.stat(request!(StatRequest, "/v/b")).await), "not_found");
@@ -198,12 +205,12 @@ async fn a_watch_ends_with_its_gateway_and_resumes_at_another_with_no_gap_or_rep
     let mut stream = first.files().watch(request!(WatchRequest, "/v")).await?.into_inner();
     let mut position = stream.message().await?.unwrap().position;
     files.mkdir(request!(MkdirRequest, "/v")).await?;
-    let mut seen = Vec::new();
+    let (mut seen, mut versions) = (Vec::new(), Vec::new());
     for step in 0..600 {
         if step == 20 {
             kill_process(Pid::from_child(&first.process), Signal::TERM).unwrap();
         }
-        files.set_attr(request!(SetAttrRequest, "/v")).await?;
+        versions.push(files.set_attr(request!(SetAttrRequest, "/v")).await?.into_inner().version);
     }
     let end = loop {
         match stream.message().await {
@@ -224,7 +231,7 @@ async fn a_watch_ends_with_its_gateway_and_resumes_at_another_with_no_gap_or_rep
     };
     timeout(LONG, rest).await.unwrap();
     assert_eq!((seen[0].op(), &*seen[0].path), (pb::change::Op::Mkdir, "/v"));
-    assert!(seen[1..].iter().map(|change| change.version).eq(2..=601));
+    assert!(seen[1..].iter().map(|change| change.version).eq(versions));
     assert_eq!(error(files.watch(request!(WatchRequest, "/v", after: 0)).await), "trimmed");
     assert_eq!(error(files.watch(request!(WatchRequest, "/v", after: 1 << 50)).await), "future");
     Ok(())

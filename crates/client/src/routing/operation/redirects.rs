@@ -9,7 +9,7 @@ use crate::Failure;
 use crate::routing::RouteCache;
 use crate::routing::counts::Event;
 use crate::routing::destination::{child_owner, paths_of, questions_for, split_directory};
-use crate::routing::page::{Joined, Page, join};
+use crate::routing::page::{Joined, Listing, Page, join};
 use crate::routing::table::Table;
 
 /// How many owners a page that spans ranges is first asked of. Each may send a whole page.
@@ -32,7 +32,7 @@ impl Operation {
             Redirect::NeedsSplit => {
                 self.ask_for_routes();
                 self.tasks.push_back(Task::PlanSplits);
-                if matches!(op_of(&self.command), Op::Rename { .. }) {
+                if op_of(&self.command).destination().is_some() {
                     self.ask_for_holders();
                 }
             }
@@ -77,7 +77,8 @@ impl Operation {
 
     fn on_needs_home(&mut self, cache: &RouteCache) {
         self.needs.homes = true;
-        let (Op::QuotaGet { path } | Op::QuotaSet { path, .. }) = op_of(&self.command) else {
+        let (Op::QuotaGet { path } | Op::Limit { path, .. }) = op_of(&self.command).general()
+        else {
             return;
         };
         // These two go straight to the home partition once the cache knows the directory.
@@ -99,7 +100,7 @@ impl Operation {
     }
 
     fn on_spans_ranges(&mut self, cache: &RouteCache) {
-        let Op::List { path, after, .. } = op_of(&self.command) else { return };
+        let Some(Listing { path, after, .. }) = Listing::of(op_of(&self.command)) else { return };
         let (path, start) = (path.to_owned(), after.unwrap_or_default().to_owned());
         let first = self.tried.iter().map(|route| route.first());
         self.progress = Progress::Page(Page { owners: first.collect(), extent: None });
@@ -116,10 +117,11 @@ impl Operation {
     }
 
     pub(super) fn on_page_parts(&mut self, cache: &RouteCache, parts: &[u8]) {
-        let Op::List { path, after, limit } = op_of(&self.command) else { unreachable!() };
+        let listing @ Listing { path, .. } =
+            Listing::of(op_of(&self.command)).expect("only a list has pages");
         let Progress::Page(page) = &mut self.progress else { unreachable!() };
         let was_counted = page.extent.take().is_some();
-        match join(parts, after, limit) {
+        match join(parts, listing) {
             Ok(Joined::Whole(outcome, owners)) => {
                 if let Some(directory) = split_directory(&cache.table(), path) {
                     directory.hints.note_owners_per_page(owners);

@@ -127,7 +127,9 @@ impl Operation {
     fn plan_splits(&mut self) {
         let parent = |path| Some(Path::parse(path).ok()?.split_last()?.0);
         let deepest = match op_of(&self.command) {
-            Op::Rename { from, to, .. } => [Path::parse(from).ok(), parent(to)],
+            Op::Rename { from, to, .. } | Op::Move { from, to, .. } => {
+                [Path::parse(from).ok(), parent(to)]
+            }
             op => [parent(op.path()), None],
         };
         let (table, mut splits) = (self.own_routes.get_or_insert_default(), Vec::new());

@@ -1,7 +1,7 @@
 //! Decodes the entries of a page. There are several for each operation of a mix, and the general
 //! decoder mispredicts a branch in nearly every number.
 
-use gridlog_metadata::api::{Attributes, Kind};
+use gridlog_metadata::api::{Attributes, Flags, Kind};
 
 pub type Entry<'a> = (&'a [u8], Attributes);
 
@@ -11,17 +11,22 @@ pub fn take_usual<'a>(bytes: &mut &'a [u8]) -> Option<Entry<'a>> {
     let mut rest = *bytes;
     let length = take_number(&mut rest)? as usize;
     let name = rest.split_off(..length)?;
-    let attributes = Attributes {
-        kind: *[Kind::File, Kind::Directory].get(usize::from(*rest.split_off_first()?))?,
-        id: take_number(&mut rest)?,
-        size: take_number(&mut rest)?,
-        mode: take_small_number(&mut rest)?,
-        owner: take_small_number(&mut rest)?,
-        mtime_ms: take_number(&mut rest)?,
-        version: take_number(&mut rest)?,
-        lease: None,
+    let flags = Flags(*rest.split_off_first()?);
+    if flags.0 & !(Kind::Directory as u8 | Flags::VERSION) != Flags::FORMAT_4 {
+        return None;
+    }
+    let kind = if flags.has(Kind::Directory as u8) { Kind::Directory } else { Kind::File };
+    let (id, size) = (take_number(&mut rest)?, take_number(&mut rest)?);
+    let (mode, owner) = (take_small_number(&mut rest)?, take_small_number(&mut rest)?);
+    let mtime_ms = take_number(&mut rest)?;
+    let version = match flags.has(Flags::VERSION) {
+        true => id + take_number(&mut rest).filter(|&since_id| since_id != 0)?,
+        false => id,
     };
-    *bytes = rest.strip_prefix(&[0])?;
+    let (group, ctime_ms, lease) = (0, mtime_ms, None);
+    let attributes =
+        Attributes { kind, id, size, mode, owner, group, mtime_ms, ctime_ms, version, lease };
+    *bytes = rest;
     Some((name, attributes))
 }
 
@@ -58,14 +63,17 @@ mod tests {
         let (mut rng, mut taken) = (SmallRng::seed_from_u64(1), 0);
         for _ in 0..100_000 {
             let mut number = || rng.random::<u64>() >> rng.random_range(0..64);
+            let (id, mtime_ms) = (number(), number());
             let attributes = Attributes {
                 kind: [Kind::File, Kind::Directory][number() as usize % 2],
-                id: number(),
+                id,
                 size: number(),
                 mode: (number() >> 32) as u32,
                 owner: (number() >> 32) as u32,
-                mtime_ms: number(),
-                version: number(),
+                group: u32::from(number() % 64 == 1),
+                mtime_ms,
+                ctime_ms: mtime_ms,
+                version: id.wrapping_add(number()),
                 lease: (number() % 8 == 0).then_some(Lease { token: 1, remaining_ms: 1 }),
             };
             let entry = (vec![b'a'; number() as usize % 200], attributes);

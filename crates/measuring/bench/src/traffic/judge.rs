@@ -34,7 +34,7 @@ impl FileTraffic {
             (Expectation::StatMissing(_), Err(Error::NotFound)) => Ok(Verdict::Succeeded),
             (Expectation::StatOwn(own), Ok(Answer::Stat(seen))) => {
                 self.pools.put(own);
-                let made = (Kind::File, own.id, own.size.into(), 1, None);
+                let made = (Kind::File, own.id, own.size.into(), own.id, None);
                 let seen = (seen.kind, seen.id, seen.size, seen.version, seen.lease);
                 require(seen == made, "it is not the file that was made")
             }
@@ -96,7 +96,7 @@ impl FileTraffic {
         check_attributes(target.seed, seen)?;
         require(seen.version >= floor, "a later version had been seen before it was asked")?;
         let Some(register) = self.register(&target) else {
-            self.recent.saw(target.seed, seen.version);
+            self.recent.read(target.seed, seen);
             return Ok(Verdict::Succeeded);
         };
         register.read(seen.id, seen.version, seen.size).map(|()| Verdict::Linearized)

@@ -13,11 +13,17 @@ pub fn check_attributes(file: FileSeed, seen: &Attributes) -> Result<(), &'stati
         Err("these are another file's attributes")
     } else if seen.size >> SIZE_BITS != 0 || seen.mode != file.mode_with(seen.size) {
         Err("nobody wrote this size with this mode")
-    } else if seen.version == 0 || seen.version == 1 && seen.size != file.first_size() {
+    } else if seen.version == 0 || is_as_made(seen) && seen.size != file.first_size() {
         Err("the size changed and the version did not")
     } else {
         Ok(())
     }
+}
+
+/// An entry's first version is its ID. In a namespace that format 3 loaded it is 1.
+#[inline]
+pub fn is_as_made(seen: &Attributes) -> bool {
+    seen.version == seen.id || seen.version == 1
 }
 
 pub struct PageChecker {

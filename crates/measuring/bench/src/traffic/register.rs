@@ -8,10 +8,16 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
+use gridlog_metadata::api::Attributes;
+
+use super::page::is_as_made;
 use crate::namespace::{FileSeed, SIZE_BITS};
 
-/// Answers for one file that arrive further out of order than this are not compared by value.
-const VERSIONS_KEPT: usize = 256;
+/// A version's value is kept until a later one falls in the same place, which takes about this many
+/// writes. It is prime, so that versions at any regular distance use all the places.
+const VERSIONS_KEPT: usize = 251;
+/// A value is packed with the low bits of its version. A run's versions differ in those.
+const VERSION_MASK: u64 = u64::MAX >> (SIZE_BITS + 1);
 const RECENT_FILES: usize = 4096;
 
 type Checked = Result<(), &'static str>;
@@ -58,8 +64,9 @@ impl Register {
 
     fn note(&self, version: u64, size: u64, written: bool) -> Checked {
         raise(&self.version, version);
-        let value = version << SIZE_BITS | size;
         let slot = &self.values[version as usize % VERSIONS_KEPT];
+        let version = version & VERSION_MASK;
+        let value = version << SIZE_BITS | size;
         let known = raise(slot, value << 1 | u64::from(written));
         if known >> (SIZE_BITS + 1) != version {
             Ok(())
@@ -93,10 +100,17 @@ impl Recent {
         if known == file { version } else { 0 }
     }
 
+    /// No read can show a file older than it was made, so that is not worth a place.
+    #[inline]
+    pub fn read(&mut self, file: FileSeed, seen: &Attributes) {
+        if !is_as_made(seen) {
+            self.saw(file, seen.version);
+        }
+    }
+
     #[inline]
     pub fn saw(&mut self, file: FileSeed, version: u64) {
-        // Every file is known to be at version 1 or later, so that is not worth a place.
-        if version > self.version(file).max(1) {
+        if version > self.version(file) {
             self.0[file.0 as usize % RECENT_FILES] = (file, version);
         }
     }

@@ -1,5 +1,7 @@
 //! Between the service's own types and their messages.
 
+use std::collections::HashMap;
+
 use gridlog_client::{Failure, Identity};
 use gridlog_metadata::{ImportBatch, NewEntry, api};
 use gridlog_protocol::{ClientId, Seq};
@@ -17,18 +19,65 @@ impl From<api::Kind> for pb::Kind {
         match kind {
             api::Kind::File => pb::Kind::File,
             api::Kind::Directory => pb::Kind::Directory,
+            api::Kind::Symlink => pb::Kind::Symlink,
         }
     }
 }
 
 impl From<api::Attributes> for pb::Attributes {
     fn from(attributes: api::Attributes) -> pb::Attributes {
-        let api::Attributes { kind, id, size, mode, owner, mtime_ms, version, lease } = attributes;
+        let api::Attributes {
+            kind,
+            id,
+            size,
+            mode,
+            owner,
+            group,
+            mtime_ms,
+            ctime_ms,
+            version,
+            lease,
+        } = attributes;
         let kind = pb::Kind::from(kind).into();
         let lease =
             lease.map(|api::Lease { token, remaining_ms }| pb::Lease { token, remaining_ms });
-        pb::Attributes { kind, id, size, mode, owner, mtime_ms, version, lease }
+        pb::Attributes {
+            kind,
+            id,
+            size,
+            mode,
+            owner,
+            group,
+            mtime_ms,
+            ctime_ms,
+            version,
+            lease,
+            ..Default::default()
+        }
     }
+}
+
+impl From<(api::Attributes, api::Details)> for pb::Attributes {
+    fn from((attributes, details): (api::Attributes, api::Details)) -> pb::Attributes {
+        let (target, data) = match details.target(attributes.kind) {
+            Some(target) => (target.into(), Vec::new()),
+            None => (String::new(), details.data),
+        };
+        let xattrs = details.xattrs.into_iter().collect();
+        pb::Attributes { data, xattrs, target, ..attributes.into() }
+    }
+}
+
+impl From<api::FullEntry> for pb::Entry {
+    fn from(api::FullEntry { name, attributes, details }: api::FullEntry) -> pb::Entry {
+        pb::Entry { name, attributes: Some((attributes, details).into()) }
+    }
+}
+
+/// A name that is in both is set.
+pub fn xattrs(set: &HashMap<String, Vec<u8>>, removed: &[String]) -> api::Xattrs {
+    let set = set.iter().map(|(name, value)| (name, Some(value)));
+    removed.iter().map(|name| (name, None)).chain(set).collect()
 }
 
 impl From<api::Entry> for pb::Entry {
@@ -59,10 +108,26 @@ impl TryFrom<&pb::ImportRequest> for ImportBatch {
             let kind = match entry.kind() {
                 pb::Kind::File => api::Kind::File,
                 pb::Kind::Directory => api::Kind::Directory,
+                pb::Kind::Symlink => api::Kind::Symlink,
                 pb::Kind::Unspecified => return Err(Failure::Invalid),
             };
-            let &pb::NewEntry { ref directory, ref name, size, mode, owner, mtime_ms, .. } = entry;
-            if !batch.push(directory, NewEntry { name, kind, size, mode, owner, mtime_ms }) {
+            let &pb::NewEntry {
+                ref directory,
+                ref name,
+                size,
+                mode,
+                owner,
+                mtime_ms,
+                group,
+                ref data,
+                ..
+            } = entry;
+            let owned = xattrs(&entry.xattrs, &[]);
+            let xattrs = owned.changes();
+            if !batch.push(
+                directory,
+                NewEntry { name, kind, size, mode, owner, mtime_ms, group, data, xattrs },
+            ) {
                 return Err(Failure::Invalid);
             }
         }

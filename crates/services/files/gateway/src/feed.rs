@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures_util::stream::{self, BoxStream, StreamExt};
-use gridlog_client::{Change, Error, Event, Failure, Watch, WatchError};
+use gridlog_client::{Change, Error, Event, Failure, Watch, WatchError, Written};
 use prost::Message;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep};
@@ -119,16 +119,28 @@ pub fn status(error: WatchError) -> Status {
     }
 }
 
+impl From<Written> for pb::Written {
+    fn from(Written { group, mtime_ms, data, xattrs }: Written) -> pb::Written {
+        let removed = xattrs.iter().filter(|(_, value)| value.is_none());
+        let remove_xattrs = removed.map(|(name, _)| name.clone()).collect();
+        let xattrs = xattrs.into_iter().filter_map(|(name, value)| Some((name, value?))).collect();
+        pb::Written { group, mtime_ms, data, xattrs, remove_xattrs }
+    }
+}
+
 impl From<Event> for pb::Change {
-    fn from(Event { position, change }: Event) -> pb::Change {
+    fn from(Event { position, change, written }: Event) -> pb::Change {
+        let written = (written != Written::default()).then(|| written.into());
         let of = |op: Op, path| pb::Change {
             position: position.0,
             op: op.into(),
             path,
+            written,
             ..pb::Change::default()
         };
         match change {
             Change::Mkdir { path, id } => pb::Change { id, ..of(Op::Mkdir, path) },
+            Change::Symlink { path, id } => pb::Change { id, ..of(Op::Symlink, path) },
             Change::Create { path, id, size } => {
                 pb::Change { id, size: Some(size), ..of(Op::Create, path) }
             }

@@ -33,8 +33,10 @@ const CALL_BYTES: usize = 48 << 10;
 const SMALL_RESPONSE_BYTES: usize = 4 << 10;
 /// A byte of a message is in a buffer that grows by doubling, and is also held decoded.
 const COPIES: usize = 4;
-/// An import's entries may be two bytes each, and decode to over a hundred.
-const COPIES_OF_AN_IMPORT: usize = 64;
+/// An extended attribute's name, or a stream's record, may be two bytes, and decode to a few dozen.
+const COPIES_OF_XATTRS: usize = 32;
+/// An import's entries may be two bytes each, and decode to about two hundred.
+const COPIES_OF_AN_IMPORT: usize = 112;
 
 /// What one call has reserved. It lasts until the last of the response has been written.
 struct Call {
@@ -50,8 +52,11 @@ pub async fn charge_call(request: Request, next: Next) -> Response {
         Ok(reserved) => Arc::new(Call { budget, reserved: Mutex::new(reserved) }),
         Err(failure) => return status(failure).into_http(),
     };
-    let is_import = ["/Import", "/Append"].iter().any(|it| request.uri().path().ends_with(it));
-    let copies = if is_import { COPIES_OF_AN_IMPORT } else { COPIES };
+    let copies = match request.uri().path().rsplit('/').next() {
+        Some("Import") => COPIES_OF_AN_IMPORT,
+        Some("Mkdir" | "Create" | "Symlink" | "SetAttr" | "Append") => COPIES_OF_XATTRS,
+        _ => COPIES,
+    };
     let request = request.map(|body| Body::new(RequestBody { body, call: call.clone(), copies }));
     let handler =
         async { next.run(request).await.map(|body| Body::new(ResponseBody { body, call })) };

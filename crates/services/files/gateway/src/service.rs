@@ -5,13 +5,14 @@ use std::time::{Duration, Instant};
 
 use gridlog_client::{Error, Failure, Identity, Namespace};
 use gridlog_metadata::ImportBatch;
-use gridlog_metadata::api::{Answer, Op};
+use gridlog_metadata::api::{Answer, Fields, Guard, Kind, LeaseAction, Op};
 use gridlog_protocol::{ClientId, Position, Seq};
 use tokio::sync::watch;
 use tonic::{Request, Response, Status};
 
 use crate::callers::Caller;
 use crate::cluster_id::UncheckedLog;
+use crate::convert::xattrs;
 use crate::feed::{self, Feed};
 use crate::pb;
 use crate::refusal::status;
@@ -64,35 +65,59 @@ impl pb::namespace_server::Namespace for Service {
     }
 
     async fn mkdir(&self, request: Request<pb::MkdirRequest>) -> Reply<pb::MkdirResponse> {
-        let pb::MkdirRequest { identity, ref path, mode, owner } = *request.get_ref();
-        let op = Op::Mkdir { path, mode, owner };
-        answer!(request, identity, op, Answer::Created { id } => pb::MkdirResponse { id })
+        let it @ &pb::MkdirRequest { identity, ref path, mode, owner, group, mtime_ms, .. } =
+            request.get_ref();
+        let (data, xattrs) = (it.data.as_deref(), xattrs(&it.xattrs, &[]));
+        let fields =
+            Fields { size: None, mode, owner, group, mtime_ms, data, xattrs: xattrs.changes() };
+        let op = Op::Make { path, kind: Kind::Directory, fields };
+        answer!(request, identity, op, Answer::Created { id } => pb::MkdirResponse { id, version: id })
     }
 
     async fn create(&self, request: Request<pb::CreateRequest>) -> Reply<pb::CreateResponse> {
-        let pb::CreateRequest { identity, ref path, size, mode, owner } = *request.get_ref();
-        let op = Op::Create { path, size, mode, owner };
-        answer!(request, identity, op, Answer::Created { id } => pb::CreateResponse { id })
+        let it @ &pb::CreateRequest {
+            identity, ref path, size, mode, owner, group, mtime_ms, ..
+        } = request.get_ref();
+        let (data, xattrs) = (it.data.as_deref(), xattrs(&it.xattrs, &[]));
+        let fields = Fields { size, mode, owner, group, mtime_ms, data, xattrs: xattrs.changes() };
+        let op = Op::Make { path, kind: Kind::File, fields };
+        answer!(request, identity, op, Answer::Created { id } => pb::CreateResponse { id, version: id })
+    }
+
+    async fn symlink(&self, request: Request<pb::SymlinkRequest>) -> Reply<pb::SymlinkResponse> {
+        let it @ &pb::SymlinkRequest { identity, ref path, mode, owner, group, mtime_ms, .. } =
+            request.get_ref();
+        let (data, xattrs) = (Some(it.target.as_bytes()), xattrs(&it.xattrs, &[]));
+        let fields =
+            Fields { size: None, mode, owner, group, mtime_ms, data, xattrs: xattrs.changes() };
+        let op = Op::Make { path, kind: Kind::Symlink, fields };
+        answer!(request, identity, op, Answer::Created { id } => pb::SymlinkResponse { id, version: id })
     }
 
     async fn set_attr(&self, request: Request<pb::SetAttrRequest>) -> Reply<pb::SetAttrResponse> {
-        let pb::SetAttrRequest { identity, ref path, size, mode, owner, if_version, token } =
-            *request.get_ref();
-        let op = Op::SetAttr { path, size, mode, owner, if_version, token };
+        let it @ &pb::SetAttrRequest {
+            identity, ref path, size, mode, owner, group, mtime_ms, ..
+        } = request.get_ref();
+        let (data, xattrs) = (it.data.as_deref(), xattrs(&it.xattrs, &it.remove_xattrs));
+        let fields = Fields { size, mode, owner, group, mtime_ms, data, xattrs: xattrs.changes() };
+        let guard = Guard { if_id: it.if_id, if_version: it.if_version, token: it.token };
+        let op = Op::Update { path, fields, guard };
         answer!(request, identity, op, Answer::Changed { version } => pb::SetAttrResponse { version })
     }
 
     async fn delete(&self, request: Request<pb::DeleteRequest>) -> Reply<pb::DeleteResponse> {
-        let pb::DeleteRequest { identity, ref path, if_version, token } = *request.get_ref();
-        let op = Op::Delete { path, if_version, token };
+        let pb::DeleteRequest { identity, ref path, if_id, if_version, token } = *request.get_ref();
+        let op = Op::Remove { path, guard: Guard { if_id, if_version, token } };
         answer!(request, identity, op, Answer::Done => pb::DeleteResponse {})
     }
 
     async fn rename(&self, request: Request<pb::RenameRequest>) -> Reply<pb::RenameResponse> {
-        let pb::RenameRequest { identity, ref path, ref to, replace, token, to_token } =
-            *request.get_ref();
-        let op = Op::Rename { from: path, to, replace, token, to_token };
-        answer!(request, identity, op, Answer::Done => pb::RenameResponse {})
+        let it @ &pb::RenameRequest { identity, ref path, ref to, replace, .. } = request.get_ref();
+        let guard = Guard { if_id: it.if_id, if_version: it.if_version, token: it.token };
+        let to_guard =
+            Guard { if_id: it.to_if_id, if_version: it.to_if_version, token: it.to_token };
+        let op = Op::Move { from: path, to, replace, guard, to_guard };
+        answer!(request, identity, op, Answer::Changed { version } => pb::RenameResponse { version })
     }
 
     async fn import(&self, request: Request<pb::ImportRequest>) -> Reply<pb::ImportResponse> {
@@ -102,25 +127,40 @@ impl pb::namespace_server::Namespace for Service {
     }
 
     async fn stat(&self, request: Request<pb::StatRequest>) -> Reply<pb::StatResponse> {
-        let pb::StatRequest { ref path } = *request.get_ref();
-        let op = Op::Stat { path };
-        answer!(request, None, op, Answer::Stat(it) => pb::StatResponse { attributes: Some(it.into()) })
+        let pb::StatRequest { ref path, full } = *request.get_ref();
+        let op = if full { Op::StatFull { path } } else { Op::Stat { path } };
+        let attributes = match execute(&request, None, op).await.map_err(status)? {
+            Answer::Stat(attributes) => attributes.into(),
+            Answer::FullStat(attributes, details) => (attributes, *details).into(),
+            _ => return Err(status(Error::Unreadable)),
+        };
+        Ok(Response::new(pb::StatResponse { attributes: Some(attributes) }))
     }
 
     async fn list(&self, request: Request<pb::ListRequest>) -> Reply<pb::ListResponse> {
-        let pb::ListRequest { ref path, ref after, limit } = *request.get_ref();
-        let op = Op::List { path, after: after.as_deref(), limit };
-        answer!(request, None, op, Answer::Page { entries, more } => {
-            pb::ListResponse { entries: entries.into_iter().map(Into::into).collect(), more }
-        })
+        let pb::ListRequest { ref path, ref after, limit, full } = *request.get_ref();
+        let after = after.as_deref();
+        let op = if full {
+            Op::ListFull { path, after, limit }
+        } else {
+            Op::List { path, after, limit }
+        };
+        let (entries, more) = match execute(&request, None, op).await.map_err(status)? {
+            Answer::Page { entries, more } => (entries.into_iter().map(Into::into).collect(), more),
+            Answer::FullPage { entries, more } => {
+                (entries.into_iter().map(Into::into).collect(), more)
+            }
+            _ => return Err(status(Error::Unreadable)),
+        };
+        Ok(Response::new(pb::ListResponse { entries, more }))
     }
 
     async fn lease_acquire(
         &self,
         request: Request<pb::LeaseAcquireRequest>,
     ) -> Reply<pb::LeaseAcquireResponse> {
-        let pb::LeaseAcquireRequest { identity, ref path, ttl_ms } = *request.get_ref();
-        let op = Op::LeaseAcquire { path, ttl_ms };
+        let pb::LeaseAcquireRequest { identity, ref path, ttl_ms, if_id } = *request.get_ref();
+        let op = Op::Lease { path, if_id, action: LeaseAction::Acquire { ttl_ms } };
         answer!(request, identity, op, Answer::Leased { token } => pb::LeaseAcquireResponse { token })
     }
 
@@ -128,8 +168,8 @@ impl pb::namespace_server::Namespace for Service {
         &self,
         request: Request<pb::LeaseRenewRequest>,
     ) -> Reply<pb::LeaseRenewResponse> {
-        let pb::LeaseRenewRequest { identity, ref path, token, ttl_ms } = *request.get_ref();
-        let op = Op::LeaseRenew { path, token, ttl_ms };
+        let pb::LeaseRenewRequest { identity, ref path, token, ttl_ms, if_id } = *request.get_ref();
+        let op = Op::Lease { path, if_id, action: LeaseAction::Renew { token, ttl_ms } };
         answer!(request, identity, op, Answer::Leased { .. } => pb::LeaseRenewResponse {})
     }
 
@@ -137,8 +177,8 @@ impl pb::namespace_server::Namespace for Service {
         &self,
         request: Request<pb::LeaseReleaseRequest>,
     ) -> Reply<pb::LeaseReleaseResponse> {
-        let pb::LeaseReleaseRequest { identity, ref path, token } = *request.get_ref();
-        let op = Op::LeaseRelease { path, token };
+        let pb::LeaseReleaseRequest { identity, ref path, token, if_id } = *request.get_ref();
+        let op = Op::Lease { path, if_id, action: LeaseAction::Release { token } };
         answer!(request, identity, op, Answer::Done => pb::LeaseReleaseResponse {})
     }
 
@@ -146,8 +186,8 @@ impl pb::namespace_server::Namespace for Service {
         &self,
         request: Request<pb::QuotaSetRequest>,
     ) -> Reply<pb::QuotaSetResponse> {
-        let pb::QuotaSetRequest { identity, ref path, names, bytes } = *request.get_ref();
-        let op = Op::QuotaSet { path, names, bytes };
+        let pb::QuotaSetRequest { identity, ref path, names, bytes, if_id } = *request.get_ref();
+        let op = Op::Limit { path, if_id, names, bytes };
         answer!(request, identity, op, Answer::Done => pb::QuotaSetResponse {})
     }
 

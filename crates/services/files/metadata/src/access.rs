@@ -19,8 +19,8 @@ pub fn permits(volumes: Option<&BTreeSet<String>>, route: &Route, request: &[u8]
 
 /// Deleting a volume counts, because the volume could then be made again without its limits.
 fn changes_a_volumes_limits(request: &[u8]) -> bool {
-    let Ok((Op::QuotaSet { path, .. } | Op::Delete { path, .. }, _)) = decode_command(request)
-    else {
+    let op = decode_command(request).map(|(op, _)| op.general());
+    let Ok(Op::Limit { path, .. } | Op::Remove { path, .. }) = op else {
         return false;
     };
     Path::parse(path).is_ok_and(|path| path.depth() == 1)
@@ -38,11 +38,15 @@ pub fn stays_within(volumes: &BTreeSet<String>, route: &Route, request: &[u8]) -
         return Path::parse(path).is_ok() && granted(path) && asks_only_about(path, scope, route);
     }
     let Ok((op, options)) = decode_command(request) else { return false };
-    let is_allowed = match op {
+    let is_allowed = match op.general() {
         _ if options.makes_room => false,
-        Op::Rename { to, .. } => granted(to),
+        Op::Move { to, .. } => granted(to),
         // The client library needs these. Where data goes is up to operators and the planner.
-        Op::Split { .. } | Op::Routes { .. } | Op::Holders { .. } | Op::ListPart { .. } => true,
+        Op::Split { .. }
+        | Op::Routes { .. }
+        | Op::Holders { .. }
+        | Op::ListPart { .. }
+        | Op::ListFullPart { .. } => true,
         _ => !op.is_about_layout(),
     };
     is_allowed && granted(op.path())

@@ -17,6 +17,6 @@ mod tree;
 
 pub use access::{permits, stays_within};
 pub use batch::{ImportBatch, ImportItem, NewEntry};
-pub use change::{Change, scope_of};
+pub use change::{Change, Written, decode_change, scope_of};
 pub use namespace::{Namespace, check_invariants};
 pub use path::Path;

@@ -233,9 +233,10 @@ impl Request {
     pub fn of(sample: &Sample) -> Request {
         let (path, target) = match decode_command(&sample.request) {
             Ok((op, _)) if op.is_about_layout() => (None, None),
-            Ok((Op::List { path, after, .. }, _)) => (Some(join(path, after.unwrap_or(""))), None),
-            Ok((Op::Rename { from, to, .. }, _)) => (Some(from.into()), Some(to.into())),
-            Ok((op, _)) => (Some(op.path().into()), None),
+            Ok((Op::List { path, after, .. } | Op::ListFull { path, after, .. }, _)) => {
+                (Some(join(path, after.unwrap_or(""))), None)
+            }
+            Ok((op, _)) => (Some(op.path().into()), op.destination().map(String::from)),
             Err(_) => (start_of_path(&sample.request).map(String::from), None),
         };
         // A client may send anything. Only a list's last name may be empty.

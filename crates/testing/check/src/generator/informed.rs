@@ -56,8 +56,13 @@ impl Informed {
         }
         loop {
             let informed = self.rng.random_bool(0.6).then(|| self.informed(model)).flatten();
+            // A planned rename must follow the very `quota_set` that it was planned with.
+            let informed = informed.map(|op| match op.get() {
+                Op::QuotaSet { .. } => op,
+                short => self.generator.embellisher.embellish(short),
+            });
             let op = informed.unwrap_or_else(|| self.generator.next_op());
-            if self.sets_quotas || !matches!(op.get(), Op::QuotaSet { .. }) {
+            if self.sets_quotas || !matches!(op.get().general(), Op::Limit { .. }) {
                 return op;
             }
         }
@@ -141,7 +146,13 @@ fn import(directory: &str, rng: &mut SmallRng) -> OwnedOp {
             directories.push(format!("{parent}/{name}"));
             NewEntry::directory(name)
         } else {
-            NewEntry::file(name, rng.random_range(0..100))
+            match rng.random_range(0..100) {
+                0..10 => NewEntry::symlink(name, "/elsewhere"),
+                size @ 10..30 => {
+                    NewEntry { group: 7, data: b"layout", ..NewEntry::file(name, size) }
+                }
+                size => NewEntry::file(name, size - 30),
+            }
         };
         assert!(batch.push(&parent, entry));
     }

@@ -1,5 +1,6 @@
 //! Random operations over so few names that they collide all the time.
 
+mod embellisher;
 mod informed;
 mod shuffler;
 
@@ -8,6 +9,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
+use self::embellisher::Embellisher;
 pub use self::informed::Informed;
 pub use self::shuffler::Shuffler;
 use crate::history::OwnedOp;
@@ -27,6 +29,7 @@ pub struct Generator {
     files: Vec<String>,
     /// Paths and their tokens.
     leases: Vec<(String, u64)>,
+    embellisher: Embellisher,
 }
 
 impl Generator {
@@ -37,6 +40,7 @@ impl Generator {
             directories: Vec::new(),
             files: Vec::new(),
             leases: Vec::new(),
+            embellisher: Embellisher::new(seed),
         }
     }
 
@@ -46,6 +50,11 @@ impl Generator {
     }
 
     pub fn next_op(&mut self) -> OwnedOp {
+        let op = self.next_short_op();
+        self.embellisher.embellish(op.get())
+    }
+
+    fn next_short_op(&mut self) -> OwnedOp {
         match self.rng.random_range(0..100) {
             0..32 => self.read(),
             32..58 => self.make(),
@@ -60,15 +69,18 @@ impl Generator {
 
     pub fn learn(&mut self, op: Op<'_>, outcome: &Outcome) {
         let path = op.path().to_owned();
-        match (op, outcome) {
-            (Op::Mkdir { .. }, Ok(_)) => remember(&mut self.directories, path),
-            (Op::Create { .. }, Ok(_)) => remember(&mut self.files, path),
-            (Op::Rename { to, .. }, Ok(_)) => {
+        self.embellisher.learn(op, outcome);
+        match (op.general(), outcome) {
+            (Op::Make { kind: Kind::Directory, .. }, Ok(_)) => {
+                remember(&mut self.directories, path)
+            }
+            (Op::Make { .. }, Ok(_)) => remember(&mut self.files, path),
+            (Op::Move { to, .. }, Ok(_)) => {
                 let leased = self.leases.iter_mut().map(|(path, _)| path);
                 let known = self.files.iter_mut().chain(&mut self.directories).chain(leased);
                 known.filter(|known| **known == path).for_each(|known| *known = to.into());
             }
-            (Op::Delete { .. }, Ok(_)) => {
+            (Op::Remove { .. }, Ok(_)) => {
                 self.files.retain(|known| *known != path);
                 self.directories.retain(|known| *known != path);
             }
@@ -77,7 +89,7 @@ impl Generator {
                 for entry in entries {
                     let path = format!("{path}/{}", entry.name);
                     match entry.attributes.kind {
-                        Kind::File => remember(&mut self.files, path),
+                        Kind::File | Kind::Symlink => remember(&mut self.files, path),
                         Kind::Directory => remember(&mut self.directories, path),
                     }
                 }
@@ -111,7 +123,7 @@ impl Generator {
     fn change(&mut self) -> OwnedOp {
         let path = &self.anything();
         let token = self.token_for(path);
-        let if_version = self.rng.random_bool(0.2).then(|| self.rng.random_range(1..3));
+        let if_version = self.rng.random_bool(0.2).then(|| self.embellisher.version_for(path));
         match self.rng.random_range(0..10) {
             0..3 => {
                 let (size, mode, owner) = (self.maybe(100), self.maybe_small(), self.maybe_small());

@@ -3,10 +3,10 @@
 use std::fmt;
 use std::sync::Arc;
 
+use gridlog_metadata::ImportItem;
 use gridlog_metadata::api::{Kind, Op};
-use gridlog_metadata::{ImportItem, NewEntry};
 use gridlog_protocol::codec;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 /// An [`Op`], kept as the bytes that are sent.
 #[derive(Clone, PartialEq, Eq)]
@@ -34,26 +34,44 @@ impl fmt::Debug for OwnedOp {
     }
 }
 
+/// An operation in a history's file. One that borrows bytes is kept encoded, since JSON cannot lend those.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum Written<'a> {
+    Encoded(Vec<u8>),
+    Readable(#[serde(borrow)] Op<'a>),
+}
+
 impl Serialize for OwnedOp {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.get().serialize(serializer)
+        match self.get() {
+            Op::Make { .. } | Op::Update { .. } => Written::Encoded(self.bytes().into()),
+            op => Written::Readable(op),
+        }
+        .serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for OwnedOp {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<OwnedOp, D::Error> {
-        Op::deserialize(deserializer).map(OwnedOp::from)
+        match Written::deserialize(deserializer)? {
+            Written::Encoded(bytes) => {
+                codec::decode::<Op<'_>>(&bytes).map(OwnedOp::from).map_err(de::Error::custom)
+            }
+            Written::Readable(op) => Ok(op.into()),
+        }
     }
 }
 
-/// The path, kind and size of each entry of an import.
-pub fn import_entries<'a>(mut directory: &'a str, items: &'a [u8]) -> Vec<(String, Kind, u64)> {
+/// For each entry of an import, the write that makes it alone.
+pub fn import_entries<'a>(mut directory: &'a str, items: &'a [u8]) -> Vec<OwnedOp> {
     let mut entries = Vec::new();
     for item in codec::decode_each(items) {
         match item.expect("the import is well formed") {
             ImportItem::In(path) => directory = path,
-            ImportItem::Entry(NewEntry { name, kind, size, .. }) => {
-                entries.push((format!("{directory}/{name}"), kind, size));
+            ImportItem::Entry(entry) => {
+                let path = &format!("{directory}/{}", entry.name);
+                entries.push(Op::Make { path, kind: entry.kind, fields: entry.fields() }.into());
             }
         }
     }
@@ -62,14 +80,15 @@ pub fn import_entries<'a>(mut directory: &'a str, items: &'a [u8]) -> Vec<(Strin
 
 /// What reports of coverage call an operation.
 pub fn verb_of(op: Op<'_>) -> &'static str {
-    match op {
-        Op::Mkdir { .. } => "mkdir",
-        Op::Create { .. } => "create",
-        Op::SetAttr { .. } | Op::SetDirectory { .. } => "set_attr",
-        Op::Delete { .. } => "delete",
-        Op::Rename { .. } => "rename",
-        Op::LeaseAcquire { .. } | Op::LeaseRenew { .. } | Op::LeaseRelease { .. } => "lease",
-        Op::QuotaSet { .. } => "quota_set",
+    match op.general() {
+        Op::Make { kind: Kind::Directory, .. } => "mkdir",
+        Op::Make { kind: Kind::File, .. } => "create",
+        Op::Make { kind: Kind::Symlink, .. } => "symlink",
+        Op::Update { .. } | Op::SetDirectory { .. } => "set_attr",
+        Op::Remove { .. } => "delete",
+        Op::Move { .. } => "rename",
+        Op::Lease { .. } => "lease",
+        Op::Limit { .. } => "quota_set",
         Op::Import { .. } => "import",
         Op::Split { .. } => "split",
         Op::Transfer { .. } => "transfer",

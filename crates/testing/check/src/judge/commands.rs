@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
-use gridlog_metadata::api::{Answer, Attributes, Op, Outcome};
+use gridlog_metadata::api::{Answer, Attributes, LeaseAction, Op, Outcome};
 
 use super::Violation;
 use crate::history::{OwnedOp, Record, Reply};
@@ -21,7 +21,7 @@ pub struct Command {
     /// When the first answer came, or never.
     pub returned_us: u64,
     pub outcome: Option<Outcome>,
-    /// For a write with no outcome: the identifiers and tokens that it may have been given.
+    /// For a write with no outcome: the identifiers, versions and tokens that it may have been given.
     pub unclaimed: Arc<[u64]>,
     /// Stands for the identifier or token that the command was given, if no answer shows it. Each
     /// command has its own, so that the leases of two commands can end at different times.
@@ -77,17 +77,28 @@ fn within_group(record: &Record, outcome: &Outcome) -> Outcome {
     outcome
 }
 
-/// The identifiers and tokens that show in answers, but that no answered write was given.
+/// The identifiers, versions and tokens that show in answers, but that no answered write was given.
 fn unclaimed(records: &[&Record]) -> Arc<[u64]> {
-    let numbers = |of: &Attributes| [Some(of.id), of.lease.map(|lease| lease.token)];
+    let numbers =
+        |of: &Attributes| [Some(of.id), Some(of.version), of.lease.map(|lease| lease.token)];
     let (mut seen, mut claimed) = (BTreeSet::new(), BTreeSet::new());
     for record in records {
         let Reply::Answered(outcome) = &record.reply else { continue };
-        match (record.op.get(), within_group(record, outcome)) {
+        match (record.op.get().general(), within_group(record, outcome)) {
             (_, Ok(Answer::Created { id })) => claimed.extend([id]),
-            (Op::LeaseAcquire { .. }, Ok(Answer::Leased { token })) => claimed.extend([token]),
-            (_, Ok(Answer::Stat(attributes))) => seen.extend(numbers(&attributes)),
+            (Op::Update { .. }, Ok(Answer::Changed { version })) => claimed.extend([version]),
+            (_, Ok(Answer::Changed { version })) => seen.extend([Some(version)]),
+            (
+                Op::Lease { action: LeaseAction::Acquire { .. }, .. },
+                Ok(Answer::Leased { token }),
+            ) => claimed.extend([token]),
+            (_, Ok(Answer::Stat(attributes) | Answer::FullStat(attributes, _))) => {
+                seen.extend(numbers(&attributes))
+            }
             (_, Ok(Answer::Page { entries, .. })) => {
+                seen.extend(entries.iter().flat_map(|entry| numbers(&entry.attributes)));
+            }
+            (_, Ok(Answer::FullPage { entries, .. })) => {
                 seen.extend(entries.iter().flat_map(|entry| numbers(&entry.attributes)));
             }
             _ => {}

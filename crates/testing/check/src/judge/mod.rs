@@ -39,7 +39,7 @@ pub enum Violation {
     Empty,
     #[error("client {} got two different answers for its write {}", .0.0, .0.1)]
     TwoAnswers((ClientId, Seq)),
-    #[error("the identifier {0} was given out twice")]
+    #[error("the identifier or version {0} was given out twice")]
     DuplicateId(u64),
     #[error("group {group} is not linearizable; no order explains any of these next:\n{stuck}")]
     NotLinearizable { group: String, stuck: String },
@@ -56,7 +56,10 @@ pub fn judge(records: &[Record]) -> Result<Summary, Violation> {
     for (group, records) in &groups {
         let commands = commands::merge(records)?;
         for command in &commands {
-            if let Some(Ok(Answer::Created { id })) = command.outcome
+            // A rename answers with a version that its entry had already.
+            if let Some(Ok(Answer::Created { id } | Answer::Changed { version: id })) =
+                command.outcome
+                && command.op.get().destination().is_none()
                 && !ids.insert(id)
             {
                 return Err(Violation::DuplicateId(id));

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use gridlog_metadata::api::{Answer, Attributes, Op, Outcome};
+use gridlog_metadata::api::{Answer, Attributes, LeaseAction, Op, Outcome};
 
 use super::commands::{Command, FIRST_UNSEEN};
 use crate::model::{Circumstances, Namespace};
@@ -55,6 +55,7 @@ impl World {
         };
         let number = match *outcome {
             Ok(Answer::Created { id: number } | Answer::Leased { token: number }) => number,
+            Ok(Answer::Changed { version }) => version,
             _ => command.unseen,
         };
         // Every minimal set of ended leases that explains the answer is kept. A larger set adds
@@ -80,16 +81,23 @@ impl World {
         world
     }
 
-    /// Runs `command` with `number` as any new identifier or token, unless that token is too low.
+    /// Runs `command` with `number` as any new identifier, version or token, unless it is too low.
     fn run(mut self, command: &Command, number: u64) -> Option<(World, Outcome)> {
         let op = command.op.get();
         let at = Circumstances { number, log_ms: 0, wall_ms: 0, has_free_memory: true };
+        let before = self.namespace.stat(op.path(), 0).map_or(0, |entry| entry.version);
         let outcome = self.namespace.execute(op, at);
+        let sets_version = outcome.is_ok() && matches!(op.general(), Op::Update { .. });
+        if sets_version && before < FIRST_UNSEEN && number <= before {
+            return None;
+        }
         if let Ok(Answer::Leased { token }) = outcome {
             let file = self.namespace.stat(op.path(), 0).expect("it has just been leased");
             let ttl_us = file.lease.expect("it has just been leased").remaining_ms * 1000;
             self.safe_until_us.insert(token, command.invoked_us + ttl_us);
-            let is_new = matches!(op, Op::LeaseAcquire { .. }) && token < FIRST_UNSEEN;
+            let is_new =
+                matches!(op.general(), Op::Lease { action: LeaseAction::Acquire { .. }, .. })
+                    && token < FIRST_UNSEEN;
             if is_new
                 && file.id < FIRST_UNSEEN
                 && self.highest_tokens.insert(file.id, token) >= Some(token)
@@ -104,12 +112,18 @@ impl World {
 /// Blanks what depends on the cluster's clocks.
 fn timeless(mut outcome: Outcome) -> Outcome {
     let blank = |attributes: &mut Attributes| {
-        attributes.mtime_ms = 0;
+        if attributes.mtime_ms == attributes.ctime_ms {
+            attributes.mtime_ms = 0;
+        }
+        attributes.ctime_ms = 0;
         attributes.lease.iter_mut().for_each(|lease| lease.remaining_ms = 0);
     };
     match &mut outcome {
-        Ok(Answer::Stat(attributes)) => blank(attributes),
+        Ok(Answer::Stat(attributes) | Answer::FullStat(attributes, _)) => blank(attributes),
         Ok(Answer::Page { entries, .. }) => {
+            entries.iter_mut().for_each(|e| blank(&mut e.attributes))
+        }
+        Ok(Answer::FullPage { entries, .. }) => {
             entries.iter_mut().for_each(|e| blank(&mut e.attributes))
         }
         _ => {}

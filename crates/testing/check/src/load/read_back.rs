@@ -34,7 +34,8 @@ async fn read_group(client: &Namespace, tape: &Tape, group: String) -> anyhow::R
             let path = &format!("{}/{}", op.get().path().trim_end_matches('/'), entry.name);
             if path[1..].starts_with(&group) {
                 let list = Op::List { path, after: None, limit: None };
-                reads.extend([list, Op::QuotaGet { path }].map(OwnedOp::from));
+                let full = Op::ListFull { path, after: None, limit: None };
+                reads.extend([list, full, Op::QuotaGet { path }].map(OwnedOp::from));
             }
         }
     }

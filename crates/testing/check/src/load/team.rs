@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use gridlog_metadata::api::{Op, Outcome};
+use gridlog_metadata::api::{Kind, Op, Outcome};
 
 use crate::generator::Generator;
 use crate::history::{OwnedOp, Reply};
@@ -72,9 +72,14 @@ impl Group {
 
     fn learn(&mut self, op: Op<'_>, outcome: &Outcome) {
         self.generator.learn(op, outcome);
-        let op = match (op, outcome) {
-            (Op::Mkdir { .. } | Op::Rename { .. }, Ok(_)) => op,
-            (Op::Delete { path, .. }, Ok(_)) => Op::Delete { path, if_version: None, token: None },
+        let op = match (op.general(), outcome) {
+            (Op::Make { path, kind: Kind::Directory, .. }, Ok(_)) => {
+                Op::Mkdir { path, mode: None, owner: None }
+            }
+            (Op::Move { from, to, replace, .. }, Ok(_)) => {
+                Op::Rename { from, to, replace, token: None, to_token: None }
+            }
+            (Op::Remove { path, .. }, Ok(_)) => Op::Delete { path, if_version: None, token: None },
             _ => return,
         };
         let at = Circumstances { number: 0, log_ms: 0, wall_ms: 0, has_free_memory: true };

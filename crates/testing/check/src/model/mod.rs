@@ -9,20 +9,32 @@ mod writes;
 use std::collections::BTreeMap;
 
 use gridlog_metadata::api::{
-    Answer, Attributes, DEFAULT_DIRECTORY_MODE, Entry, Error, Kind, Lease, MAX_NUMBER,
-    MAX_PAGE_ENTRIES, Op, Outcome, Quota,
+    Answer, Attributes, DEFAULT_DIRECTORY_MODE, Details, Entry, Error, FULL_PAGE_BYTES, FullEntry,
+    Kind, Lease, MAX_NUMBER, MAX_PAGE_ENTRIES, Op, Outcome, Quota,
 };
+
+use gridlog_protocol::Moment;
 
 use paths::{ancestors, is_below, is_volume, name, parent};
 
 /// What an operation is told by the log.
 #[derive(Clone, Copy, Debug)]
 pub struct Circumstances {
-    /// Its position: the identifier or token that it gives out, if any.
+    /// Its position: the identifier, version or token that it gives out, if any.
     pub number: u64,
     pub log_ms: u64,
     pub wall_ms: u64,
     pub has_free_memory: bool,
+}
+
+impl Circumstances {
+    /// Those of `op` in a real log. An identifier is the command's own position, and a version or a
+    /// token is the position at which it takes effect.
+    pub fn in_log(op: Op<'_>, at: Moment) -> Circumstances {
+        let takes_commit = matches!(op.general(), Op::Update { .. } | Op::Lease { .. });
+        let number = if takes_commit { at.commit } else { at.position }.0;
+        Circumstances { number, log_ms: at.log_ms, wall_ms: at.wall_ms, has_free_memory: true }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -33,12 +45,16 @@ pub struct Namespace {
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Node {
     is_directory: bool,
+    is_symlink: bool,
     id: u64,
     size: u64,
     mode: u32,
     owner: u32,
+    group: u32,
     mtime_ms: u64,
+    ctime_ms: u64,
     version: u64,
+    details: Details,
     /// The latest, which may have run out.
     lease: Option<Term>,
     most_names: Option<u64>,
@@ -69,11 +85,11 @@ impl Namespace {
             _ => {
                 let mut next = self.clone();
                 let answer = next.write(op, at)?;
-                let target = if let Op::Rename { to, .. } = op { to } else { op.path() };
+                let target = op.destination().unwrap_or(op.path());
                 self.check_quotas(&next, target)?;
                 let brings_directory = paths::volume(op.path()) != paths::volume(target)
                     && next.nodes[target].is_directory;
-                let grows = || self.space(op, target) < next.space(op, target);
+                let grows = || self.space(target) < next.space(target);
                 if !at.has_free_memory && (brings_directory || grows()) {
                     return Err(Error::NoSpace);
                 }
@@ -88,7 +104,18 @@ impl Namespace {
         match op {
             _ if !paths::is_well_formed(op) => Err(Error::Invalid),
             Op::Stat { path } => self.stat(path, log_ms).map(Answer::Stat),
-            Op::List { path, after, limit } => self.list(path, after, limit, log_ms),
+            Op::StatFull { path } => self
+                .node(path)
+                .map(|it| Answer::FullStat(it.attributes(log_ms), it.details.clone().into())),
+            Op::List { path, after, limit } => {
+                let (entries, more) = self.list(path, after, limit, log_ms, |_, _| 1)?;
+                let plain = |FullEntry { name, attributes, .. }| Entry { name, attributes };
+                Ok(Answer::Page { entries: entries.into_iter().map(plain).collect(), more })
+            }
+            Op::ListFull { path, after, limit } => {
+                let (entries, more) = self.list(path, after, limit, log_ms, places_in_full_page)?;
+                Ok(Answer::FullPage { entries, more })
+            }
             Op::QuotaGet { path } if path != "/" => {
                 self.directory(path).map(|_| Answer::Quota(self.quota(path)))
             }
@@ -108,9 +135,10 @@ impl Namespace {
     /// The tokens of the leases whose end could change the outcome of `op`.
     pub fn leases_seen_by(&self, op: Op<'_>) -> Vec<u64> {
         let is_seen = |path: &str| match op {
-            Op::List { path: listed, .. } => parent(path) == Some(listed),
-            Op::Rename { from, to, .. } => path == from || path == to,
-            _ => path == op.path(),
+            Op::List { path: listed, .. } | Op::ListFull { path: listed, .. } => {
+                parent(path) == Some(listed)
+            }
+            _ => path == op.path() || Some(path) == op.destination(),
         };
         let seen = self.nodes.iter().filter(|(path, _)| is_seen(path));
         seen.filter_map(|(_, node)| Some(node.lease?.token)).collect()
@@ -123,20 +151,32 @@ impl Namespace {
         }
     }
 
-    fn list(&self, path: &str, after: Option<&str>, limit: Option<u32>, log_ms: u64) -> Outcome {
+    /// `places` says how many entries one counts for, given the limit.
+    fn list(
+        &self,
+        path: &str,
+        after: Option<&str>,
+        limit: Option<u32>,
+        log_ms: u64,
+        places: fn(&FullEntry, usize) -> usize,
+    ) -> Result<(Vec<FullEntry>, bool), Error> {
         self.directory(path)?;
-        let mut entries: Vec<Entry> = self
+        let limit = limit.unwrap_or(MAX_PAGE_ENTRIES).min(MAX_PAGE_ENTRIES) as usize;
+        let mut taken = 0;
+        let entries = self
             .below(path)
             .filter(|(child, _)| parent(child) == Some(path) && Some(name(child)) > after)
-            .map(|(child, node)| Entry {
+            .map(|(child, node)| FullEntry {
                 name: name(child).into(),
                 attributes: node.attributes(log_ms),
+                details: node.details.clone(),
+            })
+            .take_while(|entry| {
+                taken += places(entry, limit);
+                taken <= limit
             })
             .collect();
-        let limit = limit.unwrap_or(MAX_PAGE_ENTRIES).min(MAX_PAGE_ENTRIES) as usize;
-        let more = entries.len() > limit;
-        entries.truncate(limit);
-        Ok(Answer::Page { entries, more })
+        Ok((entries, taken > limit))
     }
 
     fn quota(&self, directory: &str) -> Quota {
@@ -165,19 +205,20 @@ impl Namespace {
         Ok(())
     }
 
-    /// The names in the volume of `path`, its own included.
-    /// The space that the volume of `path` takes, as far as it can refuse `op`.
-    fn space(&self, op: Op<'_>, path: &str) -> usize {
-        let length = |number: u64| number.max(1).ilog2() as usize / 7 + 1;
+    /// The space that the volume of `path` takes, as far as it can refuse a write.
+    fn space(&self, path: &str) -> usize {
         let of_entry = |(path, node): (&String, &Node)| {
             let numbers = [node.id, node.size, node.mode.into(), node.owner.into()].map(length);
-            let stamps = match op {
-                Op::SetAttr { .. } => 0,
-                _ => length(node.mtime_ms).max(6) + length(node.version),
-            };
+            let group = if node.group == 0 { 0 } else { length(node.group.into()) };
+            let stamps = if node.ctime_ms == node.mtime_ms { 11 } else { 17 };
             let has_quota = node.most_names.or(node.most_bytes).is_some() && !is_volume(path);
             let extras = 26 * usize::from(node.lease.is_some()) + 32 * usize::from(has_quota);
-            name(path).len() + numbers.iter().sum::<usize>() + stamps + extras
+            name(path).len()
+                + numbers.iter().sum::<usize>()
+                + group
+                + stamps
+                + extras
+                + space_of_details(&node.details)
         };
         let is_inside = |other: &str| other != "/" && paths::volume(other) == paths::volume(path);
         self.nodes.iter().filter(|(other, _)| is_inside(other)).map(of_entry).sum()
@@ -206,17 +247,42 @@ impl Namespace {
     }
 }
 
+fn places_in_full_page(FullEntry { name, details, .. }: &FullEntry, limit: usize) -> usize {
+    let xattrs: usize = details.xattrs.iter().map(|(name, it)| 2 + name.len() + it.len()).sum();
+    (limit * (name.len() + details.data.len() + xattrs) / FULL_PAGE_BYTES).max(1)
+}
+
+/// The bytes that a number takes, at seven bits each.
+fn length(number: u64) -> usize {
+    number.max(1).ilog2() as usize / 7 + 1
+}
+
+/// The space that some bytes take, with their length.
+fn with_length(bytes: usize) -> usize {
+    length(bytes as u64) + bytes
+}
+
+fn space_of_details(Details { data, xattrs }: &Details) -> usize {
+    let each = xattrs.iter().map(|(name, it)| with_length(name.len()) + with_length(it.len()));
+    let all = with_length(data.len()) + length(xattrs.len() as u64) + each.sum::<usize>();
+    if data.is_empty() && xattrs.is_empty() { 0 } else { with_length(all) }
+}
+
 impl Node {
     fn live_lease(&self, log_ms: u64) -> Option<Term> {
         self.lease.filter(|lease| log_ms <= lease.ends_ms)
     }
 
     fn attributes(&self, log_ms: u64) -> Attributes {
-        let Node { id, size, mode, owner, mtime_ms, version, .. } = *self;
-        let kind = if self.is_directory { Kind::Directory } else { Kind::File };
+        let Node { id, size, mode, owner, group, mtime_ms, ctime_ms, version, .. } = *self;
+        let kind = match (self.is_directory, self.is_symlink) {
+            (true, _) => Kind::Directory,
+            (_, true) => Kind::Symlink,
+            _ => Kind::File,
+        };
         let lease = self
             .live_lease(log_ms)
             .map(|lease| Lease { token: lease.token, remaining_ms: lease.ends_ms - log_ms });
-        Attributes { kind, id, size, mode, owner, mtime_ms, version, lease }
+        Attributes { kind, id, size, mode, owner, group, mtime_ms, ctime_ms, version, lease }
     }
 }

@@ -1,28 +1,56 @@
 //! What makes an operation well formed, and how paths relate.
 
-use gridlog_metadata::api::{MAX_NAME_BYTES, MAX_NUMBER, MAX_PATH_BYTES, Op};
+use gridlog_metadata::api::{
+    Fields, Guard, Kind, LeaseAction, MAX_DATA_BYTES, MAX_NAME_BYTES, MAX_NUMBER, MAX_PATH_BYTES,
+    MAX_XATTR_BYTES, MAX_XATTRS, Op,
+};
 
 pub fn is_well_formed(op: Op<'_>) -> bool {
     let fit = |numbers: &[Option<u64>]| numbers.iter().flatten().all(|&n| n <= MAX_NUMBER);
+    let guard_fits = |guard: Guard| fit(&[guard.if_id, guard.if_version, guard.token]);
+    let fields_fit = |Fields { size, mtime_ms, data, xattrs, .. }| {
+        let is_name =
+            |name: &str| (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.contains('\0');
+        fit(&[size, mtime_ms])
+            && data.is_none_or(|data| data.len() <= MAX_DATA_BYTES)
+            && xattrs.iter().all(|(name, _)| is_name(name))
+            && xattrs_fit(xattrs.iter().filter_map(|(name, it)| Some(name.len() + it?.len())))
+    };
     is_path(op.path())
-        && match op {
-            Op::Mkdir { .. } | Op::Stat { .. } | Op::QuotaGet { .. } => true,
-            Op::Create { size, .. } => fit(&[size]),
-            Op::SetAttr { size, if_version, token, .. } => fit(&[size, if_version, token]),
-            Op::Delete { if_version, token, .. } => fit(&[if_version, token]),
-            Op::Rename { to, token, to_token, .. } => is_path(to) && fit(&[token, to_token]),
-            Op::LeaseAcquire { ttl_ms, .. } => ttl_ms > 0 && fit(&[Some(ttl_ms)]),
-            Op::LeaseRenew { token, ttl_ms, .. } => {
-                ttl_ms != Some(0) && fit(&[Some(token), ttl_ms])
+        && match op.general() {
+            Op::Stat { .. } | Op::StatFull { .. } | Op::QuotaGet { .. } => true,
+            Op::Make { kind, fields, .. } => {
+                let target = fields.data.and_then(|data| str::from_utf8(data).ok());
+                let is_target = target.is_some_and(|it| !it.is_empty() && !it.contains('\0'));
+                fields_fit(fields)
+                    && (kind == Kind::File || matches!(fields.size, None | Some(0)))
+                    && (kind != Kind::Symlink || is_target)
             }
-            Op::LeaseRelease { token, .. } => fit(&[Some(token)]),
-            Op::QuotaSet { names, bytes, .. } => fit(&[names, bytes]),
-            Op::List { after, limit, .. } => {
+            Op::Update { fields, guard, .. } => fields_fit(fields) && guard_fits(guard),
+            Op::Remove { guard, .. } => guard_fits(guard),
+            Op::Move { to, guard, to_guard, .. } => {
+                is_path(to) && guard_fits(guard) && guard_fits(to_guard)
+            }
+            Op::Lease { if_id, action, .. } => match action {
+                LeaseAction::Acquire { ttl_ms } => ttl_ms > 0 && fit(&[if_id, Some(ttl_ms)]),
+                LeaseAction::Renew { token, ttl_ms } => {
+                    ttl_ms != Some(0) && fit(&[if_id, Some(token), ttl_ms])
+                }
+                LeaseAction::Release { token } => fit(&[if_id, Some(token)]),
+            },
+            Op::Limit { if_id, names, bytes, .. } => fit(&[if_id, names, bytes]),
+            Op::List { after, limit, .. } | Op::ListFull { after, limit, .. } => {
                 limit != Some(0) && after.is_none_or(|after| after.len() <= MAX_NAME_BYTES)
             }
             // The model has no imports, and knows nothing of where entries live.
             _ => false,
         }
+}
+
+/// Whether one entry may have extended attributes of these sizes.
+pub fn xattrs_fit(sizes: impl Iterator<Item = usize>) -> bool {
+    let sizes = Vec::from_iter(sizes);
+    sizes.len() <= MAX_XATTRS && sizes.iter().sum::<usize>() <= MAX_XATTR_BYTES
 }
 
 fn is_path(path: &str) -> bool {

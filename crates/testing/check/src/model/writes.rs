@@ -1,70 +1,73 @@
 //! The writes, as far as the quota check. Each may leave a mess when it fails: it runs on a copy.
 
 use gridlog_metadata::api::{
-    Answer, DEFAULT_DIRECTORY_MODE, DEFAULT_FILE_MODE, Error, Op, Outcome,
+    Answer, DEFAULT_DIRECTORY_MODE, DEFAULT_FILE_MODE, DEFAULT_SYMLINK_MODE, Error, Fields, Guard,
+    Kind, LeaseAction, Op, Outcome,
 };
 
-use super::paths::{is_below, is_volume, volume};
+use super::paths::{is_below, is_volume, volume, xattrs_fit};
 use super::{Circumstances, Namespace, Node, Term};
 
 impl Namespace {
     pub(super) fn write(&mut self, op: Op<'_>, at: Circumstances) -> Outcome {
-        match op {
-            Op::SetAttr { path: "/", .. }
-            | Op::Delete { path: "/", .. }
-            | Op::QuotaSet { path: "/", .. }
-            | Op::Rename { from: "/", .. }
-            | Op::Rename { to: "/", .. } => Err(Error::Invalid),
-            Op::Mkdir { path, mode, owner } => {
-                let (mode, owner) = (mode.unwrap_or(DEFAULT_DIRECTORY_MODE), owner.unwrap_or(0));
-                self.make(path, Node { is_directory: true, mode, owner, ..Node::default() }, at)
-            }
-            Op::Create { path, size, mode, owner } => {
-                let (mode, owner) = (mode.unwrap_or(DEFAULT_FILE_MODE), owner.unwrap_or(0));
-                self.make(
-                    path,
-                    Node { size: size.unwrap_or(0), mode, owner, ..Node::default() },
-                    at,
-                )
-            }
-            Op::SetAttr { path, size, mode, owner, if_version, token } => {
+        match op.general() {
+            Op::Update { path: "/", .. }
+            | Op::Remove { path: "/", .. }
+            | Op::Limit { path: "/", .. }
+            | Op::Move { from: "/", .. }
+            | Op::Move { to: "/", .. } => Err(Error::Invalid),
+            Op::Make { path, kind, fields } => self.make(path, kind, fields, at),
+            Op::Update { path, fields, guard } => {
                 let node = self.node_mut(path)?;
-                refuse_if(node.is_directory && size.is_some(), Error::IsADirectory)?;
-                node.check_version(if_version)?;
-                node.check_token(token, at)?;
-                node.size = size.unwrap_or(node.size);
-                node.mode = mode.unwrap_or(node.mode);
-                node.owner = owner.unwrap_or(node.owner);
-                node.mtime_ms = at.wall_ms;
-                node.version += 1;
+                refuse_if(node.is_directory && fields.size.is_some(), Error::IsADirectory)?;
+                let changes_target = fields.size.is_some() || fields.data.is_some();
+                refuse_if(node.is_symlink && changes_target, Error::Invalid)?;
+                let before = node.clone();
+                node.set(fields, at)?;
+                check_identity(Some(&before), guard)?;
+                node.check_token(guard.token, at)?;
                 node.lease.take_if(|lease| lease.ends_ms < at.log_ms);
                 Ok(Answer::Changed { version: node.version })
             }
-            Op::Delete { path, if_version, token } => {
+            Op::Remove { path, guard } => {
                 let node = self.node(path)?;
                 refuse_if(self.below(path).next().is_some(), Error::NotEmpty)?;
-                node.check_version(if_version)?;
-                node.check_token(token, at)?;
+                check_identity(Some(node), guard)?;
+                node.check_token(guard.token, at)?;
                 self.nodes.remove(path);
                 Ok(Answer::Done)
             }
-            Op::Rename { from, to, replace, token, to_token } => {
-                self.rename(from, to, replace, [token, to_token], at).map(|()| Answer::Done)
+            Op::Move { from, to, replace, guard, to_guard } => {
+                self.rename(from, to, replace, [guard, to_guard], at)?;
+                let changed = Answer::Changed { version: self.nodes[to].version };
+                Ok(if matches!(op, Op::Move { .. }) { changed } else { Answer::Done })
             }
-            Op::QuotaSet { path, names, bytes } => {
+            Op::Limit { path, if_id, names, bytes } => {
                 let node = self.node_mut(path)?;
                 refuse_if(!node.is_directory, Error::NotADirectory)?;
+                check_identity(Some(node), Guard { if_id, ..Guard::default() })?;
                 (node.most_names, node.most_bytes) = (names, bytes);
                 Ok(Answer::Done)
             }
-            _ => self.node_mut(op.path())?.lease(op, at),
+            Op::Lease { path, if_id, action } => self.node_mut(path)?.lease(if_id, action, at),
+            _ => unreachable!("{op:?} is not well formed"),
         }
     }
 
-    fn make(&mut self, path: &str, node: Node, at: Circumstances) -> Outcome {
+    fn make(&mut self, path: &str, kind: Kind, fields: Fields<'_>, at: Circumstances) -> Outcome {
         refuse_if(self.lookup(path)?.is_some(), Error::Exists)?;
-        refuse_if(!node.is_directory && is_volume(path), Error::Invalid)?;
-        let node = Node { id: at.number, mtime_ms: at.wall_ms, version: 1, ..node };
+        let (is_directory, is_symlink) = (kind == Kind::Directory, kind == Kind::Symlink);
+        refuse_if(!is_directory && is_volume(path), Error::Invalid)?;
+        let mode = match kind {
+            Kind::File => DEFAULT_FILE_MODE,
+            Kind::Directory => DEFAULT_DIRECTORY_MODE,
+            Kind::Symlink => DEFAULT_SYMLINK_MODE,
+        };
+        let mut node = Node { is_directory, is_symlink, id: at.number, mode, ..Node::default() };
+        node.set(fields, at)?;
+        if is_symlink {
+            node.size = node.details.data.len() as u64;
+        }
         self.nodes.insert(path.into(), node);
         Ok(Answer::Created { id: at.number })
     }
@@ -74,14 +77,15 @@ impl Namespace {
         from: &str,
         to: &str,
         replace: bool,
-        [token, to_token]: [Option<u64>; 2],
+        [guard, to_guard]: [Guard; 2],
         at: Circumstances,
     ) -> Result<(), Error> {
         let (source, target) = (self.lookup(from)?, self.lookup(to)?);
         let source = source.ok_or(Error::NotFound)?;
         refuse_if(target.is_some() && !replace, Error::Exists)?;
+        let identities = check_identity(Some(source), guard).and(check_identity(target, to_guard));
         if from == to {
-            return Ok(());
+            return identities;
         }
         refuse_if(is_below(to, from), Error::Invalid)?;
         refuse_if(is_below(from, to), Error::NotEmpty)?;
@@ -95,8 +99,9 @@ impl Namespace {
             refuse_if(source.is_directory && names_a_volume, Error::CrossVolume)?;
             refuse_if(is_volume(to), Error::Invalid)?;
         }
-        source.check_token(token, at)?;
-        target.unwrap_or(&Node::default()).check_token(to_token, at)?;
+        identities?;
+        source.check_token(guard.token, at)?;
+        target.unwrap_or(&Node::default()).check_token(to_guard.token, at)?;
 
         let moves = |path: &String, _: &mut Node| path == from || is_below(path, from);
         let moved: Vec<_> = self.nodes.extract_if(.., moves).collect();
@@ -113,35 +118,58 @@ impl Namespace {
 }
 
 impl Node {
-    fn lease(&mut self, op: Op<'_>, at: Circumstances) -> Outcome {
+    fn set(&mut self, fields: Fields<'_>, at: Circumstances) -> Result<(), Error> {
+        self.size = fields.size.unwrap_or(self.size);
+        self.mode = fields.mode.unwrap_or(self.mode);
+        self.owner = fields.owner.unwrap_or(self.owner);
+        self.group = fields.group.unwrap_or(self.group);
+        self.mtime_ms = fields.mtime_ms.unwrap_or(at.wall_ms);
+        (self.ctime_ms, self.version) = (at.wall_ms, at.number);
+        if let Some(data) = fields.data {
+            self.details.data = data.into();
+        }
+        let xattrs = &mut self.details.xattrs;
+        for (name, value) in fields.xattrs.iter() {
+            xattrs.remove(name);
+            xattrs.extend(value.map(|value| (name.into(), value.into())));
+        }
+        refuse_if(
+            !xattrs_fit(xattrs.iter().map(|(name, it)| name.len() + it.len())),
+            Error::Invalid,
+        )
+    }
+
+    fn lease(&mut self, if_id: Option<u64>, action: LeaseAction, at: Circumstances) -> Outcome {
         refuse_if(self.is_directory, Error::IsADirectory)?;
+        check_identity(Some(self), Guard { if_id, ..Guard::default() })?;
         let term = |token, ttl_ms| Some(Term { token, ttl_ms, ends_ms: at.log_ms + ttl_ms });
-        self.lease = match op {
-            Op::LeaseAcquire { ttl_ms, .. } => {
+        self.lease = match action {
+            LeaseAction::Acquire { ttl_ms } => {
                 self.check_token(None, at)?;
                 term(at.number, ttl_ms)
             }
-            Op::LeaseRenew { token, ttl_ms, .. } => {
+            LeaseAction::Renew { token, ttl_ms } => {
                 self.check_token(Some(token), at)?;
                 self.lease.and_then(|last| term(token, ttl_ms.unwrap_or(last.ttl_ms)))
             }
-            Op::LeaseRelease { token, .. } => {
+            LeaseAction::Release { token } => {
                 self.check_token(Some(token), at)?;
                 None
             }
-            _ => unreachable!("{op:?} is not about a lease"),
         };
         Ok(self.lease.map_or(Answer::Done, |lease| Answer::Leased { token: lease.token }))
-    }
-
-    fn check_version(&self, if_version: Option<u64>) -> Result<(), Error> {
-        refuse_if(if_version.is_some_and(|version| version != self.version), Error::VersionMismatch)
     }
 
     fn check_token(&self, given: Option<u64>, at: Circumstances) -> Result<(), Error> {
         let live = self.live_lease(at.log_ms).map(|lease| lease.token);
         refuse_if(given != live, if given.is_none() { Error::LeaseHeld } else { Error::LeaseLost })
     }
+}
+
+fn check_identity(node: Option<&Node>, guard: Guard) -> Result<(), Error> {
+    let has_id = guard.if_id.is_none_or(|id| node.is_some_and(|node| node.id == id));
+    let has_version = guard.if_version.is_none_or(|it| node.is_some_and(|node| node.version == it));
+    refuse_if(!has_id || !has_version, Error::VersionMismatch)
 }
 
 fn refuse_if(condition: bool, error: Error) -> Result<(), Error> {

@@ -10,7 +10,7 @@ use gridlog_check::history::{OwnedOp, import_entries, verb_of};
 use gridlog_check::model::{Circumstances, Namespace as Model};
 use gridlog_client::Failure;
 use gridlog_metadata::api::{
-    Answer, Error, Imported, Kind, Op, Outcome, Reply, decode_command, decode_reply, volume_of,
+    Answer, Error, Imported, Op, Outcome, Reply, decode_command, decode_reply, volume_of,
 };
 use gridlog_protocol::{Moment, Position};
 
@@ -126,7 +126,7 @@ impl Oracle {
             }
             Reply::Ok(_) => "Ok".into(),
             Reply::PartlyImported(..) | Reply::Unfinished { .. } => panic!("{op:?} ran in part"),
-            Reply::PagePart(_) | Reply::PageCounts(_) => unreachable!(),
+            Reply::PagePart(_) | Reply::FullPagePart(_) | Reply::PageCounts(_) => unreachable!(),
         };
         let place = if execution.is_transaction { "transaction" } else { "local" };
         self.reach(format!("{place} {verb} {how}"));
@@ -136,7 +136,7 @@ impl Oracle {
         if !execution.is_transaction && execution.at.commit != execution.at.position {
             self.reach("a local write that waited");
         }
-        if let (Op::Rename { from, to, .. }, Reply::Ok(_)) = (op, reply)
+        if let (Op::Move { from, to, .. }, Reply::Ok(_)) = (op.general(), reply)
             && self
                 .model()
                 .paths()
@@ -153,8 +153,7 @@ impl Oracle {
         assert_eq!(record.op.get(), op);
         assert!(record.callers > 0, "#{id} {op:?} ran after a definite failure");
         assert_eq!(record.outcome.replace(outcome.clone()), None, "#{id} {op:?} ran twice");
-        let number = if matches!(op, Op::LeaseAcquire { .. }) { at.commit } else { at.position };
-        self.run(id, op, circumstances(number.0, at), &outcome);
+        self.run(id, op, Circumstances::in_log(op, at), &outcome);
     }
 
     /// Runs a write on the model, where it must have the real one's outcome.
@@ -220,19 +219,10 @@ impl Oracle {
         }
     }
 
-    fn run_import(
-        &mut self,
-        id: OperationId,
-        at: Moment,
-        sent: &[(String, Kind, u64)],
-        step: Imported,
-    ) {
+    fn run_import(&mut self, id: OperationId, at: Moment, sent: &[OwnedOp], step: Imported) {
         let (done, mut created) = ((step.created + step.skipped) as usize, 0);
-        for (index, &(ref path, kind, size)) in sent.iter().enumerate().take(done + 1) {
-            let op = match kind {
-                Kind::File => Op::Create { path, size: Some(size), mode: None, owner: None },
-                Kind::Directory => Op::Mkdir { path, mode: None, owner: None },
-            };
+        for (index, entry) in sent.iter().enumerate().take(done + 1) {
+            let (op, path) = (entry.get(), entry.get().path());
             let number = at.position.0 + index as u64;
             let outcome = match step.stopped {
                 Some(error) if index == done => Err(error),
@@ -241,7 +231,7 @@ impl Oracle {
                 _ => Ok(Answer::Created { id: number }),
             };
             created += u32::from(outcome.is_ok());
-            self.run(id, op, circumstances(number, at), &outcome);
+            self.run(id, op, Circumstances { number, ..Circumstances::in_log(op, at) }, &outcome);
         }
         assert_eq!(created, step.created, "#{id} miscounted");
     }
@@ -298,8 +288,4 @@ impl Oracle {
         record.callers -= 1;
         assert!(record.callers > 0 || record.outcome.is_none(), "#{id} ran, and failed definitely");
     }
-}
-
-fn circumstances(number: u64, at: Moment) -> Circumstances {
-    Circumstances { number, log_ms: at.log_ms, wall_ms: at.wall_ms, has_free_memory: true }
 }

@@ -260,7 +260,7 @@ impl World {
     fn on_finished(&mut self, finished: Finished) {
         let (id, op): (_, OwnedOp) = (finished.id, self.oracle.op(finished.id).clone());
         if let Err(failure) = finished.outcome {
-            let may_find_table_full = matches!(op.get(), Op::Rename { .. })
+            let may_find_table_full = op.get().destination().is_some()
                 && self.conditions.limits.most_split_directories < MAX_SPLIT_DIRECTORIES
                 && matches!(failure, Failure::Overloaded | Failure::Unknown)
                 && !finished.is_late;

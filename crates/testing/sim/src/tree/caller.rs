@@ -180,7 +180,7 @@ impl Caller {
     /// another operation takes its place.
     async fn insist(&self, mut id: OperationId) -> Result<Option<Outcome>, Violation> {
         loop {
-            let may_fill_table = matches!(self.op(id).await.get(), Op::Rename { .. })
+            let may_fill_table = self.op(id).await.get().destination().is_some()
                 && self.library.tree.limits.most_split_directories < MAX_SPLIT_DIRECTORIES;
             match self.execute(id, None, FINALE_TIMEOUT).await? {
                 Ok(outcome) => return Ok(outcome),

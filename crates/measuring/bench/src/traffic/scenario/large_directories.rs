@@ -125,7 +125,7 @@ impl Renames {
             return Err(unexpected(Op::Stat { path: &path }, &outcome));
         };
         check_attributes(seed, &seen).map_err(|fault| wrong(&path, fault, &seen))?;
-        self.versions.borrow_mut().saw(seed, seen.version);
+        self.versions.borrow_mut().read(seed, &seen);
         require(seen.version >= floor, &path, "an acknowledged write is missing", &seen)
     }
 

@@ -105,10 +105,11 @@ impl File<'_> {
 
     async fn create(&mut self) -> Result<(), Stop> {
         self.path = self.client.choose().fresh_path_in(self.folder);
-        (self.size, self.version) = (self.client.choose().size(), 1);
+        self.size = self.client.choose().size();
         let id =
             |answer: &Answer| if let Answer::Created { id } = *answer { Some(id) } else { None };
         self.id = self.write(create(&self.path, self.size), id).await?;
+        self.version = self.id;
         Ok(())
     }
 
@@ -135,12 +136,16 @@ impl File<'_> {
     }
 
     async fn set_attr(&mut self) -> Result<(), Stop> {
-        (self.size, self.version) = (self.client.choose().size(), self.version + 1);
+        self.size = self.client.choose().size();
         let (path, size, token) = (&self.path, Some(self.size), self.token());
-        let if_version = Some(self.version - 1);
+        let if_version = Some(self.version);
         let op = Op::SetAttr { path, size, mode: None, owner: None, if_version, token };
-        let expected = Answer::Changed { version: self.version };
-        self.write(op, |answer| (*answer == expected).then_some(())).await
+        let raised = |answer: &Answer| match *answer {
+            Answer::Changed { version } if version > self.version => Some(version),
+            _ => None,
+        };
+        self.version = self.write(op, raised).await?;
+        Ok(())
     }
 
     async fn rename_into(&mut self, folder: Folder) -> Result<(), Stop> {

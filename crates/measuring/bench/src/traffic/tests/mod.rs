@@ -137,7 +137,7 @@ fn loading_makes_exactly_the_files_asked_for_even_when_a_directory_spans_pieces(
         let Ok(Answer::Page { entries, more }) = service.execute(list) else { panic!("{path}") };
         for entry in &entries {
             match entry.attributes.kind {
-                Kind::File => files += 1,
+                Kind::File | Kind::Symlink => files += 1,
                 Kind::Directory => unvisited.push((format!("{directory}/{}", entry.name), None)),
             }
         }

@@ -1,5 +1,8 @@
 //! The operations, their answers and their errors, as clients see them.
 
+mod attributes;
+mod details;
+mod general;
 mod layout;
 mod reply;
 
@@ -7,6 +10,9 @@ use gridlog_machine::codec::{self, Malformed};
 use gridlog_machine::{PartitionId, Route};
 use serde::{Deserialize, Deserializer, Serialize, de};
 
+pub use self::attributes::*;
+pub use self::details::*;
+pub use self::general::*;
 pub use self::layout::*;
 pub use self::reply::*;
 use crate::search::first_slash;
@@ -18,11 +24,15 @@ pub const MAX_PAGE_ENTRIES: u32 = 1000;
 pub const MAX_NUMBER: u64 = (1 << 53) - 1;
 pub const DEFAULT_FILE_MODE: u32 = 0o644;
 pub const DEFAULT_DIRECTORY_MODE: u32 = 0o755;
+pub const DEFAULT_SYMLINK_MODE: u32 = 0o777;
 
 /// The partition that holds `/`: the names and attributes of the volumes.
 pub const ROOT_PARTITION: PartitionId = PartitionId(0);
 
 /// An operation. It borrows its paths, so that neither end allocates for them.
+///
+/// The first nine are short forms of the [general](Op::general) writes, from [`Op::Make`] on. Those
+/// can also set an entry's group, time, data and extended attributes, and be guarded by its ID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Op<'a> {
     /// Answers [`Answer::Created`].
@@ -146,9 +156,59 @@ pub enum Op<'a> {
     /// Stands for an [`Op::List`] in a logged read of so many owners that a whole page from each
     /// would be too much.
     ListPart { path: &'a str, after: Option<&'a str>, limit: Option<u32>, wanted: Wanted<'a> },
-    /// An [`Op::SetAttr`] of a directory that gives its time too, for one that an import has listed
-    /// but could not make. Answers [`Answer::Changed`].
+    /// An [`Op::SetAttr`] of a directory that gives its time too. Answers [`Answer::Changed`]. Only
+    /// older logs have it, since [`Op::Update`] does the same.
     SetDirectory { path: &'a str, mode: u32, owner: u32, mtime_ms: u64, if_version: u64 },
+    /// Makes a file, a directory or a symbolic link. Answers [`Answer::Created`].
+    Make {
+        #[serde(deserialize_with = "text")]
+        path: &'a str,
+        kind: Kind,
+        #[serde(borrow)]
+        fields: Fields<'a>,
+    },
+    /// Sets attributes. Answers [`Answer::Changed`].
+    Update {
+        #[serde(deserialize_with = "text")]
+        path: &'a str,
+        #[serde(borrow)]
+        fields: Fields<'a>,
+        guard: Guard,
+    },
+    /// Deletes a file, a symbolic link or an empty directory.
+    Remove {
+        #[serde(deserialize_with = "text")]
+        path: &'a str,
+        guard: Guard,
+    },
+    /// Renames. `to_guard` is for the entry that is replaced. Unlike [`Op::Rename`], it answers
+    /// [`Answer::Changed`], with the version of the entry that has moved.
+    Move {
+        #[serde(deserialize_with = "text")]
+        from: &'a str,
+        #[serde(deserialize_with = "text")]
+        to: &'a str,
+        replace: bool,
+        guard: Guard,
+        to_guard: Guard,
+    },
+    Lease {
+        #[serde(deserialize_with = "text")]
+        path: &'a str,
+        if_id: Option<u64>,
+        action: LeaseAction,
+    },
+    /// Sets a directory's quota.
+    Limit { path: &'a str, if_id: Option<u64>, names: Option<u64>, bytes: Option<u64> },
+    /// Answers [`Answer::FullStat`].
+    StatFull {
+        #[serde(deserialize_with = "text")]
+        path: &'a str,
+    },
+    /// Answers [`Answer::FullPage`]. [Large entries](FullEntry::places) make the page shorter than `limit`.
+    ListFull { path: &'a str, after: Option<&'a str>, limit: Option<u32> },
+    /// The [`Op::ListPart`] for an [`Op::ListFull`].
+    ListFullPart { path: &'a str, after: Option<&'a str>, limit: Option<u32>, wanted: Wanted<'a> },
 }
 
 /// Checks a path's encoding several times faster than the standard library does.
@@ -162,6 +222,7 @@ pub type Outcome = Result<Answer, Error>;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Answer {
     Done,
+    /// The new entry's version is its ID.
     Created {
         id: u64,
     },
@@ -196,33 +257,11 @@ pub enum Answer {
         more: bool,
     },
     Sizes(Sizes),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Kind {
-    File,
-    Directory,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Attributes {
-    pub kind: Kind,
-    pub id: u64,
-    /// Always zero for a directory.
-    pub size: u64,
-    pub mode: u32,
-    pub owner: u32,
-    /// When it was created, or last had its attributes set.
-    pub mtime_ms: u64,
-    pub version: u64,
-    pub lease: Option<Lease>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Lease {
-    pub token: u64,
-    pub remaining_ms: u64,
+    FullStat(Attributes, Box<Details>),
+    FullPage {
+        entries: Vec<FullEntry>,
+        more: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -282,7 +321,7 @@ pub enum Error {
         "a rename cannot make, move or replace a volume, or take this directory so far: copy it"
     )]
     CrossVolume,
-    #[error("the version has changed: stat it and try again")]
+    #[error("the entry has changed, or been replaced: stat it and try again")]
     VersionMismatch,
     #[error("the file is leased: give its token, or wait for the lease to end")]
     LeaseHeld,
@@ -308,6 +347,9 @@ impl<'a> Op<'a> {
                 | Op::Holdings { .. }
                 | Op::Sizes { .. }
                 | Op::ListPart { .. }
+                | Op::StatFull { .. }
+                | Op::ListFull { .. }
+                | Op::ListFullPart { .. }
         )
     }
 
@@ -325,6 +367,7 @@ impl<'a> Op<'a> {
                 | Op::Holdings { .. }
                 | Op::Sizes { .. }
                 | Op::ListPart { .. }
+                | Op::ListFullPart { .. }
         )
     }
 
@@ -332,6 +375,15 @@ impl<'a> Op<'a> {
     pub fn path(&self) -> &'a str {
         match *self {
             Op::Rename { from: path, .. }
+            | Op::Move { from: path, .. }
+            | Op::Make { path, .. }
+            | Op::Update { path, .. }
+            | Op::Remove { path, .. }
+            | Op::Lease { path, .. }
+            | Op::Limit { path, .. }
+            | Op::StatFull { path }
+            | Op::ListFull { path, .. }
+            | Op::ListFullPart { path, .. }
             | Op::Mkdir { path, .. }
             | Op::Create { path, .. }
             | Op::SetAttr { path, .. }
@@ -358,6 +410,25 @@ impl<'a> Op<'a> {
         }
     }
 
+    /// A rename's target.
+    #[inline]
+    pub fn destination(&self) -> Option<&'a str> {
+        if let Op::Rename { to, .. } | Op::Move { to, .. } = *self { Some(to) } else { None }
+    }
+
+    /// Whether the [`ROOT_PARTITION`] must take part when the path is a volume's, since it keeps a
+    /// copy of each volume's entry.
+    #[inline]
+    pub fn is_copied_to_catalogue(&self) -> bool {
+        matches!(
+            self.general(),
+            Op::Make { kind: Kind::Directory, .. }
+                | Op::Update { .. }
+                | Op::SetDirectory { .. }
+                | Op::Remove { .. }
+        )
+    }
+
     /// How many log positions it must own: one for each identifier that it may give out.
     pub fn width(&self) -> u32 {
         match *self {
@@ -368,18 +439,13 @@ impl<'a> Op<'a> {
 
     /// The partitions that it touches while its volumes are not split. A read touches one.
     pub fn route(&self) -> Route {
-        let home = partition_of(self.path());
-        let other = match *self {
-            Op::Rename { to, .. } => partition_of(to),
-            Op::Mkdir { path, .. }
-            | Op::SetAttr { path, .. }
-            | Op::SetDirectory { path, .. }
-            | Op::Delete { path, .. }
-                if path.len() == 1 + volume_of(path).len() =>
-            {
+        let (path, home) = (self.path(), partition_of(self.path()));
+        let other = match self.destination() {
+            Some(to) => partition_of(to),
+            None if self.is_copied_to_catalogue() && path.len() == 1 + volume_of(path).len() => {
                 ROOT_PARTITION
             }
-            _ => home,
+            None => home,
         };
         if other == home { Route::One(home) } else { Route::two(home, other) }
     }

@@ -4,7 +4,7 @@ use gridlog_machine::Participants;
 use gridlog_machine::codec::{self, Malformed};
 use serde::{Deserialize, Serialize};
 
-use super::{Answer, Entry, Error, Imported, MAX_CARRIED_BYTES, Op, Outcome};
+use super::{Answer, Entry, Error, FullEntry, Imported, MAX_CARRIED_BYTES, Op, Outcome};
 
 /// What may follow the operation in a command. A command without options has the defaults.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -79,7 +79,10 @@ pub fn decode_command(mut command: &[u8]) -> Result<(Op<'_>, Options), Malformed
     match op {
         Op::Import { .. } if !command.is_empty() => {
             (options.call, options.on_behalf_of) = codec::take(&mut command)?;
-            options.is_atomic = !command.is_empty() && codec::decode(command)?;
+            options.is_atomic = command == [u8::from(true)];
+            if !options.is_atomic {
+                codec::decode::<()>(command)?;
+            }
         }
         Op::Split { .. } | Op::Transfer { .. } if !command.is_empty() => {
             options.makes_room = codec::decode(command)?;
@@ -127,6 +130,8 @@ pub enum Reply {
         participants: Participants,
         misrouted: Option<u32>,
     },
+    /// The [`PagePart`](Reply::PagePart) for an [`Op::ListFull`].
+    FullPagePart(Vec<ListedRange<Vec<FullEntry>>>),
 }
 
 impl Reply {
@@ -184,6 +189,7 @@ pub enum Redirect {
 ///
 /// A part stops once it has one entry more than the page's limit, even within a range. So whoever
 /// joins the parts has a full page, and knows that more follow, before reaching anything left out.
+/// In a full page, and in the counts for one, an entry counts as its [places](FullEntry::places).
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ListedRange<Entries = Vec<Entry>> {
     pub start: String,

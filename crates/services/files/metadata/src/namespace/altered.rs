@@ -17,7 +17,7 @@ fn create(path: &str) -> Op<'_> {
 
 fn namespace() -> Namespace {
     let mut namespace = Namespace::new(partition_of("/v"));
-    let volume = super::entry::new_record(moment(1), crate::NewEntry::directory(""));
+    let volume = crate::NewEntry::directory("").record(moment(1));
     let place = namespace.store.locate(Path::of_stored("/v")).unwrap();
     namespace.store.set(&place, Some(&volume));
     for (position, op) in

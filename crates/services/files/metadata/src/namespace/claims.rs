@@ -47,7 +47,7 @@ impl Namespace {
             let entry = self.known_place(Path::of_stored(&path)).occupant.expect("it is known");
             if entry.record.is_placeholder() && owner_in(&table, &path) == self.partition {
                 let record = Record { mode: DEFAULT_DIRECTORY_MODE, version: 1, ..entry.record };
-                self.set_split_entry(id, Some(record));
+                self.set_split_entry(id, Some(&record));
             }
         }
     }

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::api::{
-    Answer, Error, MAX_NAME_BYTES, MAX_NUMBER, Op, Options, ROOT_PARTITION, Redirect, Reply,
-    decode_command,
+    Answer, Error, LeaseAction, MAX_NAME_BYTES, MAX_NUMBER, Op, Options, ROOT_PARTITION, Redirect,
+    Reply, decode_command,
 };
 use crate::path::Path;
 
@@ -34,35 +34,37 @@ impl<'a> Command<'a> {
     }
 }
 
+#[inline]
 fn is_in_range(op: Op<'_>) -> bool {
     let fit = |numbers: &[Option<u64>]| numbers.iter().all(|&number| number <= Some(MAX_NUMBER));
     let is_short = |after: Option<&str>| after.is_none_or(|after| after.len() <= MAX_NAME_BYTES);
-    match op {
-        Op::Create { size, .. } => fit(&[size]),
-        Op::SetAttr { size, if_version, token, .. } => fit(&[size, if_version, token]),
+    match op.general() {
+        Op::Make { kind, fields, .. } => fields.can_make(kind),
+        Op::Update { fields, guard, .. } => fields.are_in_range() && guard.is_in_range(),
         Op::SetDirectory { mtime_ms, if_version, .. } => fit(&[Some(mtime_ms), Some(if_version)]),
-        Op::Delete { if_version, token, .. } => fit(&[if_version, token]),
-        Op::Rename { token, to_token, .. } => fit(&[token, to_token]),
-        Op::LeaseAcquire { ttl_ms, .. } => ttl_ms != 0 && fit(&[Some(ttl_ms)]),
-        Op::LeaseRenew { token, ttl_ms, .. } => ttl_ms != Some(0) && fit(&[Some(token), ttl_ms]),
-        Op::LeaseRelease { token, .. } => fit(&[Some(token)]),
-        Op::QuotaSet { names, bytes, .. } => fit(&[names, bytes]),
-        Op::List { after, limit, .. } | Op::ListPart { after, limit, .. } => {
-            limit != Some(0) && is_short(after)
+        Op::Remove { guard, .. } => guard.is_in_range(),
+        Op::Move { guard, to_guard, .. } => guard.is_in_range() && to_guard.is_in_range(),
+        Op::Lease { if_id, action, .. } => {
+            let (token, ttl_ms) = match action {
+                LeaseAction::Acquire { ttl_ms } => (None, Some(ttl_ms)),
+                LeaseAction::Renew { token, ttl_ms } => (Some(token), ttl_ms),
+                LeaseAction::Release { token } => (Some(token), None),
+            };
+            ttl_ms != Some(0) && fit(&[if_id, token, ttl_ms])
         }
+        Op::Limit { if_id, names, bytes, .. } => fit(&[if_id, names, bytes]),
+        Op::List { after, limit, .. }
+        | Op::ListPart { after, limit, .. }
+        | Op::ListFull { after, limit, .. }
+        | Op::ListFullPart { after, limit, .. } => limit != Some(0) && is_short(after),
         Op::Routes { after, .. } => is_short(after),
         Op::Transfer { start, end, to, .. } => is_range(start, end) && to != ROOT_PARTITION,
         Op::Survey { start, end, .. } | Op::Sizes { start, end, .. } => is_range(start, end),
         Op::Table { after, .. } | Op::Holdings { after } => {
             after.is_none_or(|path| path.starts_with('/'))
         }
-        Op::Mkdir { .. }
-        | Op::Stat { .. }
-        | Op::QuotaGet { .. }
-        | Op::Import { .. }
-        | Op::Split { .. }
-        | Op::Merge { .. }
-        | Op::Holders { .. } => true,
+        // The others have only a path, but for an import, whose entries are checked as it is parsed.
+        _ => true,
     }
 }
 

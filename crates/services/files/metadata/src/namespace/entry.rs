@@ -2,18 +2,22 @@
 //!
 //! The rules are pure functions, which a transaction uses too. They run in the order that decides
 //! between errors: [`next_record`], then the quotas for its [`growth`], then [`check_space`].
+//!
+//! **Invariant: no two entries are given the same version.** A new entry's version is its ID, which is
+//! a position that its command owns. A changed entry's is the position at which the change takes
+//! effect. No other write takes effect there, and no earlier change to the entry has a later one.
 
 use gridlog_machine::{Growth, Moment};
 
-use super::Namespace;
 use super::command::Refusal;
 use super::ownership::Found;
-use crate::NewEntry;
+use super::{Namespace, format_3};
 use crate::api::{
-    Answer, DEFAULT_DIRECTORY_MODE, DEFAULT_FILE_MODE, Error, Kind, MAX_NUMBER, Op, Redirect,
+    Answer, DEFAULT_DIRECTORY_MODE, DEFAULT_FILE_MODE, DEFAULT_SYMLINK_MODE, Error, Fields, Guard,
+    Kind, LeaseAction, MAX_NUMBER, Op, Redirect,
 };
 use crate::path::Path;
-use crate::store::{DirectoryId, Grant, Place, Record, Usage};
+use crate::store::{DirectoryId, Grant, Place, Record, StoredDetails, Usage};
 
 impl Namespace {
     /// Carries out a write that needs no other partition.
@@ -28,12 +32,12 @@ impl Namespace {
             return Err(refusal_at_root(op).into());
         }
         let place = self.locate(path)?;
-        if place.parent == DirectoryId::ROOT && is_copied_to_catalogue(op) {
+        if place.parent == DirectoryId::ROOT && op.is_copied_to_catalogue() {
             return Err(Redirect::Misrouted.into());
         }
         let record = self.decide(at, op, &place)?;
         self.store.set(&place, record.as_ref());
-        Ok(answer(op, record))
+        Ok(answer(op, record.as_ref()))
     }
 
     /// Applies all the rules, and changes nothing. Returns what [`next_record`] does.
@@ -53,14 +57,6 @@ impl Namespace {
     }
 }
 
-/// Whether the catalogue must take part in this operation when its path is a volume's.
-pub fn is_copied_to_catalogue(op: Op<'_>) -> bool {
-    matches!(
-        op,
-        Op::Mkdir { .. } | Op::SetAttr { .. } | Op::SetDirectory { .. } | Op::Delete { .. }
-    )
-}
-
 /// The record that the entry should have after `op`, or `None` if it should be deleted.
 #[inline]
 pub fn next_record(
@@ -69,67 +65,95 @@ pub fn next_record(
     is_top_level: bool,
     found: Option<&Found>,
 ) -> Result<Option<Record>, Refusal> {
-    match (op, found) {
-        (Op::Mkdir { .. } | Op::Create { .. }, Some(_)) => Err(Error::Exists.into()),
-        (Op::Create { .. }, None) if is_top_level => Err(Error::Invalid.into()),
-        (Op::Mkdir { mode, owner, .. }, None) => {
-            Ok(Some(new_record(at, NewEntry { mode, owner, ..NewEntry::directory("") })))
+    match (op.general(), found) {
+        (Op::Make { .. }, Some(_)) => Err(Error::Exists.into()),
+        (Op::Make { kind: Kind::File | Kind::Symlink, .. }, None) if is_top_level => {
+            Err(Error::Invalid.into())
         }
-        (Op::Create { size, mode, owner, .. }, None) => {
-            let file = NewEntry::file("", size.unwrap_or(0));
-            Ok(Some(new_record(at, NewEntry { mode, owner, ..file })))
-        }
+        (Op::Make { kind, fields, .. }, None) => Ok(Some(new_record(at, kind, &fields))),
         (_, None) => Err(Error::NotFound.into()),
-        (Op::SetAttr { size, mode, owner, if_version, token, .. }, Some(Found { record, .. })) => {
-            if size.is_some() && record.kind == Kind::Directory {
-                return Err(Error::IsADirectory.into());
-            }
-            check_guards(record, if_version, token, at.log_ms)?;
-            Ok(Some(Record {
-                size: size.unwrap_or(record.size),
-                mode: mode.unwrap_or(record.mode),
-                owner: owner.unwrap_or(record.owner),
-                mtime_ms: at.wall_ms.min(MAX_NUMBER),
-                // Only a forged vote can make this wrap, and no partition stores version 0.
-                version: record.version.wrapping_add(1).min(MAX_NUMBER),
-                grant: record.live_grant(at.log_ms),
-                ..*record
-            }))
+        (Op::Update { fields, guard, .. }, Some(Found { record, .. })) => {
+            Ok(Some(updated(at, record, &fields, guard)?))
         }
         (
             Op::SetDirectory { mode, owner, mtime_ms, if_version, .. },
             Some(Found { record, .. }),
         ) => {
-            if record.kind != Kind::Directory {
+            if !record.is_directory() {
                 return Err(Error::NotADirectory.into());
             }
-            check_guards(record, Some(if_version), None, at.log_ms)?;
-            let version = (record.version + 1).min(MAX_NUMBER);
-            Ok(Some(Record { mode, owner, mtime_ms, version, ..*record }))
+            let (mode, owner, mtime_ms) = (Some(mode), Some(owner), Some(mtime_ms));
+            let guard = Guard { if_version: Some(if_version), ..Guard::default() };
+            Ok(Some(updated(
+                at,
+                record,
+                &Fields { mode, owner, mtime_ms, ..Fields::default() },
+                guard,
+            )?))
         }
-        (Op::Delete { if_version, token, .. }, Some(found)) => {
+        (Op::Remove { guard, .. }, Some(found)) => {
             if found.has_entries()? {
                 return Err(Error::NotEmpty.into());
             }
-            check_guards(&found.record, if_version, token, at.log_ms)?;
+            check_guard(&found.record, guard, at.log_ms)?;
             Ok(None)
         }
-        (_, Some(Found { record, .. })) => {
-            Ok(Some(Record { grant: next_grant(at, op, record)?, ..*record }))
+        (Op::Lease { if_id, action, .. }, Some(Found { record, .. })) => {
+            Ok(Some(Record { grant: next_grant(at, if_id, action, record)?, ..record.clone() }))
         }
+        (_, Some(_)) => Err(Error::Invalid.into()),
     }
 }
 
-/// The record for a new entry. Its name is not part of it.
-pub fn new_record(at: Moment, entry: NewEntry<'_>) -> Record {
-    let NewEntry { name: _, kind, size, mode, owner, mtime_ms } = entry;
-    let mode = mode.unwrap_or(match kind {
-        Kind::File => DEFAULT_FILE_MODE,
-        Kind::Directory => DEFAULT_DIRECTORY_MODE,
-    });
-    let mtime_ms = mtime_ms.unwrap_or(at.wall_ms.min(MAX_NUMBER));
-    let owner = owner.unwrap_or(0);
-    Record { kind, id: at.position.0, size, mode, owner, mtime_ms, version: 1, grant: None }
+/// The record for a new entry. The caller has checked that the fields [suit](Fields::can_make) it.
+#[inline]
+pub fn new_record(at: Moment, kind: Kind, fields: &Fields<'_>) -> Record {
+    let (size, default_mode) = match kind {
+        Kind::File => (fields.size.unwrap_or(0), DEFAULT_FILE_MODE),
+        Kind::Directory => (0, DEFAULT_DIRECTORY_MODE),
+        Kind::Symlink => {
+            (fields.data.map_or(0, |target| target.len() as u64), DEFAULT_SYMLINK_MODE)
+        }
+    };
+    let now_ms = at.wall_ms.min(MAX_NUMBER);
+    let record = Record {
+        size,
+        mode: fields.mode.unwrap_or(default_mode),
+        owner: fields.owner.unwrap_or(0),
+        group: fields.group.unwrap_or(0),
+        mtime_ms: fields.mtime_ms.unwrap_or(now_ms),
+        ctime_ms: now_ms,
+        details: StoredDetails::default().with(fields.data, fields.xattrs).expect("they fit"),
+        ..Record::blank(kind, at.position.0)
+    };
+    if format_3::governs(at) { format_3::made(record) } else { record }
+}
+
+#[inline]
+fn updated(at: Moment, old: &Record, fields: &Fields<'_>, guard: Guard) -> Result<Record, Error> {
+    match old.kind {
+        Kind::Directory if fields.size.is_some() => return Err(Error::IsADirectory),
+        Kind::Symlink if fields.size.is_some() || fields.data.is_some() => {
+            return Err(Error::Invalid);
+        }
+        _ => {}
+    }
+    let details = old.details.with(fields.data, fields.xattrs)?;
+    check_guard(old, guard, at.log_ms)?;
+    let now_ms = at.wall_ms.min(MAX_NUMBER);
+    let new = Record {
+        size: fields.size.unwrap_or(old.size),
+        mode: fields.mode.unwrap_or(old.mode),
+        owner: fields.owner.unwrap_or(old.owner),
+        group: fields.group.unwrap_or(old.group),
+        mtime_ms: fields.mtime_ms.unwrap_or(now_ms),
+        ctime_ms: now_ms,
+        version: at.commit.0,
+        grant: old.live_grant(at.log_ms),
+        details,
+        ..Record::blank(old.kind, old.id)
+    };
+    Ok(if format_3::governs(at) { format_3::changed(old, new) } else { new })
 }
 
 /// By how much a change of record raises the usage of the directories above.
@@ -146,13 +170,18 @@ pub fn check_space(
     new: Option<&Record>,
 ) -> Result<(), Error> {
     match (old, new) {
-        (None, Some(_)) if growth != Growth::Allowed => Err(Error::NoSpace),
-        // A new time and version may lengthen the record, but are left aside, because a client must
-        // be able to lower a size even when memory has run out.
-        (Some(old @ &Record { mtime_ms, version, .. }), Some(&new)) => {
-            check_growth(growth, old, &Record { mtime_ms, version, ..new })
+        _ if growth == Growth::Allowed => Ok(()),
+        (None, Some(_)) => Err(Error::NoSpace),
+        // A record of format 3 may be lengthened by a new time, version and layout. Those are left
+        // aside, because a client must be able to lower a size even when memory has run out.
+        (Some(old), Some(new @ &Record { mtime_ms, version, is_format_3, .. }))
+            if old.is_format_3 =>
+        {
+            let old = Record { mtime_ms, ctime_ms: mtime_ms, version, is_format_3, ..old.clone() };
+            check_growth(growth, &old, new)
         }
-        _ => Ok(()),
+        (Some(old), Some(new)) => check_growth(growth, old, new),
+        (_, None) => Ok(()),
     }
 }
 
@@ -164,35 +193,47 @@ pub fn check_growth(growth: Growth, old: &Record, new: &Record) -> Result<(), Er
 
 /// The lease that `file` has after a lease operation. A new lease's token is the position at which
 /// it takes effect, so tokens rise in the order in which leases are given.
-fn next_grant(at: Moment, op: Op<'_>, file: &Record) -> Result<Option<Grant>, Error> {
+fn next_grant(
+    at: Moment,
+    if_id: Option<u64>,
+    action: LeaseAction,
+    file: &Record,
+) -> Result<Option<Grant>, Error> {
     if file.kind == Kind::Directory {
         return Err(Error::IsADirectory);
     }
+    check_id(if_id, file.id)?;
     let grant =
         |token, term_ms| Grant { token, ends_ms: at.log_ms.saturating_add(term_ms), term_ms };
     let live = file.live_grant(at.log_ms);
     let held_with = |token| live.filter(|grant| grant.token == token).ok_or(Error::LeaseLost);
-    match op {
-        Op::LeaseAcquire { .. } if live.is_some() => Err(Error::LeaseHeld),
-        Op::LeaseAcquire { ttl_ms, .. } => Ok(Some(grant(at.commit.0, ttl_ms))),
-        Op::LeaseRenew { token, ttl_ms, .. } => {
+    match action {
+        LeaseAction::Acquire { .. } if live.is_some() => Err(Error::LeaseHeld),
+        LeaseAction::Acquire { ttl_ms } => Ok(Some(grant(at.commit.0, ttl_ms))),
+        LeaseAction::Renew { token, ttl_ms } => {
             held_with(token).map(|old| Some(grant(token, ttl_ms.unwrap_or(old.term_ms))))
         }
-        Op::LeaseRelease { token, .. } => held_with(token).map(|_| None),
-        _ => Err(Error::Invalid),
+        LeaseAction::Release { token } => held_with(token).map(|_| None),
     }
 }
 
-fn check_guards(
-    record: &Record,
-    if_version: Option<u64>,
-    token: Option<u64>,
-    log_ms: u64,
-) -> Result<(), Error> {
-    if if_version.is_some_and(|version| version != record.version) {
-        return Err(Error::VersionMismatch);
-    }
-    check_token(record.live_grant(log_ms), token)
+#[inline]
+fn check_guard(record: &Record, guard: Guard, log_ms: u64) -> Result<(), Error> {
+    check_is_expected(Some(record), guard)?;
+    check_token(record.live_grant(log_ms), guard.token)
+}
+
+/// Checks a guard's ID and version. Neither matches a name that is free.
+#[inline]
+pub fn check_is_expected(record: Option<&Record>, guard: Guard) -> Result<(), Error> {
+    let differs = |expected: Option<u64>, found| expected.is_some() && expected != found;
+    let is_other = differs(guard.if_id, record.map(|it| it.id))
+        || differs(guard.if_version, record.map(|it| it.version));
+    if is_other { Err(Error::VersionMismatch) } else { Ok(()) }
+}
+
+pub fn check_id(if_id: Option<u64>, id: u64) -> Result<(), Error> {
+    if if_id.is_some_and(|expected| expected != id) { Err(Error::VersionMismatch) } else { Ok(()) }
 }
 
 /// Checks a write's fencing token against the live lease. A token fails even when there is no live
@@ -206,23 +247,22 @@ pub fn check_token(live: Option<Grant>, token: Option<u64>) -> Result<(), Error>
 }
 
 /// The answer to a successful `op`, given the record that it produced.
-pub fn answer(op: Op<'_>, record: Option<Record>) -> Answer {
-    match (op, record) {
-        (Op::Mkdir { .. } | Op::Create { .. }, Some(Record { id, .. })) => Answer::Created { id },
-        (Op::SetAttr { .. } | Op::SetDirectory { .. }, Some(Record { version, .. })) => {
+#[inline]
+pub fn answer(op: Op<'_>, record: Option<&Record>) -> Answer {
+    match (op.general(), record) {
+        (Op::Make { .. }, Some(&Record { id, .. })) => Answer::Created { id },
+        (Op::Update { .. } | Op::SetDirectory { .. }, Some(&Record { version, .. })) => {
             Answer::Changed { version }
         }
-        (_, Some(Record { grant: Some(Grant { token, .. }), .. })) => Answer::Leased { token },
+        (_, Some(&Record { grant: Some(Grant { token, .. }), .. })) => Answer::Leased { token },
         _ => Answer::Done,
     }
 }
 
 pub fn refusal_at_root(op: Op<'_>) -> Error {
-    match op {
-        Op::Mkdir { .. } | Op::Create { .. } => Error::Exists,
-        Op::LeaseAcquire { .. } | Op::LeaseRenew { .. } | Op::LeaseRelease { .. } => {
-            Error::IsADirectory
-        }
+    match op.general() {
+        Op::Make { .. } => Error::Exists,
+        Op::Lease { .. } => Error::IsADirectory,
         _ => Error::Invalid,
     }
 }

@@ -1,5 +1,6 @@
 //! Decodes just the start of an operation, to prefetch the memory that it will need.
 
+use gridlog_machine::codec;
 use serde::Deserialize;
 
 use crate::search::last_slash;
@@ -22,13 +23,35 @@ pub enum OperationHeader<'a> {
     Stat(&'a [u8]),
     List(&'a [u8], Option<&'a [u8]>),
     QuotaGet(&'a [u8]),
+    #[serde(skip)]
+    StatFull(&'a [u8]),
 }
+
+/// The number of [`Op::Make`](crate::api::Op::Make). The operations from there on are decoded as the
+/// short ones that touch the same memory.
+const FIRST_GENERAL: u8 = 24;
 
 impl<'a> OperationHeader<'a> {
     /// Decodes the header of `op`, and returns it with the bytes that follow.
     #[inline]
     pub fn of(op: &'a [u8]) -> Option<(Self, &'a [u8])> {
-        postcard::take_from_bytes(op).ok()
+        let Some((&variant @ FIRST_GENERAL.., mut rest)) = op.split_first() else {
+            return postcard::take_from_bytes(op).ok();
+        };
+        use OperationHeader::*;
+        let path = codec::take(&mut rest).ok()?;
+        let header = match variant - FIRST_GENERAL {
+            0 => Create(path),
+            1 => SetAttr(path),
+            2 => Delete(path),
+            3 => Rename(path, codec::take(&mut rest).ok()?),
+            4 => LeaseAcquire(path),
+            5 => QuotaSet(path),
+            6 => StatFull(path),
+            7 => List(path, codec::take(&mut rest).ok()?),
+            _ => return None,
+        };
+        Some((header, rest))
     }
 
     #[inline]
@@ -46,7 +69,7 @@ impl<'a> OperationHeader<'a> {
             QuotaGet(path) | QuotaSet(path) => {
                 return requests.push(PrefetchRequest::new(store, path, &[], Reach::Entry));
             }
-            Stat(path) => (path, Reach::Entry),
+            Stat(path) | StatFull(path) => (path, Reach::Entry),
             SetAttr(path) | LeaseAcquire(path) | LeaseRenew(path) | LeaseRelease(path) => {
                 (path, Reach::Change)
             }
@@ -73,10 +96,8 @@ fn add_for_entry<'a>(
 
 #[cfg(test)]
 mod tests {
-    use gridlog_machine::codec;
-
     use super::*;
-    use crate::api::Op;
+    use crate::api::{Op, Wanted};
 
     #[test]
     fn operations_are_seen_for_what_they_are() {
@@ -94,5 +115,26 @@ mod tests {
         ] {
             assert_eq!(OperationHeader::of(&codec::encode(&op)).unwrap().0, header);
         }
+    }
+
+    #[test]
+    fn a_general_operation_is_seen_as_its_short_form() {
+        let (path, after, limit, token) = ("/a/b", Some("x"), None, None);
+        let header =
+            |op: Op<'_>| format!("{:?}", OperationHeader::of(&codec::encode(&op)).map(|it| it.0));
+        for op in [
+            Op::Create { path, size: None, mode: None, owner: None },
+            Op::Delete { path, if_version: None, token },
+            Op::Rename { from: path, to: "/c", replace: true, token, to_token: token },
+            Op::LeaseAcquire { path, ttl_ms: 1 },
+            Op::QuotaSet { path, names: None, bytes: None },
+        ] {
+            assert_eq!(header(op.general()), header(op));
+        }
+        assert_eq!(
+            header(Op::ListFull { path, after, limit }),
+            header(Op::List { path, after, limit })
+        );
+        assert_eq!(header(Op::ListFullPart { path, after, limit, wanted: Wanted::Counts }), "None");
     }
 }

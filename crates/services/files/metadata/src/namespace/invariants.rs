@@ -175,7 +175,6 @@ mod tests {
     use super::*;
     use crate::NewEntry;
     use crate::layout::Ranges;
-    use crate::namespace::entry::new_record;
 
     const OWNER: Option<PartitionId> = Some(PartitionId(1));
 
@@ -208,7 +207,7 @@ mod tests {
     #[test]
     fn an_audit_covers_the_store() {
         let (mut namespace, volume) = (namespace(), Path::of_stored("/v"));
-        let record = new_record(Moment::new(Position(3), 1, 0, 0), NewEntry::directory("v"));
+        let record = NewEntry::directory("v").record(Moment::new(Position(3), 1, 0, 0));
         let place = namespace.store.locate(volume).unwrap();
         namespace.store.set(&place, Some(&record));
         assert_eq!(namespace.audit(), Ok(()));

@@ -12,8 +12,8 @@ use gridlog_machine::codec;
 use super::Namespace;
 use super::command::{Command, Refusal};
 use crate::api::{
-    COUNTED_PAGES, Entry, ListedRange, MAX_PAGE_ENTRIES, Op, ROOT_PARTITION, Redirect, Reply,
-    Wanted,
+    Answer, COUNTED_PAGES, Entry, FullEntry, ListedRange, MAX_PAGE_ENTRIES, Op, ROOT_PARTITION,
+    Redirect, Reply, Wanted,
 };
 use crate::layout::NameRange;
 use crate::path::Path;
@@ -37,14 +37,8 @@ impl Namespace {
         limit: Option<u32>,
         result: &mut Vec<u8>,
     ) -> Result<(), Refusal> {
-        let (directory, after) = (self.resolve(path)?, after.unwrap_or(""));
-        let range = self.split(directory).map(|split| split.row.ranges.containing(after));
-        let owner = if path.is_root() { Some(ROOT_PARTITION) } else { Some(self.partition) };
-        if range.map_or(owner, |range| range.owner) != Some(self.partition) {
-            return Err(Redirect::Misrouted.into());
-        }
-        let (entries, start) = (&self.store.directory(directory).entries, result.len());
-        let end = range.and_then(|range| range.end);
+        let (after, start) = (after.unwrap_or(""), result.len());
+        let (entries, end) = self.range_of_page(path, after)?;
         let has_more = append_page(entries, (after, end), page_limit(limit), log_ms, result);
         // Even if the page is full, only the later ranges can say whether more follows.
         if end.is_some() && !has_more {
@@ -54,15 +48,52 @@ impl Namespace {
         Ok(())
     }
 
+    pub(super) fn list_full(
+        &self,
+        log_ms: u64,
+        path: Path<'_>,
+        after: Option<&str>,
+        limit: Option<u32>,
+    ) -> Result<Answer, Refusal> {
+        let (after, limit) = (after.unwrap_or(""), page_limit(limit));
+        let (tree, end) = self.range_of_page(path, after)?;
+        let range = NameRange { start: after, end, owner: None };
+        let listed = gather(tree, [range].into_iter(), after, limit + 1, list_full(log_ms, limit));
+        let mut entries = Vec::from_iter(listed.into_iter().flat_map(|range| range.entries));
+        let more = entries.iter().map(|entry| entry.places(limit)).sum::<usize>() > limit;
+        if end.is_some() && !more {
+            return Err(Redirect::SpansRanges.into());
+        }
+        entries.truncate(entries.len() - usize::from(more));
+        Ok(Answer::FullPage { entries, more })
+    }
+
+    /// The entries of a directory, and where the range ends in which a page after `after` starts.
+    #[inline]
+    fn range_of_page(&self, path: Path<'_>, after: &str) -> Result<(&Tree, Option<&str>), Refusal> {
+        let directory = self.resolve(path)?;
+        let range = self.split(directory).map(|split| split.row.ranges.containing(after));
+        let owner = if path.is_root() { Some(ROOT_PARTITION) } else { Some(self.partition) };
+        if range.map_or(owner, |range| range.owner) != Some(self.partition) {
+            return Err(Redirect::Misrouted.into());
+        }
+        Ok((&self.store.directory(directory).entries, range.and_then(|range| range.end)))
+    }
+
     /// This partition's part of a page, if the query is for one and it knows the directory to be split.
     pub(super) fn page_part(&self, log_ms: u64, query: Command<'_>) -> Option<Reply> {
         let (after, limit, wanted) = match query.op {
-            Op::List { after, limit, .. } => (after.unwrap_or(""), limit, None),
-            Op::ListPart { after, limit, wanted, .. } => (after.unwrap_or(""), limit, Some(wanted)),
+            Op::List { after, limit, .. } | Op::ListFull { after, limit, .. } => {
+                (after, limit, None)
+            }
+            Op::ListPart { after, limit, wanted, .. }
+            | Op::ListFullPart { after, limit, wanted, .. } => (after, limit, Some(wanted)),
             _ => return None,
         };
+        let is_full = matches!(query.op, Op::ListFull { .. } | Op::ListFullPart { .. });
+        let (after, limit) = (after.unwrap_or(""), page_limit(limit));
         let directory = self.resolve(query.path).ok()?;
-        let (tree, most) = (&self.store.directory(directory).entries, page_limit(limit) + 1);
+        let (tree, most) = (&self.store.directory(directory).entries, limit + 1);
         let is_wanted = |range: &NameRange<'_>| {
             range.owner == Some(self.partition)
                 && range.end.is_none_or(|end| after < end)
@@ -70,26 +101,57 @@ impl Namespace {
         };
         let ranges = self.split(directory)?.row.ranges.iter().filter(is_wanted);
         Some(if wanted == Some(Wanted::Counts) {
-            let count = |count: &mut usize, _: &[u8], _: Packed<'_>| *count += 1;
+            let count = |count: &mut usize, name: &[u8], packed: Packed<'_>| {
+                let places =
+                    if is_full { full_entry(name, packed, log_ms).places(limit) } else { 1 };
+                *count += places;
+                places
+            };
             Reply::PageCounts(gather(tree, ranges, after, COUNTED_PAGES * most, count))
+        } else if is_full {
+            Reply::FullPagePart(gather(tree, ranges, after, most, list_full(log_ms, limit)))
         } else {
             let list = |entries: &mut Vec<Entry>, name: &[u8], packed: Packed<'_>| {
-                let name = str::from_utf8(name).expect("names are checked before they are kept");
-                let attributes = packed.unpack().attributes(log_ms);
-                entries.push(Entry { name: name.into(), attributes });
+                entries.push(entry(name, packed, log_ms));
+                1
             };
             Reply::PagePart(gather(tree, ranges, after, most, list))
         })
     }
 }
 
-/// Adds each entry beyond `after` to the listing of its range, until `most` have been added.
+fn entry(name: &[u8], packed: Packed<'_>, log_ms: u64) -> Entry {
+    let name = str::from_utf8(name).expect("names are checked before they are kept");
+    Entry { name: name.into(), attributes: packed.unpack().attributes(log_ms) }
+}
+
+fn full_entry(name: &[u8], packed: Packed<'_>, log_ms: u64) -> FullEntry {
+    let Entry { name, attributes } = entry(name, packed, log_ms);
+    let details = codec::decode(packed.details()).expect("only sound details are stored");
+    FullEntry { name, attributes, details }
+}
+
+/// What [`gather`] needs to list the entries of a full page.
+fn list_full(
+    log_ms: u64,
+    limit: usize,
+) -> impl Fn(&mut Vec<FullEntry>, &[u8], Packed<'_>) -> usize {
+    move |entries, name, packed| {
+        let entry = full_entry(name, packed, log_ms);
+        let places = entry.places(limit);
+        entries.push(entry);
+        places
+    }
+}
+
+/// Adds each entry beyond `after` to the listing of its range, until `most` places of the page are
+/// taken. `add` says how many an entry takes.
 fn gather<'a, Entries: Default>(
     tree: &Tree,
     ranges: impl Iterator<Item = NameRange<'a>>,
     after: &str,
     mut most: usize,
-    add: impl Fn(&mut Entries, &[u8], Packed<'_>),
+    add: impl Fn(&mut Entries, &[u8], Packed<'_>) -> usize,
 ) -> Vec<ListedRange<Entries>> {
     let mut part = Vec::new();
     for NameRange { start, end, .. } in ranges {
@@ -99,8 +161,7 @@ fn gather<'a, Entries: Default>(
                 return Break(());
             }
             if name != after.as_bytes() {
-                add(&mut entries, name, Packed(value));
-                most -= 1;
+                most = most.saturating_sub(add(&mut entries, name, Packed(value)));
             }
             Continue(())
         });

@@ -18,16 +18,12 @@ const AFTER_SUBTREE: u8 = 1;
 /// A command that is invalid, or names `/`, changes nothing and so locks nothing.
 pub fn add(command: &[u8], is_transaction: bool, locks: &mut Locks) {
     let Ok(Command { op, path, options }) = Command::parse(command) else { return };
-    match op {
+    match op.general() {
         _ if op.is_read() || path.is_root() => {}
-        Op::SetAttr { .. }
-        | Op::SetDirectory { .. }
-        | Op::LeaseAcquire { .. }
-        | Op::LeaseRenew { .. }
-        | Op::LeaseRelease { .. } => add_entry(path, locks),
+        Op::Update { .. } | Op::SetDirectory { .. } | Op::Lease { .. } => add_entry(path, locks),
         // On its own it looks at the reservations below. A transaction waits for them to end.
-        Op::QuotaSet { .. } if !is_transaction => add_entry(path, locks),
-        Op::Rename { to, .. } => {
+        Op::Limit { .. } if !is_transaction => add_entry(path, locks),
+        Op::Move { to, .. } => {
             if let Some(to) = Path::parse(to).ok().filter(|to| !to.is_root()) {
                 add_subtree(path, locks);
                 add_subtree(to, locks);

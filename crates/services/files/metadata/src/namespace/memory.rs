@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 use gridlog_machine::{PartitionId, StateMachine};
 
 use super::Namespace;
-use crate::api::{Op, ROOT_PARTITION, decode_command, partition_of};
+use crate::api::{ROOT_PARTITION, decode_command, partition_of};
 use crate::store::{DirectoryId, EntryId, Packed};
 
 /// A split directory takes about as much memory as this many entries.
@@ -17,8 +17,9 @@ const ENTRIES_PER_SPLIT_DIRECTORY: u64 = 10;
 /// The home of the volume that `command` can make larger. The catalogue pays for itself.
 pub fn account_of(here: PartitionId, command: &[u8]) -> PartitionId {
     match decode_command(command) {
-        Ok((Op::Rename { to, .. }, _)) if here != ROOT_PARTITION => partition_of(to),
-        Ok((op, _)) if here != ROOT_PARTITION => partition_of(op.path()),
+        Ok((op, _)) if here != ROOT_PARTITION => {
+            partition_of(op.destination().unwrap_or(op.path()))
+        }
         _ => here,
     }
 }

@@ -23,6 +23,7 @@ mod checkpoint;
 mod claims;
 mod command;
 mod entry;
+mod format_3;
 mod header;
 mod import;
 mod invariants;
@@ -60,7 +61,7 @@ use self::quota::{Counts, Pending};
 use self::rename::Rename;
 use self::spread::SpreadHistory;
 use crate::api::{Error, Op, Redirect, Reply, decode_command, is_redirect, volume_of};
-use crate::change::{self, Change};
+use crate::change;
 use crate::layout::Layout;
 use crate::search::count_slashes;
 use crate::store::{self, EntryId, Store, Usage};
@@ -198,7 +199,7 @@ impl Transactions for Namespace {
 
 impl ChangeFeed for Namespace {
     fn describe_change(command: &[u8], result: &[u8], change: &mut Vec<u8>) {
-        change::of(command, result).iter().for_each(|it| codec::append(it, change));
+        change::describe(command, result, change);
     }
 
     fn topics(&self, _here: PartitionId, command: &[u8]) -> Participants {
@@ -211,10 +212,7 @@ impl ChangeFeed for Namespace {
 
     /// The filter is the path that is watched.
     fn show_change(filter: &[u8], change: &[u8], shown: &mut Vec<u8>) {
-        if let (Ok(path), Ok(change)) = (str::from_utf8(filter), codec::decode::<Change<_>>(change))
-        {
-            change.seen_from(path).iter().for_each(|it| codec::append(it, shown));
-        }
+        change::show(filter, change, shown);
     }
 }
 
@@ -328,6 +326,9 @@ impl Namespace {
             LogFormat::V1 => self.admit_in_release_0_1(command)?,
             _ => Command::parse(command)?,
         };
+        if format_3::governs(at) {
+            format_3::check_is_known(op, options)?;
+        }
         let answer = match op {
             Op::Import { count, items, .. } => {
                 let import = Import::parse(path, count, items)?;
@@ -339,9 +340,12 @@ impl Namespace {
                     None => reply,
                 });
             }
-            Op::Rename { .. } => self.rename(at, &Rename::parse(op, path)?),
+            Op::Rename { .. } | Op::Move { .. } => self.rename(at, &Rename::parse(op, path)?),
             Op::QuotaSet { names, bytes, .. } => {
-                self.set_quota(at, path, Usage::limited_to(names, bytes))
+                self.set_quota(at, path, None, Usage::limited_to(names, bytes))
+            }
+            Op::Limit { if_id, names, bytes, .. } => {
+                self.set_quota(at, path, if_id, Usage::limited_to(names, bytes))
             }
             Op::Split { .. } | Op::Transfer { .. } | Op::Merge { .. } => {
                 Err(Redirect::NeedsHome.into())

@@ -14,7 +14,7 @@ use crate::path::Path;
 use crate::store::{DirectoryId, Place, Record, Usage};
 
 /// An entry, as the rules for writes need to know it.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Found {
     pub record: Record,
     /// What it counts for in the directories above, with all that is below it. For a split
@@ -85,6 +85,9 @@ impl Namespace {
     pub(super) fn found(&self, place: &Place<'_>) -> Option<Found> {
         let occupant = place.occupant.as_ref()?;
         let is_split = occupant.contents.is_some_and(|contents| self.split(contents).is_some());
-        Some(Found { record: occupant.record, weight: (!is_split).then_some(occupant.weight) })
+        Some(Found {
+            record: occupant.record.clone(),
+            weight: (!is_split).then_some(occupant.weight),
+        })
     }
 }

@@ -96,9 +96,9 @@ impl Namespace {
     }
 
     /// Gives a split directory its true entry, or with `None` leaves a placeholder in its place.
-    pub(super) fn set_split_entry(&mut self, id: EntryId, record: Option<Record>) {
+    pub(super) fn set_split_entry(&mut self, id: EntryId, record: Option<&Record>) {
         let path = self.layout.path_of(id);
-        self.set_entry(Path::of_stored(&path), Some(&record.unwrap_or(Record::placeholder(id))));
+        self.set_entry(Path::of_stored(&path), Some(record.unwrap_or(&Record::placeholder(id))));
     }
 
     /// Removes a split directory that has nothing in it here, with its entry or its placeholder.
@@ -126,7 +126,7 @@ impl Namespace {
             let is_needed = split.row.ledger.is_some() || !split.children.is_empty();
             self.store.set_limits(directories[&id], Usage::ZERO);
             let place = self.store.place(directories[&split.row.parent], &split.row.name);
-            if !is_needed && place.occupant.expect("it is known").record.is_placeholder() {
+            if !is_needed && place.record().expect("it is known").is_placeholder() {
                 self.store.set_uncharged(&place, None);
                 self.remove_row(id);
             }

@@ -16,6 +16,8 @@ use crate::store::{self, Packed};
 
 /// The encoded prefix of `Ok(Answer::Stat(..))`. Every test that decodes that answer checks it.
 const OK_STAT: [u8; 2] = [0, 4];
+/// The same for [`Answer::FullStat`].
+const OK_FULL_STAT: [u8; 2] = [0, 14];
 
 const USUAL_PAGE_BYTES: usize = 8 << 10;
 
@@ -25,7 +27,9 @@ const ROOT: Attributes = Attributes {
     size: 0,
     mode: DEFAULT_DIRECTORY_MODE,
     owner: 0,
+    group: 0,
     mtime_ms: 0,
+    ctime_ms: 0,
     version: 1,
     lease: None,
 };
@@ -81,6 +85,13 @@ impl Namespace {
             Op::List { after, limit, .. } | Op::ListPart { after, limit, .. } => {
                 return self.list(log_ms, path, after, limit, result);
             }
+            Op::StatFull { .. } if path.is_root() => Answer::FullStat(ROOT, Box::default()),
+            Op::StatFull { .. } => {
+                return self.stat(path).map(|it| append_full_stat(it, log_ms, result));
+            }
+            Op::ListFull { after, limit, .. } | Op::ListFullPart { after, limit, .. } => {
+                self.list_full(log_ms, path, after, limit)?
+            }
             Op::QuotaGet { .. } => self.quota(path)?,
             Op::Routes { after, extra_bytes, .. } => {
                 self.routes(path, after.unwrap_or(""), extra_bytes)?
@@ -108,6 +119,12 @@ impl Namespace {
             Some(found) => Ok(found),
         }
     }
+}
+
+fn append_full_stat(found: Packed<'_>, log_ms: u64, result: &mut Vec<u8>) {
+    result.extend_from_slice(&OK_FULL_STAT);
+    found.append_attributes(log_ms, result);
+    result.extend_from_slice(found.details());
 }
 
 #[inline]

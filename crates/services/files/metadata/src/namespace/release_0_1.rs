@@ -29,7 +29,7 @@ pub enum ReadSet {
 }
 
 /// The existing entry at the source or the target of a rename.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct End {
     record: Record,
     live_grant: Option<Grant>,
@@ -37,7 +37,7 @@ pub struct End {
 }
 
 /// The entry that a rename would replace, and the limits that apply there.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Target {
     occupant: Option<End>,
     room: Usage,
@@ -46,26 +46,28 @@ pub struct Target {
 
 impl End {
     fn at(place: &Place<'_>, log_ms: u64) -> Option<End> {
-        place.occupant.map(|occupant| End {
-            record: occupant.record,
+        place.occupant.as_ref().map(|occupant| End {
+            record: occupant.record.clone(),
             live_grant: occupant.record.live_grant(log_ms),
             weight: occupant.weight,
         })
     }
 
-    fn found(self) -> Found {
-        Found { record: self.record, weight: Some(self.weight) }
+    fn found(&self) -> Found {
+        Found { record: self.record.clone(), weight: Some(self.weight) }
     }
 
     /// A lease was judged when the read set was made. At time zero, this has it just if it lived.
-    fn with_lease_judged(self) -> Found {
-        Found { record: Record { grant: self.live_grant, ..self.record }, ..self.found() }
+    fn with_lease_judged(&self) -> Found {
+        Found { record: Record { grant: self.live_grant, ..self.record.clone() }, ..self.found() }
     }
 }
 
 /// Decodes a command of that release, which had neither options nor operations on the layout.
 fn parse(bytes: &[u8]) -> Result<Command<'_>, Error> {
-    let is_known = codec::decode::<Op<'_>>(bytes).is_ok_and(|op| !op.is_about_layout());
+    let is_known = codec::decode::<Op<'_>>(bytes).is_ok_and(|op| {
+        !op.is_about_layout() && super::format_3::check_is_known(op, Default::default()).is_ok()
+    });
     if is_known { Command::parse(bytes) } else { Err(Error::Invalid) }
 }
 
@@ -79,13 +81,14 @@ fn error(refusal: Refusal) -> Error {
 
 /// Decides a rename between two partitions, and returns the record that is to move.
 fn judge(rename: &Rename<'_>, source: Option<End>, target: &Target) -> Result<Record, Error> {
-    let [from, to] = [source, target.occupant].map(|end| end.map(End::with_lease_judged));
+    let [from, to] =
+        [&source, &target.occupant].map(|end| end.as_ref().map(End::with_lease_judged));
     let moved = rename.check(0, LogFormat::V1, from, to).map_err(error)?;
     let (mut moved, source) = moved.zip(source).ok_or(Error::Invalid)?;
     if !moved.growth.fits(target.room) {
         return Err(Error::QuotaExceeded);
     }
-    (moved.source, moved.replaced) = (source.found(), target.occupant.map(End::found));
+    (moved.source, moved.replaced) = (source.found(), target.occupant.as_ref().map(End::found));
     rename.check_space(target.growth, &moved, true).map(|()| source.record)
 }
 
@@ -144,7 +147,8 @@ impl Namespace {
                 ((participant == Participant::Second).then_some(moved), Answer::Done)
             }
             [ReadSet::Volume(record), ReadSet::CatalogueAgrees] => {
-                (record, entry::answer(op, record))
+                let answer = entry::answer(op, record.as_ref());
+                (record, answer)
             }
             _ => return Err(Error::Invalid),
         };
@@ -178,13 +182,14 @@ impl Namespace {
         let place = self.store.locate(path).map_err(|_| Error::Invalid)?;
         let kind = if place.parent == DirectoryId::ROOT { Kind::Directory } else { Kind::File };
         let is_possible = record
+            .as_ref()
             .is_none_or(|new| new.is_sound() && !new.is_placeholder() && new.kind == kind)
-            && place.occupant.is_none_or(|old| match record {
+            && place.occupant.as_ref().is_none_or(|old| match &record {
                 Some(new) if kind == Kind::Directory => new.id == old.record.id,
                 _ => old.record.kind == kind && !old.has_entries(),
             });
-        let size = |record: Option<Record>| record.map_or(0, |record| record.size);
-        let growth = size(record).saturating_sub(size(place.occupant.map(|old| old.record)));
+        let size = |record: Option<&Record>| record.map_or(0, |record| record.size);
+        let growth = size(record.as_ref()).saturating_sub(size(place.record()));
         if !is_possible || growth > self.free_room(place.parent, DirectoryId::ROOT).bytes {
             return Err(Error::Invalid);
         }

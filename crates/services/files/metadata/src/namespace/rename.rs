@@ -6,20 +6,22 @@
 
 use gridlog_machine::{Growth, LogFormat, Moment};
 
-use super::Namespace;
 use super::command::Refusal;
-use super::entry::{check_growth, check_token};
+use super::entry::{check_growth, check_is_expected, check_token};
 use super::ownership::Found;
-use crate::api::{Answer, Error, Kind, Op};
+use super::{Namespace, format_3};
+use crate::api::{Answer, Error, Guard, Kind, Op};
 use crate::path::Path;
-use crate::store::{DirectoryId, Place, Usage};
+use crate::store::{DirectoryId, Place, Record, Usage};
 
 pub struct Rename<'a> {
     pub from: Path<'a>,
     pub to: Path<'a>,
     replace: bool,
-    token: Option<u64>,
-    to_token: Option<u64>,
+    guard: Guard,
+    to_guard: Guard,
+    /// Whether its answer has the version.
+    is_general: bool,
 }
 
 /// A rename that has passed the checks which come before the quotas.
@@ -31,16 +33,30 @@ pub struct Move {
     pub growth: Usage,
 }
 
+impl Move {
+    /// The record that the entry must be given once it has moved, if that differs. A version from
+    /// format 3 may be the same as that of an entry which had the new name before, so it is replaced.
+    #[inline]
+    pub fn renewed(&self, at: Moment) -> Option<Record> {
+        let record = &self.source.record;
+        (record.is_format_3 && !format_3::governs(at)).then(|| Record {
+            version: at.commit.0,
+            is_format_3: false,
+            ..record.clone()
+        })
+    }
+}
+
 impl<'a> Rename<'a> {
     pub fn parse(op: Op<'a>, from: Path<'a>) -> Result<Self, Error> {
-        let Op::Rename { to, replace, token, to_token, .. } = op else {
+        let Op::Move { to, replace, guard, to_guard, .. } = op.general() else {
             return Err(Error::Invalid);
         };
         let to = Path::parse(to)?;
         if from.is_root() || to.is_root() {
             return Err(Error::Invalid);
         }
-        Ok(Rename { from, to, replace, token, to_token })
+        Ok(Rename { from, to, replace, guard, to_guard, is_general: matches!(op, Op::Move { .. }) })
     }
 
     pub fn crosses_volumes(&self) -> bool {
@@ -67,16 +83,28 @@ impl<'a> Rename<'a> {
         if replaced.is_some() && !self.replace {
             return Err(Error::Exists.into());
         }
+        let old = replaced.as_ref().map(|old| &old.record);
+        let check_are_expected = || {
+            check_is_expected(Some(&source.record), self.guard)?;
+            check_is_expected(old, self.to_guard)
+        };
         if self.from == self.to {
+            check_are_expected()?;
             return Ok(None);
         }
         self.check_shape(&source, replaced.as_ref())?;
         self.check_volumes(source.record.kind, format)?;
-        check_token(source.record.live_grant(log_ms), self.token)?;
-        check_token(replaced.and_then(|old| old.record.live_grant(log_ms)), self.to_token)?;
+        check_are_expected()?;
+        check_token(source.record.live_grant(log_ms), self.guard.token)?;
+        check_token(old.and_then(|old| old.live_grant(log_ms)), self.to_guard.token)?;
         let weight = source.weight()?;
-        let freed = replaced.map_or(Ok(Usage::ZERO), |old| old.weight())?;
+        let freed = replaced.as_ref().map_or(Ok(Usage::ZERO), |old| old.weight())?;
         Ok(Some(Move { source, replaced, weight, growth: weight - freed }))
+    }
+
+    /// The answer, given the version that the entry has afterwards.
+    pub fn answer(&self, version: u64) -> Answer {
+        if self.is_general { Answer::Changed { version } } else { Answer::Done }
     }
 
     /// Refuses what rename(2) refuses, such as moving a directory into itself or replacing one that
@@ -89,9 +117,9 @@ impl<'a> Rename<'a> {
             return Err(Error::NotEmpty.into());
         }
         let Some(replaced) = replaced else { return Ok(()) };
-        match (source.record.kind, replaced.record.kind) {
-            (Kind::Directory, Kind::File) => Err(Error::NotADirectory.into()),
-            (Kind::File, Kind::Directory) => Err(Error::IsADirectory.into()),
+        match (source.record.is_directory(), replaced.record.is_directory()) {
+            (true, false) => Err(Error::NotADirectory.into()),
+            (false, true) => Err(Error::IsADirectory.into()),
             _ if replaced.has_entries()? => Err(Error::NotEmpty.into()),
             _ => Ok(()),
         }
@@ -106,7 +134,7 @@ impl<'a> Rename<'a> {
         let names_a_volume = self.from.depth() == 1 || self.to.depth() == 1;
         match kind {
             Kind::Directory if names_a_volume || format == LogFormat::V1 => Err(Error::CrossVolume),
-            Kind::File if names_a_volume => Err(Error::Invalid),
+            Kind::File | Kind::Symlink if names_a_volume => Err(Error::Invalid),
             _ => Ok(()),
         }
     }
@@ -120,8 +148,8 @@ impl<'a> Rename<'a> {
         moved: &Move,
         is_arriving: bool,
     ) -> Result<(), Error> {
-        let is_refused = match (moved.replaced, is_arriving) {
-            (Some(old), true) if old.record.kind == Kind::File => {
+        let is_refused = match (&moved.replaced, is_arriving) {
+            (Some(old), true) if !old.record.is_directory() => {
                 return check_growth(growth, &old.record, &moved.source.record);
             }
             (_, true) => growth != Growth::Allowed,
@@ -139,15 +167,16 @@ impl Namespace {
     /// Carries out a rename that needs no other partition.
     pub(super) fn rename(&mut self, at: Moment, rename: &Rename<'_>) -> Result<Answer, Refusal> {
         let (from, to) = (self.locate(rename.from)?, self.locate(rename.to)?);
-        if let Some(moved) =
-            rename.check(at.log_ms, at.format, self.found(&from), self.found(&to))?
-        {
-            let common = self.common_ancestor(rename, &from, &to);
-            self.check_room(to.parent, common, moved.growth)?;
-            rename.check_space(at.growth, &moved, rename.crosses_volumes())?;
-            self.store.rename(&from, &to, common);
-        }
-        Ok(Answer::Done)
+        let checked = rename.check(at.log_ms, at.format, self.found(&from), self.found(&to))?;
+        let version = from.record().expect("the check has found it").version;
+        let Some(moved) = checked else { return Ok(rename.answer(version)) };
+        let common = self.common_ancestor(rename, &from, &to);
+        self.check_room(to.parent, common, moved.growth)?;
+        rename.check_space(at.growth, &moved, rename.crosses_volumes())?;
+        self.store.rename(&from, &to, common);
+        let Some(renewed) = moved.renewed(at) else { return Ok(rename.answer(version)) };
+        self.set_entry(rename.to, Some(&renewed));
+        Ok(rename.answer(renewed.version))
     }
 
     pub(super) fn common_ancestor(

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Namespace;
-use crate::api::{Op, decode_command, volume_of};
+use crate::api::{decode_command, volume_of};
 use crate::store::EntryId;
 
 /// A home remembers this many volumes one by one. Few volumes share a home.
@@ -61,8 +61,7 @@ impl Namespace {
         commit: impl FnOnce(&mut Namespace) -> T,
     ) -> T {
         let paths = match self.has_routes().then(|| decode_command(command)) {
-            Some(Ok((Op::Rename { from, to, .. }, _))) => [Some(from), Some(to)],
-            Some(Ok((op, _))) => [Some(op.path()), None],
+            Some(Ok((op, _))) => [Some(op.path()), op.destination()],
             Some(Err(_)) | None => [None; 2],
         };
         let spread = paths.map(|path| path.map(volume_of).filter(|volume| self.is_spread(volume)));

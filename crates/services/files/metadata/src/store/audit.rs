@@ -77,8 +77,7 @@ mod tests {
     const DIRECTORY: DirectoryId = DirectoryId(2);
 
     fn record(kind: Kind, id: u64) -> Record {
-        let (size, mode, owner, mtime_ms) = (u64::from(kind == Kind::File), 0, 0, 0);
-        Record { kind, id, size, mode, owner, mtime_ms, version: 1, grant: None }
+        Record { size: u64::from(kind == Kind::File), ..Record::blank(kind, id) }
     }
 
     fn store() -> Store {

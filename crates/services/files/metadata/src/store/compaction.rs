@@ -92,8 +92,7 @@ mod tests {
     use crate::store::Record;
 
     fn set(store: &mut Store, path: &str, id: Option<u64>) {
-        let (kind, size, mode, owner, mtime_ms) = (Kind::Directory, 0, 0, 0, 0);
-        let record = |id| Record { kind, id, size, mode, owner, mtime_ms, version: 1, grant: None };
+        let record = |id| Record::blank(Kind::Directory, id);
         let place = store.locate(Path::parse(path).unwrap()).unwrap();
         store.set(&place, id.map(record).as_ref());
     }

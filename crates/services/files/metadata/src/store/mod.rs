@@ -6,6 +6,7 @@
 mod audit;
 mod checkpoint;
 mod compaction;
+mod details;
 mod directory;
 mod hints;
 mod prefetch;
@@ -21,6 +22,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::api::{Error, Kind};
 use crate::path::Path;
 use crate::tree::ENTRY_OVERHEAD_BYTES;
+pub use details::StoredDetails;
 pub use directory::Directory;
 use hints::{Hints, PathHash};
 pub use prefetch::{PrefetchRequest, Reach, prefetch};
@@ -50,14 +52,14 @@ impl EntryId {
 }
 
 /// A name in a directory, and what has it now. It is stale once that entry changes.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Place<'a> {
     pub parent: DirectoryId,
     pub name: &'a str,
     pub occupant: Option<Occupant>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Occupant {
     pub record: Record,
     /// Present exactly for a directory.
@@ -65,6 +67,17 @@ pub struct Occupant {
     /// What it counts for in the directories above, with all that is below it.
     pub weight: Usage,
     summary: Summary,
+}
+
+impl Place<'_> {
+    pub fn record(&self) -> Option<&Record> {
+        self.occupant.as_ref().map(|occupant| &occupant.record)
+    }
+
+    /// Where the entries are, if a directory has the name.
+    pub fn contents(&self) -> Option<DirectoryId> {
+        self.occupant.as_ref()?.contents
+    }
 }
 
 impl Occupant {
@@ -203,7 +216,7 @@ impl Store {
         let occupant = self.get(parent, name).map(|packed| {
             let (record, contents) = (packed.unpack(), packed.contents());
             let summary = Summary::of_entry(self.directory(parent).id, name.as_bytes(), packed);
-            Occupant { record, contents, weight: self.weight(&record, contents), summary }
+            Occupant { weight: self.weight(&record, contents), record, contents, summary }
         });
         Place { parent, name, occupant }
     }
@@ -247,8 +260,8 @@ impl Store {
     /// As [`set`](Self::set), but returns the weights before and after for the caller to
     /// [`charge`](Self::charge), so that many entries can share one climb.
     pub fn set_uncharged(&mut self, place: &Place<'_>, record: Option<&Record>) -> (Usage, Usage) {
-        let before = place.occupant.map_or(Usage::ZERO, |occupant| occupant.weight);
-        let old_contents = place.occupant.and_then(|occupant| occupant.contents);
+        let before = place.occupant.as_ref().map_or(Usage::ZERO, |occupant| occupant.weight);
+        let old_contents = place.contents();
         let contents = match (record.filter(|record| record.kind == Kind::Directory), old_contents)
         {
             (Some(record), None) => {
@@ -267,7 +280,7 @@ impl Store {
     /// Moves the occupant of `from` to `to`, which must be free, a file or an empty directory.
     /// `common` is the lowest directory above both.
     pub fn rename(&mut self, from: &Place<'_>, to: &Place<'_>, common: DirectoryId) {
-        let moved = from.occupant.expect("the caller found something to move");
+        let moved = from.occupant.as_ref().expect("the caller found something to move");
         self.write(from, None);
         self.write(to, Some((&moved.record, moved.contents)));
         if let Some(contents) = moved.contents {
@@ -277,7 +290,7 @@ impl Store {
         }
         self.charge(from.parent, common, moved.weight, Usage::ZERO);
         self.charge(to.parent, common, Usage::ZERO, moved.weight);
-        if let Some(replaced) = to.occupant {
+        if let Some(replaced) = &to.occupant {
             self.charge(to.parent, DirectoryId::ROOT, replaced.weight, Usage::ZERO);
             if let Some(contents) = replaced.contents {
                 self.release(contents);

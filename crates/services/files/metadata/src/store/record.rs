@@ -1,41 +1,55 @@
-//! What is kept for a file or a directory, and how it is packed.
+//! What is kept for an entry, and how it is packed.
 //!
-//! A [`Record`] without a grant encodes exactly as its [`Attributes`] do, so nearly every `stat`
-//! and `list` answers by copying. A directory's record is followed by its [`DirectoryId`], which
-//! differs between replicas and is no part of the logical contents.
+//! A [`Record`] encodes as its [`Attributes`] do, with a grant in place of the lease, and then its
+//! details if it has any. So nearly every `stat` and `list` answers by copying. A directory's record is
+//! followed by its [`DirectoryId`], which differs between replicas and is no part of the logical contents.
+
+use std::fmt;
 
 use gridlog_machine::codec;
-use serde::{Deserialize, Serialize};
+use serde::de::{self, SeqAccess};
+use serde::ser::SerializeTuple;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_bytes::Bytes;
 
-use super::{DirectoryId, EntryId, Usage};
-use crate::api::{Attributes, Kind, Lease, MAX_NUMBER};
+use super::{DirectoryId, EntryId, StoredDetails, Usage};
+use crate::api::{Attributes, Flags, Kind, Lease, MAX_NUMBER, MOST_FIELDS, next};
 
-/// Two flags, two 32-bit numbers and seven 64-bit ones, as varints.
-const MAX_PACKED_BYTES: usize = 2 + 2 * 5 + 7 * 10;
+/// Without details: two flags, three 32-bit numbers and eight 64-bit ones, as varints.
+const MAX_PACKED_BYTES: usize = 2 + 3 * 5 + 8 * 10;
 const DIRECTORY_ID_BYTES: usize = size_of::<u32>();
 /// What a date takes until the year 2109. An import may give a shorter one.
 const DATE_BYTES: usize = 6;
+/// About what a version takes once it is no longer the ID.
+const VERSION_BYTES: usize = 4;
 /// The most that a grant takes: a token and a term below 2^53, and any end.
 const GRANT_BYTES: usize = 8 + 8 + 10;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Record {
     pub kind: Kind,
     pub id: u64,
     pub size: u64,
     pub mode: u32,
     pub owner: u32,
+    pub group: u32,
     pub mtime_ms: u64,
+    pub ctime_ms: u64,
     pub version: u64,
     /// The latest lease. It may have run out: nothing sweeps them, and the next change drops it.
     pub grant: Option<Grant>,
+    pub details: StoredDetails,
+    /// Whether it is packed as format 3 packed it, which keeps that format's digests. Its version is
+    /// then a count of its changes, which other entries share. It has no group, no details, and no
+    /// `ctime_ms` apart from its `mtime_ms`.
+    pub is_format_3: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
     pub token: u64,
     pub ends_ms: u64,
-    /// Never zero, so a record's encoding ends in a zero byte only if it has no grant.
+    /// Never zero, so a record of format 3 ends in a zero byte only if it has no grant.
     pub term_ms: u64,
 }
 
@@ -43,8 +57,28 @@ impl Record {
     /// What stands for a split directory whose entry another partition owns, so that paths through
     /// it can be resolved here. It is marked by version 0, which no true entry has.
     pub fn placeholder(EntryId(id): EntryId) -> Record {
-        let kind = Kind::Directory;
-        Record { kind, id, size: 0, mode: 0, owner: 0, mtime_ms: 0, version: 0, grant: None }
+        Record { version: 0, is_format_3: true, ..Record::blank(Kind::Directory, id) }
+    }
+
+    /// A new entry whose attributes are all zero.
+    #[inline]
+    pub fn blank(kind: Kind, id: u64) -> Record {
+        let (size, mode, owner, group, mtime_ms, ctime_ms, grant, details) = Default::default();
+        let (version, is_format_3) = (id, false);
+        Record {
+            kind,
+            id,
+            size,
+            mode,
+            owner,
+            group,
+            mtime_ms,
+            ctime_ms,
+            version,
+            grant,
+            details,
+            is_format_3,
+        }
     }
 
     pub fn is_directory(&self) -> bool {
@@ -67,12 +101,17 @@ impl Record {
     }
 
     pub fn attributes(&self, log_ms: u64) -> Attributes {
-        let Record { kind, id, size, mode, owner, mtime_ms, version, grant: _ } = *self;
         let lease = self.live_grant(log_ms).map(|grant| Lease {
             token: grant.token,
             remaining_ms: (grant.ends_ms - log_ms).min(grant.term_ms),
         });
-        Attributes { kind, id, size, mode, owner, mtime_ms, version, lease }
+        Attributes { lease, ..self.head() }
+    }
+
+    #[inline]
+    fn head(&self) -> Attributes {
+        let Record { kind, id, size, mode, owner, group, mtime_ms, ctime_ms, version, .. } = *self;
+        Attributes { kind, id, size, mode, owner, group, mtime_ms, ctime_ms, version, lease: None }
     }
 
     /// See [`Packed::charged_bytes`].
@@ -83,9 +122,11 @@ impl Record {
 
     /// Whether one that came from outside could have been made here.
     pub fn is_sound(&self) -> bool {
-        let numbers = [self.id, self.size, self.mtime_ms, self.version];
+        let numbers = [self.id, self.size, self.mtime_ms, self.ctime_ms, self.version];
         numbers.iter().all(|&number| number <= MAX_NUMBER)
-            && (self.kind == Kind::File || (self.size == 0 && self.grant.is_none()))
+            && (!self.is_directory() || (self.size == 0 && self.grant.is_none()))
+            && (self.is_format_3 || !self.is_placeholder())
+            && self.details.are_sound(self.kind, self.size)
             && self.grant.is_none_or(|grant| {
                 grant.token <= MAX_NUMBER && (1..=MAX_NUMBER).contains(&grant.term_ms)
             })
@@ -98,21 +139,114 @@ impl Record {
         buffer: &'a mut PackBuffer,
     ) -> Packed<'a> {
         assert_eq!(contents.is_some(), self.kind == Kind::Directory);
-        let mut length = postcard::to_slice(self, &mut buffer.0).expect("any record fits").len();
+        if self.details.encoded().is_some() {
+            buffer.long.clear();
+            codec::append(self, &mut buffer.long);
+            buffer.long.extend(contents.iter().flat_map(|DirectoryId(id)| id.to_le_bytes()));
+            return Packed(&buffer.long);
+        }
+        let mut length = postcard::to_slice(self, &mut buffer.short).expect("it fits").len();
         if let Some(DirectoryId(id)) = contents {
-            buffer.0[length..][..DIRECTORY_ID_BYTES].copy_from_slice(&id.to_le_bytes());
+            buffer.short[length..][..DIRECTORY_ID_BYTES].copy_from_slice(&id.to_le_bytes());
             length += DIRECTORY_ID_BYTES;
         }
-        Packed(&buffer.0[..length])
+        Packed(&buffer.short[..length])
     }
 }
 
-pub struct PackBuffer([u8; MAX_PACKED_BYTES + DIRECTORY_ID_BYTES]);
+impl Serialize for Record {
+    #[inline]
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let (mut to, details) = (to.serialize_tuple(MOST_FIELDS)?, self.details.encoded());
+        let flags = if self.is_format_3 { 0 } else { Flags::FORMAT_4 }
+            | self.grant.map_or(0, |_| Flags::LEASE)
+            | details.map_or(0, |_| Flags::DETAILS);
+        self.head().write_head(Flags(flags), &mut to)?;
+        self.grant.iter().try_for_each(|grant| to.serialize_element(grant))?;
+        details.iter().try_for_each(|details| to.serialize_element(Bytes::new(details)))?;
+        to.end()
+    }
+}
+
+impl<'a> Deserialize<'a> for Record {
+    #[inline]
+    fn deserialize<D: Deserializer<'a>>(from: D) -> Result<Record, D::Error> {
+        from.deserialize_tuple(MOST_FIELDS, RecordVisitor)
+    }
+}
+
+struct RecordVisitor;
+
+impl<'a> de::Visitor<'a> for RecordVisitor {
+    type Value = Record;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a record")
+    }
+
+    #[inline]
+    fn visit_seq<A: SeqAccess<'a>>(self, mut from: A) -> Result<Record, A::Error> {
+        let (head, flags) = Attributes::read_head(&mut from)?;
+        let Attributes { kind, id, size, mode, owner, group, mtime_ms, ctime_ms, version, .. } =
+            head;
+        let grant = flags.has(Flags::LEASE).then(|| next(&mut from)).transpose()?;
+        let mut details = StoredDetails::default();
+        if flags.has(Flags::DETAILS) {
+            details = StoredDetails::from_encoded(next(&mut from)?);
+            details.encoded().ok_or_else(|| de::Error::custom("its details are empty"))?;
+        }
+        let is_format_3 = !flags.has(Flags::FORMAT_4);
+        Ok(Record {
+            kind,
+            id,
+            size,
+            mode,
+            owner,
+            group,
+            mtime_ms,
+            ctime_ms,
+            version,
+            grant,
+            details,
+            is_format_3,
+        })
+    }
+}
+
+pub struct PackBuffer {
+    short: [u8; MAX_PACKED_BYTES + DIRECTORY_ID_BYTES],
+    /// For a record that has details.
+    long: Vec<u8>,
+}
 
 impl Default for PackBuffer {
     fn default() -> Self {
-        PackBuffer([0; _])
+        PackBuffer { short: [0; _], long: Vec::new() }
     }
+}
+
+/// The length of a record's flags, and of the `count` varints that follow them.
+#[inline]
+fn end_of_numbers(count: u32, record: &[u8]) -> Option<usize> {
+    Some(1 + skip_numbers(count, record.get(1..)?)?)
+}
+
+/// How many varints come before a record's `mtime_ms`.
+#[inline]
+fn numbers_before_times(flags: Flags) -> u32 {
+    4 + flags.count(Flags::GROUP)
+}
+
+/// Where a record's attributes and grant end.
+#[inline]
+fn end_of_grant(record: &[u8]) -> Option<usize> {
+    let flags = Flags(*record.first()?);
+    if flags.has(Flags::FORMAT_4) {
+        let optional = flags.count(Flags::VERSION | Flags::CTIME) + 3 * flags.count(Flags::LEASE);
+        return end_of_numbers(numbers_before_times(flags) + 1 + optional, record);
+    }
+    let version_end = end_of_numbers(6, record)?;
+    if *record.get(version_end)? == 0 { Some(version_end + 1) } else { end_of_numbers(10, record) }
 }
 
 /// The length of the first `count` varints, found a word at a time.
@@ -132,6 +266,8 @@ fn skip_numbers(mut count: u32, bytes: &[u8]) -> Option<usize> {
     None
 }
 
+const WHOLE: &str = "only whole records are packed";
+
 /// A record as it lies in a page.
 #[derive(Clone, Copy)]
 pub struct Packed<'a>(pub &'a [u8]);
@@ -141,22 +277,32 @@ impl<'a> Packed<'a> {
         codec::decode(self.logical()).expect("only packed records are stored")
     }
 
-    /// Takes the encoding of a file's record as it is, unless one of its numbers is padded.
+    /// Takes the encoding of a record as it is, unless one of its numbers is padded.
     #[inline]
     pub fn of_file(encoded: &'a [u8]) -> Option<Self> {
+        let numbers = match Flags(*encoded.first()?).has(Flags::DETAILS) {
+            true => {
+                let end = end_of_grant(encoded)?;
+                &encoded[1..end + skip_numbers(1, &encoded[end..])?]
+            }
+            false => &encoded[1..],
+        };
         let pads = |(&before, &byte): (&u8, &u8)| (before >= 0x80) & (byte == 0);
-        let is_padded = encoded.iter().zip(&encoded[1..]).map(pads).fold(false, |any, it| any | it);
+        let is_padded = numbers.iter().zip(&numbers[1..]).map(pads).fold(false, |any, it| any | it);
         (!is_padded).then_some(Packed(encoded))
     }
 
-    /// What follows the file's record that `bytes` begin with, found without decoding it.
+    /// What follows the record that `bytes` begin with, found without decoding it. `None` for a directory's.
     #[inline]
     pub fn skip_file(bytes: &[u8]) -> Option<&[u8]> {
-        let fields = bytes.strip_prefix(&[Kind::File as u8])?;
-        match fields[skip_numbers(6, fields)?..].split_first()? {
-            (0, rest) => Some(rest),
-            (_, grant) => Some(&grant[skip_numbers(3, grant)?..]),
+        if bytes.is_empty() || Packed(bytes).is_directory() {
+            return None;
         }
+        let mut rest = &bytes[end_of_grant(bytes)?..];
+        if Packed(bytes).flags().has(Flags::DETAILS) {
+            codec::take::<&[u8]>(&mut rest).ok()?;
+        }
+        Some(rest)
     }
 
     /// Where a directory's entries are. `None` for a file.
@@ -173,46 +319,88 @@ impl<'a> Packed<'a> {
         &self.0[..self.0.len() - tail]
     }
 
-    /// The memory that the record is counted as taking: its length, with room for a present date
-    /// and for its grant at the longest. A partition that is out of memory still lets sizes be
+    /// The memory that the record is counted as taking: its length, but with a fixed amount for each of
+    /// its times, its version and its grant. A partition that is out of memory still lets sizes be
     /// lowered and leases be renewed, and those then add nothing that has not been counted.
     #[inline]
     pub fn charged_bytes(self) -> usize {
-        const FIELDS_BEFORE_MTIME: u32 = 5;
-        const FIELDS_BEFORE_GRANT: u32 = 8;
-        let end_of = |fields| skip_numbers(fields, self.0).expect("only whole records are packed");
-        let mtime_bytes = end_of(FIELDS_BEFORE_MTIME + 1) - end_of(FIELDS_BEFORE_MTIME);
+        let flags = self.flags();
+        if !flags.has(Flags::FORMAT_4) {
+            return self.charged_bytes_in_format_3();
+        }
+        let start = end_of_numbers(numbers_before_times(flags), self.0).expect(WHOLE);
+        let end = match flags.has(Flags::DETAILS) {
+            true => end_of_grant(self.0).expect(WHOLE),
+            false => self.logical().len(),
+        };
+        let dates = DATE_BYTES * (1 + flags.count(Flags::CTIME) as usize);
+        let grant = GRANT_BYTES * flags.count(Flags::LEASE) as usize;
+        self.0.len() - (end - start) + dates + VERSION_BYTES + grant
+    }
+
+    /// The version counts as what it takes, and the date as at least a present one.
+    fn charged_bytes_in_format_3(self) -> usize {
+        const NUMBERS_BEFORE_MTIME: u32 = 4;
+        const NUMBERS_BEFORE_GRANT: u32 = 7;
+        let end_of = |numbers| end_of_numbers(numbers, self.0).expect(WHOLE);
+        let mtime_bytes = end_of(NUMBERS_BEFORE_MTIME + 1) - end_of(NUMBERS_BEFORE_MTIME);
         let bytes = match self.logical() {
             [.., 0] => self.0.len(),
-            _ => end_of(FIELDS_BEFORE_GRANT) + GRANT_BYTES,
+            _ => end_of(NUMBERS_BEFORE_GRANT) + GRANT_BYTES,
         };
         bytes + DATE_BYTES.saturating_sub(mtime_bytes)
     }
 
-    /// See [`Record::placeholder`]. A directory's record ends in its version and its lack of a grant.
+    /// See [`Record::placeholder`]. It is packed as in format 3, so it ends in its version and its lack
+    /// of a grant.
     #[inline]
     pub fn is_placeholder(self) -> bool {
-        self.is_directory() && self.logical().ends_with(&[0, 0])
+        self.0[0] == Kind::Directory as u8 && self.logical().ends_with(&[0, 0])
     }
 
     /// Whether these bytes are the encoded [`Attributes`], at any time.
     #[inline]
     pub fn is_just_attributes(self) -> bool {
-        !self.is_directory() && self.0.last() == Some(&0)
+        !self.flags().has(Kind::Directory as u8 | Flags::DETAILS) && !self.has_grant()
     }
 
     /// Appends the encoded [`Attributes`].
     #[inline]
     pub fn append_attributes(self, log_ms: u64, to: &mut Vec<u8>) {
-        match self.logical() {
-            ungranted @ [.., 0] => to.extend_from_slice(ungranted),
-            _ => codec::append(&self.unpack().attributes(log_ms), to),
+        if self.has_grant() {
+            codec::append(&self.unpack().attributes(log_ms), to);
+        } else if self.flags().has(Flags::DETAILS) {
+            to.push(self.0[0] & !Flags::DETAILS);
+            to.extend_from_slice(&self.0[1..end_of_grant(self.0).expect(WHOLE)]);
+        } else {
+            to.extend_from_slice(self.logical());
+        }
+    }
+
+    /// The encoded [`Details`](crate::api::Details).
+    pub fn details(self) -> &'a [u8] {
+        if !self.flags().has(Flags::DETAILS) {
+            return StoredDetails::EMPTY;
+        }
+        codec::take(&mut &self.0[end_of_grant(self.0).expect(WHOLE)..]).expect(WHOLE)
+    }
+
+    #[inline]
+    fn has_grant(self) -> bool {
+        match self.flags().has(Flags::FORMAT_4) {
+            true => self.flags().has(Flags::LEASE),
+            false => self.logical().last() != Some(&0),
         }
     }
 
     #[inline]
     fn is_directory(self) -> bool {
-        self.0[0] == Kind::Directory as u8
+        self.0[0] & Flags::KIND == Kind::Directory as u8
+    }
+
+    #[inline]
+    fn flags(self) -> Flags {
+        Flags(self.0[0])
     }
 }
 

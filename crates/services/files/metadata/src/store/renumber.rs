@@ -25,7 +25,7 @@ impl Store {
         let name =
             str::from_utf8(directory.name()).expect("names are checked before they are kept");
         let place = self.place(directory.parent, name);
-        let record = Record { id, ..place.occupant.expect("its parent names it").record };
+        let record = Record { id, ..place.record().expect("its parent names it").clone() };
         self.write(&place, Some((&record, Some(contents))));
 
         // The ID is in the digest of each of its entries, and of its limits.

@@ -16,7 +16,7 @@ use super::record::PackBuffer;
 use super::{Directory, DirectoryId, Packed, Record, Store, Summary, Usage};
 use crate::api::{Kind, MAX_NUMBER};
 use crate::path::is_encoded_name;
-use crate::tree::{LeafBuilder, OutOfOrder, Page};
+use crate::tree::{FILLED_VALUE_BYTES, LeafBuilder, OutOfOrder, Page};
 
 const SHEAF_BYTES: usize = 256 << 10;
 /// Most partitions are smaller than this many sheaves, and start no thread.
@@ -79,6 +79,7 @@ struct Skimmer {
     parent: DirectoryId,
     start: usize,
     entries: usize,
+    value_bytes: usize,
     /// How many entries that leaf is to have, and how many leaves have been filled before it.
     fill: usize,
     full_leaves: usize,
@@ -110,7 +111,17 @@ impl Skimmer {
     fn new() -> Skimmer {
         let (store, sheaf, parent) = (Store::new(), Sheaf::default(), DirectoryId::ROOT);
         let (fill, first_child) = (LeafBuilder::fill(0), DirectoryId(1));
-        Skimmer { store, sheaf, parent, start: 0, entries: 0, fill, full_leaves: 0, first_child }
+        Skimmer {
+            store,
+            sheaf,
+            parent,
+            start: 0,
+            entries: 0,
+            value_bytes: 0,
+            fill,
+            full_leaves: 0,
+            first_child,
+        }
     }
 
     fn is_done(&self) -> bool {
@@ -171,12 +182,13 @@ impl Skimmer {
             self.start = items.len() - rest.len();
             return Ok(self.start);
         }
-        if self.entries == self.fill {
+        if self.entries == self.fill || self.value_bytes > FILLED_VALUE_BYTES {
             self.end_run(at);
             self.full_leaves += 1;
             self.fill = LeafBuilder::fill(self.full_leaves);
         }
         self.entries += 1;
+        let value_start = items.len() - rest.len();
         match Packed::skip_file(rest) {
             Some(after) => rest = after,
             None => {
@@ -184,10 +196,13 @@ impl Skimmer {
                 self.add_directory(take(&mut rest)?)?;
             }
         }
-        Ok(items.len() - rest.len())
+        let end = items.len() - rest.len();
+        self.value_bytes += end - value_start;
+        Ok(end)
     }
 
     fn end_run(&mut self, end: usize) {
+        self.value_bytes = 0;
         let next_child = DirectoryId(self.store.directories.len() as u32);
         let run = Run {
             items: mem::replace(&mut self.start, end)..end,
@@ -249,12 +264,12 @@ impl Run {
             let name: &[u8] = take(&mut items)?;
             let (encoded, record) = (items, take::<Record>(&mut items)?);
             let encoded = &encoded[..encoded.len() - items.len()];
-            let is_stray_file = record.kind == Kind::File && self.parent == DirectoryId::ROOT;
+            let is_stray_file = !record.is_directory() && self.parent == DirectoryId::ROOT;
             if !is_encoded_name(name) || !record.is_sound() || is_stray_file {
                 return Err(damaged("an entry is impossible"));
             }
             let packed = match record.kind {
-                Kind::File => Packed::of_file(encoded).ok_or_else(garbled)?,
+                Kind::File | Kind::Symlink => Packed::of_file(encoded).ok_or_else(garbled)?,
                 Kind::Directory => {
                     take::<Limits>(&mut items)?;
                     record.pack(children.next(), &mut buffer)

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use super::{LeafBuilder, PageBuilder, Tree};
+use super::{FILLED_VALUE_BYTES, LeafBuilder, PageBuilder, Tree};
 
 impl Tree {
     /// Visits the entries in order, from the first whose name is at least `start`.
@@ -27,6 +27,13 @@ impl Tree {
             let room = 2 * LeafBuilder::fill(entries.len()) - held;
             let belongs = |(name, _): &(&[u8], _)| limit.is_none_or(|limit| *name < limit);
             let count = entries[..room.min(entries.len())].partition_point(belongs);
+            let mut bytes = 0;
+            let has_room = |(_, value): &&(&[u8], &[u8])| {
+                let before = bytes;
+                bytes += value.len();
+                before < FILLED_VALUE_BYTES
+            };
+            let count = entries[..count].iter().take_while(has_room).count();
             let added = entries.split_off(..count).expect("it was counted among them");
             self.edit(first, |page| {
                 merge(page.all(), added, builder);

@@ -1,4 +1,4 @@
-//! A copy-on-write B+tree from short names to short values.
+//! A copy-on-write B+tree from short names to values of up to about 10 KiB.
 //!
 //! A clone shares every node, and a change copies only the nodes on its way that are shared. Every
 //! directory has a tree of its own, and most are a single [`Page`]. Functions here recurse on the
@@ -27,6 +27,14 @@ const MAX_FANOUT: usize = crate::search::WINDOW_BYTES;
 /// near a half so that churn leaves pages of the sizes that loading did: the allocator cannot make
 /// small ones of the holes that large ones leave.
 const MIN_FANOUT: usize = MAX_FANOUT * 3 / 8;
+/// A leaf whose values take more bytes is split too, unless it has only one entry. Every use of a leaf
+/// reads all of it, so this bounds what large values cost their neighbours. It also keeps a leaf, with
+/// the longest names and all that one change adds, within the 64 KiB that a [`Page`] can address.
+const MAX_VALUE_BYTES: usize = 8 << 10;
+/// A leaf whose values take this many bytes joins no neighbour, however few its entries are.
+const MIN_VALUE_BYTES: usize = MAX_VALUE_BYTES * 3 / 8;
+/// Bulk operations add no more entries to a leaf once they have added this many bytes of values.
+pub const FILLED_VALUE_BYTES: usize = MAX_VALUE_BYTES * 3 / 4;
 /// A separator that is longer than this is shortened when a name that made it so long is removed.
 /// Otherwise a few long names, moved about, could leave a long separator beside every leaf.
 const LONG_SEPARATOR_BYTES: usize = 32;
@@ -199,6 +207,8 @@ impl Tree {
     fn mend_root(&mut self) {
         if let Some(Split { separator, right }) = self.split_if_full() {
             *self = Tree::above(std::mem::take(self), &separator, right);
+            let Tree::Branch(root) = self else { unreachable!("it has two children") };
+            [1, 0].into_iter().for_each(|index| Arc::make_mut(root).split_child(index));
         } else if let Tree::Branch(branch) = self
             && let [only] = &branch.children[..]
         {
@@ -218,12 +228,18 @@ impl Tree {
         }
     }
 
+    fn is_sparse(&self) -> bool {
+        self.fanout() < MIN_FANOUT
+            && !matches!(self, Tree::Leaf(page) if page.has_values_over(MIN_VALUE_BYTES))
+    }
+
     fn split_if_full(&mut self) -> Option<Split> {
         let count = self.fanout();
-        if count <= MAX_FANOUT {
-            return None;
-        }
-        let half = count / 2;
+        let half = match self {
+            _ if count > MAX_FANOUT => count / 2,
+            Tree::Leaf(page) if count > 1 && page.has_values_over(MAX_VALUE_BYTES) => page.middle(),
+            _ => return None,
+        };
         Some(match self {
             Tree::Leaf(page) => {
                 let separator =
@@ -289,14 +305,20 @@ impl Branch {
     }
 
     fn mend_child(&mut self, mut index: usize) {
-        if self.children[index].fanout() < MIN_FANOUT {
+        if self.children[index].is_sparse() {
             index = index.saturating_sub(1);
             let right = self.children.remove(index + 1);
             self.children[index].join(self.separators.get(index), &right);
             self.separators.remove(index);
         }
-        if let Some(Split { separator, right }) = self.children[index].split_if_full() {
+        self.split_child(index);
+    }
+
+    /// Splits a child until none of its parts is too large.
+    fn split_child(&mut self, index: usize) {
+        while let Some(Split { separator, right }) = self.children[index].split_if_full() {
             self.adopt(index, &separator, right);
+            self.split_child(index + 1);
         }
     }
 

@@ -112,6 +112,22 @@ impl Page {
         low
     }
 
+    /// Most pages are too small for their values to be added up.
+    #[inline]
+    pub fn has_values_over(&self, bytes: usize) -> bool {
+        self.0.len() > bytes && self.all().map(|(_, value)| value.len()).sum::<usize>() > bytes
+    }
+
+    /// Where to cut a page of two entries or more, so that the parts take about equal bytes.
+    pub fn middle(&self) -> usize {
+        let half = (cells_at(self.len()) + self.used()) / 2;
+        let is_in_second_half = |&index: &usize| {
+            let cell = self.cell(index);
+            cell.start.midpoint(cell.end) >= half
+        };
+        (1..self.len()).find(is_in_second_half).unwrap_or(self.len() - 1)
+    }
+
     pub fn insert(&mut self, index: usize, name: &[u8], value: &[u8]) {
         let (count, used) = (self.len(), self.used());
         let (tag_at, end_at, cell_at) = self.places(index);

@@ -76,6 +76,51 @@ fn agrees_with_a_btree_map_while_growing_and_shrinking_and_leaves_clones_alone()
     clones.iter().for_each(|(tree, map)| assert_same(tree, map));
 }
 
+fn largest_leaf_with_several_entries(tree: &Tree) -> usize {
+    match tree {
+        Tree::Leaf(page) if page.len() > 1 => page.all().map(|(_, value)| value.len()).sum(),
+        Tree::Leaf(_) => 0,
+        Tree::Branch(branch) => {
+            branch.children.iter().map(largest_leaf_with_several_entries).max().unwrap()
+        }
+    }
+}
+
+#[test]
+fn large_values_among_small_ones_never_make_a_large_leaf() {
+    let rng = &mut StdRng::seed_from_u64(2);
+    let (mut tree, mut map) = (Tree::default(), Map::new());
+    for step in 0..30_000 {
+        let name = random_name(rng);
+        let name = map
+            .range(name.clone()..)
+            .next()
+            .filter(|_| rng.random())
+            .map_or(name, |it| it.0.clone());
+        if rng.random_bool(if step < 15_000 { 0.8 } else { 0.1 }) {
+            let value = if rng.random_ratio(1, 8) {
+                vec![7; rng.random_range(0..10_000)]
+            } else {
+                random_value(rng)
+            };
+            tree.put(&name, &value);
+            map.insert(name, value);
+        } else {
+            tree.remove(&name);
+            map.remove(&name);
+        }
+        if step % 1000 == 0 {
+            assert_same(&tree, &map);
+            assert!(largest_leaf_with_several_entries(&tree) <= MAX_VALUE_BYTES);
+        }
+    }
+    let (mut bulk, entries) =
+        (Tree::default(), Vec::from_iter(map.iter().map(|(name, it)| (&name[..], &it[..]))));
+    bulk.insert_sorted(&entries, &mut PageBuilder::default());
+    assert_same(&bulk, &map);
+    assert!(largest_leaf_with_several_entries(&bulk) <= MAX_VALUE_BYTES);
+}
+
 #[test]
 fn a_scan_starts_after_any_name_present_or_not() {
     let rng = &mut StdRng::seed_from_u64(2);

@@ -16,10 +16,7 @@ fn ancestry(path: &str) -> Vec<&str> {
 }
 
 fn paths_of<'a>(op: Op<'a>) -> Vec<&'a str> {
-    match op {
-        Op::Rename { from, to, .. } => vec![from, to],
-        _ => vec![op.path()],
-    }
+    [op.path()].into_iter().chain(op.destination()).collect()
 }
 
 pub fn split(path: &str) -> Op<'_> {
@@ -39,7 +36,7 @@ impl Service {
                 Reply::Redirect(Redirect::Misrouted) => self.route(op),
                 Reply::Redirect(Redirect::NeedsHome) => self.route_with_homes(op),
                 Reply::Redirect(Redirect::NeedsHolders) => self.route_with_holders(op),
-                Reply::Redirect(Redirect::NeedsSplit) if matches!(op, Op::Rename { .. }) => {
+                Reply::Redirect(Redirect::NeedsSplit) if op.destination().is_some() => {
                     let (from, to) = (ancestry(op.path()), ancestry(paths_of(op)[1]));
                     from.iter().chain(&to[..to.len() - 1]).for_each(|path| self.split(path));
                     self.route_with_holders(op)

@@ -13,7 +13,8 @@ fn a_live_lease_guards_every_change_to_its_file() {
         assert_eq!(service.run(op), Err(Error::LeaseHeld), "{op:?}");
     }
     assert_eq!(service.run(resize("/v/f", 1, Some(token + 1))), Err(Error::LeaseLost));
-    assert_eq!(service.run(resize("/v/f", 1, Some(token))), Ok(Answer::Changed { version: 2 }));
+    let version = service.at.position.0;
+    assert_eq!(service.run(resize("/v/f", 1, Some(token))), Ok(Answer::Changed { version }));
     assert_eq!(service.run(Op::LeaseRelease { path: "/v/f", token }), Ok(Answer::Done));
     assert_eq!(service.run(delete("/v/f")), Ok(Answer::Done));
 }
@@ -42,7 +43,7 @@ fn a_renewal_keeps_the_token_and_the_last_term_and_not_the_version() {
         service.at.log_ms += 50;
         service.run(Op::LeaseRenew { path: "/v/f", token, ttl_ms }).unwrap();
         let file = service.stat("/v/f").unwrap();
-        assert_eq!((file.lease, file.version), (Some(Lease { token, remaining_ms }), 1));
+        assert_eq!((file.lease, file.version), (Some(Lease { token, remaining_ms }), file.id));
     }
 }
 
@@ -67,6 +68,7 @@ fn errors_come_in_the_order_linux_version_lease_quota() {
     let mut service = Service::with(&["/v/", "/v/f"]);
     let token = service.acquire("/v/f", 100).ok();
     service.limit("/v", None, Some(10));
+    let version = Some(service.stat("/v/f").unwrap().version);
     let mut grow = |path, if_version, token| {
         service.run(Op::SetAttr {
             path,
@@ -79,6 +81,6 @@ fn errors_come_in_the_order_linux_version_lease_quota() {
     };
     assert_eq!(grow("/v", Some(9), token), Err(Error::IsADirectory));
     assert_eq!(grow("/v/f", Some(9), None), Err(Error::VersionMismatch));
-    assert_eq!(grow("/v/f", Some(1), None), Err(Error::LeaseHeld));
-    assert_eq!(grow("/v/f", Some(1), token), Err(Error::QuotaExceeded));
+    assert_eq!(grow("/v/f", version, None), Err(Error::LeaseHeld));
+    assert_eq!(grow("/v/f", version, token), Err(Error::QuotaExceeded));
 }

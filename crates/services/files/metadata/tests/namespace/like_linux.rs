@@ -1,13 +1,16 @@
 //! The same random calls on the namespace and on a real directory.
 
 use std::collections::HashSet;
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
 use gridlog_machine::codec;
-use gridlog_metadata::api::{Answer, Error, Kind, Op, volume_of};
+use gridlog_metadata::api::{Answer, Error, Fields, Kind, Op, volume_of};
 use rand::prelude::*;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
@@ -15,7 +18,7 @@ use crate::one_tree::comparison::change_layout;
 use crate::random::Chooser;
 use crate::service::*;
 
-/// Names and sizes. A directory has no size.
+/// Names and sizes. A directory has no size, and a link has the length of its target.
 type Seen = Vec<(String, Option<u64>)>;
 
 struct Linux<'a>(&'a Path);
@@ -27,10 +30,12 @@ impl Linux<'_> {
 
     fn run(&self, op: Op<'_>) -> io::Result<Seen> {
         let path = self.real(op.path());
-        let size = |found: fs::Metadata| found.is_file().then_some(found.len());
+        let size = |found: fs::Metadata| (!found.is_dir()).then_some(found.len());
         match op {
             Op::Mkdir { .. } => fs::create_dir(path)?,
             Op::Create { size, .. } => File::create_new(path)?.set_len(size.unwrap())?,
+            Op::Make { fields, .. } => symlink(OsStr::from_bytes(fields.data.unwrap()), path)?,
+            Op::SetAttr { .. } if path.is_symlink() => return Err(ErrorKind::InvalidInput.into()),
             Op::SetAttr { size, .. } => {
                 File::options().write(true).open(path)?.set_len(size.unwrap())?
             }
@@ -40,7 +45,7 @@ impl Linux<'_> {
                 let flags = if replace { RenameFlags::empty() } else { RenameFlags::NOREPLACE };
                 renameat_with(CWD, path, CWD, self.real(to), flags)?;
             }
-            Op::Stat { .. } => return Ok(vec![(String::new(), size(path.metadata()?))]),
+            Op::Stat { .. } => return Ok(vec![(String::new(), size(path.symlink_metadata()?))]),
             Op::List { .. } => {
                 let mut seen: Seen = (path.read_dir()?.map(Result::unwrap))
                     .map(|it| (it.file_name().into_string().unwrap(), size(it.metadata().unwrap())))
@@ -57,7 +62,7 @@ impl Linux<'_> {
     fn enforce_volumes(&self, op: Op<'_>, replaced_something: bool) -> Result<(), Error> {
         let is_volume = |path: &str| path.rfind('/') == Some(0);
         match op {
-            Op::Create { path, .. } if is_volume(path) => {
+            Op::Create { path, .. } | Op::Make { path, .. } if is_volume(path) => {
                 fs::remove_file(self.real(path)).unwrap();
                 Err(Error::Invalid)
             }
@@ -92,7 +97,7 @@ impl Linux<'_> {
 }
 
 fn seen(answer: Answer) -> Seen {
-    let size = |kind, size| (kind == Kind::File).then_some(size);
+    let size = |kind, size| (kind != Kind::Directory).then_some(size);
     match answer {
         Answer::Stat(found) => vec![(String::new(), size(found.kind, found.size))],
         Answer::Page { entries, .. } => (entries.into_iter())
@@ -126,11 +131,15 @@ fn compare(seeds: Range<u64>, mut before_each: impl FnMut(&mut Chooser, &mut Ser
         let folder = tempfile::tempdir().unwrap();
         let (linux, mut service) = (Linux(folder.path()), Service::new());
         let mut chooser = Chooser::new(seed);
+        // Linux follows links. One to a file ends a path as any link does in the namespace.
+        let target = tempfile::NamedTempFile::new().unwrap();
+        let fields =
+            Fields { data: Some(target.path().as_os_str().as_bytes()), ..Fields::default() };
         for step in 0..2000 {
             before_each(&mut chooser, &mut service);
             let (path, to, rng) = (&chooser.path(), &chooser.path(), &mut chooser.rng);
             let (size, replace) = (rng.random_range(0..1000), rng.random_bool(0.7));
-            let op = match rng.random_range(0..14) {
+            let op = match rng.random_range(0..15) {
                 0..2 => mkdir(path),
                 2 => create(path, size),
                 3 => resize(path, size, None),
@@ -138,6 +147,7 @@ fn compare(seeds: Range<u64>, mut before_each: impl FnMut(&mut Chooser, &mut Ser
                 7..11 => Op::Rename { from: path, to, replace, token: None, to_token: None },
                 11 => Op::Stat { path },
                 12 => Op::List { path, after: None, limit: None },
+                13 => Op::Make { path, kind: Kind::Symlink, fields },
                 _ => Op::List { path: "/", after: None, limit: None },
             };
             let outcome = service.run(op).map(seen);
@@ -147,6 +157,6 @@ fn compare(seeds: Range<u64>, mut before_each: impl FnMut(&mut Chooser, &mut Ser
         }
         service.audit("/");
     }
-    // Success and every error that each call can give: 4 + 5 + 4 + 4 + 8 + 3 + 3.
-    assert_eq!(cases.len(), 31);
+    // Success and every error that each call can give: 4 + 5 + 5 + 5 + 4 + 8 + 3 + 3.
+    assert_eq!(cases.len(), 37);
 }

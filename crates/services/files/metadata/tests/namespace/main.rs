@@ -2,7 +2,9 @@
 
 mod checkpoints;
 mod client;
+mod details;
 mod garbage;
+mod guards;
 mod imports;
 mod leases;
 #[cfg(target_os = "linux")]

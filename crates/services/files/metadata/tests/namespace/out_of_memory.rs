@@ -92,6 +92,7 @@ fn room_for_new_dates_and_longer_terms_is_counted_in_advance() {
     for path in &paths {
         assert!(batch.push("/v", NewEntry { mtime_ms: Some(0), ..NewEntry::file(&path[3..], 1) }));
     }
+    service.at.wall_ms = 0;
     service.run(batch.op()).unwrap();
     let tokens: Vec<_> = paths.iter().map(|path| service.acquire(path, 1).unwrap()).collect();
     let size = size_of_volume(&mut service, "/v");
@@ -135,9 +136,8 @@ fn enlarge<'a>(op: Op<'a>, rng: &mut StdRng, longer: &'a mut String) -> Op<'a> {
 
 /// What `docs/operating.md` allows this operation to add, before the allocator's quarter.
 fn allowance(op: Op<'_>, outcome: &Outcome) -> u64 {
-    match (op, outcome) {
-        (_, Ok(Answer::Changed { version: 128 | 16_384 })) => 1,
-        (Op::QuotaSet { path, .. }, Ok(_)) if path.rfind('/') == Some(0) => 32,
+    match (op.general(), outcome) {
+        (Op::Limit { path, .. }, Ok(_)) if path.rfind('/') == Some(0) => 32,
         _ => 0,
     }
 }

@@ -1,7 +1,7 @@
 //! Random operations over few names, so that they collide in every way.
 
 use gridlog_machine::codec;
-use gridlog_metadata::api::{Answer, Op, Outcome};
+use gridlog_metadata::api::{Answer, Fields, Kind, Op, Outcome, Xattrs};
 use rand::prelude::*;
 
 use crate::service::{Service, neighbour_of};
@@ -11,12 +11,14 @@ pub struct Chooser {
     /// The first and the last share a partition.
     volumes: [String; 3],
     tokens: Vec<u64>,
+    /// The latest that was given out.
+    version: u64,
 }
 
 impl Chooser {
     pub fn new(seed: u64) -> Chooser {
         let volumes = ["/v".into(), "/w".into(), neighbour_of("/v")];
-        Chooser { rng: StdRng::seed_from_u64(seed), volumes, tokens: vec![0] }
+        Chooser { rng: StdRng::seed_from_u64(seed), volumes, tokens: vec![0], version: 0 }
     }
 
     pub fn path(&mut self) -> String {
@@ -34,8 +36,11 @@ impl Chooser {
         let rng = &mut self.rng;
         let mut maybe = |most| rng.random_bool(0.5).then(|| rng.random_range(1..=most));
         let (size, names, bytes, ttl_ms) = (maybe(100), maybe(12), maybe(500), maybe(300));
-        let (if_version, mode) = (maybe(2), maybe(0o777).map(|mode| mode as u32));
-        codec::encode(&match rng.random_range(0..20) {
+        let (if_version, mode) = (
+            maybe(2).map(|it| self.version.saturating_sub(it - 1)),
+            maybe(0o777).map(|mode| mode as u32),
+        );
+        let op = match rng.random_range(0..20) {
             0..3 => Op::Mkdir { path, mode, owner: None },
             3..6 => Op::Create { path, size, mode: None, owner: mode },
             6..8 => Op::SetAttr { path, size, mode, owner: None, if_version, token },
@@ -46,6 +51,25 @@ impl Chooser {
             17 => Op::LeaseRelease { path, token: token.unwrap_or(0) },
             18 => Op::QuotaSet { path, names, bytes },
             _ => Op::List { path, after: None, limit: mode },
+        };
+        let data = vec![b'x'; if rng.random_ratio(1, 20) { 4096 } else { rng.random_range(0..9) }];
+        let xattrs =
+            Xattrs::from_iter([("a", rng.random::<bool>().then_some(&data[data.len() / 2..]))]);
+        let fields = Fields {
+            group: mode,
+            mtime_ms: ttl_ms,
+            data: Some(&data),
+            xattrs: xattrs.changes(),
+            ..Fields::default()
+        };
+        codec::encode(&match op.general() {
+            _ if rng.random_bool(0.7) => op,
+            Op::Make { path, kind: Kind::File, .. } if rng.random() => {
+                Op::Make { path, kind: Kind::Symlink, fields }
+            }
+            Op::Make { path, kind, .. } => Op::Make { path, kind, fields },
+            Op::Update { path, guard, .. } => Op::Update { path, fields, guard },
+            general => general,
         })
     }
 
@@ -60,8 +84,12 @@ impl Chooser {
     }
 
     pub fn learn(&mut self, outcome: &Outcome) {
-        if let Ok(Answer::Leased { token }) = outcome {
-            self.tokens.push(*token);
+        match *outcome {
+            Ok(Answer::Leased { token }) => self.tokens.push(token),
+            Ok(Answer::Created { id: version } | Answer::Changed { version }) => {
+                self.version = version
+            }
+            _ => {}
         }
     }
 

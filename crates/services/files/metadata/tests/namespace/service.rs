@@ -35,7 +35,14 @@ fn read(machine: &Namespace, log_ms: u64, query: &[u8]) -> Vec<u8> {
 
 pub fn decode_exactly(result: &[u8]) -> Reply {
     let reply = decode_reply(result).unwrap();
-    assert_eq!(codec::encode(&reply), result);
+    // A record of format 3 is copied into an answer in its own layout.
+    let is_old = |it: &Attributes| it.version == 1 || it.version < it.id;
+    let has_old_layout = match &reply {
+        Reply::Ok(Answer::Stat(attributes)) => is_old(attributes),
+        Reply::Ok(Answer::Page { entries, .. }) => entries.iter().any(|it| is_old(&it.attributes)),
+        _ => false,
+    };
+    assert!(has_old_layout || codec::encode(&reply) == result, "{reply:?} was {result:?}");
     reply
 }
 
@@ -147,7 +154,8 @@ impl Service {
         for Entry { name, attributes } in self.page(path, "", None).0 {
             let child = format!("{}/{name}", path.trim_end_matches('/'));
             assert_eq!(self.stat(&child), Ok(attributes));
-            let below = if attributes.kind == Kind::File { (0, 0) } else { self.audit(&child) };
+            let below =
+                if attributes.kind == Kind::Directory { self.audit(&child) } else { (0, 0) };
             (names, bytes) = (names + 1 + below.0, bytes + attributes.size + below.1);
         }
         if path != "/" {

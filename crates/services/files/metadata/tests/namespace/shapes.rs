@@ -56,8 +56,9 @@ fn a_path_that_was_looked_up_is_looked_up_afresh_once_its_directory_has_gone() {
 fn the_root_lists_the_volumes_of_every_partition_as_they_change() {
     let mut service = Service::with(&["/w/", "/v/", "/v/f", "/x/"]);
     let (mode, owner) = (Some(0o700), Some(5));
+    let if_version = Some(service.stat("/v").unwrap().version);
     service
-        .run(Op::SetAttr { path: "/v", size: None, mode, owner, if_version: Some(1), token: None })
+        .run(Op::SetAttr { path: "/v", size: None, mode, owner, if_version, token: None })
         .unwrap();
     assert_eq!(service.run(delete("/v")), Err(Error::NotEmpty));
     service.run(delete("/w")).unwrap();

@@ -51,9 +51,9 @@ async fn run(script: Script, client: Client, backend: &RefCell<Backend>) {
             continue;
         }
         let outcome = send(call.clone(), &mut files).await;
-        let is_outside = |path: &&str| !TENANT_VOLUMES.contains(&volume_of(path));
+        let is_outside = |path: &String| !TENANT_VOLUMES.contains(&volume_of(path));
         let error = outcome.as_ref().err().map(String::as_str);
-        let is_volume = |path: &&str| path.strip_prefix('/') == Some(volume_of(path));
+        let is_volume = |path: &String| path.strip_prefix('/') == Some(volume_of(path));
         let takes_admin = matches!(call, Call::QuotaSet(_) | Call::Delete(_))
             && call.paths().iter().any(is_volume);
         if script.is_tenant && (takes_admin || call.paths().iter().any(is_outside)) {
@@ -67,6 +67,9 @@ async fn run(script: Script, client: Client, backend: &RefCell<Backend>) {
         } else if let Some((_, first)) = first {
             assert_eq!(outcome, *first, "a repeat of {call:?} got another answer");
         } else {
+            if let Call::Import(import) = &call {
+                oracle.imported_ids = ids_of(import, &mut files).await;
+            }
             oracle.check(&call, &outcome);
             // An ID under which nothing has run may yet be given to a new session.
             if let Call::CloseSession(it) = &call
@@ -78,6 +81,17 @@ async fn run(script: Script, client: Client, backend: &RefCell<Backend>) {
         }
     }
     compare_trees(&mut oracle, &mut Files::new(handlers(client, None))).await;
+}
+
+async fn ids_of(import: &pb::ImportRequest, files: &mut Files) -> HashMap<String, u64> {
+    let mut ids = HashMap::new();
+    for path in import.entries.iter().map(|it| format!("{}/{}", it.directory, it.name)) {
+        let stat = Call::Stat(pb::StatRequest { path: path.clone(), full: false });
+        if let Ok(Response::Answer(Answer::Stat(found))) = send(stat, files).await {
+            ids.insert(path, found.id);
+        }
+    }
+    ids
 }
 
 fn with_long_lease(mut call: Call) -> Call {
@@ -100,10 +114,11 @@ async fn send(call: Call, files: &mut Files) -> Outcome {
 async fn compare_trees(oracle: &mut Oracle, files: &mut Files) {
     let mut directories = vec!["/".to_owned()];
     while let Some(path) = directories.pop() {
-        let call = Call::List(pb::ListRequest { path: path.clone(), ..Default::default() });
+        let call =
+            Call::List(pb::ListRequest { path: path.clone(), full: true, ..Default::default() });
         let outcome = send(call.clone(), files).await;
         oracle.check(&call, &outcome);
-        if let Ok(Response::Answer(Answer::Page { entries, .. })) = outcome {
+        if let Ok(Response::Answer(Answer::FullPage { entries, .. })) = outcome {
             let below = entries.iter().filter(|entry| entry.attributes.kind == Kind::Directory);
             let paths = below.map(|entry| format!("{}/{}", path.trim_end_matches('/'), entry.name));
             directories.extend(paths.filter(|path| path.len() <= MAX_PATH_BYTES));

@@ -86,9 +86,10 @@ struct Run {
 fn keys_of(op: Op<'_>) -> Vec<Vec<u8>> {
     match op {
         _ if op.is_read() || op.is_about_layout() => Vec::new(),
-        Op::Import { path, items, .. } => {
-            import_entries(path, items).iter().map(|it| codec::encode(&(u8::MAX, it))).collect()
-        }
+        Op::Import { path, items, .. } => import_entries(path, items)
+            .iter()
+            .map(|it| codec::encode(&(u8::MAX, it.bytes())))
+            .collect(),
         _ => vec![codec::encode(&op)],
     }
 }
@@ -314,9 +315,7 @@ fn created_by(reply: &Reply) -> u32 {
 }
 
 fn circumstances(timeline::Part { op, at, .. }: &timeline::Part) -> Circumstances {
-    let number = if matches!(op.get(), Op::LeaseAcquire { .. }) { at.commit } else { at.position };
-    let (log_ms, wall_ms) = (at.log_ms, at.wall_ms);
-    Circumstances { number: number.0, log_ms, wall_ms, has_free_memory: true }
+    Circumstances::in_log(op.get(), *at)
 }
 
 /// Counts have static names, and there are only a few hundred of these.

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use gridlog_check::history::{OwnedOp, import_entries, verb_of};
 use gridlog_check::model::Namespace as Model;
-use gridlog_metadata::api::{Answer, Error, Kind, Op, Outcome, Reply, volume_of};
+use gridlog_metadata::api::{Answer, Error, Op, Outcome, Reply, volume_of};
 use gridlog_protocol::Generation;
 use gridlog_protocol::{Moment, Position};
 
@@ -91,16 +91,13 @@ pub fn parts_of(op: Op<'_>, at: Moment, reply: &Reply, exists: impl Fn(&str) -> 
         _ => panic!("{op:?} got {reply:?}"),
     };
     let (done, mut parts) = ((imported.created + imported.skipped) as usize, Vec::new());
-    for (index, &(ref path, kind, size)) in entries.iter().enumerate().take(done + 1) {
-        let op = match kind {
-            Kind::File => Op::Create { path, size: Some(size), mode: None, owner: None },
-            Kind::Directory => Op::Mkdir { path, mode: None, owner: None },
-        };
+    for (index, entry) in entries.iter().enumerate().take(done + 1) {
+        let (op, path) = (entry.get(), entry.get().path());
         let id = at.position.0 + index as u64;
         let outcome = match imported.stopped {
             Some(error) if index == done => Err(error),
             None if index == done => break,
-            _ if exists(path) || entries[..index].iter().any(|it| it.0 == *path) => {
+            _ if exists(path) || entries[..index].iter().any(|it| it.get().path() == path) => {
                 Err(Error::Exists)
             }
             _ => Ok(Answer::Created { id }),
@@ -188,7 +185,7 @@ impl Tree {
         self.reach(format!("{place} {} {how}", verb_of(op)));
         let is_below =
             |path: &str, top| path.strip_prefix(top).is_some_and(|it| it.starts_with('/'));
-        if let (Op::Rename { from, to, .. }, Reply::Ok(_)) = (op, reply)
+        if let (Op::Move { from, to, .. }, Reply::Ok(_)) = (op.general(), reply)
             && self.timeline.model().paths().any(|(path, _)| is_below(path, from))
         {
             let span = if volume_of(from) == volume_of(to) { "within" } else { "between" };

@@ -18,9 +18,9 @@ pub use self::trial::Trial;
 use super::Namespace;
 use super::command::Refusal;
 use super::entry::{check_space, new_record};
-use crate::api::{Answer, Error, Imported, Kind, MAX_NUMBER, Reply};
+use crate::api::{Answer, Error, Imported, Kind, Reply};
 use crate::path::Path;
-use crate::store::{DirectoryId, Usage};
+use crate::store::{DirectoryId, Record, Usage};
 use crate::{ImportItem, NewEntry};
 
 /// An import that is well formed.
@@ -87,8 +87,20 @@ impl FirstEntry<'_> {
 }
 
 fn is_valid(directory: Path<'_>, entry: NewEntry<'_>) -> bool {
-    let max_size = if entry.kind == Kind::File { MAX_NUMBER } else { 0 };
-    directory.can_hold(entry.name) && entry.size <= max_size && entry.mtime_ms <= Some(MAX_NUMBER)
+    directory.can_hold(entry.name) && entry.fields().can_make(entry.kind)
+}
+
+impl NewEntry<'_> {
+    /// What it counts for in the directories above.
+    pub(super) fn weight(&self) -> Usage {
+        let bytes = if self.kind == Kind::Symlink { self.data.len() as u64 } else { self.size };
+        Usage { names: 1, bytes }
+    }
+
+    #[inline]
+    pub(super) fn record(&self, at: Moment) -> Record {
+        new_record(at, self.kind, &self.fields())
+    }
 }
 
 /// The reply of an import that made this progress, and then ended in this way.
@@ -125,7 +137,7 @@ impl Namespace {
                 return Ok(());
             }
             let position = Position(at.position.0 + u64::from(done.created + done.skipped));
-            let record = new_record(Moment { position, ..at }, entry);
+            let record = entry.record(Moment { position, ..at });
             if !record.weight().fits(room) {
                 return Err(self.lack_of_room(
                     parent,

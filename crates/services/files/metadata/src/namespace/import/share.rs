@@ -4,11 +4,11 @@
 //! entries. Another's entry is therefore only stepped over. The home partition validates them all.
 
 use gridlog_machine::{PartitionId, codec};
-use serde::Deserialize;
 
 use super::is_valid;
 use crate::NewEntry;
-use crate::api::{Error, Kind};
+use crate::api::Error;
+use crate::batch::{Extras, RawItem};
 use crate::layout::{Layout, Ranges};
 use crate::namespace::Namespace;
 use crate::path::Path;
@@ -23,15 +23,6 @@ pub struct OwnRun<'a> {
 pub enum Owners<'a> {
     All(Option<PartitionId>),
     ByName(&'a Ranges),
-}
-
-/// An [`ImportItem`](crate::ImportItem) whose name has not been checked.
-///
-/// Invariant: both decode the same bytes.
-#[derive(Deserialize)]
-enum RawItem<'a> {
-    In(&'a str),
-    Entry(&'a [u8], Kind, u64, Option<u32>, Option<u32>, Option<u64>),
 }
 
 impl<'a> Owners<'a> {
@@ -63,7 +54,7 @@ impl Namespace {
         let mut run = OwnRun { directory: volume, entries: Vec::new() };
         let mut owners = Owners::in_directory(&self.layout, volume);
         while index < count {
-            match codec::take(&mut items).map_err(|_| Error::Invalid)? {
+            let entry = match codec::take(&mut items).map_err(|_| Error::Invalid)? {
                 RawItem::In(directory) => {
                     let directory = Path::parse(directory)?;
                     if directory.volume() != volume.volume() {
@@ -73,19 +64,17 @@ impl Namespace {
                         std::mem::replace(&mut run, OwnRun { directory, entries: Vec::new() });
                     runs.extend((!last.entries.is_empty()).then_some(last));
                     owners = Owners::in_directory(&self.layout, directory);
+                    None
                 }
-                RawItem::Entry(name, kind, size, mode, owner, mtime_ms) => {
-                    if owners.of(name) == Some(self.partition) {
-                        let name = str::from_utf8(name).map_err(|_| Error::Invalid)?;
-                        let entry = NewEntry { name, kind, size, mode, owner, mtime_ms };
-                        if !is_valid(run.directory, entry) {
-                            return Err(Error::Invalid);
-                        }
-                        run.entries.push((index, entry));
-                    }
-                    index += 1;
-                }
+                RawItem::Plain(entry) => Some((entry, Extras::default())),
+                RawItem::Full(entry, extras) => Some((entry, extras)),
+            };
+            let Some((entry, extras)) = entry else { continue };
+            if owners.of(entry.name) == Some(self.partition) {
+                let entry = entry.with(extras).filter(|&entry| is_valid(run.directory, entry));
+                run.entries.push((index, entry.ok_or(Error::Invalid)?));
             }
+            index += 1;
         }
         runs.extend((!run.entries.is_empty()).then_some(run));
         Ok(runs)

@@ -11,7 +11,6 @@ use foldhash::HashMap;
 use gridlog_machine::{Participants, PartitionId};
 
 use super::{Import, OwnRun, Owners};
-use crate::NewEntry;
 use crate::api::{Error, Kind, Redirect, Reply, partition_of};
 use crate::namespace::Namespace;
 use crate::path::Path;
@@ -35,13 +34,6 @@ pub struct Trial<'a> {
 enum Parent {
     Stored(EntryId),
     Made(usize),
-}
-
-impl NewEntry<'_> {
-    /// What it counts for in the directories above.
-    pub(in crate::namespace) fn weight(&self) -> Usage {
-        Usage { names: 1, bytes: self.size }
-    }
 }
 
 impl Namespace {

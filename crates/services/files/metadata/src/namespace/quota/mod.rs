@@ -32,6 +32,7 @@ pub use self::escrow::{Amounts, Room, Shortfall, first_share};
 pub use self::reservations::Pending;
 use super::Namespace;
 use super::command::Refusal;
+use super::entry::check_id;
 use crate::api::{Answer, Error, Quota, Redirect};
 use crate::layout::Ledger;
 use crate::path::Path;
@@ -98,12 +99,14 @@ impl Namespace {
         &mut self,
         at: Moment,
         path: Path<'_>,
+        if_id: Option<u64>,
         limits: Usage,
     ) -> Result<Answer, Refusal> {
         let id = self.resolve_below_root(path)?;
         let directory = self.store.directory(id);
         if let Some(split) = self.split(id) {
             let ledger = split.row.ledger.ok_or(Redirect::NeedsHome)?;
+            check_id(if_id, directory.id().0)?;
             check_space_for_limits(at.growth, path, ledger.limits, limits)?;
             let granted = ledger.granted + self.pending.promised.total(directory.id());
             if !(Ledger { granted, ..ledger }).allows(limits) {
@@ -111,6 +114,7 @@ impl Namespace {
             }
             self.layout.set_ledger(directory.id(), Some(Ledger { limits, ..ledger }));
         } else {
+            check_id(if_id, directory.id().0)?;
             check_space_for_limits(at.growth, path, directory.limits(), limits)?;
             // As a transaction it will lock the subtree, and so wait for the reservations to end.
             if !self.pending.reserved.total(directory.id()).fits(limits - directory.used) {

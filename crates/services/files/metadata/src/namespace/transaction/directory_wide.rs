@@ -251,7 +251,7 @@ impl Namespace {
         actions: &mut Actions,
     ) {
         let RenameEffect { rename, moved, target_owner, .. } = effect;
-        let (record, id) = (moved.source.record, EntryId(moved.source.record.id));
+        let (record, id) = (&moved.source.record, EntryId(moved.source.record.id));
         let old_parent = self.layout.get(id).map(|split| split.row.parent);
         let is_new_home = self.partition == partition_of(rename.to.as_str());
         if old_parent.is_none() && !is_new_home && self.partition != *target_owner {
@@ -288,9 +288,9 @@ impl Namespace {
     fn shift_shares_to_target(&mut self, effect: &RenameEffect<'_>, old_entry_weight: Usage) {
         let RenameEffect { rename, moved, target_owner, .. } = effect;
         let place = self.known_place(rename.to);
-        let arrived = place.occupant.expect("the directory has moved here");
+        let arrived = place.occupant.as_ref().expect("the directory has moved here");
         let is_owner = self.partition == *target_owner;
-        let replaced = moved.replaced.filter(|_| is_owner);
+        let replaced = moved.replaced.as_ref().filter(|_| is_owner);
         let freed = replaced.map_or(Usage::ZERO, |replaced| replaced.record.weight());
         let common = self.ancestor_at(rename.common_depth(), rename.to, &place);
         self.shift_shares(place.parent, common, freed, arrived.weight);

@@ -11,9 +11,7 @@ use super::votes::{End, Evidence, Fact, Owned, Statement};
 use super::{Effect, Halt, Request};
 use crate::api::{Error, Imported, Op, ROOT_PARTITION, Redirect, Reply};
 use crate::namespace::Namespace;
-use crate::namespace::entry::{
-    answer, check_space, growth, is_copied_to_catalogue, new_record, next_record,
-};
+use crate::namespace::entry::{answer, check_space, growth, next_record};
 use crate::namespace::import::{FirstEntry, import_reply};
 use crate::path::Path;
 use crate::store::{DirectoryId, Record};
@@ -50,13 +48,13 @@ pub fn judge<'a>(
     evidence: &Evidence<'_>,
 ) -> Result<(Effect<'a>, Reply), Halt> {
     let is_volume = path.depth() == 1;
-    if is_volume && is_copied_to_catalogue(op) && !evidence.includes(ROOT_PARTITION) {
+    if is_volume && op.is_copied_to_catalogue() && !evidence.includes(ROOT_PARTITION) {
         return Err(Redirect::Misrouted.into());
     }
     let target = evidence.entry(End::Target)?;
     let record = next_record(at, op, is_volume, target.found.as_ref())?;
-    let effect = check_limits(path, target, record, evidence)?;
-    Ok((effect, Reply::Ok(answer(op, record))))
+    let reply = Reply::Ok(answer(op, record.as_ref()));
+    Ok((check_limits(path, target, record, evidence)?, reply))
 }
 
 /// An import that is not atomic, and is sent as a transaction, carries out only its first entry. That gets
@@ -72,7 +70,7 @@ pub fn judge_import<'a>(
     let none = Imported::default();
     let attempt = || match evidence.entry(End::Target)? {
         Owned { found: Some(_), .. } => Ok((Effect::None, Imported { skipped: 1, ..none })),
-        free => check_limits(first.path(), free, Some(new_record(at, first.entry)), evidence)
+        free => check_limits(first.path(), free, Some(first.entry.record(at)), evidence)
             .map(|effect| (effect, Imported { created: 1, ..none })),
     };
     match attempt() {
@@ -106,7 +104,7 @@ impl Namespace {
         effect: &EntryEffect<'_>,
         actions: &mut Actions,
     ) -> Result<(), Error> {
-        let &EntryEffect { path, owner, record } = effect;
+        let &EntryEffect { path, owner, ref record } = effect;
         let is_catalogue = self.partition == ROOT_PARTITION && path.depth() == 1;
         match self.layout.find(path) {
             Some(split) if record.is_none() => {

@@ -24,13 +24,12 @@ use super::votes::{Evidence, Fact, Statement};
 use super::{Effect, Halt, Question};
 use crate::api::{Answer, Error, Imported, MAX_SPLIT_DEPTH, Redirect, Reply};
 use crate::namespace::Namespace;
-use crate::namespace::entry::new_record;
 use crate::namespace::import::{Import, OwnRun, Owners, Run, Trial};
 use crate::namespace::quota::{Amounts, Measurement, Shortfall};
 use crate::path::Path;
 use crate::store::{DirectoryId, EntryId, Usage};
 
-/// About the memory that a new entry takes beside its name, as the log reckons for a bulk command.
+/// About the memory that a new entry takes beside its name and details, as the log reckons for a bulk command.
 const ENTRY_BYTES: u64 = 64;
 
 /// The entries stay encoded, since a tally does not need them.
@@ -237,7 +236,7 @@ impl Namespace {
             }
             added = more;
             merge.done.created += 1;
-            merge.growth_bytes += ENTRY_BYTES + entry.name.len() as u64;
+            merge.growth_bytes += ENTRY_BYTES + entry.bytes() as u64;
             Ok(())
         });
         merge.growth.extend(above.into_iter().map(|(id, grown)| (id, grown + added)));
@@ -315,7 +314,7 @@ impl Namespace {
             let Some(place) = is_free(self, entry.name) else { return Ok(()) };
             require((added + entry.weight()).fits(room))?;
             let position = Position(at.position.0 + u64::from(index));
-            let record = new_record(Moment { position, ..at }, entry);
+            let record = entry.record(Moment { position, ..at });
             self.store.set_uncharged(&place, Some(&record));
             added = added + entry.weight();
             Ok(())

@@ -80,7 +80,7 @@ impl Namespace {
         let mut new_ids = self.check_can_add_placeholders(path, ids)?;
         let known = self.layout.get(id).map(|split| &split.children);
         let mut found = 0;
-        for &(name, record) in subtrees.split_children() {
+        for &(name, ref record) in subtrees.split_children() {
             let child = EntryId(record.id);
             match known.and_then(|children| children.get(name)) {
                 Some(&known) if known == child => found += 1,
@@ -115,7 +115,7 @@ impl Namespace {
         ancestors: &[EntryId],
         rows: Option<&[u8]>,
     ) -> Result<Option<Vec<Row>>, Error> {
-        let (record, id) = (moved.source.record, EntryId(moved.source.record.id));
+        let (record, id) = (&moved.source.record, EntryId(moved.source.record.id));
         let (is_known, is_owner) = (self.layout.get(id).is_some(), self.partition == *target_owner);
         let is_new_home = self.is_home(rename.to);
         require(record.is_sound() && !record.is_placeholder() && record.is_directory())?;
@@ -125,7 +125,7 @@ impl Namespace {
         let mut new_ids = self.check_can_add_placeholders(rename.to.parent(), ancestors)?;
         require(is_owner == self.owns(rename.to))?;
         if let Some(old) = self.store.locate(rename.to).ok().and_then(|place| place.occupant) {
-            let is_replaced = moved.replaced.is_some_and(|it| it.record.is_directory());
+            let is_replaced = moved.replaced.as_ref().is_some_and(|it| it.record.is_directory());
             require(is_replaced && old.record.is_directory())?;
         }
         if is_known {

@@ -12,6 +12,7 @@ use crate::api::{Error, Kind, ROOT_PARTITION, Redirect};
 use crate::layout::Ledger;
 use crate::namespace::Namespace;
 use crate::namespace::command::Refusal;
+use crate::namespace::entry::check_id;
 use crate::namespace::ownership::Found;
 use crate::namespace::quota::check_space_for_limits;
 use crate::path::Path;
@@ -41,7 +42,7 @@ impl Namespace {
         vote: &mut Statement,
     ) {
         let place = self.state_path(End::Target, path, transaction, vote);
-        if let Some(contents) = place.and_then(|place| place.occupant?.contents)
+        if let Some(contents) = place.and_then(|place| place.contents())
             && self.split(contents).is_none()
         {
             vote.say(Fact::Limits(self.store.directory(contents).limits()));
@@ -53,7 +54,7 @@ impl Namespace {
 /// What the target's owner said, if the target is a directory.
 pub fn directory(evidence: &Evidence<'_>) -> Result<(Owned, Found), Refusal> {
     let target = evidence.entry(End::Target)?;
-    match target.found.ok_or(Error::NotFound)? {
+    match target.found.clone().ok_or(Error::NotFound)? {
         found if found.record.kind == Kind::Directory => Ok((target, found)),
         _ => Err(Error::NotADirectory.into()),
     }
@@ -61,9 +62,13 @@ pub fn directory(evidence: &Evidence<'_>) -> Result<(Owned, Found), Refusal> {
 
 pub fn judge<'a>(
     path: Path<'a>,
+    if_id: Option<u64>,
     limits: Usage,
     evidence: &Evidence<'_>,
 ) -> Result<Effect<'a>, Halt> {
+    if if_id.is_some() {
+        check_id(if_id, directory(evidence)?.1.record.id)?;
+    }
     let scope = if let Some(split) = evidence.split(End::Target) {
         let growth = evidence.growth(evidence.home(path)?);
         check_space_for_limits(growth, path, split.ledger.limits, limits)?;

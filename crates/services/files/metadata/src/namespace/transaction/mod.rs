@@ -32,11 +32,11 @@ use self::import::AtomicImport;
 use self::transfer::Transfer;
 use self::votes::{End, Evidence, Fact, Statement};
 pub use self::votes::{extra_footprint, extra_work, payload_of, summarize};
-use super::Namespace;
 use super::command::{Command, Refusal};
 use super::import::{FirstEntry, Import};
 use super::quota::{Amounts, Room, Shortfall};
 use super::rename::Rename;
+use super::{Namespace, format_3};
 use crate::api::{Answer, Error, MAX_CARRIED_BYTES, Op, Redirect, Reply, partition_of};
 use crate::path::Path;
 use crate::store::Usage;
@@ -47,7 +47,7 @@ enum Request<'a> {
     Import(FirstEntry<'a>),
     AtomicImport(AtomicImport<'a>),
     Rename { rename: Rename<'a>, most_carried_bytes: usize },
-    QuotaSet(Path<'a>, Usage),
+    QuotaSet { path: Path<'a>, if_id: Option<u64>, limits: Usage },
     QuotaGet(Path<'a>),
     Split { path: Path<'a>, most_split_directories: u32, makes_room: bool },
     Merge(Path<'a>),
@@ -59,7 +59,7 @@ enum Effect<'a> {
     None,
     Entry(entry::EntryEffect<'a>),
     Import(import::ImportEffect<'a>),
-    Rename(rename::RenameEffect<'a>),
+    Rename(Box<rename::RenameEffect<'a>>),
     Limits(limits::LimitsEffect<'a>),
     Split(split::SplitEffect<'a>),
     Merge(split::MergeEffect<'a>),
@@ -92,7 +92,10 @@ impl<R: Into<Refusal>> From<R> for Halt {
 impl<'a> Request<'a> {
     fn parse(at: Moment, command: &'a [u8]) -> Result<Self, Error> {
         let Command { op, path, options } = Command::parse(command)?;
-        Ok(match op {
+        if format_3::governs(at) {
+            format_3::check_is_known(op, options)?;
+        }
+        Ok(match op.general() {
             _ if path.is_root() => return Err(super::entry::refusal_at_root(op)),
             Op::Import { count, items, .. } if count <= at.width && options.is_atomic => {
                 Request::AtomicImport(AtomicImport { volume: path, count, items })
@@ -100,12 +103,12 @@ impl<'a> Request<'a> {
             Op::Import { count, items, .. } if count <= at.width => {
                 Request::Import(Import::parse(path, count, items)?.first().ok_or(Error::Invalid)?)
             }
-            Op::Rename { .. } => Request::Rename {
+            Op::Move { .. } => Request::Rename {
                 rename: Rename::parse(op, path)?,
                 most_carried_bytes: options.most_carried_bytes.min(MAX_CARRIED_BYTES) as usize,
             },
-            Op::QuotaSet { names, bytes, .. } => {
-                Request::QuotaSet(path, Usage::limited_to(names, bytes))
+            Op::Limit { if_id, names, bytes, .. } => {
+                Request::QuotaSet { path, if_id, limits: Usage::limited_to(names, bytes) }
             }
             Op::QuotaGet { .. } => Request::QuotaGet(path),
             Op::Split { most_split_directories, .. } => {
@@ -133,7 +136,7 @@ impl<'a> Request<'a> {
             Request::Transfer(Transfer { directory: path, .. })
             | Request::AtomicImport(AtomicImport { volume: path, .. })
             | Request::Entry(_, path)
-            | Request::QuotaSet(path, _)
+            | Request::QuotaSet { path, .. }
             | Request::QuotaGet(path)
             | Request::Split { path, .. }
             | Request::Merge(path) => *path,
@@ -152,8 +155,8 @@ fn judge<'a>(
         Request::Entry(op, path) => return entry::judge(at, op, path, evidence),
         Request::Import(ref first) => return entry::judge_import(at, first, evidence),
         Request::AtomicImport(ref import) => return import::judge(import, evidence),
-        Request::Rename { ref rename, .. } => rename::judge(at, rename, evidence)?,
-        Request::QuotaSet(path, limits) => limits::judge(path, limits, evidence)?,
+        Request::Rename { ref rename, .. } => return rename::judge(at, rename, evidence),
+        Request::QuotaSet { path, if_id, limits } => limits::judge(path, if_id, limits, evidence)?,
         // Only a sole participant is asked this, and it answers without a vote.
         Request::QuotaGet(_) => return Err(Error::Invalid.into()),
         Request::Split { path, most_split_directories: most, makes_room } => {
@@ -219,7 +222,7 @@ impl Namespace {
             Request::Rename { rename, most_carried_bytes } => {
                 self.state_rename(at, rename, *most_carried_bytes, transaction, &mut vote)
             }
-            Request::QuotaSet(path, _) | Request::Split { path, .. } | Request::Merge(path) => {
+            Request::QuotaSet { path, .. } | Request::Split { path, .. } | Request::Merge(path) => {
                 self.state_directory(*path, transaction, &mut vote);
                 false
             }

@@ -26,13 +26,13 @@ impl Namespace {
         require(new.is_none_or(|new| {
             new.is_sound() && !new.is_placeholder() && (new.kind == Kind::Directory || !is_volume)
         }))?;
-        if let Some(old) = place.occupant.and_then(|old| old.contents) {
+        if let Some(old) = place.contents() {
             let old = self.store.directory(old);
             let stays = new.is_some_and(|new| new.kind == Kind::Directory && new.id == old.id().0);
             let may_go = old.entries.is_empty() && (new.is_none() || is_copy);
             require(stays || may_go)?;
         }
-        let freed = place.occupant.map_or(Usage::ZERO, |old| old.record.weight());
+        let freed = place.record().map_or(Usage::ZERO, Record::weight);
         self.check_can_count(path, new.map_or(Usage::ZERO, Record::weight) - freed)
     }
 
@@ -55,7 +55,7 @@ impl Namespace {
     /// Checks that the source is as the votes say.
     pub(super) fn check_can_send(&self, effect: &RenameEffect<'_>) -> Result<(), Error> {
         let place = self.locate(effect.rename.from).map_err(|_| Error::Invalid)?;
-        let source = effect.moved.source;
+        let source = &effect.moved.source;
         let found = self.found(&place).ok_or(Error::Invalid)?;
         require(found.record == source.record && found.weight == source.weight)
     }
@@ -67,10 +67,10 @@ impl Namespace {
         arriving: Usage,
     ) -> Result<(), Error> {
         let place = self.locate(rename.to).map_err(|_| Error::Invalid)?;
-        let (old, record) = (place.occupant, moved.source.record);
-        require(old.map(|old| old.record) == moved.replaced.map(|old| old.record))?;
+        let (old, record) = (place.occupant.as_ref(), &moved.source.record);
+        require(place.record() == moved.replaced.as_ref().map(|old| &old.record))?;
         require(old.is_none_or(|old| !old.has_entries()))?;
-        require(old.is_none_or(|old| old.record.kind == record.kind))?;
+        require(old.is_none_or(|old| old.record.is_directory() == record.is_directory()))?;
         require(record.is_sound() && !record.is_placeholder())?;
         self.check_can_count(rename.to, arriving - old.map_or(Usage::ZERO, |old| old.weight))
     }

@@ -17,10 +17,10 @@ use gridlog_machine::{Actions, LogFormat, Moment, PartitionId, Transaction};
 use super::directory_wide::{self, SplitMove};
 use super::votes::{End, Evidence, Fact, Statement};
 use super::{Effect, Halt};
-use crate::api::{Error, Kind, MAX_CARRIED_BYTES, Redirect};
+use crate::api::{Error, Kind, MAX_CARRIED_BYTES, Redirect, Reply};
 use crate::namespace::Namespace;
 use crate::namespace::rename::{Move, Rename};
-use crate::store::{DirectoryId, Names, Place, Subtrees, Usage};
+use crate::store::{DirectoryId, Names, Place, Record, Subtrees, Usage};
 
 /// A rename may add this much memory without being paced, as any small write may.
 const MAX_UNPACED_BYTES: u64 = 4 << 10;
@@ -38,6 +38,8 @@ pub struct RenameEffect<'a> {
     source_owner: PartitionId,
     pub target_owner: PartitionId,
     cargo: Cargo<'a>,
+    /// See [`Move::renewed`].
+    renewed: Option<Record>,
 }
 
 /// What passes from the source to the target.
@@ -62,8 +64,8 @@ impl Namespace {
         let from = self.state_path(End::Source, rename.from, transaction, vote);
         let to = self.state_path(End::Target, rename.to, transaction, vote);
         self.state_table_for_rename(at, rename, transaction, vote);
-        match (from, to) {
-            (Some(from), None) => match self.export_small_directory(&from, most_carried_bytes) {
+        match (&from, &to) {
+            (Some(from), None) => match self.export_small_directory(from, most_carried_bytes) {
                 Some((exported, growth_bytes)) if is_paced(at, growth_bytes) => {
                     vote.say(Fact::Work(exported.len()));
                     vote.say(Fact::Claim { growth_bytes });
@@ -72,7 +74,7 @@ impl Namespace {
                 None => {}
             },
             (None, Some(to)) => {
-                let common = self.ancestor_at(rename.common_depth(), rename.to, &to);
+                let common = self.ancestor_at(rename.common_depth(), rename.to, to);
                 let room = self.reserve_in_advance(transaction.position, to.parent, common);
                 vote.say(Fact::Room(room));
             }
@@ -83,7 +85,7 @@ impl Namespace {
 
     /// An unsplit directory with all that is in it, and about how much memory that takes.
     fn export_small_directory(&self, place: &Place, most_bytes: usize) -> Option<(Vec<u8>, u64)> {
-        let contents = place.occupant?.contents.filter(|&it| self.split(it).is_none())?;
+        let contents = place.contents().filter(|&it| self.split(it).is_none())?;
         let names = Names::only(place.name);
         let exported = self.store.export_subtrees(place.parent, names, most_bytes, |_| false)?;
         let entries = self.store.directory(contents).used.names;
@@ -109,18 +111,19 @@ pub fn judge<'a>(
     at: Moment,
     rename: &'a Rename<'a>,
     evidence: &'a Evidence<'a>,
-) -> Result<Effect<'a>, Halt> {
+) -> Result<(Effect<'a>, Reply), Halt> {
     let (source, target) = (evidence.entry(End::Source)?, evidence.entry(End::Target)?);
+    let version = source.found.as_ref().map_or(0, |found| found.record.version);
     // Leases are judged now, and not as of a vote, since a reader may have seen one end meanwhile.
     let Some(moved) = rename.check(at.log_ms, at.format, source.found, target.found)? else {
-        return Ok(Effect::None);
+        return Ok((Effect::None, Reply::Ok(rename.answer(version))));
     };
     let cargo = match moved.source.record.kind {
         _ if source.is_split => {
             Cargo::SplitDirectory(directory_wide::judge(rename, &moved, evidence)?)
         }
         _ if source.owner == target.owner => Cargo::Nothing,
-        Kind::File => Cargo::File,
+        Kind::File | Kind::Symlink => Cargo::File,
         Kind::Directory => match evidence.or_payload(evidence.subtrees) {
             Some(subtrees) => Cargo::Directory(subtrees),
             None => return Err(Redirect::NeedsSplit.into()),
@@ -134,7 +137,10 @@ pub fn judge<'a>(
     rename.check_space(evidence.growth(target.owner), &moved, is_arriving)?;
     evidence.check_payload()?;
     let (source_owner, target_owner) = (source.owner, target.owner);
-    Ok(Effect::Rename(RenameEffect { rename, moved, source_owner, target_owner, cargo }))
+    let renewed = moved.renewed(at);
+    let answer = rename.answer(renewed.as_ref().map_or(version, |record| record.version));
+    let effect = RenameEffect { rename, moved, source_owner, target_owner, cargo, renewed };
+    Ok((Effect::Rename(effect.into()), Reply::Ok(answer)))
 }
 
 impl Namespace {
@@ -143,14 +149,14 @@ impl Namespace {
         effect: &RenameEffect<'_>,
         actions: &mut Actions,
     ) -> Result<(), Error> {
-        let RenameEffect { rename, moved, source_owner, target_owner, cargo } = effect;
+        let RenameEffect { rename, moved, source_owner, target_owner, cargo, renewed } = effect;
         let (subtrees, rows) = match cargo {
             Cargo::SplitDirectory(it) => {
                 (None, self.check_can_move_split(effect, it.ancestors, it.rows)?)
             }
             _ => (self.check_rename(effect)?, None),
         };
-        if moved.replaced.is_some_and(|replaced| replaced.record.is_directory()) {
+        if moved.replaced.as_ref().is_some_and(|replaced| replaced.record.is_directory()) {
             match self.layout.find(rename.to) {
                 Some(split) => {
                     self.check_can_remove(split)?;
@@ -173,12 +179,16 @@ impl Namespace {
             _ if self.partition == *target_owner => self.receive_entry(effect, subtrees),
             _ => {}
         }
+        if let Some(renewed) = renewed.as_ref().filter(|_| self.partition == *target_owner) {
+            self.check_can_set(rename.to, Some(renewed))?;
+            self.set_entry(rename.to, Some(renewed));
+        }
         Ok(())
     }
 
     /// Checks the [preconditions](super::preconditions). Returns the directory that arrives here.
     fn check_rename<'a>(&self, effect: &RenameEffect<'a>) -> Result<Option<Subtrees<'a>>, Error> {
-        let RenameEffect { rename, moved, source_owner, target_owner, cargo } = effect;
+        let RenameEffect { rename, moved, source_owner, target_owner, cargo, .. } = effect;
         if source_owner != target_owner && [source_owner, target_owner].contains(&&self.partition) {
             self.check_can_shift_shares(rename)?;
         }

@@ -161,7 +161,7 @@ impl Namespace {
         let directory = self.add_placeholders(transfer.directory, ids);
         self.shift_shares(directory, DirectoryId::ROOT, Usage::ZERO, subtrees.weight());
         self.store.insert_subtrees(directory, subtrees);
-        for &(name, record) in subtrees.split_children() {
+        for &(name, ref record) in subtrees.split_children() {
             let id = EntryId(record.id);
             self.add_placeholder(self.known_directory(transfer.directory), name, id);
             self.set_split_entry(id, Some(record));

@@ -166,7 +166,7 @@ impl Namespace {
         let split = match &place {
             Ok(place) => {
                 vote.say(Fact::Entry(end, Ok(self.found(place))));
-                place.occupant.and_then(|occupant| self.split(occupant.contents?))
+                place.contents().and_then(|contents| self.split(contents))
             }
             Err(Refusal::Error(error)) => {
                 vote.say(Fact::Entry(end, Err(*error)));
@@ -315,7 +315,7 @@ struct EndEvidence {
 }
 
 /// A path whose parent exists, with its owner and the entry that is there.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Owned {
     pub owner: PartitionId,
     pub found: Option<Found>,
@@ -354,7 +354,7 @@ impl<'a> Evidence<'a> {
                 Fact::Growth(growth) => self.out_of_memory.push((voter, growth)),
                 Fact::Entry(end, entry) => {
                     let owned = |found: Option<Found>| {
-                        let is_split = found.is_some_and(|found| found.weight.is_none());
+                        let is_split = found.as_ref().is_some_and(|found| found.weight.is_none());
                         Owned { owner: voter, found, is_split }
                     };
                     let other = self.ends[end as usize].entry.replace(entry.map(owned));
@@ -386,7 +386,7 @@ impl<'a> Evidence<'a> {
 
     /// What the owner of a path said. A split directory has a weight if all its holders voted.
     pub fn entry(&self, end: End) -> Result<Owned, Refusal> {
-        let mut owned = self.ends[end as usize].entry.ok_or(Redirect::Misrouted)??;
+        let mut owned = self.ends[end as usize].entry.clone().ok_or(Redirect::Misrouted)??;
         if let Some(found) = owned.found.as_mut().filter(|_| owned.is_split) {
             found.weight = self.usage_below(end).map(|used| found.record.weight() + used);
         }

@@ -14,7 +14,16 @@ fn never(_: &Directory) -> bool {
 fn make(store: &mut Store, path: &str, kind: Kind, id: u64) {
     let size = if kind == Kind::File { id % 1000 } else { 0 };
     let grant = (size % 7 == 1).then_some(Grant { token: id, ends_ms: 9, term_ms: 3 });
-    let record = Record { kind, id, size, mode: 0, owner: 0, mtime_ms: id, version: 1, grant };
+    let record = Record { size, mtime_ms: id, ctime_ms: id, grant, ..Record::blank(kind, id) };
+    let data = vec![0x80; if id.is_multiple_of(100) { 4096 } else { id as usize % 20 }];
+    let record = match id % 4 {
+        0 => Record {
+            details: record.details.with(Some(&data), Default::default()).unwrap(),
+            ..record
+        },
+        1 => Record { version: 1, is_format_3: true, ..record },
+        _ => record,
+    };
     let place = store.locate(Path::parse(path).unwrap()).unwrap();
     store.set(&place, Some(&record));
 }
@@ -120,9 +129,7 @@ fn a_very_deep_directory_arrives_under_a_new_name_as_a_local_rename_leaves_it() 
     let (mut from, mut to) = (empty_volume(), empty_volume());
     let mut parent = at(&from, "/v");
     for id in 2..100_000 {
-        let (kind, grant) = (Kind::Directory, None);
-        let record =
-            Record { kind, id, size: 0, mode: 0, owner: 0, mtime_ms: 0, version: 1, grant };
+        let record = Record::blank(Kind::Directory, id);
         from.set_uncharged(&from.place(parent, "d"), Some(&record));
         parent = from.get(parent, "d").unwrap().contents().unwrap();
     }

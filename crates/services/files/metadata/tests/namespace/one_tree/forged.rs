@@ -245,6 +245,8 @@ fn no_forged_vote_or_message_about_a_split_directory_stops_a_partition() {
 #[test]
 fn a_vote_that_gives_an_entry_the_highest_version_is_refused() {
     let mut service = Service::with(&["/v/"]);
+    // Only that format works out the new version from the old one.
+    service.at.format = gridlog_machine::LogFormat::V3;
     let (id, before) = (service.stat("/v").unwrap().id, service.digest());
     // The fact `Entry(Target, Ok(Some(found)))`, in which `found` is a directory with no grant.
     let record = (Kind::Directory, id, [0u8; 4], u64::MAX, None::<u8>);

@@ -1,0 +1,393 @@
+//! The commands that people type to use the namespace.
+
+mod fields;
+mod show;
+
+use std::io::{self, Write};
+use std::time::Duration;
+
+use gridlog_client::{Error, Namespace};
+use gridlog_cluster::stock;
+use gridlog_metadata::api::{self, Answer, Fields, Kind, LeaseAction, Op, Xattrs};
+
+use self::fields::{AttributeArgs, DataArgs, GuardArgs, IfId, TargetGuardArgs};
+use self::show::ListFormat;
+use crate::common::{ConfigPath, Timeout, block_on, seconds};
+use crate::errors;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make a directory, or at the top level a volume
+    Mkdir {
+        #[command(flatten)]
+        target: Target,
+        /// Make the directories above it too, and accept one that exists
+        #[arg(short, long)]
+        parents: bool,
+        #[command(flatten)]
+        attributes: AttributeArgs,
+        #[command(flatten)]
+        data: DataArgs,
+    },
+    /// Make a file, inside a volume
+    Create {
+        #[command(flatten)]
+        target: Target,
+        /// Its size in bytes, or with a unit as in 10G
+        #[arg(long, value_parser = size)]
+        size: Option<u64>,
+        #[command(flatten)]
+        attributes: AttributeArgs,
+        #[command(flatten)]
+        data: DataArgs,
+    },
+    /// Make a symbolic link, which the service stores and never follows
+    Symlink {
+        #[command(flatten)]
+        target: Target,
+        /// Where the link points
+        #[arg(value_name = "TARGET")]
+        points_to: String,
+        #[command(flatten)]
+        attributes: AttributeArgs,
+    },
+    /// Show the attributes of an entry
+    Stat {
+        #[command(flatten)]
+        target: Target,
+        /// Show its data, its extended attributes and a link's target too, escaped as `ls` escapes names
+        #[arg(long)]
+        full: bool,
+    },
+    /// List a directory, or the volumes
+    ///
+    /// Each entry is one line. Backslashes and control characters in a name are escaped, and
+    /// `printf %b` restores them.
+    Ls {
+        #[arg(default_value = "/", value_parser = path)]
+        path: String,
+        #[command(flatten)]
+        format: ListFormat,
+        #[command(flatten)]
+        timeout: Timeout,
+    },
+    /// Rename a file or a whole directory, atomically
+    Mv {
+        #[arg(value_parser = path)]
+        from: String,
+        /// The whole new path, or a directory to move it into if it ends with a slash
+        #[arg(value_parser = |text: &str| path(text).map(|_| text.to_owned()))]
+        to: String,
+        /// Replace what is at TO, as rename(2) does
+        #[arg(long)]
+        replace: bool,
+        #[command(flatten)]
+        guard: GuardArgs,
+        #[command(flatten)]
+        to_guard: TargetGuardArgs,
+        #[command(flatten)]
+        timeout: Timeout,
+    },
+    /// Delete a file, a link or an empty directory
+    Rm {
+        #[command(flatten)]
+        target: Target,
+        #[command(flatten)]
+        guard: GuardArgs,
+    },
+    /// Change attributes, and print the new version
+    SetAttr {
+        #[command(flatten)]
+        target: Target,
+        /// Its size in bytes, or with a unit as in 10G
+        #[arg(long, value_parser = size)]
+        size: Option<u64>,
+        #[command(flatten)]
+        attributes: AttributeArgs,
+        #[command(flatten)]
+        data: DataArgs,
+        /// Remove an extended attribute. It may be repeated
+        #[arg(long, value_name = "NAME")]
+        remove_xattr: Vec<String>,
+        #[command(flatten)]
+        guard: GuardArgs,
+    },
+    /// Take, keep or give up an exclusive lease on a file
+    #[command(subcommand)]
+    Lease(LeaseCommand),
+    /// Limit the names and bytes below a directory
+    #[command(subcommand)]
+    Quota(QuotaCommand),
+}
+
+#[derive(clap::Subcommand)]
+pub enum LeaseCommand {
+    /// Take the lease, and print its fencing token
+    Acquire {
+        #[command(flatten)]
+        target: Target,
+        /// How long it lasts
+        #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = seconds)]
+        ttl: Duration,
+        #[command(flatten)]
+        id: IfId,
+    },
+    /// Start the lease's term afresh
+    Renew {
+        #[command(flatten)]
+        target: Target,
+        /// What `acquire` printed
+        #[arg(long)]
+        token: u64,
+        /// How long it lasts [default: as long as last time]
+        #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+        ttl: Option<Duration>,
+        #[command(flatten)]
+        id: IfId,
+    },
+    /// End the lease now
+    Release {
+        #[command(flatten)]
+        target: Target,
+        /// What `acquire` printed
+        #[arg(long)]
+        token: u64,
+        #[command(flatten)]
+        id: IfId,
+    },
+}
+
+#[derive(clap::Subcommand)]
+pub enum QuotaCommand {
+    /// Set both limits. One that is not given is removed
+    Set {
+        #[command(flatten)]
+        target: Target,
+        /// The most files and directories
+        #[arg(long, value_name = "N")]
+        names: Option<u64>,
+        /// The most bytes, in all the files together, such as 10G
+        #[arg(long, value_name = "SIZE", value_parser = size)]
+        bytes: Option<u64>,
+        #[command(flatten)]
+        id: IfId,
+    },
+    /// Show the limits, and how much is used
+    Get(Target),
+}
+
+#[derive(clap::Args)]
+pub struct Target {
+    /// Such as /acme/reports/q1, where acme is the volume
+    #[arg(value_parser = path)]
+    path: String,
+    #[command(flatten)]
+    timeout: Timeout,
+}
+
+/// People type a trailing slash, and mean nothing by it.
+pub fn without_last_slash(text: &str) -> &str {
+    text.strip_suffix('/').filter(|rest| !rest.is_empty()).unwrap_or(text)
+}
+
+pub fn path(text: &str) -> Result<String, &'static str> {
+    let text = without_last_slash(text);
+    gridlog_metadata::Path::parse(text).map(|_| text.to_owned()).map_err(|_| errors::PATH_RULES)
+}
+
+/// As in coreutils, `G` and `GiB` are powers of 1,024, and `GB` is a power of 1,000.
+fn size(text: &str) -> Result<u64, &'static str> {
+    let units = parse_size::Config::new();
+    let units = if text.ends_with(['b', 'B']) { units } else { units.with_binary() };
+    units
+        .parse_size(text)
+        .map_err(|_| "give a number of bytes, or one with a unit such as 4K, 1.5G or 10GB")
+}
+
+impl Command {
+    /// The changes to extended attributes, which its operation borrows.
+    fn xattrs(&self) -> Xattrs {
+        match self {
+            Command::Mkdir { attributes, .. }
+            | Command::Create { attributes, .. }
+            | Command::Symlink { attributes, .. } => attributes.xattrs(&[]),
+            Command::SetAttr { attributes, remove_xattr, .. } => attributes.xattrs(remove_xattr),
+            _ => Xattrs::default(),
+        }
+    }
+
+    fn op<'a>(&'a self, xattrs: &'a Xattrs) -> (Op<'a>, &'a Timeout) {
+        let fields = |attributes: &AttributeArgs, size, data| Fields {
+            size,
+            data,
+            ..attributes.fields(xattrs)
+        };
+        match *self {
+            Command::Mkdir { ref target, ref attributes, ref data, .. } => {
+                let fields = fields(attributes, None, data.bytes());
+                target.with(|path| Op::Make { path, kind: Kind::Directory, fields })
+            }
+            Command::Create { ref target, size, ref attributes, ref data } => {
+                let fields = fields(attributes, size, data.bytes());
+                target.with(|path| Op::Make { path, kind: Kind::File, fields })
+            }
+            Command::Symlink { ref target, ref points_to, ref attributes } => {
+                let fields = fields(attributes, None, Some(points_to.as_bytes()));
+                target.with(|path| Op::Make { path, kind: Kind::Symlink, fields })
+            }
+            Command::Stat { ref target, full: false } => target.with(|path| Op::Stat { path }),
+            Command::Stat { ref target, full: true } => target.with(|path| Op::StatFull { path }),
+            Command::Ls { ref path, format, ref timeout } => (list(path, None, format), timeout),
+            Command::Mv { ref from, ref to, replace, guard, to_guard, ref timeout } => {
+                let (guard, to_guard) = (guard.into(), to_guard.into());
+                (Op::Move { from, to: without_last_slash(to), replace, guard, to_guard }, timeout)
+            }
+            Command::Rm { ref target, guard } => {
+                target.with(|path| Op::Remove { path, guard: guard.into() })
+            }
+            Command::SetAttr { ref target, size, ref attributes, ref data, guard, .. } => {
+                let fields = fields(attributes, size, data.bytes());
+                target.with(|path| Op::Update { path, fields, guard: guard.into() })
+            }
+            Command::Lease(ref command) => command.op(),
+            Command::Quota(QuotaCommand::Set { ref target, names, bytes, id: IfId { if_id } }) => {
+                target.with(|path| Op::Limit { path, if_id, names, bytes })
+            }
+            Command::Quota(QuotaCommand::Get(ref target)) => {
+                target.with(|path| Op::QuotaGet { path })
+            }
+        }
+    }
+}
+
+fn list<'a>(path: &'a str, after: Option<&'a str>, format: ListFormat) -> Op<'a> {
+    match format.long {
+        true => Op::ListFull { path, after, limit: None },
+        false => Op::List { path, after, limit: None },
+    }
+}
+
+impl LeaseCommand {
+    fn op(&self) -> (Op<'_>, &Timeout) {
+        // Rounded up, so that the lease is never shorter than its holder counts on.
+        let ms = |ttl: Duration| ttl.as_nanos().div_ceil(1_000_000) as u64;
+        let (target, IfId { if_id }, action) = match *self {
+            LeaseCommand::Acquire { ref target, ttl, id } => {
+                (target, id, LeaseAction::Acquire { ttl_ms: ms(ttl) })
+            }
+            LeaseCommand::Renew { ref target, token, ttl, id } => {
+                (target, id, LeaseAction::Renew { token, ttl_ms: ttl.map(ms) })
+            }
+            LeaseCommand::Release { ref target, token, id } => {
+                (target, id, LeaseAction::Release { token })
+            }
+        };
+        target.with(|path| Op::Lease { path, if_id, action })
+    }
+}
+
+impl Target {
+    fn with<'a>(&'a self, op: impl FnOnce(&'a str) -> Op<'a>) -> (Op<'a>, &'a Timeout) {
+        (op(&self.path), &self.timeout)
+    }
+}
+
+pub fn run(command: Command, config: &ConfigPath) -> anyhow::Result<()> {
+    let cluster: gridlog_client::Cluster = config.cluster_of(stock::METADATA)?;
+    let xattrs = command.xattrs();
+    let (op, timeout) = command.op(&xattrs);
+    let format = if let Command::Ls { format, .. } = command { format } else { Default::default() };
+    block_on(async {
+        let namespace = Namespace::from(timeout.client(&cluster));
+        let explained = |op: Op<'_>, outcome: Result<Answer, Error>| {
+            outcome.map_err(|error| errors::about(error, op, &cluster))
+        };
+        let outcome = match (&command, op) {
+            (Command::Mkdir { parents: true, .. }, _) => {
+                explained(op, make_with_parents(&namespace, op).await)
+            }
+            (Command::Mv { to: typed, .. }, Op::Move { from, to, replace, guard, to_guard })
+                if typed.ends_with('/')
+                    && is_directory(&namespace, to)
+                        .await
+                        .map_err(|error| errors::about(error, op, &cluster))? =>
+            {
+                let to = &format!("{typed}{}", from.rsplit('/').next().unwrap_or_default());
+                let op = Op::Move { from, to, replace, guard, to_guard };
+                explained(op, namespace.execute(op).await)
+            }
+            _ => explained(op, namespace.execute(op).await),
+        };
+        // No write follows.
+        namespace.client().close().await;
+        let mut answer = outcome?;
+        loop {
+            show::answer(op, &answer, format)?;
+            let after = match &answer {
+                Answer::Page { entries, more: true } => entries.last().map(|entry| &*entry.name),
+                Answer::FullPage { entries, more: true } => {
+                    entries.last().map(|entry| &*entry.name)
+                }
+                _ => return Ok(io::stdout().flush()?),
+            };
+            let next = list(op.path(), after, format);
+            answer = explained(next, namespace.execute(next).await)?;
+        }
+    })
+}
+
+/// As `mkdir -p`: the directories above get the default attributes, and each is made on its own.
+async fn make_with_parents(namespace: &Namespace, make: Op<'_>) -> Result<Answer, Error> {
+    let path = make.path();
+    for (slash, _) in path.match_indices('/').skip(1) {
+        match namespace.mkdir(&path[..slash]).await {
+            Ok(_) | Err(Error::Rejected(api::Error::Exists)) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    match namespace.execute(make).await {
+        Err(Error::Rejected(api::Error::Exists)) if is_directory(namespace, path).await? => {
+            Ok(Answer::Done)
+        }
+        outcome => outcome,
+    }
+}
+
+async fn is_directory(namespace: &Namespace, path: &str) -> Result<bool, Error> {
+    match namespace.stat(path).await {
+        Ok(found) => Ok(found.kind == Kind::Directory),
+        Err(Error::Rejected(_)) => Ok(false),
+        Err(error) => Err(error),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    #[derive(Parser)]
+    struct Line {
+        #[command(subcommand)]
+        command: LeaseCommand,
+    }
+
+    #[test]
+    fn a_size_may_have_a_unit() {
+        let sizes = ["7", "4k", "10G", "1.5MiB", "10GB", "9007199254740991"].map(size);
+        assert_eq!(sizes, [7, 4 << 10, 10 << 30, 3 << 19, 10_000_000_000, (1 << 53) - 1].map(Ok));
+        assert!(["", "G", "-1", "10X", "99999999999T"].map(size).iter().all(Result::is_err));
+    }
+
+    #[test]
+    fn a_lease_is_never_shorter_than_the_command_line_asked() {
+        for (seconds, ms) in [("0.0019", 2), ("1.001", 1001), ("30", 30_000)] {
+            let line = Line::parse_from(["lease", "acquire", "/v/f", "--ttl", seconds]);
+            assert_eq!(
+                line.command.op().0,
+                Op::LeaseAcquire { path: "/v/f", ttl_ms: ms }.general()
+            );
+        }
+    }
+}

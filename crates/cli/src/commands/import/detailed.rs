@@ -1,0 +1,77 @@
+//! The records that `export` writes, and the JSON form for an entry that has data or extended attributes.
+
+use std::io::{self, Write};
+
+use gridlog_metadata::NewEntry;
+use gridlog_metadata::api::{Attributes, Details, Kind, Xattrs};
+use serde::Deserialize;
+use serde_json::json;
+
+use crate::json::{self, Base64};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct JsonRecord {
+    pub path: String,
+    kind: Kind,
+    #[serde(default)]
+    size: u64,
+    mode: u32,
+    owner: u32,
+    #[serde(default)]
+    group: u32,
+    mtime_ms: u64,
+    #[serde(default)]
+    data: Base64,
+    #[serde(default, deserialize_with = "json::read_xattrs")]
+    xattrs: Xattrs,
+    #[serde(default)]
+    target: String,
+}
+
+impl JsonRecord {
+    /// It has no name yet.
+    pub fn entry(&self) -> NewEntry<'_> {
+        let JsonRecord { kind, mode, owner, group, mtime_ms, .. } = *self;
+        let (size, data) = match kind {
+            Kind::File => (self.size, &self.data.0[..]),
+            Kind::Directory => (0, &self.data.0[..]),
+            Kind::Symlink => (0, self.target.as_bytes()),
+        };
+        let (mode, owner, mtime_ms, xattrs) =
+            (Some(mode), Some(owner), Some(mtime_ms), self.xattrs.changes());
+        NewEntry { name: "", kind, size, mode, owner, mtime_ms, group, data, xattrs }
+    }
+}
+
+/// Writes the record that imports this entry at `path`, which has no slash at either end.
+pub fn write_record(
+    path: &str,
+    found: &Attributes,
+    details: &Details,
+    to: &mut impl Write,
+) -> io::Result<()> {
+    let Attributes { kind, size, mode, owner, group, mtime_ms, .. } = *found;
+    let target = details.target(kind);
+    if details.xattrs.is_empty() && (target.is_some() || details.data.is_empty()) {
+        let letter = match kind {
+            Kind::File => 'f',
+            Kind::Directory => 'd',
+            Kind::Symlink => 'l',
+        };
+        let (seconds, ms, target) = (mtime_ms / 1000, mtime_ms % 1000, target.unwrap_or_default());
+        return write!(
+            to,
+            "{letter} {size} {mode:o} {owner}:{group} {seconds}.{ms:03} {path}//{target}\0"
+        );
+    }
+    let mut record = json!({
+        "path": path, "kind": kind, "size": size, "mode": mode, "owner": owner, "group": group,
+        "mtime_ms": mtime_ms, "xattrs": json::xattrs(&details.xattrs),
+    });
+    match target {
+        Some(target) => record["target"] = target.into(),
+        None => record["data"] = json::bytes(&details.data),
+    }
+    write!(to, "{record}\0")
+}

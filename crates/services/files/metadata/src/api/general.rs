@@ -1,0 +1,110 @@
+//! The arguments of the general writes, and the short forms as cases of those.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Kind, MAX_DATA_BYTES, MAX_NUMBER, Op, XattrChanges, is_link_target};
+
+/// What a write gives an entry. A field that is `None` gets its default in a new entry, and is left
+/// as it was in any other. The exception is `mtime_ms`, which then becomes the present time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Fields<'a> {
+    /// Only for a file.
+    pub size: Option<u64>,
+    pub mode: Option<u32>,
+    pub owner: Option<u32>,
+    pub group: Option<u32>,
+    pub mtime_ms: Option<u64>,
+    /// Up to [`MAX_DATA_BYTES`]. For a new symbolic link this is its target, which never changes.
+    #[serde(borrow, with = "serde_bytes")]
+    pub data: Option<&'a [u8]>,
+    #[serde(borrow)]
+    pub xattrs: XattrChanges<'a>,
+}
+
+/// The conditions on which a write may change an entry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Guard {
+    /// The path must still name this entry.
+    pub if_id: Option<u64>,
+    pub if_version: Option<u64>,
+    /// The token of the entry's lease, which is needed while one lives.
+    pub token: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum LeaseAction {
+    /// Answers [`Answer::Leased`](super::Answer::Leased).
+    Acquire {
+        ttl_ms: u64,
+    },
+    /// Without `ttl_ms`, renews for as long as last time. Answers as `Acquire` does.
+    Renew {
+        token: u64,
+        ttl_ms: Option<u64>,
+    },
+    Release {
+        token: u64,
+    },
+}
+
+impl Fields<'_> {
+    #[inline]
+    pub(crate) fn are_in_range(&self) -> bool {
+        self.size.max(self.mtime_ms) <= Some(MAX_NUMBER)
+            && self.data.is_none_or(|data| data.len() <= MAX_DATA_BYTES)
+            && self.xattrs.are_valid()
+    }
+
+    /// Whether a new entry of this kind can have them.
+    #[inline]
+    pub fn can_make(&self, kind: Kind) -> bool {
+        self.are_in_range()
+            && (kind == Kind::File || self.size.unwrap_or(0) == 0)
+            && (kind != Kind::Symlink || self.data.is_some_and(is_link_target))
+    }
+}
+
+impl Guard {
+    #[inline]
+    pub(crate) fn is_in_range(self) -> bool {
+        self.if_id.max(self.if_version).max(self.token) <= Some(MAX_NUMBER)
+    }
+}
+
+impl<'a> Op<'a> {
+    /// The general form of a short write, such as [`Op::Make`] for [`Op::Create`]. It has the same
+    /// effect. Any other operation is returned as it is.
+    #[inline(always)]
+    pub fn general(self) -> Op<'a> {
+        let fields = |size, mode, owner| Fields { size, mode, owner, ..Fields::default() };
+        let guard = |if_version, token| Guard { if_id: None, if_version, token };
+        let lease = |path, action| Op::Lease { path, if_id: None, action };
+        match self {
+            Op::Mkdir { path, mode, owner } => {
+                Op::Make { path, kind: Kind::Directory, fields: fields(None, mode, owner) }
+            }
+            Op::Create { path, size, mode, owner } => {
+                Op::Make { path, kind: Kind::File, fields: fields(size, mode, owner) }
+            }
+            Op::SetAttr { path, size, mode, owner, if_version, token } => Op::Update {
+                path,
+                fields: fields(size, mode, owner),
+                guard: guard(if_version, token),
+            },
+            Op::Delete { path, if_version, token } => {
+                Op::Remove { path, guard: guard(if_version, token) }
+            }
+            Op::Rename { from, to, replace, token, to_token } => {
+                let (guard, to_guard) = (guard(None, token), guard(None, to_token));
+                Op::Move { from, to, replace, guard, to_guard }
+            }
+            Op::LeaseAcquire { path, ttl_ms } => lease(path, LeaseAction::Acquire { ttl_ms }),
+            Op::LeaseRenew { path, token, ttl_ms } => {
+                lease(path, LeaseAction::Renew { token, ttl_ms })
+            }
+            Op::LeaseRelease { path, token } => lease(path, LeaseAction::Release { token }),
+            Op::QuotaSet { path, names, bytes } => Op::Limit { path, if_id: None, names, bytes },
+            other => other,
+        }
+    }
+}
