@@ -57,7 +57,7 @@ func TestOperationsAnswerOrFailWithTypedErrors(t *testing.T) {
 	must(files.Mkdir(ctx, "/acme/d", none))(t)
 	id := must(files.Create(ctx, file, gridlog.Attrs{Size: proto.Uint64(7)}))(t)
 	fails(t, failure(files.Create(ctx, file, none)), gridlog.ErrExists)
-	fails(t, files.Delete(ctx, file, gridlog.If{Version: 2}), gridlog.ErrVersionMismatch)
+	fails(t, files.Delete(ctx, file, gridlog.If{Version: id + 1}), gridlog.ErrVersionMismatch)
 	fails(t, failure(files.Stat(ctx, "/rival")), gridlog.ErrDenied)
 	fails(t, failure(files.Create(ctx, strings.Repeat("/acme", 1<<18), none)), gridlog.ErrInvalid)
 	check(t, files.Rename(ctx, file, "/acme/d/moved", gridlog.RenameOptions{}))
@@ -66,7 +66,7 @@ func TestOperationsAnswerOrFailWithTypedErrors(t *testing.T) {
 	check(t, files.SetQuota(ctx, "/acme/d", nil, proto.Uint64(7)))
 	equal(t, must(files.Quota(ctx, "/acme/d"))(t).UsedBytes, 7)
 	fails(t, failure(files.Create(ctx, "/acme/d/more", gridlog.Attrs{Size: proto.Uint64(1)})), gridlog.ErrQuotaExceeded)
-	check(t, files.Delete(ctx, "/acme/d/moved", gridlog.If{Version: 1}))
+	check(t, files.Delete(ctx, "/acme/d/moved", gridlog.If{Version: id}))
 
 	var entries []*pb.NewEntry
 	for i := range 2500 {
@@ -81,10 +81,45 @@ func TestOperationsAnswerOrFailWithTypedErrors(t *testing.T) {
 	equal(t, listed, len(entries))
 }
 
+func TestAGuardDoesNotMatchTheFileThatHasReplacedItsOwn(t *testing.T) {
+	ctx, files := t.Context(), start(t).client()
+	old, next := must(files.Create(ctx, file, none))(t), must(files.Create(ctx, "/acme/next", none))(t)
+	for _, o := range []gridlog.RenameOptions{{IfID: old}, {IfVersion: old}, {ToIfID: next}, {ToIfVersion: next}} {
+		o.Replace = true
+		fails(t, files.Rename(ctx, "/acme/next", file, o), gridlog.ErrVersionMismatch)
+	}
+	check(t, files.Rename(ctx, "/acme/next", file, gridlog.RenameOptions{Replace: true, IfID: next, ToIfVersion: old}))
+	for _, only := range []gridlog.If{{ID: old}, {Version: old}} {
+		fails(t, files.Delete(ctx, file, only), gridlog.ErrVersionMismatch)
+		fails(t, failure(files.SetAttr(ctx, file, none, only)), gridlog.ErrVersionMismatch)
+	}
+	fails(t, failure(files.AcquireIf(ctx, file, old, time.Minute)), gridlog.ErrVersionMismatch)
+	must(files.Mkdir(ctx, "/acme/d", none))(t)
+	fails(t, files.SetQuotaIf(ctx, "/acme/d", old, nil, nil), gridlog.ErrVersionMismatch)
+}
+
+func TestEntriesKeepDataAndExtendedAttributes(t *testing.T) {
+	ctx, files := t.Context(), start(t).client()
+	xattrs := map[string][]byte{"a": {1}, "b": {2}}
+	must(files.Create(ctx, file, gridlog.Attrs{Group: proto.Uint32(3), Data: []byte("blob"), Xattrs: xattrs}))(t)
+	must(files.SetAttr(ctx, file, gridlog.Attrs{MtimeMs: proto.Uint64(4), RemoveXattrs: []string{"a"}}, always))(t)
+	found := must(files.StatFull(ctx, file))(t)
+	equal(t, fmt.Sprint(found.Group, found.MtimeMs, found.Data, found.Xattrs), "3 4 [98 108 111 98] map[b:[2]]")
+	must(files.SetAttr(ctx, file, gridlog.Attrs{Data: []byte{}}, always))(t)
+	must(files.Symlink(ctx, "/acme/link", "../x", none))(t)
+	var listed []string
+	for entry, err := range files.ListFull(ctx, "/acme") {
+		its := must(entry, err)(t).Attributes
+		listed = append(listed, string(its.Data)+its.Target)
+	}
+	equal(t, strings.Join(listed, ","), ",../x")
+}
+
 func TestEveryWriteRunsOnceThroughALeaderKillAndAGatewayKill(t *testing.T) {
 	ctx, c := t.Context(), start(t)
 	files := c.client()
 	must(files.Create(ctx, file, none))(t)
+	watch := must(files.Watch(ctx, file))(t)
 	var (
 		writers sync.WaitGroup
 		stop    atomic.Bool
@@ -119,7 +154,16 @@ func TestEveryWriteRunsOnceThroughALeaderKillAndAGatewayKill(t *testing.T) {
 	check(t, c.gateways[0].Kill())
 	progress()
 	halt()
-	equal(t, must(files.Stat(ctx, file))(t).Version, 1+count.Load())
+	// The feed shows every run, whether or not anybody was told of it.
+	check(t, files.Delete(ctx, file, always))
+	var runs uint64
+	for change, err := range watch.Changes(ctx) {
+		if must(change, err)(t).Op == pb.Change_OP_DELETE {
+			break
+		}
+		runs++
+	}
+	equal(t, runs, count.Load())
 }
 
 func TestAWriteWhoseAnswersAreLostRunsOnceHoweverManyOthersPassIt(t *testing.T) {
@@ -129,10 +173,12 @@ func TestAWriteWhoseAnswersAreLostRunsOnceHoweverManyOthersPassIt(t *testing.T) 
 		sent.Store(true)
 		return q.Path == file && losing.Load()
 	}))
-	must(files.Create(ctx, file, none))(t)
+	id := must(files.Create(ctx, file, none))(t)
 	stuck := make(chan error)
 	go func() { stuck <- failure(files.SetAttr(ctx, file, none, always)) }()
 	eventually(t, sent.Load)
+	firstRun := must(files.Stat(ctx, file))(t).Version
+	equal(t, firstRun > id, true)
 	var others sync.WaitGroup
 	for range 50 {
 		others.Go(func() {
@@ -149,7 +195,7 @@ func TestAWriteWhoseAnswersAreLostRunsOnceHoweverManyOthersPassIt(t *testing.T) 
 	must(files.SetAttr(ctx, "/acme", none, always))(t)
 	losing.Store(false)
 	check(t, <-stuck)
-	equal(t, must(files.Stat(ctx, file))(t).Version, 2)
+	equal(t, must(files.Stat(ctx, file))(t).Version, firstRun)
 }
 
 func TestWritesGiveTheirFloorAndCloseEndsTheSession(t *testing.T) {
@@ -240,13 +286,14 @@ func TestAWatchSeesEachChangeOnceThroughALeaderKillAndAGatewayKill(t *testing.T)
 	}
 
 	version := must(files.SetAttr(ctx, file, none, always))(t)
+	step := 0
 	for change, err := range watch.Changes(ctx) {
 		equal(t, must(change, err)(t).Version, version)
-		if version == 10 {
+		if step++; step == 10 {
 			check(t, c.gateways[0].Kill())
-		} else if version == 20 {
+		} else if step == 20 {
 			c.killLeader()
-		} else if version == 30 {
+		} else if step == 30 {
 			break
 		}
 		version = must(files.SetAttr(ctx, file, none, always))(t)

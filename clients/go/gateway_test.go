@@ -211,7 +211,8 @@ func TestAConnectionThatTheNetworkHasForgottenIsReplaced(t *testing.T) {
 	c := startWithoutTLS(t, "", "--plain")
 	// The gateway would close the connection after 40 s, which a real network would not let through.
 	files := c.clientWith(gridlog.Config{Gateways: c.addresses, Timeout: long / 2, DialOptions: []grpc.DialOption{dialer}})
-	must(files.Create(t.Context(), file, none))(t)
+	id := must(files.Create(t.Context(), file, none))(t)
 	era.Add(1)
-	equal(t, must(files.SetAttr(t.Context(), file, none, always))(t), 2)
+	// A second run would fail its guard.
+	must(files.SetAttr(t.Context(), file, none, gridlog.If{Version: id}))(t)
 }

@@ -35,10 +35,15 @@ type Lease struct {
 
 // Acquire takes the lease on a file, or fails with [ErrLeaseHeld]. ctx limits only this call.
 func (c *Client) Acquire(ctx context.Context, path string, ttl time.Duration) (*Lease, error) {
+	return c.AcquireIf(ctx, path, 0, ttl)
+}
+
+// AcquireIf is Acquire, on condition that the path still names the file with this ID.
+func (c *Client) AcquireIf(ctx context.Context, path string, id uint64, ttl time.Duration) (*Lease, error) {
 	ttl = max(ttl.Truncate(time.Millisecond), 0)
 	// Any attempt may be the one that ran, so the term is counted from before the first.
 	until := time.Now().Add(ttl)
-	q := &pb.LeaseAcquireRequest{Path: path, TtlMs: uint64(ttl.Milliseconds())}
+	q := &pb.LeaseAcquireRequest{Path: path, IfId: given(id), TtlMs: uint64(ttl.Milliseconds())}
 	answer, err := write(ctx, c, pb.NamespaceClient.LeaseAcquire, q, &q.Identity)
 	if err != nil {
 		return nil, err

@@ -9,8 +9,16 @@ import (
 
 // Attrs are attributes to set. One that is nil gets its default, or is left as it is.
 type Attrs struct {
-	Size        *uint64
-	Mode, Owner *uint32
+	Size               *uint64
+	Mode, Owner, Group *uint32
+	// MtimeMs becomes the present time if it is nil.
+	MtimeMs *uint64
+	// Data is up to 4 KiB that the service does not interpret. An empty slice that is not nil clears it.
+	Data []byte
+	// Xattrs are extended attributes to set, up to 4 KiB in all. Others are left as they are.
+	Xattrs map[string][]byte
+	// RemoveXattrs names extended attributes for SetAttr to remove.
+	RemoveXattrs []string
 }
 
 // If holds the conditions of a write. Zero is no condition.
@@ -18,6 +26,8 @@ type If struct {
 	Version uint64
 	// Token is needed while the file is leased.
 	Token uint64
+	// ID is that of the entry which the path must still name.
+	ID uint64
 }
 
 // RenameOptions may be left zero, and the rename then fails if the new name is taken.
@@ -25,6 +35,8 @@ type RenameOptions struct {
 	Replace bool
 	// For leases on what moves, and on what it replaces.
 	Token, ToToken uint64
+	// Conditions on what moves, and on what it replaces. Zero is no condition.
+	IfID, IfVersion, ToIfID, ToIfVersion uint64
 }
 
 func given(n uint64) *uint64 {
@@ -39,31 +51,48 @@ func (c *Client) Mkdir(ctx context.Context, path string, a Attrs) (uint64, error
 	if a.Size != nil {
 		return 0, ErrInvalid.because("a directory has no size")
 	}
-	q := &pb.MkdirRequest{Path: path, Mode: a.Mode, Owner: a.Owner}
+	q := &pb.MkdirRequest{Path: path, Mode: a.Mode, Owner: a.Owner, Group: a.Group, MtimeMs: a.MtimeMs, Data: a.Data, Xattrs: a.Xattrs}
 	answer, err := write(ctx, c, pb.NamespaceClient.Mkdir, q, &q.Identity)
 	return answer.GetId(), err
 }
 
-// Create makes a file, and returns its ID.
+// Create makes a file, and returns its ID, which is also its first version.
 func (c *Client) Create(ctx context.Context, path string, a Attrs) (uint64, error) {
-	q := &pb.CreateRequest{Path: path, Size: a.Size, Mode: a.Mode, Owner: a.Owner}
+	q := &pb.CreateRequest{
+		Path: path, Size: a.Size, Mode: a.Mode, Owner: a.Owner,
+		Group: a.Group, MtimeMs: a.MtimeMs, Data: a.Data, Xattrs: a.Xattrs,
+	}
 	answer, err := write(ctx, c, pb.NamespaceClient.Create, q, &q.Identity)
 	return answer.GetId(), err
 }
 
-// SetAttr raises the version by one, and returns it.
+// Symlink makes a symbolic link, which the service never follows, and returns its ID.
+func (c *Client) Symlink(ctx context.Context, path, target string, a Attrs) (uint64, error) {
+	if a.Size != nil || a.Data != nil {
+		return 0, ErrInvalid.because("a link has no size or data of its own")
+	}
+	q := &pb.SymlinkRequest{
+		Path: path, Target: target, Mode: a.Mode, Owner: a.Owner,
+		Group: a.Group, MtimeMs: a.MtimeMs, Xattrs: a.Xattrs,
+	}
+	answer, err := write(ctx, c, pb.NamespaceClient.Symlink, q, &q.Identity)
+	return answer.GetId(), err
+}
+
+// SetAttr raises the version, and returns it.
 func (c *Client) SetAttr(ctx context.Context, path string, a Attrs, only If) (uint64, error) {
 	q := &pb.SetAttrRequest{
 		Path: path, Size: a.Size, Mode: a.Mode, Owner: a.Owner,
-		IfVersion: given(only.Version), Token: given(only.Token),
+		Group: a.Group, MtimeMs: a.MtimeMs, Data: a.Data, Xattrs: a.Xattrs, RemoveXattrs: a.RemoveXattrs,
+		IfId: given(only.ID), IfVersion: given(only.Version), Token: given(only.Token),
 	}
 	answer, err := write(ctx, c, pb.NamespaceClient.SetAttr, q, &q.Identity)
 	return answer.GetVersion(), err
 }
 
-// Delete removes a file or an empty directory.
+// Delete removes a file, a link or an empty directory.
 func (c *Client) Delete(ctx context.Context, path string, only If) error {
-	q := &pb.DeleteRequest{Path: path, IfVersion: given(only.Version), Token: given(only.Token)}
+	q := &pb.DeleteRequest{Path: path, IfId: given(only.ID), IfVersion: given(only.Version), Token: given(only.Token)}
 	removed := c.leased.removing(only.Token)
 	_, err := write(ctx, c, pb.NamespaceClient.Delete, q, &q.Identity)
 	removed(err)
@@ -80,7 +109,11 @@ func (c *Client) Rename(ctx context.Context, from, to string, o RenameOptions) (
 			replaced(err)
 		}()
 	}
-	q := &pb.RenameRequest{Path: from, To: to, Replace: o.Replace, Token: given(o.Token), ToToken: given(o.ToToken)}
+	q := &pb.RenameRequest{
+		Path: from, To: to, Replace: o.Replace,
+		IfId: given(o.IfID), IfVersion: given(o.IfVersion), Token: given(o.Token),
+		ToIfId: given(o.ToIfID), ToIfVersion: given(o.ToIfVersion), ToToken: given(o.ToToken),
+	}
 	_, err = write(ctx, c, pb.NamespaceClient.Rename, q, &q.Identity)
 	return err
 }
@@ -100,12 +133,27 @@ func (c *Client) Stat(ctx context.Context, path string) (*pb.Attributes, error) 
 	return answer.GetAttributes(), err
 }
 
-// List yields a directory's entries in byte order. Each page of 1,000 is a read of its own.
+// StatFull is Stat with the data, the extended attributes and a link's target.
+func (c *Client) StatFull(ctx context.Context, path string) (*pb.Attributes, error) {
+	answer, err := read(ctx, c, pb.NamespaceClient.Stat, &pb.StatRequest{Path: path, Full: true})
+	return answer.GetAttributes(), err
+}
+
+// List yields a directory's entries in byte order. Each page of up to 1,000 is a read of its own.
 func (c *Client) List(ctx context.Context, path string) iter.Seq2[*pb.Entry, error] {
+	return c.list(ctx, path, false)
+}
+
+// ListFull is List with what StatFull gives.
+func (c *Client) ListFull(ctx context.Context, path string) iter.Seq2[*pb.Entry, error] {
+	return c.list(ctx, path, true)
+}
+
+func (c *Client) list(ctx context.Context, path string, full bool) iter.Seq2[*pb.Entry, error] {
 	return func(yield func(*pb.Entry, error) bool) {
 		var after *string
 		for more := true; more; {
-			page, err := read(ctx, c, pb.NamespaceClient.List, &pb.ListRequest{Path: path, After: after})
+			page, err := read(ctx, c, pb.NamespaceClient.List, &pb.ListRequest{Path: path, After: after, Full: full})
 			if err != nil {
 				yield(nil, err)
 				return
@@ -123,7 +171,12 @@ func (c *Client) List(ctx context.Context, path string) iter.Seq2[*pb.Entry, err
 
 // SetQuota replaces both limits on what is below a directory. Nil is no limit.
 func (c *Client) SetQuota(ctx context.Context, path string, names, bytes *uint64) error {
-	q := &pb.QuotaSetRequest{Path: path, Names: names, Bytes: bytes}
+	return c.SetQuotaIf(ctx, path, 0, names, bytes)
+}
+
+// SetQuotaIf is SetQuota, on condition that the path still names the directory with this ID.
+func (c *Client) SetQuotaIf(ctx context.Context, path string, id uint64, names, bytes *uint64) error {
+	q := &pb.QuotaSetRequest{Path: path, IfId: given(id), Names: names, Bytes: bytes}
 	_, err := write(ctx, c, pb.NamespaceClient.QuotaSet, q, &q.Identity)
 	return err
 }

@@ -30,6 +30,7 @@ const (
 	Kind_KIND_UNSPECIFIED Kind = 0
 	Kind_KIND_FILE        Kind = 1
 	Kind_KIND_DIRECTORY   Kind = 2
+	Kind_KIND_SYMLINK     Kind = 3
 )
 
 // Enum value maps for Kind.
@@ -38,11 +39,13 @@ var (
 		0: "KIND_UNSPECIFIED",
 		1: "KIND_FILE",
 		2: "KIND_DIRECTORY",
+		3: "KIND_SYMLINK",
 	}
 	Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
 		"KIND_FILE":        1,
 		"KIND_DIRECTORY":   2,
+		"KIND_SYMLINK":     3,
 	}
 )
 
@@ -87,7 +90,8 @@ const (
 	Change_OP_LEASE_RELEASE Change_Op = 8
 	Change_OP_QUOTA_SET     Change_Op = 9
 	// Entries were added somewhere in the volume at `path`.
-	Change_OP_IMPORT Change_Op = 10
+	Change_OP_IMPORT  Change_Op = 10
+	Change_OP_SYMLINK Change_Op = 11
 )
 
 // Enum value maps for Change_Op.
@@ -104,6 +108,7 @@ var (
 		8:  "OP_LEASE_RELEASE",
 		9:  "OP_QUOTA_SET",
 		10: "OP_IMPORT",
+		11: "OP_SYMLINK",
 	}
 	Change_Op_value = map[string]int32{
 		"OP_UNSPECIFIED":   0,
@@ -117,6 +122,7 @@ var (
 		"OP_LEASE_RELEASE": 8,
 		"OP_QUOTA_SET":     9,
 		"OP_IMPORT":        10,
+		"OP_SYMLINK":       11,
 	}
 )
 
@@ -144,7 +150,7 @@ func (x Change_Op) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Op.Descriptor instead.
 func (Change_Op) EnumDescriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{37, 0}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{39, 0}
 }
 
 // Names one write for good: it runs at most once, and a repeat gets the first answer. Never give
@@ -403,7 +409,15 @@ type Attributes struct {
 	MtimeMs uint64 `protobuf:"varint,6,opt,name=mtime_ms,json=mtimeMs,proto3" json:"mtime_ms,omitempty"`
 	Version uint64 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
 	// Only while one lives.
-	Lease         *Lease `protobuf:"bytes,8,opt,name=lease,proto3" json:"lease,omitempty"`
+	Lease *Lease `protobuf:"bytes,8,opt,name=lease,proto3" json:"lease,omitempty"`
+	Group uint32 `protobuf:"varint,9,opt,name=group,proto3" json:"group,omitempty"`
+	// When it was created, or last had its attributes set.
+	CtimeMs uint64 `protobuf:"varint,10,opt,name=ctime_ms,json=ctimeMs,proto3" json:"ctime_ms,omitempty"`
+	// The rest are given only if the request says `full`.
+	Data   []byte            `protobuf:"bytes,11,opt,name=data,proto3" json:"data,omitempty"`
+	Xattrs map[string][]byte `protobuf:"bytes,12,rep,name=xattrs,proto3" json:"xattrs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Where a symbolic link points.
+	Target        string `protobuf:"bytes,13,opt,name=target,proto3" json:"target,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -494,6 +508,41 @@ func (x *Attributes) GetLease() *Lease {
 	return nil
 }
 
+func (x *Attributes) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Attributes) GetCtimeMs() uint64 {
+	if x != nil {
+		return x.CtimeMs
+	}
+	return 0
+}
+
+func (x *Attributes) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *Attributes) GetXattrs() map[string][]byte {
+	if x != nil {
+		return x.Xattrs
+	}
+	return nil
+}
+
+func (x *Attributes) GetTarget() string {
+	if x != nil {
+		return x.Target
+	}
+	return ""
+}
+
 type Lease struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Token         uint64                 `protobuf:"varint,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -547,11 +596,18 @@ func (x *Lease) GetRemainingMs() uint64 {
 }
 
 type MkdirRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Identity      *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
-	Path          string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	Mode          *uint32                `protobuf:"varint,3,opt,name=mode,proto3,oneof" json:"mode,omitempty"`
-	Owner         *uint32                `protobuf:"varint,4,opt,name=owner,proto3,oneof" json:"owner,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Identity *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	Path     string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Mode     *uint32                `protobuf:"varint,3,opt,name=mode,proto3,oneof" json:"mode,omitempty"`
+	Owner    *uint32                `protobuf:"varint,4,opt,name=owner,proto3,oneof" json:"owner,omitempty"`
+	Group    *uint32                `protobuf:"varint,5,opt,name=group,proto3,oneof" json:"group,omitempty"`
+	// By default, the present time.
+	MtimeMs *uint64 `protobuf:"varint,6,opt,name=mtime_ms,json=mtimeMs,proto3,oneof" json:"mtime_ms,omitempty"`
+	// Up to 4 KiB, which the service stores and never interprets.
+	Data []byte `protobuf:"bytes,7,opt,name=data,proto3,oneof" json:"data,omitempty"`
+	// At most 256, whose names and values take 4 KiB in all.
+	Xattrs        map[string][]byte `protobuf:"bytes,8,rep,name=xattrs,proto3" json:"xattrs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -614,9 +670,38 @@ func (x *MkdirRequest) GetOwner() uint32 {
 	return 0
 }
 
+func (x *MkdirRequest) GetGroup() uint32 {
+	if x != nil && x.Group != nil {
+		return *x.Group
+	}
+	return 0
+}
+
+func (x *MkdirRequest) GetMtimeMs() uint64 {
+	if x != nil && x.MtimeMs != nil {
+		return *x.MtimeMs
+	}
+	return 0
+}
+
+func (x *MkdirRequest) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *MkdirRequest) GetXattrs() map[string][]byte {
+	if x != nil {
+		return x.Xattrs
+	}
+	return nil
+}
+
 type MkdirResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -658,13 +743,27 @@ func (x *MkdirResponse) GetId() uint64 {
 	return 0
 }
 
+func (x *MkdirResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type CreateRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Identity      *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
-	Path          string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	Size          *uint64                `protobuf:"varint,3,opt,name=size,proto3,oneof" json:"size,omitempty"`
-	Mode          *uint32                `protobuf:"varint,4,opt,name=mode,proto3,oneof" json:"mode,omitempty"`
-	Owner         *uint32                `protobuf:"varint,5,opt,name=owner,proto3,oneof" json:"owner,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Identity *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	Path     string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Size     *uint64                `protobuf:"varint,3,opt,name=size,proto3,oneof" json:"size,omitempty"`
+	Mode     *uint32                `protobuf:"varint,4,opt,name=mode,proto3,oneof" json:"mode,omitempty"`
+	Owner    *uint32                `protobuf:"varint,5,opt,name=owner,proto3,oneof" json:"owner,omitempty"`
+	Group    *uint32                `protobuf:"varint,6,opt,name=group,proto3,oneof" json:"group,omitempty"`
+	// By default, the present time.
+	MtimeMs *uint64 `protobuf:"varint,7,opt,name=mtime_ms,json=mtimeMs,proto3,oneof" json:"mtime_ms,omitempty"`
+	// Up to 4 KiB, which the service stores and never interprets.
+	Data []byte `protobuf:"bytes,8,opt,name=data,proto3,oneof" json:"data,omitempty"`
+	// At most 256, whose names and values take 4 KiB in all.
+	Xattrs        map[string][]byte `protobuf:"bytes,9,rep,name=xattrs,proto3" json:"xattrs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -734,9 +833,38 @@ func (x *CreateRequest) GetOwner() uint32 {
 	return 0
 }
 
+func (x *CreateRequest) GetGroup() uint32 {
+	if x != nil && x.Group != nil {
+		return *x.Group
+	}
+	return 0
+}
+
+func (x *CreateRequest) GetMtimeMs() uint64 {
+	if x != nil && x.MtimeMs != nil {
+		return *x.MtimeMs
+	}
+	return 0
+}
+
+func (x *CreateRequest) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *CreateRequest) GetXattrs() map[string][]byte {
+	if x != nil {
+		return x.Xattrs
+	}
+	return nil
+}
+
 type CreateResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -778,6 +906,167 @@ func (x *CreateResponse) GetId() uint64 {
 	return 0
 }
 
+func (x *CreateResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+type SymlinkRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Identity *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	Path     string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	// 1 to 4,096 bytes without NUL.
+	Target string  `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"`
+	Mode   *uint32 `protobuf:"varint,4,opt,name=mode,proto3,oneof" json:"mode,omitempty"`
+	Owner  *uint32 `protobuf:"varint,5,opt,name=owner,proto3,oneof" json:"owner,omitempty"`
+	Group  *uint32 `protobuf:"varint,6,opt,name=group,proto3,oneof" json:"group,omitempty"`
+	// By default, the present time.
+	MtimeMs       *uint64           `protobuf:"varint,7,opt,name=mtime_ms,json=mtimeMs,proto3,oneof" json:"mtime_ms,omitempty"`
+	Xattrs        map[string][]byte `protobuf:"bytes,8,rep,name=xattrs,proto3" json:"xattrs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SymlinkRequest) Reset() {
+	*x = SymlinkRequest{}
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SymlinkRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SymlinkRequest) ProtoMessage() {}
+
+func (x *SymlinkRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SymlinkRequest.ProtoReflect.Descriptor instead.
+func (*SymlinkRequest) Descriptor() ([]byte, []int) {
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SymlinkRequest) GetIdentity() *Identity {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
+func (x *SymlinkRequest) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *SymlinkRequest) GetTarget() string {
+	if x != nil {
+		return x.Target
+	}
+	return ""
+}
+
+func (x *SymlinkRequest) GetMode() uint32 {
+	if x != nil && x.Mode != nil {
+		return *x.Mode
+	}
+	return 0
+}
+
+func (x *SymlinkRequest) GetOwner() uint32 {
+	if x != nil && x.Owner != nil {
+		return *x.Owner
+	}
+	return 0
+}
+
+func (x *SymlinkRequest) GetGroup() uint32 {
+	if x != nil && x.Group != nil {
+		return *x.Group
+	}
+	return 0
+}
+
+func (x *SymlinkRequest) GetMtimeMs() uint64 {
+	if x != nil && x.MtimeMs != nil {
+		return *x.MtimeMs
+	}
+	return 0
+}
+
+func (x *SymlinkRequest) GetXattrs() map[string][]byte {
+	if x != nil {
+		return x.Xattrs
+	}
+	return nil
+}
+
+type SymlinkResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SymlinkResponse) Reset() {
+	*x = SymlinkResponse{}
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SymlinkResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SymlinkResponse) ProtoMessage() {}
+
+func (x *SymlinkResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SymlinkResponse.ProtoReflect.Descriptor instead.
+func (*SymlinkResponse) Descriptor() ([]byte, []int) {
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SymlinkResponse) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *SymlinkResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type SetAttrRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Identity  *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
@@ -787,14 +1076,23 @@ type SetAttrRequest struct {
 	Owner     *uint32                `protobuf:"varint,5,opt,name=owner,proto3,oneof" json:"owner,omitempty"`
 	IfVersion *uint64                `protobuf:"varint,6,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
 	// Needed while the file is leased.
-	Token         *uint64 `protobuf:"varint,7,opt,name=token,proto3,oneof" json:"token,omitempty"`
+	Token *uint64 `protobuf:"varint,7,opt,name=token,proto3,oneof" json:"token,omitempty"`
+	// `version_mismatch` if the path names another entry. It is the same in every request.
+	IfId  *uint64 `protobuf:"varint,8,opt,name=if_id,json=ifId,proto3,oneof" json:"if_id,omitempty"`
+	Group *uint32 `protobuf:"varint,9,opt,name=group,proto3,oneof" json:"group,omitempty"`
+	// By default, the present time.
+	MtimeMs *uint64 `protobuf:"varint,10,opt,name=mtime_ms,json=mtimeMs,proto3,oneof" json:"mtime_ms,omitempty"`
+	Data    []byte  `protobuf:"bytes,11,opt,name=data,proto3,oneof" json:"data,omitempty"`
+	// Extended attributes that are named in neither of these stay as they are.
+	Xattrs        map[string][]byte `protobuf:"bytes,12,rep,name=xattrs,proto3" json:"xattrs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	RemoveXattrs  []string          `protobuf:"bytes,13,rep,name=remove_xattrs,json=removeXattrs,proto3" json:"remove_xattrs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetAttrRequest) Reset() {
 	*x = SetAttrRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[11]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +1104,7 @@ func (x *SetAttrRequest) String() string {
 func (*SetAttrRequest) ProtoMessage() {}
 
 func (x *SetAttrRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[11]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +1117,7 @@ func (x *SetAttrRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttrRequest.ProtoReflect.Descriptor instead.
 func (*SetAttrRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{11}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetAttrRequest) GetIdentity() *Identity {
@@ -871,6 +1169,48 @@ func (x *SetAttrRequest) GetToken() uint64 {
 	return 0
 }
 
+func (x *SetAttrRequest) GetIfId() uint64 {
+	if x != nil && x.IfId != nil {
+		return *x.IfId
+	}
+	return 0
+}
+
+func (x *SetAttrRequest) GetGroup() uint32 {
+	if x != nil && x.Group != nil {
+		return *x.Group
+	}
+	return 0
+}
+
+func (x *SetAttrRequest) GetMtimeMs() uint64 {
+	if x != nil && x.MtimeMs != nil {
+		return *x.MtimeMs
+	}
+	return 0
+}
+
+func (x *SetAttrRequest) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *SetAttrRequest) GetXattrs() map[string][]byte {
+	if x != nil {
+		return x.Xattrs
+	}
+	return nil
+}
+
+func (x *SetAttrRequest) GetRemoveXattrs() []string {
+	if x != nil {
+		return x.RemoveXattrs
+	}
+	return nil
+}
+
 type SetAttrResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -880,7 +1220,7 @@ type SetAttrResponse struct {
 
 func (x *SetAttrResponse) Reset() {
 	*x = SetAttrResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[12]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +1232,7 @@ func (x *SetAttrResponse) String() string {
 func (*SetAttrResponse) ProtoMessage() {}
 
 func (x *SetAttrResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[12]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +1245,7 @@ func (x *SetAttrResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttrResponse.ProtoReflect.Descriptor instead.
 func (*SetAttrResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{12}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetAttrResponse) GetVersion() uint64 {
@@ -921,13 +1261,14 @@ type DeleteRequest struct {
 	Path          string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
 	IfVersion     *uint64                `protobuf:"varint,3,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
 	Token         *uint64                `protobuf:"varint,4,opt,name=token,proto3,oneof" json:"token,omitempty"`
+	IfId          *uint64                `protobuf:"varint,5,opt,name=if_id,json=ifId,proto3,oneof" json:"if_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[13]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1280,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[13]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1293,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{13}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DeleteRequest) GetIdentity() *Identity {
@@ -983,6 +1324,13 @@ func (x *DeleteRequest) GetToken() uint64 {
 	return 0
 }
 
+func (x *DeleteRequest) GetIfId() uint64 {
+	if x != nil && x.IfId != nil {
+		return *x.IfId
+	}
+	return 0
+}
+
 type DeleteResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -991,7 +1339,7 @@ type DeleteResponse struct {
 
 func (x *DeleteResponse) Reset() {
 	*x = DeleteResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[14]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1351,7 @@ func (x *DeleteResponse) String() string {
 func (*DeleteResponse) ProtoMessage() {}
 
 func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[14]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1364,7 @@ func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResponse.ProtoReflect.Descriptor instead.
 func (*DeleteResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{14}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{16}
 }
 
 type RenameRequest struct {
@@ -1028,14 +1376,19 @@ type RenameRequest struct {
 	Replace bool    `protobuf:"varint,4,opt,name=replace,proto3" json:"replace,omitempty"`
 	Token   *uint64 `protobuf:"varint,5,opt,name=token,proto3,oneof" json:"token,omitempty"`
 	// For the lease on what is replaced.
-	ToToken       *uint64 `protobuf:"varint,6,opt,name=to_token,json=toToken,proto3,oneof" json:"to_token,omitempty"`
+	ToToken   *uint64 `protobuf:"varint,6,opt,name=to_token,json=toToken,proto3,oneof" json:"to_token,omitempty"`
+	IfId      *uint64 `protobuf:"varint,7,opt,name=if_id,json=ifId,proto3,oneof" json:"if_id,omitempty"`
+	IfVersion *uint64 `protobuf:"varint,8,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
+	// These guard what is replaced. Neither matches a name that is free.
+	ToIfId        *uint64 `protobuf:"varint,9,opt,name=to_if_id,json=toIfId,proto3,oneof" json:"to_if_id,omitempty"`
+	ToIfVersion   *uint64 `protobuf:"varint,10,opt,name=to_if_version,json=toIfVersion,proto3,oneof" json:"to_if_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RenameRequest) Reset() {
 	*x = RenameRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[15]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1400,7 @@ func (x *RenameRequest) String() string {
 func (*RenameRequest) ProtoMessage() {}
 
 func (x *RenameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[15]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1413,7 @@ func (x *RenameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenameRequest.ProtoReflect.Descriptor instead.
 func (*RenameRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{15}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RenameRequest) GetIdentity() *Identity {
@@ -1105,15 +1458,45 @@ func (x *RenameRequest) GetToToken() uint64 {
 	return 0
 }
 
+func (x *RenameRequest) GetIfId() uint64 {
+	if x != nil && x.IfId != nil {
+		return *x.IfId
+	}
+	return 0
+}
+
+func (x *RenameRequest) GetIfVersion() uint64 {
+	if x != nil && x.IfVersion != nil {
+		return *x.IfVersion
+	}
+	return 0
+}
+
+func (x *RenameRequest) GetToIfId() uint64 {
+	if x != nil && x.ToIfId != nil {
+		return *x.ToIfId
+	}
+	return 0
+}
+
+func (x *RenameRequest) GetToIfVersion() uint64 {
+	if x != nil && x.ToIfVersion != nil {
+		return *x.ToIfVersion
+	}
+	return 0
+}
+
 type RenameResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the entry that has moved.
+	Version       uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RenameResponse) Reset() {
 	*x = RenameResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[16]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1508,7 @@ func (x *RenameResponse) String() string {
 func (*RenameResponse) ProtoMessage() {}
 
 func (x *RenameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[16]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1521,14 @@ func (x *RenameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenameResponse.ProtoReflect.Descriptor instead.
 func (*RenameResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{16}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RenameResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 type ImportRequest struct {
@@ -1154,7 +1544,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[17]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1556,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[17]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1569,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{17}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ImportRequest) GetIdentity() *Identity {
@@ -1206,20 +1596,24 @@ func (x *ImportRequest) GetEntries() []*NewEntry {
 type NewEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The whole path of the directory that it goes in.
-	Directory     string  `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
-	Name          string  `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Kind          Kind    `protobuf:"varint,3,opt,name=kind,proto3,enum=gridlog.v1.Kind" json:"kind,omitempty"`
-	Size          uint64  `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
-	Mode          *uint32 `protobuf:"varint,5,opt,name=mode,proto3,oneof" json:"mode,omitempty"`
-	Owner         *uint32 `protobuf:"varint,6,opt,name=owner,proto3,oneof" json:"owner,omitempty"`
-	MtimeMs       *uint64 `protobuf:"varint,7,opt,name=mtime_ms,json=mtimeMs,proto3,oneof" json:"mtime_ms,omitempty"`
+	Directory string  `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	Name      string  `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Kind      Kind    `protobuf:"varint,3,opt,name=kind,proto3,enum=gridlog.v1.Kind" json:"kind,omitempty"`
+	Size      uint64  `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	Mode      *uint32 `protobuf:"varint,5,opt,name=mode,proto3,oneof" json:"mode,omitempty"`
+	Owner     *uint32 `protobuf:"varint,6,opt,name=owner,proto3,oneof" json:"owner,omitempty"`
+	MtimeMs   *uint64 `protobuf:"varint,7,opt,name=mtime_ms,json=mtimeMs,proto3,oneof" json:"mtime_ms,omitempty"`
+	Group     uint32  `protobuf:"varint,8,opt,name=group,proto3" json:"group,omitempty"`
+	// For a symbolic link, its target.
+	Data          []byte            `protobuf:"bytes,9,opt,name=data,proto3" json:"data,omitempty"`
+	Xattrs        map[string][]byte `protobuf:"bytes,10,rep,name=xattrs,proto3" json:"xattrs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NewEntry) Reset() {
 	*x = NewEntry{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[18]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1625,7 @@ func (x *NewEntry) String() string {
 func (*NewEntry) ProtoMessage() {}
 
 func (x *NewEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[18]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1638,7 @@ func (x *NewEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewEntry.ProtoReflect.Descriptor instead.
 func (*NewEntry) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{18}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NewEntry) GetDirectory() string {
@@ -1296,6 +1690,27 @@ func (x *NewEntry) GetMtimeMs() uint64 {
 	return 0
 }
 
+func (x *NewEntry) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *NewEntry) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *NewEntry) GetXattrs() map[string][]byte {
+	if x != nil {
+		return x.Xattrs
+	}
+	return nil
+}
+
 type ImportResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Created uint32                 `protobuf:"varint,1,opt,name=created,proto3" json:"created,omitempty"`
@@ -1308,7 +1723,7 @@ type ImportResponse struct {
 
 func (x *ImportResponse) Reset() {
 	*x = ImportResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[19]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1735,7 @@ func (x *ImportResponse) String() string {
 func (*ImportResponse) ProtoMessage() {}
 
 func (x *ImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[19]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1748,7 @@ func (x *ImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResponse.ProtoReflect.Descriptor instead.
 func (*ImportResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{19}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ImportResponse) GetCreated() uint32 {
@@ -1358,15 +1773,17 @@ func (x *ImportResponse) GetStopped() string {
 }
 
 type StatRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// Give the data, the extended attributes and a link's target too.
+	Full          bool `protobuf:"varint,2,opt,name=full,proto3" json:"full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatRequest) Reset() {
 	*x = StatRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[20]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1795,7 @@ func (x *StatRequest) String() string {
 func (*StatRequest) ProtoMessage() {}
 
 func (x *StatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[20]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1808,7 @@ func (x *StatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatRequest.ProtoReflect.Descriptor instead.
 func (*StatRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{20}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StatRequest) GetPath() string {
@@ -1399,6 +1816,13 @@ func (x *StatRequest) GetPath() string {
 		return x.Path
 	}
 	return ""
+}
+
+func (x *StatRequest) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
 }
 
 type StatResponse struct {
@@ -1410,7 +1834,7 @@ type StatResponse struct {
 
 func (x *StatResponse) Reset() {
 	*x = StatResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[21]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1846,7 @@ func (x *StatResponse) String() string {
 func (*StatResponse) ProtoMessage() {}
 
 func (x *StatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[21]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1859,7 @@ func (x *StatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatResponse.ProtoReflect.Descriptor instead.
 func (*StatResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{21}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StatResponse) GetAttributes() *Attributes {
@@ -1451,14 +1875,16 @@ type ListRequest struct {
 	// Only names that are greater.
 	After *string `protobuf:"bytes,2,opt,name=after,proto3,oneof" json:"after,omitempty"`
 	// At most 1,000, which is the default.
-	Limit         *uint32 `protobuf:"varint,3,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	Limit *uint32 `protobuf:"varint,3,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	// As in StatRequest. A page of large entries then has fewer than `limit`.
+	Full          bool `protobuf:"varint,4,opt,name=full,proto3" json:"full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[22]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1896,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[22]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1909,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{22}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListRequest) GetPath() string {
@@ -1507,6 +1933,13 @@ func (x *ListRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ListRequest) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
+}
+
 type ListResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entries       []*Entry               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
@@ -1517,7 +1950,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[23]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +1962,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[23]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +1975,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{23}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListResponse) GetEntries() []*Entry {
@@ -1569,7 +2002,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[24]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +2014,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[24]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +2027,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{24}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Entry) GetName() string {
@@ -1616,13 +2049,14 @@ type LeaseAcquireRequest struct {
 	Identity      *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	Path          string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
 	TtlMs         uint64                 `protobuf:"varint,3,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	IfId          *uint64                `protobuf:"varint,4,opt,name=if_id,json=ifId,proto3,oneof" json:"if_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaseAcquireRequest) Reset() {
 	*x = LeaseAcquireRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[25]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +2068,7 @@ func (x *LeaseAcquireRequest) String() string {
 func (*LeaseAcquireRequest) ProtoMessage() {}
 
 func (x *LeaseAcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[25]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +2081,7 @@ func (x *LeaseAcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseAcquireRequest.ProtoReflect.Descriptor instead.
 func (*LeaseAcquireRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{25}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LeaseAcquireRequest) GetIdentity() *Identity {
@@ -1671,6 +2105,13 @@ func (x *LeaseAcquireRequest) GetTtlMs() uint64 {
 	return 0
 }
 
+func (x *LeaseAcquireRequest) GetIfId() uint64 {
+	if x != nil && x.IfId != nil {
+		return *x.IfId
+	}
+	return 0
+}
+
 type LeaseAcquireResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A fencing token: higher than every earlier one for the file.
@@ -1681,7 +2122,7 @@ type LeaseAcquireResponse struct {
 
 func (x *LeaseAcquireResponse) Reset() {
 	*x = LeaseAcquireResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[26]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +2134,7 @@ func (x *LeaseAcquireResponse) String() string {
 func (*LeaseAcquireResponse) ProtoMessage() {}
 
 func (x *LeaseAcquireResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[26]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +2147,7 @@ func (x *LeaseAcquireResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseAcquireResponse.ProtoReflect.Descriptor instead.
 func (*LeaseAcquireResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{26}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LeaseAcquireResponse) GetToken() uint64 {
@@ -1723,13 +2164,14 @@ type LeaseRenewRequest struct {
 	Token    uint64                 `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
 	// By default, as long as last time.
 	TtlMs         *uint64 `protobuf:"varint,4,opt,name=ttl_ms,json=ttlMs,proto3,oneof" json:"ttl_ms,omitempty"`
+	IfId          *uint64 `protobuf:"varint,5,opt,name=if_id,json=ifId,proto3,oneof" json:"if_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaseRenewRequest) Reset() {
 	*x = LeaseRenewRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[27]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +2183,7 @@ func (x *LeaseRenewRequest) String() string {
 func (*LeaseRenewRequest) ProtoMessage() {}
 
 func (x *LeaseRenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[27]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +2196,7 @@ func (x *LeaseRenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRenewRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRenewRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{27}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LeaseRenewRequest) GetIdentity() *Identity {
@@ -1785,6 +2227,13 @@ func (x *LeaseRenewRequest) GetTtlMs() uint64 {
 	return 0
 }
 
+func (x *LeaseRenewRequest) GetIfId() uint64 {
+	if x != nil && x.IfId != nil {
+		return *x.IfId
+	}
+	return 0
+}
+
 type LeaseRenewResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1793,7 +2242,7 @@ type LeaseRenewResponse struct {
 
 func (x *LeaseRenewResponse) Reset() {
 	*x = LeaseRenewResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[28]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +2254,7 @@ func (x *LeaseRenewResponse) String() string {
 func (*LeaseRenewResponse) ProtoMessage() {}
 
 func (x *LeaseRenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[28]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +2267,7 @@ func (x *LeaseRenewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRenewResponse.ProtoReflect.Descriptor instead.
 func (*LeaseRenewResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{28}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{30}
 }
 
 type LeaseReleaseRequest struct {
@@ -1826,13 +2275,14 @@ type LeaseReleaseRequest struct {
 	Identity      *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	Path          string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
 	Token         uint64                 `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
+	IfId          *uint64                `protobuf:"varint,4,opt,name=if_id,json=ifId,proto3,oneof" json:"if_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaseReleaseRequest) Reset() {
 	*x = LeaseReleaseRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[29]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +2294,7 @@ func (x *LeaseReleaseRequest) String() string {
 func (*LeaseReleaseRequest) ProtoMessage() {}
 
 func (x *LeaseReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[29]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +2307,7 @@ func (x *LeaseReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReleaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{29}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LeaseReleaseRequest) GetIdentity() *Identity {
@@ -1881,6 +2331,13 @@ func (x *LeaseReleaseRequest) GetToken() uint64 {
 	return 0
 }
 
+func (x *LeaseReleaseRequest) GetIfId() uint64 {
+	if x != nil && x.IfId != nil {
+		return *x.IfId
+	}
+	return 0
+}
+
 type LeaseReleaseResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1889,7 +2346,7 @@ type LeaseReleaseResponse struct {
 
 func (x *LeaseReleaseResponse) Reset() {
 	*x = LeaseReleaseResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[30]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +2358,7 @@ func (x *LeaseReleaseResponse) String() string {
 func (*LeaseReleaseResponse) ProtoMessage() {}
 
 func (x *LeaseReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[30]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +2371,7 @@ func (x *LeaseReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReleaseResponse.ProtoReflect.Descriptor instead.
 func (*LeaseReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{30}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{32}
 }
 
 type QuotaSetRequest struct {
@@ -1923,13 +2380,14 @@ type QuotaSetRequest struct {
 	Path          string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
 	Names         *uint64                `protobuf:"varint,3,opt,name=names,proto3,oneof" json:"names,omitempty"`
 	Bytes         *uint64                `protobuf:"varint,4,opt,name=bytes,proto3,oneof" json:"bytes,omitempty"`
+	IfId          *uint64                `protobuf:"varint,5,opt,name=if_id,json=ifId,proto3,oneof" json:"if_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QuotaSetRequest) Reset() {
 	*x = QuotaSetRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[31]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2399,7 @@ func (x *QuotaSetRequest) String() string {
 func (*QuotaSetRequest) ProtoMessage() {}
 
 func (x *QuotaSetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[31]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2412,7 @@ func (x *QuotaSetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaSetRequest.ProtoReflect.Descriptor instead.
 func (*QuotaSetRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{31}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *QuotaSetRequest) GetIdentity() *Identity {
@@ -1985,6 +2443,13 @@ func (x *QuotaSetRequest) GetBytes() uint64 {
 	return 0
 }
 
+func (x *QuotaSetRequest) GetIfId() uint64 {
+	if x != nil && x.IfId != nil {
+		return *x.IfId
+	}
+	return 0
+}
+
 type QuotaSetResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1993,7 +2458,7 @@ type QuotaSetResponse struct {
 
 func (x *QuotaSetResponse) Reset() {
 	*x = QuotaSetResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[32]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2470,7 @@ func (x *QuotaSetResponse) String() string {
 func (*QuotaSetResponse) ProtoMessage() {}
 
 func (x *QuotaSetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[32]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2483,7 @@ func (x *QuotaSetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaSetResponse.ProtoReflect.Descriptor instead.
 func (*QuotaSetResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{32}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{34}
 }
 
 type QuotaGetRequest struct {
@@ -2030,7 +2495,7 @@ type QuotaGetRequest struct {
 
 func (x *QuotaGetRequest) Reset() {
 	*x = QuotaGetRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[33]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2042,7 +2507,7 @@ func (x *QuotaGetRequest) String() string {
 func (*QuotaGetRequest) ProtoMessage() {}
 
 func (x *QuotaGetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[33]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2055,7 +2520,7 @@ func (x *QuotaGetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaGetRequest.ProtoReflect.Descriptor instead.
 func (*QuotaGetRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{33}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *QuotaGetRequest) GetPath() string {
@@ -2077,7 +2542,7 @@ type QuotaGetResponse struct {
 
 func (x *QuotaGetResponse) Reset() {
 	*x = QuotaGetResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[34]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2089,7 +2554,7 @@ func (x *QuotaGetResponse) String() string {
 func (*QuotaGetResponse) ProtoMessage() {}
 
 func (x *QuotaGetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[34]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2102,7 +2567,7 @@ func (x *QuotaGetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaGetResponse.ProtoReflect.Descriptor instead.
 func (*QuotaGetResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{34}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *QuotaGetResponse) GetNames() uint64 {
@@ -2145,7 +2610,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[35]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +2622,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[35]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +2635,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{35}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WatchRequest) GetPath() string {
@@ -2202,7 +2667,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[36]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2214,7 +2679,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[36]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2227,7 +2692,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{36}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *WatchResponse) GetChanges() []*Change {
@@ -2258,24 +2723,26 @@ type Change struct {
 	Position uint64    `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	Op       Change_Op `protobuf:"varint,2,opt,name=op,proto3,enum=gridlog.v1.Change_Op" json:"op,omitempty"`
 	// An end of a rename that is in another volume is empty, but for watchers of `/`.
-	Path          string  `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
-	To            string  `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
-	Id            uint64  `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`
-	Version       uint64  `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
-	Size          *uint64 `protobuf:"varint,7,opt,name=size,proto3,oneof" json:"size,omitempty"`
-	Mode          *uint32 `protobuf:"varint,8,opt,name=mode,proto3,oneof" json:"mode,omitempty"`
-	Owner         *uint32 `protobuf:"varint,9,opt,name=owner,proto3,oneof" json:"owner,omitempty"`
-	Token         uint64  `protobuf:"varint,10,opt,name=token,proto3" json:"token,omitempty"`
-	Names         *uint64 `protobuf:"varint,11,opt,name=names,proto3,oneof" json:"names,omitempty"`
-	Bytes         *uint64 `protobuf:"varint,12,opt,name=bytes,proto3,oneof" json:"bytes,omitempty"`
-	Created       uint32  `protobuf:"varint,13,opt,name=created,proto3" json:"created,omitempty"`
+	Path    string  `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	To      string  `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
+	Id      uint64  `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`
+	Version uint64  `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
+	Size    *uint64 `protobuf:"varint,7,opt,name=size,proto3,oneof" json:"size,omitempty"`
+	Mode    *uint32 `protobuf:"varint,8,opt,name=mode,proto3,oneof" json:"mode,omitempty"`
+	Owner   *uint32 `protobuf:"varint,9,opt,name=owner,proto3,oneof" json:"owner,omitempty"`
+	Token   uint64  `protobuf:"varint,10,opt,name=token,proto3" json:"token,omitempty"`
+	Names   *uint64 `protobuf:"varint,11,opt,name=names,proto3,oneof" json:"names,omitempty"`
+	Bytes   *uint64 `protobuf:"varint,12,opt,name=bytes,proto3,oneof" json:"bytes,omitempty"`
+	Created uint32  `protobuf:"varint,13,opt,name=created,proto3" json:"created,omitempty"`
+	// Only if the write gave any of these.
+	Written       *Written `protobuf:"bytes,14,opt,name=written,proto3" json:"written,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[37]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2287,7 +2754,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[37]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2300,7 +2767,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{37}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Change) GetPosition() uint64 {
@@ -2394,6 +2861,90 @@ func (x *Change) GetCreated() uint32 {
 	return 0
 }
 
+func (x *Change) GetWritten() *Written {
+	if x != nil {
+		return x.Written
+	}
+	return nil
+}
+
+type Written struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Group   *uint32                `protobuf:"varint,1,opt,name=group,proto3,oneof" json:"group,omitempty"`
+	MtimeMs *uint64                `protobuf:"varint,2,opt,name=mtime_ms,json=mtimeMs,proto3,oneof" json:"mtime_ms,omitempty"`
+	// For a symbolic link, its target.
+	Data          []byte            `protobuf:"bytes,3,opt,name=data,proto3,oneof" json:"data,omitempty"`
+	Xattrs        map[string][]byte `protobuf:"bytes,4,rep,name=xattrs,proto3" json:"xattrs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	RemoveXattrs  []string          `protobuf:"bytes,5,rep,name=remove_xattrs,json=removeXattrs,proto3" json:"remove_xattrs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Written) Reset() {
+	*x = Written{}
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Written) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Written) ProtoMessage() {}
+
+func (x *Written) ProtoReflect() protoreflect.Message {
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Written.ProtoReflect.Descriptor instead.
+func (*Written) Descriptor() ([]byte, []int) {
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *Written) GetGroup() uint32 {
+	if x != nil && x.Group != nil {
+		return *x.Group
+	}
+	return 0
+}
+
+func (x *Written) GetMtimeMs() uint64 {
+	if x != nil && x.MtimeMs != nil {
+		return *x.MtimeMs
+	}
+	return 0
+}
+
+func (x *Written) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *Written) GetXattrs() map[string][]byte {
+	if x != nil {
+		return x.Xattrs
+	}
+	return nil
+}
+
+func (x *Written) GetRemoveXattrs() []string {
+	if x != nil {
+		return x.RemoveXattrs
+	}
+	return nil
+}
+
 var File_gridlog_v1_namespace_proto protoreflect.FileDescriptor
 
 const file_gridlog_v1_namespace_proto_rawDesc = "" +
@@ -2413,7 +2964,7 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"remembered\"-\n" +
 	"\x13CloseSessionRequest\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x04R\x06client\"\x16\n" +
-	"\x14CloseSessionResponse\"\xde\x01\n" +
+	"\x14CloseSessionResponse\"\xb2\x03\n" +
 	"\n" +
 	"Attributes\x12$\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x10.gridlog.v1.KindR\x04kind\x12\x0e\n" +
@@ -2423,30 +2974,80 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\x05owner\x18\x05 \x01(\rR\x05owner\x12\x19\n" +
 	"\bmtime_ms\x18\x06 \x01(\x04R\amtimeMs\x12\x18\n" +
 	"\aversion\x18\a \x01(\x04R\aversion\x12'\n" +
-	"\x05lease\x18\b \x01(\v2\x11.gridlog.v1.LeaseR\x05lease\"@\n" +
+	"\x05lease\x18\b \x01(\v2\x11.gridlog.v1.LeaseR\x05lease\x12\x14\n" +
+	"\x05group\x18\t \x01(\rR\x05group\x12\x19\n" +
+	"\bctime_ms\x18\n" +
+	" \x01(\x04R\actimeMs\x12\x12\n" +
+	"\x04data\x18\v \x01(\fR\x04data\x12:\n" +
+	"\x06xattrs\x18\f \x03(\v2\".gridlog.v1.Attributes.XattrsEntryR\x06xattrs\x12\x16\n" +
+	"\x06target\x18\r \x01(\tR\x06target\x1a9\n" +
+	"\vXattrsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"@\n" +
 	"\x05Lease\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12!\n" +
-	"\fremaining_ms\x18\x02 \x01(\x04R\vremainingMs\"\x9b\x01\n" +
+	"\fremaining_ms\x18\x02 \x01(\x04R\vremainingMs\"\x88\x03\n" +
 	"\fMkdirRequest\x120\n" +
 	"\bidentity\x18\x01 \x01(\v2\x14.gridlog.v1.IdentityR\bidentity\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x17\n" +
 	"\x04mode\x18\x03 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x19\n" +
-	"\x05owner\x18\x04 \x01(\rH\x01R\x05owner\x88\x01\x01B\a\n" +
+	"\x05owner\x18\x04 \x01(\rH\x01R\x05owner\x88\x01\x01\x12\x19\n" +
+	"\x05group\x18\x05 \x01(\rH\x02R\x05group\x88\x01\x01\x12\x1e\n" +
+	"\bmtime_ms\x18\x06 \x01(\x04H\x03R\amtimeMs\x88\x01\x01\x12\x17\n" +
+	"\x04data\x18\a \x01(\fH\x04R\x04data\x88\x01\x01\x12<\n" +
+	"\x06xattrs\x18\b \x03(\v2$.gridlog.v1.MkdirRequest.XattrsEntryR\x06xattrs\x1a9\n" +
+	"\vXattrsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B\a\n" +
 	"\x05_modeB\b\n" +
-	"\x06_owner\"\x1f\n" +
+	"\x06_ownerB\b\n" +
+	"\x06_groupB\v\n" +
+	"\t_mtime_msB\a\n" +
+	"\x05_data\"9\n" +
 	"\rMkdirResponse\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"\xbe\x01\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xac\x03\n" +
 	"\rCreateRequest\x120\n" +
 	"\bidentity\x18\x01 \x01(\v2\x14.gridlog.v1.IdentityR\bidentity\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x17\n" +
 	"\x04size\x18\x03 \x01(\x04H\x00R\x04size\x88\x01\x01\x12\x17\n" +
 	"\x04mode\x18\x04 \x01(\rH\x01R\x04mode\x88\x01\x01\x12\x19\n" +
-	"\x05owner\x18\x05 \x01(\rH\x02R\x05owner\x88\x01\x01B\a\n" +
+	"\x05owner\x18\x05 \x01(\rH\x02R\x05owner\x88\x01\x01\x12\x19\n" +
+	"\x05group\x18\x06 \x01(\rH\x03R\x05group\x88\x01\x01\x12\x1e\n" +
+	"\bmtime_ms\x18\a \x01(\x04H\x04R\amtimeMs\x88\x01\x01\x12\x17\n" +
+	"\x04data\x18\b \x01(\fH\x05R\x04data\x88\x01\x01\x12=\n" +
+	"\x06xattrs\x18\t \x03(\v2%.gridlog.v1.CreateRequest.XattrsEntryR\x06xattrs\x1a9\n" +
+	"\vXattrsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B\a\n" +
 	"\x05_sizeB\a\n" +
 	"\x05_modeB\b\n" +
-	"\x06_owner\" \n" +
+	"\x06_ownerB\b\n" +
+	"\x06_groupB\v\n" +
+	"\t_mtime_msB\a\n" +
+	"\x05_data\":\n" +
 	"\x0eCreateResponse\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"\x97\x02\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x82\x03\n" +
+	"\x0eSymlinkRequest\x120\n" +
+	"\bidentity\x18\x01 \x01(\v2\x14.gridlog.v1.IdentityR\bidentity\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\tR\x04path\x12\x16\n" +
+	"\x06target\x18\x03 \x01(\tR\x06target\x12\x17\n" +
+	"\x04mode\x18\x04 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x19\n" +
+	"\x05owner\x18\x05 \x01(\rH\x01R\x05owner\x88\x01\x01\x12\x19\n" +
+	"\x05group\x18\x06 \x01(\rH\x02R\x05group\x88\x01\x01\x12\x1e\n" +
+	"\bmtime_ms\x18\a \x01(\x04H\x03R\amtimeMs\x88\x01\x01\x12>\n" +
+	"\x06xattrs\x18\b \x03(\v2&.gridlog.v1.SymlinkRequest.XattrsEntryR\x06xattrs\x1a9\n" +
+	"\vXattrsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B\a\n" +
+	"\x05_modeB\b\n" +
+	"\x06_ownerB\b\n" +
+	"\x06_groupB\v\n" +
+	"\t_mtime_ms\";\n" +
+	"\x0fSymlinkResponse\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xcf\x04\n" +
 	"\x0eSetAttrRequest\x120\n" +
 	"\bidentity\x18\x01 \x01(\v2\x14.gridlog.v1.IdentityR\bidentity\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x17\n" +
@@ -2455,37 +3056,64 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\x05owner\x18\x05 \x01(\rH\x02R\x05owner\x88\x01\x01\x12\"\n" +
 	"\n" +
 	"if_version\x18\x06 \x01(\x04H\x03R\tifVersion\x88\x01\x01\x12\x19\n" +
-	"\x05token\x18\a \x01(\x04H\x04R\x05token\x88\x01\x01B\a\n" +
+	"\x05token\x18\a \x01(\x04H\x04R\x05token\x88\x01\x01\x12\x18\n" +
+	"\x05if_id\x18\b \x01(\x04H\x05R\x04ifId\x88\x01\x01\x12\x19\n" +
+	"\x05group\x18\t \x01(\rH\x06R\x05group\x88\x01\x01\x12\x1e\n" +
+	"\bmtime_ms\x18\n" +
+	" \x01(\x04H\aR\amtimeMs\x88\x01\x01\x12\x17\n" +
+	"\x04data\x18\v \x01(\fH\bR\x04data\x88\x01\x01\x12>\n" +
+	"\x06xattrs\x18\f \x03(\v2&.gridlog.v1.SetAttrRequest.XattrsEntryR\x06xattrs\x12#\n" +
+	"\rremove_xattrs\x18\r \x03(\tR\fremoveXattrs\x1a9\n" +
+	"\vXattrsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B\a\n" +
 	"\x05_sizeB\a\n" +
 	"\x05_modeB\b\n" +
 	"\x06_ownerB\r\n" +
 	"\v_if_versionB\b\n" +
-	"\x06_token\"+\n" +
+	"\x06_tokenB\b\n" +
+	"\x06_if_idB\b\n" +
+	"\x06_groupB\v\n" +
+	"\t_mtime_msB\a\n" +
+	"\x05_data\"+\n" +
 	"\x0fSetAttrResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\xad\x01\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\xd1\x01\n" +
 	"\rDeleteRequest\x120\n" +
 	"\bidentity\x18\x01 \x01(\v2\x14.gridlog.v1.IdentityR\bidentity\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\"\n" +
 	"\n" +
 	"if_version\x18\x03 \x01(\x04H\x00R\tifVersion\x88\x01\x01\x12\x19\n" +
-	"\x05token\x18\x04 \x01(\x04H\x01R\x05token\x88\x01\x01B\r\n" +
+	"\x05token\x18\x04 \x01(\x04H\x01R\x05token\x88\x01\x01\x12\x18\n" +
+	"\x05if_id\x18\x05 \x01(\x04H\x02R\x04ifId\x88\x01\x01B\r\n" +
 	"\v_if_versionB\b\n" +
-	"\x06_token\"\x10\n" +
-	"\x0eDeleteResponse\"\xd1\x01\n" +
+	"\x06_tokenB\b\n" +
+	"\x06_if_id\"\x10\n" +
+	"\x0eDeleteResponse\"\x8f\x03\n" +
 	"\rRenameRequest\x120\n" +
 	"\bidentity\x18\x01 \x01(\v2\x14.gridlog.v1.IdentityR\bidentity\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12\x18\n" +
 	"\areplace\x18\x04 \x01(\bR\areplace\x12\x19\n" +
 	"\x05token\x18\x05 \x01(\x04H\x00R\x05token\x88\x01\x01\x12\x1e\n" +
-	"\bto_token\x18\x06 \x01(\x04H\x01R\atoToken\x88\x01\x01B\b\n" +
+	"\bto_token\x18\x06 \x01(\x04H\x01R\atoToken\x88\x01\x01\x12\x18\n" +
+	"\x05if_id\x18\a \x01(\x04H\x02R\x04ifId\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"if_version\x18\b \x01(\x04H\x03R\tifVersion\x88\x01\x01\x12\x1d\n" +
+	"\bto_if_id\x18\t \x01(\x04H\x04R\x06toIfId\x88\x01\x01\x12'\n" +
+	"\rto_if_version\x18\n" +
+	" \x01(\x04H\x05R\vtoIfVersion\x88\x01\x01B\b\n" +
 	"\x06_tokenB\v\n" +
-	"\t_to_token\"\x10\n" +
-	"\x0eRenameResponse\"\x85\x01\n" +
+	"\t_to_tokenB\b\n" +
+	"\x06_if_idB\r\n" +
+	"\v_if_versionB\v\n" +
+	"\t_to_if_idB\x10\n" +
+	"\x0e_to_if_version\"*\n" +
+	"\x0eRenameResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\x85\x01\n" +
 	"\rImportRequest\x120\n" +
 	"\bidentity\x18\x01 \x01(\v2\x14.gridlog.v1.IdentityR\bidentity\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12.\n" +
-	"\aentries\x18\x03 \x03(\v2\x14.gridlog.v1.NewEntryR\aentries\"\xea\x01\n" +
+	"\aentries\x18\x03 \x03(\v2\x14.gridlog.v1.NewEntryR\aentries\"\x89\x03\n" +
 	"\bNewEntry\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12$\n" +
@@ -2493,24 +3121,33 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\x04size\x18\x04 \x01(\x04R\x04size\x12\x17\n" +
 	"\x04mode\x18\x05 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x19\n" +
 	"\x05owner\x18\x06 \x01(\rH\x01R\x05owner\x88\x01\x01\x12\x1e\n" +
-	"\bmtime_ms\x18\a \x01(\x04H\x02R\amtimeMs\x88\x01\x01B\a\n" +
+	"\bmtime_ms\x18\a \x01(\x04H\x02R\amtimeMs\x88\x01\x01\x12\x14\n" +
+	"\x05group\x18\b \x01(\rR\x05group\x12\x12\n" +
+	"\x04data\x18\t \x01(\fR\x04data\x128\n" +
+	"\x06xattrs\x18\n" +
+	" \x03(\v2 .gridlog.v1.NewEntry.XattrsEntryR\x06xattrs\x1a9\n" +
+	"\vXattrsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B\a\n" +
 	"\x05_modeB\b\n" +
 	"\x06_ownerB\v\n" +
 	"\t_mtime_ms\"^\n" +
 	"\x0eImportResponse\x12\x18\n" +
 	"\acreated\x18\x01 \x01(\rR\acreated\x12\x18\n" +
 	"\askipped\x18\x02 \x01(\rR\askipped\x12\x18\n" +
-	"\astopped\x18\x03 \x01(\tR\astopped\"!\n" +
+	"\astopped\x18\x03 \x01(\tR\astopped\"5\n" +
 	"\vStatRequest\x12\x12\n" +
-	"\x04path\x18\x01 \x01(\tR\x04path\"F\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
+	"\x04full\x18\x02 \x01(\bR\x04full\"F\n" +
 	"\fStatResponse\x126\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x16.gridlog.v1.AttributesR\n" +
-	"attributes\"k\n" +
+	"attributes\"\x7f\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x19\n" +
 	"\x05after\x18\x02 \x01(\tH\x00R\x05after\x88\x01\x01\x12\x19\n" +
-	"\x05limit\x18\x03 \x01(\rH\x01R\x05limit\x88\x01\x01B\b\n" +
+	"\x05limit\x18\x03 \x01(\rH\x01R\x05limit\x88\x01\x01\x12\x12\n" +
+	"\x04full\x18\x04 \x01(\bR\x04fullB\b\n" +
 	"\x06_afterB\b\n" +
 	"\x06_limit\"O\n" +
 	"\fListResponse\x12+\n" +
@@ -2520,32 +3157,40 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x126\n" +
 	"\n" +
 	"attributes\x18\x02 \x01(\v2\x16.gridlog.v1.AttributesR\n" +
-	"attributes\"r\n" +
+	"attributes\"\x96\x01\n" +
 	"\x13LeaseAcquireRequest\x120\n" +
 	"\bidentity\x18\x01 \x01(\v2\x14.gridlog.v1.IdentityR\bidentity\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x15\n" +
-	"\x06ttl_ms\x18\x03 \x01(\x04R\x05ttlMs\",\n" +
+	"\x06ttl_ms\x18\x03 \x01(\x04R\x05ttlMs\x12\x18\n" +
+	"\x05if_id\x18\x04 \x01(\x04H\x00R\x04ifId\x88\x01\x01B\b\n" +
+	"\x06_if_id\",\n" +
 	"\x14LeaseAcquireResponse\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\x04R\x05token\"\x96\x01\n" +
+	"\x05token\x18\x01 \x01(\x04R\x05token\"\xba\x01\n" +
 	"\x11LeaseRenewRequest\x120\n" +
 	"\bidentity\x18\x01 \x01(\v2\x14.gridlog.v1.IdentityR\bidentity\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x04R\x05token\x12\x1a\n" +
-	"\x06ttl_ms\x18\x04 \x01(\x04H\x00R\x05ttlMs\x88\x01\x01B\t\n" +
-	"\a_ttl_ms\"\x14\n" +
-	"\x12LeaseRenewResponse\"q\n" +
+	"\x06ttl_ms\x18\x04 \x01(\x04H\x00R\x05ttlMs\x88\x01\x01\x12\x18\n" +
+	"\x05if_id\x18\x05 \x01(\x04H\x01R\x04ifId\x88\x01\x01B\t\n" +
+	"\a_ttl_msB\b\n" +
+	"\x06_if_id\"\x14\n" +
+	"\x12LeaseRenewResponse\"\x95\x01\n" +
 	"\x13LeaseReleaseRequest\x120\n" +
 	"\bidentity\x18\x01 \x01(\v2\x14.gridlog.v1.IdentityR\bidentity\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\x04R\x05token\"\x16\n" +
-	"\x14LeaseReleaseResponse\"\xa1\x01\n" +
+	"\x05token\x18\x03 \x01(\x04R\x05token\x12\x18\n" +
+	"\x05if_id\x18\x04 \x01(\x04H\x00R\x04ifId\x88\x01\x01B\b\n" +
+	"\x06_if_id\"\x16\n" +
+	"\x14LeaseReleaseResponse\"\xc5\x01\n" +
 	"\x0fQuotaSetRequest\x120\n" +
 	"\bidentity\x18\x01 \x01(\v2\x14.gridlog.v1.IdentityR\bidentity\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x19\n" +
 	"\x05names\x18\x03 \x01(\x04H\x00R\x05names\x88\x01\x01\x12\x19\n" +
-	"\x05bytes\x18\x04 \x01(\x04H\x01R\x05bytes\x88\x01\x01B\b\n" +
+	"\x05bytes\x18\x04 \x01(\x04H\x01R\x05bytes\x88\x01\x01\x12\x18\n" +
+	"\x05if_id\x18\x05 \x01(\x04H\x02R\x04ifId\x88\x01\x01B\b\n" +
 	"\x06_namesB\b\n" +
-	"\x06_bytes\"\x12\n" +
+	"\x06_bytesB\b\n" +
+	"\x06_if_id\"\x12\n" +
 	"\x10QuotaSetResponse\"%\n" +
 	"\x0fQuotaGetRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\"\x9a\x01\n" +
@@ -2565,7 +3210,7 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\rWatchResponse\x12,\n" +
 	"\achanges\x18\x01 \x03(\v2\x12.gridlog.v1.ChangeR\achanges\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x18\n" +
-	"\awaiting\x18\x03 \x01(\bR\awaiting\"\xc4\x04\n" +
+	"\awaiting\x18\x03 \x01(\bR\awaiting\"\x83\x05\n" +
 	"\x06Change\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12%\n" +
 	"\x02op\x18\x02 \x01(\x0e2\x15.gridlog.v1.Change.OpR\x02op\x12\x12\n" +
@@ -2580,7 +3225,8 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	" \x01(\x04R\x05token\x12\x19\n" +
 	"\x05names\x18\v \x01(\x04H\x03R\x05names\x88\x01\x01\x12\x19\n" +
 	"\x05bytes\x18\f \x01(\x04H\x04R\x05bytes\x88\x01\x01\x12\x18\n" +
-	"\acreated\x18\r \x01(\rR\acreated\"\xc5\x01\n" +
+	"\acreated\x18\r \x01(\rR\acreated\x12-\n" +
+	"\awritten\x18\x0e \x01(\v2\x13.gridlog.v1.WrittenR\awritten\"\xd5\x01\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bOP_MKDIR\x10\x01\x12\r\n" +
@@ -2593,21 +3239,37 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\x10OP_LEASE_RELEASE\x10\b\x12\x10\n" +
 	"\fOP_QUOTA_SET\x10\t\x12\r\n" +
 	"\tOP_IMPORT\x10\n" +
-	"B\a\n" +
+	"\x12\x0e\n" +
+	"\n" +
+	"OP_SYMLINK\x10\vB\a\n" +
 	"\x05_sizeB\a\n" +
 	"\x05_modeB\b\n" +
 	"\x06_ownerB\b\n" +
 	"\x06_namesB\b\n" +
-	"\x06_bytes*?\n" +
+	"\x06_bytes\"\x96\x02\n" +
+	"\aWritten\x12\x19\n" +
+	"\x05group\x18\x01 \x01(\rH\x00R\x05group\x88\x01\x01\x12\x1e\n" +
+	"\bmtime_ms\x18\x02 \x01(\x04H\x01R\amtimeMs\x88\x01\x01\x12\x17\n" +
+	"\x04data\x18\x03 \x01(\fH\x02R\x04data\x88\x01\x01\x127\n" +
+	"\x06xattrs\x18\x04 \x03(\v2\x1f.gridlog.v1.Written.XattrsEntryR\x06xattrs\x12#\n" +
+	"\rremove_xattrs\x18\x05 \x03(\tR\fremoveXattrs\x1a9\n" +
+	"\vXattrsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B\b\n" +
+	"\x06_groupB\v\n" +
+	"\t_mtime_msB\a\n" +
+	"\x05_data*Q\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tKIND_FILE\x10\x01\x12\x12\n" +
-	"\x0eKIND_DIRECTORY\x10\x022\xeb\b\n" +
+	"\x0eKIND_DIRECTORY\x10\x02\x12\x10\n" +
+	"\fKIND_SYMLINK\x10\x032\xaf\t\n" +
 	"\tNamespace\x12N\n" +
 	"\vOpenSession\x12\x1e.gridlog.v1.OpenSessionRequest\x1a\x1f.gridlog.v1.OpenSessionResponse\x12Q\n" +
 	"\fCloseSession\x12\x1f.gridlog.v1.CloseSessionRequest\x1a .gridlog.v1.CloseSessionResponse\x12<\n" +
 	"\x05Mkdir\x12\x18.gridlog.v1.MkdirRequest\x1a\x19.gridlog.v1.MkdirResponse\x12?\n" +
 	"\x06Create\x12\x19.gridlog.v1.CreateRequest\x1a\x1a.gridlog.v1.CreateResponse\x12B\n" +
+	"\aSymlink\x12\x1a.gridlog.v1.SymlinkRequest\x1a\x1b.gridlog.v1.SymlinkResponse\x12B\n" +
 	"\aSetAttr\x12\x1a.gridlog.v1.SetAttrRequest\x1a\x1b.gridlog.v1.SetAttrResponse\x12?\n" +
 	"\x06Delete\x12\x19.gridlog.v1.DeleteRequest\x1a\x1a.gridlog.v1.DeleteResponse\x12?\n" +
 	"\x06Rename\x12\x19.gridlog.v1.RenameRequest\x1a\x1a.gridlog.v1.RenameResponse\x12?\n" +
@@ -2636,7 +3298,7 @@ func file_gridlog_v1_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_gridlog_v1_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_gridlog_v1_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_gridlog_v1_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_gridlog_v1_namespace_proto_goTypes = []any{
 	(Kind)(0),                    // 0: gridlog.v1.Kind
 	(Change_Op)(0),               // 1: gridlog.v1.Change.Op
@@ -2651,91 +3313,112 @@ var file_gridlog_v1_namespace_proto_goTypes = []any{
 	(*MkdirResponse)(nil),        // 10: gridlog.v1.MkdirResponse
 	(*CreateRequest)(nil),        // 11: gridlog.v1.CreateRequest
 	(*CreateResponse)(nil),       // 12: gridlog.v1.CreateResponse
-	(*SetAttrRequest)(nil),       // 13: gridlog.v1.SetAttrRequest
-	(*SetAttrResponse)(nil),      // 14: gridlog.v1.SetAttrResponse
-	(*DeleteRequest)(nil),        // 15: gridlog.v1.DeleteRequest
-	(*DeleteResponse)(nil),       // 16: gridlog.v1.DeleteResponse
-	(*RenameRequest)(nil),        // 17: gridlog.v1.RenameRequest
-	(*RenameResponse)(nil),       // 18: gridlog.v1.RenameResponse
-	(*ImportRequest)(nil),        // 19: gridlog.v1.ImportRequest
-	(*NewEntry)(nil),             // 20: gridlog.v1.NewEntry
-	(*ImportResponse)(nil),       // 21: gridlog.v1.ImportResponse
-	(*StatRequest)(nil),          // 22: gridlog.v1.StatRequest
-	(*StatResponse)(nil),         // 23: gridlog.v1.StatResponse
-	(*ListRequest)(nil),          // 24: gridlog.v1.ListRequest
-	(*ListResponse)(nil),         // 25: gridlog.v1.ListResponse
-	(*Entry)(nil),                // 26: gridlog.v1.Entry
-	(*LeaseAcquireRequest)(nil),  // 27: gridlog.v1.LeaseAcquireRequest
-	(*LeaseAcquireResponse)(nil), // 28: gridlog.v1.LeaseAcquireResponse
-	(*LeaseRenewRequest)(nil),    // 29: gridlog.v1.LeaseRenewRequest
-	(*LeaseRenewResponse)(nil),   // 30: gridlog.v1.LeaseRenewResponse
-	(*LeaseReleaseRequest)(nil),  // 31: gridlog.v1.LeaseReleaseRequest
-	(*LeaseReleaseResponse)(nil), // 32: gridlog.v1.LeaseReleaseResponse
-	(*QuotaSetRequest)(nil),      // 33: gridlog.v1.QuotaSetRequest
-	(*QuotaSetResponse)(nil),     // 34: gridlog.v1.QuotaSetResponse
-	(*QuotaGetRequest)(nil),      // 35: gridlog.v1.QuotaGetRequest
-	(*QuotaGetResponse)(nil),     // 36: gridlog.v1.QuotaGetResponse
-	(*WatchRequest)(nil),         // 37: gridlog.v1.WatchRequest
-	(*WatchResponse)(nil),        // 38: gridlog.v1.WatchResponse
-	(*Change)(nil),               // 39: gridlog.v1.Change
+	(*SymlinkRequest)(nil),       // 13: gridlog.v1.SymlinkRequest
+	(*SymlinkResponse)(nil),      // 14: gridlog.v1.SymlinkResponse
+	(*SetAttrRequest)(nil),       // 15: gridlog.v1.SetAttrRequest
+	(*SetAttrResponse)(nil),      // 16: gridlog.v1.SetAttrResponse
+	(*DeleteRequest)(nil),        // 17: gridlog.v1.DeleteRequest
+	(*DeleteResponse)(nil),       // 18: gridlog.v1.DeleteResponse
+	(*RenameRequest)(nil),        // 19: gridlog.v1.RenameRequest
+	(*RenameResponse)(nil),       // 20: gridlog.v1.RenameResponse
+	(*ImportRequest)(nil),        // 21: gridlog.v1.ImportRequest
+	(*NewEntry)(nil),             // 22: gridlog.v1.NewEntry
+	(*ImportResponse)(nil),       // 23: gridlog.v1.ImportResponse
+	(*StatRequest)(nil),          // 24: gridlog.v1.StatRequest
+	(*StatResponse)(nil),         // 25: gridlog.v1.StatResponse
+	(*ListRequest)(nil),          // 26: gridlog.v1.ListRequest
+	(*ListResponse)(nil),         // 27: gridlog.v1.ListResponse
+	(*Entry)(nil),                // 28: gridlog.v1.Entry
+	(*LeaseAcquireRequest)(nil),  // 29: gridlog.v1.LeaseAcquireRequest
+	(*LeaseAcquireResponse)(nil), // 30: gridlog.v1.LeaseAcquireResponse
+	(*LeaseRenewRequest)(nil),    // 31: gridlog.v1.LeaseRenewRequest
+	(*LeaseRenewResponse)(nil),   // 32: gridlog.v1.LeaseRenewResponse
+	(*LeaseReleaseRequest)(nil),  // 33: gridlog.v1.LeaseReleaseRequest
+	(*LeaseReleaseResponse)(nil), // 34: gridlog.v1.LeaseReleaseResponse
+	(*QuotaSetRequest)(nil),      // 35: gridlog.v1.QuotaSetRequest
+	(*QuotaSetResponse)(nil),     // 36: gridlog.v1.QuotaSetResponse
+	(*QuotaGetRequest)(nil),      // 37: gridlog.v1.QuotaGetRequest
+	(*QuotaGetResponse)(nil),     // 38: gridlog.v1.QuotaGetResponse
+	(*WatchRequest)(nil),         // 39: gridlog.v1.WatchRequest
+	(*WatchResponse)(nil),        // 40: gridlog.v1.WatchResponse
+	(*Change)(nil),               // 41: gridlog.v1.Change
+	(*Written)(nil),              // 42: gridlog.v1.Written
+	nil,                          // 43: gridlog.v1.Attributes.XattrsEntry
+	nil,                          // 44: gridlog.v1.MkdirRequest.XattrsEntry
+	nil,                          // 45: gridlog.v1.CreateRequest.XattrsEntry
+	nil,                          // 46: gridlog.v1.SymlinkRequest.XattrsEntry
+	nil,                          // 47: gridlog.v1.SetAttrRequest.XattrsEntry
+	nil,                          // 48: gridlog.v1.NewEntry.XattrsEntry
+	nil,                          // 49: gridlog.v1.Written.XattrsEntry
 }
 var file_gridlog_v1_namespace_proto_depIdxs = []int32{
 	0,  // 0: gridlog.v1.Attributes.kind:type_name -> gridlog.v1.Kind
 	8,  // 1: gridlog.v1.Attributes.lease:type_name -> gridlog.v1.Lease
-	2,  // 2: gridlog.v1.MkdirRequest.identity:type_name -> gridlog.v1.Identity
-	2,  // 3: gridlog.v1.CreateRequest.identity:type_name -> gridlog.v1.Identity
-	2,  // 4: gridlog.v1.SetAttrRequest.identity:type_name -> gridlog.v1.Identity
-	2,  // 5: gridlog.v1.DeleteRequest.identity:type_name -> gridlog.v1.Identity
-	2,  // 6: gridlog.v1.RenameRequest.identity:type_name -> gridlog.v1.Identity
-	2,  // 7: gridlog.v1.ImportRequest.identity:type_name -> gridlog.v1.Identity
-	20, // 8: gridlog.v1.ImportRequest.entries:type_name -> gridlog.v1.NewEntry
-	0,  // 9: gridlog.v1.NewEntry.kind:type_name -> gridlog.v1.Kind
-	7,  // 10: gridlog.v1.StatResponse.attributes:type_name -> gridlog.v1.Attributes
-	26, // 11: gridlog.v1.ListResponse.entries:type_name -> gridlog.v1.Entry
-	7,  // 12: gridlog.v1.Entry.attributes:type_name -> gridlog.v1.Attributes
-	2,  // 13: gridlog.v1.LeaseAcquireRequest.identity:type_name -> gridlog.v1.Identity
-	2,  // 14: gridlog.v1.LeaseRenewRequest.identity:type_name -> gridlog.v1.Identity
-	2,  // 15: gridlog.v1.LeaseReleaseRequest.identity:type_name -> gridlog.v1.Identity
-	2,  // 16: gridlog.v1.QuotaSetRequest.identity:type_name -> gridlog.v1.Identity
-	39, // 17: gridlog.v1.WatchResponse.changes:type_name -> gridlog.v1.Change
-	1,  // 18: gridlog.v1.Change.op:type_name -> gridlog.v1.Change.Op
-	3,  // 19: gridlog.v1.Namespace.OpenSession:input_type -> gridlog.v1.OpenSessionRequest
-	5,  // 20: gridlog.v1.Namespace.CloseSession:input_type -> gridlog.v1.CloseSessionRequest
-	9,  // 21: gridlog.v1.Namespace.Mkdir:input_type -> gridlog.v1.MkdirRequest
-	11, // 22: gridlog.v1.Namespace.Create:input_type -> gridlog.v1.CreateRequest
-	13, // 23: gridlog.v1.Namespace.SetAttr:input_type -> gridlog.v1.SetAttrRequest
-	15, // 24: gridlog.v1.Namespace.Delete:input_type -> gridlog.v1.DeleteRequest
-	17, // 25: gridlog.v1.Namespace.Rename:input_type -> gridlog.v1.RenameRequest
-	19, // 26: gridlog.v1.Namespace.Import:input_type -> gridlog.v1.ImportRequest
-	22, // 27: gridlog.v1.Namespace.Stat:input_type -> gridlog.v1.StatRequest
-	24, // 28: gridlog.v1.Namespace.List:input_type -> gridlog.v1.ListRequest
-	27, // 29: gridlog.v1.Namespace.LeaseAcquire:input_type -> gridlog.v1.LeaseAcquireRequest
-	29, // 30: gridlog.v1.Namespace.LeaseRenew:input_type -> gridlog.v1.LeaseRenewRequest
-	31, // 31: gridlog.v1.Namespace.LeaseRelease:input_type -> gridlog.v1.LeaseReleaseRequest
-	33, // 32: gridlog.v1.Namespace.QuotaSet:input_type -> gridlog.v1.QuotaSetRequest
-	35, // 33: gridlog.v1.Namespace.QuotaGet:input_type -> gridlog.v1.QuotaGetRequest
-	37, // 34: gridlog.v1.Namespace.Watch:input_type -> gridlog.v1.WatchRequest
-	4,  // 35: gridlog.v1.Namespace.OpenSession:output_type -> gridlog.v1.OpenSessionResponse
-	6,  // 36: gridlog.v1.Namespace.CloseSession:output_type -> gridlog.v1.CloseSessionResponse
-	10, // 37: gridlog.v1.Namespace.Mkdir:output_type -> gridlog.v1.MkdirResponse
-	12, // 38: gridlog.v1.Namespace.Create:output_type -> gridlog.v1.CreateResponse
-	14, // 39: gridlog.v1.Namespace.SetAttr:output_type -> gridlog.v1.SetAttrResponse
-	16, // 40: gridlog.v1.Namespace.Delete:output_type -> gridlog.v1.DeleteResponse
-	18, // 41: gridlog.v1.Namespace.Rename:output_type -> gridlog.v1.RenameResponse
-	21, // 42: gridlog.v1.Namespace.Import:output_type -> gridlog.v1.ImportResponse
-	23, // 43: gridlog.v1.Namespace.Stat:output_type -> gridlog.v1.StatResponse
-	25, // 44: gridlog.v1.Namespace.List:output_type -> gridlog.v1.ListResponse
-	28, // 45: gridlog.v1.Namespace.LeaseAcquire:output_type -> gridlog.v1.LeaseAcquireResponse
-	30, // 46: gridlog.v1.Namespace.LeaseRenew:output_type -> gridlog.v1.LeaseRenewResponse
-	32, // 47: gridlog.v1.Namespace.LeaseRelease:output_type -> gridlog.v1.LeaseReleaseResponse
-	34, // 48: gridlog.v1.Namespace.QuotaSet:output_type -> gridlog.v1.QuotaSetResponse
-	36, // 49: gridlog.v1.Namespace.QuotaGet:output_type -> gridlog.v1.QuotaGetResponse
-	38, // 50: gridlog.v1.Namespace.Watch:output_type -> gridlog.v1.WatchResponse
-	35, // [35:51] is the sub-list for method output_type
-	19, // [19:35] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	43, // 2: gridlog.v1.Attributes.xattrs:type_name -> gridlog.v1.Attributes.XattrsEntry
+	2,  // 3: gridlog.v1.MkdirRequest.identity:type_name -> gridlog.v1.Identity
+	44, // 4: gridlog.v1.MkdirRequest.xattrs:type_name -> gridlog.v1.MkdirRequest.XattrsEntry
+	2,  // 5: gridlog.v1.CreateRequest.identity:type_name -> gridlog.v1.Identity
+	45, // 6: gridlog.v1.CreateRequest.xattrs:type_name -> gridlog.v1.CreateRequest.XattrsEntry
+	2,  // 7: gridlog.v1.SymlinkRequest.identity:type_name -> gridlog.v1.Identity
+	46, // 8: gridlog.v1.SymlinkRequest.xattrs:type_name -> gridlog.v1.SymlinkRequest.XattrsEntry
+	2,  // 9: gridlog.v1.SetAttrRequest.identity:type_name -> gridlog.v1.Identity
+	47, // 10: gridlog.v1.SetAttrRequest.xattrs:type_name -> gridlog.v1.SetAttrRequest.XattrsEntry
+	2,  // 11: gridlog.v1.DeleteRequest.identity:type_name -> gridlog.v1.Identity
+	2,  // 12: gridlog.v1.RenameRequest.identity:type_name -> gridlog.v1.Identity
+	2,  // 13: gridlog.v1.ImportRequest.identity:type_name -> gridlog.v1.Identity
+	22, // 14: gridlog.v1.ImportRequest.entries:type_name -> gridlog.v1.NewEntry
+	0,  // 15: gridlog.v1.NewEntry.kind:type_name -> gridlog.v1.Kind
+	48, // 16: gridlog.v1.NewEntry.xattrs:type_name -> gridlog.v1.NewEntry.XattrsEntry
+	7,  // 17: gridlog.v1.StatResponse.attributes:type_name -> gridlog.v1.Attributes
+	28, // 18: gridlog.v1.ListResponse.entries:type_name -> gridlog.v1.Entry
+	7,  // 19: gridlog.v1.Entry.attributes:type_name -> gridlog.v1.Attributes
+	2,  // 20: gridlog.v1.LeaseAcquireRequest.identity:type_name -> gridlog.v1.Identity
+	2,  // 21: gridlog.v1.LeaseRenewRequest.identity:type_name -> gridlog.v1.Identity
+	2,  // 22: gridlog.v1.LeaseReleaseRequest.identity:type_name -> gridlog.v1.Identity
+	2,  // 23: gridlog.v1.QuotaSetRequest.identity:type_name -> gridlog.v1.Identity
+	41, // 24: gridlog.v1.WatchResponse.changes:type_name -> gridlog.v1.Change
+	1,  // 25: gridlog.v1.Change.op:type_name -> gridlog.v1.Change.Op
+	42, // 26: gridlog.v1.Change.written:type_name -> gridlog.v1.Written
+	49, // 27: gridlog.v1.Written.xattrs:type_name -> gridlog.v1.Written.XattrsEntry
+	3,  // 28: gridlog.v1.Namespace.OpenSession:input_type -> gridlog.v1.OpenSessionRequest
+	5,  // 29: gridlog.v1.Namespace.CloseSession:input_type -> gridlog.v1.CloseSessionRequest
+	9,  // 30: gridlog.v1.Namespace.Mkdir:input_type -> gridlog.v1.MkdirRequest
+	11, // 31: gridlog.v1.Namespace.Create:input_type -> gridlog.v1.CreateRequest
+	13, // 32: gridlog.v1.Namespace.Symlink:input_type -> gridlog.v1.SymlinkRequest
+	15, // 33: gridlog.v1.Namespace.SetAttr:input_type -> gridlog.v1.SetAttrRequest
+	17, // 34: gridlog.v1.Namespace.Delete:input_type -> gridlog.v1.DeleteRequest
+	19, // 35: gridlog.v1.Namespace.Rename:input_type -> gridlog.v1.RenameRequest
+	21, // 36: gridlog.v1.Namespace.Import:input_type -> gridlog.v1.ImportRequest
+	24, // 37: gridlog.v1.Namespace.Stat:input_type -> gridlog.v1.StatRequest
+	26, // 38: gridlog.v1.Namespace.List:input_type -> gridlog.v1.ListRequest
+	29, // 39: gridlog.v1.Namespace.LeaseAcquire:input_type -> gridlog.v1.LeaseAcquireRequest
+	31, // 40: gridlog.v1.Namespace.LeaseRenew:input_type -> gridlog.v1.LeaseRenewRequest
+	33, // 41: gridlog.v1.Namespace.LeaseRelease:input_type -> gridlog.v1.LeaseReleaseRequest
+	35, // 42: gridlog.v1.Namespace.QuotaSet:input_type -> gridlog.v1.QuotaSetRequest
+	37, // 43: gridlog.v1.Namespace.QuotaGet:input_type -> gridlog.v1.QuotaGetRequest
+	39, // 44: gridlog.v1.Namespace.Watch:input_type -> gridlog.v1.WatchRequest
+	4,  // 45: gridlog.v1.Namespace.OpenSession:output_type -> gridlog.v1.OpenSessionResponse
+	6,  // 46: gridlog.v1.Namespace.CloseSession:output_type -> gridlog.v1.CloseSessionResponse
+	10, // 47: gridlog.v1.Namespace.Mkdir:output_type -> gridlog.v1.MkdirResponse
+	12, // 48: gridlog.v1.Namespace.Create:output_type -> gridlog.v1.CreateResponse
+	14, // 49: gridlog.v1.Namespace.Symlink:output_type -> gridlog.v1.SymlinkResponse
+	16, // 50: gridlog.v1.Namespace.SetAttr:output_type -> gridlog.v1.SetAttrResponse
+	18, // 51: gridlog.v1.Namespace.Delete:output_type -> gridlog.v1.DeleteResponse
+	20, // 52: gridlog.v1.Namespace.Rename:output_type -> gridlog.v1.RenameResponse
+	23, // 53: gridlog.v1.Namespace.Import:output_type -> gridlog.v1.ImportResponse
+	25, // 54: gridlog.v1.Namespace.Stat:output_type -> gridlog.v1.StatResponse
+	27, // 55: gridlog.v1.Namespace.List:output_type -> gridlog.v1.ListResponse
+	30, // 56: gridlog.v1.Namespace.LeaseAcquire:output_type -> gridlog.v1.LeaseAcquireResponse
+	32, // 57: gridlog.v1.Namespace.LeaseRenew:output_type -> gridlog.v1.LeaseRenewResponse
+	34, // 58: gridlog.v1.Namespace.LeaseRelease:output_type -> gridlog.v1.LeaseReleaseResponse
+	36, // 59: gridlog.v1.Namespace.QuotaSet:output_type -> gridlog.v1.QuotaSetResponse
+	38, // 60: gridlog.v1.Namespace.QuotaGet:output_type -> gridlog.v1.QuotaGetResponse
+	40, // 61: gridlog.v1.Namespace.Watch:output_type -> gridlog.v1.WatchResponse
+	45, // [45:62] is the sub-list for method output_type
+	28, // [28:45] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_gridlog_v1_namespace_proto_init() }
@@ -2748,20 +3431,24 @@ func file_gridlog_v1_namespace_proto_init() {
 	file_gridlog_v1_namespace_proto_msgTypes[11].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[13].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[15].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[18].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[22].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[17].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[20].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[24].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[27].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[29].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[31].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[34].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[35].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[33].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[36].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[37].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[39].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gridlog_v1_namespace_proto_rawDesc), len(file_gridlog_v1_namespace_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   38,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,6 +26,7 @@ const (
 	Namespace_CloseSession_FullMethodName = "/gridlog.v1.Namespace/CloseSession"
 	Namespace_Mkdir_FullMethodName        = "/gridlog.v1.Namespace/Mkdir"
 	Namespace_Create_FullMethodName       = "/gridlog.v1.Namespace/Create"
+	Namespace_Symlink_FullMethodName      = "/gridlog.v1.Namespace/Symlink"
 	Namespace_SetAttr_FullMethodName      = "/gridlog.v1.Namespace/SetAttr"
 	Namespace_Delete_FullMethodName       = "/gridlog.v1.Namespace/Delete"
 	Namespace_Rename_FullMethodName       = "/gridlog.v1.Namespace/Rename"
@@ -68,7 +69,9 @@ type NamespaceClient interface {
 	// At the top level this makes a volume.
 	Mkdir(ctx context.Context, in *MkdirRequest, opts ...grpc.CallOption) (*MkdirResponse, error)
 	Create(ctx context.Context, in *CreateRequest, opts ...grpc.CallOption) (*CreateResponse, error)
-	// Raises the version by one.
+	// The service stores links, and never follows them.
+	Symlink(ctx context.Context, in *SymlinkRequest, opts ...grpc.CallOption) (*SymlinkResponse, error)
+	// Raises the version. No two entries are given the same one, so `if_version` matches no other entry.
 	SetAttr(ctx context.Context, in *SetAttrRequest, opts ...grpc.CallOption) (*SetAttrResponse, error)
 	// Deletes a file or an empty directory.
 	Delete(ctx context.Context, in *DeleteRequest, opts ...grpc.CallOption) (*DeleteResponse, error)
@@ -134,6 +137,16 @@ func (c *namespaceClient) Create(ctx context.Context, in *CreateRequest, opts ..
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CreateResponse)
 	err := c.cc.Invoke(ctx, Namespace_Create_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *namespaceClient) Symlink(ctx context.Context, in *SymlinkRequest, opts ...grpc.CallOption) (*SymlinkResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SymlinkResponse)
+	err := c.cc.Invoke(ctx, Namespace_Symlink_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -297,7 +310,9 @@ type NamespaceServer interface {
 	// At the top level this makes a volume.
 	Mkdir(context.Context, *MkdirRequest) (*MkdirResponse, error)
 	Create(context.Context, *CreateRequest) (*CreateResponse, error)
-	// Raises the version by one.
+	// The service stores links, and never follows them.
+	Symlink(context.Context, *SymlinkRequest) (*SymlinkResponse, error)
+	// Raises the version. No two entries are given the same one, so `if_version` matches no other entry.
 	SetAttr(context.Context, *SetAttrRequest) (*SetAttrResponse, error)
 	// Deletes a file or an empty directory.
 	Delete(context.Context, *DeleteRequest) (*DeleteResponse, error)
@@ -340,6 +355,9 @@ func (UnimplementedNamespaceServer) Mkdir(context.Context, *MkdirRequest) (*Mkdi
 }
 func (UnimplementedNamespaceServer) Create(context.Context, *CreateRequest) (*CreateResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Create not implemented")
+}
+func (UnimplementedNamespaceServer) Symlink(context.Context, *SymlinkRequest) (*SymlinkResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Symlink not implemented")
 }
 func (UnimplementedNamespaceServer) SetAttr(context.Context, *SetAttrRequest) (*SetAttrResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetAttr not implemented")
@@ -466,6 +484,24 @@ func _Namespace_Create_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(NamespaceServer).Create(ctx, req.(*CreateRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Namespace_Symlink_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SymlinkRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NamespaceServer).Symlink(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Namespace_Symlink_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NamespaceServer).Symlink(ctx, req.(*SymlinkRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -701,6 +737,10 @@ var Namespace_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Create",
 			Handler:    _Namespace_Create_Handler,
+		},
+		{
+			MethodName: "Symlink",
+			Handler:    _Namespace_Symlink_Handler,
 		},
 		{
 			MethodName: "SetAttr",

@@ -2,8 +2,9 @@
 
 import time
 from collections.abc import Iterable, Iterator, Sequence
-from typing import Self
+from typing import Self, Unpack
 
+from ._attributes import Attributes, known
 from ._gateways import Gateways
 from ._leased import LeasedByProcess
 from ._requests import build
@@ -49,42 +50,69 @@ class Client:
     def __exit__(self, *_) -> None:
         self.close()
 
-    def mkdir(self, path: str, *, mode: int | None = None, owner: int | None = None) -> int:
+    def mkdir(
+        self, path: str, *, data: bytes | None = None, **attributes: Unpack[Attributes]
+    ) -> int:
         """Makes a directory, or at the top level a volume, and returns its ID."""
-        return self._write("Mkdir", build(pb.MkdirRequest, path=path, mode=mode, owner=owner)).id
+        return self._write(
+            "Mkdir", build(pb.MkdirRequest, path=path, data=data, **known(attributes))
+        ).id
 
     def create(
-        self, path: str, *, size: int = 0, mode: int | None = None, owner: int | None = None
+        self,
+        path: str,
+        *,
+        size: int = 0,
+        data: bytes | None = None,
+        **attributes: Unpack[Attributes],
     ) -> int:
-        """Makes a file, and returns its ID."""
-        request = build(pb.CreateRequest, path=path, size=size, mode=mode, owner=owner)
+        """Makes a file, and returns its ID, which is also its first version."""
+        request = build(pb.CreateRequest, path=path, size=size, data=data, **known(attributes))
         return self._write("Create", request).id
+
+    def symlink(self, path: str, target: str, **attributes: Unpack[Attributes]) -> int:
+        """Makes a symbolic link, which the service never follows, and returns its ID."""
+        request = build(pb.SymlinkRequest, path=path, target=target, **known(attributes))
+        return self._write("Symlink", request).id
 
     def set_attr(
         self,
         path: str,
         *,
         size: int | None = None,
-        mode: int | None = None,
-        owner: int | None = None,
+        data: bytes | None = None,
+        if_id: int | None = None,
         if_version: int | None = None,
         token: int | None = None,
+        **attributes: Unpack[Attributes],
     ) -> int:
-        """Raises the version by one, and returns it."""
+        """Raises the version, and returns it. Of `xattrs` it changes only the names that are given."""
+        xattrs = attributes.get("xattrs") or {}
         request = build(
             pb.SetAttrRequest,
             path=path,
             size=size,
-            mode=mode,
-            owner=owner,
+            data=data,
+            remove_xattrs=[name for name, value in xattrs.items() if value is None],
+            if_id=if_id,
             if_version=if_version,
             token=token,
+            **known(attributes),
         )
         return self._write("SetAttr", request).version
 
-    def delete(self, path: str, *, if_version: int | None = None, token: int | None = None) -> None:
-        """Removes a file or an empty directory."""
-        request = build(pb.DeleteRequest, path=path, if_version=if_version, token=token)
+    def delete(
+        self,
+        path: str,
+        *,
+        if_id: int | None = None,
+        if_version: int | None = None,
+        token: int | None = None,
+    ) -> None:
+        """Removes a file, a link or an empty directory."""
+        request = build(
+            pb.DeleteRequest, path=path, if_id=if_id, if_version=if_version, token=token
+        )
         with self._leased.own().removing(request.token):
             self._write("Delete", request)
 
@@ -94,23 +122,35 @@ class Client:
         to: str,
         *,
         replace: bool = False,
+        if_id: int | None = None,
+        if_version: int | None = None,
         token: int | None = None,
+        to_if_id: int | None = None,
+        to_if_version: int | None = None,
         to_token: int | None = None,
-    ) -> None:
-        """Atomic. Files and directories may cross volumes."""
+    ) -> int:
+        """Atomic. Files and directories may cross volumes. Returns the version of what has moved."""
         request = build(
-            pb.RenameRequest, path=path, to=to, replace=replace, token=token, to_token=to_token
+            pb.RenameRequest,
+            path=path,
+            to=to,
+            replace=replace,
+            if_id=if_id,
+            if_version=if_version,
+            token=token,
+            to_if_id=to_if_id,
+            to_if_version=to_if_version,
+            to_token=to_token,
         )
         if request.path == request.to:
             # That changes nothing, and the service does not look at its tokens.
-            self._write("Rename", request)
-            return
+            return self._write("Rename", request).version
         leased = self._leased.own()
         with (
             leased.moving(request.path, request.to, request.token),
             leased.removing(request.to_token),
         ):
-            self._write("Rename", request)
+            return self._write("Rename", request).version
 
     def import_entries(self, volume: str, entries: Iterable[pb.NewEntry]) -> pb.ImportResponse:
         """Adds up to 256 KiB of entries, skipping those whose names are taken.
@@ -120,25 +160,37 @@ class Client:
         """
         return self._write("Import", build(pb.ImportRequest, path=volume, entries=entries))
 
-    def stat(self, path: str) -> pb.Attributes:
-        return self._read("Stat", build(pb.StatRequest, path=path)).attributes
+    def stat(self, path: str, *, full: bool = False) -> pb.Attributes:
+        """With `full` it gives `data`, `xattrs` and a link's `target` too."""
+        return self._read("Stat", build(pb.StatRequest, path=path, full=full)).attributes
 
-    def list(self, path: str, *, after: str | None = None) -> Iterator[pb.Entry]:
-        """A directory's entries in byte order. Each page of 1,000 is a read of its own."""
+    def list(
+        self, path: str, *, after: str | None = None, full: bool = False
+    ) -> Iterator[pb.Entry]:
+        """A directory's entries in byte order. Each page of up to 1,000 is a read of its own."""
         while True:
-            page = self._read("List", build(pb.ListRequest, path=path, after=after))
+            page = self._read("List", build(pb.ListRequest, path=path, after=after, full=full))
             yield from page.entries
             if not page.more:
                 return
             after = page.entries[-1].name
 
-    def lease(self, path: str, ttl: float) -> Lease:
+    def lease(self, path: str, ttl: float, *, if_id: int | None = None) -> Lease:
         """Takes the lease on a file for `ttl` seconds at a time, or raises `LeaseHeld`."""
-        return Lease(self._sessions, self._leased.own(), path, ttl, self.timeout)
+        return Lease(self._sessions, self._leased.own(), path, ttl, self.timeout, if_id)
 
-    def set_quota(self, path: str, *, names: int | None = None, bytes: int | None = None) -> None:
+    def set_quota(
+        self,
+        path: str,
+        *,
+        names: int | None = None,
+        bytes: int | None = None,
+        if_id: int | None = None,
+    ) -> None:
         """Replaces both limits on what is below a directory."""
-        self._write("QuotaSet", build(pb.QuotaSetRequest, path=path, names=names, bytes=bytes))
+        self._write(
+            "QuotaSet", build(pb.QuotaSetRequest, path=path, names=names, bytes=bytes, if_id=if_id)
+        )
 
     def quota(self, path: str) -> pb.QuotaGetResponse:
         return self._read("QuotaGet", build(pb.QuotaGetRequest, path=path))

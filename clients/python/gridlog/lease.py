@@ -27,7 +27,13 @@ class Lease:
     """
 
     def __init__(
-        self, sessions: Sessions, leased: LeasedFiles, path: str, ttl: float, timeout: float
+        self,
+        sessions: Sessions,
+        leased: LeasedFiles,
+        path: str,
+        ttl: float,
+        timeout: float,
+        if_id: int | None = None,
     ):
         try:
             ttl_ms = int(ttl * 1000)
@@ -37,7 +43,7 @@ class Lease:
         self._ttl = ttl_ms / 1000
         # Any attempt may be the one that ran, so the term is counted from before the first.
         began = time.monotonic()
-        request = build(pb.LeaseAcquireRequest, path=path, ttl_ms=ttl_ms)
+        request = build(pb.LeaseAcquireRequest, path=path, ttl_ms=ttl_ms, if_id=if_id)
         self.token: int = sessions.write("LeaseAcquire", request, began + timeout).token
         self._until = began + self._ttl
         self._file = leased.add(self.token, request.path)

@@ -1,3 +1,4 @@
+import itertools
 import signal
 import threading
 import time
@@ -31,7 +32,7 @@ def test_operations_answer_or_raise_typed_errors(files):
     files.mkdir("/acme/d")
     made = files.create(FILE, size=7)
     pytest.raises(errors.Exists, files.create, FILE)
-    pytest.raises(errors.VersionMismatch, files.delete, FILE, if_version=2)
+    pytest.raises(errors.VersionMismatch, files.delete, FILE, if_version=made + 1)
     pytest.raises(errors.Denied, files.stat, "/rival")
     pytest.raises(errors.Invalid, files.create, "/acme" * 2**18)
     files.rename(FILE, "/acme/d/moved")
@@ -40,7 +41,7 @@ def test_operations_answer_or_raise_typed_errors(files):
     files.set_quota("/acme/d", bytes=7)
     assert files.quota("/acme/d").used_bytes == 7
     pytest.raises(errors.QuotaExceeded, files.create, "/acme/d/more", size=1)
-    files.delete("/acme/d/moved", if_version=1)
+    files.delete("/acme/d/moved", if_version=made)
 
     names = [f"{n:04}" for n in range(2500)]
     entries = [pb.NewEntry(directory="/acme/d", name=name, kind=pb.KIND_FILE) for name in names]
@@ -48,9 +49,39 @@ def test_operations_answer_or_raise_typed_errors(files):
     assert [entry.name for entry in files.list("/acme/d")] == names
 
 
+def test_a_guard_does_not_match_the_file_that_has_replaced_its_own(files):
+    old, new = files.create(FILE), files.create("/acme/new")
+    for guard in {"if_id": old}, {"if_version": old}, {"to_if_id": new}, {"to_if_version": new}:
+        pytest.raises(
+            errors.VersionMismatch, files.rename, "/acme/new", FILE, replace=True, **guard
+        )
+    assert files.rename("/acme/new", FILE, replace=True, if_id=new, to_if_version=old) == new
+    for write in files.delete, files.set_attr:
+        pytest.raises(errors.VersionMismatch, write, FILE, if_id=old)
+        pytest.raises(errors.VersionMismatch, write, FILE, if_version=old)
+    pytest.raises(errors.VersionMismatch, files.lease, FILE, 10, if_id=old)
+    files.mkdir("/acme/d")
+    pytest.raises(errors.VersionMismatch, files.set_quota, "/acme/d", if_id=old)
+
+
+def test_entries_keep_data_and_extended_attributes_and_the_feed_shows_them(files):
+    changes = iter(files.watch("/acme"))
+    files.create(FILE, group=3, data=b"\xff", xattrs={"a": b"1", "b": b"2"})
+    files.set_attr(FILE, mtime_ms=4, xattrs={"a": None, "c": b""})
+    files.symlink("/acme/link", "../x")
+    pytest.raises(errors.Invalid, files.set_attr, FILE, data=bytes(4097))
+    pytest.raises(TypeError, files.set_attr, FILE, if_verison=1)
+    file, link = (entry.attributes for entry in files.list("/acme", full=True))
+    assert (file.group, file.mtime_ms, file.data) == (3, 4, b"\xff")
+    assert file.xattrs == {"b": b"2", "c": b""} and file == files.stat(FILE, full=True)
+    assert (link.kind, link.target, files.stat(FILE).data) == (pb.KIND_SYMLINK, "../x", b"")
+    made, changed, linked = (change.written for change in itertools.islice(changes, 3))
+    assert (made.data, changed.remove_xattrs, linked.data) == (b"\xff", ["a"], b"../x")
+
+
 def test_every_write_runs_once_through_a_leader_kill_and_a_gateway_kill(cluster, files):
     files.create(FILE)
-    versions, stop = [], threading.Event()
+    versions, stop, watch = [], threading.Event(), files.watch(FILE)
 
     def write():
         while not stop.is_set():
@@ -76,22 +107,26 @@ def test_every_write_runs_once_through_a_leader_kill_and_a_gateway_kill(cluster,
             stop.set()
     for writer in writers:
         writer.result()
-    assert sorted(versions) == list(range(2, files.stat(FILE).version + 1))
+    # The feed shows every run, whether or not anybody was told of it.
+    files.delete(FILE)
+    runs = itertools.takewhile(lambda change: change.op == pb.Change.OP_SET_ATTR, watch)
+    assert sorted(versions) == [change.version for change in runs]
 
 
 def test_a_write_whose_answers_are_lost_runs_once_however_many_others_pass_it(files, monkeypatch):
-    files.create(FILE)
+    made = files.create(FILE)
     passed = threading.Event()
     lose_answers(monkeypatch, lambda request: request.path == FILE and not passed.is_set())
     with ThreadPoolExecutor(32) as pool:
         stuck = pool.submit(files.set_attr, FILE)
-        eventually(lambda: files.stat(FILE).version == 2)
+        eventually(lambda: files.stat(FILE).version != made)
+        first_run = files.stat(FILE).version
         list(pool.map(files.set_attr, ["/acme"] * 1500))
         # The session's floor follows its writes about once a second. This one would have raised it.
         time.sleep(1)
         files.set_attr("/acme")
         passed.set()
-    assert stuck.result() == files.stat(FILE).version == 2
+    assert stuck.result() == files.stat(FILE).version == first_run
 
 
 def test_writes_give_their_floor_and_close_ends_the_session(files, monkeypatch):

@@ -12,9 +12,11 @@ class Kind(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     KIND_UNSPECIFIED: _ClassVar[Kind]
     KIND_FILE: _ClassVar[Kind]
     KIND_DIRECTORY: _ClassVar[Kind]
+    KIND_SYMLINK: _ClassVar[Kind]
 KIND_UNSPECIFIED: Kind
 KIND_FILE: Kind
 KIND_DIRECTORY: Kind
+KIND_SYMLINK: Kind
 
 class Identity(_message.Message):
     __slots__ = ("client", "seq", "floor")
@@ -51,7 +53,14 @@ class CloseSessionResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class Attributes(_message.Message):
-    __slots__ = ("kind", "id", "size", "mode", "owner", "mtime_ms", "version", "lease")
+    __slots__ = ("kind", "id", "size", "mode", "owner", "mtime_ms", "version", "lease", "group", "ctime_ms", "data", "xattrs", "target")
+    class XattrsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: bytes
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[bytes] = ...) -> None: ...
     KIND_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     SIZE_FIELD_NUMBER: _ClassVar[int]
@@ -60,6 +69,11 @@ class Attributes(_message.Message):
     MTIME_MS_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
     LEASE_FIELD_NUMBER: _ClassVar[int]
+    GROUP_FIELD_NUMBER: _ClassVar[int]
+    CTIME_MS_FIELD_NUMBER: _ClassVar[int]
+    DATA_FIELD_NUMBER: _ClassVar[int]
+    XATTRS_FIELD_NUMBER: _ClassVar[int]
+    TARGET_FIELD_NUMBER: _ClassVar[int]
     kind: Kind
     id: int
     size: int
@@ -68,7 +82,12 @@ class Attributes(_message.Message):
     mtime_ms: int
     version: int
     lease: Lease
-    def __init__(self, kind: _Optional[_Union[Kind, str]] = ..., id: _Optional[int] = ..., size: _Optional[int] = ..., mode: _Optional[int] = ..., owner: _Optional[int] = ..., mtime_ms: _Optional[int] = ..., version: _Optional[int] = ..., lease: _Optional[_Union[Lease, _Mapping]] = ...) -> None: ...
+    group: int
+    ctime_ms: int
+    data: bytes
+    xattrs: _containers.ScalarMap[str, bytes]
+    target: str
+    def __init__(self, kind: _Optional[_Union[Kind, str]] = ..., id: _Optional[int] = ..., size: _Optional[int] = ..., mode: _Optional[int] = ..., owner: _Optional[int] = ..., mtime_ms: _Optional[int] = ..., version: _Optional[int] = ..., lease: _Optional[_Union[Lease, _Mapping]] = ..., group: _Optional[int] = ..., ctime_ms: _Optional[int] = ..., data: _Optional[bytes] = ..., xattrs: _Optional[_Mapping[str, bytes]] = ..., target: _Optional[str] = ...) -> None: ...
 
 class Lease(_message.Message):
     __slots__ = ("token", "remaining_ms")
@@ -79,45 +98,121 @@ class Lease(_message.Message):
     def __init__(self, token: _Optional[int] = ..., remaining_ms: _Optional[int] = ...) -> None: ...
 
 class MkdirRequest(_message.Message):
-    __slots__ = ("identity", "path", "mode", "owner")
+    __slots__ = ("identity", "path", "mode", "owner", "group", "mtime_ms", "data", "xattrs")
+    class XattrsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: bytes
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[bytes] = ...) -> None: ...
     IDENTITY_FIELD_NUMBER: _ClassVar[int]
     PATH_FIELD_NUMBER: _ClassVar[int]
     MODE_FIELD_NUMBER: _ClassVar[int]
     OWNER_FIELD_NUMBER: _ClassVar[int]
+    GROUP_FIELD_NUMBER: _ClassVar[int]
+    MTIME_MS_FIELD_NUMBER: _ClassVar[int]
+    DATA_FIELD_NUMBER: _ClassVar[int]
+    XATTRS_FIELD_NUMBER: _ClassVar[int]
     identity: Identity
     path: str
     mode: int
     owner: int
-    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., mode: _Optional[int] = ..., owner: _Optional[int] = ...) -> None: ...
+    group: int
+    mtime_ms: int
+    data: bytes
+    xattrs: _containers.ScalarMap[str, bytes]
+    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., mode: _Optional[int] = ..., owner: _Optional[int] = ..., group: _Optional[int] = ..., mtime_ms: _Optional[int] = ..., data: _Optional[bytes] = ..., xattrs: _Optional[_Mapping[str, bytes]] = ...) -> None: ...
 
 class MkdirResponse(_message.Message):
-    __slots__ = ("id",)
+    __slots__ = ("id", "version")
     ID_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
     id: int
-    def __init__(self, id: _Optional[int] = ...) -> None: ...
+    version: int
+    def __init__(self, id: _Optional[int] = ..., version: _Optional[int] = ...) -> None: ...
 
 class CreateRequest(_message.Message):
-    __slots__ = ("identity", "path", "size", "mode", "owner")
+    __slots__ = ("identity", "path", "size", "mode", "owner", "group", "mtime_ms", "data", "xattrs")
+    class XattrsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: bytes
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[bytes] = ...) -> None: ...
     IDENTITY_FIELD_NUMBER: _ClassVar[int]
     PATH_FIELD_NUMBER: _ClassVar[int]
     SIZE_FIELD_NUMBER: _ClassVar[int]
     MODE_FIELD_NUMBER: _ClassVar[int]
     OWNER_FIELD_NUMBER: _ClassVar[int]
+    GROUP_FIELD_NUMBER: _ClassVar[int]
+    MTIME_MS_FIELD_NUMBER: _ClassVar[int]
+    DATA_FIELD_NUMBER: _ClassVar[int]
+    XATTRS_FIELD_NUMBER: _ClassVar[int]
     identity: Identity
     path: str
     size: int
     mode: int
     owner: int
-    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., size: _Optional[int] = ..., mode: _Optional[int] = ..., owner: _Optional[int] = ...) -> None: ...
+    group: int
+    mtime_ms: int
+    data: bytes
+    xattrs: _containers.ScalarMap[str, bytes]
+    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., size: _Optional[int] = ..., mode: _Optional[int] = ..., owner: _Optional[int] = ..., group: _Optional[int] = ..., mtime_ms: _Optional[int] = ..., data: _Optional[bytes] = ..., xattrs: _Optional[_Mapping[str, bytes]] = ...) -> None: ...
 
 class CreateResponse(_message.Message):
-    __slots__ = ("id",)
+    __slots__ = ("id", "version")
     ID_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
     id: int
-    def __init__(self, id: _Optional[int] = ...) -> None: ...
+    version: int
+    def __init__(self, id: _Optional[int] = ..., version: _Optional[int] = ...) -> None: ...
+
+class SymlinkRequest(_message.Message):
+    __slots__ = ("identity", "path", "target", "mode", "owner", "group", "mtime_ms", "xattrs")
+    class XattrsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: bytes
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[bytes] = ...) -> None: ...
+    IDENTITY_FIELD_NUMBER: _ClassVar[int]
+    PATH_FIELD_NUMBER: _ClassVar[int]
+    TARGET_FIELD_NUMBER: _ClassVar[int]
+    MODE_FIELD_NUMBER: _ClassVar[int]
+    OWNER_FIELD_NUMBER: _ClassVar[int]
+    GROUP_FIELD_NUMBER: _ClassVar[int]
+    MTIME_MS_FIELD_NUMBER: _ClassVar[int]
+    XATTRS_FIELD_NUMBER: _ClassVar[int]
+    identity: Identity
+    path: str
+    target: str
+    mode: int
+    owner: int
+    group: int
+    mtime_ms: int
+    xattrs: _containers.ScalarMap[str, bytes]
+    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., target: _Optional[str] = ..., mode: _Optional[int] = ..., owner: _Optional[int] = ..., group: _Optional[int] = ..., mtime_ms: _Optional[int] = ..., xattrs: _Optional[_Mapping[str, bytes]] = ...) -> None: ...
+
+class SymlinkResponse(_message.Message):
+    __slots__ = ("id", "version")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    id: int
+    version: int
+    def __init__(self, id: _Optional[int] = ..., version: _Optional[int] = ...) -> None: ...
 
 class SetAttrRequest(_message.Message):
-    __slots__ = ("identity", "path", "size", "mode", "owner", "if_version", "token")
+    __slots__ = ("identity", "path", "size", "mode", "owner", "if_version", "token", "if_id", "group", "mtime_ms", "data", "xattrs", "remove_xattrs")
+    class XattrsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: bytes
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[bytes] = ...) -> None: ...
     IDENTITY_FIELD_NUMBER: _ClassVar[int]
     PATH_FIELD_NUMBER: _ClassVar[int]
     SIZE_FIELD_NUMBER: _ClassVar[int]
@@ -125,6 +220,12 @@ class SetAttrRequest(_message.Message):
     OWNER_FIELD_NUMBER: _ClassVar[int]
     IF_VERSION_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
+    IF_ID_FIELD_NUMBER: _ClassVar[int]
+    GROUP_FIELD_NUMBER: _ClassVar[int]
+    MTIME_MS_FIELD_NUMBER: _ClassVar[int]
+    DATA_FIELD_NUMBER: _ClassVar[int]
+    XATTRS_FIELD_NUMBER: _ClassVar[int]
+    REMOVE_XATTRS_FIELD_NUMBER: _ClassVar[int]
     identity: Identity
     path: str
     size: int
@@ -132,7 +233,13 @@ class SetAttrRequest(_message.Message):
     owner: int
     if_version: int
     token: int
-    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., size: _Optional[int] = ..., mode: _Optional[int] = ..., owner: _Optional[int] = ..., if_version: _Optional[int] = ..., token: _Optional[int] = ...) -> None: ...
+    if_id: int
+    group: int
+    mtime_ms: int
+    data: bytes
+    xattrs: _containers.ScalarMap[str, bytes]
+    remove_xattrs: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., size: _Optional[int] = ..., mode: _Optional[int] = ..., owner: _Optional[int] = ..., if_version: _Optional[int] = ..., token: _Optional[int] = ..., if_id: _Optional[int] = ..., group: _Optional[int] = ..., mtime_ms: _Optional[int] = ..., data: _Optional[bytes] = ..., xattrs: _Optional[_Mapping[str, bytes]] = ..., remove_xattrs: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class SetAttrResponse(_message.Message):
     __slots__ = ("version",)
@@ -141,40 +248,52 @@ class SetAttrResponse(_message.Message):
     def __init__(self, version: _Optional[int] = ...) -> None: ...
 
 class DeleteRequest(_message.Message):
-    __slots__ = ("identity", "path", "if_version", "token")
+    __slots__ = ("identity", "path", "if_version", "token", "if_id")
     IDENTITY_FIELD_NUMBER: _ClassVar[int]
     PATH_FIELD_NUMBER: _ClassVar[int]
     IF_VERSION_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
+    IF_ID_FIELD_NUMBER: _ClassVar[int]
     identity: Identity
     path: str
     if_version: int
     token: int
-    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., if_version: _Optional[int] = ..., token: _Optional[int] = ...) -> None: ...
+    if_id: int
+    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., if_version: _Optional[int] = ..., token: _Optional[int] = ..., if_id: _Optional[int] = ...) -> None: ...
 
 class DeleteResponse(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
 
 class RenameRequest(_message.Message):
-    __slots__ = ("identity", "path", "to", "replace", "token", "to_token")
+    __slots__ = ("identity", "path", "to", "replace", "token", "to_token", "if_id", "if_version", "to_if_id", "to_if_version")
     IDENTITY_FIELD_NUMBER: _ClassVar[int]
     PATH_FIELD_NUMBER: _ClassVar[int]
     TO_FIELD_NUMBER: _ClassVar[int]
     REPLACE_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     TO_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    IF_ID_FIELD_NUMBER: _ClassVar[int]
+    IF_VERSION_FIELD_NUMBER: _ClassVar[int]
+    TO_IF_ID_FIELD_NUMBER: _ClassVar[int]
+    TO_IF_VERSION_FIELD_NUMBER: _ClassVar[int]
     identity: Identity
     path: str
     to: str
     replace: bool
     token: int
     to_token: int
-    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., to: _Optional[str] = ..., replace: _Optional[bool] = ..., token: _Optional[int] = ..., to_token: _Optional[int] = ...) -> None: ...
+    if_id: int
+    if_version: int
+    to_if_id: int
+    to_if_version: int
+    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., to: _Optional[str] = ..., replace: _Optional[bool] = ..., token: _Optional[int] = ..., to_token: _Optional[int] = ..., if_id: _Optional[int] = ..., if_version: _Optional[int] = ..., to_if_id: _Optional[int] = ..., to_if_version: _Optional[int] = ...) -> None: ...
 
 class RenameResponse(_message.Message):
-    __slots__ = ()
-    def __init__(self) -> None: ...
+    __slots__ = ("version",)
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    version: int
+    def __init__(self, version: _Optional[int] = ...) -> None: ...
 
 class ImportRequest(_message.Message):
     __slots__ = ("identity", "path", "entries")
@@ -187,7 +306,14 @@ class ImportRequest(_message.Message):
     def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., entries: _Optional[_Iterable[_Union[NewEntry, _Mapping]]] = ...) -> None: ...
 
 class NewEntry(_message.Message):
-    __slots__ = ("directory", "name", "kind", "size", "mode", "owner", "mtime_ms")
+    __slots__ = ("directory", "name", "kind", "size", "mode", "owner", "mtime_ms", "group", "data", "xattrs")
+    class XattrsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: bytes
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[bytes] = ...) -> None: ...
     DIRECTORY_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     KIND_FIELD_NUMBER: _ClassVar[int]
@@ -195,6 +321,9 @@ class NewEntry(_message.Message):
     MODE_FIELD_NUMBER: _ClassVar[int]
     OWNER_FIELD_NUMBER: _ClassVar[int]
     MTIME_MS_FIELD_NUMBER: _ClassVar[int]
+    GROUP_FIELD_NUMBER: _ClassVar[int]
+    DATA_FIELD_NUMBER: _ClassVar[int]
+    XATTRS_FIELD_NUMBER: _ClassVar[int]
     directory: str
     name: str
     kind: Kind
@@ -202,7 +331,10 @@ class NewEntry(_message.Message):
     mode: int
     owner: int
     mtime_ms: int
-    def __init__(self, directory: _Optional[str] = ..., name: _Optional[str] = ..., kind: _Optional[_Union[Kind, str]] = ..., size: _Optional[int] = ..., mode: _Optional[int] = ..., owner: _Optional[int] = ..., mtime_ms: _Optional[int] = ...) -> None: ...
+    group: int
+    data: bytes
+    xattrs: _containers.ScalarMap[str, bytes]
+    def __init__(self, directory: _Optional[str] = ..., name: _Optional[str] = ..., kind: _Optional[_Union[Kind, str]] = ..., size: _Optional[int] = ..., mode: _Optional[int] = ..., owner: _Optional[int] = ..., mtime_ms: _Optional[int] = ..., group: _Optional[int] = ..., data: _Optional[bytes] = ..., xattrs: _Optional[_Mapping[str, bytes]] = ...) -> None: ...
 
 class ImportResponse(_message.Message):
     __slots__ = ("created", "skipped", "stopped")
@@ -215,10 +347,12 @@ class ImportResponse(_message.Message):
     def __init__(self, created: _Optional[int] = ..., skipped: _Optional[int] = ..., stopped: _Optional[str] = ...) -> None: ...
 
 class StatRequest(_message.Message):
-    __slots__ = ("path",)
+    __slots__ = ("path", "full")
     PATH_FIELD_NUMBER: _ClassVar[int]
+    FULL_FIELD_NUMBER: _ClassVar[int]
     path: str
-    def __init__(self, path: _Optional[str] = ...) -> None: ...
+    full: bool
+    def __init__(self, path: _Optional[str] = ..., full: _Optional[bool] = ...) -> None: ...
 
 class StatResponse(_message.Message):
     __slots__ = ("attributes",)
@@ -227,14 +361,16 @@ class StatResponse(_message.Message):
     def __init__(self, attributes: _Optional[_Union[Attributes, _Mapping]] = ...) -> None: ...
 
 class ListRequest(_message.Message):
-    __slots__ = ("path", "after", "limit")
+    __slots__ = ("path", "after", "limit", "full")
     PATH_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
+    FULL_FIELD_NUMBER: _ClassVar[int]
     path: str
     after: str
     limit: int
-    def __init__(self, path: _Optional[str] = ..., after: _Optional[str] = ..., limit: _Optional[int] = ...) -> None: ...
+    full: bool
+    def __init__(self, path: _Optional[str] = ..., after: _Optional[str] = ..., limit: _Optional[int] = ..., full: _Optional[bool] = ...) -> None: ...
 
 class ListResponse(_message.Message):
     __slots__ = ("entries", "more")
@@ -253,14 +389,16 @@ class Entry(_message.Message):
     def __init__(self, name: _Optional[str] = ..., attributes: _Optional[_Union[Attributes, _Mapping]] = ...) -> None: ...
 
 class LeaseAcquireRequest(_message.Message):
-    __slots__ = ("identity", "path", "ttl_ms")
+    __slots__ = ("identity", "path", "ttl_ms", "if_id")
     IDENTITY_FIELD_NUMBER: _ClassVar[int]
     PATH_FIELD_NUMBER: _ClassVar[int]
     TTL_MS_FIELD_NUMBER: _ClassVar[int]
+    IF_ID_FIELD_NUMBER: _ClassVar[int]
     identity: Identity
     path: str
     ttl_ms: int
-    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., ttl_ms: _Optional[int] = ...) -> None: ...
+    if_id: int
+    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., ttl_ms: _Optional[int] = ..., if_id: _Optional[int] = ...) -> None: ...
 
 class LeaseAcquireResponse(_message.Message):
     __slots__ = ("token",)
@@ -269,46 +407,52 @@ class LeaseAcquireResponse(_message.Message):
     def __init__(self, token: _Optional[int] = ...) -> None: ...
 
 class LeaseRenewRequest(_message.Message):
-    __slots__ = ("identity", "path", "token", "ttl_ms")
+    __slots__ = ("identity", "path", "token", "ttl_ms", "if_id")
     IDENTITY_FIELD_NUMBER: _ClassVar[int]
     PATH_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     TTL_MS_FIELD_NUMBER: _ClassVar[int]
+    IF_ID_FIELD_NUMBER: _ClassVar[int]
     identity: Identity
     path: str
     token: int
     ttl_ms: int
-    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., token: _Optional[int] = ..., ttl_ms: _Optional[int] = ...) -> None: ...
+    if_id: int
+    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., token: _Optional[int] = ..., ttl_ms: _Optional[int] = ..., if_id: _Optional[int] = ...) -> None: ...
 
 class LeaseRenewResponse(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
 
 class LeaseReleaseRequest(_message.Message):
-    __slots__ = ("identity", "path", "token")
+    __slots__ = ("identity", "path", "token", "if_id")
     IDENTITY_FIELD_NUMBER: _ClassVar[int]
     PATH_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
+    IF_ID_FIELD_NUMBER: _ClassVar[int]
     identity: Identity
     path: str
     token: int
-    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., token: _Optional[int] = ...) -> None: ...
+    if_id: int
+    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., token: _Optional[int] = ..., if_id: _Optional[int] = ...) -> None: ...
 
 class LeaseReleaseResponse(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
 
 class QuotaSetRequest(_message.Message):
-    __slots__ = ("identity", "path", "names", "bytes")
+    __slots__ = ("identity", "path", "names", "bytes", "if_id")
     IDENTITY_FIELD_NUMBER: _ClassVar[int]
     PATH_FIELD_NUMBER: _ClassVar[int]
     NAMES_FIELD_NUMBER: _ClassVar[int]
     BYTES_FIELD_NUMBER: _ClassVar[int]
+    IF_ID_FIELD_NUMBER: _ClassVar[int]
     identity: Identity
     path: str
     names: int
     bytes: int
-    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., names: _Optional[int] = ..., bytes: _Optional[int] = ...) -> None: ...
+    if_id: int
+    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., names: _Optional[int] = ..., bytes: _Optional[int] = ..., if_id: _Optional[int] = ...) -> None: ...
 
 class QuotaSetResponse(_message.Message):
     __slots__ = ()
@@ -351,7 +495,7 @@ class WatchResponse(_message.Message):
     def __init__(self, changes: _Optional[_Iterable[_Union[Change, _Mapping]]] = ..., position: _Optional[int] = ..., waiting: _Optional[bool] = ...) -> None: ...
 
 class Change(_message.Message):
-    __slots__ = ("position", "op", "path", "to", "id", "version", "size", "mode", "owner", "token", "names", "bytes", "created")
+    __slots__ = ("position", "op", "path", "to", "id", "version", "size", "mode", "owner", "token", "names", "bytes", "created", "written")
     class Op(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         OP_UNSPECIFIED: _ClassVar[Change.Op]
@@ -365,6 +509,7 @@ class Change(_message.Message):
         OP_LEASE_RELEASE: _ClassVar[Change.Op]
         OP_QUOTA_SET: _ClassVar[Change.Op]
         OP_IMPORT: _ClassVar[Change.Op]
+        OP_SYMLINK: _ClassVar[Change.Op]
     OP_UNSPECIFIED: Change.Op
     OP_MKDIR: Change.Op
     OP_CREATE: Change.Op
@@ -376,6 +521,7 @@ class Change(_message.Message):
     OP_LEASE_RELEASE: Change.Op
     OP_QUOTA_SET: Change.Op
     OP_IMPORT: Change.Op
+    OP_SYMLINK: Change.Op
     POSITION_FIELD_NUMBER: _ClassVar[int]
     OP_FIELD_NUMBER: _ClassVar[int]
     PATH_FIELD_NUMBER: _ClassVar[int]
@@ -389,6 +535,7 @@ class Change(_message.Message):
     NAMES_FIELD_NUMBER: _ClassVar[int]
     BYTES_FIELD_NUMBER: _ClassVar[int]
     CREATED_FIELD_NUMBER: _ClassVar[int]
+    WRITTEN_FIELD_NUMBER: _ClassVar[int]
     position: int
     op: Change.Op
     path: str
@@ -402,4 +549,26 @@ class Change(_message.Message):
     names: int
     bytes: int
     created: int
-    def __init__(self, position: _Optional[int] = ..., op: _Optional[_Union[Change.Op, str]] = ..., path: _Optional[str] = ..., to: _Optional[str] = ..., id: _Optional[int] = ..., version: _Optional[int] = ..., size: _Optional[int] = ..., mode: _Optional[int] = ..., owner: _Optional[int] = ..., token: _Optional[int] = ..., names: _Optional[int] = ..., bytes: _Optional[int] = ..., created: _Optional[int] = ...) -> None: ...
+    written: Written
+    def __init__(self, position: _Optional[int] = ..., op: _Optional[_Union[Change.Op, str]] = ..., path: _Optional[str] = ..., to: _Optional[str] = ..., id: _Optional[int] = ..., version: _Optional[int] = ..., size: _Optional[int] = ..., mode: _Optional[int] = ..., owner: _Optional[int] = ..., token: _Optional[int] = ..., names: _Optional[int] = ..., bytes: _Optional[int] = ..., created: _Optional[int] = ..., written: _Optional[_Union[Written, _Mapping]] = ...) -> None: ...
+
+class Written(_message.Message):
+    __slots__ = ("group", "mtime_ms", "data", "xattrs", "remove_xattrs")
+    class XattrsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: bytes
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[bytes] = ...) -> None: ...
+    GROUP_FIELD_NUMBER: _ClassVar[int]
+    MTIME_MS_FIELD_NUMBER: _ClassVar[int]
+    DATA_FIELD_NUMBER: _ClassVar[int]
+    XATTRS_FIELD_NUMBER: _ClassVar[int]
+    REMOVE_XATTRS_FIELD_NUMBER: _ClassVar[int]
+    group: int
+    mtime_ms: int
+    data: bytes
+    xattrs: _containers.ScalarMap[str, bytes]
+    remove_xattrs: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, group: _Optional[int] = ..., mtime_ms: _Optional[int] = ..., data: _Optional[bytes] = ..., xattrs: _Optional[_Mapping[str, bytes]] = ..., remove_xattrs: _Optional[_Iterable[str]] = ...) -> None: ...

@@ -69,6 +69,11 @@ class NamespaceStub:
                 request_serializer=gridlog_dot_v1_dot_namespace__pb2.CreateRequest.SerializeToString,
                 response_deserializer=gridlog_dot_v1_dot_namespace__pb2.CreateResponse.FromString,
                 _registered_method=True)
+        self.Symlink = channel.unary_unary(
+                '/gridlog.v1.Namespace/Symlink',
+                request_serializer=gridlog_dot_v1_dot_namespace__pb2.SymlinkRequest.SerializeToString,
+                response_deserializer=gridlog_dot_v1_dot_namespace__pb2.SymlinkResponse.FromString,
+                _registered_method=True)
         self.SetAttr = channel.unary_unary(
                 '/gridlog.v1.Namespace/SetAttr',
                 request_serializer=gridlog_dot_v1_dot_namespace__pb2.SetAttrRequest.SerializeToString,
@@ -177,8 +182,15 @@ class NamespaceServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def Symlink(self, request, context):
+        """The service stores links, and never follows them.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
     def SetAttr(self, request, context):
-        """Raises the version by one.
+        """Raises the version. No two entries are given the same one, so `if_version` matches no other entry.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
@@ -281,6 +293,11 @@ def add_NamespaceServicer_to_server(servicer, server):
                     servicer.Create,
                     request_deserializer=gridlog_dot_v1_dot_namespace__pb2.CreateRequest.FromString,
                     response_serializer=gridlog_dot_v1_dot_namespace__pb2.CreateResponse.SerializeToString,
+            ),
+            'Symlink': grpc.unary_unary_rpc_method_handler(
+                    servicer.Symlink,
+                    request_deserializer=gridlog_dot_v1_dot_namespace__pb2.SymlinkRequest.FromString,
+                    response_serializer=gridlog_dot_v1_dot_namespace__pb2.SymlinkResponse.SerializeToString,
             ),
             'SetAttr': grpc.unary_unary_rpc_method_handler(
                     servicer.SetAttr,
@@ -466,6 +483,33 @@ class Namespace:
             '/gridlog.v1.Namespace/Create',
             gridlog_dot_v1_dot_namespace__pb2.CreateRequest.SerializeToString,
             gridlog_dot_v1_dot_namespace__pb2.CreateResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def Symlink(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/gridlog.v1.Namespace/Symlink',
+            gridlog_dot_v1_dot_namespace__pb2.SymlinkRequest.SerializeToString,
+            gridlog_dot_v1_dot_namespace__pb2.SymlinkResponse.FromString,
             options,
             channel_credentials,
             insecure,
