@@ -262,11 +262,10 @@ fn a_journal_that_several_threads_would_replay_may_be_that_much_longer() {
     let value = vec![1; 16 << 10];
     // Each key takes 16 KiB, so each turn adds 1 MiB for the four threads to share.
     for (turns, checkpoints) in [(3, 0), (2, 1)] {
-        for key in (0..turns).flat_map(|_| 0..64u8) {
-            shard.log.write(Op::Put { key: &[key], value: &value });
-            shard.tick();
+        for _ in 0..turns {
+            (0..64).for_each(|key| shard.log.write(Op::Put { key: &[key], value: &value }));
+            shard.run_for(Duration::from_secs(1));
         }
-        shard.run_for(Duration::from_secs(1));
         assert_eq!(shard.count(0, Note::Checkpoints), checkpoints);
     }
 }
