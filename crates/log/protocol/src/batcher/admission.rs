@@ -440,27 +440,17 @@ impl Admission {
         window.map_or(Duration::ZERO, |it| it.round_trip)
     }
 
-    /// Lifts every limit until the next grants, since the resources that set them may be gone. Shards
-    /// that [are kept](super::shards::Shards::on_membership) are not asked at once, so their limits stay.
-    pub fn on_membership(&mut self, are_shards_kept: bool) {
-        let is_kept = |index| are_shards_kept && index != Resource::Log.index();
-        self.grants.retain(|(resource, _), _| is_kept(resource.index()));
+    /// Lifts every limit until the next grants, since the resources that set them may be gone.
+    pub fn on_membership(&mut self) {
+        self.grants.clear();
         self.rooms.retain(|_, (_, at)| self.last_room_report.since(*at) < IDLE_FLOW);
-        for (index, outlet) in self.resources.iter_mut().enumerate() {
-            let Outlet { default_window, reported, is_pressed, .. } = *outlet;
-            // Only batches keep their marks. Reads start over, and may go to other shards.
-            if index == Resource::Log.index() {
-                outlet.default_window = None;
-            } else if are_shards_kept {
-                *outlet = Outlet { default_window, reported, is_pressed, ..Outlet::default() };
-            } else {
-                *outlet = Outlet::default();
-            }
-        }
+        // Only batches keep their marks. Reads start over, and may go to other shards.
+        self.resources.iter_mut().skip(1).for_each(|it| *it = Outlet::default());
+        self.resources.iter_mut().for_each(|it| it.default_window = None);
         for (index, Tracked { flow, .. }) in
             self.tenants.values_mut().flat_map(|it| it.iter_mut().enumerate())
         {
-            flow.window = flow.window.filter(|_| is_kept(index));
+            flow.window = None;
             if index != Resource::Log.index() {
                 flow.forget(Cost::MAX);
             }

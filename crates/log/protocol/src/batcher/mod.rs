@@ -238,8 +238,8 @@ impl Batcher {
                 cx.now,
             );
         }
-        let are_shards_kept = self.shards.on_membership(cx);
-        self.admission.on_membership(are_shards_kept);
+        self.shards = Shards::new(cx);
+        self.admission.on_membership();
         self.over_budget.on_membership(cx);
         self.writes.on_membership(cx);
         self.reads.on_membership(&mut self.shards, cx);

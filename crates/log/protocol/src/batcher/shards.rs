@@ -1,7 +1,6 @@
 //! A batcher's view of the replicas: which shards are up, and which replica of each to use.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_flow::Shares;
@@ -13,7 +12,7 @@ use crate::wire::builder::MAX_COPIES_BYTES;
 use crate::wire::frontend::Refusal;
 use crate::wire::grant::{Grant, Unfinished};
 use crate::wire::message::{Message, ToReplica};
-use crate::{Context, Membership, NodeId, PartitionId, Role, ShardId, Time, timeouts};
+use crate::{Context, NodeId, PartitionId, Role, ShardId, Time, timeouts};
 
 /// How many partitions' shards are remembered. The placement keeps its pinned partitions in a tree,
 /// and searching that for each request took a twentieth of a batcher's time.
@@ -21,7 +20,6 @@ const CACHED_PARTITIONS: usize = 4096;
 
 /// It is made afresh for each membership, so nothing in it outlives the placement.
 pub(super) struct Shards {
-    made_for: Arc<Membership>,
     /// A direct-mapped cache of the placement.
     homes: Box<[Option<(PartitionId, ShardId)>; CACHED_PARTITIONS]>,
     /// Indexed by shard.
@@ -100,25 +98,7 @@ impl Shards {
         let homes = Box::new([None; CACHED_PARTITIONS]);
         let with_replicas = cx.membership.with_role(Role::Replica).chain([cx.me]);
         let are_remote = !cx.membership.plain && cx.membership.spans_hosts(with_replicas);
-        let made_for = cx.membership.clone();
-        Shards { made_for, homes, shards, next_review: cx.now, fan_in: fan_in(cx), are_remote }
-    }
-
-    /// Takes a new membership, and returns whether it has the same replicas with the same partitions.
-    /// What is known of them is then kept, or every batcher would ping every replica at once.
-    pub fn on_membership(&mut self, cx: &Context) -> bool {
-        let earlier = std::mem::replace(self, Shards::new(cx));
-        if !is_later_with_same_shards(&cx.membership, &earlier.made_for) {
-            return false;
-        }
-        let known = earlier.shards.into_iter().flatten();
-        for (shard, mut known) in self.shards.iter_mut().flatten().zip(known) {
-            // The new pool pings at the pace that suits the new number of batchers.
-            std::mem::swap(shard, &mut known);
-            let pool = std::mem::replace(&mut shard.replicas, known.replicas);
-            shard.replicas.inherit(pool);
-        }
-        true
+        Shards { homes, shards, next_review: cx.now, fan_in: fan_in(cx), are_remote }
     }
 
     #[inline]
@@ -294,12 +274,6 @@ impl Shards {
     fn get(&mut self, id: ShardId) -> Option<&mut Shard> {
         self.shards.get_mut(usize::from(id.0))?.as_mut()
     }
-}
-
-fn is_later_with_same_shards(next: &Membership, before: &Membership) -> bool {
-    let [replicas, replicas_before] =
-        [next, before].map(|it| it.nodes.iter().filter(|(_, node)| node.shard.is_some()));
-    next.epoch > before.epoch && next.placement == before.placement && replicas.eq(replicas_before)
 }
 
 /// A batch goes to one of the proxies, one replica of each shard, or a read quorum.

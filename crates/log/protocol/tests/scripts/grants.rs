@@ -10,11 +10,9 @@ use gridlog_protocol::peers::OUT_OF_REACH;
 use gridlog_protocol::wire::frontend::{Refusal, Request};
 use gridlog_protocol::wire::grant::{Grant, Unfinished, Usage};
 use gridlog_protocol::wire::message::{Message, ToBatcher, ToProxy, ToReplica};
-use gridlog_protocol::{
-    ClientId, Cost, Epoch, Note, PartitionId, Principal, Role, Seq, ShardId, Tag, price,
-};
+use gridlog_protocol::{ClientId, Cost, Note, PartitionId, Principal, Role, Seq, Tag, price};
 
-use crate::harness::{Client, Cluster, MAJORITY, Reply, Shape, member};
+use crate::harness::{Client, Cluster, MAJORITY, Reply, Shape};
 
 const NOISY: Principal = Principal(1);
 const QUIET: Principal = Principal(2);
@@ -660,40 +658,4 @@ fn the_writes_in_flight_on_a_slow_log_are_no_more_than_a_small_replica_has_memor
     let room = (16 << 20) / price::MOST_BYTES_PER_WRITE as usize;
     assert_within(room / 2..=room + room / 50, most_in_flight);
     assert_eq!(refused(&c, &quiet_tags[400..]), 0);
-}
-
-/// Adds a member, and runs until `b1` has heard of it.
-fn add(c: &mut Cluster, role: Role, shard: Option<ShardId>) {
-    c.reconfigure(|next| {
-        next.nodes.insert(next.next_id, member(role, 9, shard));
-        next.next_id.0 += 1;
-    })
-    .unwrap();
-    c.run_until("b1 is in the new epoch", |c| c.host("b1").cx.membership.epoch == Epoch(1));
-}
-
-#[test]
-fn a_shards_window_outlasts_a_change_that_leaves_the_shards_alone() {
-    let mut c = cluster(1);
-    let client = connect(&mut c, NOISY, 0);
-    offer(&mut c, &[(client, 1)], 3);
-    add(&mut c, Role::Batcher, None);
-    let tags = writes(&mut c, client, 200);
-    c.run_ms(50);
-    assert_within(1..=50, answered(&c, &tags));
-}
-
-#[test]
-fn a_change_makes_a_batcher_ping_the_replicas_only_if_they_have_changed() {
-    for (role, shard, pings) in [(Role::Batcher, None, 0), (Role::Replica, Some(ShardId(0)), 1)] {
-        let mut c = Cluster::new(MAJORITY);
-        // An idle batcher pings seldom, so its next ping is due long after the change.
-        c.run_ms(5000);
-        c.forget_sent();
-        c.run_until("b1 pings", |c| !c.sent("b1 > r1 Ping").is_empty());
-        c.forget_sent();
-        add(&mut c, role, shard);
-        c.run_ms(5);
-        assert_eq!(c.sent("b1 > r1 Ping").len(), pings, "after a new {role}");
-    }
 }
