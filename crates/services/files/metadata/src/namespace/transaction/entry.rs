@@ -113,6 +113,13 @@ impl Namespace {
             }
             _ if self.partition == owner || is_catalogue => {
                 self.check_can_set(path, record.as_ref())?;
+                // After an uneven restore, the catalogue may still list an earlier volume of that name.
+                let old_id = || self.known_place(path).record().map(|old| old.id);
+                if is_catalogue
+                    && record.as_ref().zip(old_id()).is_some_and(|(it, old)| it.id != old)
+                {
+                    self.set_entry(path, None);
+                }
                 self.set_entry(path, record.as_ref());
             }
             _ => {}

@@ -1,5 +1,6 @@
 //! Restores of uneven backups, in which some partitions are as of an earlier position than others.
 
+use gridlog_machine::StateMachine;
 use gridlog_machine::codec;
 use gridlog_machine::parts::Routing;
 use gridlog_machine::uneven::Comparison;
@@ -31,6 +32,13 @@ fn reconcile(service: &mut Service) -> Vec<String> {
     service.partitions.values_mut().for_each(|it| repairs.apply(it));
     service.partitions = crate::checkpoints::round_trip(service).partitions;
     repairs.disputed.into_iter().collect()
+}
+
+/// Partitions may disagree after such a restore. But one that failed its audit would do so on every
+/// replica and after every reload, and could never be saved.
+#[track_caller]
+fn assert_pass_audits(service: &Service) {
+    service.partitions.values().for_each(|partition| partition.audit().unwrap());
 }
 
 #[test]
@@ -188,6 +196,7 @@ fn half_of_the_creation_or_deletion_of_a_volume_is_mended_by_repeating_it() {
             let mut service = Service::with(before);
             restore(&mut service, behind, |it| _ = it.run(op).unwrap());
             let _ = service.run(mkdir("/v"));
+            assert_pass_audits(&service);
             service.run(delete("/v")).unwrap();
             service.run(mkdir("/v")).unwrap();
             check_invariants(service.partitions.values()).unwrap();
@@ -204,6 +213,7 @@ fn restore_at_random(chooser: &mut Chooser, service: &mut Service) {
         }
         let mut copy = service.clone();
         undecided.iter().for_each(|&transaction| copy.abort(transaction));
+        assert_pass_audits(&copy);
         past.push(copy);
     }
     service.log = Default::default();
