@@ -80,3 +80,21 @@ No two real builds have been rolled yet. The scripts play such a pair with forma
 | `766c1b1c` under `gridlog bench`, mostly with forced splits, stopped or killed, and then this build on its folders: `verify`, the benchmark with every answer checked, a backup, a restart and a restore | 15 runs of 15, over seven workloads, with and without TLS, plain and in grids of 2x2 and 3x2. In seven, the new build was killed four times while it started. The cluster was ready 0.3 to 1.1 s after its last start, with 60,000 files |
 | The same with one acceptor down for good | After a restart of the processes it served at once. After a reboot it needed `gridlog vouch`, as any cluster does |
 | The outside check's layout `upgrade-in-place`, whose record of calls and changes spans the upgrade | No breach by the cluster in six runs. Three of those reported a fault of the check itself: a call that still waited in the old client, a killed read that it recorded as in doubt, and advice that it did not recognize because the program's file had another name |
+
+## Independent review
+
+The review read every change since `766c1b1c` to replay, hashes and loading, and found none that treats format 3 differently. It then made about 40 clusters with the real old program, and opened them with this one.
+Most were killed under numbered writes, imports, a lease and a watcher. The usual checks were every acknowledged write, `verify`, `health`, a restart, both kinds of backup, `restore --check` and a restore. Six also replaced an acceptor and added a shard.
+
+| Varied | Tried |
+| --- | --- |
+| Layout | One to three replicas, grids of 1x1, 2x2 and 3x2, `--plain`, TLS with sidecars, and `--machine kv` |
+| History | Never used, idle for 100 s, changed members and settings, and restored by the old program, also from release 0.1.0 and by a different program on each host |
+| Under way | A change of grid and a split ordered just before the kill, a move that was then finished or cancelled, and new addresses |
+| Faults | Kills at each step, an acceptor, a replica or a shard down, folders wiped or put back from before the seam, old nodes left running, and a full log |
+| Backups | The old program's, even and uneven, and `--from-replicas` before the seam and with one shard on each side of it |
+
+No write was lost, and no replicas disagreed. Two things were missing from the documents, and are there now:
+
+- On a disk with no free page the old program starts, but this one exits, since it cannot write the identity again. Writing over the only identity in place would be worse.
+- `gridlog node --original-deleted` was refused with no upgrade step.

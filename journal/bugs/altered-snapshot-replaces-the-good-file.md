@@ -60,3 +60,9 @@ Summing the first would add work to every transaction, and the others are small.
 A replica panics, as it may on a garbled page, if it reviews the expiry of a session whose ID has been altered. The slower runs of that attack met this. It ends without replacing a file, and must be started again.
 
 A directory's usage is still read before its audit. A checksum for it would need room in a record that has none, and work in every write for each directory above the entry. That is the open bug `altered-memory-is-read-before-its-audit`.
+
+## Independent review
+
+The review asked of each new check whether sound state can fail it. One could: [the comparison of a directory's ID with its record's](mended-volume-fails-its-audit.md), after an uneven restore.
+No audit failed in upgrades from format 3, moves, catch-ups or restores with frequent checkpoints. `restore --check` passed the even, uneven and restored clusters' backups of those runs, and changed nothing in the samples.
+It refused all of 80 backups in which one file was flipped, cut, exchanged or missing.
