@@ -25,9 +25,10 @@ Callers who read before and after that rename must be shown different versions, 
 ## Independent review
 
 The review read the format's rules against those of `766c1b1c`, and upgraded real clusters from it. On one it ran guarded writes and renames of entries with up to 8 KiB of details against a model, amid splits, moves and wiped replicas,
-and then an export, an import and a restore. No guard matched another entry, and no version was given twice. Three smaller things remain:
+and then an export, an import and a restore. No guard matched another entry, and no version was given twice. It found three other things:
 
-- A numbered `create` that format 3 ran, and that is repeated after the upgrade, answers with its ID as the version, though the entry has version 1. A guard with that answer fails, and does no harm.
+- A numbered `create` that format 3 ran, and that is repeated after the upgrade, answered with its ID as the version, though the entry has version 1.
+  A guard with that answer only fails, but it is not the first answer, so the outside check's `upgrade-in-place` reported a breach.
 - An uneven restore can leave a renamed entry in both places, and the copies then share their version.
 - A rename's votes hold its entries' details, which its footprint does not count. A burst of 23,000 renames of such files to a stalled shard raised the source's process by 46 to 66 MiB, where small files raised it by 4.
   Under a limit of 256 MiB it reached 335 of the 384 that it may take.
