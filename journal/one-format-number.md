@@ -76,7 +76,8 @@ No two real builds have been rolled yet. The scripts play such a pair with forma
 | --- | --- |
 | The sample that `766c1b1c` wrote: killed folders and two backups, opened, compared, written to, killed again, with one replica wiped | Passed 20 runs of 20 |
 | Scripts that lose each of five messages of the seam, and restart four sets of nodes | 20 combinations, each with exactly one seam |
-| The simulator, with the upgrade at a random moment of the storm | 200 seeds in the tests |
+| The simulator, with the upgrade at a random moment of the storm | 2,700 seeds passed, of which the tests run 200. At first ten failed, all before their upgrade had begun: the world ran on after [a past grid had come back](reviving-a-grid.md), where the guarantees stop and the other worlds end |
+| Three planted bugs: a changed rule for versions, a batcher that serves format 3, and a transaction that spans the seam | The sample's hashes caught the first, a script the second, and a test of the lanes the third |
 | `766c1b1c` under `gridlog bench`, mostly with forced splits, stopped or killed, and then this build on its folders: `verify`, the benchmark with every answer checked, a backup, a restart and a restore | 15 runs of 15, over seven workloads, with and without TLS, plain and in grids of 2x2 and 3x2. In seven, the new build was killed four times while it started. The cluster was ready 0.3 to 1.1 s after its last start, with 60,000 files |
 | The same with one acceptor down for good | After a restart of the processes it served at once. After a reboot it needed `gridlog vouch`, as any cluster does |
 | The outside check's layout `upgrade-in-place`, whose record of calls and changes spans the upgrade | No breach by the cluster in six runs. Three of those reported a fault of the check itself: a call that still waited in the old client, a killed read that it recorded as in doubt, and advice that it did not recognize because the program's file had another name |

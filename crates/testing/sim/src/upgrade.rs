@@ -29,7 +29,7 @@ pub fn simulate_upgrade(seed: u64, trace: bool) -> Result<Run, Violation> {
     let mut env = Env::new(scenario, rng, trace);
     env.formats = Formats::only(LogFormat::V3);
     let mut world = World::with_upkeep(env);
-    world.run_until(upgrade_at)?;
+    world.run_within_guarantees(upgrade_at)?;
 
     let World { env, nodes, .. } = &mut world;
     env.trace(format_args!("THE UPGRADE BEGINS"));

@@ -150,6 +150,18 @@ impl World {
         Ok(())
     }
 
+    /// As [`run_until`](Self::run_until), but like [`settle`](Self::settle) it ends where the guarantees stop.
+    pub fn run_within_guarantees(&mut self, end: Time) -> Verdict {
+        while !self.env.oracle.revivals.is_beyond_the_guarantees
+            && let Some((at, event)) = self.env.agenda.pop_before(end)
+        {
+            self.env.now = at;
+            self.step(event)?;
+        }
+        self.env.now = end;
+        Ok(())
+    }
+
     /// Runs through the calm, until everything has come right or the guarantees have stopped.
     pub fn settle(mut self) -> Result<Env, Violation> {
         let mut events = 0;
