@@ -93,7 +93,8 @@ pub(crate) async fn write_checkpoints<S: StateMachine>(
         folders,
         scratch.folder("packs")?,
     );
-    let lanes = std::thread::available_parallelism().map_or(1, usize::from).min(MOST_LANES);
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let (recipients, lanes) = (recipients.on_threads(cores), cores.min(MOST_LANES));
     let replay = Replay { place, manifest, old: &manifest.config(), lanes, progress };
     replay.onto::<S, _>(recipients, &scratch.folder("shard")?).await
 }
@@ -176,17 +177,15 @@ impl Replay<'_> {
             let owners = manifest.uneven.as_ref().map_or(&at.placement().map, |it| &it.owners);
             check_whole(place, manifest, owners, copy.shard, at.slot())?;
             let lacking = || incoherent(place, format!("lacks volumes of shard {}", copy.shard));
-            source_shard
-                .snapshots(owners)
-                .ok_or_else(lacking)?
-                .map(reconciled)
-                .filter_map(|snapshot| unfinished.sift(snapshot))
-                .try_for_each(|snapshot| recipients.give(snapshot))?;
+            let snapshots = source_shard.snapshots(owners).ok_or_else(lacking)?.map(reconciled);
+            let snapshots: Vec<_> = snapshots.filter_map(|it| unfinished.sift(it)).collect();
+            // The old shard's files go first, to make room for the staged ones.
             files.list()?.iter().try_for_each(|name| files.remove(name))?;
+            recipients.give(snapshots)?;
             global = global.into_iter().chain([at]).max_by_key(GlobalState::slot);
         }
         let stuck = |id| incoherent(place, format!("lacks a vote that partition {id} waits for"));
-        unfinished.finish().map_err(stuck)?.into_iter().try_for_each(|it| recipients.give(it))?;
+        recipients.give(unfinished.finish().map_err(stuck)?)?;
         let global = global.ok_or_else(|| incoherent(place, "has no shards".into()))?;
         if global.generation() != self.old.generation() {
             let fault =

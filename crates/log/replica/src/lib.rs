@@ -32,7 +32,8 @@ mod serving;
 mod setup;
 mod sync;
 
-pub use checkpoint::transplant::{Recipients, SourceShard};
+pub use checkpoint::recipients::Recipients;
+pub use checkpoint::transplant::SourceShard;
 pub use gridlog_execution::ReadLimits;
 pub use gridlog_storage::checkpoint::Verdict;
 pub use job::{Damage, Event, Hold, Job, Loaded, Outcome, Round, Saved, Unstored};

@@ -9,8 +9,8 @@
 //! On a restart, [`load`] reads the [`snapshots`] and replays the journal. [`outgrown`] detects a
 //! missing snapshot file, and [`replay_check`] detects a replay that gives a different state.
 //! [`doubts`] decides what follows a load that fails, and the [`scrubber`] looks for damage between
-//! restarts, as the [`auditor`] does in memory. [`transplant`] uses the same code offline, to
-//! restore a backup into a new cluster.
+//! restarts, as the [`auditor`] does in memory. [`transplant`] and [`recipients`] use the same code
+//! offline, to restore a backup into a new cluster.
 //!
 //! The file formats, and the invariant that makes a crash safe at any point, are described in
 //! [`gridlog_storage::checkpoint`].
@@ -23,6 +23,7 @@ pub(crate) mod journal_writer;
 mod load;
 mod outgrown;
 pub(crate) mod plan;
+pub(crate) mod recipients;
 mod replay_check;
 mod scrubber;
 mod snapshots;

@@ -1,25 +1,20 @@
-//! Offline restore: turns the state of one cluster's shards into checkpoints for a new cluster,
-//! which may have a different placement.
+//! The first half of a restore: replays a shard of the old cluster. Its partitions then go to the
+//! [`recipients`](super::recipients), which may have a different placement.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::io::{self, Write};
-use std::sync::Arc;
-use std::thread;
+use std::{io, thread};
 
 use gridlog_execution::{GlobalState, Snapshot};
-use gridlog_protocol::wire::catch_up::{FileId, FileInfo};
+use gridlog_protocol::wire::catch_up::FileInfo;
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::wire::value::Value;
-use gridlog_protocol::{ClusterId, Generation, Membership, ShardId, ShardMap, Slot, StateMachine};
-use gridlog_storage::checkpoint::{Files, Floors, Incoming, Manifest, Owner, bundle_of};
-use gridlog_storage::fs::Reader;
-use gridlog_storage::{File, Fs};
+use gridlog_protocol::{ShardId, ShardMap, Slot, StateMachine};
+use gridlog_storage::Fs;
+use gridlog_storage::checkpoint::{Files, Floors, Incoming, Manifest};
 use serde::de::DeserializeOwned;
 
 use super::checkpointer::Checkpointer;
-use super::outgrown::write_outgrown;
+use crate::Setup;
 use crate::job::{Event, Job};
-use crate::{Setup, Tuning};
 
 /// A shard of the old cluster. The caller supplies a checkpoint's files, loads them, and replays
 /// the slots that follow.
@@ -104,97 +99,4 @@ impl<S: StateMachine, F: Fs> SourceShard<S, F> {
             partitions.into_iter().map(|partition| self.checkpointer.lanes.snapshot(partition))
         })
     }
-}
-
-/// Some or all of the replicas of a cluster that has never run.
-pub struct Recipients<F> {
-    first: Arc<Membership>,
-    generation: Generation,
-    replicas: BTreeMap<ShardId, Vec<Files<F>>>,
-    /// Where bundles are assembled, since one may take partitions from every old shard.
-    scratch: F,
-    bundles: BTreeSet<(ShardId, FileId)>,
-    floors: BTreeMap<ShardId, Floors>,
-}
-
-impl<F: Fs> Recipients<F> {
-    /// All the folders must be empty. With none, every partition is checked and nothing is kept.
-    pub fn new(
-        cluster: ClusterId,
-        first: Arc<Membership>,
-        generation: Generation,
-        folders: Vec<(ShardId, F)>,
-        scratch: F,
-    ) -> Self {
-        let mut replicas = BTreeMap::<_, Vec<_>>::new();
-        for (shard, folder) in folders {
-            replicas.entry(shard).or_default().push(Files::new(folder, Owner { cluster, shard }));
-        }
-        let (bundles, floors) = Default::default();
-        Recipients { first, generation, replicas, scratch, bundles, floors }
-    }
-
-    /// Writes a partition for those replicas of its new shard that are among the recipients. Its
-    /// undecided transactions are aborted first.
-    pub fn give<S: StateMachine>(&mut self, mut snapshot: Snapshot<S>) -> io::Result<()> {
-        let shard = self.first.placement.shard_of(snapshot.partition());
-        if !self.replicas.is_empty() && !self.replicas.contains_key(&shard) {
-            return Ok(());
-        }
-        snapshot.abort_undecided();
-        snapshot.leave_log();
-        let Some(replicas) = self.replicas.get(&shard) else {
-            return snapshot.write_audited(&mut io::sink());
-        };
-        self.floors.entry(shard).or_default().insert(snapshot.partition(), snapshot.slot());
-        if snapshot.size_bytes() >= Tuning::default().large_partition_bytes {
-            let fill =
-                |to: &mut dyn Write| snapshot.clone().write_audited(to).map(|()| snapshot.slot());
-            let own = FileId::Snapshot(snapshot.partition());
-            return replicas
-                .iter()
-                .try_for_each(|files| files.write(own, None, &mut |_| Ok(()), fill));
-        }
-        let bundle = (shard, bundle_of(snapshot.partition()));
-        let name = scratch_name(bundle);
-        let file = if self.bundles.insert(bundle) {
-            self.scratch.create(&name)
-        } else {
-            self.scratch.open(&name)
-        }?;
-        let mut bytes = Vec::new();
-        snapshot.write_audited(&mut bytes)?;
-        file.append(&bytes)
-    }
-
-    /// Writes the bundles and manifests. `global` is the latest global state of any old shard. The
-    /// new log begins after `slot`, and no snapshot may be of a later one.
-    pub fn finish(self, global: GlobalState, slot: Slot) -> io::Result<()> {
-        let global = global.reborn(&self.first, slot, self.generation.first_position());
-        for &(shard, bundle) in &self.bundles {
-            let name = scratch_name((shard, bundle));
-            let file = self.scratch.open(&name)?;
-            let fill = |to: &mut dyn Write| {
-                // No list is needed: the manifest names every file before the folder is first used.
-                write_outgrown(&[], to)?;
-                io::copy(&mut Reader { file: &file, offset: 0 }, to).map(|_| slot)
-            };
-            for files in &self.replicas[&shard] {
-                files.write(bundle, None, &mut |_| Ok(()), fill)?;
-            }
-            self.scratch.remove(&name)?;
-        }
-        for (shard, replicas) in &self.replicas {
-            for files in replicas {
-                let floors = self.floors.get(shard).cloned().unwrap_or_default();
-                let manifest = Manifest { slot, log: None, floors, global: &global };
-                files.write_manifest(manifest, &mut |_| Ok(()))?;
-            }
-        }
-        Ok(())
-    }
-}
-
-fn scratch_name((shard, bundle): (ShardId, FileId)) -> String {
-    format!("{shard}-{bundle:?}")
 }
