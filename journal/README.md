@@ -76,6 +76,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 
 **Speed**
 
+- [Winning back the tail](winning-back-the-tail.md): a shorter walk for the state hash, fewer checkpoints, and why the hash is not sliced
 - [The baseline](baseline.md)
 - [The load generator](load-generator.md), and [workloads that a split namespace will find hard](unkind-workloads.md)
 - [What makes the tail](the-tail.md)

@@ -14,3 +14,5 @@ The case now serves again after 0.2 s. A shard of gigabytes still cannot load in
 
 **Cost.** Shards of under 3 GiB write checkpoints more often. The first rule writes at most as much again as the journal. The second writes up to six
 times as much, as it always has for large shards, and reaches that from about 400 MiB of snapshots. The effect on throughput was not measured.
+
+The first rule has since been [eased for a journal that several threads replay](../winning-back-the-tail.md#checkpoints).
