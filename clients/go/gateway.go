@@ -17,7 +17,11 @@ import (
 	"gridlog/pb"
 )
 
-const errorTrailer = "gridlog-error"
+const (
+	errorTrailer = "gridlog-error"
+	// A gateway allows 1,024 streams on a connection, and one that has just ended may still count.
+	watchesOnALink = 512
+)
 
 type gateway struct {
 	address string
@@ -28,7 +32,9 @@ type gateway struct {
 
 	mu      sync.Mutex
 	current *link
-	// links holds the current one, and those that have been replaced and still have calls.
+	// watching takes new watches, which would otherwise leave no stream for other calls. It may be nil.
+	watching *link
+	// links holds those two, and those that have been replaced and still have calls.
 	links    map[*link]bool
 	isClosed bool
 }
@@ -59,9 +65,37 @@ func (g *gateway) borrow() *link {
 func (g *gateway) giveBack(l *link) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if l.calls--; l.calls == 0 && l != g.current {
+	if l.calls--; l.calls == 0 && l != g.current && l != g.watching {
 		delete(g.links, l)
 		l.Close()
+	}
+}
+
+// borrowForWatch is like borrow, but returns a link that carries only watches and has room for one more.
+func (g *gateway) borrowForWatch() (*link, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.isClosed {
+		return nil, errClosed
+	}
+	if g.watching == nil || g.watching.calls >= watchesOnALink {
+		conn, err := grpc.NewClient(g.address, g.options...)
+		if err != nil {
+			return nil, err
+		}
+		g.watching = &link{ClientConn: conn}
+		g.links[g.watching] = true
+	}
+	g.watching.calls++
+	return g.watching, nil
+}
+
+// retire keeps new watches off a borrowed link that may be dead.
+func (g *gateway) retire(l *link) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if l == g.watching {
+		g.watching = nil
 	}
 }
 

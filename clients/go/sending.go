@@ -20,6 +20,8 @@ const maxRequestBytes = 1 << 20
 // would meet it too.
 type localError struct{ error }
 
+var errClosed = localError{errors.New("the client is closed")}
+
 // checkSendable refuses a request that could not be sent, before it is given a sequence number.
 func checkSendable(ctx context.Context, request proto.Message) error {
 	if err := ctx.Err(); err != nil {
@@ -38,7 +40,7 @@ func checkSendable(ctx context.Context, request proto.Message) error {
 // notSent classifies the failure of an attempt whose request never left this process.
 func (l *link) notSent(err error) (Code, error) {
 	if l.GetState() == connectivity.Shutdown {
-		return ErrUnavailable, localError{errors.New("the client is closed")}
+		return ErrUnavailable, errClosed
 	}
 	// These are how gRPC reports a bad header, a failure to encode, or its own limit on size.
 	if code := status.Code(err); code == codes.Internal || code == codes.ResourceExhausted {

@@ -85,11 +85,15 @@ func (w *Watch) Changes(ctx context.Context) iter.Seq2[*pb.Change, error] {
 func (w *Watch) follow(
 	ctx context.Context, g *gateway, request *pb.WatchRequest, yield func(*pb.Change, error) bool,
 ) (wasAnswered bool, code Code, why error) {
+	callers := ctx
 	ctx, cancel := context.WithCancel(g.cluster.naming(ctx))
 	defer cancel()
 	silence := time.AfterFunc(longestSilence, cancel)
 	defer silence.Stop()
-	l := g.borrow()
+	l, err := g.borrowForWatch()
+	if err != nil {
+		return false, ErrUnavailable, err
+	}
 	defer g.giveBack(l)
 	stream, err := pb.NewNamespaceClient(l).Watch(ctx, request)
 	var trailer metadata.MD
@@ -117,7 +121,9 @@ func (w *Watch) follow(
 		w.position = response.Position
 		silence.Reset(longestSilence)
 	}
-	code, why = g.verdict(l, trailer, err, true)
+	if code, why = g.verdict(l, trailer, err, true); code == ErrUnknown && callers.Err() == nil {
+		g.retire(l)
+	}
 	return wasAnswered, code, why
 }
 

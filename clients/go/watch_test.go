@@ -89,3 +89,26 @@ func TestAStreamLastsWhileItsGatewaySpeaksAndNoLonger(t *testing.T) {
 		c.run("create", "/acme/later")
 	}
 }
+
+func TestMoreWatchesThanAConnectionCarriesLeaveRoomForOtherCalls(t *testing.T) {
+	const count = 1100
+	c := startWithoutTLS(t, "", "--plain")
+	files := c.clientWith(gridlog.Config{Gateways: c.addresses, Timeout: long})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*long)
+	defer cancel()
+	start := must(files.Watch(ctx, "/acme"))(t).Position()
+	must(files.Create(ctx, "/acme/first", none))(t)
+	seen := make(chan error, 3*count)
+	for range count {
+		go func() {
+			for _, err := range files.Resume("/acme", start).Changes(ctx) {
+				seen <- err
+			}
+		}()
+		check(t, <-seen)
+	}
+	must(files.Create(ctx, "/acme/second", none))(t)
+	for range count {
+		check(t, <-seen)
+	}
+}

@@ -22,3 +22,6 @@ clients' renames, but it needs a change to the service.
 **Test.** `clients/python/tests/test_leases.py` and `clients/go/lease_test.go`.
 
 **Cost.** A rename without a token looks at the path of each lease that its client holds.
+
+**An independent review** read both clients for races between a renewal, a release and the client's own renames and deletes, and found none that reports a lost lease as held. Tokens are log positions, so no two
+leases share a key. One race remains, on the safe side: a lease that is acquired while the same client renames a directory above it keeps the old path, and is lost at its first renewal.

@@ -1,10 +1,11 @@
 """Sending one request to one gateway after another."""
 
+import itertools
 import math
 import random
 import re
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 import grpc
@@ -20,6 +21,8 @@ FIRST_PATIENCE = 1.0
 SHORTEST_PAUSE = 0.01
 LONGEST_PAUSE = 1.0
 MAX_ANSWER_BYTES = 64 << 20
+# A gateway allows 1,024 streams on a connection.
+WATCHES_ON_A_CHANNEL = 512
 # How gRPC begins the message of a call for which it found no connection. If the wording changes,
 # such a write is reported as in doubt, which is safe.
 NO_CONNECTION = "failed to connect to all addresses"
@@ -65,6 +68,17 @@ class Link(NamedTuple):
     roots: Roots | None
 
 
+class WatchLink(NamedTuple):
+    """A channel for watches alone, which would otherwise leave no stream for other calls.
+
+    It is used while the link that it was made beside is, and closes after its last stream.
+    """
+
+    link: Link
+    beside: Link
+    opened: Iterator[int]
+
+
 class Gateway:
     def __init__(self, address: str, tls: Tls | None, cluster: Cluster):
         self.address, self._cluster = address, cluster
@@ -74,12 +88,15 @@ class Gateway:
         self.is_closed = False
         # A forked process must neither use nor close a connection that it shares with its parent.
         self._links: dict[Process, Link] = {}
+        self._watching: dict[Process, WatchLink] = {}
         self._dial()
 
     def close(self) -> None:
         self.is_closed = True
         if link := self._links.get(this_process()):
             link.channel.close()
+        if watching := self._watching.get(this_process()):
+            watching.link.channel.close()
 
     @property
     def stub(self) -> NamespaceStub:
@@ -89,11 +106,27 @@ class Gateway:
         return self._links.get(this_process()) or self._dial()
 
     def _dial(self) -> Link:
+        link = self._links[this_process()] = self._open(self._trust and self._trust.roots)
+        return link
+
+    def _watch_link(self, beside: Link) -> Link:
+        held = self._watching.get(this_process())
+        if not held or held.beside is not beside or next(held.opened) >= WATCHES_ON_A_CHANNEL:
+            held = WatchLink(self._open(beside.roots), beside, itertools.count(1))
+            self._watching[this_process()] = held
+        return held.link
+
+    def retire(self, link: Link) -> None:
+        """Keeps new watches off a link that may be dead."""
+        if (held := self._watching.get(this_process())) and held.link is link:
+            self._watching.pop(this_process(), None)
+
+    def _open(self, roots: Roots | None) -> Link:
         options = [
             ("grpc.use_local_subchannel_pool", 1),
             ("grpc.max_receive_message_length", MAX_ANSWER_BYTES),
         ]
-        if roots := self._trust and self._trust.roots:
+        if roots:
             options.append(("grpc.ssl_target_name_override", GATEWAY_DNS_NAME))
             try:
                 credentials = self._trust.credentials(roots)
@@ -104,8 +137,7 @@ class Gateway:
             channel = grpc.secure_channel(self.address, credentials, options)
         else:
             channel = grpc.insecure_channel(self.address, options)
-        link = self._links[this_process()] = Link(channel, NamespaceStub(channel), roots)
-        return link
+        return Link(channel, NamespaceStub(channel), roots)
 
     def may_be_revoked(self, link: Link) -> bool:
         """Whether ca.pem revokes a name that `link` does not keep out."""
@@ -151,7 +183,8 @@ class Gateway:
 
     def send(self, method: str, request, timeout: float | None):
         """Returns the stream and its link. A gateway of another cluster refuses the call."""
-        link, headers = self.check(time.monotonic() + FIRST_PATIENCE), self._cluster.headers()
+        link = self._watch_link(self.check(time.monotonic() + FIRST_PATIENCE))
+        headers = self._cluster.headers()
         return getattr(link.stub, method)(request, timeout=timeout, metadata=headers), link
 
     def _ask(self, link: Link, method: str, request, timeout: float):

@@ -98,6 +98,8 @@ def _responses(gateway: Gateway, request: pb.WatchRequest) -> Iterator[pb.WatchR
             gateway.refuse_stranger(stream)
             yield response
     except grpc.RpcError as error:
+        if not dict(error.trailing_metadata() or ()).get("gridlog-error"):
+            gateway.retire(link)
         raise gateway.verdict(error) from error
     finally:
         if process == this_process():

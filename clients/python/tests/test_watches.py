@@ -72,3 +72,13 @@ def test_a_stream_lasts_while_its_gateway_speaks_and_no_longer(cluster, files, m
     cluster.gateways[cluster.addresses.index(streams[0])].send_signal(signal.SIGSTOP)
     cluster.run("create", "/acme/later")
     assert next(changes).path == "/acme/later"
+
+
+def test_more_watches_than_a_connection_carries_leave_room_for_other_calls(new_cluster):
+    with gridlog.Client(new_cluster("--plain").addresses, timeout=LONG) as files:
+        start = files.watch("/acme").position
+        files.create("/acme/first")
+        streams = [iter(files.watch("/acme", after=start)) for _ in range(1100)]
+        assert {next(stream).path for stream in streams} == {"/acme/first"}
+        files.create("/acme/second")
+        assert {next(stream).path for stream in streams} == {"/acme/second"}
