@@ -18,3 +18,7 @@ Half a surrogate pair in one becomes U+FFFD.
 **Test.** The two tests of listings in `cli/tests/commands/typed_files.rs`.
 
 **Cost.** A name with a carriage return needs a listing whose records end with NUL.
+
+**An independent review** tried 15 listings. With NUL, bytes that are not UTF-8, a byte-order mark, CR, tabs and final spaces after the first record were all read exactly or reported, and so were mixed
+line endings and two listings joined with a byte-order mark between them. But a first record such as `/report,2024` or `/a,` was refused even with NUL, although the manual promises that such a name may hold any byte.
+With NUL, only a tab followed by a number now counts as columns. Still open: lines joined by newlines with one NUL at the very end are one valid name, and are imported as that.

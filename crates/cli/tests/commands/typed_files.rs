@@ -82,6 +82,10 @@ fn a_listing_in_another_format_is_refused_and_an_odd_name_is_kept() {
     let output = shell.command("import list --newlines --into /v").output().unwrap();
     let said = String::from_utf8(output.stderr).unwrap();
     assert!(output.status.success() && said.contains("warning: line 2 "), "{said}");
+    for (index, name) in ["report,2024", "a,", "tab\tname", "two  2"].iter().enumerate() {
+        shell.write("list", format!("/{name}\0"));
+        shell.run(&format!("import list --into /exact{index}"));
+    }
     shell.write("list", "/Icon\r\0/c\t1\0");
     shell.run("import list --into /v");
     assert_eq!(shell.run("ls /v --zero"), "Icon\r\0a\t1\0b \0c\t1\0");

@@ -14,7 +14,9 @@ pub enum Doubt {
 impl Doubt {
     /// `path` is the last field of `record`. Only a line is open to stray spaces.
     pub fn about(record: &[u8], path: &[u8], is_line: bool) -> Option<Doubt> {
-        if record.starts_with(b"/") && has_columns(path) {
+        // Only a program writes NUL, so there an odd name is far likelier than another format.
+        let has_columns = if is_line { has_columns(path) } else { has_number_after(b"\t", path) };
+        if record.starts_with(b"/") && has_columns {
             return Some(Doubt::Columns);
         }
         (is_line && path.trim_ascii() != path).then_some(Doubt::StraySpace)
@@ -23,11 +25,13 @@ impl Doubt {
 
 /// Names often hold a comma or a space, but seldom a tab, or a number in a field of its own.
 fn has_columns(path: &[u8]) -> bool {
-    let is_number = |field: &[u8]| field.iter().all(|it| b"0123456789\" ".contains(it));
     let is_aligned = |it: &[u8]| it.starts_with(b"  ") && it[2].is_ascii_digit();
-    path.contains(&b'\t')
-        || path.split(|it| b",;|".contains(it)).skip(1).any(is_number)
-        || path.windows(3).any(is_aligned)
+    path.contains(&b'\t') || has_number_after(b",;|", path) || path.windows(3).any(is_aligned)
+}
+
+fn has_number_after(separators: &[u8], path: &[u8]) -> bool {
+    let is_number = |field: &[u8]| field.iter().all(|it| b"0123456789\" ".contains(it));
+    path.split(|it| separators.contains(it)).skip(1).any(is_number)
 }
 
 impl fmt::Display for Doubt {
