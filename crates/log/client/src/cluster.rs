@@ -2,12 +2,17 @@
 
 use std::any::Any;
 use std::io;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
+use std::task::{Poll, Waker};
+use std::time::Duration;
 
+use futures_util::future::select_ok;
 use gridlog_cluster::{Config, ConfigError};
 use gridlog_protocol::{ClusterId, MachineId, NodeId, Principal, Settings};
 use gridlog_transport::local;
+use gridlog_transport::names::Names;
 use gridlog_transport::tls::{Holder, Revoked, Tls, TlsFiles};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
@@ -15,6 +20,9 @@ use tokio_rustls::TlsConnector;
 use crate::core::Directory;
 use crate::stream::Stream;
 use crate::{Client, Options, Pipeline, Revocable, sidecar};
+
+/// How long a call to one of a host's addresses goes on alone, before the next is called too.
+const ADDRESS_STAGGER: Duration = Duration::from_millis(20);
 
 /// What a service's client library has learned about where its data lives. Clones share it.
 /// The log never looks inside: it only hands a clone to each [`Client`].
@@ -140,9 +148,22 @@ impl<R: Routes> ClusterWith<R> {
         Pipeline::new(self, options)
     }
 
+    /// Waits only for a host's first lookup. That starts the lookups of all other known hosts too,
+    /// so that a slow name service delays a client once, and not once for each host.
+    pub(crate) async fn resolve(&self, address: &str) -> io::Result<Vec<SocketAddr>> {
+        let names = Names::system();
+        if let Poll::Ready(outcome) = names.poll(address, Waker::noop()) {
+            return outcome;
+        }
+        let membership = self.directory.membership();
+        let members = membership.iter().flat_map(|it| it.nodes.values()).map(|it| &it.address);
+        self.directory.seeds.iter().chain(members).for_each(|other| names.prefetch(other));
+        names.resolve(address).await
+    }
+
     pub(crate) async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
         self.follow_revocations()?;
-        let stream = TcpStream::connect(address).await?;
+        let stream = connect_to_any(self.resolve(address).await?).await?;
         stream.set_nodelay(true)?;
         let Some(tls) = &self.tls else { return Ok(Box::new(stream)) };
         // Files that cannot be used leave the old certificate in place, which may yet be good.
@@ -170,4 +191,17 @@ impl<R: Routes> ClusterWith<R> {
         self.directory.note_revoked(tls.revoked().count());
         tls.follow_revocations()
     }
+}
+
+/// An address that drops packets, as one of IPv6 often does, must not use up a dial's time.
+async fn connect_to_any(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
+    let calls = (0..).zip(addresses).map(|(rank, address)| {
+        Box::pin(async move {
+            if rank > 0 {
+                tokio::time::sleep(ADDRESS_STAGGER * rank).await;
+            }
+            TcpStream::connect(address).await
+        })
+    });
+    Ok(select_ok(calls).await?.0)
 }

@@ -9,6 +9,7 @@ mod endpoint;
 pub mod frame;
 pub mod handshake;
 pub mod local;
+pub mod names;
 pub mod tls;
 
 pub use endpoint::{Endpoint, Handler, Limits, Traffic, Waker};

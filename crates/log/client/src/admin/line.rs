@@ -89,7 +89,9 @@ impl ReplicaReader {
         membership: &Membership,
         replica: NodeId,
     ) -> Result<ReplicaReader, Error> {
-        let opening = Line::open(cluster, &membership.nodes[&replica].address, Some(replica));
+        let address = &membership.nodes[&replica].address;
+        cluster.resolve(address).await?;
+        let opening = Line::open(cluster, address, Some(replica));
         let opened = tokio::time::timeout(PATIENCE, opening).await;
         Ok(ReplicaReader(opened.map_err(|_| Error::TimedOut)??))
     }

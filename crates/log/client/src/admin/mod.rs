@@ -297,6 +297,8 @@ async fn ask(
     request: &Request<'_>,
     timeout: Duration,
 ) -> Result<Response<'static>, Error> {
+    // A slow name service says nothing of the node, so its time is not counted.
+    cluster.resolve(address).await?;
     let exchange = async { Line::open(cluster, address, node).await?.ask(request).await };
     tokio::time::timeout(timeout, exchange).await.unwrap_or(Err(Error::TimedOut))
 }

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt};
@@ -11,9 +10,8 @@ use gridlog_protocol::grid::Standing;
 use gridlog_protocol::wire::planner::PlannerStatus;
 use gridlog_protocol::wire::status::{RevokedNames, Status};
 use gridlog_protocol::{Member, Membership, NodeId, Slot};
+use gridlog_transport::names::Names;
 use gridlog_transport::tls::Revoked;
-use tokio::net::lookup_host;
-use tokio::time::timeout;
 
 use super::{Error, membership, membership_at, memberships_at, node_status};
 use crate::{ClusterWith, Routes};
@@ -22,7 +20,6 @@ use crate::{ClusterWith, Routes};
 const NODES_AT_ONCE: usize = 512;
 /// A node that has just given its status may still fail to give its membership.
 const NODES_TO_TRY: usize = 4;
-const LOOKUP_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub struct Survey {
@@ -119,10 +116,7 @@ async fn stray_seeds(cluster: &ClusterWith<impl Routes>, membership: &Membership
 
 /// What each of these stands for. It is nothing if the name cannot be looked up.
 async fn resolve_all(addresses: Vec<String>) -> Vec<Vec<SocketAddr>> {
-    let resolve = async |address: String| match timeout(LOOKUP_TIME, lookup_host(address)).await {
-        Ok(Ok(found)) => found.collect(),
-        _ => Vec::new(),
-    };
+    let resolve = async |it: String| Names::system().resolve(&it).await.unwrap_or_default();
     join_all(addresses.into_iter().map(resolve)).await
 }
 

@@ -1,15 +1,15 @@
 //! Where the other nodes live.
 
 use std::net::SocketAddr;
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Poll, Wake};
 
 use foldhash::HashMap;
 use gridlog_protocol::{Membership, NodeId};
 
-use super::resolver::{Resolved, Resolver};
-
-/// A host name is looked up again when it is dialled and the last answer is older than this.
-const FRESH: Duration = Duration::from_secs(1);
+use super::poller::Waker;
+use crate::names::Names;
 
 pub enum Lookup {
     At(SocketAddr),
@@ -20,36 +20,40 @@ pub enum Lookup {
 
 pub struct AddressBook {
     entries: HashMap<NodeId, Entry>,
-    resolver: Resolver,
+    answers: Arc<Answers>,
 }
 
 struct Entry {
     name: String,
     address: String,
-    resolved: Vec<SocketAddr>,
-    resolved_at: Option<Instant>,
-    asking: bool,
+}
+
+/// Tells the endpoint that a pending lookup has ended.
+struct Answers {
+    has_any: AtomicBool,
+    endpoint: Waker,
+}
+
+impl Wake for Answers {
+    fn wake(self: Arc<Self>) {
+        self.has_any.store(true, Ordering::Release);
+        self.endpoint.wake();
+    }
 }
 
 impl AddressBook {
-    pub fn new(resolver: Resolver) -> AddressBook {
-        AddressBook { entries: HashMap::default(), resolver }
+    pub fn new(endpoint: Waker) -> AddressBook {
+        let answers = Arc::new(Answers { has_any: AtomicBool::new(false), endpoint });
+        AddressBook { entries: HashMap::default(), answers }
     }
 
     pub fn update(&mut self, membership: &Membership) {
-        let unchanged = |id: &NodeId, entry: &mut Entry| {
-            membership.nodes.get(id).is_some_and(|member| member.address == entry.address)
-        };
-        self.entries.retain(unchanged);
-        for (&id, member) in &membership.nodes {
-            self.entries.entry(id).or_insert_with(|| Entry {
-                name: member.name.clone(),
-                address: member.address.clone(),
-                resolved: Vec::new(),
-                resolved_at: None,
-                asking: false,
-            });
-        }
+        let entries = membership.nodes.iter().map(|(&id, member)| {
+            // A peer that is first dialled in a failover may find the name service down as well.
+            Names::system().prefetch(&member.address);
+            (id, Entry { name: member.name.clone(), address: member.address.clone() })
+        });
+        self.entries = entries.collect();
     }
 
     pub fn name(&self, node: NodeId) -> Option<&str> {
@@ -57,36 +61,18 @@ impl AddressBook {
     }
 
     /// Never blocks. A host with several addresses has them tried in turn, by `attempt`.
-    pub fn look_up(&mut self, node: NodeId, attempt: u32, now: Instant) -> Lookup {
-        let Some(entry) = self.entries.get_mut(&node) else { return Lookup::Nowhere };
-        if let Ok(literal) = entry.address.parse() {
-            return Lookup::At(literal);
-        }
-        if !entry.asking && entry.resolved_at.is_none_or(|then| now > then + FRESH) {
-            entry.asking = true;
-            self.resolver.ask(node, &entry.address);
-        }
-        match entry.resolved.len() {
-            0 if entry.resolved_at.is_none() => Lookup::Pending,
-            0 => Lookup::Nowhere,
-            count => Lookup::At(entry.resolved[attempt as usize % count]),
+    pub fn look_up(&self, node: NodeId, attempt: u32) -> Lookup {
+        let Some(entry) = self.entries.get(&node) else { return Lookup::Nowhere };
+        match Names::system().poll(&entry.address, &self.answers.clone().into()) {
+            Poll::Pending => Lookup::Pending,
+            Poll::Ready(Err(_)) => Lookup::Nowhere,
+            Poll::Ready(Ok(found)) => Lookup::At(found[attempt as usize % found.len()]),
         }
     }
 
-    /// Takes in the resolver's answers, and says whether there were any.
-    pub fn collect(&mut self, now: Instant) -> bool {
-        let mut any = false;
-        while let Some(Resolved { node, address, outcome }) = self.resolver.answer() {
-            any = true;
-            let entry = self.entries.get_mut(&node).filter(|entry| entry.address == address);
-            let Some(entry) = entry else { continue };
-            match outcome {
-                Ok(resolved) => entry.resolved = resolved,
-                // An outage of the name service leaves the last answer standing.
-                Err(error) => tracing::warn!(%address, %error, "cannot look up a node's host name"),
-            }
-            (entry.resolved_at, entry.asking) = (Some(now), false);
-        }
-        any
+    /// Whether any pending lookup has ended since the last call.
+    pub fn take_news(&self) -> bool {
+        let has_any = &self.answers.has_any;
+        has_any.load(Ordering::Relaxed) && has_any.swap(false, Ordering::Acquire)
     }
 }

@@ -120,7 +120,7 @@ impl Endpoint {
         if let Some(later) = link.not_before.filter(|&then| then > self.now) {
             return Some(later);
         }
-        let dialled = match self.book.look_up(id.node, link.failures, self.now) {
+        let dialled = match self.book.look_up(id.node, link.failures) {
             Lookup::Pending => return Some(self.now + self.limits.handshake),
             Lookup::Nowhere => Err(io::Error::other("its address is not known")),
             Lookup::At(address) => self.dial(id, address),

@@ -11,7 +11,6 @@ mod links;
 mod outbox;
 mod poller;
 mod reading;
-mod resolver;
 mod serving;
 mod socket;
 mod strangers;
@@ -45,7 +44,6 @@ use self::links::Link;
 pub use self::poller::Waker;
 use self::poller::{LISTENER, Poller, Readiness};
 use self::reading::{Buffers, Readable};
-use self::resolver::Resolver;
 use self::stream::Stream;
 use self::tenants::Tenants;
 use crate::handshake::Identity;
@@ -113,6 +111,8 @@ pub struct Endpoint {
     revoked_count: usize,
     poller: Poller,
     listener: TcpListener,
+    /// At the host's other addresses.
+    more_listeners: Vec<TcpListener>,
     local_listener: Option<UnixListener>,
     io_threads: IoThreads,
     coalescing: Coalescing,
@@ -159,7 +159,7 @@ impl Endpoint {
         socket::reserve_descriptors(&listener, limits.connections);
         poller.watch_reads(&listener, LISTENER)?;
         let io_threads = IoThreads::start(limits.io_threads, &poller.waker())?;
-        let book = AddressBook::new(Resolver::start(poller.waker())?);
+        let book = AddressBook::new(poller.waker());
         let now = Instant::now();
         Ok(Endpoint {
             me,
@@ -168,6 +168,7 @@ impl Endpoint {
             revoked_count: 0,
             poller,
             listener,
+            more_listeners: Vec::new(),
             local_listener: None,
             io_threads,
             coalescing: Coalescing::new(now),
@@ -192,6 +193,14 @@ impl Endpoint {
             events: Vec::new(),
             traffic: Traffic::default(),
         })
+    }
+
+    /// Also takes callers at another address.
+    pub fn also_listen(&mut self, address: SocketAddr) -> io::Result<()> {
+        let listener = socket::listen(address)?;
+        self.poller.watch_reads(&listener, LISTENER)?;
+        self.more_listeners.push(listener);
+        Ok(())
     }
 
     /// Also takes clients from this host on a [`local`] socket, as the sidecar at `address`.
@@ -268,7 +277,7 @@ impl Endpoint {
         self.deliver_notices(handler);
         self.read_round(handler);
         self.accept_callers();
-        if self.book.collect(self.now) {
+        if self.book.take_news() {
             self.sweep_by(self.now);
         }
         self.deliver_notices(handler);

@@ -42,12 +42,13 @@ impl Endpoint {
     }
 
     fn accept_one(&mut self) -> io::Result<()> {
-        let socket = match (self.listener.accept(), &self.local_listener) {
-            (Err(error), Some(local)) if error.kind() == ErrorKind::WouldBlock => {
-                Socket::Local(local.accept()?.0)
-            }
-            (outcome, _) => Socket::Tcp(outcome?.0),
+        let listeners = std::iter::once(&self.listener).chain(&self.more_listeners);
+        let remote = listeners.map(|it| Ok(Socket::Tcp(it.accept()?.0)));
+        let local = self.local_listener.iter().map(|it| Ok(Socket::Local(it.accept()?.0)));
+        let has_caller = |outcome: &io::Result<Socket>| {
+            !outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
         };
+        let socket = remote.chain(local).find(has_caller).ok_or(ErrorKind::WouldBlock)??;
         let key = self.adopt(Stream::new(socket), Party::Stranger)?;
         self.strangers.insert((self.now, key));
         self.sweep_by(self.now + self.limits.handshake);
