@@ -12,3 +12,6 @@ that begins with `/` or `.`, so a backup that went astray can be restored.
 **Test.** `a_mistyped_bucket_is_not_taken_for_a_folder`, in `backup/src/place.rs`.
 
 **Cost.** None.
+
+**An independent review** found that `me@db1:backups` and an unexpanded `$HOME/b` still became folders, and both are now refused. `db1:backups` still is one, since `daily:monday` may be meant as one.
+`file:/tmp/x`, `C:\b` and a space before `s3://` were already refused.

@@ -16,6 +16,7 @@
 //! convert earlier formats.
 //! `salvage` takes a backup from replicas whose acceptors are gone.
 
+mod bucket;
 mod format_2;
 mod generations;
 mod manifest;
@@ -50,7 +51,9 @@ pub enum Error {
     BadPlace(String),
     #[error("{place} needs credentials; set {missing}, or name a role as docs/backup.md describes")]
     NoCredentials { place: String, missing: &'static str },
-    #[error("cannot use {place}: {cause}")]
+    #[error("cannot use {place}: {fault}")]
+    BadVariable { place: String, fault: String },
+    #[error("cannot use {place}: {cause}{}", bucket::remedy(cause))]
     Store { place: String, cause: Box<object_store::Error> },
     #[error("{0} is not empty; give each backup a place of its own")]
     Occupied(String),

@@ -3,13 +3,12 @@
 
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 use std::{fmt, io};
 
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt};
+use futures_util::{StreamExt, TryStreamExt, future};
 use gridlog_storage::RealFs;
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::memory::InMemory;
 use object_store::path::Path;
@@ -18,7 +17,7 @@ use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::Error;
+use crate::{Error, bucket};
 
 #[derive(Clone, Debug)]
 pub struct Place {
@@ -66,6 +65,11 @@ impl Place {
     /// A folder, which need not exist yet, or `s3://BUCKET/PREFIX`. The endpoint and credentials of
     /// a bucket come from the usual `AWS_` variables.
     pub fn new(text: &str) -> Result<Place, Error> {
+        Place::with_timeout(text, bucket::USUAL_STALL)
+    }
+
+    /// As [`new`](Self::new), but says how long a request to a bucket may make no progress.
+    pub fn with_timeout(text: &str, stall: Duration) -> Result<Place, Error> {
         let bad = || Error::BadPlace(text.into());
         let name = text.trim_end_matches('/').to_owned();
         let (root, path) = match text.split_once("://") {
@@ -76,14 +80,8 @@ impl Place {
             }
             Some(("s3", rest)) if !rest.is_empty() && !rest.starts_with('/') => {
                 let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
-                choose_cryptography();
-                let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
-                if let Some(missing) = missing_credentials(&builder) {
-                    return Err(Error::NoCredentials { place: name, missing });
-                }
-                let endpoint = builder.get_config_value(&AmazonS3ConfigKey::Endpoint);
-                let medium = Medium::Bucket(endpoint.unwrap_or_default());
-                let store = Arc::new(builder.build().map_err(|cause| failed(&name, cause))?);
+                let (store, endpoint) = bucket::open(bucket, &name, stall)?;
+                let (store, medium) = (Arc::new(store), Medium::Bucket(endpoint));
                 (Root { name: format!("s3://{bucket}/"), store, medium }, Path::parse(prefix).ok())
             }
             Some(_) => return Err(bad()),
@@ -151,8 +149,10 @@ impl Place {
         failed(&self.name, object_store::Error::Generic { store: "file", source: cause.into() })
     }
 
+    /// Leaves out the object that marks the place itself as a folder, which has no name here.
     pub(crate) async fn names(&self) -> Result<Vec<String>, Error> {
         let names = self.store.list(None).map_ok(|object| object.location.to_string());
+        let names = names.try_filter(|name| future::ready(!name.is_empty()));
         names.try_collect().await.map_err(|cause| failed(&self.name, cause))
     }
 
@@ -175,8 +175,11 @@ impl Place {
         format!("{}/{object}", self.name)
     }
 
+    /// Consoles and copying tools mark a bucket's folders with empty objects, which do not count.
     pub(crate) async fn check_empty(&self) -> Result<(), Error> {
-        match self.store.list(None).next().await {
+        let is_bucket = matches!(self.root.medium, Medium::Bucket(_));
+        let objects = self.store.list(None);
+        match objects.try_filter(|it| future::ready(!is_bucket || it.size > 0)).next().await {
             None => Ok(()),
             Some(Ok(_)) => Err(Error::Occupied(self.name.clone())),
             Some(Err(cause)) => Err(failed(&self.name, cause)),
@@ -191,7 +194,7 @@ impl Place {
     pub(crate) async fn get(&self, object: &str) -> Result<Option<Bytes>, Error> {
         match async { self.store.get(&object.into()).await?.bytes().await }.await {
             Ok(bytes) => Ok(Some(bytes)),
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            Err(cause) if bucket::is_missing_object(&cause) => Ok(None),
             Err(cause) => Err(failed(&self.name, cause)),
         }
     }
@@ -239,29 +242,6 @@ fn birth_of(path: &str) -> io::Result<String> {
     })
 }
 
-/// Names the variables that must still be set, unless the environment names a source of credentials.
-/// With no source, the library would ask the cloud's instance-metadata address for some.
-fn missing_credentials(builder: &AmazonS3Builder) -> Option<&'static str> {
-    use AmazonS3ConfigKey::*;
-    let has = |key| builder.get_config_value(&key).is_some_and(|value| !value.is_empty());
-    let has_role = (has(WebIdentityTokenFile) && has(RoleArn))
-        || has(ContainerCredentialsRelativeUri)
-        || (has(ContainerCredentialsFullUri) && has(ContainerAuthorizationTokenFile))
-        || has(MetadataEndpoint);
-    match (has(AccessKeyId), has(SecretAccessKey)) {
-        (true, true) => None,
-        (true, false) => Some("AWS_SECRET_ACCESS_KEY"),
-        (false, true) => Some("AWS_ACCESS_KEY_ID"),
-        (false, false) => (!has_role).then_some("AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"),
-    }
-}
-
-#[allow(deprecated, reason = "ring has no post-quantum key exchange; docs/security.md says so")]
-fn choose_cryptography() {
-    // This fails only if a provider has already been installed.
-    _ = rustls::crypto::ring::default_provider().install_default();
-}
-
 /// Whether `text`, which has no `://`, seems meant for somewhere else than the folder that it names.
 ///
 /// Path libraries turn `s3://vault` into `s3:/vault`, or `/home/me/s3:/vault`. Such a folder can
@@ -277,7 +257,10 @@ fn is_mistyped(text: &str) -> bool {
     let lacks_slashes =
         first.split_once([':', ';']).is_some_and(|(it, _)| is_s3(it) || it == "arn");
     let lacks_colon = text.split_once("//").is_some_and(|(scheme, _)| is_s3(scheme));
-    has_scheme || lacks_slashes || lacks_colon || first.ends_with(".amazonaws.com") || first == "~"
+    let is_remote = first.split_once(':').is_some_and(|(login, _)| login.contains('@'))
+        || first.ends_with(".amazonaws.com");
+    let is_unexpanded = first == "~" || first.starts_with('$');
+    has_scheme || lacks_slashes || lacks_colon || is_remote || is_unexpanded
 }
 
 /// Converts a folder's path for the object store, which rejects `..`. It canonicalizes as much of
@@ -289,7 +272,7 @@ fn folder(path: &std::path::Path) -> Option<Path> {
     Path::from_absolute_path(resolved).ok()
 }
 
-fn failed(place: &str, cause: object_store::Error) -> Error {
+pub(crate) fn failed(place: &str, cause: object_store::Error) -> Error {
     Error::Store { place: place.into(), cause: Box::new(cause) }
 }
 
@@ -302,7 +285,7 @@ mod tests {
     fn a_mistyped_bucket_is_not_taken_for_a_folder() {
         let near_misses = r"s3:/vault/a s3:vault/a S3:/vault s3//vault s3;//vault s3:\\vault s3a:/vault
             gs:/vault https:/localhost/vault /srv/s3:/vault ./s3:/vault arn:aws:s3:::vault
-            vault.s3.amazonaws.com/a me@db1:/backups ~/backups";
+            vault.s3.amazonaws.com/a me@db1:/backups me@db1:backups ~/backups $HOME/backups";
         for text in near_misses.split_whitespace() {
             assert!(matches!(Place::new(text), Err(Error::MistypedPlace(_))), "{text}");
         }
@@ -323,27 +306,14 @@ mod tests {
         }
     }
 
-    /// No client is built, so nothing can be contacted.
-    #[test]
-    fn a_bucket_is_used_only_with_a_source_of_credentials_that_was_named() {
-        let both = Some("AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
-        let cases: [(&[(&str, &str)], _); 9] = [
-            (&[], both),
-            (&[("access_key_id", ""), ("secret_access_key", "")], both),
-            (&[("role_arn", "dummy")], both),
-            (&[("container_credentials_full_uri", "http://127.0.0.1:1")], both),
-            (&[("access_key_id", "dummy")], Some("AWS_SECRET_ACCESS_KEY")),
-            (&[("secret_access_key", "dummy")], Some("AWS_ACCESS_KEY_ID")),
-            (&[("access_key_id", "dummy"), ("secret_access_key", "dummy")], None),
-            (&[("role_arn", "dummy"), ("web_identity_token_file", "dummy")], None),
-            (&[("metadata_endpoint", "http://127.0.0.1:1")], None),
-        ];
-        for (settings, missing) in cases {
-            let local = AmazonS3Builder::new().with_endpoint("http://127.0.0.1:1");
-            let builder = settings.iter().fold(local, |builder, &(key, value)| {
-                builder.with_config(key.parse().unwrap(), value)
-            });
-            assert_eq!(missing_credentials(&builder), missing, "{settings:?}");
-        }
+    #[tokio::test]
+    async fn the_empty_objects_that_mark_folders_are_not_part_of_a_place() {
+        let place = Place::in_memory().sibling("monday");
+        place.root.store.put(&"monday".into(), Vec::new().into()).await.unwrap();
+        place.put("shard-0", Vec::new()).await.unwrap();
+        place.check_empty().await.unwrap();
+        place.put("shard-0/part", vec![1]).await.unwrap();
+        assert!(matches!(place.check_empty().await, Err(Error::Occupied(_))));
+        assert_eq!(place.names().await.unwrap(), ["shard-0", "shard-0/part"]);
     }
 }

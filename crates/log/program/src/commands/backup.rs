@@ -20,7 +20,7 @@ pub struct Args {
     /// A new or empty folder, or s3://BUCKET/PREFIX
     #[arg(long, value_name = "PLACE")]
     to: String,
-    /// Give up once a shard has given nothing for this long
+    /// Give up once a shard has given nothing, or a bucket has taken nothing, for this long
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
     timeout: Duration,
     /// Copy what the running replicas have, without any acceptor or leader. This is for a cluster
@@ -44,7 +44,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args, config: &ConfigPath, machines: &Machines) -> anyhow::Result<()> {
-    let (config, place) = (config.load()?, Place::new(&args.to)?);
+    let (config, place) = (config.load()?, Place::with_timeout(&args.to, args.timeout)?);
     let cluster = Cluster::new(&config)?;
     let manifest = block_on(async {
         let progress = progress("copying", 0);
