@@ -17,3 +17,6 @@ stray spaces, and one that looks like more columns is refused.
 **Test.** `cli/tests/commands/typed_files.rs`, `a_hosts_file_that_could_be_misread_is_refused_at_its_line` in `cluster/tests/config.rs`, and the tests in `cluster/src/volumes.rs`.
 
 **Cost.** A new cluster cannot have a zone such as `rack=1` or `Leader`.
+
+**An independent review** tried no-break and zero-width spaces, `;` comments and other spellings of addresses. The first three were read rightly or refused. `0.0.0.0` and `[::]` were taken for machines, and are now refused.
+`localhost` beside remote hosts is still accepted, and its nodes [warn of it](node-listens-on-loopback.md). `localhost` and `127.0.0.1`, or `0x0a000001` and `10.0.0.1`, still count as two machines.

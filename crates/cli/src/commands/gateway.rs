@@ -1,6 +1,6 @@
 use gridlog_gateway::{Gateway, Options};
 
-use crate::common::{ConfigPath, interrupted, say};
+use crate::common::{ConfigPath, ignore_hangups, interrupted, say};
 use crate::logging::Logging;
 
 /// The allocator keeps free memory for each thread, and a gateway's bound on memory must hold on a
@@ -34,6 +34,7 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
         tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     runtime.block_on(async {
         let stop = interrupted()?;
+        ignore_hangups()?;
         let gateway = Gateway::bind(&config, &options).await?;
         say!("ready {}", gateway.address())?;
         Ok(gateway.serve(stop).await?)

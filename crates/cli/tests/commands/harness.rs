@@ -17,7 +17,7 @@ pub struct Shell {
 }
 
 /// Dropping it kills it.
-pub struct Process(Child);
+pub struct Process(pub Child);
 
 pub struct Pipe {
     _process: Process,

@@ -4,6 +4,7 @@ mod authorities;
 mod bad_input;
 mod files;
 mod harness;
+mod hosts;
 mod import;
 mod membership;
 mod old_backups;

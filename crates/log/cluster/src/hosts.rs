@@ -7,7 +7,9 @@ use strum::VariantArray;
 
 use crate::LayoutError;
 use crate::spelling::check_host;
-pub use crate::spelling::{check_new_address, check_spellings, check_zone, host_key, zone_key};
+pub use crate::spelling::{
+    check_new_address, check_spellings, check_zone, host_key, names_loopback, zone_key,
+};
 
 /// Words that head a column of hosts, and that nobody calls a machine.
 const HOST_HEADINGS: [&str; 10] = [
@@ -60,6 +62,11 @@ fn parse_line(line: &str) -> Result<Option<Host>, String> {
     check_host(name).map_err(|fault| {
         format!("{fault}. A line is `HOST [ZONE] [ROLE,ROLE...]`, with spaces between them")
     })?;
+    if ["0.0.0.0", "::"].contains(&&*host_key(name)) {
+        return Err(format!(
+            "{name} is no machine's address; give one at which others can call it"
+        ));
+    }
     let is_zone = |word: &&str| !word.contains(',') && parse_role(word).is_err();
     let zone = words.next_if(is_zone).unwrap_or_default();
     check_zone(zone)?;

@@ -8,6 +8,7 @@ pub mod balance;
 pub mod certificates;
 pub mod change;
 mod config;
+mod control_groups;
 pub mod edit;
 mod file;
 pub mod hosts;
@@ -23,6 +24,7 @@ mod tolerance;
 pub mod volumes;
 
 pub use config::{Config, ConfigError, Restored, Tls, Tuning};
+pub use control_groups::memory_in_force;
 pub use layout::{Layout, LayoutError, Shape};
 pub use local::{CONFIG_FILE, Changes, LocalCluster, LocalError, is_local};
 pub use ports::{FIRST_EPHEMERAL_PORT, Ports};

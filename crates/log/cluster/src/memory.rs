@@ -38,6 +38,14 @@ impl ClientLimits {
         let has = |role| member.roles.contains(&role);
         if has(Role::Batcher) || has(Role::Unbatcher) { AT_THE_EDGE } else { ELSEWHERE }
     }
+
+    /// Shrinks the buffers to an eighth of a small machine's memory, since they may be resident
+    /// twice over. They keep the room that any node has, which holds the largest request.
+    pub fn within(self, memory_bytes: u64) -> ClientLimits {
+        let fitting = usize::try_from(memory_bytes / 8).unwrap_or(usize::MAX);
+        let all_bytes = fitting.clamp(ELSEWHERE.all_bytes, self.all_bytes);
+        ClientLimits { all_bytes, tenant_bytes: self.tenant_bytes.min(all_bytes / 8), ..self }
+    }
 }
 
 /// The most resident memory of the member's process, if its clients try to have up to
@@ -61,4 +69,17 @@ pub fn most_resident_bytes(
         _ => ROLE_BYTES,
     };
     member.roles.iter().map(role_bytes).fold(for_clients, u64::saturating_add)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn clients_buffers_shrink_with_the_memory_in_force() {
+        let mib = |it: ClientLimits| (it.all_bytes >> 20, it.tenant_bytes >> 20);
+        let at_the_edge = [256, 1024, 65_536].map(|memory: u64| AT_THE_EDGE.within(memory << 20));
+        assert_eq!(at_the_edge.map(mib), [(64, 8), (128, 16), (512, 64)]);
+        assert_eq!(mib(ELSEWHERE.within(256 << 20)), (64, 4));
+    }
 }

@@ -23,6 +23,12 @@ pub fn zone_key(zone: &str) -> String {
     zone.trim().to_lowercase().replace(['_', ' '], "-")
 }
 
+/// Whether a host's name, with or without a port, means loopback on every machine.
+pub fn names_loopback(host: &str) -> bool {
+    let words = ["localhost", "localhost4", "localhost6", "ip6-localhost", "ip6-loopback"];
+    host.to_lowercase().split(['.', ':']).any(|label| words.contains(&label))
+}
+
 fn in_brackets(host: &str) -> Option<&str> {
     host.strip_prefix('[')?.strip_suffix(']')
 }

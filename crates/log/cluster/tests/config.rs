@@ -176,6 +176,8 @@ fn a_hosts_file_that_could_be_misread_is_refused_at_its_line() {
         ("db[1-3]", "not a host name"),
         ("- db1", "not a host name"),
         ("10.0.0.010", "not a host name"),
+        ("0.0.0.0", "is no machine's address"),
+        ("db1\n[::]", "is no machine's address"),
         ("HOST ZONE\ndb1 east", "line 1: \"HOST\" looks like a heading"),
         ("# all\nhost zone roles\ndb1", "line 2: "),
         ("hostname\ndb1", "looks like a heading"),

@@ -19,6 +19,7 @@ mod gauges;
 mod heartbeats;
 mod inbox;
 mod joining;
+mod listening;
 mod monitor;
 mod neighbours;
 mod planning;
@@ -32,6 +33,7 @@ mod start;
 mod stopwatch;
 mod votes;
 
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
 use gridlog_cluster::Config;
@@ -58,6 +60,8 @@ pub struct Options {
     pub listen: Option<String>,
     /// The same, for HTTP.
     pub http_listen: Option<String>,
+    /// The IP address to listen on, at the ports that the membership gives.
+    pub interface: Option<IpAddr>,
     /// The operator's word that this disk was not rolled back. It holds for this start.
     pub trust_disk: bool,
     /// The operator's word that no copy of this folder, and no saved image of this machine, will ever start.
@@ -80,6 +84,7 @@ impl Options {
             data: data.into(),
             listen: None,
             http_listen: None,
+            interface: None,
             trust_disk: false,
             is_only_copy: false,
             insecure: false,
@@ -163,7 +168,7 @@ pub fn is_claimed(data: &Path) -> bool {
 ///
 /// It refuses a configuration, a data folder or a peer that is for another machine than `S`.
 ///
-/// It takes over the process: it handles those signals, raises the limit on open files, and exits
+/// It takes over the process: it handles those signals, ignores SIGHUP, raises the limit on open files, and exits
 /// if a stop takes too long. After an error the process must end, and after
 /// [`NodeError::MustRestart`] it should be started again, unless [`is_stop_requested`].
 pub fn run<S: StateMachine>(config: &Config, options: &Options) -> Result<(), NodeError> {

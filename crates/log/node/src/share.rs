@@ -1,8 +1,9 @@
 //! How much of its machine a node takes, unless it is told.
 
-use std::{fs, thread};
+use std::thread;
 
 use gridlog_cluster::hosts::split_address;
+use gridlog_cluster::memory_in_force;
 use gridlog_protocol::{Member, Membership, NodeId, Role};
 
 /// Every lane passes through every slot, so more must be asked for.
@@ -35,7 +36,7 @@ impl Share {
         Share {
             io_threads: io_threads.min(MOST_IO_THREADS),
             lanes: lanes.clamp(1, MOST_LANES),
-            state_bytes: state_within(memory_bytes() / replicas as u64),
+            state_bytes: state_within(memory_in_force() / replicas as u64),
         }
     }
 }
@@ -47,16 +48,6 @@ fn state_within(memory_bytes: u64) -> u64 {
 
 fn host(member: &Member) -> Option<&str> {
     split_address(&member.address).map(|(host, _)| host)
-}
-
-/// The machine's, or the limit on this process's control group if that is less.
-fn memory_bytes() -> u64 {
-    let machine = rustix::system::sysinfo();
-    let machine = machine.totalram * u64::from(machine.mem_unit);
-    let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let group = groups.lines().find_map(|line| line.strip_prefix("0::")).unwrap_or_default();
-    let limit = fs::read_to_string(format!("/sys/fs/cgroup{group}/memory.max")).unwrap_or_default();
-    limit.trim().parse().map_or(machine, |limit: u64| limit.min(machine))
 }
 
 #[cfg(test)]

@@ -1,12 +1,12 @@
 //! Puts a node together. Whatever an operator may have got wrong is found before any slow work.
 
 use std::io;
-use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
+use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::time::Instant;
 
 use gridlog_cluster::memory::ClientLimits;
-use gridlog_cluster::{Config, raise_file_limit};
+use gridlog_cluster::{Config, memory_in_force, raise_file_limit};
 use gridlog_log_client::Cluster;
 use gridlog_protocol::{
     BackupPlaces, Context, LogId, MachineId, Member, Membership, NodeId, Role, Settings,
@@ -17,12 +17,14 @@ use gridlog_storage::{DataDir, Fs, VoteLogOwner, checkpoint};
 use gridlog_transport::handshake::Identity;
 use gridlog_transport::tls::{Holder, Kind, Tls, TlsFiles};
 use gridlog_transport::{Endpoint, Limits};
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::cache::Cache;
 use crate::edge::Edge;
 use crate::event_loop::{EventLoop, Phase};
 use crate::gauges::Gauges;
 use crate::inbox::{News, Post, inbox};
+use crate::listening::{self, cannot_listen};
 use crate::resume::ResumeFile;
 use crate::share::Share;
 use crate::votes::{self, VoteWriter};
@@ -37,6 +39,8 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     let started = Instant::now();
     config.machine.must_be(MachineId::of::<S>())?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    // The handler outlives this stream. systemd would take death by SIGHUP for a planned stop.
+    _ = runtime.block_on(async { signal(SignalKind::hangup()) })?;
     let tls = load_certificate(config, &options.name)?;
     let dir = DataDir::open(&options.data, &options.identity(config))?;
     let (me, membership) = joining::join(config, &options.name, &dir, tls.as_ref(), &runtime)?;
@@ -54,9 +58,12 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     let cluster = Cluster::with_tls(config, tls.clone());
     cluster.directory().follow_any_log();
     let bind = |membership: &Membership| -> Result<_, NodeError> {
-        let endpoint = listen(config, options, me, membership, tls.clone())?;
-        let http = options.http_listen.as_ref().unwrap_or(&membership.nodes[&me].http);
-        Ok((endpoint, TcpListener::bind(http).map_err(cannot_listen(http))?))
+        let (member, may_expose) = (&membership.nodes[&me], tls.is_some() || options.insecure);
+        let places =
+            runtime.block_on(listening::choose(options, member, membership, may_expose))?;
+        let endpoint = listen(config, &places.node, me, membership, tls.clone())?;
+        let http = places.http.iter().map(|it| TcpListener::bind(it).map_err(cannot_listen(it)));
+        Ok((endpoint, http.collect::<Result<Vec<_>, _>>()?))
     };
     let ((mut endpoint, http), membership) = match bind(&membership) {
         // A node that was moved while it was down cannot hear of that at its old address.
@@ -100,6 +107,12 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     let mut settings = settings(config, me, &membership);
     settings.is_disk_trusted = options.trust_disk;
     settings.is_only_copy = options.is_only_copy;
+    if member.shard.is_some() && settings.state_limit_bytes > memory_in_force() {
+        let mib = memory_in_force() >> 20;
+        tracing::warn!(
+            "memory_limit_mib is above the {mib} MiB that this process may use; lower it"
+        );
+    }
     (options.fit_allocator)(member.shard.map(|_| settings.memory_budget()))?;
     let tuning = tuning(config, &settings);
     let executor = executor::<S>(config, tuning, &membership, me, &dir, post.clone());
@@ -162,18 +175,13 @@ fn settings(config: &Config, me: NodeId, membership: &Membership) -> Settings {
 
 fn listen(
     config: &Config,
-    options: &Options,
+    addresses: &[SocketAddr],
     me: NodeId,
     membership: &Membership,
     tls: Option<Tls>,
 ) -> Result<Endpoint, NodeError> {
     let member = &membership.nodes[&me];
-    let text = options.listen.as_ref().unwrap_or(&member.address);
-    let address = resolve(text).map_err(cannot_listen(text))?;
-    if tls.is_none() && !address.ip().is_loopback() && !options.insecure {
-        return Err(NodeError::Insecure(address));
-    }
-    let clients = ClientLimits::of(member);
+    let clients = ClientLimits::of(member).within(memory_in_force());
     let is_edge = member.roles.contains(&Role::Batcher) || member.roles.contains(&Role::Unbatcher);
     let io_threads = config.tuning.io_threads.filter(|_| is_edge);
     let usual = Limits::new(socket_budget(member), config.settings().patience);
@@ -197,21 +205,17 @@ fn listen(
         genesis: config.genesis(),
         node: me,
     };
+    let first = addresses[0];
     let mut endpoint =
-        Endpoint::bind(address, identity, limits, tls).map_err(cannot_listen(text))?;
+        Endpoint::bind(first, identity, limits, tls).map_err(cannot_listen(first))?;
+    for &other in &addresses[1..] {
+        endpoint.also_listen(other).map_err(cannot_listen(other))?;
+    }
     if member.roles.contains(&Role::Sidecar) {
         let name = format!("the Unix socket @gridlog/{}", member.address);
         endpoint.serve_locally(&member.address).map_err(cannot_listen(&name))?;
     }
     Ok(endpoint)
-}
-
-fn resolve(address: &str) -> io::Result<SocketAddr> {
-    address.to_socket_addrs()?.next().ok_or_else(|| io::Error::other("the host has no address"))
-}
-
-fn cannot_listen(address: &str) -> impl FnOnce(io::Error) -> NodeError {
-    move |cause| NodeError::Listen { address: address.into(), cause }
 }
 
 /// Raises the soft limit on open files to the hard one, and says how many sockets that allows.
@@ -249,7 +253,7 @@ fn tuning(config: &Config, settings: &Settings) -> Tuning {
     let state_limit_bytes = settings.state_limit_bytes;
     let usual = config.tuning.journal_floor_kib.map_or_else(Tuning::default, with_journal_floor);
     let asked = config.tuning.feed_mib.map(|mib| mib.saturating_mul(1 << 20));
-    let modest = usual.feed_bytes.min(config.settings().state_limit_bytes / 16);
+    let modest = usual.feed_bytes.min(state_limit_bytes / 16);
     let (budget, buffer_bytes) = (settings.memory_budget(), settings.buffer_limit_bytes());
     Tuning {
         state_limit_bytes,
@@ -267,4 +271,18 @@ fn with_journal_floor(kib: u64) -> Tuning {
     let (usual, journal_floor_bytes) = (Tuning::default(), kib.saturating_mul(1 << 10));
     let segment_bytes = usual.segment_bytes.min(journal_floor_bytes / 4);
     Tuning { journal_floor_bytes, quick_replay_bytes: journal_floor_bytes, segment_bytes, ..usual }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlog_cluster::{Layout, LocalCluster};
+
+    use super::*;
+
+    #[test]
+    fn the_feed_gets_a_part_of_a_limit_that_the_node_chose_itself() {
+        let (config, _ports) = LocalCluster::plan(&Layout::default(), None).unwrap();
+        let settings = Settings { state_limit_bytes: 64 << 20, ..config.settings() };
+        assert_eq!(tuning(&config, &settings).feed_bytes, 4 << 20);
+    }
 }

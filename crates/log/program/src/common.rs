@@ -4,7 +4,6 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anstream::eprintln;
 use anyhow::{bail, ensure};
 use gridlog_cluster::{CONFIG_FILE, Config};
 use gridlog_log_client::{Client, Cluster, ClusterWith, Options, Routes};
@@ -16,8 +15,7 @@ pub const DEFAULT_DIR: &str = "gridlog-data";
 /// The exit status of a node that has been removed, so that its keeper does not start it for ever.
 pub const EXIT_REMOVED: u8 = 3;
 
-/// `println!`, but a reader that has gone away is an error and not a panic. Remarks go through
-/// `anstream`'s `eprintln!`, which carries on without one.
+/// `println!`, but a reader that has gone away is an error and not a panic.
 #[macro_export]
 macro_rules! say {
     ($($format:tt)*) => {{
@@ -26,6 +24,15 @@ macro_rules! say {
     }};
 }
 pub use say;
+
+/// `eprintln!` for a process that serves, which must carry on when its output fails.
+macro_rules! remark {
+    ($($format:tt)*) => {{
+        use std::io::Write;
+        _ = writeln!(std::io::stderr(), $($format)*);
+    }};
+}
+pub(crate) use remark;
 
 // The options that say which cluster a command is for. A doc comment would replace the program's help.
 #[derive(clap::Args)]
@@ -114,9 +121,16 @@ pub fn interrupted() -> io::Result<impl Future<Output = ()>> {
     })
 }
 
+/// Keeps SIGHUP from ending the process. Tools that rotate logs send it, and systemd would take
+/// that end for a planned stop. Call this inside a runtime.
+pub fn ignore_hangups() -> io::Result<()> {
+    // The handler outlives the stream.
+    signal(SignalKind::hangup()).map(drop)
+}
+
 /// Every node serves the page. A batcher's outlives the death of a leader.
 pub fn announce_page(membership: &Membership) {
     if let Some(batcher) = membership.with_role(Role::Batcher).next() {
-        eprintln!("Status page: http://{}/", membership.nodes[&batcher].http);
+        remark!("Status page: http://{}/", membership.nodes[&batcher].http);
     }
 }

@@ -17,12 +17,12 @@ mod machines;
 pub mod mover;
 mod naming;
 pub mod operator;
+mod supervisor;
 pub mod table;
 
 use std::io;
 use std::process::ExitCode;
 
-use anstream::eprintln;
 use clap::{Args, FromArgMatches, Subcommand};
 use gridlog_node::NodeError;
 use gridlog_protocol::StateMachine;
@@ -93,7 +93,7 @@ impl Program {
             Ok(()) => ExitCode::SUCCESS,
             Err(error) if is_closed_output(&error) => ExitCode::FAILURE,
             Err(error) => {
-                eprintln!("error: {}", naming::in_text(&format!("{error:#}")));
+                common::remark!("error: {}", naming::in_text(&format!("{error:#}")));
                 match error.downcast_ref() {
                     Some(NodeError::Removed(_)) => ExitCode::from(common::EXIT_REMOVED),
                     _ => ExitCode::FAILURE,

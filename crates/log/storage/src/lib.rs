@@ -10,5 +10,5 @@ pub mod fs;
 mod votes;
 
 pub use data_dir::{DataDir, DataDirError, Identity};
-pub use fs::{File, Fs, MemFs, RealFs};
+pub use fs::{File, Fs, MemFs, RealFs, make_folder};
 pub use votes::{VoteLog, VoteLogError, VoteLogOptions, VoteLogOwner};

@@ -43,7 +43,8 @@ impl Drop for Folder {
 
 impl Folder {
     pub fn lock(path: &Path) -> Result<Folder, LocalError> {
-        let lock = fs::create_dir_all(path).and_then(|()| File::open(path)).map_err(at(path))?;
+        let lock =
+            gridlog_storage::make_folder(path).and_then(|()| File::open(path)).map_err(at(path))?;
         match lock.try_lock() {
             Ok(()) => Ok(Folder { path: path.into(), lock }),
             Err(TryLockError::WouldBlock) => Err(LocalError::Locked(path.into())),

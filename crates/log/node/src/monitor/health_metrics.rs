@@ -5,6 +5,8 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
+use super::metrics::{encode, escape};
+
 /// A trouble's detail is left out. It changes, and each change would start a new alert.
 pub fn render(health: &Health, nodes_answering: usize) -> String {
     let troubles = Family::<_, Gauge>::default();
@@ -13,8 +15,8 @@ pub fn render(health: &Health, nodes_answering: usize) -> String {
             let labels = [
                 ("kind", kind.to_string()),
                 ("severity", severity.to_string()),
-                ("subject", subject.clone()),
-                ("remedy", remedy.to_string()),
+                ("subject", escape(subject)),
+                ("remedy", escape(remedy)),
             ];
             troubles.get_or_create(&labels).set(1);
         }
@@ -29,5 +31,5 @@ pub fn render(health: &Health, nodes_answering: usize) -> String {
     let help = "0 if all is well, 1 if it needs attention, 2 if it needs it at once";
     registry.register("health", help, gauge(health.severity as usize));
     registry.register("nodes_answering", "Nodes that answered this one", gauge(nodes_answering));
-    super::metrics::encode(&registry)
+    encode(&registry)
 }

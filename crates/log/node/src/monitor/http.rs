@@ -9,6 +9,7 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
+use futures_util::future::select_all;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
@@ -35,7 +36,7 @@ const LOOP_LIMIT: Duration = Duration::from_secs(2);
 
 type Unavailable = (StatusCode, String);
 
-pub async fn serve(listener: TcpListener, overview: Overview, post: Post) {
+pub async fn serve(listeners: Vec<TcpListener>, overview: Overview, post: Post) {
     let router = Router::new()
         .route("/metrics", get(scrape))
         .route("/healthz", get(health))
@@ -45,14 +46,15 @@ pub async fn serve(listener: TcpListener, overview: Overview, post: Post) {
         .route("/cluster", get(cluster).with_state(overview.clone()))
         .route("/cluster/metrics", get(cluster_metrics).with_state(overview))
         .merge(page::router());
-    accept_callers(listener, router, CONNECTION_LIMIT).await;
+    accept_callers(listeners, router, CONNECTION_LIMIT).await;
 }
 
 /// Serves a few callers at a time, each for at most `limit`.
-async fn accept_callers(listener: TcpListener, router: Router, limit: Duration) {
+async fn accept_callers(listeners: Vec<TcpListener>, router: Router, limit: Duration) {
     let room = Arc::new(Semaphore::new(CONNECTIONS));
     while let Ok(seat) = room.clone().acquire_owned().await {
-        let Ok((socket, _)) = listener.accept().await else {
+        let callers = listeners.iter().map(|listener| Box::pin(listener.accept()));
+        let Ok((socket, _)) = select_all(callers).await.0 else {
             sleep(ACCEPT_RETRY).await;
             continue;
         };
@@ -159,7 +161,7 @@ mod tests {
 
         // No connection ever runs out of time, so the check is answered only if others give way.
         let router = Router::new().route("/healthz", get("alive"));
-        tokio::spawn(accept_callers(listener, router, Duration::MAX));
+        tokio::spawn(accept_callers(vec![listener], router, Duration::MAX));
         let response = tokio::task::spawn_blocking(move || {
             let mut response = String::new();
             check.read_to_string(&mut response).map(|_| response)

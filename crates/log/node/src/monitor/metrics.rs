@@ -22,9 +22,14 @@ pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 pub fn render(snapshot: Snapshot) -> String {
     let mut registry =
-        Registry::with_labels([("node".into(), snapshot.member.name.clone().into())].into_iter());
+        Registry::with_labels([("node".into(), escape(&snapshot.member.name).into())].into_iter());
     registry.register_collector(Box::new(snapshot));
     encode(&registry)
+}
+
+/// A label's value as the text format needs it. The library writes values as they are.
+pub fn escape(value: &str) -> String {
+    value.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n")
 }
 
 pub fn encode(registry: &Registry) -> String {
@@ -86,8 +91,9 @@ impl Page<'_> {
         let help = "One for each role that the node hosts.";
         let mut family = self.0.encode_descriptor("gridlog_role", help, None, MetricType::Gauge)?;
         let shard = member.shard.map(|shard| shard.to_string()).unwrap_or_default();
+        let zone = escape(&member.zone);
         for role in &member.roles {
-            let labels = [("role", &*role.to_string()), ("zone", &member.zone), ("shard", &shard)];
+            let labels = [("role", &*role.to_string()), ("zone", &zone), ("shard", &shard)];
             ConstGauge::new(1i64).encode(family.encode_family(&labels)?)?;
         }
         Ok(())

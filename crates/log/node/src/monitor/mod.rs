@@ -34,18 +34,18 @@ pub fn is_stop_requested() -> bool {
 
 pub fn spawn(
     runtime: Runtime,
-    listener: std::net::TcpListener,
+    listeners: Vec<std::net::TcpListener>,
     cluster: Cluster,
     tls: Option<Tls>,
     post: Post,
 ) -> io::Result<()> {
-    listener.set_nonblocking(true)?;
     let entered = runtime.enter();
-    runtime.spawn(http::serve(
-        TcpListener::from_std(listener)?,
-        Overview::new(cluster),
-        post.clone(),
-    ));
+    let adopt = |listener: std::net::TcpListener| {
+        listener.set_nonblocking(true)?;
+        TcpListener::from_std(listener)
+    };
+    let listeners = listeners.into_iter().map(adopt).collect::<io::Result<_>>()?;
+    runtime.spawn(http::serve(listeners, Overview::new(cluster), post.clone()));
     if let Some(tls) = tls {
         runtime.spawn(follow_renewals(tls));
     }

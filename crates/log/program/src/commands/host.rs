@@ -1,20 +1,19 @@
+use std::ffi::OsString;
 use std::fs::{self, File};
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
-use std::pin::pin;
-use std::process::Command;
-use std::time::Duration;
 
-use anstream::{eprintln, println};
 use anyhow::{Context, bail, ensure};
+use gridlog_cluster::Config;
 use gridlog_cluster::hosts::split_address;
-use gridlog_cluster::{Config, Process, open_log, terminate};
 use gridlog_node::{NodeError, Options};
 use gridlog_protocol::{Member, Role};
+use gridlog_storage::make_folder;
 
-use crate::common::{ConfigPath, EXIT_REMOVED, block_on, interrupted};
+use crate::common::{ConfigPath, block_on, remark};
 use crate::machines::Machines;
+use crate::supervisor::Supervisor;
 
-const POLL: Duration = Duration::from_secs(1);
 /// This file is in the machine's folder from when `--format` begins until the nodes first start.
 /// While it is, the command may be repeated, and formats the acceptors that are left.
 const UNFINISHED_FORMAT: &str = "format-unfinished";
@@ -23,7 +22,7 @@ const UNFINISHED_FORMAT: &str = "format-unfinished";
 ///
 /// Each is its own process, with its data in DIR/NAME and its log in DIR/NAME.log. One that dies or
 /// is stopped is started again, unless it has been removed. SIGINT or SIGTERM to this command stops
-/// them all.
+/// them all, and SIGHUP is ignored.
 #[derive(clap::Args)]
 pub struct Args {
     /// This machine, as the hosts file named it [default: its host name]
@@ -38,6 +37,9 @@ pub struct Args {
     /// Refuse --format. A service passes this, because it runs again after a disk is replaced
     #[arg(long, conflicts_with = "format")]
     never_format: bool,
+    /// Have its nodes listen on this IP address, each at its own ports. 0.0.0.0 is every interface
+    #[arg(long, value_name = "IP")]
+    interface: Option<IpAddr>,
     /// More arguments for each `gridlog node`, such as --insecure
     #[arg(last = true)]
     node_args: Vec<String>,
@@ -47,15 +49,23 @@ pub fn run(args: Args, path: &ConfigPath, machines: &Machines) -> anyhow::Result
     let config = path.load()?;
     machines.find(config.machine)?;
     let members = members_on(&config, args.host.as_deref())?;
-    fs::create_dir_all(&args.data)
-        .with_context(|| format!("cannot make {}", args.data.display()))?;
+    let names_a_port =
+        |arg: &String| matches!(arg.split('=').next(), Some("--listen" | "--http-listen"));
+    ensure!(
+        members.len() == 1 || !args.node_args.iter().any(names_a_port),
+        "--listen and --http-listen would give every node the same port; use --interface"
+    );
+    make_folder(&args.data).with_context(|| format!("cannot make {}", args.data.display()))?;
 
     if args.format {
         format_acceptors(&config, &members, &args.data)?;
     }
     end_formatting(&args.data)?;
-    let launcher = Launcher { program: std::env::current_exe()?, config: path.path(), args: &args };
-    block_on(launcher.keep_running(members.iter().map(|member| member.name.as_str())))
+    let mut node_args = vec![OsString::from("--config"), path.path().into()];
+    node_args.extend(args.interface.map(|ip| format!("--interface={ip}").into()));
+    node_args.extend(args.node_args.into_iter().map(OsString::from));
+    let supervisor = Supervisor::new(args.data, node_args)?;
+    block_on(supervisor.keep_running(members.iter().map(|member| member.name.as_str())))
 }
 
 fn format_acceptors(config: &Config, members: &[&Member], data: &Path) -> anyhow::Result<()> {
@@ -63,7 +73,7 @@ fn format_acceptors(config: &Config, members: &[&Member], data: &Path) -> anyhow
     let acceptors = members.iter().filter(|member| member.roles.contains(&Role::Acceptor));
     let acceptors: Vec<_> = acceptors.map(options_of).collect();
     if acceptors.is_empty() {
-        eprintln!("this machine has no acceptor, so --format does nothing; leave it out");
+        remark!("this machine has no acceptor, so --format does nothing; leave it out");
         return Ok(());
     }
     let marker = data.join(UNFINISHED_FORMAT);
@@ -116,49 +126,4 @@ pub fn members_on<'a>(config: &'a Config, host: Option<&str>) -> anyhow::Result<
          as the hosts file had it"
     );
     Ok(members)
-}
-
-struct Launcher<'a> {
-    program: PathBuf,
-    config: PathBuf,
-    args: &'a Args,
-}
-
-impl Launcher<'_> {
-    async fn keep_running(&self, names: impl Iterator<Item = &str>) -> anyhow::Result<()> {
-        let mut interrupted = pin!(interrupted()?);
-        let started = names.map(|name| Ok((name, self.start(name)?)));
-        let mut nodes = started.collect::<anyhow::Result<Vec<_>>>()?;
-        while !nodes.is_empty() && tokio::time::timeout(POLL, &mut interrupted).await.is_err() {
-            for (name, mut process) in std::mem::take(&mut nodes) {
-                match process.exit_status() {
-                    None => nodes.push((name, process)),
-                    Some(exit) if exit.code() == Some(EXIT_REMOVED.into()) => {
-                        eprintln!("{name} has been removed from the cluster, and stays down");
-                    }
-                    Some(exit) => {
-                        match exit.success() {
-                            true => eprintln!("{name} was stopped; stop the host to keep it down"),
-                            false => eprintln!("{name} died ({exit}); see its log"),
-                        }
-                        nodes.push((name, self.start(name)?));
-                    }
-                }
-            }
-        }
-        terminate(nodes.into_iter().map(|(_, process)| process).collect());
-        Ok(())
-    }
-
-    fn start(&self, name: &str) -> anyhow::Result<Process> {
-        let log = self.args.data.join(format!("{name}.log"));
-        let log = open_log(&log)?;
-        let mut command = Command::new(&self.program);
-        command.args(["node", "--name", name, "--config"]).arg(&self.config);
-        command.arg("--data").arg(self.args.data.join(name));
-        command.args(&self.args.node_args);
-        let process = Process::spawn(command, log)?;
-        println!("started {name} as process {}", process.pid());
-        Ok(process)
-    }
 }

@@ -1,16 +1,16 @@
 //! `gridlog node` and `gridlog format`
 
 use std::convert::Infallible;
+use std::net::IpAddr;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
 use std::{env, io};
 
-use anstream::eprintln;
 use gridlog_cluster::Config;
 use gridlog_node::{FirstStart, NodeError, Options};
 
-use crate::common::ConfigPath;
+use crate::common::{ConfigPath, remark};
 use crate::logging::Logging;
 use crate::machines::Machines;
 
@@ -28,6 +28,9 @@ pub struct Args {
     /// The same, for metrics and health checks
     #[arg(long, value_name = "HOST:PORT")]
     http_listen: Option<String>,
+    /// Listen on this IP address, at the ports in the membership. 0.0.0.0 is every interface
+    #[arg(long, env = "GRIDLOG_INTERFACE", value_name = "IP")]
+    interface: Option<IpAddr>,
     /// Give your word that this disk was not restored from an older copy
     ///
     /// This is `gridlog vouch`, given at the start: an acceptor then counts in elections before it
@@ -83,6 +86,7 @@ pub fn run(args: Args, config: &ConfigPath, machines: &Machines) -> anyhow::Resu
     let options = Options {
         listen: args.listen,
         http_listen: args.http_listen,
+        interface: args.interface,
         trust_disk: args.trust_disk,
         is_only_copy: args.only_copy,
         insecure: args.insecure,
@@ -91,9 +95,9 @@ pub fn run(args: Args, config: &ConfigPath, machines: &Machines) -> anyhow::Resu
     };
     let outcome = machines.find(config.machine)?.run_node(&config, options);
     if let Err(error @ NodeError::MustRestart(_)) = &outcome {
-        eprintln!("{error}; check the disk");
+        remark!("{error}; check the disk");
         let Err(cause) = restart();
-        eprintln!("cannot restart the node: {cause}");
+        remark!("cannot restart the node: {cause}");
     }
     Ok(outcome?)
 }
@@ -122,7 +126,7 @@ pub fn format_node(config: &Config, options: &Options) -> anyhow::Result<()> {
         FirstStart::Late => "its peers confirm that it has never run",
         FirstStart::Assumed => "no running node could confirm that it has never run",
     };
-    eprintln!("formatted {}; {grounds}", options.name);
+    remark!("formatted {}; {grounds}", options.name);
     Ok(())
 }
 

@@ -4,14 +4,13 @@ use std::pin::pin;
 use std::process::ExitStatus;
 use std::time::{Duration, SystemTime};
 
-use anstream::{eprintln, println};
 use anyhow::ensure;
 use gridlog_cluster::{Config, FIRST_EPHEMERAL_PORT, Layout, LocalCluster, LocalError};
 use gridlog_log_client::admin::health::Health;
 use gridlog_log_client::{Cluster, admin};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::common::{DEFAULT_DIR, EXIT_REMOVED, announce_page, block_on, interrupted};
+use crate::common::{DEFAULT_DIR, EXIT_REMOVED, announce_page, block_on, interrupted, remark, say};
 use crate::machines::Machines;
 use crate::naming;
 
@@ -47,7 +46,7 @@ pub struct Args {
 pub fn run(args: Args, machines: &Machines) -> anyhow::Result<()> {
     let machine = machines.find(args.layout.machine.unwrap_or(machines.default_id()))?.id();
     if args.base_port.is_some_and(|port| port >= FIRST_EPHEMERAL_PORT) {
-        eprintln!(
+        remark!(
             "warning: while this cluster is stopped, other programs' connections may take its \
              ports; a --base-port below {FIRST_EPHEMERAL_PORT} avoids that"
         );
@@ -67,13 +66,13 @@ pub fn run(args: Args, machines: &Machines) -> anyhow::Result<()> {
             "no node in {} has a loopback address; start those with `gridlog host` or `gridlog node`",
             config.display()
         );
-        eprintln!("starting {nodes} nodes in {}", args.dir.display());
+        remark!("starting {nodes} nodes in {}", args.dir.display());
         start_nodes(&mut local, &cluster).await?;
         announce_page(local.membership());
 
         let announce = async {
             wait_ready(&cluster).await;
-            println!("ready: {nodes} nodes; use them with --config {}", config.display());
+            _ = say!("ready: {nodes} nodes; use them with --config {}", config.display());
             Ok(())
         };
         let mut keeper = Keeper { local, restart: args.restart, dead: BTreeMap::new() };
@@ -81,7 +80,7 @@ pub fn run(args: Args, machines: &Machines) -> anyhow::Result<()> {
             () = &mut interrupted => Ok(()),
             failed = async { tokio::try_join!(announce, keeper.watch(&cluster)) } => failed.map(drop),
         };
-        eprintln!("stopping");
+        remark!("stopping");
         keeper.local.stop_all();
         outcome
     })
@@ -117,10 +116,10 @@ fn was_removed(status: ExitStatus) -> bool {
 
 async fn wait_ready(cluster: &Cluster) {
     while admin::wait_ready(cluster, READY_REPORT).await.is_err() {
-        eprintln!("not serving yet");
+        remark!("not serving yet");
         let Ok(survey) = admin::status(cluster).await else { continue };
         for trouble in Health::of(&survey, SystemTime::now()).troubles {
-            eprintln!("  {}", super::health::headline(&trouble));
+            remark!("  {}", super::health::headline(&trouble));
         }
     }
 }
@@ -147,14 +146,14 @@ impl Keeper {
                 changes
                     .stopped
                     .iter()
-                    .for_each(|name| eprintln!("stopped {name}, as the membership says"));
+                    .for_each(|name| remark!("stopped {name}, as the membership says"));
                 changes
                     .started
                     .iter()
-                    .for_each(|name| eprintln!("started {name}, as the membership says"));
+                    .for_each(|name| remark!("started {name}, as the membership says"));
             }
             exited.into_iter().for_each(|(name, status)| self.mourn(name, status));
-            self.revive()?;
+            self.revive();
         }
     }
 
@@ -166,28 +165,30 @@ impl Keeper {
         if !self.is_wanted(&name) || was_removed(status) {
             return;
         }
-        eprintln!("{name} died ({status}); its log is {}", self.local.log_path(&name).display());
+        remark!("{name} died ({status}); its log is {}", self.local.log_path(&name).display());
         if self.restart {
             self.dead.insert(name, Instant::now());
         } else {
             let (config, data) = (self.local.config_path(), self.local.data_dir(&name));
             let (config, data) = (config.display(), data.display());
-            eprintln!(
+            remark!(
                 "  bring it back with: {} node --config {config} --name {name} --data {data}",
                 naming::name()
             );
         }
     }
 
-    fn revive(&mut self) -> anyhow::Result<()> {
+    fn revive(&mut self) {
         let due: Vec<_> =
             self.dead.extract_if(.., |_, died| died.elapsed() >= RESTART_DELAY).collect();
         for (name, _) in due {
             if self.is_wanted(&name) {
-                eprintln!("restarting {name}");
-                self.local.start(&name)?;
+                remark!("restarting {name}");
+                if let Err(error) = self.local.start(&name) {
+                    remark!("cannot restart {name}, and will try again: {error}");
+                    self.dead.insert(name, Instant::now());
+                }
             }
         }
-        Ok(())
     }
 }

@@ -9,7 +9,7 @@ use std::{io, thread};
 
 pub use memory::{MemFile, MemFs, PageFault, Snapshot};
 pub use reader::Reader;
-pub use real::{RealFile, RealFs};
+pub use real::{RealFile, RealFs, make_folder};
 pub use retry::{RetryingReader, read_around_errors, read_with_retries};
 
 /// One folder. Clones refer to the same one.

@@ -58,12 +58,33 @@ impl Pauses {
     }
 }
 
+/// Makes a folder and those above it, with the usual permissions.
+pub fn make_folder(path: &Path) -> io::Result<()> {
+    create_folders(&mut fs::DirBuilder::new(), path)
+}
+
+/// A link to a disk that is not mounted fails as "File exists", so this names the link's target.
+fn create_folders(builder: &mut fs::DirBuilder, path: &Path) -> io::Result<()> {
+    builder.recursive(true).create(path).map_err(|error| {
+        let missing =
+            path.ancestors().map(|it| it.components().as_path()).filter(|it| !it.exists());
+        match missing.filter_map(|link| Some((link, link.read_link().ok()?))).next() {
+            None => error,
+            Some((link, target)) => io::Error::other(format!(
+                "{} is a link to {}, which does not exist; mount that disk, or make that folder",
+                link.display(),
+                target.display()
+            )),
+        }
+    })
+}
+
 impl RealFs {
     /// The folder at `path`, durably made for its owner alone if it is missing.
     pub fn new(path: impl AsRef<Path>) -> io::Result<RealFs> {
         let path = std::path::absolute(path)?;
         let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+        create_folders(fs::DirBuilder::new().mode(0o700), &path)?;
         for parent in path.ancestors().skip(1).take(missing) {
             fs::File::open(parent)?.sync_all()?;
         }

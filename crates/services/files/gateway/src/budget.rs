@@ -10,10 +10,15 @@ use parking_lot::Mutex;
 const BYTES_PER_NAME: usize = 512 << 20;
 /// A name may hold no more of this than is still free, which always leaves some for a newcomer.
 const BYTES_OF_ALL_NAMES: usize = 2 << 30;
+/// On a small machine the pool is a quarter of the memory, but a name can always send a whole import.
+const LEAST_BYTES_OF_ALL_NAMES: usize = 64 << 20;
 
 /// What all the names of a gateway hold. Clones share it.
-#[derive(Clone, Default)]
-pub struct Pool(Arc<Mutex<usize>>);
+#[derive(Clone)]
+pub struct Pool {
+    held_bytes: Arc<Mutex<usize>>,
+    limit_bytes: usize,
+}
 
 /// One name's budget. Clones share it.
 ///
@@ -30,7 +35,19 @@ pub struct Reservation {
     bytes: usize,
 }
 
+impl Default for Pool {
+    fn default() -> Pool {
+        Pool::within(gridlog_cluster::memory_in_force())
+    }
+}
+
 impl Pool {
+    fn within(memory_bytes: u64) -> Pool {
+        let fitting = usize::try_from(memory_bytes / 4).unwrap_or(usize::MAX);
+        let limit_bytes = fitting.clamp(LEAST_BYTES_OF_ALL_NAMES, BYTES_OF_ALL_NAMES);
+        Pool { held_bytes: Arc::default(), limit_bytes }
+    }
+
     pub fn budget_for_a_name(&self) -> Budget {
         Budget { held_bytes: Arc::default(), pool: self.clone() }
     }
@@ -44,14 +61,14 @@ impl Budget {
 
     /// Whether half of the budget, and of the pool, would still be free without this much.
     pub fn has_spare(&self, bytes: usize) -> bool {
-        self.held_bytes.load(Relaxed) + bytes <= BYTES_PER_NAME / 2
-            && *self.pool.0.lock() + bytes <= BYTES_OF_ALL_NAMES / 2
+        self.held_bytes.load(Relaxed) + bytes <= BYTES_PER_NAME.min(self.pool.limit_bytes / 2) / 2
+            && *self.pool.held_bytes.lock() + bytes <= self.pool.limit_bytes / 2
     }
 
     pub fn reserve(&self, bytes: usize) -> Result<Reservation, Failure> {
-        let mut all_bytes = self.pool.0.lock();
+        let mut all_bytes = self.pool.held_bytes.lock();
         let held_bytes = self.held_bytes.load(Relaxed) + bytes;
-        if held_bytes > BYTES_PER_NAME || held_bytes + *all_bytes + bytes > BYTES_OF_ALL_NAMES {
+        if held_bytes > BYTES_PER_NAME || held_bytes + *all_bytes + bytes > self.pool.limit_bytes {
             return Err(Failure::Overloaded);
         }
         *all_bytes += bytes;
@@ -73,7 +90,7 @@ impl Reservation {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        let mut all_bytes = self.budget.pool.0.lock();
+        let mut all_bytes = self.budget.pool.held_bytes.lock();
         *all_bytes -= self.bytes;
         self.budget.held_bytes.fetch_sub(self.bytes, Relaxed);
     }
@@ -92,8 +109,14 @@ mod tests {
     }
 
     #[test]
+    fn a_name_takes_less_in_a_small_container() {
+        let most = |mib: u64| all_that_it_can_take(&Pool::within(mib << 20).budget_for_a_name());
+        assert_eq!([128, 1024, 65_536].map(|mib| most(mib).bytes() / MIB), [32, 128, 512]);
+    }
+
+    #[test]
     fn greedy_names_together_stay_within_the_pool_and_leave_room_for_a_newcomer() {
-        let pool = Pool::default();
+        let pool = Pool::within(u64::MAX);
         let greedy =
             Vec::from_iter((0..12).map(|_| all_that_it_can_take(&pool.budget_for_a_name())));
         assert_eq!(greedy[0].bytes(), BYTES_PER_NAME);
@@ -103,6 +126,6 @@ mod tests {
 
         drop(greedy);
         assert_eq!(all_that_it_can_take(&newcomer).bytes(), BYTES_PER_NAME);
-        assert_eq!(*pool.0.lock(), 0);
+        assert_eq!(*pool.held_bytes.lock(), 0);
     }
 }

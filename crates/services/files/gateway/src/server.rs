@@ -8,6 +8,7 @@ use std::time::Duration;
 use axum::middleware::{from_fn, from_fn_with_state};
 use futures_util::{Stream, future, stream};
 use gridlog_client::{Cluster, admin};
+use gridlog_cluster::hosts::names_loopback;
 use gridlog_cluster::{Config, certificates, raise_file_limit, stock};
 use gridlog_protocol::{ClusterId, MachineMismatch};
 use gridlog_transport::tls::{Kind, Tls, TlsError, TlsFiles};
@@ -76,6 +77,14 @@ impl Gateway {
         let address = listener.local_addr().map_err(deaf)?;
         if tls.is_none() && !address.ip().is_loopback() && !options.insecure {
             return Err(GatewayError::Insecure(address));
+        }
+        let asked = &options.listen;
+        let is_deliberate = asked.parse::<SocketAddr>().is_ok() || names_loopback(asked);
+        if address.ip().is_loopback() && !is_deliberate {
+            tracing::warn!(
+                "{asked} is the loopback address {address} here, so no other machine can reach this \
+                 gateway. If one should, give --listen an IP address, such as 0.0.0.0"
+            );
         }
         let cluster = Cluster::with_tls(config, tls.clone());
         Ok(Gateway { listener, address, cluster, id: config.cluster, tls })

@@ -1,0 +1,124 @@
+//! `gridlog host` and its nodes, on machines where something else is amiss.
+
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::os::unix::fs::symlink;
+use std::process::Stdio;
+use std::sync::Arc;
+
+use gridlog_cluster::{Config, Layout, LocalCluster, Ports};
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::harness::{Process, Shell, Watched, eventually, pid_of};
+
+const HOST: &str = "host --host 127.0.0.1 --data data";
+
+/// A shell with the configuration of a small cluster that has never run.
+fn configured(adjust: impl FnOnce(&mut Config)) -> (Shell, Ports) {
+    let layout = Layout { plain: true, ..Layout::default() };
+    let (shell, (mut config, ports)) = (Shell::new(), LocalCluster::plan(&layout, None).unwrap());
+    adjust(&mut config);
+    fs::create_dir(shell.path("gridlog-data")).unwrap();
+    config.save(&shell.path("gridlog-data/cluster.toml")).unwrap();
+    (shell, ports)
+}
+
+fn start_host(shell: &Shell, flags: &str, output: impl Fn() -> Stdio) -> Process {
+    let mut command = shell.command(&format!("{HOST} --format {flags}"));
+    let host = Process(command.stdout(output()).stderr(output()).spawn().unwrap());
+    shell.run("mkdir /acme --timeout 60");
+    host
+}
+
+fn running_pid(shell: &Shell, name: &str) -> Pid {
+    let mut node = None;
+    eventually("the node is up", || node.insert(shell.node(name))["up"] == true);
+    pid_of(&node.unwrap())
+}
+
+fn kill_and_see_it_return(shell: &Shell, name: &str) {
+    let pid = running_pid(shell, name);
+    let old = Watched::new(pid);
+    kill_process(pid, Signal::KILL).unwrap();
+    eventually("the node has died", || !old.is_running());
+    running_pid(shell, name);
+}
+
+fn metrics(address: &str) -> String {
+    let (mut socket, mut page) = (TcpStream::connect(address).unwrap(), String::new());
+    socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+    socket.read_to_string(&mut page).unwrap();
+    page
+}
+
+#[test]
+fn a_host_outlasts_a_full_disk_a_hangup_and_a_log_that_cannot_be_opened() {
+    let (shell, _ports) = configured(|_| ());
+    let full = || File::options().write(true).open("/dev/full").unwrap().into();
+    let mut host = start_host(&shell, "", full);
+    let bystander = running_pid(&shell, "node-1");
+    kill_process(Pid::from_child(&host.0), Signal::HUP).unwrap();
+    kill_process(bystander, Signal::HUP).unwrap();
+
+    fs::remove_file(shell.path("data/node-0.log")).unwrap();
+    fs::create_dir(shell.path("data/node-0.log")).unwrap();
+    kill_and_see_it_return(&shell, "node-0");
+    assert_eq!(running_pid(&shell, "node-1"), bystander);
+    kill_process(Pid::from_child(&host.0), Signal::TERM).unwrap();
+    assert!(host.0.wait().unwrap().success());
+}
+
+#[test]
+fn a_host_restarts_a_node_while_nobody_reads_its_output() {
+    let (shell, _ports) = configured(|_| ());
+    let (_unread, output) = std::io::pipe().unwrap();
+    let mut filler = output.try_clone().unwrap();
+    let _host = start_host(&shell, "", || output.try_clone().unwrap().into());
+    std::thread::spawn(move || while filler.write_all(&[0]).is_ok() {});
+    kill_and_see_it_return(&shell, "node-0");
+    kill_and_see_it_return(&shell, "node-0");
+}
+
+#[test]
+fn a_host_gives_its_nodes_an_interface_and_never_one_port() {
+    let (shell, _ports) = configured(|_| ());
+    shell.fail(&format!("{HOST} -- --listen 127.0.0.1:1"), "use --interface");
+    shell.fail("node --name node-0 --data exposed --interface 0.0.0.0", "--insecure");
+    let _host = start_host(&shell, "--interface 127.0.78.1", Stdio::null);
+    running_pid(&shell, "node-0");
+    let node = shell.node("node-0");
+    let moved = |key: &str| node[key].as_str().unwrap().replace("127.0.0.1", "127.0.78.1");
+    TcpStream::connect(moved("address")).unwrap();
+    assert!(metrics(&moved("http")).contains("gridlog_ready"));
+    TcpStream::connect(moved("address").replace(".78.", ".79.")).unwrap_err();
+}
+
+#[test]
+fn a_zone_with_quotation_marks_leaves_the_metrics_valid() {
+    let (shell, _ports) = configured(|config| {
+        let nodes = Arc::make_mut(&mut config.first).nodes.values_mut();
+        nodes.for_each(|it| it.zone = r#"rack "B\""#.into());
+    });
+    let _host = start_host(&shell, "", Stdio::null);
+    running_pid(&shell, "node-0");
+    let page = metrics(shell.node("node-0")["http"].as_str().unwrap());
+    assert!(page.contains(r#"zone="rack \"B\\\"""#), "{page}");
+}
+
+#[test]
+fn a_link_to_a_disk_that_is_not_mounted_is_named() {
+    let (shell, _ports) = configured(|_| ());
+    symlink("unmounted/gridlog", shell.path("data")).unwrap();
+    let lines =
+        ["node --name node-0 --data data/", "format --name node-0 --data data/a", "up --dir data"];
+    for line in lines.into_iter().chain([HOST]) {
+        shell.fail(line, "data is a link to unmounted/gridlog");
+    }
+}
+
+#[test]
+fn the_service_outlasts_a_node_that_is_killed_for_its_memory() {
+    let unit = include_str!("../../../../deploy/systemd/gridlog.service");
+    assert!(unit.lines().any(|line| line == "OOMPolicy=continue"));
+}
