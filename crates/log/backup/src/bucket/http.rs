@@ -83,11 +83,15 @@ impl HttpService for Client {
             }
             let stalled = async { while timeout(self.stall, moves.changed()).await.is_ok() {} };
             tokio::select! {
-                outcome = exchange(request, &progress) => return outcome.map_err(classify),
+                outcome = exchange(request, &progress) => match outcome {
+                    // An address that drops packets is a stall too, and not worth ten more waits.
+                    Err(error) if error.is_connect() && error.is_timeout() => {}
+                    outcome => return outcome.map_err(classify),
+                },
                 () = stalled => {}
             }
         }
-        let why = format!("the store took and gave nothing for {:?}, twice", self.stall);
+        let why = "the store took and gave nothing, in two long waits";
         Err(HttpError::new(HttpErrorKind::Unknown, io::Error::other(why)))
     }
 }

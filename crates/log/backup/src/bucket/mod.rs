@@ -121,7 +121,7 @@ pub fn remedy(error: &object_store::Error) -> String {
         ),
         (&["peer certificate"], "check AWS_ENDPOINT, or name its authority in SSL_CERT_FILE"),
         (
-            &["HTTP error", "invalid list response"],
+            &["HTTP error", "invalid list response", "404 Not Found"],
             "check the network, AWS_ENDPOINT and AWS_REGION",
         ),
     ];
