@@ -91,7 +91,7 @@ func TestAStreamLastsWhileItsGatewaySpeaksAndNoLonger(t *testing.T) {
 }
 
 func TestMoreWatchesThanAConnectionCarriesLeaveRoomForOtherCalls(t *testing.T) {
-	const count = 1100
+	const count, atOnce = 1100, 50
 	c := startWithoutTLS(t, "", "--plain")
 	files := c.clientWith(gridlog.Config{Gateways: c.addresses, Timeout: long})
 	ctx, cancel := context.WithTimeout(t.Context(), 2*long)
@@ -99,13 +99,17 @@ func TestMoreWatchesThanAConnectionCarriesLeaveRoomForOtherCalls(t *testing.T) {
 	start := must(files.Watch(ctx, "/acme"))(t).Position()
 	must(files.Create(ctx, "/acme/first", none))(t)
 	seen := make(chan error, 3*count)
-	for range count {
-		go func() {
-			for _, err := range files.Resume("/acme", start).Changes(ctx) {
-				seen <- err
-			}
-		}()
-		check(t, <-seen)
+	for range count / atOnce {
+		for range atOnce {
+			go func() {
+				for _, err := range files.Resume("/acme", start).Changes(ctx) {
+					seen <- err
+				}
+			}()
+		}
+		for range atOnce {
+			check(t, <-seen)
+		}
 	}
 	must(files.Create(ctx, "/acme/second", none))(t)
 	for range count {

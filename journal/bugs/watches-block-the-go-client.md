@@ -1,6 +1,6 @@
 # watches-block-the-go-client
 
-**How it showed.** With 1,024 watches, a Go client's writes timed out as `unavailable` while the cluster was well. The Python client had the same design.
+**How it showed.** With 1,024 watches, a Go client's writes timed out as `unavailable` while the cluster was well. The Python client shared a connection too, but got past 1,100 watches, since it dials again after a health check that fails. So its test looks at which channel each stream is on.
 
 **Cause.** Watches and short calls shared one connection, on which a gateway allows 1,024 streams.
 

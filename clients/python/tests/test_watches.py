@@ -74,11 +74,24 @@ def test_a_stream_lasts_while_its_gateway_speaks_and_no_longer(cluster, files, m
     assert next(changes).path == "/acme/later"
 
 
-def test_more_watches_than_a_connection_carries_leave_room_for_other_calls(new_cluster):
+def test_more_watches_than_a_connection_carries_leave_room_for_other_calls(
+    new_cluster, monkeypatch
+):
+    send, channels = Gateway.send, []
+
+    def recorded(gateway, *call):
+        stream, link = send(gateway, *call)
+        assert link.stub is not gateway.stub
+        channels.append(link.channel)
+        return stream, link
+
+    monkeypatch.setattr(Gateway, "send", recorded)
+    monkeypatch.setattr("gridlog._gateways.WATCHES_ON_A_CHANNEL", 4)
     with gridlog.Client(new_cluster("--plain").addresses, timeout=LONG) as files:
         start = files.watch("/acme").position
         files.create("/acme/first")
-        streams = [iter(files.watch("/acme", after=start)) for _ in range(1100)]
+        streams = [iter(files.watch("/acme", after=start)) for _ in range(10)]
         assert {next(stream).path for stream in streams} == {"/acme/first"}
         files.create("/acme/second")
         assert {next(stream).path for stream in streams} == {"/acme/second"}
+    assert max(map(channels.count, set(channels))) <= 4
