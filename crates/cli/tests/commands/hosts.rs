@@ -20,7 +20,7 @@ fn configured(adjust: impl FnOnce(&mut Config)) -> (Shell, Ports) {
     let (shell, (mut config, ports)) = (Shell::new(), LocalCluster::plan(&layout, None).unwrap());
     adjust(&mut config);
     fs::create_dir(shell.path("gridlog-data")).unwrap();
-    config.save(&shell.path("gridlog-data/cluster.toml")).unwrap();
+    config.save(shell.path("gridlog-data/cluster.toml")).unwrap();
     (shell, ports)
 }
 
