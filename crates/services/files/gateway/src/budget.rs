@@ -10,8 +10,8 @@ use parking_lot::Mutex;
 const BYTES_PER_NAME: usize = 512 << 20;
 /// A name may hold no more of this than is still free, which always leaves some for a newcomer.
 const BYTES_OF_ALL_NAMES: usize = 2 << 30;
-/// On a small machine the pool is a quarter of the memory, but a name can always send a whole import.
-const LEAST_BYTES_OF_ALL_NAMES: usize = 64 << 20;
+/// On a small machine the pool is a quarter of the memory, but it keeps room for one large import.
+const LEAST_BYTES_OF_ALL_NAMES: usize = 128 << 20;
 
 /// What all the names of a gateway hold. Clones share it.
 #[derive(Clone)]
@@ -111,7 +111,7 @@ mod tests {
     #[test]
     fn a_name_takes_less_in_a_small_container() {
         let most = |mib: u64| all_that_it_can_take(&Pool::within(mib << 20).budget_for_a_name());
-        assert_eq!([128, 1024, 65_536].map(|mib| most(mib).bytes() / MIB), [32, 128, 512]);
+        assert_eq!([128, 1024, 65_536].map(|mib| most(mib).bytes() / MIB), [64, 128, 512]);
     }
 
     #[test]
