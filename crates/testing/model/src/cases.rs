@@ -1,6 +1,7 @@
 //! The scenarios that are checked. Shapes are written rows, columns, `Q`.
 
 use crate::Fault::*;
+use crate::Tolerance::*;
 use crate::{Defence, Fault, Scenario};
 
 const DISKS: &[Fault] = &[OldDisk, RecentDisk, EmptyDisk];
@@ -27,7 +28,34 @@ pub fn quick() -> Vec<(&'static str, Scenario)> {
         ("short-2x2q2", grid(2, 2, 2).short_path()),
         ("short-rejoin-2x1q2", grid(2, 1, 2).short_path().faults(1, ALL).reads()),
         ("short-split-2x1q2", split().reads()),
+        ("shrink-3x1q2", shrink(1, 0).faults(1, &[OldDisk]).reads()),
+        ("shrink-grow-3x1q2", grow(shrink(1, 1), 0).coarse().reads()),
+        ("shrink-forgotten-3x1q2", forgotten(shrink(1, 0).coarse(), &[OldDisk]).reads()),
+        (
+            "shrink-no-revival-3x1q2",
+            two_old_disks().faults_after_the_change().tolerating(PresentGrid),
+        ),
     ]
+}
+
+/// Three rows become two, with so many ballots before and after the change.
+fn shrink(before: usize, after: usize) -> Scenario {
+    Scenario::grid(3, 1, 2).ballots(before).then(&[&[0, 1]], 2, after)
+}
+
+/// The same in each of two columns.
+fn shrink_two_columns(before: usize, after: usize) -> Scenario {
+    Scenario::grid(3, 2, 2).ballots(before).then(&[&[0, 1], &[3, 4]], 2, after).coarse()
+}
+
+/// The unseated acceptor gets its seat back, with the votes that it had.
+fn grow(shrunk: Scenario, ballots: usize) -> Scenario {
+    shrunk.then(&[&[0, 1, 2]], 2, ballots)
+}
+
+/// The unseated acceptor may lose its disk as well as one that kept its seat.
+fn forgotten(shrunk: Scenario, kinds: &'static [Fault]) -> Scenario {
+    shrunk.faults(2, kinds).tolerating(PresentGrid)
 }
 
 /// A column of two becomes two columns of one, in which a single vote chooses.
@@ -65,6 +93,27 @@ pub fn large() -> Vec<(&'static str, Scenario)> {
             "split-2x1q2-to-2x2q2",
             grid(2, 1, 2).then(&[&[0, 2], &[1, 3]], 2, 1).faults(1, &[OldDisk]).reads(),
         ),
+        ("shrink-any-fault-3x1q2", shrink(1, 1).faults(1, ALL).reads()),
+        ("shrink-rivals-3x1q2", shrink(2, 1).coarse().faults(1, &[OldDisk]).reads()),
+        (
+            "shrink-forgotten-rivals-3x1q2",
+            forgotten(shrink(2, 0).coarse(), &[OldDisk, EmptyDisk]).reads(),
+        ),
+        (
+            "shrink-forgotten-rejoin-3x1q2",
+            forgotten(shrink(1, 1).coarse(), &[OldDisk, EmptyDisk]).reads(),
+        ),
+        (
+            "shrink-grow-old-disk-3x1q2",
+            grow(shrink(1, 1), 1).coarse().faults(1, &[OldDisk]).reads(),
+        ),
+        ("shrink-no-revival-at-any-time-3x1q2", two_old_disks().tolerating(PresentGrid)),
+        (
+            "shrink-no-revival-any-disk-3x1q2",
+            forgotten(shrink(2, 0).coarse(), DISKS).faults_after_the_change().reads(),
+        ),
+        ("shrink-3x2q2", shrink_two_columns(1, 1).reads()),
+        ("shrink-old-disk-3x2q2", shrink_two_columns(1, 0).faults(1, &[OldDisk]).reads()),
     ]
 }
 
@@ -88,6 +137,9 @@ pub fn weakened() -> Vec<(Defence, Scenario)> {
         (ElectionOnWriteQuorum, grid(2, 1, 2).faults(1, &[OldDisk])),
         (CopyBeforeVoting, old_disk().reads()),
         (Inheritance, replace()),
+        (Inheritance, shrink(1, 0).reads()),
+        (Inheritance, grow(shrink(1, 1), 0).coarse().reads()),
+        (HeirIsNamed, shrink(1, 0).faults(1, &[OldDisk]).reads()),
         (HeirIsNamed, replace().faults(1, &[OldDisk])),
         (KeeperIsNamed, grid(2, 1, 2).then(&[&[0, 2]], 2, 1).faults(1, &[OldDisk]).reads()),
         (ReadNamesItsEpoch, grid(3, 1, 2).ballots(1).then(&[&[0, 3, 4]], 2, 1).reads()),
@@ -97,5 +149,23 @@ pub fn weakened() -> Vec<(Defence, Scenario)> {
         (ReplicaCountsOneBallot, grid(3, 1, 2).short_path()),
         (ReplicaCountsOneColumn, grid(2, 2, 2).short_path()),
         (ReplicaCountsOneEpoch, grid(3, 1, 2).short_path().then(&[&[0]], 1, 1)),
+    ]
+}
+
+fn two_old_disks() -> Scenario {
+    shrink(2, 0).coarse().faults(2, &[OldDisk])
+}
+
+/// One more bad disk than a shrinking grid tolerates. This shows that the bound is tight.
+pub fn beyond_tolerance() -> Vec<(&'static str, Scenario)> {
+    vec![("too-many-keepers-3x1q2", two_old_disks().faults_after_the_change().tolerating(NoGrid))]
+}
+
+/// These break a promise too, but only after a longer search.
+pub fn large_broken() -> Vec<(&'static str, Scenario)> {
+    let uncopied = shrink_two_columns(1, 0).reads().without(Defence::Inheritance);
+    vec![
+        ("too-many-before-saving-3x1q2", two_old_disks().tolerating(LaterGrids)),
+        ("shrink-uncopied-3x2q2", uncopied),
     ]
 }

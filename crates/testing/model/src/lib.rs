@@ -23,5 +23,5 @@ mod state;
 mod system;
 mod voting;
 
-pub use scenario::{Defence, Fault, Scenario};
+pub use scenario::{Defence, Fault, Scenario, Tolerance};
 pub use system::{Action, Goal, Promise, Report};

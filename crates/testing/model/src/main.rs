@@ -40,6 +40,10 @@ fn main() -> ExitCode {
         let it = it.without(defence);
         run(&format!("without {defence:?}"), false, &|| describe(it.check(threads)));
     }
+    let large_broken = cases::large_broken().into_iter().filter(|_| large);
+    for (name, it) in cases::beyond_tolerance().into_iter().chain(large_broken) {
+        run(name, false, &|| describe(it.check(threads)));
+    }
     for (name, it) in twins::quick().into_iter().chain(twins::large().into_iter().filter(|_| large))
     {
         run(name, true, &|| describe(it.check(threads)));

@@ -10,7 +10,7 @@ impl Scenario {
     pub(crate) fn begin_read(&self, state: &mut State, epoch: Epoch) -> Option<()> {
         let owed = state.log();
         let can_go_wrong = owed.iter().any(Option::is_some) || !self.has(Defence::ReadAsksAfresh);
-        only_if(state.read.is_none() && can_go_wrong && (epoch == 0 || state.ending().is_some()))?;
+        only_if(state.read.is_none() && can_go_wrong && state.start(epoch).is_some())?;
         state.read =
             Some(Read { epoch, owed, answered: Set::default(), highest: Default::default() });
         Some(())
@@ -44,22 +44,19 @@ impl Scenario {
     }
 
     fn judge(&self, state: &State, read: &Read) -> Option<Promise> {
-        let end = state.ending().map(|(slot, _)| slot);
+        let end = state.ending(read.epoch).map(|(slot, _)| slot);
         let voted = read.highest.iter().rposition(Option::is_some);
-        let watermark = if read.epoch == 0 { voted } else { voted.max(end) };
+        let watermark = voted.max(state.start(read.epoch)?.checked_sub(1));
         // A replica that reaches such a watermark has seen the epoch end.
-        let sent_back = read.epoch == 0
-            && end.is_some()
-            && watermark >= end
-            && self.has(Defence::ReadNamesItsEpoch);
+        let sent_back = end.is_some() && watermark >= end && self.has(Defence::ReadNamesItsEpoch);
         if !sent_back && watermark < read.owed.iter().rposition(Option::is_some) {
             return Some(Promise::ReadsSeeEarlierWrites);
         }
         // The old grid knows nothing past its end. The new one is given that last slot again, with
         // a value that is fixed already, and the model leaves that out.
-        let is_held = |slot| match read.epoch {
-            0 => end.is_none_or(|end| slot <= end),
-            _ => Some(slot) != end,
+        let is_held = |slot| {
+            let is_ending = |epoch| state.ending(epoch).is_some_and(|(end, _)| end == slot);
+            end.is_none_or(|end| slot <= end) && !(0..read.epoch).any(is_ending)
         };
         let is_wrong = |slot: usize| {
             read.owed[slot].is_some()

@@ -4,11 +4,11 @@ use gridlog_protocol::NodeId;
 use gridlog_protocol::grid::Standing;
 
 use crate::state::{Acceptor, Ballot, CatchUp, Disk, Inherited, Set, State, Votes, merge, only_if};
-use crate::{Defence, Fault, Scenario};
+use crate::{Defence, Fault, Scenario, Tolerance};
 
 impl Scenario {
     pub(crate) fn strike(&self, state: &mut State, fault: Fault, id: Acceptor) -> Option<()> {
-        only_if(state.faults < self.faults.0)?;
+        only_if(state.faults < self.faults.0 && (!self.strikes_late || state.saved_epoch > 0))?;
         state.faults += 1;
         let acceptor = &mut state.acceptors[id];
         let last_vote = acceptor.disk.votes.iter().flatten().map(|&(ballot, _)| ballot).max();
@@ -19,7 +19,7 @@ impl Scenario {
             }
             Fault::Restart => (Standing::Restarted, None),
             Fault::VouchedRestart => {
-                only_if(acceptor.bad == [false; 2]).map(|()| (Standing::Vouched, None))?
+                only_if(!acceptor.bad.contains(&true)).map(|()| (Standing::Vouched, None))?
             }
             Fault::OldDisk => (Standing::Restarted, Some(Disk::default())),
             Fault::RecentDisk => {
@@ -28,7 +28,8 @@ impl Scenario {
             Fault::EmptyDisk => (Standing::Lost, Some(Disk::default())),
         };
         if let Some(disk) = disk {
-            (acceptor.disk, acceptor.bad) = (disk, [true, self.grids.len() > 1]);
+            acceptor.disk = disk;
+            acceptor.bad[..self.grids.len()].fill(true);
         }
         self.restart(state, id, standing);
         only_if(self.is_within_tolerance(state))
@@ -39,8 +40,8 @@ impl Scenario {
         acceptor.standing =
             if self.has(Defence::StartAsWitness) { standing } else { Standing::Voter };
         acceptor.catch_up = None;
-        if acceptor.inherited == Inherited::ByThisRun {
-            acceptor.inherited = Inherited::ByAnEarlierRun;
+        for inherited in acceptor.inherited.iter_mut().filter(|it| **it == Inherited::ByThisRun) {
+            *inherited = Inherited::ByAnEarlierRun;
         }
         for term in &mut state.terms {
             term.withdraw(id);
@@ -56,7 +57,13 @@ impl Scenario {
     }
 
     fn is_within_tolerance(&self, state: &State) -> bool {
-        self.grids.iter().enumerate().all(|(epoch, grid)| {
+        let first = match self.tolerance {
+            Tolerance::EveryGrid => 0,
+            Tolerance::PresentGrid => state.saved_epoch.into(),
+            Tolerance::LaterGrids => 1,
+            Tolerance::NoGrid => self.grids.len(),
+        };
+        self.grids.iter().enumerate().skip(first).all(|(epoch, grid)| {
             let is_bad = |node: &&NodeId| state.acceptors[node.0 as usize].bad[epoch];
             grid.columns
                 .iter()

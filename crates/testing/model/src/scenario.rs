@@ -2,7 +2,7 @@
 
 use gridlog_protocol::{Grid, NodeId};
 
-use crate::state::{Acceptor, Ballot, Epoch, MAX_ACCEPTORS, MAX_BALLOTS, MAX_SLOTS};
+use crate::state::{Acceptor, Ballot, Epoch, MAX_ACCEPTORS, MAX_BALLOTS, MAX_EPOCHS, MAX_SLOTS};
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -13,13 +13,28 @@ pub struct Scenario {
     pub(crate) slots: usize,
     /// How many faults may happen, and of which kinds.
     pub(crate) faults: (u8, &'static [Fault]),
+    pub(crate) tolerance: Tolerance,
+    /// Whether faults wait until all acceptors of the second grid have saved its epoch.
+    pub(crate) strikes_late: bool,
+    /// Whether some steps are merged. See [`Scenario::coarse`].
+    pub(crate) is_coarse: bool,
     pub(crate) reads: bool,
     pub(crate) short_path: bool,
     pub(crate) missing: Option<Defence>,
 }
 
-/// What may happen to an acceptor. In any column, at most `Q - 1` have lost something and not yet
-/// been let back in.
+/// The grids in whose columns at most `Q - 1` acceptors have lost something and not yet been let back in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tolerance {
+    EveryGrid,
+    /// A grid stops counting once all acceptors of the next one have saved their epoch.
+    PresentGrid,
+    /// The first grid never counts, which is more than the protocol tolerates.
+    LaterGrids,
+    NoGrid,
+}
+
+/// What may happen to an acceptor, within the scenario's [`Tolerance`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
     /// It restarts with its disk intact.
@@ -93,6 +108,9 @@ impl Scenario {
             ballots: vec![0; 2],
             slots: 1,
             faults: (0, &[]),
+            tolerance: Tolerance::EveryGrid,
+            strikes_late: false,
+            is_coarse: false,
             reads: false,
             short_path: false,
             missing: None,
@@ -111,6 +129,20 @@ impl Scenario {
         Scenario { faults: (count, kinds), ..self }
     }
 
+    pub fn tolerating(self, tolerance: Tolerance) -> Scenario {
+        Scenario { tolerance, ..self }
+    }
+
+    pub fn faults_after_the_change(self) -> Scenario {
+        Scenario { strikes_late: true, ..self }
+    }
+
+    /// Makes a large case fit. The first ballot is in office at the start, a ballot sends each slot
+    /// to one column, and an heir copies in one step.
+    pub fn coarse(self) -> Scenario {
+        Scenario { is_coarse: true, ..self }
+    }
+
     pub fn reads(self) -> Scenario {
         Scenario { reads: true, ..self }
     }
@@ -124,8 +156,8 @@ impl Scenario {
     pub fn then(mut self, columns: &[&[u32]], write_quorum: usize, ballots: usize) -> Scenario {
         let columns = columns.iter().map(|column| column.iter().copied().map(NodeId).collect());
         self.grids.push(Grid::new(columns.collect(), write_quorum));
-        self.ballots.extend(vec![1; ballots]);
-        self.slots(2)
+        self.ballots.extend(vec![self.last_epoch(); ballots]);
+        Scenario { slots: self.grids.len(), ..self }
     }
 
     pub fn without(self, defence: Defence) -> Scenario {
@@ -133,12 +165,26 @@ impl Scenario {
     }
 
     pub(crate) fn assert_fits(&self) {
-        assert!(self.acceptors().len() <= MAX_ACCEPTORS && self.grids.len() <= 2);
+        assert!(self.acceptors().len() <= MAX_ACCEPTORS && self.grids.len() <= MAX_EPOCHS);
         assert!(self.ballots.len() <= MAX_BALLOTS && self.slots <= MAX_SLOTS);
     }
 
     pub(crate) fn has(&self, defence: Defence) -> bool {
         self.missing != Some(defence)
+    }
+
+    /// Whether no promise should be broken.
+    pub(crate) fn is_sound(&self) -> bool {
+        self.missing.is_none()
+            && matches!(self.tolerance, Tolerance::EveryGrid | Tolerance::PresentGrid)
+    }
+
+    pub(crate) fn minds_saved_epoch(&self) -> bool {
+        self.strikes_late || self.tolerance == Tolerance::PresentGrid
+    }
+
+    pub(crate) fn last_epoch(&self) -> Epoch {
+        self.grids.len() as Epoch - 1
     }
 
     pub(crate) fn acceptors(&self) -> std::ops::Range<Acceptor> {

@@ -54,7 +54,7 @@ impl Scenario {
         ballot: Ballot,
         slot: Slot,
     ) -> Option<()> {
-        only_if(epoch == 0 || state.ending().is_some())?;
+        state.start(epoch)?;
         only_if(epoch == self.epoch_of(ballot) || !self.has(Defence::ReplicaCountsOneEpoch))?;
         only_if(self.announced(state, ballot, slot).len() > 0)?;
         let counted = self

@@ -9,7 +9,8 @@ use crate::Promise;
 
 pub const MAX_ACCEPTORS: usize = 6;
 pub const MAX_BALLOTS: usize = 4;
-pub const MAX_SLOTS: usize = 2;
+pub const MAX_EPOCHS: usize = 3;
+pub const MAX_SLOTS: usize = 3;
 
 pub type Acceptor = usize;
 pub type Epoch = u8;
@@ -44,7 +45,9 @@ pub struct State {
     pub read: Option<Read>,
     pub faults: u8,
     /// What each epoch has chosen, whether or not anyone knows.
-    pub chosen: [[Option<Value>; MAX_SLOTS]; 2],
+    pub chosen: [[Option<Value>; MAX_SLOTS]; MAX_EPOCHS],
+    /// The latest epoch that all of its acceptors have had on disk. It is kept only if it is needed.
+    pub saved_epoch: Epoch,
     /// Whether a replica has learned a value by counting votes.
     pub has_learned: bool,
     pub broken: Option<Promise>,
@@ -55,10 +58,11 @@ pub struct AcceptorState {
     pub disk: Disk,
     pub standing: Standing,
     pub catch_up: Option<CatchUp>,
-    pub inherited: Inherited,
+    /// For the change that ends each epoch.
+    pub inherited: [Inherited; MAX_EPOCHS - 1],
     /// For each epoch, whether it has lost data and not been a voter there since. Only the bound
     /// on faults looks at this.
-    pub bad: [bool; 2],
+    pub bad: [bool; MAX_EPOCHS],
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -74,7 +78,7 @@ pub enum CatchUp {
     Inherit { copied: Set },
 }
 
-/// Whether the leader has heard that an heir holds the first slot.
+/// Whether the leader has heard that an heir holds the first batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Inherited {
     No,
@@ -186,18 +190,31 @@ impl IndexMut<Ballot> for State {
 }
 
 impl State {
-    /// The slot that ends the first epoch and the ballot that wrote it, once that is chosen.
-    pub fn ending(&self) -> Option<(Slot, Ballot)> {
-        self.chosen[0].iter().enumerate().find_map(|(slot, value)| match value {
+    /// The slot that ends the epoch and the ballot that wrote it, once that is chosen.
+    pub fn ending(&self, epoch: Epoch) -> Option<(Slot, Ballot)> {
+        self.chosen[usize::from(epoch)].iter().enumerate().find_map(|(slot, value)| match value {
             Some(Value::Membership(author)) => Some((slot, *author)),
             _ => None,
         })
     }
 
-    /// What the first epoch chose beyond its end is void.
+    /// The epoch's first slot, once the epoch has begun.
+    pub fn start(&self, epoch: Epoch) -> Option<Slot> {
+        epoch.checked_sub(1).map_or(Some(0), |before| Some(self.ending(before)?.0 + 1))
+    }
+
+    /// What an epoch chose beyond its end is void.
     pub fn log(&self) -> [Option<Value>; MAX_SLOTS] {
-        let is_later = |slot| self.ending().is_some_and(|(end, _)| slot > end);
-        std::array::from_fn(|slot| self.chosen[usize::from(is_later(slot))][slot])
+        let mut epoch = 0;
+        std::array::from_fn(|slot| {
+            let value = self.chosen[epoch][slot];
+            epoch += usize::from(matches!(value, Some(Value::Membership(_))));
+            value
+        })
+    }
+
+    pub fn first_batch(&self) -> Option<Slot> {
+        self.log().iter().position(|value| matches!(value, Some(Value::Batch(_))))
     }
 }
 

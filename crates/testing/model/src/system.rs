@@ -1,12 +1,14 @@
 //! The parts put together, and handed to the checker.
 
+use gridlog_protocol::NodeId;
 use gridlog_protocol::grid::Standing;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::state::{
-    Acceptor, AcceptorState, Ballot, Disk, Epoch, Inherited, MAX_ACCEPTORS, Set, Slot, State, Value,
+    Acceptor, AcceptorState, Ballot, Disk, Epoch, Inherited, MAX_ACCEPTORS, MAX_EPOCHS, Set, Slot,
+    Stage, State, Value,
 };
-use crate::{Fault, Scenario};
+use crate::{Fault, Scenario, Tolerance};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Promise {
@@ -26,10 +28,13 @@ pub enum Goal {
     Recovery,
     /// Every fault has happened, a value is chosen, and all with a seat are voters again.
     Rejoin,
-    /// The new grid has chosen a value.
+    /// The last grid has chosen a value.
     NewEpoch,
     /// A replica has learned a value by counting votes.
     Learning,
+    /// An acceptor whose vote chose the change has lost its seat and then its disk, and one that kept
+    /// its seat has a bad disk too.
+    ForgottenChange,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -49,8 +54,9 @@ pub enum Action {
     BeginRead(Epoch),
     AnswerRead(Acceptor),
     Inherit { to: Acceptor, from: Acceptor },
+    InheritAtOnce { to: Acceptor, from: Set },
     EndEpoch(Ballot, Slot),
-    LearnMembership(Acceptor),
+    LearnMembership(Acceptor, Epoch),
 }
 
 #[derive(Debug)]
@@ -71,9 +77,9 @@ impl Scenario {
         let builder = self.clone().checker().threads(threads);
         let builder = builder.finish_when(HasDiscoveries::AnyFailures);
         // Breadth first finds short counterexamples, and depth first takes far less memory.
-        match self.missing {
-            Some(_) => self.report(&builder.spawn_bfs().join()),
-            None => self.report(&builder.spawn_dfs().join()),
+        match self.is_sound() {
+            false => self.report(&builder.spawn_bfs().join()),
+            true => self.report(&builder.spawn_dfs().join()),
         }
     }
 
@@ -90,11 +96,13 @@ impl Scenario {
     }
 
     fn goals(&self) -> impl Iterator<Item = Goal> {
+        let has_election = self.ballots.len() > usize::from(self.is_coarse);
         let wanted = [
             (Goal::Recovery, self.ballots.windows(2).any(|pair| pair[0] == pair[1])),
-            (Goal::Rejoin, self.faults.0 > 0),
-            (Goal::NewEpoch, self.ballots.contains(&1)),
+            (Goal::Rejoin, self.faults.0 > 0 && has_election),
+            (Goal::NewEpoch, self.last_epoch() > 0 && self.ballots.contains(&self.last_epoch())),
             (Goal::Learning, self.short_path),
+            (Goal::ForgottenChange, self.tolerance == Tolerance::PresentGrid),
         ];
         wanted.into_iter().filter_map(|(goal, is_wanted)| is_wanted.then_some(goal))
     }
@@ -137,10 +145,15 @@ impl Scenario {
         if state.acceptors[id].catch_up.is_some() {
             actions.extend(self.acceptors().map(|from| Action::Copy { to: id, from }));
         }
-        if self.grids.len() > 1 {
+        let epoch = state.acceptors[id].disk.epoch;
+        if epoch < self.last_epoch() && self.is_coarse {
+            let column = |nodes: &Vec<NodeId>| Set::of(nodes.iter().map(|node| node.0 as usize));
+            let sources = self.grid_of(epoch).columns.iter().flat_map(|it| column(it).subsets());
+            actions.extend(sources.map(|from| Action::InheritAtOnce { to: id, from }));
+        } else if epoch < self.last_epoch() {
             actions.extend(self.acceptors().map(|from| Action::Inherit { to: id, from }));
-            actions.push(Action::LearnMembership(id));
         }
+        actions.extend((epoch + 1..=self.last_epoch()).map(|it| Action::LearnMembership(id, it)));
     }
 }
 
@@ -153,18 +166,26 @@ impl Model for Scenario {
             disk: Disk::default(),
             standing: self.column_of(id, 0).map_or(Standing::Restarted, |_| Standing::Voter),
             catch_up: None,
-            inherited: Inherited::No,
-            bad: [false; 2],
+            inherited: [Inherited::No; MAX_EPOCHS - 1],
+            bad: [false; MAX_EPOCHS],
         };
-        vec![State {
+        let mut state = State {
             acceptors: std::array::from_fn::<_, MAX_ACCEPTORS, _>(acceptor),
             terms: Default::default(),
             read: None,
             faults: 0,
             chosen: Default::default(),
+            saved_epoch: 0,
             has_learned: false,
             broken: None,
-        }]
+        };
+        if self.is_coarse {
+            let first = Ballot(0);
+            let seated = Set::of(self.grid_of(0).acceptors().map(|node| node.0 as usize));
+            seated.members().for_each(|id| self.raise_promise(&mut state, id, first));
+            (state[first].stage, state[first].same_run) = (Stage::Leading, seated);
+        }
+        vec![state]
     }
 
     /// Offers more than is possible. Each step checks its own conditions.
@@ -197,8 +218,9 @@ impl Model for Scenario {
             Action::BeginRead(epoch) => self.begin_read(state, epoch),
             Action::AnswerRead(id) => self.answer_read(state, id),
             Action::Inherit { to, from } => self.inherit(state, to, from),
+            Action::InheritAtOnce { to, from } => self.inherit_at_once(state, to, from),
             Action::EndEpoch(ballot, slot) => self.end_epoch(state, ballot, slot),
-            Action::LearnMembership(id) => self.learn_membership(state, id),
+            Action::LearnMembership(id, epoch) => self.learn_membership(state, id, epoch),
         }?;
         Some(after)
     }
@@ -216,6 +238,7 @@ impl Goal {
             Goal::Rejoin => "rejoin",
             Goal::NewEpoch => "new epoch",
             Goal::Learning => "learning",
+            Goal::ForgottenChange => "forgotten change",
         }
     }
 
@@ -235,8 +258,19 @@ impl Goal {
                 let all_back = scenario.acceptors().zip(&state.acceptors).all(is_back);
                 state.faults == scenario.faults.0 && state.log()[0].is_some() && all_back
             },
-            Goal::NewEpoch => |_, state| state.chosen[1].iter().any(Option::is_some),
+            Goal::NewEpoch => |scenario, state| {
+                state.chosen[usize::from(scenario.last_epoch())].iter().any(Option::is_some)
+            },
             Goal::Learning => |_, state| state.has_learned,
+            Goal::ForgottenChange => |scenario, state| {
+                let Some((slot, author)) = state.ending(0) else { return false };
+                let (voted, is_bad) =
+                    (state[author].voted[slot], |id: Acceptor| state.acceptors[id].bad[1]);
+                let is_kept = |id| scenario.column_of(id, 1).is_some();
+                voted.len() == scenario.grid_of(0).write_quorum
+                    && voted.members().any(|id| !is_kept(id) && is_bad(id))
+                    && scenario.acceptors().any(|id| is_kept(id) && is_bad(id))
+            },
         };
         Property::sometimes(self.name(), is_reached)
     }

@@ -18,7 +18,9 @@ impl Scenario {
         only_if(state[ballot].stage == Stage::Leading && self.may_give_out(state, ballot, slot))?;
         only_if(acceptor.standing == Standing::Voter && self.hears(state, ballot, id))?;
         only_if(acceptor.disk.promised <= Some(ballot) || !self.has(Defence::Fencing))?;
-        self.column_of(id, epoch)?;
+        let column = self.column_of(id, epoch)?;
+        let is_in_column = |voter| self.column_of(voter, epoch) == Some(column);
+        only_if(!self.is_coarse || state[ballot].voted[slot].members().all(is_in_column))?;
 
         let value = *state[ballot].proposed[slot].get_or_insert(Value::Batch(ballot));
         state[ballot].assigned[slot].remove(id);
@@ -66,10 +68,9 @@ impl Scenario {
 
     pub(crate) fn may_give_out(&self, state: &State, ballot: Ballot, slot: Slot) -> bool {
         let ends = |value: &Option<Value>| matches!(value, Some(Value::Membership(_)));
-        match self.epoch_of(ballot) {
-            0 => !state[ballot].proposed[..slot].iter().any(ends),
-            _ => state.ending().is_some_and(|(end, _)| slot > end),
-        }
+        let epoch = self.epoch_of(ballot);
+        state.start(epoch).is_some_and(|start| (start..=usize::from(epoch) + 1).contains(&slot))
+            && !state[ballot].proposed[..slot].iter().any(ends)
     }
 
     fn is_chosen(&self, ballot: Ballot, voters: Set) -> bool {

@@ -26,6 +26,13 @@ fn taking_out_any_defence_breaks_a_promise() {
 }
 
 #[test]
+fn one_more_bad_disk_than_a_shrinking_grid_tolerates_breaks_a_promise() {
+    for (name, scenario) in cases::beyond_tolerance() {
+        assert!(scenario.check(THREADS).counterexample.is_some(), "{name} broke nothing");
+    }
+}
+
+#[test]
 fn old_processes_break_no_promise_in_any_state_of_the_quick_cases() {
     for (name, scenario) in replacement::cases::quick() {
         let report = scenario.check(THREADS);

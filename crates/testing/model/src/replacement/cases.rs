@@ -48,6 +48,18 @@ fn majority(faults: &'static [Fault]) -> Scenario {
     Scenario::grid(3, 1, 2, faults)
 }
 
+fn shrink(before: Scenario) -> Scenario {
+    before.then_reshape(&[&[0, 1]], 1)
+}
+
+fn grow(faults: &'static [Fault]) -> Scenario {
+    Scenario::grid(2, 1, 2, faults).then_reshape(&[&[0, 1, 2]], 1)
+}
+
+fn shrink_two_columns(faults: &'static [Fault]) -> Scenario {
+    Scenario::grid(3, 2, 2, faults).ballots(1).then_reshape(&[&[0, 1], &[3, 4]], 1)
+}
+
 /// Small enough to run with the tests.
 pub fn quick() -> Vec<(&'static str, Scenario)> {
     let grid = Scenario::grid;
@@ -67,6 +79,9 @@ pub fn quick() -> Vec<(&'static str, Scenario)> {
         ("twin-resume-beside-3x1q2", majority(&[ResumeBeside(0, &[1]), Resume(1, &[2])])),
         ("twin-resume-old-disk-3x1q2", majority(&[Resume(1, &[2]), ResumeOnOldDisk(0, &[1])])),
         ("twin-change-3x1q2", majority(ONE).then_change(1)),
+        ("twin-shrink-3x1q2", shrink(majority(ONE))),
+        ("twin-shrink-resume-3x1q2", shrink(majority(&[Resume(0, &[2])]))),
+        ("twin-grow-2x1q2", grow(ONE)),
         ("twin-word-213-3x1q2", word(&[2, 1, 3])),
         ("twin-back-213-3x1q2", back(&[2, 1, 3])),
         ("twin-moved-3x1q2", majority(MOVED).ballots(3).in_turns()),
@@ -156,6 +171,17 @@ pub fn large() -> Vec<(&'static str, Scenario)> {
             "twin-restored-row-2x2q2",
             grid(2, 2, 2, RESTORED_BESIDE_A_TWIN).ballots(3).in_turns().voting_only_in(1),
         ),
+        ("twin-shrink-unseated-3x1q2", shrink(majority(&[Replace(2), Resume(0, &[1])]))),
+        ("twin-shrink-peer-resumes-3x1q2", shrink(majority(&[Replace(0), Resume(1, &[2])]))),
+        ("twin-shrink-restored-3x1q2", shrink(majority(RESTORED))),
+        ("twin-shrink-moved-3x1q2", shrink(majority(MOVED))),
+        ("twin-shrink-word-3x1q2", shrink(majority(VOUCHED_THEN_REPLACED))),
+        ("twin-shrink-back-3x1q2", shrink(majority(REPLACED_THEN_VOUCHED))),
+        ("twin-shrink-then-two-3x1q2", majority(RESTORED).ballots(1).then_reshape(&[&[0, 1]], 2)),
+        ("twin-shrink-3x2q2", shrink_two_columns(ONE)),
+        ("twin-shrink-resume-3x2q2", shrink_two_columns(&[Resume(0, &[1])])),
+        ("twin-grow-resume-2x1q2", grow(&[Replace(0), Resume(1, &[0])])),
+        ("twin-grow-restored-2x1q2", grow(RESTORED)),
         ("twin-then-disk-3x1q2", majority(&[Replace(0), Retire(0), BadDisk(1)]).ballots(3)),
         ("twin-and-disk-2x2q2", grid(2, 2, 2, &[Replace(0), BadDisk(2)])),
         ("twin-row-three-ballots-2x2q2", two_elections(grid(2, 2, 2, A_ROW))),
@@ -206,6 +232,7 @@ pub fn weakened() -> Vec<(Defence, Scenario)> {
         (PlainWordIgnoresPromise, back(&[1, 2, 3])),
         (PlainWordIgnoresChange, majority(REPLACED_THEN_VOUCHED).then_change(1).in_turns()),
         (ChangeListsVouchedName, majority(SUCCESSOR_VOUCHED).then_change(1)),
+        (Inheritance, shrink(majority(&[]))),
     ]
 }
 

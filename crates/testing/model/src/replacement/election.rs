@@ -134,11 +134,12 @@ impl Scenario {
             standings[usize::from(state.processes[id].seat)] = standing;
         }
         let standing = |node: NodeId| standings[node.0 as usize];
+        let grid = self.grid_of(ballot);
         if self.has(Defence::ElectionsMeetInOneProcess) {
-            return self.grid.is_election_quorum(standing);
+            return grid.is_election_quorum(standing);
         }
-        self.grid.columns.iter().all(|column| self.grid.accounts_for(column, standing))
-            && self.grid.is_write_quorum(|node| standing(node).is_some())
+        grid.columns.iter().all(|column| grid.accounts_for(column, standing))
+            && grid.is_write_quorum(|node| standing(node).is_some())
     }
 
     /// The leader has heard the promises of `heard`, and perhaps not yet of others.
@@ -153,21 +154,19 @@ impl Scenario {
         only_if(process.standing != Standing::Voter && process.sources.is_none())?;
         let knows_name = process.name.is_some_and(|name| name <= ballot);
         only_if(knows_name || !self.has(Defence::AdmissionKnowsName))?;
-        let column = |id: usize| usize::from(state.processes[id].seat) / self.grid.rows();
+        let column =
+            |id: usize| self.grid_of(ballot).column_of(NodeId(state.processes[id].seat.into()));
         let sources = Set::of(heard.members().filter(|&it| it != id && column(it) == column(id)));
         only_if(state[ballot].same_run.includes(sources))?;
         state.processes[id].sources = Some(sources);
         Some(())
     }
 
-    /// A copied vote promises its ballot, like any other.
     pub(super) fn copy(&self, state: &mut State, id: usize, source: usize) -> Option<()> {
         let disk = state.processes[source].disk;
         only_if(disk.is_in_later_epoch == state.processes[id].disk.is_in_later_epoch)?;
-        disk.vote.into_iter().for_each(|vote| state.raise_promise(id, vote.ballot));
-        let process = &mut state.processes[id];
-        process.disk.vote = process.disk.vote.max(disk.vote);
-        process.sources.as_mut()?.remove(source);
+        state.take_vote(id, disk.vote);
+        state.processes[id].sources.as_mut()?.remove(source);
         Some(())
     }
 

@@ -97,10 +97,11 @@ impl Scenario {
     }
 
     fn is_within_tolerance(&self, state: &State) -> bool {
-        let others = |id| Set::of(state.alive.members().filter(move |&it| it != id && it != HEIR));
+        let is_new = |id| id == HEIR && self.new_seat().is_some();
+        let others = |id| Set::of(state.alive.members().filter(move |&it| it != id && !is_new(it)));
         let is_bad = |&id: &usize| {
             let Process { seat, has_bad_disk, .. } = state.processes[id];
-            id != HEIR && (has_bad_disk || state.seats_of(others(id)).has(seat.into()))
+            !is_new(id) && (has_bad_disk || state.seats_of(others(id)).has(seat.into()))
         };
         let bad = state.seats_of(Set::of(state.alive.members().filter(is_bad)));
         !self.grid.is_write_quorum(|node| bad.has_node(node))

@@ -21,7 +21,7 @@ mod vouching;
 use gridlog_protocol::{Grid, NodeId};
 
 pub use self::system::Action;
-use crate::state::Ballot;
+use crate::state::{Ballot, Set};
 
 /// The bounds of one run of the checker.
 #[derive(Clone, Debug)]
@@ -30,8 +30,10 @@ pub struct Scenario {
     ballots: u8,
     /// They strike in this order, each at any time.
     faults: &'static [Fault],
-    /// Round 0 of a second epoch, whose change gives the last seat to another acceptor.
+    /// Round 0 of a second epoch.
     opening: Option<Ballot>,
+    /// That epoch's grid, if it has another shape. Otherwise the last seat goes to another acceptor.
+    reshaped: Option<Grid>,
     /// Whether a ballot begins only once the one before it has won, which makes a large case fit.
     takes_turns: bool,
     /// Whether every fault strikes before anything else happens, which does so too.
@@ -150,6 +152,8 @@ pub enum Defence {
     PlainWordIgnoresChange,
     /// A word for a name of the first epoch counts in the second only if the change lists that name.
     ChangeListsVouchedName,
+    /// A process copies the chosen votes before it keeps its seat in a grid of another shape.
+    Inheritance,
 }
 
 impl Fault {
@@ -177,6 +181,7 @@ impl Scenario {
             ballots: 2,
             faults,
             opening: None,
+            reshaped: None,
             takes_turns: false,
             strikes_first: false,
             busy: None,
@@ -199,6 +204,14 @@ impl Scenario {
             ballots: self.ballots + 1 + ballots,
             ..self
         }
+    }
+
+    /// Lets leaders change to these columns of seats, of which at most one is new. The new epoch gets
+    /// `ballots` of its own.
+    pub fn then_reshape(self, columns: &[&[u32]], ballots: u8) -> Scenario {
+        let columns = columns.iter().map(|column| column.iter().copied().map(NodeId).collect());
+        let reshaped = Some(Grid::new(columns.collect(), self.grid.write_quorum));
+        Scenario { reshaped, ..self.then_change(ballots) }
     }
 
     pub fn in_turns(self) -> Scenario {
@@ -245,6 +258,24 @@ impl Scenario {
 
     fn seats(&self) -> usize {
         self.grid.columns.len() * self.grid.rows()
+    }
+
+    fn grid_of(&self, ballot: Ballot) -> &Grid {
+        self.reshaped.as_ref().filter(|_| self.is_later(ballot)).unwrap_or(&self.grid)
+    }
+
+    /// The seat that the change gives to another acceptor, if there is one.
+    fn new_seat(&self) -> Option<usize> {
+        match &self.reshaped {
+            Some(grid) => grid.column_of(NodeId(self.seats() as u32)).map(|_| self.seats()),
+            None => self.opening.map(|_| self.seats() - 1),
+        }
+    }
+
+    /// The seats whose acceptors sit in both epochs.
+    fn kept_seats(&self) -> Set {
+        let seats = self.reshaped.as_ref().unwrap_or(&self.grid).acceptors();
+        Set::of(seats.map(|node| node.0 as usize).filter(|&seat| Some(seat) != self.new_seat()))
     }
 
     /// Whether the ballot is of the second epoch.

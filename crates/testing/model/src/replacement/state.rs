@@ -7,10 +7,10 @@ use gridlog_protocol::grid::Standing;
 use crate::Promise;
 use crate::state::{Ballot, Set, Stage};
 
-pub const MAX_SEATS: usize = 5;
+pub const MAX_SEATS: usize = 6;
 pub const MAX_PROCESSES: usize = 7;
 pub const MAX_BALLOTS: usize = 5;
-/// The process that a change gives the last seat to.
+/// The process that a change gives a seat to.
 pub const HEIR: usize = MAX_PROCESSES - 1;
 
 /// The name that holds each seat.
@@ -123,7 +123,8 @@ pub struct Term {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Change {
     pub roster: Roster,
-    /// Those that a weakened change names only because they answered its probe.
+    /// Those that copied votes to keep their seats in a grid of another shape, or that a weakened
+    /// change names only because they answered its probe.
     pub heard: Set,
     /// Whether the model's one slot comes after it.
     pub precedes_slot: bool,
@@ -216,6 +217,13 @@ impl State {
 
     pub fn seats_of(&self, processes: Set) -> Set {
         Set::of(processes.members().map(|id| self.processes[id].seat.into()))
+    }
+
+    /// A copied vote promises its ballot, like any other.
+    pub fn take_vote(&mut self, id: usize, vote: Option<Vote>) {
+        vote.into_iter().for_each(|vote| self.raise_promise(id, vote.ballot));
+        let held = &mut self.processes[id].disk.vote;
+        *held = vote.max(*held);
     }
 
     /// Any change of promise spoils the reports that other ballots hold.

@@ -34,7 +34,7 @@ const RECOVERED: &str = "after every fault, all seats vote in the last ballot th
 impl Scenario {
     pub fn check(&self, threads: usize) -> Report<Action> {
         let seconds = self.faults.iter().filter(|it| it.starts_second_process()).count();
-        let room = if self.opening.is_some() { HEIR } else { MAX_PROCESSES };
+        let room = if self.new_seat().is_some() { HEIR } else { MAX_PROCESSES };
         assert!(self.seats() <= MAX_SEATS && self.seats() + seconds <= room);
         assert!(usize::from(self.ballots) <= MAX_BALLOTS);
         let builder = self.clone().checker().threads(threads);
@@ -106,7 +106,8 @@ impl Scenario {
         }
         actions.extend(hearers.members().map(|id| Action::Vote(ballot, id)));
         if self.opening.is_some() && state.change.is_none() {
-            let probed = if self.has(Defence::ChangeCarriesRoster) { Set(0) } else { state.alive };
+            let names_some = self.reshaped.is_some() || !self.has(Defence::ChangeCarriesRoster);
+            let probed = if names_some { state.alive } else { Set(0) };
             let change = |heard| Action::Change { ballot, heard };
             actions.extend(probed.subsets().chain([Set(0)]).map(change));
         }
@@ -216,7 +217,7 @@ impl Model for Scenario {
             Property::<Self>::always(SAFE, |_, state| state.broken.is_none()),
             // This guards against a design that is safe because it does nothing.
             Property::<Self>::sometimes(RECOVERED, |scenario, state| {
-                let voted = state[scenario.busy.unwrap_or(Ballot(scenario.ballots - 1))].voted;
+                let last = scenario.busy.unwrap_or(Ballot(scenario.ballots - 1));
                 let has_second = scenario.faults.iter().any(|it| it.starts_second_process());
                 let first_new = if has_second { scenario.seats() } else { 0 };
                 let is_done = match scenario.order.is_empty() {
@@ -225,7 +226,7 @@ impl Model for Scenario {
                         let Process { disk, name, .. } = state.processes[id];
                         name > Some(Ballot(0)) && disk.vote.map(|vote| vote.ballot) >= name
                     }),
-                    true => voted.len() == scenario.seats(),
+                    true => state[last].voted.len() == scenario.grid_of(last).acceptors().count(),
                 };
                 usize::from(state.faults) == scenario.faults.len() && is_done
             }),

@@ -1,7 +1,7 @@
 //! Enrolling, voting, and the answers that reads could get.
 
-use gridlog_protocol::NodeId;
 use gridlog_protocol::grid::Standing;
+use gridlog_protocol::{Grid, NodeId};
 
 use super::state::{Process, State, Vote};
 use super::{Defence, Scenario};
@@ -38,7 +38,7 @@ impl Scenario {
         state.processes[id].disk.vote = Some(vote);
         state[ballot].voted.insert(seat.into());
         let voted = state[ballot].voted;
-        if self.grid.is_write_quorum(|node| voted.has_node(node))
+        if self.grid_of(ballot).is_write_quorum(|node| voted.has_node(node))
             && state.chosen.get_or_insert(vote).value != vote.value
         {
             state.broken = Some(Promise::OneValueASlot);
@@ -72,19 +72,20 @@ impl Scenario {
             let Process { enrolled, disk, .. } = state.processes[id];
             let epoch = Some(Ballot(disk.is_in_later_epoch.into()));
             let tag = if self.has(Defence::ReadInOneBallot) { enrolled } else { epoch };
-            let Some(tag) = tag.map(|ballot| usize::from(ballot.0)) else { continue };
+            let Some(tag) = tag else { continue };
+            let (grid, tag) = (self.grid_of(tag), usize::from(tag.0));
             state.behind[tag].insert(id);
             let seats = state.seats_of(state.behind[tag]);
-            if self.is_read_quorum(|node| seats.has_node(node)) {
+            if self.is_read_quorum(grid, |node| seats.has_node(node)) {
                 state.broken = Some(Promise::ReadsSeeEarlierWrites);
             }
         }
     }
 
-    fn is_read_quorum(&self, has: impl Fn(NodeId) -> bool) -> bool {
+    fn is_read_quorum(&self, grid: &Grid, has: impl Fn(NodeId) -> bool) -> bool {
         match self.has(Defence::ReadOnWriteQuorum) {
-            true => self.grid.is_read_quorum(has),
-            false => self.grid.meets_every_write_quorum(has),
+            true => grid.is_read_quorum(has),
+            false => grid.meets_every_write_quorum(has),
         }
     }
 }
