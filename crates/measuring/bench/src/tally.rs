@@ -105,6 +105,11 @@ impl Side {
         (rank <= answered).then(|| self.latency_us.value_at_quantile(among_answered) as f64 / 1e3)
     }
 
+    /// How many requests were refused, or were answered after more than `limit_ms`.
+    pub fn refused_or_slower_than(&self, limit_ms: u64) -> u64 {
+        self.refused + self.latency_us.len() - self.latency_us.count_between(0, limit_ms * 1000)
+    }
+
     /// The most milliseconds in a row without an answer. Zero if nothing was asked.
     pub fn longest_gap_ms(&self, length_ms: u64) -> u64 {
         if self.latency_us.is_empty() && self.refused == 0 {

@@ -16,6 +16,8 @@ use crate::traffic::Verb;
 
 /// The most that the 99th percentile may be, for writes and for reads.
 pub const LATENCY_LIMIT_MS: f64 = 20.0;
+/// A request that takes longer than this counts as lost service.
+const SERVICE_LIMIT_MS: u64 = 100;
 
 /// All that was measured. The rest of a [`Report`] follows from it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -138,6 +140,8 @@ pub struct Report {
     pub writes: Figures,
     pub reads: Figures,
     pub longest_gap_ms: u64,
+    /// The requests that were refused or took over 100 ms, in seconds of the offered rate.
+    pub lost_service_s: f64,
     pub refused: u64,
     pub wrong: u64,
     /// The share of the answered writes that succeeded and changed something.
@@ -185,6 +189,8 @@ impl Report {
         let reads = Figures::of(&tally.reads, tally, |tick| tick.reads);
         let answered = tally.verbs.iter().sum();
         let used = Verb::VARIANTS.iter().zip(tally.verbs).filter(|&(_, count)| count > 0);
+        let lost =
+            [&tally.writes, &tally.reads].map(|it| it.refused_or_slower_than(SERVICE_LIMIT_MS));
         let mut report = Report {
             holds: false,
             faults: Vec::new(),
@@ -193,6 +199,7 @@ impl Report {
             writes,
             reads,
             longest_gap_ms: writes.longest_gap_ms.max(reads.longest_gap_ms),
+            lost_service_s: lost.iter().sum::<u64>() as f64 / run.offered,
             refused: writes.refused + reads.refused,
             wrong: tally.wrong,
             writes_changed: 1.0 - ratio(tally.declined, tally.writes.latency_us.len()),

@@ -79,6 +79,20 @@ fn a_merged_gap_is_a_time_when_no_part_had_an_answer() {
 }
 
 #[test]
+fn lost_service_is_the_refused_and_the_slow_requests_over_the_rate_of_all_parts() {
+    let mut failing = run(0, |ms| match ms {
+        ..0 | 100..400 => None,
+        400..599 => Some(101),
+        _ => Some(100),
+    });
+    failing.raw.on_answer(Verb::Stat, 0, 5000 * MS, Ok(Verdict::Succeeded));
+    let report = Report::of(failing.clone());
+    assert_eq!(serde_json::to_value(&report).unwrap()["lost_service_s"], 0.5);
+    assert!(report.to_string().contains("lost service 0.500 s"), "{report}");
+    assert_eq!(Report::of(Run::merge([failing, refusing(1, 0..0)]).unwrap()).lost_service_s, 0.25);
+}
+
+#[test]
 fn digests_that_differ_void_the_merged_run_wherever_their_part_is_named() {
     let first = Run { digests: Digests::Differ("in shard 0".into()), ..refusing(0, 0..0) };
     assert!(Report::of(Run::merge([refusing(1, 0..0), first]).unwrap()).is_void());

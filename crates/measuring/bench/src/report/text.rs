@@ -4,7 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use indicatif::{HumanBytes, HumanCount};
 
-use super::{Digests, Figures, LATENCY_LIMIT_MS, Point, Report, Timing};
+use super::{Digests, Figures, LATENCY_LIMIT_MS, Point, Report, SERVICE_LIMIT_MS, Timing};
 use crate::tally::Routing;
 
 const MAX_NAMES: usize = 8;
@@ -96,7 +96,8 @@ impl Report {
             let [rate, gap, refused] = [rate, longest_gap_ms as f64, refused as f64].map(count);
             row([name, &rate, &p50, &p99, &p999, &max, &gap, &refused])?;
         }
-        Ok(())
+        let lost = self.lost_service_s;
+        writeln!(f, "\nlost service {lost:.3} s, in requests refused or over {SERVICE_LIMIT_MS} ms")
     }
 
     fn write_scenarios(&self, f: &mut Formatter<'_>) -> fmt::Result {
