@@ -13,6 +13,8 @@ Names with underscores are in `crates/cli/tests`, and those with hyphens are cas
 | `shard_full`, `shard_nearly_full` | `a_full_shard_is_critical_until_files_are_deleted`, `a_full_shard_is_mended_by_a_higher_limit`, `a_full_shard_is_mended_by_adding_a_shard_and_rebalancing` |
 | `generation_ended`, `generation_ending` | `writes_stop_at_the_end_of_a_generation_and_go_on_after_a_restore` |
 | `node_down`, `redundancy_lost` | `a_lost_machine_is_mended_by_adding_a_member_and_replacing_its_own` |
+| `zone_down` | `a_zone_may_stop_and_is_then_one_trouble_during_which_no_other_acceptor_may` |
+| `disk_in_doubt` | `vouching_lets_a_column_go_on_without_its_third_acceptor` |
 | `disk_stalled` | `every-hung-disk-is-named`, `hung-disk-cannot-be-replaced` |
 | `link_cut` | `a_link_that_is_cut_one_way_is_named_until_it_heals` |
 | `node_waiting`, `replica_lagging` | `a_rolling_restart_that_waits_only_for_health_loses_no_request`, for a node that needs only time |

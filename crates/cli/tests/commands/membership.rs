@@ -240,6 +240,10 @@ fn vouching_lets_a_column_go_on_without_its_third_acceptor() {
             && names[..2].iter().all(|name| shell.node(name)["up"] == true)
     });
     shell.fail("ls --timeout 0.5", "[unavailable]");
+    eventually("health names the cause first", || {
+        let first = &shell.status()["health"]["troubles"][0];
+        first["kind"] == "disk_in_doubt" && first["subjects"] == serde_json::json!(names[..2])
+    });
     shell.run("vouch acceptor-0-0 acceptor-0-1");
     assert_eq!(shell.run("ls --timeout 60"), "kept/");
 }

@@ -104,6 +104,35 @@ async fn a_lost_machine_is_mended_by_adding_a_member_and_replacing_its_own() {
     expect(&site, 0, &[]).await;
 }
 
+/// Waits until `gridlog health --may-stop` exits with `code` and says these words.
+async fn expect_stop(site: &Site, names: &str, code: i32, words: &str) {
+    eventually(&format!("{words:?} for {names}"), || {
+        let output = site.command(&format!("health --may-stop {names}")).output().unwrap();
+        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        output.status.code() == Some(code) && said.contains(words)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_zone_may_stop_and_is_then_one_trouble_during_which_no_other_acceptor_may() {
+    let mut site = Site::new(&Layout { tls: true, replicas: Some(3), ..sharded(1) }).await;
+    let zone = ["acceptor-0-0", "leader-0", "proxy-0", "batcher-0", "replica-0-0"];
+    zone.iter().for_each(|name| _ = site.run(&format!("member move {name} --zone east")));
+    expect_stop(&site, "acceptor-9", 2, "no node named acceptor-9").await;
+    expect_stop(&site, &zone.join(" "), 0, "Safe to stop").await;
+
+    zone.iter().for_each(|name| site.nodes.kill(name));
+    expect(&site, 1, &[("zone_down", "zone east")]).await;
+    site.run("mkdir /served");
+    expect_stop(&site, "acceptor-0-1", 2, "no working quorum of acceptors").await;
+    expect_stop(&site, "replica-0-1", 1, "once the log is full").await;
+
+    site.nodes.start_all().unwrap();
+    expect_stop(&site, "acceptor-0-1 replica-0-1", 0, "Safe to stop").await;
+    expect(&site, 0, &[]).await;
+}
+
 #[tokio::test]
 async fn an_abandoned_move_needs_attention_until_it_is_cancelled_or_finished() {
     let site = site_with_split_volume(256).await;

@@ -1,12 +1,21 @@
 //! `gridlog health`, and how other commands print its troubles.
 
-use std::time::SystemTime;
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant, SystemTime};
 
 use anstream::eprintln;
+use anyhow::{Context, ensure};
 use gridlog_log_client::admin;
-use gridlog_log_client::admin::health::{Health, Severity, Trouble, some_of};
+use gridlog_log_client::admin::health::{
+    Health, Severity, StopVerdict, Trouble, some_of, untested_without,
+};
+use tokio::time::sleep;
 
 use crate::common::{ConfigPath, block_on, say};
+use crate::operator::POLL;
+
+/// How long `--may-stop` tests links and disks. A cut link or a hung disk shows in a fifth of this.
+const TESTING: Duration = Duration::from_secs(30);
 
 /// Say whether the cluster is well, and name each trouble with its remedy
 ///
@@ -18,11 +27,19 @@ pub struct Args {
     /// Print one JSON object
     #[arg(long)]
     json: bool,
+    /// Say instead whether these nodes can be stopped now, and started again, without an outage or
+    /// an operator. Exits 0 if so, 1 if writes would stop once the log is full, and otherwise 2
+    #[arg(long, value_name = "NAME", num_args = 1..)]
+    may_stop: Vec<String>,
 }
 
 /// An ordinary error would exit 1, which here says that the cluster serves.
 pub fn run(args: Args, config: &ConfigPath) -> ! {
-    let severity = judge_and_print(args, config).unwrap_or_else(|error| {
+    let judged = match args.may_stop.is_empty() {
+        true => judge_and_print(args, config),
+        false => judge_stop_and_print(args, config),
+    };
+    let severity = judged.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         Severity::Critical
     });
@@ -40,6 +57,41 @@ fn judge_and_print(args: Args, config: &ConfigPath) -> anyhow::Result<Severity> 
     // The exit status is the answer, even for a caller that reads no output.
     _ = say!("{text}");
     Ok(health.severity)
+}
+
+fn judge_stop_and_print(args: Args, config: &ConfigPath) -> anyhow::Result<Severity> {
+    let verdict = block_on(judge_stop(&args.may_stop, config))?;
+    let text = match (args.json, verdict.severity) {
+        (true, _) => serde_json::to_string(&verdict)?,
+        (false, Severity::Ok) => format!("Safe to stop: {}.", verdict.detail),
+        (false, _) => format!("Not safe to stop: {}.", verdict.detail),
+    };
+    _ = say!("{text}");
+    Ok(verdict.severity)
+}
+
+/// Allows a stop only once the links and disks that it counts on have worked since it was asked for.
+async fn judge_stop(names: &[String], config: &ConfigPath) -> anyhow::Result<StopVerdict> {
+    let (cluster, asked) = (config.cluster()?, Instant::now());
+    loop {
+        let age = asked.elapsed();
+        let survey = admin::status(&cluster).await?;
+        let id = |name: &String| {
+            let id = survey.membership.id_of(name);
+            id.with_context(|| {
+                format!("there is no node named {name}; `gridlog status` lists them")
+            })
+        };
+        let stopped = names.iter().map(id).collect::<anyhow::Result<BTreeSet<_>>>()?;
+        let verdict = StopVerdict::of(&survey, &stopped);
+        let untested = untested_without(&survey, &stopped, age);
+        let Some(untested) = untested.filter(|_| verdict.severity < Severity::Critical) else {
+            return Ok(verdict);
+        };
+        ensure!(age < TESTING, "the other nodes' links and disks were not seen to work in time");
+        admin::greet(&cluster, &survey.membership, untested.links).await;
+        sleep(POLL).await;
+    }
 }
 
 /// The summary, and then at most `most` troubles. Those of one kind share a remedy, which follows

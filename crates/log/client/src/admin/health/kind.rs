@@ -42,6 +42,7 @@ pub enum Kind {
     LogBeganAgain,
     ReplicaDiverged,
     AcceptorDiskFull,
+    DiskInDoubt,
     NoQuorum,
     NoLeader,
     RoleDown,
@@ -50,6 +51,7 @@ pub enum Kind {
     ShardFull,
     GenerationEnded,
     RequestsRefused,
+    ZoneDown,
     NodeDown,
     DiskStalled,
     LinkCut,
@@ -70,17 +72,15 @@ impl Kind {
     pub fn severity(self) -> Severity {
         use Kind::*;
         match self {
-            NoAnswer | LogBeganAgain | ReplicaDiverged | AcceptorDiskFull | NoQuorum | NoLeader
-            | RoleDown | LogStalled | ShardDown | ShardFull | GenerationEnded | RequestsRefused => {
-                Severity::Critical
-            }
+            NoAnswer | LogBeganAgain | ReplicaDiverged | AcceptorDiskFull | DiskInDoubt
+            | NoQuorum | NoLeader | RoleDown | LogStalled | ShardDown | ShardFull
+            | GenerationEnded | RequestsRefused => Severity::Critical,
             NodeDown | LinkCut | NodeWaiting | ReplicaLagging | RedundancyLost
             | ShardNearlyFull | GenerationEnding | PlannerFailing | CertificateExpiring => {
                 Severity::Warning
             }
-            DiskStalled | MoveUnfinished | RevocationMissing | StraySeed | CopiesInOnePlace => {
-                Severity::Warning
-            }
+            ZoneDown | DiskStalled | MoveUnfinished | RevocationMissing | StraySeed
+            | CopiesInOnePlace => Severity::Warning,
         }
     }
 
@@ -98,6 +98,16 @@ impl Kind {
                 "Make room on its disk, but never delete its files. Mend any shard that is down, \
                  since acceptors keep the votes that it has not saved. Those may take only a third \
                  of the free disk, and 300,000 slots."
+            }
+            Kind::DiskInDoubt => {
+                "Bring back the acceptors that are down. If that must wait, and this one's disk was \
+                 not restored and no other folder or machine has taken its place, run `gridlog vouch` \
+                 with its name. If that is not enough, `gridlog status` says why."
+            }
+            Kind::ZoneDown => {
+                "Bring back the zone's power or network, and its nodes catch up by themselves. Until \
+                 then, ask `gridlog health --may-stop` before you stop any other node. If the zone is \
+                 gone for good, follow 'If a zone is lost' in docs/operating.md."
             }
             Kind::NoQuorum => {
                 "Start the acceptors that are down, and make room on any disk that is full. Never \

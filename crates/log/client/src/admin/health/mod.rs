@@ -8,6 +8,7 @@ mod nodes;
 mod outage;
 mod redundancy;
 mod service;
+mod stopping;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -16,7 +17,8 @@ use std::time::{Duration, SystemTime};
 use serde::Serialize;
 
 pub use self::kind::{Kind, Severity};
-pub use self::outage::{Untested, outage, untested};
+pub use self::outage::{Untested, outage, untested, untested_without};
+pub use self::stopping::StopVerdict;
 use super::Survey;
 
 const MAX_NAMES_LISTED: usize = 6;

@@ -1,7 +1,9 @@
 //! The troubles of single nodes, and of the links between them.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use gridlog_cluster::Domain;
 use gridlog_protocol::wire::status::{ReplicaStatus, SILENT_SECONDS, Status};
 use gridlog_protocol::{NodeId, Slot};
 
@@ -22,7 +24,23 @@ pub fn findings(survey: &Survey, now: SystemTime) -> impl Iterator<Item = Findin
     let compared = unnoticed_divergence(survey).chain(missing_revocations(survey));
     let stray = |seed| Finding::new(Kind::StraySeed, seed, "it is in `seeds`, and is no server");
     let seeds = survey.stray_seeds.iter().map(stray);
-    survey.nodes.values().filter_map(down).chain(of_those_up).chain(compared).chain(seeds)
+    absent(survey).into_iter().chain(of_those_up).chain(compared).chain(seeds)
+}
+
+/// A named zone of several nodes, none of which answers, is one trouble in place of theirs.
+fn absent(survey: &Survey) -> Vec<Finding> {
+    let is_up = |node: &NodeId| survey.nodes.get(node).is_some_and(|it| it.status.is_ok());
+    let mut zones = Domain::Zone.members(&survey.membership);
+    zones.retain(|name, nodes| {
+        name != Domain::UNNAMED_ZONE && nodes.len() > 1 && !nodes.iter().any(is_up)
+    });
+    let in_zones: BTreeSet<_> = zones.values().flatten().collect();
+    let others = survey.nodes.iter().filter(|(id, _)| !in_zones.contains(id));
+    let lost = zones.iter().map(|(name, nodes)| {
+        let detail = format!("none of its {} nodes answers", nodes.len());
+        Finding::new(Kind::ZoneDown, format!("zone {name}"), detail)
+    });
+    lost.chain(others.filter_map(|(_, node)| down(node))).collect()
 }
 
 /// Replicas that cannot hear each other do not find out for themselves that they differ.

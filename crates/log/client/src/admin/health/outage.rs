@@ -1,4 +1,4 @@
-//! Whether a change of membership would stop a part that requests need.
+//! Whether a change of membership, or the stop of some nodes, would stop a part that requests need.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -8,7 +8,7 @@ use gridlog_protocol::{Member, Membership, NodeId, Role, ShardId};
 
 use super::STALL;
 use super::nodes::is_cut_from;
-use super::redundancy::{is, is_at_work};
+use super::redundancy::{is, is_at_work, is_voting};
 use crate::admin::Survey;
 
 /// A part of the cluster that requests cannot do without.
@@ -100,6 +100,22 @@ pub fn outage(
         .map(Part::name)
 }
 
+/// A part that would not be at work without the `stopped` nodes, whether or not it is now.
+pub fn outage_without(survey: &Survey, stopped: &BTreeSet<NodeId>) -> Option<String> {
+    let of = &*survey.membership;
+    let is_up = |node| is(survey, node, |_| true) && !stopped.contains(&node);
+    let hears = |one, other| is(survey, one, |it| !is_cut_from(survey, it, other));
+    let after = Network { of, is_up: &is_up, hears: &hears };
+    let works = |node, role| {
+        is_at_work(survey, node, role) && (role != Role::Acceptor || is_voting(survey, node))
+    };
+    let fails = |&part: &Part| !after.can_work(part, works);
+    // Other parts stop with the one that loses a node, which is the one to name.
+    let loses_a_node = |part: &Part| part.members(of).iter().any(|node| stopped.contains(node));
+    let failing = || Part::all(of).filter(fails);
+    failing().find(loses_a_node).or_else(|| failing().next()).map(Part::name)
+}
+
 /// What a change may count on, and is known neither to work nor to have failed.
 #[derive(Debug, Default, PartialEq)]
 pub struct Untested {
@@ -120,8 +136,25 @@ pub fn untested(
     age: Duration,
     is_restarted: impl Fn(&Member) -> bool,
 ) -> Option<Untested> {
+    untested_among(survey, next, age, &|node| stays(&survey.membership, next, node, &is_restarted))
+}
+
+/// The same as [`untested`], for a stop of these nodes.
+pub fn untested_without(
+    survey: &Survey,
+    stopped: &BTreeSet<NodeId>,
+    age: Duration,
+) -> Option<Untested> {
+    untested_among(survey, &survey.membership, age, &|node| !stopped.contains(&node))
+}
+
+fn untested_among(
+    survey: &Survey,
+    next: &Membership,
+    age: Duration,
+    stays: &dyn Fn(NodeId) -> bool,
+) -> Option<Untested> {
     let now = &*survey.membership;
-    let stays = |node| stays(now, next, node, &is_restarted);
     let is_fresh = |status: &Status, at_ms: Option<u64>| {
         // Both readings were rounded down.
         let ago = |at| Duration::from_millis(status.process.uptime_ms.saturating_sub(at) + 1);

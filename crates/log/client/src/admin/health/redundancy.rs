@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 
 use gridlog_cluster::{Concentration, Copies, Domain, copies_to_trim};
 use gridlog_protocol::grid::Standing;
-use gridlog_protocol::wire::status::Status;
+use gridlog_protocol::wire::status::{AcceptorStatus, Status};
 use gridlog_protocol::{Grid, NodeId, Role};
 
 use super::nodes::{disk_delay, is_cut_from, is_left_behind};
-use super::{Finding, Kind, STALL};
+use super::{Finding, Kind, STALL, some_of};
 use crate::admin::Survey;
 
 pub fn findings(survey: &Survey) -> impl Iterator<Item = Finding> {
@@ -19,7 +19,11 @@ pub fn findings(survey: &Survey) -> impl Iterator<Item = Finding> {
         (Role::Unbatcher, "the unbatchers"),
     ];
     let roles = roles.into_iter().filter_map(|(role, subject)| stateless(survey, role, subject));
-    roles.chain(acceptors(survey)).chain(shards(survey)).chain(concentrations(survey))
+    roles
+        .chain(acceptors(survey))
+        .chain(disks_in_doubt(survey))
+        .chain(shards(survey))
+        .chain(concentrations(survey))
 }
 
 /// Whether the node has answered, and passes `test`.
@@ -27,7 +31,7 @@ pub fn is(survey: &Survey, node: NodeId, test: impl Fn(&Status) -> bool) -> bool
     survey.nodes.get(&node).is_some_and(|report| report.status.as_ref().is_ok_and(test))
 }
 
-fn is_saving(status: &Status) -> bool {
+pub fn is_saving(status: &Status) -> bool {
     disk_delay(status) <= STALL
 }
 
@@ -60,7 +64,8 @@ fn reaches_acceptors(survey: &Survey, id: NodeId, asker: &Status) -> bool {
 
 /// A role of which any one node can do all the work. A layout that has only one has lost nothing.
 fn stateless(survey: &Survey, role: Role, subject: &str) -> Option<Finding> {
-    let works = |&node: &NodeId| is_at_work(survey, node, role);
+    let is_excused = lacks_peers(survey);
+    let works = |&node: &NodeId| is(survey, node, |_| is_excused) || is_at_work(survey, node, role);
     let members = || survey.membership.servers_with_role(role);
     let (kind, detail) = match (members().filter(works).count(), members().count()) {
         _ if role == Role::Leader && survey.leader().is_none() => {
@@ -73,15 +78,56 @@ fn stateless(survey: &Survey, role: Role, subject: &str) -> Option<Finding> {
     Some(Finding::new(kind, subject, detail))
 }
 
-fn acceptors(survey: &Survey) -> Option<Finding> {
-    let grid = &survey.membership.grid;
-    let acceptor = |node| survey.nodes.get(&node)?.status.as_ref().ok()?.acceptor.as_ref();
-    // A voter that the leader has not reached counts in no quorum of its ballot.
+/// Whether the batchers have nobody to work with. They then say that they are cut off, though the
+/// fault is not theirs.
+fn lacks_peers(survey: &Survey) -> bool {
+    let membership = &*survey.membership;
+    let serves =
+        |(.., status): (_, _, &Status)| status.replica.as_ref().is_some_and(|it| it.serving);
+    !survey.up().any(serves)
+        || !membership.servers_with_role(Role::Proxy).any(|node| is(survey, node, |_| true))
+        || !membership.grid.is_read_quorum(|node| is_voting(survey, node))
+}
+
+fn acceptor(survey: &Survey, node: NodeId) -> Option<&AcceptorStatus> {
+    survey.nodes.get(&node)?.status.as_ref().ok()?.acceptor.as_ref()
+}
+
+/// A voter that the leader has not reached counts in no quorum of its ballot.
+pub fn is_voting(survey: &Survey, node: NodeId) -> bool {
     let leader = survey.leader().and_then(|node| survey.nodes[&node].status.as_ref().ok());
     let ballot = leader.and_then(|it| it.leader.as_ref()).map(|it| it.ballot).unwrap_or_default();
-    let reads = |node| {
-        acceptor(node).is_some_and(|it| it.standing == Standing::Voter && it.promised >= ballot)
+    acceptor(survey, node).is_some_and(|it| it.standing == Standing::Voter && it.promised >= ballot)
+}
+
+/// The acceptors that have restarted, if an election lacks nothing but trust in their disks.
+///
+/// One that has been vouched for is still in doubt, since only the leader knows whether that word
+/// counts. If it does, the acceptor soon votes.
+fn disks_in_doubt(survey: &Survey) -> Vec<Finding> {
+    let grid = &survey.membership.grid;
+    let standing = |node| Some(acceptor(survey, node)?.standing);
+    let is_in_doubt = |node| standing(node).is_some_and(Standing::relies_on_disk);
+    let could_elect = |doubted| {
+        grid.is_election_quorum(
+            |node| if is_in_doubt(node) { Some(doubted) } else { standing(node) },
+        )
     };
+    if could_elect(Standing::Restarted) || !could_elect(Standing::Vouched) {
+        return Vec::new();
+    }
+    let name = |node| survey.membership.name_of(node);
+    let absent = Vec::from_iter(grid.acceptors().filter(|&it| standing(it).is_none()).map(name));
+    let detail =
+        format!("restarted and may have an old disk, so elections wait for {}", some_of(&absent));
+    let doubted = grid.acceptors().filter(|&node| is_in_doubt(node));
+    doubted.map(|node| Finding::new(Kind::DiskInDoubt, name(node), &detail)).collect()
+}
+
+fn acceptors(survey: &Survey) -> Option<Finding> {
+    let grid = &survey.membership.grid;
+    let acceptor = |node| acceptor(survey, node);
+    let reads = |node| is_voting(survey, node);
     let has_room = |node| acceptor(node).is_some_and(|it| !it.is_disk_full);
     let writes = |node| reads(node) && is_at_work(survey, node, Role::Acceptor);
     let as_laid_out = failures_to_stop(grid, |_| true, |_| true);

@@ -1,5 +1,8 @@
 //! What the judgement of health makes of the nodes' reports.
 
+mod causes;
+mod stopping;
+
 use std::time::{Duration, UNIX_EPOCH};
 
 use gridlog_cluster::Layout;
@@ -87,6 +90,12 @@ impl Reports {
     fn first_detail(&self) -> String {
         self.health().troubles.remove(0).detail
     }
+}
+
+/// One shard of three replicas, so that trimming survives the loss of one.
+fn three_replicas() -> Reports {
+    let layout = Layout { shards: Some(1), replicas: Some(3), ..Layout::default() };
+    Reports::of(layout.membership().unwrap())
 }
 
 fn at_work(member: &Member) -> Status {
@@ -495,7 +504,7 @@ fn a_node_that_lacks_a_revocation_is_a_trouble_whoever_else_has_it() {
 
 #[test]
 fn the_guide_lists_every_kind_with_its_severity() {
-    let guide = include_str!("../../../../docs/health.md");
+    let guide = include_str!("../../../../../docs/health.md");
     for kind in Kind::VARIANTS {
         assert!(guide.contains(&format!("| `{kind}` | {} |", kind.severity())), "{kind}");
     }

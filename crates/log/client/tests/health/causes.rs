@@ -1,0 +1,81 @@
+//! The first trouble is the cause, and has the remedy that works.
+
+use super::*;
+
+/// Each node is in the zone of its name's last digit.
+fn three_zones() -> Reports {
+    let mut membership = Membership::clone(&three_replicas().0.membership);
+    for member in membership.nodes.values_mut() {
+        member.zone = format!("z{}", member.name.rsplit('-').next().unwrap());
+    }
+    Reports::of(membership)
+}
+
+impl Reports {
+    fn stop_all(&mut self, test: impl Fn(&Member) -> bool) {
+        let nodes = self.0.nodes.values_mut().filter(|it| test(&it.member));
+        nodes.for_each(|it| it.status = Err(Error::TimedOut));
+    }
+
+    fn critical(&self) -> Vec<String> {
+        let critical =
+            self.health().troubles.into_iter().filter(|it| it.severity == Severity::Critical);
+        critical.map(|it| format!("{} {}", it.kind, it.subjects.join(" "))).collect()
+    }
+}
+
+#[test]
+fn batchers_are_not_blamed_for_peers_that_are_down() {
+    for (role, cause) in [
+        (Role::Replica, "shard_down shard 0"),
+        (Role::Proxy, "role_down the proxy leaders"),
+        (Role::Acceptor, "no_quorum the acceptors"),
+    ] {
+        let mut reports = three_replicas();
+        ["batcher-0", "batcher-1"].into_iter().for_each(|it| reports.status(it).is_cut_off = true);
+        assert_eq!(reports.critical(), ["role_down the batchers"]);
+        reports.stop_all(|it| it.roles.contains(&role));
+        assert_eq!(reports.critical(), [cause]);
+        reports.stop_all(|it| it.roles.contains(&Role::Batcher));
+        assert!(reports.critical().iter().any(|it| it.contains("the batchers")));
+    }
+}
+
+#[test]
+fn a_lost_zone_is_one_trouble_until_one_of_its_nodes_answers() {
+    let mut reports = three_zones();
+    reports.stop_all(|it| it.zone == "z2");
+    reports.expect(Severity::Warning, &["zone_down zone z2", "redundancy_lost the acceptors"]);
+    reports.stop("batcher-0");
+    assert_eq!(reports.health().troubles[1].subjects, ["batcher-0"]);
+
+    let mut reports = three_zones();
+    reports.stop("replica-0-2");
+    reports.expect(Severity::Warning, &["node_down replica-0-2"]);
+}
+
+#[test]
+fn a_reboot_while_a_zone_is_down_is_named_first_with_the_command_that_ends_the_wait() {
+    let mut reports = three_zones();
+    reports.stop_all(|it| it.zone == "z2");
+    reports.status("leader-0").leader.as_mut().unwrap().leading = false;
+    reports.acceptor("acceptor-0-1").standing = Standing::Restarted;
+    let first = reports.health().troubles.remove(0);
+    assert_eq!((first.kind, &*first.subjects[0]), (Kind::DiskInDoubt, "acceptor-0-1"));
+    assert!(first.detail.ends_with("acceptor-0-2") && first.remedy.contains("`gridlog vouch`"));
+}
+
+#[test]
+fn vouching_is_not_advised_where_it_is_needless_or_would_not_help() {
+    let faults: [fn(&mut Reports); 3] = [
+        |_| {},
+        |it| it.acceptor("acceptor-0-0").standing = Standing::Restarted,
+        |it| it.stop_all(|it| ["acceptor-0-0", "acceptor-0-2"].contains(&&*it.name)),
+    ];
+    for fault in faults {
+        let mut reports = three_zones();
+        reports.acceptor("acceptor-0-1").standing = Standing::Restarted;
+        fault(&mut reports);
+        assert!(reports.health().troubles.iter().all(|it| it.kind != Kind::DiskInDoubt));
+    }
+}
