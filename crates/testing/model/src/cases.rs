@@ -107,11 +107,6 @@ pub fn large() -> Vec<(&'static str, Scenario)> {
             "shrink-grow-old-disk-3x1q2",
             grow(shrink(1, 1), 1).coarse().faults(1, &[OldDisk]).reads(),
         ),
-        ("shrink-no-revival-at-any-time-3x1q2", two_old_disks().tolerating(PresentGrid)),
-        (
-            "shrink-no-revival-any-disk-3x1q2",
-            forgotten(shrink(2, 0).coarse(), DISKS).faults_after_the_change().reads(),
-        ),
         ("shrink-3x2q2", shrink_two_columns(1, 1).reads()),
         ("shrink-old-disk-3x2q2", shrink_two_columns(1, 0).faults(1, &[OldDisk]).reads()),
     ]

@@ -96,7 +96,9 @@ impl Scenario {
     }
 
     fn goals(&self) -> impl Iterator<Item = Goal> {
-        let has_election = self.ballots.len() > usize::from(self.is_coarse);
+        // Only an election that can follow a fault lets an acceptor back in.
+        let mut elections = self.ballots.iter().skip(self.is_coarse.into());
+        let has_election = elections.any(|&epoch| epoch > 0 || !self.strikes_late);
         let wanted = [
             (Goal::Recovery, self.ballots.windows(2).any(|pair| pair[0] == pair[1])),
             (Goal::Rejoin, self.faults.0 > 0 && has_election),

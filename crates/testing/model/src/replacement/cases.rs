@@ -232,7 +232,7 @@ pub fn weakened() -> Vec<(Defence, Scenario)> {
         (PlainWordIgnoresPromise, back(&[1, 2, 3])),
         (PlainWordIgnoresChange, majority(REPLACED_THEN_VOUCHED).then_change(1).in_turns()),
         (ChangeListsVouchedName, majority(SUCCESSOR_VOUCHED).then_change(1)),
-        (Inheritance, shrink(majority(&[]))),
+        (Inheritance, shrink(majority(&[BadDisk(0)]))),
     ]
 }
 
