@@ -36,7 +36,7 @@ grid and of the new, where a disk is bad for an epoch until it has been a voter 
 - Ballots are fixed in advance and tried in any order, which covers any choice of rounds.
 
 It is a model of the design and not of the code. It leaves out trimming, unsynced writes, liveness,
-more than two epochs, and the new grid's second vote on its own entry. An old disk is either as it was
+more than three epochs, and the new grid's second vote on its own entry. An old disk is either as it was
 formatted, or lacks only its latest promise.
 
 ## What was exhausted
@@ -82,3 +82,7 @@ the smaller quorum that is enough there, which covers the real one.
 
 [The short write path](short-write-path.md) added nine cases, named `short-`, and six defences. Counting announced votes on the
 grid of another epoch takes 780,000 states to go wrong, and needs a new grid with a smaller quorum.
+
+## Shrinking and growing
+
+[Healing](healing.md) added a third epoch, and the cases named `shrink` and `grow`.

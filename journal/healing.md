@@ -1,0 +1,108 @@
+# Healing across three zones
+
+With one zone down, a reboot of a second acceptor's machine stops all service until somebody runs `gridlog vouch`, and a dead replica stays
+missing. This page has the design that is to end that, what the model checker says of it, and what is left. **The healer is not built.**
+
+## The design
+
+No rule of voting changes. The leader proposes ordinary changes of membership by itself, and each passes through `vet` and `Change`. Clocks
+decide only when it proposes.
+
+The layout is 3×2 with Q = 2, a row in each zone. When a zone has been silent for 10 s, the grid **shrinks** to 2×2. Either column then takes
+writes, and one acceptor of a column answers for it, so one more acceptor may reboot or die. When the zone returns, the grid **grows** again.
+
+| Layout | Acceptors, and copies of a write | A zone, and later an acceptor |
+| --- | --- | --- |
+| 3×1, shrinking | 3, 3 | Waits for that acceptor, then recovers unaided |
+| **3×2, shrinking** | 6, 3 | Serves |
+| 5×1, Q = 3 | 5, 5 | Stops, if the zone had two seats |
+| 6×2, Q = 4 | 12, 6 | Serves, also if both fail at once. It doubles the log's traffic |
+
+That table is reasoned, and not measured. The healer is a pure function in the leader, from the membership and its observations to one step, so
+that the simulator can run it. It takes the first step that applies:
+
+1. Rebuild a replica on a spare, if its shard has too few copies for trimming.
+2. Pass an absent acceptor's seat to a spare of its zone.
+3. Shrink, if an acceptor is absent and every column has two voters.
+4. Grow, once every column has a spare.
+5. Rebuild a replica that has been absent for 5 minutes.
+6. Drain the members that are leaving, and remove those whose successors serve.
+
+It never changes Q, vouches, formats or reuses a name. Absence counts only while the leader hears a read quorum, and repeated changes back off.
+
+## What the model showed
+
+The main model had two epochs, and no case with fewer rows. It now has three epochs, in which an unseated acceptor keeps its old votes and is
+seated again. The second model, which has old and resumed processes, can now change the grid's shape.
+
+    cargo run --release -p gridlog-model -- --large shrink     # also twin-grow, and too-many
+
+No promise is broken in any of these. "Ballots" gives those of each epoch. Cases in bold run with the tests.
+
+| Case | Ballots | Faults | States |
+| --- | --- | --- | --- |
+| **shrink-3x1q2** | 1, 0 | An old disk | 109,955 |
+| shrink-any-fault-3x1q2 | 1, 1 | One of any kind | 923,769 |
+| shrink-rivals-3x1q2, coarse | 2, 1 | An old disk | 52,510,562 |
+| **shrink-grow-3x1q2**, coarse | 1, 1, 0 | None | 79,781 |
+| shrink-grow-old-disk-3x1q2, coarse | 1, 1, 1 | An old disk | 1,810,150 |
+| shrink-3x2q2, coarse | 1, 1 | None | 7,194,080 |
+| shrink-old-disk-3x2q2, coarse | 1, 0 | An old disk | 3,559,064 |
+| **shrink-forgotten-3x1q2**, coarse | 1, 0 | Two old disks, one of them unseated | 24,532 |
+| shrink-forgotten-rejoin-3x1q2, coarse | 1, 1 | The same, old or empty | 408,236 |
+| shrink-forgotten-rivals-3x1q2, coarse | 2, 0 | The same | 87,154,315 |
+| **shrink-no-revival-3x1q2**, coarse, without reads | 2, 0 | Two old disks, once the change is saved | 147,418 |
+| **twin-shrink-3x1q2** | 2, 1 | An old process | 232,907 |
+| **twin-shrink-resume-3x1q2** | 2, 1 | A resumed one, whose partner is unseated | 35,669 |
+| twin-shrink-unseated-3x1q2, -peer-resumes | 2, 1 | One of each | 441,716 and 2,146,207 |
+| twin-shrink-restored-3x1q2, -moved | 2, 1 | A machine that is restored with its record | 107,373 and 612,131 |
+| twin-shrink-then-two-3x1q2 | 1, 2 | The first of those | 13,985 |
+| twin-shrink-word-3x1q2, -back | 2, 1 | An old process and an operator's word | 1,418,568 and 1,831,356 |
+| twin-shrink-3x2q2, twin-shrink-resume-3x2q2 | 1, 1 | An old process; a resumed one | 559,741 and 139,125 |
+| **twin-grow-2x1q2** | 2, 1 | An old process | 41,346 |
+| twin-grow-resume-2x1q2, -restored | 2, 1 | That and a resumed one; a restored machine | 330,785 and 12,342 |
+
+A **coarse** case starts with its first leader in office, sends each slot to one column, and lets an heir copy in one step. The cases with two bad
+disks must reach a state in which the unseated acceptor's vote chose the change, and both it and an acceptor that stays have bad disks.
+
+These break a promise, as they should:
+
+| What is wrong | How it shows |
+| --- | --- |
+| Those that stay do not copy (`Inheritance`), on 3×1 and 3×2 | A and C chose a value. B lacks it, and answers alone for its column, or A then loses its disk |
+| A restarted heir keeps its vote (`HeirIsNamed`) | The copy is lost with its disk |
+| Both that stay get old disks after the change (`too-many-keepers`) | With the unseated acceptor they are the whole old column, which elects a leader and fills the change's slot again. It takes 20 steps |
+| The unseated acceptor and one other lose disks too early (`too-many-before-saving`) | They alone held a chosen value |
+
+So **shrinking needs no new assumption.** The unseated acceptor's disk counts until both others have saved the new epoch, and not afterwards.
+The healer must therefore not report a shrink as done, nor let an operator wipe that acceptor, before then.
+
+### What it did not show
+
+- The main model has no rosters or resume records. The second has one change, which is chosen in one step, so it checks shrinking and growing apart, and cannot show a revival by an old process.
+- On 3×2, no case has a rival leader in the old epoch, growing, or an old disk together with an election in the main model.
+- Nothing here covers liveness or trimming. A shrink has a price in liveness: an acceptor that was only cut off cannot stand in until it is seated again.
+
+A first version of the forgotten-vote case had one ballot. It passed, but could not have shown a revival, which needs an election in the old epoch.
+The cases `forgotten-rivals` and `no-revival` have that ballot, and the second differs from `too-many-keepers` only in whose disks may be bad.
+The two `rivals` cases took 8 and 12 minutes on two threads of a busy machine.
+
+We expected the second model to break without `Inheritance` and without any fault, as the main one does. It did not. The real read quorum contains a
+write quorum, so on 2×1 both acceptors answer, and one of them has the value. There it takes one bad disk. On 2×2 one acceptor does answer for a column.
+
+Two older cases lost under 1% of their states (replace-2x1q2 and merge-1x2q1). A leader could propose a second change after its own first, which the real one never does.
+
+## What `health` does now
+
+`--may-stop` asks that the remaining acceptors be a read quorum of voters. That is stricter than a resume record needs, but a stop is often a
+reboot, which loses the record. A stop that only halts trimming exits 1, and not 0, since at the peak the log fills within a minute.
+A zone is down only if none of its nodes answers. Counting a zone with most nodes down would hide which ones to start.
+
+## What remains, in order
+
+1. The membership's new fields, behind the format number: `copies` for trimming apart from Q, `wanted_rows`, `replaces` and `is_leaving`. A limit on the log that is derived from memory.
+2. Three repairs without which each change costs service: pools that outlive an epoch, a trim that an absent replica does not hold back, and several fetches in flight for an heir.
+3. `gridlog up --zones 3`, with which to measure `lost_service_s` for a zone. Port claims and added members know only 127.0.0.1 today.
+4. Steps 2 to 4 of the healer, under the simulator's storms with false suspicions, and a planted bug for each limit.
+5. Blank nodes and rebuilding (steps 1 and 5), catching up at the peak, and reads within a zone.
+6. Draining, sizing a purchase, and zones and the healer on the status page.
