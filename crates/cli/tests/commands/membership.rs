@@ -222,9 +222,11 @@ fn vouching_lets_a_column_go_on_without_its_third_acceptor() {
     let shell = Shell::with_cluster("--unbatchers 0");
     shell.run("mkdir /kept");
     let names = ["acceptor-0-0", "acceptor-0-1", "acceptor-0-2"];
-    // A plain word does not count for an acceptor that was still catching up.
-    eventually("all vote", || {
-        names.iter().all(|name| shell.node(name)["acceptor"]["standing"] == "voter")
+    // A plain word does not count for an acceptor that was still catching up. Nor does it for one that
+    // took partners while another was slow to start, and has not yet given them up.
+    eventually("all vote, and none has partners", || {
+        let acceptors = names.map(|name| shell.node(name)["acceptor"].clone());
+        acceptors.iter().all(|it| it["standing"] == "voter" && it["has_partners"] == false)
     });
     // The third goes first. Otherwise the second could take it for a partner, and need it.
     names

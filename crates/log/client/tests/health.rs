@@ -107,6 +107,7 @@ fn at_work(member: &Member) -> Status {
         votes: 0,
         is_disk_full: false,
         acceptors_seen: Vec::new(),
+        has_partners: false,
         disk_delay: Duration::ZERO,
     });
     let replica = ReplicaStatus { serving: true, state_limit_bytes: 1000, ..Default::default() };

@@ -523,6 +523,7 @@ impl Acceptor {
             is_disk_full: self.space.is_full,
             acceptors_seen: self.history.acceptors().collect(),
             disk_delay: self.ledger.sync_delay(cx),
+            has_partners: self.resuming.may_have_partners(cx),
         });
         if self.space.is_full {
             status.waiting.push("its disk is full, so it is not voting until there is room".into());

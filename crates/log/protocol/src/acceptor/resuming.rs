@@ -47,6 +47,11 @@ impl Resuming {
         self.partners.as_ref().filter(|it| it.epoch == cx.membership.epoch)
     }
 
+    /// Whether the disk names partners, or may still do so because their last change is not yet synced.
+    pub fn may_have_partners(&self, cx: &Context) -> bool {
+        self.partners(cx).is_some() || self.last_synced < self.partners_write
+    }
+
     /// The acceptors without which an operator's word does not count. A machine may still vouch for a copy
     /// of this disk: the one that the folder came from, or this one after it is restored with its memory.
     pub fn partners_of_operators_word(&self, cx: &Context) -> Vec<NodeId> {

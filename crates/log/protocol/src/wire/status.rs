@@ -107,6 +107,8 @@ pub struct AcceptorStatus {
     pub acceptors_seen: Vec<NodeId>,
     /// How long its last sync took, or the present one has taken so far if that is longer.
     pub disk_delay: Duration,
+    /// Its disk may name partners, without which a plain word for that disk does not count.
+    pub has_partners: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

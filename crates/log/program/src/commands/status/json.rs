@@ -81,6 +81,7 @@ fn details(status: &Status) -> Value {
             "watermark": acceptor.watermark,
             "trimmed": acceptor.trimmed,
             "votes": acceptor.votes,
+            "has_partners": acceptor.has_partners,
         })),
         "replica": status.replica.as_ref().map(|replica| json!({
             "serving": replica.serving,
