@@ -29,6 +29,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Nothing outside the log may change a result](settings-in-the-log.md): the audit of every setting and constant
 - [An operator's change is made at most once](changes-at-most-once.md)
 - [Failover, overload and full disks](failover-and-overload.md)
+- [Healing across three zones](healing.md): the design, and shrinking and growing in the model checker
 
 **Execution and storage**
 
@@ -78,6 +79,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 
 **Speed**
 
+- [Winning back the tail](winning-back-the-tail.md): a shorter walk for the state hash, fewer checkpoints, and why the hash is not sliced
 - [The baseline](baseline.md)
 - [The load generator](load-generator.md), and [workloads that a split namespace will find hard](unkind-workloads.md)
 - [What makes the tail](the-tail.md)
