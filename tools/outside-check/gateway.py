@@ -3,6 +3,7 @@
 A `gridlog pipe` has only one. These speak bare gRPC, and answer in the JSON that a pipe would.
 """
 
+import base64
 import os
 import random
 import sys
@@ -88,6 +89,10 @@ class GatewayPipe(Pipe):
 
 def flattened(message):
     fields = {name: getattr(message, name) for name in message.DESCRIPTOR.fields_by_name.keys()}
+    if "data" in fields:
+        fields["data"] = base64.b64encode(message.data).decode()
+    if "xattrs" in fields:
+        fields["xattrs"] = {name: base64.b64encode(value).decode() for name, value in message.xattrs.items()}
     if "lease" in fields:
         fields["lease"] = flattened(message.lease) if message.HasField("lease") else None
     if "attributes" in fields:

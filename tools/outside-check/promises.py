@@ -31,6 +31,15 @@ SAFETY = {
     "restores": "D15 D41 D54",
     "tenants are isolated": "D10 D42",
     "withdrawn keys": "D43 D65 D66 X14",
+    "records keep their positions": "B1 D88",
+    "only sent records": "D88",
+    "whole appends": "D89",
+    "appends run once": "B4 D89",
+    "conditional appends": "D90",
+    "true mismatches": "D90",
+    "fresh streams": "B3 D91",
+    "no record from the future": "B3 D91",
+    "followers": "D92",
 }
 # Time that was lost, with the bugs that are known to cause it. It counts as known only while the known issues list one of them.
 OUTAGES = {
