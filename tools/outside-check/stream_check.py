@@ -65,9 +65,9 @@ def judge_in_real_time(calls: list[Call], final: list[str], sent: dict[str, floa
     for call in calls:
         began = sent[call.records[0]] if call.is_append else call.t0
         reached = ends[bisect.bisect_left(times, began)]
-        if call.error == "end_mismatch" and call.if_end == reached:
-            if reached >= len(final) or sent.get(final[reached], 0) > call.t1:
-                yield "true mismatches", call
+        stood_still = reached >= len(final) or sent.get(final[reached], 0) > call.t1
+        if call.error == "end_mismatch" and call.if_end == reached and stood_still:
+            yield "true mismatches", call
         if call.error:
             continue
         if call.end > len(final) or tuple(final[call.first:call.first + len(call.records)]) != call.records:

@@ -21,7 +21,7 @@ from cluster import Cluster, prepare_network, wait_for
 from disks import MemoryDisk
 from faults import RECOVERY_SECONDS, Faults, linger
 from gateway import Gateways, grpc
-from gridlog.v1 import namespace_pb2, streams_pb2
+from gridlog.v1 import namespace_pb2, streams_pb2  # type: ignore[import-not-found]
 from history import DOUBTS
 from promises import verdict
 from stream_check import Call, breaches
