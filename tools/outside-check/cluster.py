@@ -87,6 +87,7 @@ class Cluster:
         self.folder, self.can_cut, self.own_disks = Path(folder), can_cut, own_disks
         self.program = Program(binary, str(self.folder / "cluster.toml"))
         self.processes, self.uids, self.rules, self.node_args = {}, {}, [], ["--log", "info,gridlog_replica=debug"]
+        self.own_addresses = (f"127.0.0.{2 + n // 2}:{OWN_HOSTS_PORT + n}" for n in itertools.count()) if own_hosts else None
         if own_hosts:
             self.lay_out_on_hosts(layout)
         up = bring_up(binary, folder, *([] if own_hosts else layout))
@@ -107,14 +108,18 @@ class Cluster:
     def lay_out_on_hosts(self, layout):
         """Gives each node a loopback address of its own, since hedging and the like work only between hosts."""
         self.folder.mkdir()
-        hosts, config, numbers = self.folder / "hosts", Path(self.program.config), itertools.count()
+        hosts, config = self.folder / "hosts", Path(self.program.config)
         hosts.write_text("127.0.0.1 zone\n" + "127.0.0.2 zone sidecar\n" * ("--sidecars" in layout))
         self.program.run("init", "--hosts", hosts, "-o", config, *layout).check_returncode()
         # A node has two addresses. Ports stay distinct, since links are cut by port.
-        address = lambda n: f"127.0.0.{2 + n // 2}:{OWN_HOSTS_PORT + n}"
-        config.write_text(re.sub(r"127\.0\.0\.\d:\d+", lambda _: address(next(numbers)), config.read_text()))
+        config.write_text(re.sub(r"127\.0\.0\.\d:\d+", lambda _: next(self.own_addresses), config.read_text()))
         for name in re.findall(r'name = "(acceptor.*)"', config.read_text()):
             self.program.run("format", "--name", name, "--data", self.folder / name).check_returncode()
+
+    def places_for(self, count):
+        """Flags that give new nodes hosts of their own, if the others have such. One host may not hold every copy of a write."""
+        pairs = itertools.islice(self.own_addresses or [], 0, 2 * count, 2)
+        return [flag for address in pairs for flag in ("--address", address)]
 
     def share_authority(self):
         """Nodes run as other users, who must reach their own folders and read what is common to all."""

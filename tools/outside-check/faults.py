@@ -415,10 +415,10 @@ class Faults:
 
     def replace_acceptor(self):
         seated = sum(self.cluster.status["grid"]["columns"], [])
-        self.order("member", "replace", random.choice(seated), crash=random.random() < 0.5)
+        self.order("member", "replace", random.choice(seated), *self.cluster.places_for(1), crash=random.random() < 0.5)
 
     def replace_other(self):
-        self.order("member", "replace", random.choice(self.cluster.named(random.choice(["replica", "leader", "proxy"]))))
+        self.order("member", "replace", random.choice(self.cluster.named(random.choice(["replica", "leader", "proxy"]))), *self.cluster.places_for(1))
 
     def reshape(self):
         columns = self.cluster.status["grid"]["columns"]
@@ -431,7 +431,8 @@ class Faults:
 
     def replace_shard(self):
         old = random.choice(self.shards())
-        if self.order("shard", "add") and self.recovers("adding a shard"):
+        replicas = [name for name in self.cluster.named("replica") if self.cluster.nodes[name]["shard"] == old]
+        if self.order("shard", "add", *self.cluster.places_for(len(replicas))) and self.recovers("adding a shard"):
             self.order("shard", "drain", old, stall=True)
 
     def move_volume(self):

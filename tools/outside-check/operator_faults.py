@@ -70,7 +70,8 @@ class OperatorFaults(Faults):
         """Keeps one of the first acceptors for the faults above."""
         seated = sum(self.cluster.status["grid"]["columns"], [])
         kept = self.first_acceptors()[:1] if self.format_again in self.extras else []
-        self.order("member", "replace", random.choice([name for name in seated if name not in kept]), crash=random.random() < 0.5)
+        old = random.choice([name for name in seated if name not in kept])
+        self.order("member", "replace", old, *self.cluster.places_for(1), crash=random.random() < 0.5)
 
     def race_orders(self):
         """A replica is replaced while its shard is drained. Either may fail, but a drained shard stays gone."""

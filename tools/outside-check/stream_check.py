@@ -7,7 +7,7 @@ import itertools
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from history import DOUBTS
+from history import DOUBTS, REFUSALS
 
 Breach = tuple[str, object]
 
@@ -54,7 +54,9 @@ def judge_append_that_ran(tries: list[Call], first: int, final: list[str]) -> It
         yield "whole appends", last
     if last.if_end not in (None, first):
         yield "conditional appends", last
-    if last.error and last.error not in DOUBTS:
+    # A gateway's refusal speaks only of its own call. Any other definite error is the append's answer.
+    errors = {call.error for call in tries}
+    if errors <= REFUSALS or errors - {None, *DOUBTS, *REFUSALS}:
         yield "definite errors", tries
 
 

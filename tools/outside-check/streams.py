@@ -94,7 +94,8 @@ class Stream:
             if command.returncode == 0:
                 self.keep(Call(True, t0, time.monotonic(), records, None, positions[0], positions[-1] + 1, if_end))
             else:
-                self.keep(Call(True, t0, time.monotonic(), records, "end_mismatch" if "end_mismatch" in said else "unknown", if_end=if_end))
+                error = "end_mismatch" if "does not end where expected" in said else "unknown"
+                self.keep(Call(True, t0, time.monotonic(), records, error, if_end=if_end))
 
     def read(self) -> None:
         while not self.is_over.wait(0.02):

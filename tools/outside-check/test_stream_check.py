@@ -20,6 +20,10 @@ class Judge(unittest.TestCase):
         in_doubt, refused = Call(True, 1.5, 1.8, ("c",), "unknown", if_end=2), Call(True, 6, 7, ("d",), "end_mismatch", if_end=2)
         self.assertEqual(found([FIRST, in_doubt, SECOND, replace(SECOND, t0=8, t1=9), refused]), set())
 
+    def test_a_repeat_may_be_refused_but_may_not_get_another_answer(self):
+        self.assertEqual(found([FIRST, SECOND, replace(SECOND, t0=8, t1=9, error="unavailable")]), set())
+        self.assertIn("definite errors", found([FIRST, SECOND, replace(SECOND, t0=8, t1=9, error="end_mismatch")]))
+
     def test_each_lie_is_caught(self):
         lies = {
             "appends run once": found(final="abcc"),
