@@ -16,3 +16,26 @@ only with another cryptography library.
 **Test.** `cli/tests/commands/authorities.rs`.
 
 **Cost.** A second signature and one or two verifications for each certificate that is made.
+
+## An independent review
+
+It gave `init` about 35 authorities made with OpenSSL, checked a certificate of each with `openssl verify`, and ran 13 as clusters with a gateway and the Python client. The Go client was not tried.
+
+| Authority | Result |
+| --- | --- |
+| P-256, P-384, Ed25519, RSA 4096; an intermediate, alone or with its root | Accepted, and served Rust and Python |
+| RSA 2048, SHA-1, no key identifier, a second authority first, text and CRLF around the PEM, constraints on IP or mail addresses only | Accepted, and OpenSSL verified it |
+| P-521, Ed448, RSA 1024, RSA-PSS, explicit curve parameters, SEC1, an encrypted key, DER, a key that does not match, expired, `serverAuth` only, other DNS names or URIs only | Refused, naming the file. No file was added |
+| An unknown critical extension, or only `anyExtendedKeyUsage` | Accepted, and served Rust and Python, but `openssl verify` refuses it |
+
+`certs renew` changed no file when the key did not match, or the authority had expired or forbade the names. `up --tls` refuses a folder that holds an authority, so each cluster got its own afterwards, from `gridlog certs`.
+
+## What is still open
+
+In the first three, the command exits 0 and nodes and Rust clients work, since rustls trusts every certificate in `ca.pem` as it is. The Python client fails its handshake with `CERTIFICATE_VERIFY_FAILED`. None has a test yet.
+
+- **The authority expires before its certificates.** One with two days left signs certificates that are "good for 365 days". `certificate_expiring` looks only at a node's own certificate, so
+  `gridlog health` says that all is well, before and after. A certificate should end with its authority, and the warning should use the earlier date.
+- **An expired copy of the authority, with the same name and key, comes first in `ca.pem`.** Appending a renewed one gives that order. The other order works.
+- **`ca.pem` holds an intermediate, and a root that permits only other DNS names.** Only the signer's own constraints are checked.
+- `--days 4000000` reports that many days, and gives 20 years.
