@@ -25,9 +25,11 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [A slow slot is not a hole](slow-is-not-lost.md): two storms of elections
 - [Going round slow machines](slow-machines.md): spare proxy leaders paid, and second answers mostly did not
 - [Batches size themselves by who must receive them](fan-in.md)
+- [Growth to a thousand nodes](growth.md): the simulated baseline, and the first steps
 - [Nothing outside the log may change a result](settings-in-the-log.md): the audit of every setting and constant
 - [An operator's change is made at most once](changes-at-most-once.md)
 - [Failover, overload and full disks](failover-and-overload.md)
+- [Healing across three zones](healing.md): the design, and shrinking and growing in the model checker
 
 **Execution and storage**
 
@@ -65,6 +67,9 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [One design for flow control](one-flow-control.md): three were built, and why windows replaced the limiters
 - [Addressed records and logged reads](addressed-records.md), and [the change feed of a spread volume](feed-of-a-spread-volume.md)
 - [The change feed](change-feed.md), [backups](backups.md) and [the gateway](gateway.md)
+- [Streams](streams.md): the plain log
+- [A restore on more than one core](a-parallel-restore.md)
+- [One format number](one-format-number.md), and upgrading a cluster in place
 - [Half a transaction in an uneven backup](half-a-transaction-in-an-uneven-backup.md)
 - [Generations](generations.md): why a restore cannot repeat a fencing token
 - [Regrouping the crates](regrouping.md), and three ways to split the client
@@ -76,6 +81,8 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 **Speed**
 
 - [The baseline](baseline.md), and the earlier figures [on one machine](figures-on-one-machine.md) and [on many](figures-on-many-machines.md), whose raw reports are in [`results/`](results)
+- [Winning back the tail](winning-back-the-tail.md): a shorter walk for the state hash, fewer checkpoints, and why the hash is not sliced
+- [The baseline](baseline.md)
 - [The load generator](load-generator.md), and [workloads that a split namespace will find hard](unkind-workloads.md)
 - [What makes the tail](the-tail.md)
 - The bottlenecks in turn, [on one machine](one-machine-bottlenecks.md) and [between machines](many-machines.md)

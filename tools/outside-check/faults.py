@@ -43,7 +43,7 @@ class Faults:
             deck += [self.reshape]
         return random.sample(deck, len(deck))
 
-    def run(self, seconds, only, extras_first=False):
+    def run(self, seconds, only, extras_first=False, goes_on=False):
         """Deals faults until the time is up or the cluster does not recover from one, and says whether it is whole."""
         wanted = lambda deck: [fault for fault in deck if not only or fault.__name__ in only]
         deadline, deck = time.monotonic() + seconds, wanted(random.sample(self.extras, len(self.extras)) * extras_first)
@@ -58,7 +58,8 @@ class Faults:
             is_whole = self.recovers(fault.__name__)
             wait_for(lambda: self.recorder.has_served_all(over), over + NORMAL_SECONDS - self.recorder.now())
             time.sleep(0.3)
-        self.probe.close()
+        if not goes_on:
+            self.probe.close()
         if not is_whole:
             self.recorder.patience = RECOVERY_SECONDS / 2
         return is_whole
@@ -414,10 +415,10 @@ class Faults:
 
     def replace_acceptor(self):
         seated = sum(self.cluster.status["grid"]["columns"], [])
-        self.order("member", "replace", random.choice(seated), crash=random.random() < 0.5)
+        self.order("member", "replace", random.choice(seated), *self.cluster.places_for(1), crash=random.random() < 0.5)
 
     def replace_other(self):
-        self.order("member", "replace", random.choice(self.cluster.named(random.choice(["replica", "leader", "proxy"]))))
+        self.order("member", "replace", random.choice(self.cluster.named(random.choice(["replica", "leader", "proxy"]))), *self.cluster.places_for(1))
 
     def reshape(self):
         columns = self.cluster.status["grid"]["columns"]
@@ -430,7 +431,8 @@ class Faults:
 
     def replace_shard(self):
         old = random.choice(self.shards())
-        if self.order("shard", "add") and self.recovers("adding a shard"):
+        replicas = [name for name in self.cluster.named("replica") if self.cluster.nodes[name]["shard"] == old]
+        if self.order("shard", "add", *self.cluster.places_for(len(replicas))) and self.recovers("adding a shard"):
             self.order("shard", "drain", old, stall=True)
 
     def move_volume(self):

@@ -3,6 +3,7 @@
 
 mod commands;
 mod errors;
+mod json;
 
 use std::pin::Pin;
 use std::process::ExitCode;
@@ -18,11 +19,12 @@ const FIRST_STEPS: &str =
     "Try `gridlog demo`. To keep a cluster, run `gridlog up` and use it from another terminal.";
 
 fn main() -> ExitCode {
-    let description = clap::Command::new("gridlog").version(env!("CARGO_PKG_VERSION"));
+    let description = clap::Command::new("gridlog").version(gridlog_program::release());
     let description = description.about(ABOUT).long_about(format!("{ABOUT}.\n\n{FIRST_STEPS}"));
     let files = Machine::of::<gridlog_metadata::Namespace>();
     Program::new(files.with_gate(gridlog_metadata::permits).with_planner(plan))
         .with(Machine::of::<gridlog_kv::Store>())
+        .with(Machine::of::<gridlog_stream::Store>().with_gate(gridlog_stream::permits))
         .described_by(description)
         .main::<commands::Command>()
 }
@@ -42,5 +44,6 @@ mod tests {
     fn configurations_name_the_machines_as_they_name_themselves() {
         assert_eq!(stock::METADATA, MachineId::of::<gridlog_metadata::Namespace>());
         assert_eq!(stock::KV, MachineId::of::<gridlog_kv::Store>());
+        assert_eq!(stock::STREAM, MachineId::of::<gridlog_stream::Store>());
     }
 }

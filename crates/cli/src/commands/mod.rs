@@ -7,7 +7,9 @@ mod import;
 mod kv;
 mod pipe;
 mod split;
+mod stream;
 mod volume;
+mod walk;
 mod watch;
 
 use gridlog_program::{Commands, ConfigPath};
@@ -20,11 +22,14 @@ pub enum Command {
     Gateway(gateway::Args),
     #[command(flatten)]
     Files(files::Command),
+    #[command(flatten)]
+    Walk(walk::Command),
     Pipe(pipe::Args),
     Watch(watch::Args),
     Import(import::Args),
     Volume(volume::Args),
     Split(split::Args),
+    Stream(stream::Args),
     Kv(kv::Args),
     Bench(gridlog_bench::Args),
     Chaos(gridlog_check::chaos::Args),
@@ -38,11 +43,13 @@ impl Commands for Command {
             Command::Demo(args) => demo::run(args),
             Command::Gateway(args) => gateway::run(args, config),
             Command::Files(command) => files::run(command, config),
+            Command::Walk(command) => walk::run(command, config),
             Command::Pipe(args) => pipe::run(args, config),
             Command::Watch(args) => watch::run(args, config),
             Command::Import(args) => import::run(args, config),
             Command::Volume(args) => volume::run(args, config),
             Command::Split(args) => split::run(args, config),
+            Command::Stream(args) => stream::run(args, config),
             Command::Kv(args) => kv::run(args, config),
             Command::Bench(args) => gridlog_bench::run(args, || config.load()),
             Command::Chaos(args) => gridlog_check::chaos::run(args, &std::env::current_exe()?),

@@ -143,7 +143,7 @@ fn a_node_of_the_plain_layout_can_be_replaced() {
 fn the_grid_can_be_reshaped() {
     let shell = Shell::with_cluster("--unbatchers 0");
     while_serving(&shell, || {
-        for (shape, columns) in [("2x2", 2), ("3x2 --write-quorum 3", 2), ("3x1", 1)] {
+        for (shape, columns) in [("2x2", 2), ("3x2 --write-quorum 3 --force", 2), ("3x1", 1)] {
             assert_eq!(shell.run(&format!("grid reshape {shape}")).lines().count(), columns);
         }
     });
@@ -200,13 +200,33 @@ fn giving_up_redundancy_needs_force() {
 }
 
 #[test]
+fn putting_a_write_quorum_in_one_zone_needs_force_and_is_a_trouble_until_it_is_undone() {
+    let shell = Shell::with_cluster("--unbatchers 0");
+    for (row, zone) in ["north", "east", "west"].into_iter().enumerate() {
+        shell.run(&format!("member move acceptor-0-{row} --zone {zone}"));
+    }
+    let refusal = "with zone east, which would hold a whole write quorum";
+    shell.fail("member replace acceptor-0-0 --zone east", refusal);
+    shell.fail("member move acceptor-0-0 --zone east", refusal);
+    assert_eq!(shell.status()["epoch"], 3);
+
+    let is_named = || shell.status()["health"].to_string().contains("copies_in_one_place");
+    let heir = shell.run("member replace acceptor-0-0 --zone east --force");
+    assert!(is_named());
+    shell.run(&format!("member replace {heir} --zone north"));
+    assert!(!is_named());
+}
+
+#[test]
 fn vouching_lets_a_column_go_on_without_its_third_acceptor() {
     let shell = Shell::with_cluster("--unbatchers 0");
     shell.run("mkdir /kept");
     let names = ["acceptor-0-0", "acceptor-0-1", "acceptor-0-2"];
-    // A plain word does not count for an acceptor that was still catching up.
-    eventually("all vote", || {
-        names.iter().all(|name| shell.node(name)["acceptor"]["standing"] == "voter")
+    // A plain word does not count for an acceptor that was still catching up. Nor does it for one that
+    // took partners while another was slow to start, and has not yet given them up.
+    eventually("all vote, and none has partners", || {
+        let acceptors = names.map(|name| shell.node(name)["acceptor"].clone());
+        acceptors.iter().all(|it| it["standing"] == "voter" && it["has_partners"] == false)
     });
     // The third goes first. Otherwise the second could take it for a partner, and need it.
     names
@@ -222,6 +242,10 @@ fn vouching_lets_a_column_go_on_without_its_third_acceptor() {
             && names[..2].iter().all(|name| shell.node(name)["up"] == true)
     });
     shell.fail("ls --timeout 0.5", "[unavailable]");
+    eventually("health names the cause first", || {
+        let first = &shell.status()["health"]["troubles"][0];
+        first["kind"] == "disk_in_doubt" && first["subjects"] == serde_json::json!(names[..2])
+    });
     shell.run("vouch acceptor-0-0 acceptor-0-1");
     assert_eq!(shell.run("ls --timeout 60"), "kept/");
 }

@@ -16,6 +16,7 @@
 //! convert earlier formats.
 //! `salvage` takes a backup from replicas whose acceptors are gone.
 
+mod bucket;
 mod format_2;
 mod generations;
 mod manifest;
@@ -39,7 +40,7 @@ pub use generations::{GenerationChoice, Grounds, Reservation, mark_as_original};
 pub use manifest::{Manifest, Uneven};
 pub use nodes::{check_made_for, check_vacant, restore};
 pub use place::Place;
-pub use restore::{Disputed, Replay, check_volumes, verify};
+pub use restore::{Disputed, Replay, check, check_volumes, verify};
 pub use salvage::{Extent, Salvage, Salvaged, salvage};
 pub use source::Source;
 pub use take::{Plan, take, take_from};
@@ -50,7 +51,9 @@ pub enum Error {
     BadPlace(String),
     #[error("{place} needs credentials; set {missing}, or name a role as docs/backup.md describes")]
     NoCredentials { place: String, missing: &'static str },
-    #[error("cannot use {place}: {cause}")]
+    #[error("cannot use {place}: {fault}")]
+    BadVariable { place: String, fault: String },
+    #[error("cannot use {place}: {cause}{}", bucket::remedy(cause))]
     Store { place: String, cause: Box<object_store::Error> },
     #[error("{0} is not empty; give each backup a place of its own")]
     Occupied(String),

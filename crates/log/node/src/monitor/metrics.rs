@@ -7,7 +7,7 @@ use gridlog_protocol::grid::Standing;
 use gridlog_protocol::latency::Histogram;
 use gridlog_protocol::wire::planner::{PlannerCounts, PlannerStatus};
 use gridlog_protocol::wire::status::{
-    AcceptorStatus, LeaderStatus, ProcessStatus, ReplicaStatus, TenantUsage,
+    AcceptorStatus, LeaderStatus, ProcessStatus, ReplicaStatus, Status, TenantUsage,
 };
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet, text};
@@ -22,9 +22,14 @@ pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 pub fn render(snapshot: Snapshot) -> String {
     let mut registry =
-        Registry::with_labels([("node".into(), snapshot.member.name.clone().into())].into_iter());
+        Registry::with_labels([("node".into(), escape(&snapshot.member.name).into())].into_iter());
     registry.register_collector(Box::new(snapshot));
     encode(&registry)
+}
+
+/// A label's value as the text format needs it. The library writes values as they are.
+pub fn escape(value: &str) -> String {
+    value.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n")
 }
 
 pub fn encode(registry: &Registry) -> String {
@@ -51,8 +56,10 @@ impl Collector for Snapshot {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
         let (mut page, status) = (Page(encoder), &self.status);
         page.roles(self)?;
+        page.build(status)?;
         page.gauge("ready", "Whether the node is doing its job.", self.troubles().is_empty())?;
         page.gauge("epoch", "The latest membership that the node knows of.", status.epoch.0)?;
+        page.gauge("log_format", "The log's format in that membership.", status.format.0)?;
         for (note, &count) in &status.counts {
             page.counter(note, &format!("Count of {}.", note.replace('_', " ")), count)?;
         }
@@ -86,11 +93,25 @@ impl Page<'_> {
         let help = "One for each role that the node hosts.";
         let mut family = self.0.encode_descriptor("gridlog_role", help, None, MetricType::Gauge)?;
         let shard = member.shard.map(|shard| shard.to_string()).unwrap_or_default();
+        let zone = escape(&member.zone);
         for role in &member.roles {
-            let labels = [("role", &*role.to_string()), ("zone", &member.zone), ("shard", &shard)];
+            let labels = [("role", &*role.to_string()), ("zone", &zone), ("shard", &shard)];
             ConstGauge::new(1i64).encode(family.encode_family(&labels)?)?;
         }
         Ok(())
+    }
+
+    fn build(&mut self, Status { process, formats, .. }: &Status) -> fmt::Result {
+        let (name, help) =
+            ("gridlog_build_info", "The release, and the log formats that it serves.");
+        let mut family = self.0.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        let [oldest, newest] = [formats.oldest, formats.newest].map(|it| it.to_string());
+        let labels = [
+            ("version", &*process.version),
+            ("oldest_format", &oldest),
+            ("newest_format", &newest),
+        ];
+        ConstGauge::new(1i64).encode(family.encode_family(&labels)?)
     }
 
     fn latency(&mut self, stage: &str, times: &Histogram) -> fmt::Result {

@@ -1,11 +1,14 @@
 //! Whether each part that requests need is at work, and would survive one more failure.
 
+use std::collections::BTreeSet;
+
+use gridlog_cluster::{Concentration, Copies, Domain, copies_to_trim};
 use gridlog_protocol::grid::Standing;
-use gridlog_protocol::wire::status::Status;
+use gridlog_protocol::wire::status::{AcceptorStatus, Status};
 use gridlog_protocol::{Grid, NodeId, Role};
 
 use super::nodes::{disk_delay, is_cut_from, is_left_behind};
-use super::{Finding, Kind, STALL};
+use super::{Finding, Kind, STALL, some_of};
 use crate::admin::Survey;
 
 pub fn findings(survey: &Survey) -> impl Iterator<Item = Finding> {
@@ -16,7 +19,11 @@ pub fn findings(survey: &Survey) -> impl Iterator<Item = Finding> {
         (Role::Unbatcher, "the unbatchers"),
     ];
     let roles = roles.into_iter().filter_map(|(role, subject)| stateless(survey, role, subject));
-    roles.chain(acceptors(survey)).chain(shards(survey))
+    roles
+        .chain(acceptors(survey))
+        .chain(disks_in_doubt(survey))
+        .chain(shards(survey))
+        .chain(concentrations(survey))
 }
 
 /// Whether the node has answered, and passes `test`.
@@ -24,7 +31,7 @@ pub fn is(survey: &Survey, node: NodeId, test: impl Fn(&Status) -> bool) -> bool
     survey.nodes.get(&node).is_some_and(|report| report.status.as_ref().is_ok_and(test))
 }
 
-fn is_saving(status: &Status) -> bool {
+pub fn is_saving(status: &Status) -> bool {
     disk_delay(status) <= STALL
 }
 
@@ -57,7 +64,8 @@ fn reaches_acceptors(survey: &Survey, id: NodeId, asker: &Status) -> bool {
 
 /// A role of which any one node can do all the work. A layout that has only one has lost nothing.
 fn stateless(survey: &Survey, role: Role, subject: &str) -> Option<Finding> {
-    let works = |&node: &NodeId| is_at_work(survey, node, role);
+    let is_excused = lacks_peers(survey);
+    let works = |&node: &NodeId| is(survey, node, |_| is_excused) || is_at_work(survey, node, role);
     let members = || survey.membership.servers_with_role(role);
     let (kind, detail) = match (members().filter(works).count(), members().count()) {
         _ if role == Role::Leader && survey.leader().is_none() => {
@@ -70,15 +78,56 @@ fn stateless(survey: &Survey, role: Role, subject: &str) -> Option<Finding> {
     Some(Finding::new(kind, subject, detail))
 }
 
-fn acceptors(survey: &Survey) -> Option<Finding> {
-    let grid = &survey.membership.grid;
-    let acceptor = |node| survey.nodes.get(&node)?.status.as_ref().ok()?.acceptor.as_ref();
-    // A voter that the leader has not reached counts in no quorum of its ballot.
+/// Whether the batchers have nobody to work with. They then say that they are cut off, though the
+/// fault is not theirs.
+fn lacks_peers(survey: &Survey) -> bool {
+    let membership = &*survey.membership;
+    let serves =
+        |(.., status): (_, _, &Status)| status.replica.as_ref().is_some_and(|it| it.serving);
+    !survey.up().any(serves)
+        || !membership.servers_with_role(Role::Proxy).any(|node| is(survey, node, |_| true))
+        || !membership.grid.is_read_quorum(|node| is_voting(survey, node))
+}
+
+fn acceptor(survey: &Survey, node: NodeId) -> Option<&AcceptorStatus> {
+    survey.nodes.get(&node)?.status.as_ref().ok()?.acceptor.as_ref()
+}
+
+/// A voter that the leader has not reached counts in no quorum of its ballot.
+pub fn is_voting(survey: &Survey, node: NodeId) -> bool {
     let leader = survey.leader().and_then(|node| survey.nodes[&node].status.as_ref().ok());
     let ballot = leader.and_then(|it| it.leader.as_ref()).map(|it| it.ballot).unwrap_or_default();
-    let reads = |node| {
-        acceptor(node).is_some_and(|it| it.standing == Standing::Voter && it.promised >= ballot)
+    acceptor(survey, node).is_some_and(|it| it.standing == Standing::Voter && it.promised >= ballot)
+}
+
+/// The acceptors that have restarted, if an election lacks nothing but trust in their disks.
+///
+/// One that has been vouched for is still in doubt, since only the leader knows whether that word
+/// counts. If it does, the acceptor soon votes.
+fn disks_in_doubt(survey: &Survey) -> Vec<Finding> {
+    let grid = &survey.membership.grid;
+    let standing = |node| Some(acceptor(survey, node)?.standing);
+    let is_in_doubt = |node| standing(node).is_some_and(Standing::relies_on_disk);
+    let could_elect = |doubted| {
+        grid.is_election_quorum(
+            |node| if is_in_doubt(node) { Some(doubted) } else { standing(node) },
+        )
     };
+    if could_elect(Standing::Restarted) || !could_elect(Standing::Vouched) {
+        return Vec::new();
+    }
+    let name = |node| survey.membership.name_of(node);
+    let absent = Vec::from_iter(grid.acceptors().filter(|&it| standing(it).is_none()).map(name));
+    let detail =
+        format!("restarted and may have an old disk, so elections wait for {}", some_of(&absent));
+    let doubted = grid.acceptors().filter(|&node| is_in_doubt(node));
+    doubted.map(|node| Finding::new(Kind::DiskInDoubt, name(node), &detail)).collect()
+}
+
+fn acceptors(survey: &Survey) -> Option<Finding> {
+    let grid = &survey.membership.grid;
+    let acceptor = |node| acceptor(survey, node);
+    let reads = |node| is_voting(survey, node);
     let has_room = |node| acceptor(node).is_some_and(|it| !it.is_disk_full);
     let writes = |node| reads(node) && is_at_work(survey, node, Role::Acceptor);
     let as_laid_out = failures_to_stop(grid, |_| true, |_| true);
@@ -125,15 +174,46 @@ fn shards(survey: &Survey) -> impl Iterator<Item = Finding> {
             replicas.iter().filter(|&&id| is(survey, id, |it| serves(it) && test(id, it))).count()
         };
         let in_touch = count(&|id, status| is_in_touch(survey, id, status));
-        let (kind, detail) = match (count(&|_, _| true), in_touch, count(&|_, it| is_saving(it))) {
+        let saving = count(&|id, it| is_saving(it) && is_in_touch(survey, id, it));
+        let (kind, detail) = match (count(&|_, _| true), in_touch, saving) {
             (0, ..) => (Kind::ShardDown, "no replica is serving"),
             (_, 0, _) => (Kind::ShardDown, "its replicas are cut off from the log or the clients"),
             (_, 1, _) => (Kind::RedundancyLost, "only one replica is serving"),
-            (.., 0) => (Kind::RedundancyLost, "no replica is saving, so the log is not trimmed"),
+            (.., 0) => (Kind::RedundancyLost, "no replica is saving"),
             (.., 1) => (Kind::RedundancyLost, "only one replica is saving"),
+            _ if saving < copies_to_trim(&survey.membership, shard) => {
+                (Kind::RedundancyLost, "too few replicas are saving")
+            }
             _ => return None,
         };
-        Some(Finding::new(kind, format!("shard {shard}"), detail))
+        let consequence = match saving < copies_to_trim(&survey.membership, shard) {
+            true => ", so the log is not trimmed, and writes stop once it is full",
+            false => "",
+        };
+        let consequence = if kind == Kind::ShardDown { "" } else { consequence };
+        Some(Finding::new(kind, format!("shard {shard}"), format!("{detail}{consequence}")))
+    })
+}
+
+/// A cluster whose servers are all on one host, or in one zone, has nowhere else to put its copies.
+/// A shard's only replica has a trouble already, and a write quorum of one cannot be spread.
+fn concentrations(survey: &Survey) -> impl Iterator<Item = Finding> {
+    let membership = &*survey.membership;
+    let is_trouble = move |Concentration { domain, name, copies }: &Concentration| {
+        let has_server =
+            |nodes: &&BTreeSet<_>| nodes.iter().any(|id| membership.nodes[id].is_trusted());
+        let is_in_use = match copies {
+            Copies::Shard(shard) => membership.placement.shards().contains(shard),
+            Copies::WriteQuorum => true,
+        };
+        is_in_use
+            && name != Domain::UNNAMED_ZONE
+            && copies.count(membership) > 1
+            && domain.members(membership).values().filter(has_server).count() > 1
+    };
+    Concentration::all(membership).into_iter().filter(is_trouble).map(|it| {
+        let subject = format!("{} {}", it.domain, it.name);
+        Finding::new(Kind::CopiesInOnePlace, subject, format!("it holds {}", it.copies))
     })
 }
 
