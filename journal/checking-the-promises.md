@@ -3,6 +3,71 @@
 Independent reviewers, who wrote none of the product's code, ran [the outside check](outside-check.md) against
 [the list of promises](../docs/promises.md). Every node was its own process, and each cluster had its own network. The latest check comes first.
 
+## The check of 7af8c171
+
+**In 1,288,981 recorded calls under 304 faults, no acknowledged write was lost. The only wrong answers were those of one known bug in the upgrade in place.**
+The program was a release build, and the earlier release was 766c1b1c. Up to seven clusters shared four cores of a machine with a load of 100 to 145.
+So the runs were short, with about 5 to 140 s of faults, and the background load was 500 operations a second, a tenth of the usual.
+The list gained D79 to D94, and the check gained the command `streams`.
+
+### What was run
+
+| Layout | Calls | Acknowledged writes | Faults | Result |
+| --- | --- | --- | --- | --- |
+| `aimed-2x2` | 92,534 | 49,864 | 8 | Held |
+| `aimed-3x1`, only changes of members, shards or grid | 26,566 | 13,858 | 1 | Held |
+| `aimed-tls` | 46,731 | 24,351 | 9 | Held |
+| `bad-hosts-3x2`, only changes of members, shards or grid | 31,519 | 17,113 | 3 | Held |
+| `bad-hosts` | 44,592 | 15,927 | 7 | Held |
+| `bad-hosts`, only changes of members, shards or grid | 19,555 | 10,317 | 3 | Held |
+| `bad-memory` | 70,586 | 36,201 | 11 | Two of the check's clients crashed (1) |
+| `bad-memory` | 49,569 | 26,025 | 6 | Held |
+| `bucket` | 59,082 | 31,350 | 3 | Held |
+| `five-rows` | 14,774 | 7,932 | 6 | Held |
+| `grid` | 23,880 | 12,441 | 16 | Held |
+| `imports` | | | | The check crashed (1) |
+| `imports` | 66,123 | 33,618 | 16 | Held |
+| `mixed-settings` | 64,665 | 30,854 | 23 | Held |
+| `restored-machines` | 44,843 | 20,268 | 5 | Held |
+| `resuming` | 126,375 | 65,841 | 12 | Two of the check's clients crashed (1) |
+| `resuming` | 46,196 | 22,092 | 7 | Held |
+| `salvage` | 38,305 | 18,487 | 4 | Held |
+| `shards-tls` | 59,173 | 29,222 | 20 | Held |
+| `sidecars` | 47,476 | 23,523 | 13 | `shard add` was refused (2) |
+| `sidecars`, only changes of members, shards or grid | 31,391 | 15,845 | 6 | `member replace` was refused (2) |
+| `sidecars`, only changes of members, shards or grid | 33,251 | 16,520 | 5 | Held |
+| `streams` | 12,638 | 7,076 | 33 | Held |
+| `streams --tls` | 8,795 | 4,507 | 28 | Held |
+| `streams` | 6,169 | 3,130 | 24 | A false alarm (3) |
+| `tenants` | 89,709 | 43,843 | 11 | Held |
+| `thieves` | 12,373 | 6,822 | 1 | Held |
+| `upgrade-in-place` | 72,552 | 35,039 | 12 | **A breach of B4, D9 and D82** |
+| `upgrade-tree` | 34,587 | 17,437 | 6 | Held |
+| `upgrade` | 14,972 | 6,237 | 5 | Held |
+
+`interface` met its 15,498 expectations, `lifecycle` its 91 and `outages` its 41. A first run of `interface` was ended by the reviewer's own limit of 170 s. The second took about 130 s.
+
+### What was found
+
+In `upgrade-in-place`, 39 creates of format 3 were repeated after the upgrade. Each got its first ID, and so ran once, but also a `version` that the first answer did not have.
+No other field of any repeat differed. The bug was already known, and this program did not have its fix.
+
+### Where the check itself was wrong
+
+1. **The clients of gateways could not record an entry's data,** which is bytes, and so crashed in every layout with a gateway. They now record base64, as a pipe gives it.
+2. **The layout `sidecars` added every new node on one host,** which now needs `--force`. The refusals were right. Each new node now gets a host of its own, and nothing is forced.
+   The first mend missed one of the two places that replace an acceptor, and gave `member replace` a zone in a form that only `shard add` takes.
+3. **The new judge of streams took a gateway's `unavailable` for the fate of the append.** A numbered append had succeeded, and its repeat was refused while the cluster was down.
+   [The gateway's page](../docs/gateway.md) says that this speaks only of that call. The judge now objects if every attempt of an append that ran was refused, or if any got another definite error.
+   The three records were judged again, and passed. None was made again.
+
+### What was not covered
+
+- Any commit after 7af8c171, the promises of time, and the usual load. `all` was not run, and so neither were the doctored records. The judge of streams has lies of its own, in `test_stream_check.py`.
+- The layouts that the table does not name, and the faults that a short run did not deal. Among those are the revoked keys of `aimed-tls`, and two of the three faults of `thieves`.
+- Trimming, retention, backups and moves of streams, and their Go and Python libraries.
+- Under faults: `if_id`, the guards of renames, data and extended attributes, and a word for a machine that has been replaced. `export`, zones and a user's own state machine were not tried at all.
+
 ## The check of d2ec0578
 
 The maintainers ran the reviewers' tool, unchanged. Every promise held in 18 layouts, with 2,185,717 calls, 1,057,060 acknowledged writes and 370 faults, but for the known outage `one-down-one-rebooted`.
