@@ -25,9 +25,11 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [A slow slot is not a hole](slow-is-not-lost.md): two storms of elections
 - [Going round slow machines](slow-machines.md): spare proxy leaders paid, and second answers mostly did not
 - [Batches size themselves by who must receive them](fan-in.md)
+- [Growth to a thousand nodes](growth.md): the simulated baseline, and the first steps
 - [Nothing outside the log may change a result](settings-in-the-log.md): the audit of every setting and constant
 - [An operator's change is made at most once](changes-at-most-once.md)
 - [Failover, overload and full disks](failover-and-overload.md)
+- [Healing across three zones](healing.md): the design, and shrinking and growing in the model checker
 
 **Execution and storage**
 
@@ -77,6 +79,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 
 **Speed**
 
+- [Winning back the tail](winning-back-the-tail.md): a shorter walk for the state hash, fewer checkpoints, and why the hash is not sliced
 - [The baseline](baseline.md)
 - [The load generator](load-generator.md), and [workloads that a split namespace will find hard](unkind-workloads.md)
 - [What makes the tail](the-tail.md)

@@ -11,6 +11,7 @@ mod links;
 mod outbox;
 mod poller;
 mod reading;
+mod redials;
 mod serving;
 mod socket;
 mod strangers;
@@ -44,6 +45,7 @@ use self::links::Link;
 pub use self::poller::Waker;
 use self::poller::{LISTENER, Poller, Readiness};
 use self::reading::{Buffers, Readable};
+use self::redials::Redials;
 use self::stream::Stream;
 use self::tenants::Tenants;
 use crate::handshake::Identity;
@@ -133,6 +135,7 @@ pub struct Endpoint {
     queued_bytes: [Option<usize>; 2],
     /// Links that wait to be dialled, or for a reply.
     unsettled: HashSet<LinkId>,
+    redials: Redials,
 
     readable: Readable,
     dirty: Vec<Key>,
@@ -162,6 +165,7 @@ impl Endpoint {
         let book = AddressBook::new(poller.waker());
         let now = Instant::now();
         Ok(Endpoint {
+            redials: Redials::new(limits.redial, now),
             me,
             limits,
             tls,
