@@ -7,7 +7,7 @@ Independent reviewers, who wrote none of the product's code, ran [the outside ch
 
 **In 1,288,981 recorded calls under 304 faults, no acknowledged write was lost. The only wrong answers were those of one known bug in the upgrade in place.**
 The program was a release build, and the earlier release was 766c1b1c. Up to seven clusters shared four cores of a machine with a load of 100 to 145.
-So the runs were short, with about 5 to 140 s of faults, and the background load was 500 operations a second, a tenth of the usual.
+So the runs were short, with 16 to 140 s of faults, and the background load was 500 operations a second, a tenth of the usual.
 The list gained D79 to D94, and the check gained the command `streams`.
 
 ### What was run
