@@ -51,6 +51,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Where a replica's memory goes](memory.md): the soak, churn and a full shard
 - [Memory during a load](memory-during-a-load.md): why a state transfer passed the bound, and what can add to the peak
 - [Out of memory](out-of-memory.md): reports that may be late, which volumes stop first, and what they refuse
+- [Records that a store can use](records.md), and versions that no two entries share
 - [How the namespace is stored](namespace-store.md), against RocksDB, and [how a directory is found](namespace-lookups.md)
 
 **Around the core**

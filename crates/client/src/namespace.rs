@@ -219,7 +219,7 @@ impl Namespace {
     /// Makes an entry with any attributes, data and extended attributes. Returns its ID, which is
     /// also its first version.
     pub async fn make(&self, path: &str, kind: Kind, fields: Fields<'_>) -> Result<u64, Error> {
-        expect!(self, Op::Make { path, kind, fields }, Answer::Created { id } => id)
+        expect!(self, Op::Make { path, kind, fields }, Answer::Made { id } => id)
     }
 
     /// Makes a symbolic link. Returns its ID.

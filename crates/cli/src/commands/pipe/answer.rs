@@ -11,7 +11,9 @@ pub fn of(answer: Answer) -> Value {
         |Entry { name, attributes }| join(json!({ "name": name }), of_attributes(attributes));
     let fields = match answer {
         Answer::Done => json!({}),
-        Answer::Created { id } => json!({ "id": id, "version": id }),
+        // The repeat of a write that format 3 ran gets its first answer.
+        Answer::Created { id } => json!({ "id": id }),
+        Answer::Made { id } => json!({ "id": id, "version": id }),
         Answer::Changed { version } => json!({ "version": version }),
         Answer::Leased { token } => json!({ "token": token }),
         Answer::Stat(attributes) => of_attributes(attributes),

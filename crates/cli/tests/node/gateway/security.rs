@@ -74,7 +74,7 @@ async fn a_session_is_its_owners_alone_by_any_way_in() {
     }
     let op = Op::Mkdir { path: "/acme", mode: None, owner: None };
     let repeat = async |cluster| namespace(&cluster).execute_as(Some(identity.into()), op).await;
-    assert_eq!(repeat(directly(&site, "shop")).await, Ok(Answer::Created { id }));
+    assert_eq!(repeat(directly(&site, "shop")).await, Ok(Answer::Made { id }));
     let owner = Holder { name: "shop".into(), kind: Kind::Client(Grant::All) }.principal();
     let pretending = directly(&site, "thief").acting_for(owner);
     assert_eq!(repeat(pretending).await, Err(Error::Failed(Failure::Denied)));

@@ -37,11 +37,13 @@ async fn call(
     };
     let data = data.map(Vec::from);
     let xattrs = changes.iter().filter_map(|(name, it)| Some((name.into(), it?.into()))).collect();
+    let made =
+        |id| if let Op::Make { .. } = op { Answer::Made { id } } else { Answer::Created { id } };
     Ok(match op.general() {
         Op::Make { kind: Kind::Directory, .. } => {
             let request =
                 pb::MkdirRequest { identity, path, mode, owner, group, mtime_ms, data, xattrs };
-            Answer::Created { id: files.mkdir(request).await?.into_inner().id }
+            made(files.mkdir(request).await?.into_inner().id)
         }
         Op::Make { kind: Kind::File, .. } => {
             let request = pb::CreateRequest {
@@ -55,13 +57,13 @@ async fn call(
                 data,
                 xattrs,
             };
-            Answer::Created { id: files.create(request).await?.into_inner().id }
+            made(files.create(request).await?.into_inner().id)
         }
         Op::Make { kind: Kind::Symlink, .. } => {
             let target = String::from_utf8(data.unwrap()).unwrap();
             let request =
                 pb::SymlinkRequest { identity, path, target, mode, owner, group, mtime_ms, xattrs };
-            Answer::Created { id: files.symlink(request).await?.into_inner().id }
+            made(files.symlink(request).await?.into_inner().id)
         }
         Op::Update { guard: Guard { if_id, if_version, token }, .. } => {
             let remove_xattrs =

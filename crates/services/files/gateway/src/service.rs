@@ -71,7 +71,8 @@ impl pb::namespace_server::Namespace for Service {
         let fields =
             Fields { size: None, mode, owner, group, mtime_ms, data, xattrs: xattrs.changes() };
         let op = Op::Make { path, kind: Kind::Directory, fields };
-        answer!(request, identity, op, Answer::Created { id } => pb::MkdirResponse { id, version: id })
+        let (id, version) = make(&request, identity, op).await?;
+        Ok(Response::new(pb::MkdirResponse { id, version }))
     }
 
     async fn create(&self, request: Request<pb::CreateRequest>) -> Reply<pb::CreateResponse> {
@@ -81,7 +82,8 @@ impl pb::namespace_server::Namespace for Service {
         let (data, xattrs) = (it.data.as_deref(), xattrs(&it.xattrs, &[]));
         let fields = Fields { size, mode, owner, group, mtime_ms, data, xattrs: xattrs.changes() };
         let op = Op::Make { path, kind: Kind::File, fields };
-        answer!(request, identity, op, Answer::Created { id } => pb::CreateResponse { id, version: id })
+        let (id, version) = make(&request, identity, op).await?;
+        Ok(Response::new(pb::CreateResponse { id, version }))
     }
 
     async fn symlink(&self, request: Request<pb::SymlinkRequest>) -> Reply<pb::SymlinkResponse> {
@@ -91,7 +93,8 @@ impl pb::namespace_server::Namespace for Service {
         let fields =
             Fields { size: None, mode, owner, group, mtime_ms, data, xattrs: xattrs.changes() };
         let op = Op::Make { path, kind: Kind::Symlink, fields };
-        answer!(request, identity, op, Answer::Created { id } => pb::SymlinkResponse { id, version: id })
+        let (id, version) = make(&request, identity, op).await?;
+        Ok(Response::new(pb::SymlinkResponse { id, version }))
     }
 
     async fn set_attr(&self, request: Request<pb::SetAttrRequest>) -> Reply<pb::SetAttrResponse> {
@@ -117,7 +120,13 @@ impl pb::namespace_server::Namespace for Service {
         let to_guard =
             Guard { if_id: it.to_if_id, if_version: it.to_if_version, token: it.to_token };
         let op = Op::Move { from: path, to, replace, guard, to_guard };
-        answer!(request, identity, op, Answer::Changed { version } => pb::RenameResponse { version })
+        let version = match execute(&request, identity, op).await.map_err(status)? {
+            Answer::Changed { version } => version,
+            // The repeat of a rename that format 3 ran. No entry has this version.
+            Answer::Done => 0,
+            _ => return Err(status(Error::Unreadable)),
+        };
+        Ok(Response::new(pb::RenameResponse { version }))
     }
 
     async fn import(&self, request: Request<pb::ImportRequest>) -> Reply<pb::ImportResponse> {
@@ -211,6 +220,20 @@ impl pb::namespace_server::Namespace for Service {
         let watch = namespace.watch(path, after.map(Position)).await.map_err(feed::status)?;
         let feed = Feed::new(watch, caller.memory().clone(), turn);
         Ok(Response::new(feed.into_stream(self.is_stopping.clone())))
+    }
+}
+
+/// Returns the new entry's ID and version.
+async fn make<T>(
+    request: &Request<T>,
+    identity: Option<pb::Identity>,
+    op: Op<'_>,
+) -> Result<(u64, u64), Status> {
+    match execute(request, identity, op).await.map_err(status)? {
+        Answer::Made { id } => Ok((id, id)),
+        // The repeat of a write that format 3 ran, which gave every new entry version 1.
+        Answer::Created { id } => Ok((id, 1)),
+        _ => Err(status(Error::Unreadable)),
     }
 }
 

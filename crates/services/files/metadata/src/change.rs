@@ -135,11 +135,13 @@ fn of<'a>(op: Op<'a>, result: &[u8]) -> Option<Change<&'a str>> {
         _ => return None,
     };
     Some(match (op.general(), answer) {
-        (Op::Make { path, kind, fields }, Answer::Created { id }) => match kind {
-            Kind::File => Change::Create { path, id, size: fields.size.unwrap_or(0) },
-            Kind::Directory => Change::Mkdir { path, id },
-            Kind::Symlink => Change::Symlink { path, id },
-        },
+        (Op::Make { path, kind, fields }, Answer::Created { id } | Answer::Made { id }) => {
+            match kind {
+                Kind::File => Change::Create { path, id, size: fields.size.unwrap_or(0) },
+                Kind::Directory => Change::Mkdir { path, id },
+                Kind::Symlink => Change::Symlink { path, id },
+            }
+        }
         (Op::Update { path, fields, .. }, Answer::Changed { version }) => {
             let Fields { size, mode, owner, .. } = fields;
             Change::SetAttr { path, version, size, mode, owner }

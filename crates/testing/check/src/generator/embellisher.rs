@@ -33,7 +33,7 @@ impl Embellisher {
 
     pub fn learn(&mut self, op: Op<'_>, outcome: &Outcome) {
         let (id, version) = match *outcome {
-            Ok(Answer::Created { id }) => (Some(id), id),
+            Ok(Answer::Created { id } | Answer::Made { id }) => (Some(id), id),
             Ok(Answer::Changed { version }) => (None, version),
             Ok(Answer::Stat(Attributes { id, version, .. }))
             | Ok(Answer::FullStat(Attributes { id, version, .. }, _)) => (Some(id), version),

@@ -85,7 +85,7 @@ fn unclaimed(records: &[&Record]) -> Arc<[u64]> {
     for record in records {
         let Reply::Answered(outcome) = &record.reply else { continue };
         match (record.op.get().general(), within_group(record, outcome)) {
-            (_, Ok(Answer::Created { id })) => claimed.extend([id]),
+            (_, Ok(Answer::Created { id } | Answer::Made { id })) => claimed.extend([id]),
             (Op::Update { .. }, Ok(Answer::Changed { version })) => claimed.extend([version]),
             (_, Ok(Answer::Changed { version })) => seen.extend([Some(version)]),
             (

@@ -57,8 +57,9 @@ pub fn judge(records: &[Record]) -> Result<Summary, Violation> {
         let commands = commands::merge(records)?;
         for command in &commands {
             // A rename answers with a version that its entry had already.
-            if let Some(Ok(Answer::Created { id } | Answer::Changed { version: id })) =
-                command.outcome
+            if let Some(Ok(
+                Answer::Created { id } | Answer::Made { id } | Answer::Changed { version: id },
+            )) = command.outcome
                 && command.op.get().destination().is_none()
                 && !ids.insert(id)
             {

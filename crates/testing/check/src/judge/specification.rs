@@ -54,7 +54,11 @@ impl World {
             return runs.flatten().map(|(world, _)| world).collect();
         };
         let number = match *outcome {
-            Ok(Answer::Created { id: number } | Answer::Leased { token: number }) => number,
+            Ok(
+                Answer::Created { id: number }
+                | Answer::Made { id: number }
+                | Answer::Leased { token: number },
+            ) => number,
             Ok(Answer::Changed { version }) => version,
             _ => command.unseen,
         };

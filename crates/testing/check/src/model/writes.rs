@@ -16,7 +16,14 @@ impl Namespace {
             | Op::Limit { path: "/", .. }
             | Op::Move { from: "/", .. }
             | Op::Move { to: "/", .. } => Err(Error::Invalid),
-            Op::Make { path, kind, fields } => self.make(path, kind, fields, at),
+            Op::Make { path, kind, fields } => {
+                let id = self.make(path, kind, fields, at).map(|()| at.number)?;
+                Ok(if let Op::Make { .. } = op {
+                    Answer::Made { id }
+                } else {
+                    Answer::Created { id }
+                })
+            }
             Op::Update { path, fields, guard } => {
                 let node = self.node_mut(path)?;
                 refuse_if(node.is_directory && fields.size.is_some(), Error::IsADirectory)?;
@@ -54,7 +61,13 @@ impl Namespace {
         }
     }
 
-    fn make(&mut self, path: &str, kind: Kind, fields: Fields<'_>, at: Circumstances) -> Outcome {
+    fn make(
+        &mut self,
+        path: &str,
+        kind: Kind,
+        fields: Fields<'_>,
+        at: Circumstances,
+    ) -> Result<(), Error> {
         refuse_if(self.lookup(path)?.is_some(), Error::Exists)?;
         let (is_directory, is_symlink) = (kind == Kind::Directory, kind == Kind::Symlink);
         refuse_if(!is_directory && is_volume(path), Error::Invalid)?;
@@ -69,7 +82,7 @@ impl Namespace {
             node.size = node.details.data.len() as u64;
         }
         self.nodes.insert(path.into(), node);
-        Ok(Answer::Created { id: at.number })
+        Ok(())
     }
 
     fn rename(

@@ -228,7 +228,7 @@ impl Oracle {
                 Some(error) if index == done => Err(error),
                 None if index == done => break,
                 _ if self.model().stat(path, 0).is_ok() => Err(Error::Exists),
-                _ => Ok(Answer::Created { id: number }),
+                _ => Ok(Answer::Made { id: number }),
             };
             created += u32::from(outcome.is_ok());
             self.run(id, op, Circumstances { number, ..Circumstances::in_log(op, at) }, &outcome);

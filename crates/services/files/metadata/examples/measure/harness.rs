@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use gridlog_machine::{Route, codec};
-use gridlog_metadata::api::Op;
+use gridlog_metadata::api::{Fields, Kind, Op};
 
 use crate::forest::{Forest, Popularity, Task};
 
@@ -25,6 +25,8 @@ pub trait Subject {
 struct Feeder<'a, S> {
     subject: &'a mut S,
     batch: &'a mut [Request],
+    /// What each new file is given.
+    data: &'a [u8],
     waiting: usize,
     served: u32,
     spent: Duration,
@@ -32,6 +34,12 @@ struct Feeder<'a, S> {
 
 impl<S: Subject> Feeder<'_, S> {
     fn push(&mut self, op: Op<'_>) {
+        let op = match op.general() {
+            Op::Make { path, kind: kind @ Kind::File, fields } if !self.data.is_empty() => {
+                Op::Make { path, kind, fields: Fields { data: Some(self.data), ..fields } }
+            }
+            _ => op,
+        };
         let request = &mut self.batch[self.waiting];
         (request.route, request.is_read) = (op.route(), op.is_read());
         request.bytes.clear();
@@ -53,14 +61,16 @@ impl<S: Subject> Feeder<'_, S> {
 pub struct Harness {
     pub forest: Forest,
     batch: Vec<Request>,
+    data: Vec<u8>,
     resident_at_start: u64,
 }
 
 impl Harness {
-    /// Takes `[MILLIONS_OF_FILES] [--one-directory]` from the command line.
+    /// Takes `[MILLIONS_OF_FILES] [--one-directory] [--data=BYTES]` from the command line.
     pub fn from_args() -> Harness {
         let millions = std::env::args().find_map(|arg| arg.parse().ok()).unwrap_or(20.0);
         let one_directory = std::env::args().any(|arg| arg == "--one-directory");
+        let data_bytes = std::env::args().find_map(|arg| arg.strip_prefix("--data=")?.parse().ok());
         let forest = Forest::new((millions * 1e6) as usize, one_directory);
         let route = Op::Stat { path: "/" }.route();
         let request =
@@ -68,6 +78,7 @@ impl Harness {
         Harness {
             forest,
             batch: (0..BATCH_OPS).map(request).collect(),
+            data: vec![1; data_bytes.unwrap_or(0)],
             resident_at_start: resident(),
         }
     }
@@ -102,8 +113,9 @@ impl Harness {
         subject: &mut S,
         feed: impl FnOnce(&mut Forest, &mut Feeder<'_, S>),
     ) -> Duration {
-        let batch = &mut self.batch;
-        let mut feeder = Feeder { subject, batch, waiting: 0, served: 0, spent: Duration::ZERO };
+        let (batch, data) = (&mut self.batch, &self.data);
+        let mut feeder =
+            Feeder { subject, batch, data, waiting: 0, served: 0, spent: Duration::ZERO };
         feed(&mut self.forest, &mut feeder);
         feeder.flush();
         feeder.spent / feeder.served

@@ -2,7 +2,7 @@
 //!
 //! ```sh
 //! cargo run --release -p gridlog-metadata --example measure -- \
-//!     [MILLIONS_OF_FILES] [--one-directory] [--no-turnover]
+//!     [MILLIONS_OF_FILES] [--one-directory] [--no-turnover] [--data=BYTES]
 //! ```
 
 mod forest;

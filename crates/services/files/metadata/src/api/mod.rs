@@ -159,7 +159,7 @@ pub enum Op<'a> {
     /// An [`Op::SetAttr`] of a directory that gives its time too. Answers [`Answer::Changed`]. Only
     /// older logs have it, since [`Op::Update`] does the same.
     SetDirectory { path: &'a str, mode: u32, owner: u32, mtime_ms: u64, if_version: u64 },
-    /// Makes a file, a directory or a symbolic link. Answers [`Answer::Created`].
+    /// Makes a file, a directory or a symbolic link. Answers [`Answer::Made`].
     Make {
         #[serde(deserialize_with = "text")]
         path: &'a str,
@@ -222,7 +222,7 @@ pub type Outcome = Result<Answer, Error>;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Answer {
     Done,
-    /// The new entry's version is its ID.
+    /// Format 3 stored this answer too, so it says nothing of the version.
     Created {
         id: u64,
     },
@@ -261,6 +261,10 @@ pub enum Answer {
     FullPage {
         entries: Vec<FullEntry>,
         more: bool,
+    },
+    /// The new entry's version is its ID.
+    Made {
+        id: u64,
     },
 }
 

@@ -69,7 +69,7 @@ impl Options {
 }
 
 /// Reads a command or a query.
-#[inline]
+#[inline(always)]
 pub fn decode_command(mut command: &[u8]) -> Result<(Op<'_>, Options), Malformed> {
     let op = codec::take(&mut command)?;
     if command.is_empty() {

@@ -24,18 +24,18 @@ pub enum Refusal {
 }
 
 impl<'a> Command<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn parse(bytes: &'a [u8]) -> Result<Self, Error> {
         let (op, options) = decode_command(bytes).map_err(|_| Error::Invalid)?;
-        if !is_in_range(op) {
+        if !is_in_range(&op) {
             return Err(Error::Invalid);
         }
         Ok(Command { op, path: Path::parse(op.path())?, options })
     }
 }
 
-#[inline]
-fn is_in_range(op: Op<'_>) -> bool {
+#[inline(always)]
+fn is_in_range(op: &Op<'_>) -> bool {
     let fit = |numbers: &[Option<u64>]| numbers.iter().all(|&number| number <= Some(MAX_NUMBER));
     let is_short = |after: Option<&str>| after.is_none_or(|after| after.len() <= MAX_NAME_BYTES);
     match op.general() {

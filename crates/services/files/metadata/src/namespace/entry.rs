@@ -250,7 +250,10 @@ pub fn check_token(live: Option<Grant>, token: Option<u64>) -> Result<(), Error>
 #[inline]
 pub fn answer(op: Op<'_>, record: Option<&Record>) -> Answer {
     match (op.general(), record) {
-        (Op::Make { .. }, Some(&Record { id, .. })) => Answer::Created { id },
+        (Op::Make { .. }, Some(&Record { id, .. })) => match op {
+            Op::Make { .. } => Answer::Made { id },
+            _ => Answer::Created { id },
+        },
         (Op::Update { .. } | Op::SetDirectory { .. }, Some(&Record { version, .. })) => {
             Answer::Changed { version }
         }

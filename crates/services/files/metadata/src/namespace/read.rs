@@ -73,6 +73,7 @@ pub(super) fn read_all(
 
 impl Namespace {
     /// Appends the answer to a query to `result`, or appends nothing and returns a refusal.
+    #[inline(always)]
     pub(super) fn query(
         &self,
         log_ms: u64,

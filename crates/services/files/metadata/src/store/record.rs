@@ -361,7 +361,9 @@ impl<'a> Packed<'a> {
     /// Whether these bytes are the encoded [`Attributes`], at any time.
     #[inline]
     pub fn is_just_attributes(self) -> bool {
-        !self.flags().has(Kind::Directory as u8 | Flags::DETAILS) && !self.has_grant()
+        const MORE: u8 = Kind::Directory as u8 | Flags::LEASE | Flags::DETAILS;
+        self.0[0] & (MORE | Flags::FORMAT_4) == Flags::FORMAT_4
+            || self.0[0] == Kind::File as u8 && self.0.last() == Some(&0)
     }
 
     /// Appends the encoded [`Attributes`].

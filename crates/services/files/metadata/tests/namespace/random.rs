@@ -86,9 +86,11 @@ impl Chooser {
     pub fn learn(&mut self, outcome: &Outcome) {
         match *outcome {
             Ok(Answer::Leased { token }) => self.tokens.push(token),
-            Ok(Answer::Created { id: version } | Answer::Changed { version }) => {
-                self.version = version
-            }
+            Ok(
+                Answer::Created { id: version }
+                | Answer::Made { id: version }
+                | Answer::Changed { version },
+            ) => self.version = version,
             _ => {}
         }
     }

@@ -208,13 +208,13 @@ impl Call {
                 return Ok(Response::Opened);
             }
             Call::Import(q) => return Ok(Response::Imported(files.import(q).await?.into_inner())),
-            Call::Mkdir(q) => Answer::Created { id: files.mkdir(q).await?.get_ref().id },
-            Call::Create(q) => Answer::Created { id: files.create(q).await?.get_ref().id },
+            Call::Mkdir(q) => Answer::Made { id: files.mkdir(q).await?.get_ref().id },
+            Call::Create(q) => Answer::Made { id: files.create(q).await?.get_ref().id },
             Call::SetAttr(q) => {
                 Answer::Changed { version: files.set_attr(q).await?.get_ref().version }
             }
             Call::Delete(q) => files.delete(q).await.map(|_| Answer::Done)?,
-            Call::Symlink(q) => Answer::Created { id: files.symlink(q).await?.get_ref().id },
+            Call::Symlink(q) => Answer::Made { id: files.symlink(q).await?.get_ref().id },
             Call::Rename(q) => {
                 Answer::Changed { version: files.rename(q).await?.get_ref().version }
             }

@@ -40,7 +40,7 @@ impl Oracle {
     fn check_op(&mut self, op: Op<'_>, outcome: &Outcome) {
         let number = match outcome {
             Ok(Response::Answer(
-                Answer::Created { id: it }
+                Answer::Made { id: it }
                 | Answer::Leased { token: it }
                 | Answer::Changed { version: it },
             )) => *it,

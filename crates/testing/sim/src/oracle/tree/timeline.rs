@@ -100,7 +100,7 @@ pub fn parts_of(op: Op<'_>, at: Moment, reply: &Reply, exists: impl Fn(&str) -> 
             _ if exists(path) || entries[..index].iter().any(|it| it.get().path() == path) => {
                 Err(Error::Exists)
             }
-            _ => Ok(Answer::Created { id }),
+            _ => Ok(Answer::Made { id }),
         };
         let at = Moment { position: Position(id), width: 1, ..at };
         parts.push(Part { op: op.into(), at, outcome });

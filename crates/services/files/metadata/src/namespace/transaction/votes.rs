@@ -22,6 +22,9 @@ use crate::store::{EntryId, Place, Usage};
 /// Enough for the vote on a rename of a file.
 const USUAL_VOTE_BYTES: usize = 96;
 
+/// A participant's [footprint](extra_footprint) allows for about this much of an entry's details.
+const MAX_UNPACED_DETAILS_BYTES: usize = 1 << 10;
+
 /// Which of a write's paths a fact is about. Only a rename has a source.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum End {
@@ -78,6 +81,9 @@ pub enum Fact<'a> {
     Attempt(#[serde(borrow)] Attempt<'a>),
     /// From the home partition, in a later vote: how that import ends.
     Verdict(Verdict),
+    /// From a path's owner: the entry that it states has this many bytes of details. Every participant
+    /// holds those until the transaction ends, and a rename moves them. So the log paces them as growth.
+    LargeEntry(u64),
 }
 
 impl Fact<'_> {
@@ -166,6 +172,10 @@ impl Namespace {
         let split = match &place {
             Ok(place) => {
                 vote.say(Fact::Entry(end, Ok(self.found(place))));
+                let details = place.record().and_then(|record| record.details.encoded());
+                if let Some(large) = details.filter(|it| it.len() > MAX_UNPACED_DETAILS_BYTES) {
+                    vote.say(Fact::LargeEntry(large.len() as u64));
+                }
                 place.contents().and_then(|contents| self.split(contents))
             }
             Err(Refusal::Error(error)) => {
@@ -267,11 +277,11 @@ pub fn extra_work(vote: &[u8]) -> usize {
 pub fn payload_of(vote: &[u8]) -> Payload {
     let mut rest = vote;
     let Ok(Fact::Payload { growth_bytes, reader }) = codec::take(&mut rest) else {
-        let claimed = facts(vote).find_map(|fact| match fact {
-            Fact::Claim { growth_bytes } => Some(growth_bytes),
-            _ => None,
+        let claimed = facts(vote).map(|fact| match fact {
+            Fact::Claim { growth_bytes } | Fact::LargeEntry(growth_bytes) => growth_bytes,
+            _ => 0,
         });
-        return Payload { growth_bytes: claimed.unwrap_or(0), private: None };
+        return Payload { growth_bytes: claimed.fold(0, u64::saturating_add), private: None };
     };
     Payload { growth_bytes, private: reader.map(|reader| (reader, vote.len() - rest.len())) }
 }
@@ -379,7 +389,7 @@ impl<'a> Evidence<'a> {
                 Fact::WouldGrow => self.would_grow_when_stopped = true,
                 Fact::Attempt(attempt) => self.attempts.push((voter, attempt)),
                 Fact::Verdict(verdict) => self.verdict = Some(verdict),
-                Fact::Work(_) => {}
+                Fact::Work(_) | Fact::LargeEntry(_) => {}
             }
         }
     }

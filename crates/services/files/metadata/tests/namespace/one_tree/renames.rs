@@ -1,7 +1,7 @@
 //! Renames between partitions.
 
 use super::*;
-use gridlog_machine::parts::Routing;
+use gridlog_machine::parts::{Costs, Routing};
 
 #[test]
 fn room_that_a_rename_has_reserved_is_not_given_to_another_write() {
@@ -134,4 +134,25 @@ fn a_redirect_does_not_use_up_the_number_of_an_anchored_write() {
     let is_stored = |command, reply| Namespace::is_stored(command, &codec::encode(reply));
     assert!(is_stored(&plain, &misrouted) && is_stored(&anchored, &DONE));
     assert!(!is_stored(&anchored, &misrouted));
+}
+
+#[test]
+fn the_log_paces_a_rename_of_large_records_and_not_of_small_ones() {
+    let paced_bytes = |data: &[u8]| {
+        let (mut service, mut growth_bytes) = (spread(&[]), 0);
+        let fields = Fields { data: Some(data), ..Fields::default() };
+        for path in ["/v/a", "/v/z"] {
+            service.run(Op::Make { path, kind: Kind::File, fields }).unwrap();
+        }
+        let command = codec::encode(&rename("/v/a", "/v/z"));
+        let (replies, _) =
+            super::forged::transact(&mut service, &[A, B], &command, |_, _, _, vote| {
+                growth_bytes += Namespace::payload_of(&vote).growth_bytes;
+                vote
+            });
+        assert_eq!(replies, [DONE, DONE]);
+        growth_bytes
+    };
+    assert_eq!(paced_bytes(&[7; 1000]), 0);
+    assert!(paced_bytes(&[7; 4096]) >= 2 * 4096);
 }
