@@ -104,4 +104,5 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Importing hostile names](importing-hostile-names.md), and [requests that never left the client](unsent-requests.md)
 - [Fuzzing](fuzzing.md) and [planted bugs](planted-bugs.md)
 - [An independent check, from outside](outside-check.md), and [which promises held in which run](checking-the-promises.md)
+- [Checks without counted versions](checks-without-counted-versions.md): what each still catches
 - [Final checks](final-checks.md)
