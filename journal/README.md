@@ -90,6 +90,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [A cheaper replica](a-cheaper-replica.md): reads, replies and memory
 - [The plumbing](plumbing.md): indexed rounds, cheap refusals, and why not a pool of threads, compression or fewer copies
 - [Tracing stalls](tracing-stalls.md)
+- [What format 4 and its fixes cost](cost-of-format-4.md)
 
 **Checks, and what they found**
 
@@ -111,4 +112,5 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Fuzzing](fuzzing.md) and [planted bugs](planted-bugs.md)
 - [An independent check, from outside](outside-check.md), and [which promises held in which run](checking-the-promises.md)
 - [Checks without counted versions](checks-without-counted-versions.md): what each still catches
+- [The gate](the-gate.md): where its time went, and chance in its tests
 - [Final checks](final-checks.md)

@@ -3,6 +3,25 @@
 Independent reviewers, who wrote none of the product's code, ran [the outside check](outside-check.md) against
 [the list of promises](../docs/promises.md). Every node was its own process, and each cluster had its own network. The latest check comes first.
 
+## The check of b9bdca5d
+
+**Every promise held in 1,171,455 recorded calls under 337 faults.** This repeats the next section's check after the last fixes, with the layouts that its reviewer chose, but it was not run by that reviewer.
+The nine ran side by side on 32 cores, beside other tests, with 40 to 150 s of faults and a background load of 2,000 operations a second. The promises of time were not measured.
+
+| Layout | Calls | Acknowledged writes | Faults |
+| --- | --: | --: | --: |
+| `aimed-tls` | 166,694 | 88,193 | 22 |
+| `aimed-tree` | 198,059 | 92,806 | 29 |
+| `bad-memory` | 118,569 | 54,517 | 28 |
+| `imports` | 113,940 | 56,056 | 35 |
+| `mixed-settings` | 148,702 | 67,148 | 45 |
+| `resuming` | 191,114 | 92,867 | 15 |
+| `sidecars` | 85,299 | 42,532 | 29 |
+| `streams --tls` | 32,068 | 16,771 | 96 |
+| `upgrade-in-place` | 117,010 | 55,038 | 38 |
+
+`upgrade-in-place` began with the real `766c1b1c`, and no longer gives a repeated create a version that its first answer lacked.
+
 ## The check of 7af8c171
 
 **In 1,288,981 recorded calls under 304 faults, no acknowledged write was lost. The only wrong answers were those of one known bug in the upgrade in place.**

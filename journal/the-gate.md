@@ -39,8 +39,17 @@ test programs takes 2 to 4 s to compile and link. The cost is in optimizing a fe
 
 The demo's `cargo run --release` compiles nothing, since its 440 units are those of the release build.
 
-The aim is probably missed. On 32 quiet cores the estimate is five minutes to build, five or six to test and eight for the fault suite, or about 18 in all. The stages cannot overlap without
-putting tests that have deadlines beside a compiler or the simulator.
+We estimated 18 minutes, with eight for the fault suite. That was wrong, since most cases end sooner than `cases.toml` says. From a fresh clone of `b9bdca5d`, on 32 quiet cores, the whole gate took 15 minutes and 23 seconds:
+
+| Stage | Seconds | Its longest step |
+| --- | --: | --- |
+| `check` | 7 | |
+| `build` | 268 | Compiling the tests, which takes 5,189 s of processor time |
+| `test` | 365 | The four groups' `cargo test`, 258 to 305 s each, after the clients' tests |
+| `faults` | 283 | 182 runs |
+
+The machine already had Debian's packages and the downloaded crates. The stages cannot overlap without putting tests that have deadlines beside a compiler or the simulator.
+A run of the fault suite beside other builds, at a load of 200, failed three cases that judge a rate: `reconnect-storm-never-ends`, `slowest-syncs-refuse-writes` and the set-up of `stalls-pass-the-memory-bound`. Those need cores of their own.
 
 A trial on two groups of four cores ran the clients' tests, the monitoring checks, the demo and the first 42 test programs, among them all five with real processes. None failed, and none ran twice.
 
