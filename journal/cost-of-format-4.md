@@ -26,3 +26,21 @@ The log alone has no pages to check, and gained. That is probably the new rule f
 A search resolves only 10%, so the equal medians of the mix can hide a loss of that size.
 
 `spread` in `scripts/figures.sh` divides resident bytes by two replicas whatever the layout, so with three it printed 137 to 145 bytes a file. The true figures are two thirds of those, 91 to 96, for both builds.
+
+## A profile that did not settle it
+
+`766c1b1c` and `833164c2` were then profiled alternately, three times each, with production settings, 8 million files and a million operations a second. **Both builds were overloaded in all six runs,**
+and we do not know why. The runs differed from those above in their size, in a separate step for loading, and in `perf` itself. The old build refused 1.7 to 4.8 million requests and the new one 3.1 to 5.9.
+The replicas took about 10 cores in both, so the 13% did not show.
+
+| Samples of the replicas in 10 s, the median of three runs | `766c1b1c` | `833164c2` |
+| --- | --: | --: |
+| All | 52,530 | 53,867 |
+| `scan_leaves` and `read_all` | 506 | 1,877 |
+| Decoding | 1,839 | 2,745 |
+| `Separators::rank`, `Page::find` and `Page::entry` | 1,192 | 1,990 |
+| `audit_entry` | 0 | 779 |
+| `memmove` | 4,002 | 3,170 |
+
+The clearest difference is the user time of the threads that write checkpoints, which rose from 4.4 to 10.7 s in a run to 14.2 to 17.8 s. So we infer that the audit before each snapshot is the largest cost, at about half a core, and that the checks of pages
+come next. That explains only a part of the 1.5 cores. Next, make `audit_entry` stop decoding each record and finding it again by name, and profile at a rate that both builds hold.
