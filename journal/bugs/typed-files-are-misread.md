@@ -22,5 +22,6 @@ stray spaces, and one that looks like more columns is refused.
 `localhost` beside remote hosts is still accepted, and its nodes [warn of it](node-listens-on-loopback.md). `localhost` and `127.0.0.1`, or `0x0a000001` and `10.0.0.1`, still count as two machines.
 
 A second review tried `--volumes` files. A byte-order mark, CRLF and no-break spaces gave the clean result. Commas as separators or in numbers, a heading, Latin-1, a NUL, `nan` and a second byte-order mark were
-refused with their line. These are still taken for another volume's name without a word: `acme` in curly quotes, `acme ; big`, `acme` with a zero-width space or Ctrl-Z after it, and a `#` comment
-after a no-break space. The volume then stays where its hash puts it, which costs only balance.
+refused with their line. These were still taken for another volume's name without a word: `acme` in curly quotes, `acme ; big`, `acme` with a zero-width space or Ctrl-Z after it, and a `#` comment
+after a no-break space. The check was a list of suspect marks, and each review found more. It is now a list of what a bare name may hold: letters, digits, single spaces and `- _ . + = @ : & ~`.
+The message names any other character by its code point, and `/NAME/` still takes any name exactly.

@@ -48,18 +48,20 @@ fn parse_name(field: &str) -> Result<&str, String> {
     if name.is_empty() || name.contains('/') {
         return Err(format!("{field:?} is not a volume; give its name alone, such as acme"));
     }
-    let is_exact = field.starts_with('/') && field.ends_with('/');
-    let has_more = ["\t", "  ", " #"].iter().any(|gap| name.contains(gap))
-        || split_amount(name).is_some()
-        || name.starts_with(['"', '\'', '#'])
-        || name.ends_with([',', ';']);
-    if has_more && !is_exact {
-        return Err(format!(
-            "{field:?} looks like more than a volume's name; remove any quotes, comment or other \
-             column, or write /{name}/ if that is the name"
-        ));
+    if field.starts_with('/') && field.ends_with('/') {
+        return Ok(name);
     }
-    Ok(name)
+    let is_plain = |it: char| it.is_alphanumeric() || " -_.+=@:&~".contains(it);
+    let is_word = |word: &str| word.contains(char::is_alphanumeric) && !word.starts_with('-');
+    let cause = match name.chars().find(|&it| !is_plain(it)) {
+        Some(odd) => format!("has the character {odd:?} (U+{:04X})", u32::from(odd)),
+        None if name.split(' ').all(is_word) && split_amount(name).is_none() => return Ok(name),
+        None => "looks like more than a volume's name".into(),
+    };
+    Err(format!(
+        "{field:?} {cause}; remove any quotes, comment, invisible character or other column, or \
+         write /{name}/ if that is the name"
+    ))
 }
 
 /// Pins the heaviest first, each to the shard that has least, counting size and traffic alike.
@@ -102,6 +104,34 @@ mod tests {
             assert!(fault.starts_with(&format!("line 2: {name:?}")), "{fault}");
         }
         assert!(parse("\n").unwrap_err().contains("no volumes"));
+    }
+
+    #[test]
+    fn a_quote_a_comment_or_an_invisible_character_is_named() {
+        for (name, cause) in [
+            ("\u{201c}acme\u{201d}", "U+201C"),
+            ("\u{2018}acme\u{2019}", "U+2018"),
+            ("`acme`", "U+0060"),
+            ("acme\u{200b}", "U+200B"),
+            ("ac\u{ad}me", "U+00AD"),
+            ("\u{200e}acme", "U+200E"),
+            ("acme\u{1a}", "U+001A"),
+            ("acme\u{a0}# big", "U+00A0"),
+            ("acme ; big", "';'"),
+            ("acme#big", "'#'"),
+            ("acme (big)", "'('"),
+            ("acme -- big", "more than a volume's name"),
+            ("acme  big", "more than a volume's name"),
+        ] {
+            let fault = parse(&format!("5 1 {name}\n")).unwrap_err();
+            assert!(fault.starts_with("line 1: ") && fault.contains(cause), "{fault}");
+            let exact = parse(&format!("5 1 /{name}/\n")).unwrap();
+            assert!(exact.contains_key(&PartitionId::of(name.as_bytes())), "{name:?}");
+        }
+        for name in ["café", "倉庫", "my volume", ".hidden", "r&d", "team_a-2.old"] {
+            let plain = parse(&format!("5 1 {name}\n")).unwrap();
+            assert!(plain.contains_key(&PartitionId::of(name.as_bytes())), "{name:?}");
+        }
     }
 
     #[test]
