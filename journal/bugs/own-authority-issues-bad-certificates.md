@@ -30,12 +30,17 @@ It gave `init` about 35 authorities made with OpenSSL, checked a certificate of 
 
 `certs renew` changed no file when the key did not match, or the authority had expired or forbade the names. `up --tls` refuses a folder that holds an authority, so each cluster got its own afterwards, from `gridlog certs`.
 
-## What is still open
+## What the review left open
 
-In the first three, the command exits 0 and nodes and Rust clients work, since rustls trusts every certificate in `ca.pem` as it is. The Python client fails its handshake with `CERTIFICATE_VERIFY_FAILED`. None has a test yet.
+In the first three, the command exited 0 and nodes and Rust clients worked, since rustls trusts every certificate in `ca.pem` as it is. The Python client failed its handshake with `CERTIFICATE_VERIFY_FAILED`.
+`tls/chain.rs` now follows the path that its library does: the first authority of the right name and key, and then each issuer up to the root.
 
-- **The authority expires before its certificates.** One with two days left signs certificates that are "good for 365 days". `certificate_expiring` looks only at a node's own certificate, so
-  `gridlog health` says that all is well, before and after. A certificate should end with its authority, and the warning should use the earlier date.
-- **An expired copy of the authority, with the same name and key, comes first in `ca.pem`.** Appending a renewed one gives that order. The other order works.
-- **`ca.pem` holds an intermediate, and a root that permits only other DNS names.** Only the signer's own constraints are checked.
-- `--days 4000000` reports that many days, and gives 20 years.
+| Case | Now |
+| --- | --- |
+| An authority with two days left signed certificates that were "good for 365 days", and `gridlog health` said that all was well | A certificate ends with the first authority on its path to expire, and the command warns. Nodes report that date, and `authority_expiring` comes 30 days before |
+| An expired copy of the authority, with the same name and key, came first in `ca.pem` | Refused, with the advice to remove it |
+| `ca.pem` held an intermediate, and a root that permits only other DNS names | Refused, since each certificate is verified up to the root. So is an expired root |
+| `--days 4000000` reported that many days, and gave 20 years | The command reports the days that it gave |
+
+Ending certificates with their authority has a price: nodes now stop accepting each other on that day, where only Python did before. Leaving them valid would have kept trusting an authority past
+the date that its owner chose.

@@ -1,11 +1,12 @@
 //! An authority of the operator's own either gives certificates that work, or changes nothing.
 
 use std::fs;
+use std::time::{Duration, SystemTime};
 
 use gridlog_transport::tls::{Tls, TlsFiles};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, GeneralSubtree, IsCa,
-    KeyPair, KeyUsagePurpose, NameConstraints, date_time_ymd,
+    Issuer, KeyPair, KeyUsagePurpose, NameConstraints, date_time_ymd,
 };
 
 use crate::harness::Shell;
@@ -93,4 +94,54 @@ fn a_renewal_that_would_spoil_one_certificate_replaces_none() {
     let before = both();
     shell.fail("certs --dir ca renew", "would refuse");
     assert_eq!(both(), before);
+}
+
+/// A `ca.pem` with an intermediate that has `key`, and then its root.
+fn below_root(key: &KeyPair, edit_root: impl FnOnce(&mut CertificateParams)) -> String {
+    let (mut root, root_key) = (CertificateParams::default(), KeyPair::generate().unwrap());
+    root.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    let intermediate = root.clone();
+    root.distinguished_name.push(DnType::CommonName, "Root");
+    edit_root(&mut root);
+    let root_pem = root.self_signed(&root_key).unwrap().pem();
+    intermediate.signed_by(key, &Issuer::new(root, root_key)).unwrap().pem() + &root_pem
+}
+
+#[test]
+fn an_expired_first_copy_or_an_unfit_root_is_refused_as_other_clients_would_refuse_it() {
+    let key = KeyPair::generate().unwrap();
+    let expire = |it: &mut CertificateParams| it.not_after = date_time_ymd(2001, 1, 1);
+    let (expired, renewed) = (authority(&key, expire), authority(&key, |_| {}));
+    for (authorities, complaint) in [
+        (expired.clone() + &renewed, "remove the first of its copies"),
+        (below_root(&key, |it| permit_only(it, "example.com")), "ca.pem: it would refuse"),
+        (below_root(&key, expire), "it depends on \"CN=Root\", and it is valid only"),
+    ] {
+        let shell = with_authority(&authorities, &key.serialize_pem());
+        shell.fail(INIT, complaint);
+        shell.fail("certs --dir ca gateway", complaint);
+        assert_eq!(shell.path("ca").read_dir().unwrap().count(), 2, "{complaint}");
+    }
+    for sound in [renewed + &expired, below_root(&key, |it| permit_only(it, "gridlog"))] {
+        with_authority(&sound, &key.serialize_pem()).run(INIT);
+    }
+}
+
+#[test]
+fn certificates_end_with_their_authority_and_say_so() {
+    let key = KeyPair::generate().unwrap();
+    let end = SystemTime::now() + Duration::from_hours(60);
+    let shorten = |it: &mut CertificateParams| it.not_after = end.into();
+    for authorities in [authority(&key, shorten), below_root(&key, shorten)] {
+        let shell = with_authority(&authorities, &key.serialize_pem());
+        for line in [INIT, "certs --dir ca renew"] {
+            let output = shell.command(line).output().unwrap();
+            let said = String::from_utf8(output.stderr).unwrap();
+            assert!(output.status.success() && said.contains("good for only 2 days"), "{said}");
+            assert!(!said.contains("365 days"), "{said}");
+            let tls = Tls::load(TlsFiles::in_folder(&shell.path("ca"), "node-0")).unwrap();
+            assert!(tls.expiry() <= end);
+            assert_eq!(tls.authority_expiry(), Some(tls.expiry()));
+        }
+    }
 }

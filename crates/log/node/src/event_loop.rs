@@ -121,6 +121,8 @@ impl EventLoop {
         cx.process.recent_requests = self.recent_requests.tick(cx.counts());
         cx.process.certificate_expiry_s =
             self.tls.as_ref().map(|tls| since_1970(tls.expiry()).as_secs());
+        cx.process.authority_expiry_s =
+            self.tls.as_ref().and_then(|tls| Some(since_1970(tls.authority_expiry()?).as_secs()));
         cx.process.revoked =
             self.tls.as_ref().map(|tls| tls.revoked().in_file()).unwrap_or_default();
     }

@@ -486,6 +486,17 @@ fn a_certificate_is_a_trouble_in_its_last_week() {
 }
 
 #[test]
+fn an_authority_is_one_trouble_in_its_last_month() {
+    let mut reports = Reports::new();
+    reports.status("proxy-0").process.authority_expiry_s = Some(NOW_S + 30 * DAY_S + 1);
+    reports.expect_all_well();
+    for node in ["proxy-0", "leader-0"] {
+        reports.status(node).process.authority_expiry_s = Some(NOW_S + 30 * DAY_S);
+    }
+    reports.expect(Severity::Warning, &["authority_expiring the certificate authority"]);
+}
+
+#[test]
 fn a_node_that_lacks_a_revocation_is_a_trouble_whoever_else_has_it() {
     let (mut reports, one) = (Reports::new(), RevokedNames { count: 1, hash: 7 });
     reports.0.revoked = one;

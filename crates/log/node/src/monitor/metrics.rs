@@ -77,6 +77,9 @@ impl Collector for Snapshot {
         if let Some(expiry) = status.process.certificate_expiry_s {
             page.gauge("certificate_expiry_seconds", "When it runs out, since 1970.", expiry)?;
         }
+        if let Some(expiry) = status.process.authority_expiry_s {
+            page.gauge("authority_expiry_seconds", "When its authority runs out.", expiry)?;
+        }
         page.network(self)?;
         page.process(&status.process)?;
         status.leader.iter().try_for_each(|leader| page.leader(leader))?;

@@ -1,5 +1,5 @@
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anstream::eprintln;
 use anyhow::{Context, ensure};
@@ -89,8 +89,23 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     for holder in &made {
         say!("{}", TlsFiles::in_folder(&folder, &holder.name).identity.display())?;
     }
-    eprintln!("certificates made: {}, good for {} days", made.len(), args.days);
+    let days = if made.is_empty() { args.days } else { days_granted(&folder, args.days)? };
+    eprintln!("certificates made: {}, good for {days} days", made.len());
     Ok(())
+}
+
+/// How many of the `wanted` days the authority in `folder` gives a certificate. Warns if it is fewer.
+pub fn days_granted(folder: &Path, wanted: u32) -> anyhow::Result<u32> {
+    let lifetime = Authority::open(folder)?.lifetime(certificates::days(wanted), SystemTime::now());
+    let days = lifetime.div_duration_f64(certificates::days(1)) as u32;
+    if days < wanted {
+        eprintln!(
+            "warning: the new certificates are good for only {days} days, since none outlasts the \
+             authority in {}",
+            folder.join("ca.pem").display()
+        );
+    }
+    Ok(days)
 }
 
 fn configured_folder(config: &ConfigPath) -> anyhow::Result<PathBuf> {

@@ -147,6 +147,7 @@ fn secure(config: &Config) -> anyhow::Result<()> {
     };
     let names = config.first.nodes.values().map(|member| &member.name);
     certificates::issue_missing(dir, names, certificates::days(certificates::DEFAULT_DAYS))?;
+    super::certs::days_granted(dir, certificates::DEFAULT_DAYS)?;
     say!("Each host also needs ca.pem and its own nodes' NAME.pem, from {}.", dir.display())?;
     Ok(say!("Keep ca.key and admin.pem off the hosts.")?)
 }

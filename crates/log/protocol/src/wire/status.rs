@@ -54,6 +54,8 @@ pub struct ProcessStatus {
     pub clients: u32,
     /// When its certificate expires, in seconds since 1970.
     pub certificate_expiry_s: Option<u64>,
+    /// The same for the authority that signed the certificate.
+    pub authority_expiry_s: Option<u64>,
     /// The names that its `ca.pem` revokes.
     pub revoked: RevokedNames,
     /// The requests of the last [`RECENT_SECONDS`].

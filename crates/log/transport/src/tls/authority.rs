@@ -95,6 +95,12 @@ impl Authority {
         Ok(())
     }
 
+    /// How long a certificate that is made `now` for `wanted` is good. None outlasts its authority.
+    pub fn lifetime(&self, wanted: Duration, now: SystemTime) -> Duration {
+        let left = self.signer.expiry().duration_since(now).unwrap_or_default();
+        wanted.min(left).min(AUTHORITY_LIFETIME)
+    }
+
     /// Fails as [`issue`](Self::issue) would, but writes nothing.
     pub fn check(&self, holder: &Holder) -> Result<(), TlsError> {
         self.make(holder, Duration::ZERO).map(drop)
@@ -110,7 +116,7 @@ impl Authority {
             return Err(TlsError::Revoked(holder.name.clone()));
         }
         let now = SystemTime::now();
-        let mut params = params(&holder.name, now, lifetime);
+        let mut params = params(&holder.name, now, self.lifetime(lifetime, now));
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
         params.use_authority_key_identifier_extension = true;
@@ -156,7 +162,7 @@ fn params(name: &str, now: SystemTime, lifetime: Duration) -> CertificateParams 
     params.distinguished_name = DistinguishedName::new();
     params.distinguished_name.push(DnType::CommonName, name);
     params.not_before = (now - BACKDATING).into();
-    params.not_after = (now + lifetime.min(AUTHORITY_LIFETIME)).into();
+    params.not_after = (now + lifetime).into();
     params
 }
 

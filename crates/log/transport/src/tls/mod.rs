@@ -2,6 +2,7 @@
 //! certificate says what its [`Holder`] is.
 
 mod authority;
+mod chain;
 mod holder;
 mod revocation;
 mod signer;
@@ -113,6 +114,7 @@ struct Loaded {
     pems: [Vec<u8>; 2],
     holder: Holder,
     expiry: SystemTime,
+    authority_expiry: Option<SystemTime>,
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
 }
@@ -188,6 +190,11 @@ impl Tls {
         self.loaded().expiry
     }
 
+    /// When the authority that signed it runs out, or one above that if it is sooner.
+    pub fn authority_expiry(&self) -> Option<SystemTime> {
+        self.loaded().authority_expiry
+    }
+
     pub fn client_config(&self) -> Arc<ClientConfig> {
         self.loaded().client.clone()
     }
@@ -238,7 +245,9 @@ impl Loaded {
         let (leaf, intermediates) = chain.split_first().ok_or("it holds no certificate")?;
         let holder = Holder::of(leaf).ok_or("it does not say what its holder is")?;
         let (_, parsed) = x509_parser::parse_x509_certificate(leaf)?;
-        let expiry = parsed.validity().not_after.to_datetime().into();
+        let expiry = chain::expiry(&parsed);
+        let authorities = chain::Authorities::new(&pems.join(&b'\n'));
+        let authority_expiry = authorities.above(&parsed).iter().map(chain::expiry).min();
 
         let provider = provider();
         let verifier =
@@ -260,7 +269,8 @@ impl Loaded {
         // A resumed session would carry an old certificate's rights past its renewal.
         server.send_tls13_tickets = 0;
         client.resumption = Resumption::disabled();
-        Ok(Loaded { pems, holder, expiry, client: Arc::new(client), server: Arc::new(server) })
+        let (client, server) = (Arc::new(client), Arc::new(server));
+        Ok(Loaded { pems, holder, expiry, authority_expiry, client, server })
     }
 }
 

@@ -13,8 +13,8 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use x509_parser::certificate::X509Certificate;
-use x509_parser::extensions::ParsedExtension;
 
+use super::chain::{self, Authorities};
 use super::{Fault, TlsError, provider, read, roots};
 
 /// The issuer's place among a certificate's fields, after the version, serial number and algorithm.
@@ -24,7 +24,11 @@ pub struct Signer {
     issuer: Issuer<'static, KeyPair>,
     /// The authority's name, encoded as in its own certificate.
     subject: Vec<u8>,
-    roots: Arc<RootCertStore>,
+    /// The highest authority above this one in `ca.pem`, which may be this one.
+    root: Arc<RootCertStore>,
+    /// The authorities below the root, beginning with this one.
+    intermediates: Vec<CertificateDer<'static>>,
+    expiry: SystemTime,
     path: PathBuf,
 }
 
@@ -33,29 +37,46 @@ impl Signer {
     pub fn load(path: &Path, key_path: &Path) -> Result<Signer, TlsError> {
         let unfit = |fault| TlsError::UnfitAuthority(path.into(), fault);
         let pem = read(path)?;
-        let roots = roots(&pem).map_err(unfit)?;
+        roots(&pem).map_err(unfit)?;
         let key = PrivatePkcs8KeyDer::from_pem_slice(&read(key_path)?).ok();
         let key = key.and_then(|key| KeyPair::try_from(&key).ok());
         let key = key.ok_or_else(|| TlsError::KeyFormat(key_path.into()))?;
 
-        let all: Vec<_> = CertificateDer::pem_slice_iter(&pem).flatten().collect();
-        let parsed =
-            all.iter().filter_map(|it| Some(x509_parser::parse_x509_certificate(it).ok()?.1));
-        let own =
-            parsed.filter(|it| it.public_key().subject_public_key.data == key.public_key_raw());
+        let all = Authorities::new(&pem);
+        let public_key = key.public_key_raw().to_vec();
+        let mut copies =
+            all.iter().filter(|it| it.public_key().subject_public_key.data == public_key);
+        let own = copies.next().ok_or_else(|| TlsError::ForeignKey(key_path.into()))?;
         // An authority that was renewed with the same key may be there twice.
-        let own = own.min_by_key(|it| check_authority(it).is_err());
-        let own = own.ok_or_else(|| TlsError::ForeignKey(key_path.into()))?;
-        check_authority(&own).map_err(unfit)?;
+        check_authority(&own).map_err(|fault| {
+            match copies.any(|it| check_authority(&it).is_ok()) {
+                true => unfit(format!("remove the first of its copies, since {fault}").into()),
+                false => unfit(fault),
+            }
+        })?;
+        let mut chain = vec![own.clone()];
+        for above in all.above(&own) {
+            let blame = |fault| format!("it depends on \"{}\", and {fault}", above.subject());
+            check_authority(&above).map_err(|fault| unfit(blame(fault).into()))?;
+            chain.push(above);
+        }
+        let expiry = chain.iter().map(chain::expiry).min().expect("the chain has the signer");
+        let mut intermediates: Vec<CertificateDer> =
+            chain.iter().map(|it| it.as_raw().to_vec().into()).collect();
+        let mut root = RootCertStore::empty();
+        root.add_parsable_certificates(intermediates.pop());
 
         let mut params = CertificateParams::default();
-        for extension in own.extensions() {
-            if let ParsedExtension::SubjectKeyIdentifier(id) = extension.parsed_extension() {
-                params.key_identifier_method = KeyIdMethod::PreSpecified(id.0.into());
-            }
+        if let Some(id) = chain::key_identifier(&own) {
+            params.key_identifier_method = KeyIdMethod::PreSpecified(id.into());
         }
-        let subject = own.subject().as_raw().into();
-        Ok(Signer { issuer: Issuer::new(params, key), subject, roots, path: path.into() })
+        let (issuer, subject) = (Issuer::new(params, key), own.subject().as_raw().into());
+        Ok(Signer { issuer, subject, root: root.into(), intermediates, expiry, path: path.into() })
+    }
+
+    /// When the authority runs out, or one above it if that is sooner.
+    pub fn expiry(&self) -> SystemTime {
+        self.expiry
     }
 
     /// A certificate in PEM that `ca.pem` accepts at `now`: from a client, and from a server called
@@ -105,13 +126,19 @@ impl Signer {
         now: SystemTime,
     ) -> Result<(), Fault> {
         let now = UnixTime::since_unix_epoch(now.duration_since(UNIX_EPOCH)?);
-        WebPkiClientVerifier::builder_with_provider(self.roots.clone(), provider())
+        WebPkiClientVerifier::builder_with_provider(self.root.clone(), provider())
             .build()?
-            .verify_client_cert(certificate, &[], now)?;
+            .verify_client_cert(certificate, &self.intermediates, now)?;
         if let Some(name) = server_name {
-            WebPkiServerVerifier::builder_with_provider(self.roots.clone(), provider())
+            WebPkiServerVerifier::builder_with_provider(self.root.clone(), provider())
                 .build()?
-                .verify_server_cert(certificate, &[], &name.try_into()?, &[], now)?;
+                .verify_server_cert(
+                    certificate,
+                    &self.intermediates,
+                    &name.try_into()?,
+                    &[],
+                    now,
+                )?;
         }
         Ok(())
     }

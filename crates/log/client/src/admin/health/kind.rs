@@ -66,6 +66,7 @@ pub enum Kind {
     RevocationMissing,
     StraySeed,
     CopiesInOnePlace,
+    AuthorityExpiring,
 }
 
 impl Kind {
@@ -81,6 +82,7 @@ impl Kind {
             }
             ZoneDown | DiskStalled | MoveUnfinished | RevocationMissing | StraySeed
             | CopiesInOnePlace => Severity::Warning,
+            AuthorityExpiring => Severity::Warning,
         }
     }
 
@@ -181,6 +183,10 @@ impl Kind {
             Kind::CertificateExpiring => {
                 "Run `gridlog certs renew`, and copy the new files to the nodes and clients. None \
                  needs a restart."
+            }
+            Kind::AuthorityExpiring => {
+                "Renew or replace the authority, as 'Renewal' in docs/security.md says, and take the \
+                 old one out of every ca.pem. Then run `gridlog certs renew`."
             }
             Kind::CopiesInOnePlace => {
                 "Put one of those nodes elsewhere with `gridlog member replace`, or correct its zone \

@@ -13,6 +13,8 @@ use crate::admin::{NodeReport, Survey, Verdict};
 /// A replica's reads wait for as long as its backlog.
 const MAX_BACKLOG: Duration = Duration::from_millis(100);
 const CERTIFICATE_NOTICE_DAYS: u64 = 7;
+/// Replacing an authority takes three rounds of every holder.
+const AUTHORITY_NOTICE_DAYS: u64 = 30;
 const SECONDS_PER_DAY: u64 = 24 * 3600;
 
 pub fn findings(survey: &Survey, now: SystemTime) -> impl Iterator<Item = Finding> {
@@ -24,7 +26,8 @@ pub fn findings(survey: &Survey, now: SystemTime) -> impl Iterator<Item = Findin
     let compared = unnoticed_divergence(survey).chain(missing_revocations(survey));
     let stray = |seed| Finding::new(Kind::StraySeed, seed, "it is in `seeds`, and is no server");
     let seeds = survey.stray_seeds.iter().map(stray);
-    absent(survey).into_iter().chain(of_those_up).chain(compared).chain(seeds)
+    let authority = authority_expiry(survey, now);
+    absent(survey).into_iter().chain(of_those_up).chain(compared).chain(seeds).chain(authority)
 }
 
 /// A named zone of several nodes, none of which answers, is one trouble in place of theirs.
@@ -123,13 +126,26 @@ fn links(survey: &Survey, status: &Status) -> Option<(Kind, String)> {
 }
 
 fn expiry(status: &Status, now: SystemTime) -> Option<(Kind, String)> {
+    let end = near_end(status.process.certificate_expiry_s?, CERTIFICATE_NOTICE_DAYS, now)?;
+    Some((Kind::CertificateExpiring, format!("its certificate {end}")))
+}
+
+/// Nodes usually share one authority, so this is one trouble for them all.
+fn authority_expiry(survey: &Survey, now: SystemTime) -> Option<Finding> {
+    let known = survey
+        .up()
+        .filter_map(|(_, it, status)| Some((status.process.authority_expiry_s?, &it.name)));
+    let (expiry_s, node) = known.min()?;
+    let detail =
+        format!("it {}, by the ca.pem of {node}", near_end(expiry_s, AUTHORITY_NOTICE_DAYS, now)?);
+    Some(Finding::new(Kind::AuthorityExpiring, "the certificate authority", detail))
+}
+
+fn near_end(expiry_s: u64, notice_days: u64, now: SystemTime) -> Option<String> {
     let now_s = now.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-    let left_s = status.process.certificate_expiry_s?.saturating_sub(now_s);
-    let detail = match left_s.div_ceil(SECONDS_PER_DAY) {
-        0 => "its certificate has expired".into(),
-        1 => "its certificate expires within a day".into(),
-        days @ ..=CERTIFICATE_NOTICE_DAYS => format!("its certificate expires within {days} days"),
-        _ => return None,
-    };
-    Some((Kind::CertificateExpiring, detail))
+    match expiry_s.saturating_sub(now_s).div_ceil(SECONDS_PER_DAY) {
+        0 => Some("has expired".into()),
+        1 => Some("expires within a day".into()),
+        days => (days <= notice_days).then(|| format!("expires within {days} days")),
+    }
 }
