@@ -8,8 +8,8 @@ use gridlog_cluster::{Config, Restored};
 use gridlog_protocol::wire::catch_up::FileInfo;
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::{
-    ClusterSettings, Generation, LogFormat, MachineId, MachineMismatch, Membership, ShardId,
-    ShardMap, Slot, codec, log_format,
+    ClusterSettings, Formats, Generation, LogFormat, MachineId, MachineMismatch, Membership,
+    ShardId, ShardMap, Slot, codec, log_format,
 };
 use gridlog_storage::frame::Format;
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,8 @@ use crate::place::{Part, checksum};
 use crate::{Error, Place, format_2, release_0_1};
 
 const NAME: &str = "manifest.json";
-/// The latest log format that the backup may hold. Version 3 has the same fields.
+/// The newest that this release reads. From 4 on, a version is the latest log format that the backup
+/// may hold. Version 3 has the same fields.
 const VERSION: u32 = LogFormat::LATEST.0 as u32;
 /// The manifest version of release 0.1.
 const OLDEST_VERSION: u32 = 1;
@@ -58,6 +59,10 @@ pub struct Manifest {
     /// Whether the operator has said what session TTL the replicas of release 0.1 ran with.
     #[serde(skip)]
     pub(crate) is_ttl_confirmed: bool,
+    /// The log's format when the backup was taken. It is stored as the manifest's version, so that
+    /// the previous release can restore a backup from before an upgrade was finished.
+    #[serde(skip)]
+    pub(crate) format: LogFormat,
 }
 
 /// Describes a backup whose shards end at different slots, because no common one could be had.
@@ -125,7 +130,8 @@ impl Manifest {
     /// Finishes the backup, unless another has been finished in `place` since this one began.
     pub(crate) async fn write(&self, place: &Place) -> Result<(), Error> {
         let checksum = checksum(&codec::encode(self));
-        let sealed = Sealed { version: VERSION, checksum, backup: self };
+        let version = self.format.max(Formats::SERVED.oldest).0.into();
+        let sealed = Sealed { version, checksum, backup: self };
         let text = serde_json::to_vec_pretty(&sealed).expect("it is plain data");
         if place.create(NAME, text).await? {
             return Ok(());

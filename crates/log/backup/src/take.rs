@@ -62,6 +62,7 @@ impl<'a> Plan<'a> {
             uneven: None,
             places: Default::default(),
             is_ttl_confirmed: false,
+            format: membership.format,
         }
     }
 
@@ -150,6 +151,7 @@ pub(crate) async fn finish(
     place: &Place,
     manifest: Manifest,
 ) -> Result<Manifest, Error> {
+    admin::check_format(manifest.format)?;
     let manifest = Manifest { places: source.register(place, &manifest).await, ..manifest };
     manifest.write(place).await.map(|()| manifest)
 }
@@ -177,7 +179,8 @@ pub(crate) async fn check_machine(config: &Config, cluster: &Cluster) -> Result<
     assert_eq!(cluster.directory().machine, Some(config.machine), "`cluster` is not of `config`");
     match admin::membership(cluster).await {
         Err(error) if error.is_mismatch() => Err(error.into()),
-        _ => Ok(()),
+        Err(_) => Ok(()),
+        Ok(membership) => Ok(admin::check_format(membership.format)?),
     }
 }
 

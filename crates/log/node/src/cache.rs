@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 use std::thread::{self, JoinHandle};
 
-use gridlog_protocol::{BackupPlaces, Membership};
+use gridlog_protocol::{BackupPlaces, Context, Effect, Formats, LogFormat, Membership};
 use gridlog_storage::DataDir;
 
 use crate::NodeError;
@@ -15,7 +15,10 @@ use crate::inbox::{News, Post};
 /// It holds the data folder's lock. Dropping it waits for the last write.
 pub struct Cache {
     updates: Option<Sender<Update>>,
-    thread: Option<JoinHandle<DataDir>>,
+    thread: Option<JoinHandle<()>>,
+    dir: Arc<DataDir>,
+    /// The folder is marked with at least this format.
+    format: LogFormat,
 }
 
 enum Update {
@@ -27,6 +30,8 @@ impl Cache {
     /// `saved` is what the folder holds already.
     pub fn spawn(dir: DataDir, mut saved: BackupPlaces, post: Post) -> io::Result<Cache> {
         let (updates, queue) = mpsc::channel();
+        let shared = Arc::new(dir);
+        let dir = shared.clone();
         let thread = thread::Builder::new().name("membership".into()).spawn(move || {
             let outcome = queue.iter().try_for_each(|update| match update {
                 Update::Membership(latest) => dir.cache_membership(&latest),
@@ -38,9 +43,28 @@ impl Cache {
             if let Err(error) = outcome {
                 post.send(News::Failed(NodeError::Cache(error)));
             }
-            dir
         })?;
-        Ok(Cache { updates: Some(updates), thread: Some(thread) })
+        let format = Formats::SERVED.oldest;
+        Ok(Cache { updates: Some(updates), thread: Some(thread), dir: shared, format })
+    }
+
+    /// Marks the folder with the latest format that the round's effects could store. This blocks,
+    /// once in each upgrade, since the mark must be on disk before those jobs begin.
+    pub fn raise_format(&mut self, cx: &Context) -> io::Result<()> {
+        if self.format == LogFormat::LATEST {
+            return Ok(());
+        }
+        let jobs = cx.effects.iter().filter_map(|effect| match effect {
+            Effect::Disk(job) => Some(job),
+            _ => None,
+        });
+        let proposed = jobs.flat_map(|job| job.proposed_memberships()).map(|it| it.format);
+        let needed = proposed.fold(cx.membership.format, Ord::max);
+        if needed > self.format {
+            self.dir.raise_format(needed)?;
+            self.format = needed;
+        }
+        Ok(())
     }
 
     pub fn keep(&self, membership: Arc<Membership>) {

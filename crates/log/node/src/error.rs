@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 
 use gridlog_cluster::ConfigError;
-use gridlog_protocol::{LogId, MachineMismatch, Slot};
+use gridlog_protocol::{Formats, LogFormat, LogId, MachineMismatch, Slot};
 use gridlog_storage::{DataDirError, VoteLogError};
 use gridlog_transport::tls::TlsError;
 
@@ -87,6 +87,16 @@ pub enum NodeError {
     Cache(io::Error),
     #[error("the operating system refused a resource: {0}")]
     System(io::Error),
+    #[error(
+        "the cluster has been upgraded to log format {0}, and this program serves only {ours}; run \
+         the newer release, which can use this folder as it is",
+        ours = Formats::SERVED
+    )]
+    Outdated(LogFormat),
+    #[error(
+        "cannot mark the data folder with the log's new format: {0}; mend the disk or make room"
+    )]
+    Unmarked(io::Error),
 }
 
 impl From<io::Error> for NodeError {

@@ -180,6 +180,7 @@ impl EventLoop {
     }
 
     fn carry_out_effects(&mut self, now: Instant) -> Result<(), NodeError> {
+        self.follow_format()?;
         let mut effects = std::mem::take(&mut self.edge.host.cx.effects);
         for effect in effects.drain(..) {
             match effect {
@@ -201,6 +202,16 @@ impl EventLoop {
         self.votes.iter_mut().for_each(VoteWriter::flush);
         self.save_new_places();
         Ok(())
+    }
+
+    /// Ends a node that an upgrade has left behind, and readies the folder of one that goes along.
+    fn follow_format(&mut self) -> Result<(), NodeError> {
+        let host = &self.edge.host;
+        match host.unserved_format {
+            Some(format) => Err(NodeError::Outdated(format)),
+            None if self.votes.is_none() && self.executor.is_none() => Ok(()),
+            None => self.cache.raise_format(&host.cx).map_err(NodeError::Unmarked),
+        }
     }
 
     fn keep_resume_record(&self, record: Option<ResumeRecord>) -> Result<(), NodeError> {

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use gridlog_cluster::Config;
 use gridlog_log_client::{Cluster, admin};
-use gridlog_protocol::{Membership, NodeId, Readdressing};
+use gridlog_protocol::{LogFormat, Membership, NodeId, Readdressing};
 use gridlog_storage::DataDir;
 use gridlog_transport::handshake::WireError;
 use gridlog_transport::tls::Tls;
@@ -94,6 +94,9 @@ async fn ask_around(
             answer => answer.ok().and_then(Result::ok),
         };
         let failure = match answer {
+            Some(found) if found.format > LogFormat::LATEST => {
+                return Err(NodeError::Outdated(found.format));
+            }
             Some(found) if found.id_of(name).is_some() => return Ok(found),
             Some(_) if is_first => NodeError::Removed,
             Some(_) => NodeError::NotAMember,

@@ -127,6 +127,7 @@ pub fn format_with(
     };
     let dir = DataDir::format(&options.data, &options.identity(config))?;
     dir.pin_genesis(config.genesis())?;
+    dir.raise_format(first.format).map_err(NodeError::Unmarked)?;
     if !places.is_empty() && BackupPlaces::keepers(&first).any(|keeper| keeper == me) {
         dir.save_backup_places(places)?;
     }

@@ -107,6 +107,7 @@ impl Operator {
                 }
                 survey => survey?,
             };
+            admin::check_format(survey.membership.format)?;
             if let Some(leader) = survey.leader().filter(|_| survey.is_leader_confirmed()) {
                 self.initial.get_or_init(|| survey.membership.clone());
                 return Ok((survey, leader));

@@ -88,6 +88,17 @@ pub enum DiskJob {
     Load(Ticket, Vec<Slot>),
 }
 
+impl DiskJob {
+    /// The memberships that the job stores votes for.
+    pub fn proposed_memberships(&self) -> impl Iterator<Item = &Arc<Membership>> {
+        let records = if let DiskJob::Write(_, records) = self { &records[..] } else { &[] };
+        records.iter().filter_map(|record| match record {
+            Record::Vote(vote) => vote.value.membership(),
+            _ => None,
+        })
+    }
+}
+
 pub const LOAD_LIMIT_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Debug)]

@@ -1,6 +1,6 @@
 //! Who is in the cluster, where the data is placed, and the settings that all must share.
 
-mod encoding;
+pub(crate) mod encoding;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -4,7 +4,8 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use gridlog_protocol::{
-    BackupPlaces, ClusterId, GenesisHash, LogFormat, MachineId, MachineMismatch, Membership,
+    BackupPlaces, ClusterId, Formats, GenesisHash, LogFormat, MachineId, MachineMismatch,
+    Membership,
 };
 use serde::{Deserialize, Serialize};
 
@@ -15,11 +16,6 @@ use crate::{File, Fs, RealFs};
 const IDENTITY_FILE: &str = "identity";
 /// No peer can say whose a folder is, so the identity is kept twice, to outlast a bad sector.
 const IDENTITY_COPY_FILE: &str = "copy-of-identity";
-/// Its version is the latest log format of which the folder may hold anything.
-const IDENTITY: Format = Format { kind: *b"identity", version: LogFormat::LATEST.0 as u32 };
-/// Such a folder is taken over. Its program would take later records for damage, so the version is
-/// raised before anything else is written, and that program then refuses the folder.
-const FORMER_IDENTITY: Format = Format { version: LogFormat::V3.0 as u32, ..IDENTITY };
 const GENESIS_FILE: &str = "genesis";
 const GENESIS: Format = Format { kind: *b"genesis ", version: 1 };
 const MEMBERSHIP_FILE: &str = "membership";
@@ -29,6 +25,19 @@ const PLACES_FILE: &str = "backup-places";
 const PLACES: Format = Format { kind: *b"places  ", version: 1 };
 /// What a new file system holds, and what a crash while claiming a folder leaves.
 const DEBRIS: [&str; 3] = ["lost+found", "identity.draft", "copy-of-identity.draft"];
+
+/// The identity's version is the latest log format of which the folder may hold anything. An earlier
+/// release would take later records for damage, so the version is raised before any is written, and
+/// that release then refuses the folder.
+const fn identity_in(format: LogFormat) -> Format {
+    Format { kind: *b"identity", version: format.0 as u32 }
+}
+
+/// The log format that an identity file names, if this release opens such folders.
+fn format_of(file: &[u8]) -> Option<LogFormat> {
+    let mut known = (LogFormat::V3.0..=LogFormat::LATEST.0).map(LogFormat);
+    known.find(|&format| identity_in(format).split(file).is_ok())
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
@@ -131,13 +140,28 @@ impl DataDir {
 
     /// Whether the folder is still as the previous format's release left it. Takes no lock and writes nothing.
     pub fn is_of_former_format(path: &Path) -> bool {
-        fs::read(path.join(IDENTITY_FILE)).is_ok_and(|file| FORMER_IDENTITY.split(&file).is_ok())
+        fs::read(path.join(IDENTITY_FILE)).is_ok_and(|it| format_of(&it) == Some(LogFormat::V3))
     }
 
     /// Whose folder this is, if it has a readable identity. Takes no lock and writes nothing.
     pub fn owner(path: &Path) -> Option<Identity> {
         let read = |name| Identity::decode_one(&fs::read(path.join(name)).ok()?).ok();
         read(IDENTITY_FILE).or_else(|| read(IDENTITY_COPY_FILE))
+    }
+
+    /// Closes the folder to releases that lack `format`. Call it before anything of that format is
+    /// stored. A folder is always marked with at least the oldest format that this release serves.
+    pub fn raise_format(&self, format: LogFormat) -> io::Result<()> {
+        if format > LogFormat::LATEST {
+            return Err(io::Error::other(format!("this release cannot store log format {format}")));
+        }
+        if format <= Formats::SERVED.oldest
+            || self.read(IDENTITY_FILE)?.and_then(|file| format_of(&file)) >= Some(format)
+        {
+            return Ok(());
+        }
+        let unreadable = || io::Error::other("both identity files are unreadable");
+        self.write_identity(&DataDir::owner(self.fs.path()).ok_or_else(unreadable)?, format)
     }
 
     /// Each user of the disk takes a [`folder`](Fs::folder) of this.
@@ -205,7 +229,8 @@ impl DataDir {
     }
 
     fn write_membership(&self, name: &str, membership: &Membership) -> io::Result<()> {
-        match self.fs.replace_file(name, &MEMBERSHIP.encode(membership)) {
+        let raised = self.raise_format(membership.format);
+        match raised.and_then(|()| self.fs.replace_file(name, &MEMBERSHIP.encode(membership))) {
             Err(error) if is_out_of_space(&error) => {
                 tracing::warn!(%error, "could not cache the membership");
                 Ok(())
@@ -249,11 +274,14 @@ impl DataDir {
             let (file, copy) = (dir.read(IDENTITY_FILE)?, dir.read(IDENTITY_COPY_FILE)?);
             if let Some(first) = file.as_deref().or(copy.as_deref()) {
                 identity.expect(Identity::decode(first, copy.as_deref())?).and(if_claimed)?;
-                if file.iter().chain(&copy).any(|it| FORMER_IDENTITY.split(it).is_ok()) {
-                    dir.write_identity(identity)?;
+                let marks = Vec::from_iter(file.iter().chain(&copy).filter_map(|it| format_of(it)));
+                let format = marks.iter().copied().fold(Formats::SERVED.oldest, Ord::max);
+                if marks.iter().any(|&mark| mark < format) {
+                    dir.write_identity(identity, format)?;
                 } else {
-                    dir.mend(IDENTITY_FILE, file, identity)?;
-                    dir.mend(IDENTITY_COPY_FILE, copy, identity)?;
+                    let sound = identity_in(format).encode(identity);
+                    dir.mend(IDENTITY_FILE, file, &sound)?;
+                    dir.mend(IDENTITY_COPY_FILE, copy, &sound)?;
                 }
             } else {
                 dir.claim(identity)?;
@@ -264,13 +292,12 @@ impl DataDir {
     }
 
     /// Writes one of the identity's two files, unless it was `found` sound or the disk is full.
-    fn mend(&self, name: &str, found: Option<Vec<u8>>, identity: &Identity) -> io::Result<()> {
-        let sound = IDENTITY.encode(identity);
-        if found.as_ref() == Some(&sound) {
+    fn mend(&self, name: &str, found: Option<Vec<u8>>, sound: &[u8]) -> io::Result<()> {
+        if found.as_deref() == Some(sound) {
             return Ok(());
         }
         found.inspect(|_| tracing::warn!(name, "a file is damaged; writing it again"));
-        match self.fs.replace_file(name, &sound) {
+        match self.fs.replace_file(name, sound) {
             Err(error) if is_out_of_space(&error) => Ok(()),
             outcome => outcome,
         }
@@ -294,11 +321,11 @@ impl DataDir {
                 return Err(Refusal::NotEmpty(name));
             }
         }
-        Ok(self.write_identity(identity)?)
+        Ok(self.write_identity(identity, Formats::SERVED.oldest)?)
     }
 
-    fn write_identity(&self, identity: &Identity) -> io::Result<()> {
-        let bytes = &IDENTITY.encode(identity)[..];
+    fn write_identity(&self, identity: &Identity, format: LogFormat) -> io::Result<()> {
+        let bytes = &identity_in(format).encode(identity)[..];
         self.fs.replace_files(&[(IDENTITY_FILE, bytes), (IDENTITY_COPY_FILE, bytes)])
     }
 }
@@ -314,8 +341,7 @@ impl Identity {
     }
 
     fn decode_one(file: &[u8]) -> Result<Identity, BadFrame> {
-        let format = if FORMER_IDENTITY.split(file).is_ok() { FORMER_IDENTITY } else { IDENTITY };
-        format.decode(file)
+        identity_in(format_of(file).unwrap_or(LogFormat::LATEST)).decode(file)
     }
 
     fn expect(&self, found: Identity) -> Result<(), Refusal> {

@@ -37,6 +37,7 @@ pub struct Env {
     pub scenario: Scenario,
     /// Those in which the nodes that start from now on serve.
     pub formats: Formats,
+    pub releases: crate::rolling::Releases,
     pub agenda: Agenda,
     pub network: Network,
     /// The latest vote that was kept from all acceptors but one.
@@ -75,6 +76,7 @@ impl Env {
             now: Time::default(),
             rng,
             formats: Formats::SERVED,
+            releases: Default::default(),
             agenda: Agenda::default(),
             network: Network::new(scenario.weather),
             stranded: None,

@@ -24,6 +24,7 @@ mod machine;
 mod network;
 mod node;
 mod oracle;
+mod rolling;
 mod scenario;
 mod scripts;
 mod service;
@@ -48,6 +49,7 @@ pub use episodes::{
 pub use faults::{simulate_restore_after_a_word, simulate_word_for_a_replaced_machine};
 pub use lasting::{simulate_lasting, simulate_small_disks};
 pub use oracle::{Promise, Violation};
+pub use rolling::simulate_rolling_upgrade;
 pub use service::{
     Conditions, Growth, Size, Summary, measure_growth, simulate_absent_replica, simulate_collapse,
     simulate_drill, simulate_service,

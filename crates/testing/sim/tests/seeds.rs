@@ -8,7 +8,7 @@ use gridlog_sim::{
     Run, Violation, run_seeds, simulate, simulate_full_session_table, simulate_lapsed_sessions,
     simulate_late_new_log, simulate_overtaken_backup, simulate_overtaken_copy,
     simulate_overtaken_half_copy, simulate_replacements, simulate_revival,
-    simulate_runaway_changes, simulate_upgrade, simulate_upkeep,
+    simulate_rolling_upgrade, simulate_runaway_changes, simulate_upgrade, simulate_upkeep,
 };
 
 /// Replicas that disagree fail a seed before they could note it.
@@ -79,6 +79,16 @@ fn an_upgrade_in_the_middle_of_a_storm_keeps_every_promise() {
     let campaign = run_seeds(simulate_upgrade, 0..200, threads, |_| {});
     assert!(campaign.failed.is_empty(), "{campaign}");
     assert!(campaign.reach["upgrades_of_a_begun_log"].seeds > 100, "{campaign}");
+}
+
+#[test]
+fn a_rolling_upgrade_in_a_storm_keeps_every_promise_whichever_nodes_are_old() {
+    let threads = thread::available_parallelism().map_or(1, usize::from);
+    let campaign = run_seeds(simulate_rolling_upgrade, 0..100, threads, |_| {});
+    assert!(campaign.failed.is_empty(), "{campaign}");
+    for what in ["nodes_rolled_back", "old_nodes_left_behind", "messages_of_a_later_format"] {
+        assert!(campaign.reach[what].seeds > 0, "{what}: {campaign}");
+    }
 }
 
 #[test]

@@ -15,7 +15,7 @@ use futures_util::stream::{self, StreamExt};
 use gridlog_protocol::wire::frontend::{Admin, Request, Response};
 use gridlog_protocol::wire::load::Sample;
 use gridlog_protocol::wire::status::Status;
-use gridlog_protocol::{BackupPlaces, Membership, NodeId, PartitionId, Route, Tag};
+use gridlog_protocol::{BackupPlaces, LogFormat, Membership, NodeId, PartitionId, Route, Tag};
 use gridlog_transport::handshake::{Rejection, WireError};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep_until};
@@ -51,6 +51,12 @@ pub enum Error {
     Unreachable,
     #[error("the membership has changed, and no node gave the new one; try again")]
     Outdated,
+    #[error(
+        "the cluster has been upgraded to log format {0}, and this program knows only up to {latest}; \
+         give this command with the newer release",
+        latest = LogFormat::LATEST
+    )]
+    LaterFormat(LogFormat),
 }
 
 impl Error {
@@ -69,6 +75,11 @@ impl Error {
     pub fn denied() -> Error {
         Error::Refused("denied: this takes an operator's certificate".into())
     }
+}
+
+/// An earlier release may use and watch an upgraded cluster, but may not change it or copy its files.
+pub fn check_format(format: LogFormat) -> Result<(), Error> {
+    if format > LogFormat::LATEST { Err(Error::LaterFormat(format)) } else { Ok(()) }
 }
 
 /// The membership that some server has, or a later one if that was known before.

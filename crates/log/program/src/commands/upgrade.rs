@@ -36,9 +36,16 @@ pub fn run(
     })
 }
 
-/// A node that goes back to the old release after the survey cannot read the new membership. To the others
-/// it has then merely crashed, so this check protects only the cluster's redundancy.
+/// A node that goes back to the old release after the survey exits when it hears of the new format. To the
+/// others it has then merely crashed, so this check protects only the cluster's redundancy.
 fn raise(next: &mut Membership, format: LogFormat, survey: &Survey) -> anyhow::Result<()> {
+    let mut servers = survey.up().filter(|(_, member, _)| member.is_trusted());
+    if let Some((_, member, status)) = servers.find(|(.., it)| it.formats.newest > format) {
+        let (name, formats) = (&member.name, status.formats);
+        bail!(
+            "{name} serves {formats}, and this program only up to {format}; give this command with the newer release"
+        );
+    }
     if next.format >= format {
         return Ok(());
     }
@@ -89,6 +96,9 @@ mod tests {
         assert_eq!(raise_beside(Some(Ok(Formats::SERVED))), Ok(LogFormat::V4));
         let older = raise_beside(Some(Ok(Formats::only(LogFormat::V3)))).unwrap_err();
         assert!(older.starts_with("p2 cannot serve format 4"), "{older}");
+        let formats = Formats { newest: LogFormat(5), ..Formats::SERVED };
+        let newer = raise_beside(Some(Ok(formats))).unwrap_err();
+        assert!(newer.ends_with("give this command with the newer release"), "{newer}");
         for down_or_added_since in [Some(Err(Error::TimedOut)), None] {
             let silent = raise_beside(down_or_added_since).unwrap_err();
             assert!(silent.starts_with("p2 did not say"), "{silent}");

@@ -43,6 +43,9 @@ pub struct Host<R: ReplicaRole> {
     pub saved_places: BackupPlaces,
     /// The places that backups have named, for the driver to take and save.
     pub offered_places: BackupPlaces,
+    /// The log's format, once a server has shown it to be later than any that this node serves. The
+    /// node can do nothing more, so the driver ends the process.
+    pub unserved_format: Option<crate::LogFormat>,
     batcher: Option<Batcher>,
     leader: Option<Leader>,
     proxy: Option<Proxy>,
@@ -105,6 +108,7 @@ impl<R: ReplicaRole> Host<R> {
             draining_since: None,
             saved_places: BackupPlaces::default(),
             offered_places: BackupPlaces::default(),
+            unserved_format: None,
             cx,
         }
     }
@@ -230,6 +234,7 @@ impl<R: ReplicaRole> Host<R> {
             Message::Found(asker, found) => self.on_found(from, asker, found)?,
             Message::Membership(_) | Message::Hello | Message::Log(_) => {}
             Message::Fingerprint(_) => {}
+            Message::LaterFormat(format) => self.unserved_format = Some(format),
         }
         Some(())
     }
@@ -251,6 +256,10 @@ impl<R: ReplicaRole> Host<R> {
     fn adopt(&mut self, membership: Arc<Membership>) {
         let (before, cx) = (self.cx.membership.epoch, &mut self.cx);
         if membership.epoch <= before || membership.log != cx.log || membership.check().is_err() {
+            return;
+        }
+        if membership.format > cx.formats.newest {
+            self.unserved_format = Some(membership.format);
             return;
         }
         tracing::info!(epoch = %membership.epoch, "the membership has changed");

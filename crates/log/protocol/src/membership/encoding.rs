@@ -9,9 +9,10 @@
 //! were. They begin with the 0 or 1 of an `Option`, which no later format has for its number.
 //!
 //! A membership of a later format than this release knows does not decode. So no node takes one up,
-//! votes for one, or runs the slots after one.
+//! votes for one, or runs the slots after one. Clients are the exception: see [`of_any_format`].
 
 use std::fmt;
+use std::sync::Arc;
 
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -28,9 +29,17 @@ impl<'de> Deserialize<'de> for Membership {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         match from.is_human_readable() {
             true => Membership::deserialize(from),
-            false => from.deserialize_tuple(3, Fields),
+            false => from.deserialize_tuple(3, Fields { newest: LogFormat::LATEST }),
         }
     }
+}
+
+/// Reads the membership that a node gives a client, which must go on working after an upgrade. Every
+/// later release lays out that answer as this one does, whatever the log's format.
+pub(crate) fn of_any_format<'de, D: Deserializer<'de>>(
+    from: D,
+) -> Result<Arc<Membership>, D::Error> {
+    from.deserialize_tuple(3, Fields { newest: LogFormat(u8::MAX) }).map(Arc::new)
 }
 
 /// Reads `format` or `log` from JSON, where fields have names. In bytes, [`Fields`] has read both.
@@ -45,7 +54,9 @@ where
 #[derive(Deserialize)]
 struct OtherFields(#[serde(with = "Membership")] Membership);
 
-struct Fields;
+struct Fields {
+    newest: LogFormat,
+}
 
 impl<'de> Visitor<'de> for Fields {
     type Value = Membership;
@@ -58,7 +69,7 @@ impl<'de> Visitor<'de> for Fields {
         let (format, log) = match next(&mut fields)? {
             LogFormat(0) => (LogFormat::V3, None),
             LogFormat(1) => (LogFormat::V3, Some(next(&mut fields)?)),
-            format if (LogFormat::V4..=LogFormat::LATEST).contains(&format) => {
+            format if (LogFormat::V4..=self.newest).contains(&format) => {
                 (format, next(&mut fields)?)
             }
             format => return Err(A::Error::custom(format!("format {format} is unknown"))),
@@ -75,7 +86,10 @@ fn next<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(fields: &mut A) -> Result<T
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{GenesisHash, LogId, Slot, codec, testing};
+    use crate::wire::frontend::Response;
+    use crate::wire::message::{Envelope, Message};
+    use crate::wire::trust::Trust;
+    use crate::{GenesisHash, LogId, Slot, Tag, codec, testing};
 
     fn membership(format: LogFormat, log: Option<LogId>) -> Membership {
         Membership { format, log, ..Membership::clone(&testing::two_proxies().membership) }
@@ -110,6 +124,21 @@ mod tests {
     fn a_later_format_does_not_decode() {
         let later = membership(LogFormat(LogFormat::LATEST.0 + 1), None);
         assert!(codec::decode::<Membership>(&codec::encode(&later)).is_err());
+    }
+
+    #[test]
+    fn a_client_reads_a_later_format_and_a_node_learns_only_its_number() {
+        let format = LogFormat(LogFormat::LATEST.0 + 1);
+        let later = Arc::new(membership(format, Some(LogId(77))));
+        let answer = Response::Membership { tag: Tag(0), membership: later.clone() };
+        assert_eq!(codec::decode(&codec::encode(&answer)), Ok(answer.clone()));
+
+        let sent =
+            Envelope { log: later.log, epoch: later.epoch, message: Message::Membership(later) };
+        let heard = |from: Trust| Some(from.take(&mut &codec::encode(&sent)[..]).ok()??.message);
+        assert_eq!(heard(Trust::Server), Some(Message::LaterFormat(format)));
+        assert_eq!(heard(Trust::Sidecar), None);
+        assert_eq!(heard(Trust::Outsider), Some(Message::Hello));
     }
 
     #[test]

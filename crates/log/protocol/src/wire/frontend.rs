@@ -205,6 +205,7 @@ pub enum Response<'a> {
     },
     Membership {
         tag: Tag,
+        #[serde(deserialize_with = "crate::membership::encoding::of_any_format")]
         membership: Arc<Membership>,
     },
     Status {

@@ -70,6 +70,8 @@ pub enum Message {
     Relay(Relay),
     /// That of the sender's membership. It is all that a node takes from one that it does not believe.
     Fingerprint(Fingerprint),
+    /// All that this release can read of a [`Message::Membership`] of a later format. No node sends it.
+    LaterFormat(crate::LogFormat),
 }
 
 /// A message between two leader nodes whose own link is down. Other servers pass it on.
@@ -158,7 +160,7 @@ impl Message {
             Message::Mark { .. } | Message::MarkReceipt { .. } => true,
             Message::Leader(_) | Message::Membership(_) | Message::Hello => false,
             Message::AskEcho { .. } | Message::Log(_) | Message::Relay(_) => false,
-            Message::Fingerprint(_) => false,
+            Message::Fingerprint(_) | Message::LaterFormat(_) => false,
         }
     }
 }

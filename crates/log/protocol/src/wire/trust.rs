@@ -7,7 +7,7 @@ use super::message::{
     Envelope, LogInquiryKind, Message, MessageKind, ToAcceptorKind, ToProxyKind, ToReplicaKind,
 };
 use crate::codec::{self, Malformed};
-use crate::{Epoch, LogId, Membership, NodeId, Role, Ticket, Time};
+use crate::{Epoch, LogFormat, LogId, Membership, NodeId, Role, Ticket, Time};
 
 /// No list in a sidecar's message is longer. A batch has at most one slice for each shard number.
 const MAX_LIST_ITEMS: usize = 1 << u16::BITS;
@@ -60,7 +60,9 @@ impl Trust {
     #[inline]
     pub fn take(self, frame: &mut &[u8]) -> Result<Option<Envelope>, Malformed> {
         match self {
-            Trust::Server => codec::take(frame).map(Some),
+            Trust::Server => {
+                codec::take(frame).or_else(|fault| later_format(frame).ok_or(fault)).map(Some)
+            }
             Trust::Sidecar if is_sidecars_kind(frame)? => codec::take(frame).map(Some),
             Trust::Outsider | Trust::Removed => {
                 let bytes = &mut std::mem::take(frame);
@@ -78,6 +80,14 @@ impl Trust {
             }
         }
     }
+}
+
+/// Takes the whole of a frame that begins with a membership of a later format than this release knows.
+#[cold]
+fn later_format(frame: &mut &[u8]) -> Option<Envelope> {
+    let (log, epoch, kind, format) = codec::take(&mut std::mem::take(frame)).ok()?;
+    let is_later = matches!(kind, MessageKind::Membership) && format > LogFormat::LATEST;
+    is_later.then_some(Envelope { log, epoch, message: Message::LaterFormat(format) })
 }
 
 /// Whether the envelope at the front of `bytes` is of a kind that sidecars send, and has no list that

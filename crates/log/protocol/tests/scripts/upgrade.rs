@@ -91,7 +91,7 @@ fn nothing_is_served_until_the_format_is_raised() {
     }
     assert!(c.host("b1").status().waiting.concat().contains("format from 3 to 4"));
 
-    c.start("l1");
+    start_this_release(&mut c);
     wait_until_raised(&mut c);
     c.commit("new");
     assert_upgraded_after(&mut c, "r1", &["old"]);
@@ -171,4 +171,57 @@ fn an_acceptor_with_an_empty_disk_and_a_node_that_was_down_follow_the_upgrade() 
     c.run_until("a3 votes again", |c| c.is_voter("a3"));
     assert_eq!(c.host("a3").cx.membership.format, LogFormat::V4);
     assert_upgraded_after(&mut c, "r2", &["old"]);
+}
+
+#[test]
+fn a_finish_that_is_cut_short_at_any_step_can_be_given_again() {
+    let steps =
+        ["l > p Propose", "p > a Accept", "p > a2,a3 Accept", "a > p Accepted", "p > l Chosen"];
+    let victims = ["l1", "p1 p2", "a1", "l1 l2 p1 p2 a1 a2 a3 b1 b2 r1 r2 u1"];
+    for (step, victims) in steps.into_iter().flat_map(|step| victims.map(|it| (step, it))) {
+        let mut c = of_earlier_release(MAJORITY);
+        c.formats = Formats { oldest: LogFormat::V3, newest: LogFormat::V4 };
+        c.restart_all_with(|_| {});
+        c.run_ms(3000);
+        let mut next = c.host("l1").cx.membership.as_ref().clone();
+        (next.epoch, next.format) = (Epoch(1), LogFormat::V4);
+        let (leader, order) = (c.leader().to_string(), Admin::Reconfigure(next.into()));
+        let operator = c.connect(&leader, 0);
+        c.request(operator, |tag| Request::Admin { tag, order: order.clone() });
+        let proposal = hold_the_seam(&mut c);
+        c.heal();
+        c.lose(step);
+        if !proposal.matches(step) {
+            c.deliver(proposal);
+        }
+        c.run_ms(5);
+        assert_eq!(c.host(&leader).cx.membership.format, LogFormat::V3, "{step} was not needed");
+        victims.split(' ').for_each(|node| c.start(node));
+        c.heal();
+        c.run_ms(3000);
+        if c.host("l1").cx.membership.format == LogFormat::V3 {
+            c.reconfigure(|next| next.format = LogFormat::V4).unwrap();
+        }
+        wait_until_raised(&mut c);
+        c.commit("new");
+        assert_upgraded_after(&mut c, "r2", &["old"]);
+    }
+}
+
+#[test]
+fn a_node_that_went_back_as_the_upgrade_was_finished_learns_why_it_must_exit() {
+    let mut c = of_earlier_release(MAJORITY);
+    c.formats = Formats { oldest: LogFormat::V3, newest: LogFormat::V4 };
+    c.restart_all_with(|_| {});
+    c.run_ms(3000);
+    c.reconfigure(|next| next.format = LogFormat::V4).unwrap();
+    c.formats = Formats::only(LogFormat::V3);
+    for node in ["b2", "p2", "u1"] {
+        c.start(node);
+        c.run_until("it hears of the format", |c| {
+            c.host(node).unserved_format == Some(LogFormat::V4)
+        });
+        assert_eq!(c.host(node).cx.membership.format, LogFormat::V3);
+        c.crash(node);
+    }
 }

@@ -156,6 +156,11 @@ impl Node {
         self.process.is_some()
     }
 
+    /// Whether its process has found the log to be in a format that it does not serve.
+    pub fn is_left_behind(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.host.unserved_format.is_some())
+    }
+
     pub fn status(&self) -> Option<Status> {
         self.process.as_ref().map(|process| process.host.status())
     }

@@ -108,7 +108,7 @@ impl Process {
         let settings = draw_settings(env);
         let mut cx = Context::new(me, disk.membership.clone(), settings, env.rng.random());
         cx.now = env.now + clock_offset;
-        cx.formats = env.formats;
+        cx.formats = env.releases.installed.get(&me).copied().unwrap_or(env.formats);
         // The simulated tenants also set their volumes' limits, which takes an administrator on a node.
         let gate: Gate = match env.scenario.tree {
             Some(_) => |only, route, bytes| only.is_none_or(|it| stays_within(it, route, bytes)),
@@ -354,6 +354,10 @@ impl Process {
             Input::Packet(Packet::Message(from, bytes)) => {
                 let envelope: Envelope =
                     codec::decode(&bytes).expect("what was encoded can be decoded");
+                if !env.releases.can_read(me, self.host.cx.formats, &envelope.message) {
+                    env.count("messages_of_a_later_format", 1);
+                    return Ok(());
+                }
                 env.trace(format_args!("{from} -> {me} {envelope:?}"));
                 disk.audit.on_received(&envelope.message);
                 self.hearing.on_message(&envelope, &self.host.cx);
