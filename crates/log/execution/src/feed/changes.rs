@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use gridlog_protocol::wire::feed::Entry;
-use gridlog_protocol::{PartitionId, Position, codec};
+use gridlog_protocol::{PartitionId, Position, alteration, codec};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -18,12 +18,13 @@ pub(crate) type ChangesByTopic = BTreeMap<PartitionId, Changes>;
 ///
 /// Invariant: entries are in rising order of position, all above `dropped` and none above `last`.
 /// `sealed_bytes` is the total size of `sealed`.
+///
+/// Whatever answers a watcher checks the memory that it reads, and [reports](alteration) any change.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Changes {
     /// The position of the newest change that has been dropped.
     dropped: Position,
-    /// Encoded entries, each block with the position of its last.
-    sealed: VecDeque<(Position, Bytes)>,
+    sealed: VecDeque<Block>,
     sealed_bytes: usize,
     #[serde(with = "serde_bytes")]
     open: Vec<u8>,
@@ -32,6 +33,42 @@ pub(crate) struct Changes {
     /// is not in their state hashes.
     #[serde(skip)]
     checksum: u64,
+    /// The [`byte_sum`] of `open`.
+    #[serde(skip)]
+    open_sum: u32,
+    /// `dropped` and `last`, combined by exclusive or.
+    #[serde(skip)]
+    bounds_parity: u64,
+}
+
+/// Encoded entries, and the position of the last.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Block {
+    last: Position,
+    bytes: Bytes,
+    #[serde(skip)]
+    copy_of_last: Position,
+    /// The [`byte_sum`] of `bytes`.
+    #[serde(skip)]
+    sum: u32,
+}
+
+impl Block {
+    fn checked_last(&self) -> Position {
+        report_unless(self.last == self.copy_of_last);
+        self.last
+    }
+}
+
+/// A checksum that shows any change within one byte. It costs far less than decoding the block.
+fn byte_sum(bytes: &[u8]) -> u32 {
+    bytes.iter().map(|&byte| u32::from(byte)).fold(0, u32::wrapping_add)
+}
+
+fn report_unless(is_intact: bool) {
+    if !is_intact {
+        alteration::report("recorded changes do not match their checksum");
+    }
 }
 
 fn checksum(entry: Entry<'_>) -> u64 {
@@ -45,19 +82,27 @@ fn checksum_of_block(block: &[u8]) -> u64 {
 impl Changes {
     pub fn push(&mut self, entry: Entry<'_>) {
         debug_assert!(entry.position > self.last, "a partition runs commands in log order");
+        let start = self.open.len();
         codec::append(&entry, &mut self.open);
+        self.open_sum = self.open_sum.wrapping_add(byte_sum(&self.open[start..]));
+        self.bounds_parity ^= self.last.0 ^ entry.position.0;
         self.last = entry.position;
         self.checksum = self.checksum.wrapping_add(checksum(entry));
         if self.open.len() >= BLOCK_BYTES {
             self.sealed_bytes += self.open.len();
-            self.sealed.push_back((self.last, Bytes::copy_from_slice(&self.open)));
-            self.open = Vec::new();
+            let (last, bytes) = (self.last, Bytes::copy_from_slice(&self.open));
+            self.sealed.push_back(Block { last, bytes, copy_of_last: last, sum: self.open_sum });
+            (self.open, self.open_sum) = (Vec::new(), 0);
         }
     }
 
     /// Must be called after decoding.
     pub fn recount(&mut self) {
         self.checksum = self.recomputed_checksum();
+        (self.open_sum, self.bounds_parity) = (byte_sum(&self.open), self.dropped.0 ^ self.last.0);
+        for block in &mut self.sealed {
+            (block.copy_of_last, block.sum) = (block.last, byte_sum(&block.bytes));
+        }
     }
 
     pub fn is_intact(&self) -> bool {
@@ -65,15 +110,15 @@ impl Changes {
             let newest = codec::decode_each::<Entry>(block).map_while(Result::ok).last();
             newest.is_some_and(|entry| entry.position == last)
         };
-        let last_sealed = self.sealed.back().map_or(self.dropped, |&(last, _)| last);
+        let last_sealed = self.sealed.back().map_or(self.dropped, |block| block.last);
         self.checksum == self.recomputed_checksum()
-            && self.sealed_bytes == self.sealed.iter().map(|(_, block)| block.len()).sum::<usize>()
-            && self.sealed.iter().all(|(last, block)| ends_at(block, *last))
+            && self.sealed_bytes == self.sealed.iter().map(|it| it.bytes.len()).sum::<usize>()
+            && self.sealed.iter().all(|block| ends_at(&block.bytes, block.last))
             && (ends_at(&self.open, self.last) || self.open.is_empty() && self.last == last_sealed)
     }
 
     fn recomputed_checksum(&self) -> u64 {
-        let blocks = self.sealed.iter().map(|(_, block)| &block[..]).chain([&self.open[..]]);
+        let blocks = self.sealed.iter().map(|block| &block.bytes[..]).chain([&self.open[..]]);
         blocks.map(checksum_of_block).fold(self.dropped.0, u64::wrapping_add)
     }
 
@@ -81,33 +126,42 @@ impl Changes {
         self.dropped
     }
 
+    /// The position of the newest change. This checks [`dropped`](Self::dropped) too.
     pub fn last(&self) -> Position {
+        report_unless(self.bounds_parity == self.dropped.0 ^ self.last.0);
         self.last
     }
 
     pub fn after(&self, position: Position) -> impl Iterator<Item = Entry<'_>> {
-        let first = self.sealed.partition_point(|&(last, _)| last <= position);
-        let blocks = self.sealed.range(first..).map(|(_, block)| &block[..]);
-        let entries = blocks.chain([&self.open[..]]).flat_map(codec::decode_each::<Entry>);
+        let first = self.sealed.partition_point(|block| block.checked_last() <= position);
+        let blocks = self.sealed.range(first..).map(|block| (&block.bytes[..], block.sum));
+        let entries = blocks.chain([(&self.open[..], self.open_sum)]).flat_map(|(bytes, sum)| {
+            let is_intact = byte_sum(bytes) == sum;
+            report_unless(is_intact);
+            // A state machine's filter need not expect a garbled change.
+            codec::decode_each::<Entry>(if is_intact { bytes } else { &[] })
+        });
         entries.flatten().skip_while(move |entry| entry.position <= position)
     }
 
     /// The last position in the oldest block, if there is one.
     pub fn oldest(&self) -> Option<Position> {
         let open = (!self.open.is_empty()).then_some(self.last);
-        self.sealed.front().map(|&(last, _)| last).or(open)
+        self.sealed.front().map(|block| block.last).or(open)
     }
 
     pub fn drop_oldest(&mut self) {
         match self.sealed.pop_front() {
-            Some((last, block)) => {
+            Some(block) => {
+                let (last, block) = (block.checked_last(), block.bytes);
                 self.checksum = self.checksum.wrapping_add(last.0.wrapping_sub(self.dropped.0));
+                self.bounds_parity ^= self.dropped.0 ^ last.0;
                 self.dropped = last;
                 self.sealed_bytes -= block.len();
                 self.checksum = self.checksum.wrapping_sub(checksum_of_block(&block));
             }
             None => {
-                let last = self.last;
+                let last = self.last();
                 *self = Changes { dropped: last, last, checksum: last.0, ..Changes::default() };
             }
         }
@@ -129,6 +183,43 @@ mod tests {
         }
     }
 
+    /// What a watcher at `position` is answered from.
+    fn read(changes: &Changes, position: u64) -> impl PartialEq + use<> {
+        let entries = changes.after(Position(position)).map(|it| (it.position, it.change.to_vec()));
+        (changes.last(), changes.dropped(), entries.collect::<Vec<_>>())
+    }
+
+    #[test]
+    fn no_watcher_is_given_an_altered_change_or_misses_one_without_a_report() {
+        let mut sound = Changes::default();
+        (1..=150).for_each(|at| sound.push(Entry { position: Position(at), change: &[7; 100] }));
+        sound.drop_oldest();
+        let mut decoded: Changes = codec::decode(&codec::encode(&sound)).unwrap();
+        decoded.recount();
+        assert!(read(&decoded, 50) == read(&sound, 50));
+        assert_eq!(alteration::take(), None);
+        let alterations: [fn(&mut Changes); 5] = [
+            Changes::spoil,
+            |it| {
+                it.sealed[1].bytes =
+                    [&it.sealed[1].bytes[..50], &[6], &it.sealed[1].bytes[51..]].concat().into()
+            },
+            |it| it.sealed[0].last.0 ^= 64,
+            |it| it.dropped.0 ^= 32,
+            |it| it.last.0 ^= 128,
+        ];
+        for (index, alter) in alterations.into_iter().enumerate() {
+            let mut altered = sound.clone();
+            alter(&mut altered);
+            read(&altered, 50);
+            assert!(alteration::take().is_some(), "alteration {index}");
+            // Sealing the open block must not hide it.
+            altered.push(Entry { position: Position(151), change: &[7; BLOCK_BYTES] });
+            read(&altered, 50);
+            assert!(alteration::take().is_some(), "alteration {index}, after another change");
+        }
+    }
+
     #[test]
     fn a_change_that_is_altered_in_memory_no_longer_matches_the_checksum() {
         let mut changes = Changes::default();
@@ -139,7 +230,7 @@ mod tests {
             Changes::spoil,
             |it| it.dropped.0 ^= 1,
             |it| it.last.0 ^= 1,
-            |it| it.sealed[0].0.0 ^= 1,
+            |it| it.sealed[0].last.0 ^= 1,
             |it| it.sealed_bytes ^= 1,
         ];
         for (index, alter) in alterations.into_iter().enumerate() {

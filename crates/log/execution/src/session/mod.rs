@@ -12,6 +12,7 @@
 //! by expiring or by being closed, none of its commands can run, however late they arrive. Those
 //! that are still in a lock queue are aborted by their next vote.
 
+mod kept;
 pub(crate) mod results;
 mod shares;
 pub(crate) mod window;

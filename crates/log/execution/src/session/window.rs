@@ -3,24 +3,22 @@
 use std::collections::VecDeque;
 
 use gridlog_machine::cache::{fetch_line, fetch_span};
-use gridlog_protocol::log_format::{INLINE_RESULT_BYTES, MAX_KEPT_RESULT_BYTES, MAX_KEPT_RESULTS};
+use gridlog_protocol::log_format::{MAX_KEPT_RESULT_BYTES, MAX_KEPT_RESULTS};
 use gridlog_protocol::wire::frontend::{NO_FLOOR, REMEMBERED_WRITES, Refusal};
-use gridlog_protocol::{Principal, Seq};
+use gridlog_protocol::{Principal, Seq, alteration};
 use serde::{Deserialize, Deserializer, Serialize, de};
-use smallvec::SmallVec;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::kept::Kept;
 
 /// A window with capacity for no more than this many results is never shrunk.
 const SPARE_RESULTS: usize = 8;
 /// A full window with no floor grows by this fraction at a time.
 const GROWTH_DIVISOR: usize = 16;
 
-type Kept = (Seq, SmallVec<[u8; INLINE_RESULT_BYTES]>);
-
 /// The results of one session's recent commands, by sequence number.
 ///
-/// Invariant: `kept` is sorted by sequence number, and `long_bytes` is the sum of [`long_bytes()`] over
-/// it. `checksum` is the sum of [`digest()`] over it, plus `floor` and `tenant`, and `ends` is
+/// Invariant: `kept` is sorted by sequence number, and `long_bytes` is the sum of [`Kept::long_bytes`] over
+/// it. `checksum` is the sum of [`Kept::digest`] over it, plus `floor` and `tenant`, and `ends` is
 /// [`ends_of`] it. A command that has run is either in `kept` or below `floor`, so it cannot run again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Window {
@@ -44,7 +42,7 @@ pub(crate) struct Window {
 /// which could otherwise miss a result and let its command run again.
 fn in_order<'de, D: Deserializer<'de>>(from: D) -> Result<VecDeque<Kept>, D::Error> {
     let kept = VecDeque::<Kept>::deserialize(from)?;
-    let is_sorted = kept.iter().is_sorted_by(|(before, _), (after, _)| before < after);
+    let is_sorted = kept.iter().is_sorted_by(|before, after| before.seq < after.seq);
     is_sorted.then_some(kept).ok_or_else(|| de::Error::custom("stored results are out of order"))
 }
 
@@ -79,7 +77,7 @@ impl Window {
 
     /// Restores the invariant of a window that has just been decoded.
     pub(super) fn recount(&mut self) {
-        self.long_bytes = self.kept.iter().map(|(_, result)| long_bytes(result)).sum();
+        self.long_bytes = self.kept.iter().map(Kept::long_bytes).sum();
         self.checksum = self.recomputed_checksum();
         self.ends = ends_of(&self.kept);
     }
@@ -89,7 +87,7 @@ impl Window {
     }
 
     fn recomputed_checksum(&self) -> u64 {
-        let digests = self.kept.iter().map(|(seq, it)| digest(*seq, it));
+        let digests = self.kept.iter().map(Kept::digest);
         digests.fold(self.checksum_if_empty(), u64::wrapping_add)
     }
 
@@ -109,8 +107,8 @@ impl Window {
         if lowest >= floor {
             return all;
         }
-        let below = self.kept.iter().take_while(|(seq, _)| *seq < floor);
-        below.map(|(seq, result)| digest(*seq, result)).fold(all, u64::wrapping_sub)
+        let below = self.kept.iter().take_while(|it| it.seq < floor);
+        below.map(Kept::digest).fold(all, u64::wrapping_sub)
     }
 
     pub(super) fn tenant(&self) -> Principal {
@@ -143,12 +141,16 @@ impl Window {
         self.floor > floor || !self.kept.is_empty()
     }
 
-    /// Looks up the command numbered `seq`, after raising the floor to `floor`.
+    /// Looks up the command numbered `seq`, after raising the floor to `floor`. It
+    /// [reports](alteration) if the verdict relies on a stored result that has been altered.
     #[inline]
     pub fn admit(&mut self, seq: Seq, floor: Seq, limit: ResultLimit) -> Verdict<'_> {
+        if self.ends != ends_of(&self.kept) {
+            alteration::report("a stored result is not under its own number");
+        }
         self.raise(floor);
         match self.find(seq) {
-            Ok(index) => Verdict::Repeat(&self.kept[index].1),
+            Ok(index) => Verdict::Repeat(self.kept[index].result()),
             Err(_) if seq < self.floor => Verdict::Refuse(Refusal::SessionExpired),
             // The oldest command always runs: until it has, the client cannot raise its floor.
             Err(_) if self.has_room(limit) || seq == self.floor => Verdict::Run,
@@ -163,15 +165,16 @@ impl Window {
         if floor == NO_FLOOR {
             self.grow_by_little();
         }
-        self.kept.insert(index, (seq, SmallVec::from_slice(result)));
-        self.long_bytes += long_bytes(result);
-        self.checksum = self.checksum.wrapping_add(digest(seq, result));
+        let (kept, digest) = Kept::new(seq, result);
+        self.long_bytes += kept.long_bytes();
+        self.checksum = self.checksum.wrapping_add(digest);
+        self.kept.insert(index, kept);
         self.ends = ends_of(&self.kept);
         if floor == NO_FLOOR {
             self.count(seq);
             index = self.find(seq).expect("the newest is kept");
         }
-        &self.kept[index].1
+        self.kept[index].result()
     }
 
     #[inline]
@@ -202,7 +205,7 @@ impl Window {
         let aged = if newest.len() < REMEMBERED_WRITES { None } else { newest.pop_front() };
         newest.push_back(seq);
         let Some(last_low) = self.kept.len().checked_sub(REMEMBERED_WRITES + 1) else { return };
-        let outranked = self.kept[last_low].0;
+        let outranked = self.kept[last_low].seq;
         if aged != Some(outranked) && !newest.contains(&outranked) {
             self.forget(outranked);
         }
@@ -213,8 +216,8 @@ impl Window {
 
     /// Drops one result and raises the floor past it. A result with a higher number must remain.
     fn forget(&mut self, seq: Seq) {
-        if let Some((_, result)) = self.find(seq).ok().and_then(|index| self.kept.remove(index)) {
-            self.discount(seq, &result);
+        if let Some(kept) = self.find(seq).ok().and_then(|index| self.kept.remove(index)) {
+            self.discount(&kept);
             self.set_floor(self.floor.max(Seq(seq.0 + 1)));
         }
     }
@@ -223,8 +226,8 @@ impl Window {
     fn raise(&mut self, floor: Seq) {
         if floor > self.floor {
             self.set_floor(floor);
-            while let Some((seq, result)) = self.kept.pop_front_if(|(seq, _)| *seq < floor) {
-                self.discount(seq, &result);
+            while let Some(kept) = self.kept.pop_front_if(|it| it.seq < floor) {
+                self.discount(&kept);
             }
         }
     }
@@ -237,10 +240,12 @@ impl Window {
 
     /// Restores the invariant after a result has been dropped.
     #[inline]
-    fn discount(&mut self, seq: Seq, result: &[u8]) {
-        self.long_bytes -= long_bytes(result);
-        self.checksum = self.checksum.wrapping_sub(digest(seq, result));
-        self.ends = ends_of(&self.kept);
+    fn discount(&mut self, dropped: &Kept) {
+        self.long_bytes -= dropped.long_bytes();
+        // If its number was altered, a retry may still need it.
+        self.checksum = self.checksum.wrapping_sub(dropped.check());
+        // The highest is dropped last. Copying its number again would hide an alteration.
+        self.ends = self.kept.front().map(|first| (first.seq, self.ends.1)).unwrap_or_default();
     }
 
     /// Frees unused capacity. A stall makes every client's window long at once, and the window of a
@@ -254,39 +259,43 @@ impl Window {
     #[inline]
     fn find(&self, seq: Seq) -> Result<usize, usize> {
         match self.kept.back() {
-            Some(&(last, _)) if last >= seq => self.kept.binary_search_by_key(&seq, |kept| kept.0),
+            Some(last) if last.seq >= seq => self.search(seq),
             _ => Err(self.kept.len()),
         }
+    }
+
+    /// A binary search that checks the result it finds, or else the two that it ends between. An
+    /// altered number can mislead the search, but if those two are sound then none lies between them.
+    fn search(&self, seq: Seq) -> Result<usize, usize> {
+        let found = self.kept.binary_search_by_key(&seq, |kept| kept.seq);
+        let relied_on = match found {
+            Ok(index) => index..=index,
+            Err(index) => index.saturating_sub(1)..=index,
+        };
+        for kept in relied_on.filter_map(|index| self.kept.get(index)) {
+            kept.check();
+        }
+        found
     }
 }
 
 /// The lowest and highest sequence numbers, or zeros if there are no results.
 #[inline]
 fn ends_of(kept: &VecDeque<Kept>) -> (Seq, Seq) {
-    kept.front().zip(kept.back()).map(|(first, last)| (first.0, last.0)).unwrap_or_default()
-}
-
-/// The heap memory of a result that is too long to be stored inline.
-#[inline]
-fn long_bytes(result: &[u8]) -> usize {
-    if result.len() > INLINE_RESULT_BYTES { result.len() } else { 0 }
-}
-
-#[inline]
-fn digest(seq: Seq, result: &[u8]) -> u64 {
-    xxh3_64_with_seed(result, seq.0)
+    kept.front().zip(kept.back()).map(|(first, last)| (first.seq, last.seq)).unwrap_or_default()
 }
 
 #[cfg(test)]
 mod tests {
     use gridlog_protocol::codec;
+    use xxhash_rust::xxh3::xxh3_64_with_seed;
 
     use super::*;
 
     impl Window {
         /// Changes one bit of the first result, as bad memory would.
         pub fn spoil(&mut self) {
-            self.kept[0].1[0] ^= 1;
+            self.kept[0].spoil();
         }
     }
 
@@ -309,16 +318,57 @@ mod tests {
         assert!(!window.is_intact());
     }
 
+    /// It holds distinct results of `len` bytes, under the numbers 2, 4 and so on to 20.
+    fn window_of(len: usize) -> Window {
+        let mut window = Window::new(Principal(0));
+        (1..=10).for_each(|it| _ = window.keep(Seq(2 * it), Seq(1), &vec![it as u8; len]));
+        window
+    }
+
+    #[test]
+    fn a_retry_that_meets_an_altered_result_reports_it() {
+        for len in [4, 400] {
+            let mut window = window_of(len);
+            window.admit(Seq(2), Seq(1), ResultLimit::Count);
+            assert_eq!(alteration::take(), None);
+            window.spoil();
+            window.admit(Seq(2), Seq(1), ResultLimit::Count);
+            assert!(alteration::take().is_some());
+        }
+    }
+
+    #[test]
+    fn no_retry_runs_again_or_gets_anothers_result_unreported_if_a_number_is_altered() {
+        let verdict = |window: &mut Window, seq| {
+            window.sweep(Seq(3));
+            match window.admit(Seq(seq), Seq(5), ResultLimit::Count) {
+                Verdict::Run => Ok(None),
+                Verdict::Repeat(result) => Ok(Some(result.to_vec())),
+                Verdict::Refuse(why) => Err(why),
+            }
+        };
+        for (index, bit) in (0..10).flat_map(|index| (0..6).map(move |bit| (index, bit))) {
+            for seq in 5..=22 {
+                let (mut sound, mut altered) = (window_of(4), window_of(4));
+                let expected = verdict(&mut sound, seq);
+                assert_eq!(alteration::take(), None);
+                altered.kept[index].seq.0 ^= 1 << bit;
+                let is_right = verdict(&mut altered, seq) == expected;
+                assert!(alteration::take().is_some() || is_right, "{index} {bit} {seq}");
+            }
+        }
+    }
+
     /// State hashes are stored in journals and backups, so this value must never change.
     #[test]
     fn the_digest_is_the_sum_over_the_results_from_the_floor_on_whatever_came_before() {
         let check = |window: &Window| {
             assert!(window.is_intact());
-            let numbers = window.kept.iter().map(|(seq, _)| seq.0);
+            let numbers = window.kept.iter().map(|it| it.seq.0);
             let ends = numbers.clone().take(3).chain(numbers.rev().take(3));
             for floor in ends.flat_map(|it| [it - 1, it, it + 1]).chain([0, u64::MAX]).map(Seq) {
-                let counted = window.kept.iter().filter(|(seq, _)| *seq >= floor);
-                let digests = counted.map(|(seq, result)| xxh3_64_with_seed(result, seq.0));
+                let counted = window.kept.iter().filter(|it| it.seq >= floor);
+                let digests = counted.map(|it| xxh3_64_with_seed(it.result(), it.seq.0));
                 assert_eq!(window.digest_from(floor), digests.fold(0, u64::wrapping_add));
             }
         };
@@ -357,7 +407,7 @@ mod tests {
     #[test]
     fn results_that_are_out_of_order_do_not_decode() {
         for (numbers, is_valid) in [([1, 2], true), ([2, 1], false), ([1, 1], false)] {
-            let kept = numbers.map(|seq| (Seq(seq), SmallVec::new())).into();
+            let kept = numbers.map(|seq| Kept::new(Seq(seq), &[]).0).into();
             let encoded = codec::encode(&Window { kept, ..Window::new(Principal(0)) });
             assert_eq!(codec::decode::<Window>(&encoded).is_ok(), is_valid, "{numbers:?}");
         }
