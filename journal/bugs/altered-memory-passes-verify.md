@@ -28,7 +28,7 @@ since a sidecar's key must not be able to keep replicas busy. It also fails whil
 
 ## What remains
 
-`altered-memory-is-read-before-its-audit` is open, and metadata's `no_answer_relies_on_a_directorys_altered_usage` shows it. Names and attributes are now [checked whenever they are used](altered-entry-is-answered.md). For the rest of what an audit covers, a replica can give wrong answers between the change and the next audit. If one of them is a vote in a transaction, it is logged, and takes effect on every replica.
+`altered-memory-is-read-before-its-audit` is open. Names and attributes are now [checked whenever they are used](altered-entry-is-answered.md), and so are [directories, branches and routes](altered-directory-is-answered.md). For the rest of what an audit covers, a replica can give wrong answers between the change and the next audit. If one of them is a vote in a transaction, it is logged, and takes effect on every replica.
 
 No program on one machine can close that gap. More checks would narrow it further, but a bit can still change after the last check, in the answer or in the code that checks it.
 Only ECC memory, or clients that compare the answers of several replicas, can do more.

@@ -10,6 +10,8 @@
 //!
 //! This module is the data structure alone. It is keyed by the directories' IDs, so a rename
 //! touches nothing below the directory that moves.
+//!
+//! Since memory can go bad, a row is checked whenever it is looked up, and so is a lookup that finds none.
 
 mod propagation;
 mod ranges;
@@ -18,8 +20,8 @@ mod walk;
 
 use std::collections::BTreeMap;
 
-use foldhash::HashMap;
-use gridlog_machine::codec;
+use foldhash::{HashMap, HashSet};
+use gridlog_machine::{alteration, codec};
 use serde::{Deserialize, Serialize};
 use triomphe::Arc;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -59,6 +61,8 @@ pub struct SplitDirectory {
     /// The split directories in it that this partition knows.
     pub children: BTreeMap<String, EntryId>,
     pub totals: Totals,
+    /// The row's [checksum](Row::checksum).
+    seal: u64,
 }
 
 /// A clone takes constant time. The first change after it copies the index, but not the rows.
@@ -68,6 +72,8 @@ pub struct Layout(Arc<Index>);
 #[derive(Clone, Default)]
 struct Index {
     directories: HashMap<EntryId, Arc<SplitDirectory>>,
+    /// The keys of `directories` again, to confirm that a directory is not split.
+    ids: HashSet<EntryId>,
     volumes: BTreeMap<String, EntryId>,
     digest: u64,
     bytes: u64,
@@ -77,7 +83,7 @@ struct Index {
 
 impl Layout {
     pub fn is_empty(&self) -> bool {
-        self.0.directories.is_empty()
+        self.0.directories.is_empty() && self.0.ids.is_empty()
     }
 
     pub fn digest(&self) -> u64 {
@@ -92,7 +98,7 @@ impl Layout {
             return Err("its routes do not match their digest");
         }
         let is_indexed = |directory: &Arc<SplitDirectory>| {
-            let SplitDirectory { row, children, totals } = &**directory;
+            let SplitDirectory { row, children, totals, .. } = &**directory;
             let siblings = self.get(row.parent).map_or(volumes, |parent| &parent.children);
             let mut sum = Totals::of(&row.ranges);
             children.values().filter_map(|&id| self.get(id)).for_each(|it| sum.add(&it.totals));
@@ -108,7 +114,15 @@ impl Layout {
 
     #[inline]
     pub fn get(&self, id: EntryId) -> Option<&SplitDirectory> {
-        self.0.directories.get(&id).map(|directory| &**directory)
+        let found = self.0.directories.get(&id).map(|directory| &**directory);
+        let is_sound = match found {
+            Some(SplitDirectory { row, seal, .. }) => row.id == id && row.checksum() == *seal,
+            None => !self.0.ids.contains(&id),
+        };
+        if !is_sound {
+            alteration::report("a split directory does not match its checksum or its index");
+        }
+        found
     }
 
     /// What is known about a directory of the store, if it is split. A split directory always has
@@ -126,7 +140,9 @@ impl Layout {
     /// Adds a directory, whose parent must be known.
     pub fn insert(&mut self, row: Row) {
         let (id, totals) = (row.id, Totals::of(&row.ranges));
-        let directory = SplitDirectory { row, children: BTreeMap::new(), totals };
+        let directory =
+            SplitDirectory { seal: row.checksum(), row, children: BTreeMap::new(), totals };
+        self.index().ids.insert(id);
         let old = self.index().directories.insert(id, Arc::new(directory));
         assert!(old.is_none(), "a directory is split only once");
         self.link(id);
@@ -137,6 +153,7 @@ impl Layout {
         assert!(self[id].children.is_empty(), "children are removed before their parent");
         self.unlink(id);
         self.index().directories.remove(&id);
+        self.index().ids.remove(&id);
         if self.is_empty() {
             *self = Layout::default();
         }
@@ -144,8 +161,9 @@ impl Layout {
 
     pub fn rename(&mut self, id: EntryId, parent: EntryId, name: &str) {
         self.unlink(id);
-        let row = &mut self.directory_mut(id).row;
+        let SplitDirectory { row, seal, .. } = self.directory_mut(id);
         (row.parent, row.name) = (parent, name.into());
+        *seal = row.checksum();
         self.link(id);
     }
 
@@ -161,9 +179,10 @@ impl Layout {
     }
 
     pub fn set_ledger(&mut self, id: EntryId, ledger: Option<Ledger>) {
-        let row = &mut self.directory_mut(id).row;
+        let SplitDirectory { row, seal, .. } = self.directory_mut(id);
         let before = row.ledger_digest();
         row.ledger = ledger;
+        *seal = row.checksum();
         let change = row.ledger_digest().wrapping_sub(before);
         self.index().digest = self.digest().wrapping_add(change);
     }
@@ -198,6 +217,8 @@ impl Layout {
     }
 
     fn directory_mut(&mut self, id: EntryId) -> &mut SplitDirectory {
+        // This checks the row, before a change sets its checksum anew.
+        self.get(id);
         Arc::make_mut(self.index().directories.get_mut(&id).expect("the directory is split"))
     }
 
@@ -226,6 +247,17 @@ impl FromIterator<Row> for Layout {
 }
 
 impl Row {
+    /// It covers all but the ranges, which have their own.
+    #[inline]
+    fn checksum(&self) -> u64 {
+        let ledger = self.ledger.map_or(0, |Ledger { limits, granted }| {
+            limits.names ^ limits.bytes ^ granted.names ^ granted.bytes
+        });
+        xxh3_64_with_seed(self.name.as_bytes(), self.ledger.is_some().into())
+            ^ self.parent.0
+            ^ ledger
+    }
+
     fn digest(&self) -> u64 {
         let placement = codec::encode(&(self.parent, &self.name, &self.ranges));
         xxh3_64_with_seed(&placement, self.id.0).wrapping_add(self.ledger_digest())

@@ -1,9 +1,10 @@
 //! Ways to move through the tree of split directories.
 
+use std::collections::BTreeMap;
 use std::iter::successors;
-use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::Bound::{Excluded, Included, Unbounded};
 
-use gridlog_machine::PartitionId;
+use gridlog_machine::{PartitionId, alteration};
 
 use super::{Layout, SplitDirectory};
 use crate::api::partition_of;
@@ -14,10 +15,32 @@ impl Layout {
     /// The split directories along `path` from the volume down, including the one at `path`.
     pub fn along<'a>(&'a self, path: Path<'_>) -> impl Iterator<Item = &'a SplitDirectory> {
         path.names().scan(self.children(EntryId::ROOT), |children, name| {
-            let directory = &self[*children.get(name)?];
+            let directory = self.child(children, name)?;
             *children = &directory.children;
             Some(directory)
         })
+    }
+
+    /// Looks `name` up, and checks the index against the rows. A miss is right if the two names that
+    /// the search ended between are sound.
+    pub fn child(
+        &self,
+        children: &BTreeMap<String, EntryId>,
+        name: &str,
+    ) -> Option<&SplitDirectory> {
+        let checked = |(key, &id): (&String, &EntryId)| {
+            let directory = self.get(id).filter(|directory| directory.row.name == *key);
+            if directory.is_none() {
+                alteration::report("a split directory is indexed under another name");
+            }
+            directory
+        };
+        let next = children.range::<str, _>((Included(name), Unbounded)).next().and_then(checked);
+        let found = next.filter(|directory| directory.row.name == name);
+        if found.is_none() {
+            children.range::<str, _>((Unbounded, Excluded(name))).next_back().and_then(checked);
+        }
+        found
     }
 
     /// The split directory at `path`.

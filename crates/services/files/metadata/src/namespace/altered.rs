@@ -74,9 +74,17 @@ fn no_operation_relies_on_an_altered_entry_without_reporting_it() {
 }
 
 #[test]
-#[should_panic(expected = "altered-memory-is-read-before-its-audit")]
 fn no_answer_relies_on_a_directorys_altered_usage() {
     let op = Op::QuotaGet { path: "/v/d" };
     let (right, given) = (answer(namespace(), op), answer(altered(|it| it.used.bytes ^= 64), op));
+    assert!(given.is_none() || given == right);
+}
+
+#[test]
+#[should_panic(expected = "altered-memory-is-read-before-its-audit")]
+fn no_answer_relies_on_a_partitions_altered_number() {
+    let (op, mut altered) = (Op::Stat { path: "/v/d/file-1" }, namespace());
+    altered.partition.0 ^= 1;
+    let (right, given) = (answer(namespace(), op), answer(altered, op));
     assert!(given.is_none() || given == right, "altered-memory-is-read-before-its-audit");
 }

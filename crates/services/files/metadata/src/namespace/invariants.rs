@@ -116,7 +116,7 @@ impl Namespace {
 
     /// What this partition knows of a split directory is what its home knows.
     fn check_split(&self, split: &SplitDirectory, path: Path, all: &Partitions<'_>) -> Checked {
-        let SplitDirectory { row, children, totals } = split;
+        let SplitDirectory { row, children, totals, .. } = split;
         let entry = self.store.locate(path).ok().and_then(|place| place.occupant);
         let entry = entry.filter(|it| it.record.id == row.id.0).ok_or("it is not in the store")?;
         let directory = self.store.directory(self.directory_of(row.id));
@@ -201,6 +201,29 @@ mod tests {
             assert_eq!(namespace.audit(), Ok(()));
             namespace.layout.alter(EntryId(1), change);
             assert!(namespace.audit().is_err(), "change {index}");
+        }
+    }
+
+    #[test]
+    fn a_lookup_reports_an_altered_row_and_an_altered_index() {
+        let changes: [fn(&mut SplitDirectory); 6] = [
+            |it| it.row.parent = EntryId(4),
+            |it| it.row.name = "e".into(),
+            |it| it.row.ledger = Some(Ledger { limits: Usage::UNLIMITED, granted: Usage::ZERO }),
+            |it| it.children = [("e".into(), EntryId(2))].into(),
+            |it| it.children = [("D".into(), EntryId(2))].into(),
+            |it| it.totals.directories ^= 4,
+        ];
+        let reports = |namespace: &Namespace| {
+            let along = namespace.layout.along(Path::of_stored("/d/d"));
+            along.for_each(|it| _ = it.totals.holders());
+            gridlog_machine::alteration::take().is_some()
+        };
+        for (index, change) in changes.into_iter().enumerate() {
+            let mut namespace = namespace();
+            assert!(!reports(&namespace));
+            namespace.layout.alter(EntryId(1), change);
+            assert!(reports(&namespace), "change {index}");
         }
     }
 

@@ -43,7 +43,7 @@ impl Namespace {
     }
 
     fn split_weight(&self, id: EntryId) -> u64 {
-        ENTRIES_PER_SPLIT_DIRECTORY * u64::from(self.layout[id].totals.directories)
+        ENTRIES_PER_SPLIT_DIRECTORY * u64::from(self.layout[id].totals.checked().directories)
     }
 
     fn total_weight(&self) -> u64 {

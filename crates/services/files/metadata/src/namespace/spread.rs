@@ -76,7 +76,7 @@ impl Namespace {
 
     /// Only the home partition knows, and any other says no.
     fn is_spread(&self, volume: &str) -> bool {
-        let root = self.layout.children(EntryId::ROOT).get(volume).map(|&id| &self.layout[id]);
+        let root = self.layout.child(self.layout.children(EntryId::ROOT), volume);
         root.is_some_and(|it| it.totals.holders().any(|holder| holder != self.partition))
     }
 }

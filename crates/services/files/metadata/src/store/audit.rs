@@ -63,8 +63,9 @@ impl Store {
 
 #[cfg(test)]
 impl Store {
+    /// Changes a directory behind the back of its checksum, as bad memory would.
     pub fn alter(&mut self, id: DirectoryId, change: impl FnOnce(&mut super::Directory)) {
-        change(self.directory_mut(id));
+        change(&mut self.directories[id.0 as usize]);
     }
 }
 
@@ -133,7 +134,7 @@ mod tests {
         ];
         for (index, change) in changes.into_iter().enumerate() {
             let mut store = store();
-            change(store.directory_mut(DIRECTORY));
+            change(&mut store.directory_mut(DIRECTORY));
             assert!(store.audit().is_err(), "change {index}");
         }
     }

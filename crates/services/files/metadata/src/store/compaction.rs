@@ -38,7 +38,7 @@ impl Store {
 
         (self.free, self.free_count) = (DirectoryId::ROOT, self.free_count - (len - kept));
         for index in (1..kept).rev() {
-            let directory = &self.directories[index];
+            let directory = self.directories[index].checked();
             let parent = if directory.name().is_empty() {
                 std::mem::replace(&mut self.free, DirectoryId(index as u32))
             } else if let Some(cut) = (directory.parent.0 as usize).checked_sub(kept) {
@@ -48,7 +48,7 @@ impl Store {
             };
             // Writing to a place copies its neighbours too, while a snapshot shares them.
             if directory.parent != parent {
-                self.directories[index].parent = parent;
+                self.directories[index].edit().parent = parent;
             }
         }
         new_places.into_iter().flatten().for_each(|id| self.point_entry_at(id));
@@ -59,7 +59,7 @@ impl Store {
     fn move_into_free_places(&mut self, kept: usize) -> Vec<Option<DirectoryId>> {
         let (mut next_free, len) = (self.free, self.directories.len());
         let move_one = |index: usize| {
-            if self.directories[index].name().is_empty() {
+            if self.directories[index].checked().name().is_empty() {
                 return None;
             }
             while next_free.0 as usize >= kept {
@@ -67,7 +67,7 @@ impl Store {
             }
             assert_ne!(next_free, DirectoryId::ROOT, "there is a free place for each that moves");
             let (place, moved) = (next_free, self.directories[index].clone());
-            next_free = std::mem::replace(self.directory_mut(place), moved).parent;
+            next_free = std::mem::replace(&mut *self.directory_mut(place), moved).parent;
             Some(place)
         };
         (kept..len).map(move_one).collect()

@@ -1,5 +1,12 @@
 //! What the table keeps for one directory.
+//!
+//! A directory has a checksum of one byte, since memory can go bad. Four bits cover its link, which is
+//! its parent and its name, and four cover the rest. So a climb can check the link without reading
+//! more cache lines. Any one wrong bit shows, and so does any change within four neighbouring bits.
 
+use std::ops::{Deref, DerefMut};
+
+use gridlog_machine::alteration;
 use gridlog_machine::cache::fetch_line;
 
 use super::{DirectoryId, EntryId, Usage};
@@ -7,16 +14,19 @@ use crate::tree::Tree;
 
 /// As much as fits in 64 bytes with the rest of what a lookup reads.
 const SHORT_NAME_BYTES: usize = 43;
+/// No text ends in a byte as high as this. So the last byte of a name that does not fill its field can
+/// hold this plus the length.
+const LENGTH_MARK: u8 = 0xc0;
 
 /// A cache line and a half, since there is one for every 20 files or so.
-#[derive(Clone)]
 #[repr(C, align(32))]
 pub struct Directory {
     pub entries: Tree,
     /// For a free place, the next free one.
     pub(super) parent: DirectoryId,
+    seal: u8,
     /// Its name in its parent is kept for checking hints. The root and free places have none.
-    name_bytes: u8,
+    /// For a long name this holds the name's checksum.
     short_name: [u8; SHORT_NAME_BYTES],
     /// All that is below it. Every directory keeps this, so a new quota has nothing to count.
     pub used: Usage,
@@ -34,6 +44,16 @@ struct Extras {
 
 const _: () = assert!(size_of::<Directory>() == 96 && std::mem::offset_of!(Directory, used) == 64);
 
+/// The checksum covers the address of the extras, which a clone does not share. A checksum that was
+/// wrong stays wrong.
+impl Clone for Directory {
+    fn clone(&self) -> Self {
+        let (entries, extras) = (self.entries.clone(), self.extras.clone());
+        let seal = self.seal ^ fold(address_of(&self.extras) ^ address_of(&extras)) << 4;
+        Directory { entries, extras, seal, ..*self }
+    }
+}
+
 impl Directory {
     /// A place in the table and the smallest page. A free place takes as much.
     pub(super) const BYTES: usize = size_of::<Directory>() + 32;
@@ -49,14 +69,65 @@ impl Directory {
         let mut directory = Directory {
             entries: Tree::default(),
             parent,
-            name_bytes: 0,
+            seal: 0,
             short_name: [0; _],
             used: Usage::ZERO,
             id,
             extras: None,
         };
         directory.set_name(name);
+        directory.seal = directory.checksum();
         directory
+    }
+
+    /// Reports an [`alteration`] if the directory is not as its last change left it.
+    #[inline]
+    pub(super) fn checked(&self) -> &Directory {
+        if self.checksum() != self.seal {
+            alteration::report("a directory does not match its checksum");
+        }
+        self
+    }
+
+    #[inline]
+    pub(super) fn edit(&mut self) -> DirectoryMut<'_> {
+        self.checked();
+        DirectoryMut(self)
+    }
+
+    /// The parent, or `None` after reporting an [`alteration`] of the link. A climb must then stop,
+    /// since a wrong parent can lead it in a circle.
+    #[inline]
+    pub(super) fn checked_parent(&self) -> Option<DirectoryId> {
+        if self.link_checksum() != self.seal & 0xf {
+            alteration::report("a directory's name or parent does not match its checksum");
+            return None;
+        }
+        Some(self.parent)
+    }
+
+    /// This is quicker than [`edit`](Self::edit). A checksum that was wrong stays wrong.
+    #[inline]
+    pub(super) fn set_used(&mut self, used: Usage) {
+        self.seal ^= fold(self.used.names ^ self.used.bytes ^ used.names ^ used.bytes) << 4;
+        self.used = used;
+    }
+
+    #[inline]
+    fn checksum(&self) -> u8 {
+        let extras = address_of(&self.extras) ^ self.limits().names ^ self.limits().bytes;
+        let rest = self.entries.pointer_bits() ^ self.used.names ^ self.used.bytes ^ self.id;
+        fold(rest ^ extras) << 4 | self.link_checksum()
+    }
+
+    #[inline]
+    fn link_checksum(&self) -> u8 {
+        // A sound long name adds nothing, so it cannot cancel a wrong bit in the length.
+        let long_name = match self.short_name() {
+            Some(_) => 0,
+            None => xor_of_words(self.name()) ^ xor_of_words(&self.short_name[..8]).rotate_left(1),
+        };
+        fold(u64::from(self.parent.0) ^ xor_of_words(&self.short_name) ^ long_name)
     }
 
     #[inline]
@@ -85,11 +156,16 @@ impl Directory {
     }
 
     pub(super) fn set_name(&mut self, name: &str) {
-        self.name_bytes = u8::try_from(name.len()).expect("names are checked before they are kept");
+        let length = u8::try_from(name.len()).expect("names are checked before they are kept");
+        self.short_name[SHORT_NAME_BYTES - 1] = LENGTH_MARK.saturating_add(length);
         let mut long_name = Box::default();
         match self.short_name.get_mut(..name.len()) {
             Some(short) => short.copy_from_slice(name.as_bytes()),
-            None => long_name = name.as_bytes().into(),
+            None => {
+                long_name = name.as_bytes().into();
+                let checksum = xor_of_words(name.as_bytes()).rotate_right(1);
+                self.short_name[..8].copy_from_slice(&checksum.to_le_bytes());
+            }
         }
         self.set_extras(self.limits(), long_name);
     }
@@ -102,7 +178,13 @@ impl Directory {
     #[inline]
     pub(super) fn name(&self) -> &[u8] {
         let long_name = || self.extras.as_ref().map_or(&[][..], |extras| &extras.long_name);
-        self.short_name.get(..self.name_bytes.into()).unwrap_or_else(long_name)
+        self.short_name().unwrap_or_else(long_name)
+    }
+
+    #[inline]
+    fn short_name(&self) -> Option<&[u8]> {
+        let length = self.short_name[SHORT_NAME_BYTES - 1].checked_sub(LENGTH_MARK);
+        self.short_name.get(..length.map_or(SHORT_NAME_BYTES, usize::from))
     }
 
     /// Asks for all that a lookup reads, which begins in the middle of a line for every other one.
@@ -123,5 +205,97 @@ impl Directory {
     pub(super) fn strip_from<'a>(&self, path: &'a [u8]) -> Option<&'a [u8]> {
         let name = self.name();
         path.strip_suffix(name).filter(|_| !name.is_empty())?.strip_suffix(b"/")
+    }
+}
+
+/// A directory that has been checked and may be changed. Dropping this sets its checksum anew.
+pub struct DirectoryMut<'a>(&'a mut Directory);
+
+impl Deref for DirectoryMut<'_> {
+    type Target = Directory;
+
+    fn deref(&self) -> &Directory {
+        self.0
+    }
+}
+
+impl DerefMut for DirectoryMut<'_> {
+    fn deref_mut(&mut self) -> &mut Directory {
+        self.0
+    }
+}
+
+impl Drop for DirectoryMut<'_> {
+    #[inline]
+    fn drop(&mut self) {
+        self.0.seal = self.0.checksum();
+    }
+}
+
+#[inline]
+fn address_of(extras: &Option<Box<Extras>>) -> u64 {
+    extras.as_deref().map_or(0, |extras| std::ptr::from_ref(extras).addr() as u64)
+}
+
+#[inline]
+fn xor_of_words(bytes: &[u8]) -> u64 {
+    let (words, rest) = bytes.as_chunks();
+    let rest = rest.iter().fold(0, |sum, &byte| sum << 8 | u64::from(byte));
+    words.iter().fold(rest, |sum, &word| sum ^ u64::from_le_bytes(word))
+}
+
+/// The exclusive or of a word's sixteen groups of four bits.
+#[inline]
+fn fold(word: u64) -> u8 {
+    [32, 16, 8, 4].into_iter().fold(word, |word, shift| word ^ word >> shift) as u8 & 0xf
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_of_every_length_are_kept_whatever_they_end_in() {
+        let mut directory = Directory::new(1, DirectoryId::ROOT, "");
+        for (length, last) in (0..=251).flat_map(|it| ["", "z", "¿", "😿"].map(|last| (it, last)))
+        {
+            let name = "n".repeat(length) + last;
+            directory.edit().set_name(&name);
+            assert_eq!(directory.checked().name(), name.as_bytes());
+        }
+        assert_eq!(alteration::take(), None);
+    }
+
+    #[test]
+    fn any_one_bit_that_changes_in_a_directory_is_reported() {
+        fn extras(directory: &mut Directory) -> &mut Extras {
+            directory.extras.as_mut().unwrap()
+        }
+        type Flip = fn(&mut Directory, usize);
+        let flips: [(bool, Flip); 8] = [
+            (true, |it, bit| it.parent.0 ^= 1 << (bit % 32)),
+            (true, |it, bit| it.short_name[bit / 8] ^= 1 << (bit % 8)),
+            (true, |it, bit| extras(it).long_name[bit / 8 + 7] ^= 1 << (bit % 8)),
+            (false, |it, bit| it.used.names ^= 1 << (bit % 64)),
+            (false, |it, bit| it.used.bytes ^= 1 << (bit % 64)),
+            (false, |it, bit| it.id ^= 1 << (bit % 64)),
+            (false, |it, bit| extras(it).limits.names ^= 1 << (bit % 64)),
+            (false, |it, bit| extras(it).limits.bytes ^= 1 << (bit % 64)),
+        ];
+        let names = ('a'..='p').map(|last| format!("{}{last}", "n".repeat(49)));
+        for (name, index) in names.flat_map(|name| (0..8).map(move |it| (name.clone(), it))) {
+            let (is_link, flip) = flips[index];
+            for bit in 0..8 * SHORT_NAME_BYTES {
+                let mut directory = Directory::new(7, DirectoryId(3), &name);
+                directory.edit().set_limits(Usage { names: 5, bytes: 9 });
+                assert_eq!(alteration::take(), None);
+                flip(&mut directory, bit);
+                assert_eq!(directory.checked_parent().is_none(), is_link, "{index} {bit}");
+                assert_eq!(alteration::take().is_some(), is_link);
+                directory.set_used(Usage { names: 1, bytes: 2 });
+                directory.edit();
+                assert!(alteration::take().is_some(), "bit {bit} of field {index}");
+            }
+        }
     }
 }

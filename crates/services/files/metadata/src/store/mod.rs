@@ -24,6 +24,7 @@ use crate::path::Path;
 use crate::tree::ENTRY_OVERHEAD_BYTES;
 pub use details::StoredDetails;
 pub use directory::Directory;
+use directory::DirectoryMut;
 use hints::{Hints, PathHash};
 pub use prefetch::{PrefetchRequest, Reach, prefetch};
 use record::PackBuffer;
@@ -172,6 +173,11 @@ impl Store {
 
     #[inline]
     pub fn directory(&self, id: DirectoryId) -> &Directory {
+        self.unchecked_directory(id).checked()
+    }
+
+    #[inline]
+    fn unchecked_directory(&self, id: DirectoryId) -> &Directory {
         &self.directories[id.0 as usize]
     }
 
@@ -199,9 +205,11 @@ impl Store {
     fn has_path(&self, mut id: DirectoryId, path: Path<'_>) -> bool {
         let mut rest = path.as_str().as_bytes();
         while id != DirectoryId::ROOT {
-            let directory = self.directory(id);
-            let Some(above) = directory.strip_from(rest) else { return false };
-            (id, rest) = (directory.parent, above);
+            let directory = self.unchecked_directory(id);
+            let Some(above) = directory.checked_parent().zip(directory.strip_from(rest)) else {
+                return false;
+            };
+            (id, rest) = above;
         }
         rest.is_empty()
     }
@@ -230,7 +238,7 @@ impl Store {
     ) -> impl Iterator<Item = &Directory> {
         std::iter::from_fn(move || {
             let directory = (id != stop).then(|| self.directory(id))?;
-            id = directory.parent;
+            id = directory.checked_parent()?;
             Some(directory)
         })
     }
@@ -284,7 +292,7 @@ impl Store {
         self.write(from, None);
         self.write(to, Some((&moved.record, moved.contents)));
         if let Some(contents) = moved.contents {
-            let directory = self.directory_mut(contents);
+            let mut directory = self.directory_mut(contents);
             directory.parent = to.parent;
             directory.set_name(to.name);
         }
@@ -309,9 +317,9 @@ impl Store {
     /// including, `stop`.
     pub fn charge(&mut self, mut id: DirectoryId, stop: DirectoryId, before: Usage, after: Usage) {
         while id != stop && before != after {
-            let directory = self.directory_mut(id);
-            directory.used = directory.used + after - before;
-            id = directory.parent;
+            let directory = &mut self.directories[id.0 as usize];
+            directory.set_used(directory.used + after - before);
+            id = directory.checked_parent().unwrap_or(stop);
         }
     }
 
@@ -322,7 +330,7 @@ impl Store {
 
     fn write(&mut self, place: &Place<'_>, entry: Option<(&Record, Option<DirectoryId>)>) {
         let name = place.name.as_bytes();
-        let parent = &mut self.directories[place.parent.0 as usize];
+        let mut parent = self.directories[place.parent.0 as usize].edit();
         if let Some(old) = &place.occupant {
             self.summary.remove(old.summary);
         }
@@ -342,7 +350,8 @@ impl Store {
             return DirectoryId(place);
         }
         self.free_count -= 1;
-        self.free = std::mem::replace(self.directory_mut(place), directory).parent;
+        self.free = self.directory(place).parent;
+        *self.directory_mut(place) = directory;
         place
     }
 
@@ -354,7 +363,7 @@ impl Store {
         self.free_count += 1;
     }
 
-    fn directory_mut(&mut self, id: DirectoryId) -> &mut Directory {
-        &mut self.directories[id.0 as usize]
+    fn directory_mut(&mut self, id: DirectoryId) -> DirectoryMut<'_> {
+        self.directories[id.0 as usize].edit()
     }
 }

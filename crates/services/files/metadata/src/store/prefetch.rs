@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use super::hints::PathHash;
 use super::{Directory, DirectoryId, Packed, Store};
-use crate::tree::{Branch, Page, Tree};
+use crate::tree::{Branch, Child, Page, Tree};
 
 /// A branch, with the count of references before it.
 const BRANCH_BYTES: usize = size_of::<usize>() + size_of::<Branch>();
@@ -35,7 +35,10 @@ pub struct PrefetchRequest<'a> {
     hash: PathHash,
     name: &'a [u8],
     reach: Reach,
+    directory: Option<&'a Directory>,
     down: Option<&'a Tree>,
+    /// The next value of `down`, which cannot be checked until it has arrived.
+    child: Option<&'a Child>,
     up: Option<&'a Directory>,
     /// What should be the path of `up`, or `None` once it is known not to be.
     path: Option<&'a [u8]>,
@@ -82,7 +85,17 @@ impl<'a> PrefetchRequest<'a> {
     pub fn new(store: &'a Store, path: &'a [u8], name: &'a [u8], reach: Reach) -> Self {
         let hash = PathHash::of(path);
         store.hints.prefetch(hash);
-        PrefetchRequest { store, hash, name, reach, down: None, up: None, path: Some(path) }
+        PrefetchRequest {
+            store,
+            hash,
+            name,
+            reach,
+            directory: None,
+            down: None,
+            child: None,
+            up: None,
+            path: Some(path),
+        }
     }
 
     /// The entry at exactly that path, if [`prefetch`] came upon it. `None` says nothing.
@@ -90,12 +103,14 @@ impl<'a> PrefetchRequest<'a> {
     pub fn found(&self) -> Option<Packed<'a>> {
         let is_at_root = self.up.is_none() && self.path?.is_empty();
         let leaf = self.down.filter(|_| self.reach == Reach::Entry && is_at_root)?;
+        self.directory?.checked();
         leaf.get(self.name).map(Packed)
     }
 
     #[inline]
     fn guess_directory(&mut self) {
         self.up = self.store.hints.guess(self.hash).and_then(|id| self.fetch_directory(id));
+        self.directory = self.up.inspect(|directory| fetch_line(&directory.used));
         self.down = self.up.map(|directory| &directory.entries);
     }
 
@@ -103,7 +118,10 @@ impl<'a> PrefetchRequest<'a> {
     fn climb(&mut self) -> bool {
         let Some(directory) = self.up else { return false };
         match self.reach {
-            Reach::Entry => self.path = self.path.and_then(|path| directory.strip_from(path)),
+            Reach::Entry => {
+                let path = directory.checked_parent().and(self.path);
+                self.path = path.and_then(|path| directory.strip_from(path));
+            }
             Reach::Page => {}
             Reach::Change => directory.prefetch_limits(),
         }
@@ -116,7 +134,7 @@ impl<'a> PrefetchRequest<'a> {
         if id == DirectoryId::ROOT {
             return None;
         }
-        let directory = self.store.directory(id);
+        let directory = self.store.unchecked_directory(id);
         directory.prefetch();
         if self.reach == Reach::Change {
             fetch_line(&directory.used);
@@ -128,6 +146,7 @@ impl<'a> PrefetchRequest<'a> {
     /// Says whether it is a branch.
     #[inline]
     fn fetch_node(&mut self) -> bool {
+        self.down = self.child.take().map(Child::get).or(self.down);
         match self.down {
             None => {}
             Some(Tree::Branch(branch)) => fetch_span(branch.heap_ptr(), BRANCH_BYTES),
@@ -147,8 +166,8 @@ impl<'a> PrefetchRequest<'a> {
     fn choose_child(&mut self) {
         if let Some(Tree::Branch(branch)) = self.down {
             let child = branch.child(self.name);
-            fetch_line(child);
-            self.down = Some(child);
+            fetch_span(child, size_of::<Child>());
+            self.child = Some(child);
         }
     }
 }

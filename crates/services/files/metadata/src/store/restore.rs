@@ -48,7 +48,7 @@ impl Store {
     fn attach(&mut self, Built { leaves, summary }: Built) -> io::Result<()> {
         self.summary.add(summary);
         leaves.into_iter().try_for_each(|(parent, leaf, used)| {
-            let directory = self.directory_mut(parent);
+            let mut directory = self.directory_mut(parent);
             directory.used = directory.used + used;
             directory.entries.append(leaf).map_err(out_of_order)
         })
@@ -58,11 +58,11 @@ impl Store {
     /// backwards carries the sums up.
     fn with_use_counted(mut self) -> io::Result<Store> {
         for index in (1..self.directories.len()).rev() {
-            let (used, parent) = (self.directories[index].used, self.directories[index].parent);
+            let &Directory { used, parent, .. } = self.directories[index].checked();
             if used.bytes > MAX_NUMBER {
                 return Err(damaged("a volume is impossibly large"));
             }
-            let parent = self.directory_mut(parent);
+            let mut parent = self.directory_mut(parent);
             parent.used = parent.used + used;
         }
         self.directory_mut(DirectoryId::ROOT).used = Usage::ZERO;

@@ -72,11 +72,11 @@ impl Tree {
     fn leaf_of(&self, name: &[u8]) -> (usize, Option<&[u8]>) {
         let (mut node, mut limit) = (self, None);
         while let Tree::Branch(branch) = node {
-            let index = branch.separators.rank(name);
+            let index = branch.index_of(name);
             if index + 1 < branch.children.len() {
                 limit = Some(branch.separators.get(index));
             }
-            node = &branch.children[index];
+            node = branch.children[index].get();
         }
         (node.fanout(), limit)
     }

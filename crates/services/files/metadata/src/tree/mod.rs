@@ -4,9 +4,11 @@
 //! directory has a tree of its own, and most are a single [`Page`]. Functions here recurse on the
 //! height, which is logarithmic.
 //!
-//! Each leaf is [checked](Page::checked) whenever it is read, changed or copied. Branches are not.
+//! Each leaf is [checked](Page::checked) whenever it is read, changed or copied. Of a branch, a
+//! search checks only what its result relies on: one [`Child`], and the [`Separators`] beside that.
 
 mod bulk;
+mod child;
 mod page;
 mod separators;
 mod spares;
@@ -15,9 +17,11 @@ mod tests;
 
 use std::ops::ControlFlow;
 
+use gridlog_machine::alteration;
 use triomphe::Arc;
 
 pub use bulk::Removal;
+pub use child::Child;
 pub use page::{ENTRY_OVERHEAD_BYTES, Page, PageBuilder, split_cell};
 use separators::Separators;
 
@@ -48,7 +52,7 @@ pub enum Tree {
 #[derive(Clone)]
 pub struct Branch {
     separators: Separators,
-    children: Vec<Tree>,
+    children: Vec<Child>,
 }
 
 /// The right half of a node that grew too large.
@@ -73,6 +77,15 @@ impl Tree {
         self.unchecked_leaf(name).checked().find(name).map(|(_, value)| value)
     }
 
+    /// The pointer to this node, for the checksum of whatever holds it.
+    #[inline]
+    pub fn pointer_bits(&self) -> u64 {
+        match self {
+            Tree::Leaf(page) => page.pointer_bits(),
+            Tree::Branch(branch) => branch.heap_ptr().addr() as u64,
+        }
+    }
+
     /// The leaf where `name` belongs.
     #[inline]
     pub fn unchecked_leaf(&self, name: &[u8]) -> &Page {
@@ -80,7 +93,7 @@ impl Tree {
         loop {
             match node {
                 Tree::Leaf(page) => return page,
-                Tree::Branch(branch) => node = branch.child(name),
+                Tree::Branch(branch) => node = branch.child(name).get(),
             }
         }
     }
@@ -108,8 +121,8 @@ impl Tree {
     fn shorten_separators_near(&mut self, removed: &[u8]) {
         let Tree::Branch(branch) = self else { return };
         let branch = Arc::make_mut(branch);
-        let index = branch.separators.rank(removed);
-        branch.children[index].shorten_separators_near(removed);
+        let index = branch.index_of(removed);
+        branch.children[index].edit(|child| child.shorten_separators_near(removed));
         let beside = index.saturating_sub(1)..(index + 1).min(branch.children.len() - 1);
         beside.for_each(|separator| branch.shorten_separator(separator));
     }
@@ -127,9 +140,9 @@ impl Tree {
                 visit(page.checked(), if after.is_empty() { 0 } else { page.rank(after) })
             }
             Tree::Branch(branch) => {
-                let children = &branch.children[branch.separators.rank(after)..];
-                children[0].scan_leaves(after, visit)?;
-                children[1..].iter().try_for_each(|child| child.scan_leaves(&[], visit))
+                let children = &branch.children[branch.index_of(after)..];
+                children[0].get().scan_leaves(after, visit)?;
+                children[1..].iter().try_for_each(|child| child.get().scan_leaves(&[], visit))
             }
         }
     }
@@ -146,9 +159,10 @@ impl Tree {
                 page.checked();
                 visited
             }
-            Tree::Branch(branch) => {
-                Arc::unwrap_or_clone(branch).children.into_iter().try_for_each(|it| it.drain(visit))
-            }
+            Tree::Branch(branch) => Arc::unwrap_or_clone(branch)
+                .children
+                .into_iter()
+                .try_for_each(|it| it.into_node().drain(visit)),
         }
     }
 
@@ -172,14 +186,14 @@ impl Tree {
     fn first_name(&self) -> Option<&[u8]> {
         match self {
             Tree::Leaf(page) => page.checked().all().next().map(|(name, _)| name),
-            Tree::Branch(branch) => branch.children.first()?.first_name(),
+            Tree::Branch(branch) => branch.children.first()?.get().first_name(),
         }
     }
 
     fn last_name(&self) -> Option<&[u8]> {
         match self {
             Tree::Leaf(page) => Some(page.entry(page.checked().len().checked_sub(1)?).0),
-            Tree::Branch(branch) => branch.children.last()?.last_name(),
+            Tree::Branch(branch) => branch.children.last()?.get().last_name(),
         }
     }
 
@@ -197,8 +211,8 @@ impl Tree {
             }
             Tree::Branch(branch) => {
                 let branch = Arc::make_mut(branch);
-                let index = branch.separators.rank(name);
-                branch.children[index].edit_below(name, change);
+                let index = branch.index_of(name);
+                branch.children[index].edit(|child| child.edit_below(name, change));
                 branch.mend_child(index);
             }
         }
@@ -212,13 +226,16 @@ impl Tree {
         } else if let Tree::Branch(branch) = self
             && let [only] = &branch.children[..]
         {
-            *self = only.clone();
+            *self = only.get().clone();
         }
     }
 
     fn above(left: Tree, separator: &[u8], right: Tree) -> Tree {
         let separators = Separators::from_iter([separator]);
-        Tree::Branch(Arc::new(Branch { separators, children: vec![left, right] }))
+        Tree::Branch(Arc::new(Branch {
+            separators,
+            children: vec![Child::new(left), Child::new(right)],
+        }))
     }
 
     fn fanout(&self) -> usize {
@@ -282,10 +299,10 @@ impl Tree {
         let Tree::Branch(branch) = self else { unreachable!("a leaf has no children") };
         let branch = Arc::make_mut(branch);
         let last = branch.children.len() - 1;
-        match &mut branch.children[last] {
+        match branch.children[last].get() {
             Tree::Leaf(_) => branch.adopt(last, separator, Tree::Leaf(leaf)),
-            child => {
-                child.append_below(separator, leaf);
+            Tree::Branch(_) => {
+                branch.children[last].edit(|child| child.append_below(separator, leaf));
                 branch.mend_child(last);
             }
         }
@@ -294,8 +311,17 @@ impl Tree {
 
 impl Branch {
     #[inline]
-    pub fn child(&self, name: &[u8]) -> &Tree {
-        &self.children[self.separators.rank(name)]
+    pub fn child(&self, name: &[u8]) -> &Child {
+        &self.children[self.index_of(name)]
+    }
+
+    /// The index of the child where `name` belongs.
+    #[inline]
+    fn index_of(&self, name: &[u8]) -> usize {
+        if self.children.len() != self.keys().len() + 1 {
+            alteration::report("a branch has the wrong number of children");
+        }
+        self.separators.rank(name)
     }
 
     /// What [`child`](Self::child) reads first.
@@ -305,10 +331,10 @@ impl Branch {
     }
 
     fn mend_child(&mut self, mut index: usize) {
-        if self.children[index].is_sparse() {
+        if self.children[index].get().is_sparse() {
             index = index.saturating_sub(1);
             let right = self.children.remove(index + 1);
-            self.children[index].join(self.separators.get(index), &right);
+            self.children[index].edit(|left| left.join(self.separators.get(index), right.get()));
             self.separators.remove(index);
         }
         self.split_child(index);
@@ -316,7 +342,8 @@ impl Branch {
 
     /// Splits a child until none of its parts is too large.
     fn split_child(&mut self, index: usize) {
-        while let Some(Split { separator, right }) = self.children[index].split_if_full() {
+        while let Some(Split { separator, right }) = self.children[index].edit(Tree::split_if_full)
+        {
             self.adopt(index, &separator, right);
             self.split_child(index + 1);
         }
@@ -325,8 +352,8 @@ impl Branch {
     fn shorten_separator(&mut self, index: usize) {
         let bytes = self.separators.get(index).len();
         if bytes > LONG_SEPARATOR_BYTES
-            && let Some(left) = self.children[index].last_name()
-            && let Some(right) = self.children[index + 1].first_name()
+            && let Some(left) = self.children[index].get().last_name()
+            && let Some(right) = self.children[index + 1].get().first_name()
             && let shortest = separator_between(left, right)
             && shortest.len() < bytes
         {
@@ -337,7 +364,7 @@ impl Branch {
 
     fn adopt(&mut self, after: usize, separator: &[u8], child: Tree) {
         self.separators.insert(after, separator);
-        self.children.insert(after + 1, child);
+        self.children.insert(after + 1, Child::new(child));
     }
 }
 

@@ -98,6 +98,11 @@ impl Page {
         &self.0
     }
 
+    #[inline]
+    pub fn pointer_bits(&self) -> u64 {
+        (self.0.heap_ptr().addr() ^ self.0.len()) as u64
+    }
+
     /// How many names are less than or equal to `name`.
     #[inline]
     pub fn rank(&self, name: &[u8]) -> usize {

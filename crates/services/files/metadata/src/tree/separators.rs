@@ -1,6 +1,11 @@
 //! The names that divide a branch's children.
+//!
+//! A search is right if the two separators that it ends between are sound, whatever it met on its way.
+//! So each key has a parity bit, and a search checks only those two.
 
 use std::cmp::Ordering;
+
+use gridlog_machine::alteration;
 
 use super::Page;
 
@@ -22,16 +27,18 @@ pub struct Separators {
 #[derive(Clone, Copy)]
 struct Prefix {
     length: u8,
+    /// The exclusive or of the length and the bytes.
+    seal: u8,
     bytes: [u8; MOST_PREFIX_BYTES],
 }
 
 impl Separators {
     pub fn get(&self, index: usize) -> &[u8] {
-        self.names.entry(index).0
+        self.names.checked().entry(index).0
     }
 
     pub fn all(&self) -> impl Iterator<Item = &[u8]> {
-        self.names.all().map(|(name, _)| name)
+        self.names.checked().all().map(|(name, _)| name)
     }
 
     #[inline]
@@ -42,6 +49,9 @@ impl Separators {
     /// How many are less than or equal to `name`.
     #[inline]
     pub fn rank(&self, name: &[u8]) -> usize {
+        if self.prefix.checksum() != self.prefix.seal {
+            alteration::report("a branch's prefix does not match its checksum");
+        }
         let rest = match self.prefix.strip_from(name) {
             Ok(rest) => rest,
             Err(Ordering::Less) => return 0,
@@ -49,15 +59,21 @@ impl Separators {
         };
         let key = key_of(rest);
         let below = self.keys.partition_point(|&other| other < key);
-        if self.keys.get(below) == Some(&key) { self.names.rank(name) } else { below }
+        let is_altered = |index| self.keys.get(index).is_some_and(|&key: &u64| parity(key) != 0);
+        if is_altered(below.wrapping_sub(1)) || is_altered(below) {
+            alteration::report("a branch's key has the wrong parity");
+        }
+        if self.keys.get(below) == Some(&key) { self.names.checked().rank(name) } else { below }
     }
 
     pub fn insert(&mut self, index: usize, name: &[u8]) {
+        self.names.checked();
         self.names.insert(index, name, &[]);
         (self.prefix, self.keys) = keys_of(&self.names);
     }
 
     pub fn remove(&mut self, index: usize) {
+        self.names.checked();
         self.names.remove(index);
         (self.prefix, self.keys) = keys_of(&self.names);
     }
@@ -73,7 +89,7 @@ impl<'a> FromIterator<&'a [u8]> for Separators {
 
 impl Prefix {
     fn of(names: &Page) -> Prefix {
-        let mut prefix = Prefix { length: 0, bytes: [0; MOST_PREFIX_BYTES] };
+        let mut prefix = Prefix { length: 0, seal: 0, bytes: [0; MOST_PREFIX_BYTES] };
         let Some(last) = names.len().checked_sub(1) else { return prefix };
         let (first, last) = (names.entry(0).0, names.entry(last).0);
         let shared = first.iter().zip(last).take_while(|(one, other)| one == other);
@@ -81,8 +97,14 @@ impl Prefix {
         if length >= LEAST_PREFIX_BYTES {
             prefix.bytes[..length].copy_from_slice(&first[..length]);
             prefix.length = length as u8;
+            prefix.seal = prefix.checksum();
         }
         prefix
+    }
+
+    #[inline]
+    fn checksum(&self) -> u8 {
+        self.bytes.iter().fold(self.length, |sum, byte| sum ^ byte)
     }
 
     /// The rest of `name`, or else how `name` compares with all that have the prefix.
@@ -101,16 +123,54 @@ fn keys_of(names: &Page) -> (Prefix, Box<[u64]>) {
     (prefix, names.all().map(|(name, _)| key_of(&name[usize::from(prefix.length)..])).collect())
 }
 
-/// Names with different keys are in the order of their keys.
+/// Names with different keys are in the order of their keys. The lowest bit makes the parity even.
 #[inline]
 fn key_of(name: &[u8]) -> u64 {
     let padded = || std::array::from_fn(|at| name.get(at).copied().unwrap_or(0));
-    u64::from_be_bytes(name.first_chunk().copied().unwrap_or_else(padded))
+    let key = u64::from_be_bytes(name.first_chunk().copied().unwrap_or_else(padded));
+    key ^ parity(key)
+}
+
+#[inline]
+fn parity(key: u64) -> u64 {
+    u64::from(key.count_ones() % 2)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_wrong_bit_changes_a_rank_without_a_report() {
+        let name = |number: usize| format!("part-{:03}-of-{}", number / 4, number % 4).into_bytes();
+        let names: Vec<_> = (1..40).map(|it| name(3 * it)).collect();
+        let sound: Separators = names.iter().map(Vec::as_slice).collect();
+        type Flip = fn(&mut Separators, usize);
+        let flips: [(usize, Flip); 4] = [
+            (64 * names.len(), |it, bit| it.keys[bit / 64] ^= 1 << (bit % 64)),
+            (8 * MOST_PREFIX_BYTES, |it, bit| it.prefix.bytes[bit / 8] ^= 1 << (bit % 8)),
+            (5, |it, bit| it.prefix.length ^= 1 << bit),
+            (8 * names[0].len(), |it, bit| {
+                let start = it.get(20).as_ptr().addr() - it.names.as_bytes().as_ptr().addr();
+                it.names.flip(8 * start + bit);
+            }),
+        ];
+        for (bits, flip) in flips {
+            let mut wrong = 0;
+            for bit in 0..bits {
+                let mut altered = sound.clone();
+                flip(&mut altered, bit);
+                for asked in (0..125).map(name) {
+                    let right = sound.rank(&asked);
+                    assert_eq!(alteration::take(), None);
+                    let is_wrong = altered.rank(&asked) != right;
+                    assert!(alteration::take().is_some() || !is_wrong, "bit {bit} of {bits}");
+                    wrong += usize::from(is_wrong);
+                }
+            }
+            assert!(wrong > 0, "none of {bits} bits mattered");
+        }
+    }
 
     #[test]
     fn a_rank_is_right_whatever_the_names_have_in_common() {

@@ -40,8 +40,8 @@ fn assert_same(tree: &Tree, map: &Map) {
 fn balanced_height(tree: &Tree) -> usize {
     let Tree::Branch(branch) = tree else { return 1 };
     assert_eq!(branch.keys().len() + 1, branch.children.len());
-    let height = balanced_height(&branch.children[0]);
-    for child in &branch.children {
+    let height = balanced_height(branch.children[0].get());
+    for child in branch.children.iter().map(Child::get) {
         assert!((MIN_FANOUT..=MAX_FANOUT).contains(&child.fanout()));
         assert_eq!(balanced_height(child), height);
     }
@@ -80,9 +80,13 @@ fn largest_leaf_with_several_entries(tree: &Tree) -> usize {
     match tree {
         Tree::Leaf(page) if page.len() > 1 => page.all().map(|(_, value)| value.len()).sum(),
         Tree::Leaf(_) => 0,
-        Tree::Branch(branch) => {
-            branch.children.iter().map(largest_leaf_with_several_entries).max().unwrap()
-        }
+        Tree::Branch(branch) => branch
+            .children
+            .iter()
+            .map(Child::get)
+            .map(largest_leaf_with_several_entries)
+            .max()
+            .unwrap(),
     }
 }
 
@@ -171,11 +175,11 @@ fn heap_bytes(tree: &Tree) -> usize {
             let names: usize = branch.separators.all().map(|name| 4 + name.len()).sum();
             let own = spares::capacity_for(2 + names)
                 + size_of_val(branch.keys())
-                + branch.children.capacity() * size_of::<Tree>();
+                + branch.children.capacity() * size_of::<Child>();
             2 * HEADER_BYTES
                 + size_of::<Branch>()
                 + own
-                + branch.children.iter().map(heap_bytes).sum::<usize>()
+                + branch.children.iter().map(Child::get).map(heap_bytes).sum::<usize>()
         }
     }
 }

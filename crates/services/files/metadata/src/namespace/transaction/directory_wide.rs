@@ -62,13 +62,13 @@ fn new_ancestors<'a>(rename: &Rename<'a>) -> impl Iterator<Item = &'a str> {
 fn growth_bytes(top: &SplitDirectory, rename: &Rename<'_>, rows: Option<&[u8]>) -> u64 {
     let longer = rename.to.name().len().saturating_sub(rename.from.name().len()) as u64;
     let each = new_ancestors(rename).map(row_bytes).sum::<u64>() + COPIES_OF_NAME * longer;
-    let directories = u64::from(top.totals.directories);
+    let directories = u64::from(top.totals.checked().directories);
     let moved = rows.map_or(0, |rows| ROW_BYTES * directories + COPIES_OF_NAME * rows.len() as u64);
     each * top.totals.holders().len() as u64 + moved
 }
 
 fn state_rows(top: &SplitDirectory, rows: &[u8], vote: &mut Statement) {
-    vote.say(Fact::Work(MOVED_ROW_WORK * top.totals.directories as usize));
+    vote.say(Fact::Work(MOVED_ROW_WORK * top.totals.checked().directories as usize));
     vote.say(Fact::Rows(rows));
 }
 
@@ -99,7 +99,7 @@ impl Namespace {
         {
             return vote.say(Fact::TooDeep);
         }
-        if changes_home(rename) && top.totals.directories > MAX_REHOMED_DIRECTORIES {
+        if changes_home(rename) && top.totals.checked().directories > MAX_REHOMED_DIRECTORIES {
             return;
         }
         let rows = changes_home(rename).then(|| self.encode_rows(top, MAX_ROWS_BYTES));
@@ -172,7 +172,7 @@ impl Namespace {
         rename: &Rename<'_>,
         vote: &mut Statement,
     ) -> bool {
-        let (depth, directories) = (rename.to.depth(), top.totals.directories as usize);
+        let (depth, directories) = (rename.to.depth(), top.totals.checked().directories as usize);
         if depth <= rename.from.depth() || depth + directories - 1 <= MAX_SPLIT_DEPTH {
             return false;
         }

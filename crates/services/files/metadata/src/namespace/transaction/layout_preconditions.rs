@@ -82,8 +82,8 @@ impl Namespace {
         let mut found = 0;
         for &(name, ref record) in subtrees.split_children() {
             let child = EntryId(record.id);
-            match known.and_then(|children| children.get(name)) {
-                Some(&known) if known == child => found += 1,
+            match known.and_then(|children| self.layout.child(children, name)) {
+                Some(known) if known.row.id == child => found += 1,
                 Some(_) => return Err(Error::Invalid),
                 None => require(!self.is_home(path) && self.take_id(child, &mut new_ids))?,
             }
@@ -170,7 +170,9 @@ impl Namespace {
             require(ids.insert(row.id))?;
             found += u32::from(known.is_some());
         }
-        require(found == self.layout.get(top).map_or(0, |split| split.totals.directories))?;
+        require(
+            found == self.layout.get(top).map_or(0, |split| split.totals.checked().directories),
+        )?;
         Ok(rows)
     }
 
@@ -210,7 +212,7 @@ impl Namespace {
     fn is_free_name(&self, parent: EntryId, name: &str) -> bool {
         is_encoded_name(name.as_bytes())
             && self.layout.get(parent).is_none_or(|parent| {
-                !parent.children.contains_key(name)
+                self.layout.child(&parent.children, name).is_none()
                     && parent.row.ranges.containing(name).owner != Some(self.partition)
             })
     }

@@ -20,7 +20,7 @@ impl Store {
         let mut builder = PageBuilder::default();
         for (parsed, id) in subtrees.directories.iter().zip(ids) {
             let entries = &entries[parsed.entries.clone()];
-            let parent = &mut self.directories[id.0 as usize];
+            let mut parent = self.directories[id.0 as usize].edit();
             for &(name, value) in entries {
                 self.summary.add(Summary::of_entry(parent.id, name, Packed(value)));
             }

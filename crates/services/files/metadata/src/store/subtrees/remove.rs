@@ -47,9 +47,8 @@ impl Store {
     fn release_subtrees(&mut self, mut unlinked: Vec<DirectoryId>) {
         let empty = Tree::default();
         while let Some(id) = unlinked.pop() {
-            let directory = self.directory_mut(id);
-            let (parent_id, entries) =
-                (directory.id, mem::replace(&mut directory.entries, empty.clone()));
+            let parent_id = self.directory(id).id;
+            let entries = mem::replace(&mut self.directory_mut(id).entries, empty.clone());
             let Continue(()) = entries.drain::<Infallible>(&mut |name, value| {
                 self.summary.remove(Summary::of_entry(parent_id, name, Packed(value)));
                 unlinked.extend(Packed(value).contents());
