@@ -17,6 +17,9 @@ pub struct Args {
     /// Port 0 takes any that is free
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:50051")]
     listen: String,
+    /// Serve /metrics and /readyz here, over plain HTTP, and print `http HOST:PORT` as a second line
+    #[arg(long, value_name = "HOST:PORT")]
+    http_listen: Option<String>,
     /// Listen beyond loopback without TLS: anybody who can connect may then change every volume
     #[arg(long, env = "GRIDLOG_INSECURE", value_parser = clap::builder::BoolishValueParser::new())]
     insecure: bool,
@@ -27,7 +30,8 @@ pub struct Args {
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     let config = config.load()?;
     args.logging.start()?;
-    let options = Options { listen: args.listen, insecure: args.insecure };
+    let options =
+        Options { listen: args.listen, http_listen: args.http_listen, insecure: args.insecure };
     crate::heap::avoid_huge_pages();
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS);
     let runtime =
@@ -37,6 +41,9 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
         ignore_hangups()?;
         let gateway = Gateway::bind(&config, &options).await?;
         say!("ready {}", gateway.address())?;
+        if let Some(address) = gateway.http_address() {
+            say!("http {address}")?;
+        }
         Ok(gateway.serve(stop).await?)
     })
 }

@@ -10,7 +10,7 @@ use gridlog_protocol::wire::load::Sample;
 use gridlog_protocol::wire::message::Replies;
 use gridlog_protocol::wire::receipt::Channel;
 use gridlog_protocol::wire::status::StateHash;
-use gridlog_protocol::wire::value::{Query, ReplyTo};
+use gridlog_protocol::wire::value::{Command, Query, ReplyTo};
 use gridlog_protocol::{ConnId, LogId, NodeId, Position, codec};
 use indexmap::IndexMap;
 
@@ -47,6 +47,8 @@ pub struct Output {
     usual_bytes: usize,
     pub(crate) accounts: Accounts,
     pub(crate) sampler: Sampler,
+    /// The requests that have been answered from here.
+    pub requests: gridlog_protocol::RequestCounters,
     /// The size of the changes that have been recorded for the feed during the current slot.
     pub(crate) recorded_bytes: u64,
     /// The watches that are in force for the record being applied. A backlog is run without them, and
@@ -132,13 +134,14 @@ impl Output {
     }
 
     #[inline]
-    pub(crate) fn answer_query(
+    pub(crate) fn answer_query<S: gridlog_protocol::StateMachine>(
         &mut self,
         query: &Query<'_>,
         account: AccountId,
         work: Cost,
         answer: &[u8],
     ) {
+        self.requests.count_read::<S>(query.principal, query.bytes, answer);
         self.sampler.on_query(query.partition, query.bytes, work + answer.len() as Cost);
         self.accounts.charge(account, work, RESPONSE_OVERHEAD_BYTES + answer.len());
         self.answer(query.reply_to, Ok(answer));
@@ -163,6 +166,7 @@ impl Output {
         let account = self.accounts.open(query.channel());
         self.accounts.charge(account, 0, RESPONSE_OVERHEAD_BYTES);
         self.accounts.reads_refused += 1;
+        self.requests.count_refusal(query.principal, "read", why);
         self.answer(query.reply_to, Err(why));
     }
 
@@ -200,6 +204,9 @@ impl Sink<'_> {
     #[inline]
     pub fn answer(&mut self, arrival: &Arrival, outcome: Result<&[u8], Refusal>) {
         if self.speaks_for(arrival.responder) {
+            if let Err(why) = outcome {
+                self.out.requests.count_refusal(arrival.tenant, "write", why);
+            }
             if let Some((account, bytes)) = self.long_result(arrival, outcome) {
                 self.out.accounts.charge(account, 0, bytes);
             }
@@ -239,6 +246,15 @@ impl Sink<'_> {
         if self.speaks_for(responder) {
             self.out.answer(to, Err(why));
         }
+    }
+
+    /// As [`refuse`](Self::refuse), for a refusal that the client will report and not just retry.
+    #[cold]
+    pub fn reject(&mut self, responder: NodeId, command: &Command<'_>, why: Refusal) {
+        if self.speaks_for(responder) {
+            self.out.requests.count_refusal(command.principal, "write", why);
+        }
+        self.refuse(responder, command.reply_to, why);
     }
 
     /// Queues a record for the log, if this replica is the one to do so. Its peers submit the record

@@ -123,6 +123,7 @@ impl EventLoop {
             self.tls.as_ref().map(|tls| since_1970(tls.expiry()).as_secs());
         cx.process.authority_expiry_s =
             self.tls.as_ref().and_then(|tls| Some(since_1970(tls.authority_expiry()?).as_secs()));
+        cx.requests.sweep(cx.now);
         cx.process.revoked =
             self.tls.as_ref().map(|tls| tls.revoked().in_file()).unwrap_or_default();
     }
@@ -269,6 +270,8 @@ impl EventLoop {
             member: self.member.clone(),
             status,
             traffic: self.endpoint.traffic(),
+            requests: host.cx.requests.clone(),
+            tls: self.tls.clone(),
             state_limit_bytes: Some(host.cx.settings.state_limit_bytes).filter(|&it| it < u64::MAX),
         }
     }

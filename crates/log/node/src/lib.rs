@@ -14,6 +14,7 @@ mod cache;
 mod edge;
 mod error;
 mod event_loop;
+pub mod exposition;
 mod first_start;
 mod gauges;
 mod heartbeats;

@@ -1,8 +1,9 @@
 //! What a node shows of itself to those who watch it.
 
-use gridlog_protocol::Member;
 use gridlog_protocol::wire::status::Status;
+use gridlog_protocol::{Member, RequestCounters};
 use gridlog_transport::Traffic;
+use gridlog_transport::tls::Tls;
 use serde::Serialize;
 
 /// The event loop makes one only when it is asked, so being watched costs it nothing in between.
@@ -14,6 +15,10 @@ pub struct Snapshot {
     pub status: Status,
     pub traffic: Traffic,
     pub state_limit_bytes: Option<u64>,
+    #[serde(skip)]
+    pub requests: RequestCounters,
+    #[serde(skip)]
+    pub tls: Option<Tls>,
 }
 
 impl Snapshot {

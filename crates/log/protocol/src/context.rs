@@ -67,6 +67,7 @@ pub struct Context {
     pub process: ProcessStatus,
     /// Kept up to date by the driver, if it runs a planner.
     pub planner: Option<PlannerStatus>,
+    pub requests: crate::RequestCounters,
     pub(crate) rng: SmallRng,
     pub(crate) to_self: VecDeque<Envelope>,
     /// A membership that a role has just seen chosen.
@@ -111,6 +112,7 @@ impl Context {
             tickets: rng.random::<u64>() >> 1,
             process: ProcessStatus::default(),
             planner: None,
+            requests: Default::default(),
             rng,
             to_self: VecDeque::new(),
             announced: None,

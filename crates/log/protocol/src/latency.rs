@@ -82,6 +82,11 @@ pub struct Histogram {
 }
 
 impl Histogram {
+    pub fn add(&mut self, other: &Histogram) {
+        self.buckets.iter_mut().zip(other.buckets).for_each(|(own, more)| *own += more);
+        self.sum_us += other.sum_us;
+    }
+
     pub fn record(&mut self, took: Duration) {
         let micros = took.as_micros() as u64;
         let doublings = micros.div_ceil(FIRST_BOUND_US).next_power_of_two().ilog2();

@@ -50,6 +50,7 @@ pub mod note;
 pub mod placement;
 pub mod price;
 pub mod readdressing;
+pub mod request_counters;
 pub mod roster;
 pub mod settings;
 
@@ -81,4 +82,5 @@ pub use membership::{Member, Membership, Role};
 pub use note::Note;
 pub use placement::{PartitionSet, Placement, ShardMap};
 pub use readdressing::Readdressing;
+pub use request_counters::RequestCounters;
 pub use settings::Settings;

@@ -195,6 +195,8 @@ pub struct Outcome {
     pub pending_imports: PendingImports,
     pub charges: Charges,
     pub samples: Vec<Sample>,
+    /// Those since the last measurement, if there is one now.
+    pub requests: gridlog_protocol::RequestCounters,
     /// How the state in memory has been altered, if that was known by the end of the round.
     pub alteration: Option<String>,
 }

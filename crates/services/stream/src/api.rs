@@ -20,7 +20,8 @@ pub struct Request<'a> {
     pub op: Op<'a>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum Op<'a> {
     /// Appends [packed](crate::Batch::packed) records, and makes the stream if it is new.
     Append {

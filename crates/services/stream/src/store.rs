@@ -2,7 +2,7 @@
 
 use std::io;
 
-use gridlog_machine::parts::{Costs, Parts};
+use gridlog_machine::parts::{Costs, Labels, Parts};
 use gridlog_machine::{Growth, MAX_COMMAND_BYTES, Moment, PartitionId, StateMachine, codec};
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
@@ -48,7 +48,7 @@ struct Header<'a> {
 impl StateMachine for Store {
     const NAME: &'static str = "stream";
     const VERSION: u32 = 1;
-    const PARTS: Parts<Self> = Parts::NONE.with_costs();
+    const PARTS: Parts<Self> = Parts::NONE.with_costs().with_labels();
 
     fn new(partition: PartitionId) -> Store {
         Store { partition, streams: Default::default(), digest: 0, size_bytes: 0 }
@@ -123,6 +123,16 @@ impl StateMachine for Store {
 impl Costs for Store {
     fn lookups(_query: &[u8]) -> usize {
         LOOKUPS_IN_A_READ
+    }
+}
+
+impl Labels for Store {
+    fn operation(request: &[u8]) -> Option<&'static str> {
+        codec::decode::<Request>(request).ok().map(|it| it.op.into())
+    }
+
+    fn error(result: &[u8]) -> Option<&'static str> {
+        if let Ok(Answer::Rejected(why)) = codec::decode(result) { Some(why.into()) } else { None }
     }
 }
 

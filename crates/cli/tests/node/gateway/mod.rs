@@ -3,6 +3,7 @@
 mod garbage;
 mod history;
 mod memory;
+mod metrics;
 mod security;
 mod serving;
 mod translation;

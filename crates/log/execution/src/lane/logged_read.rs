@@ -51,6 +51,9 @@ impl<S: StateMachine> Lane<S> {
             }
             self.read_part(id, bytes, sink.scratch);
             spent += work + sink.scratch.len() as Cost;
+            if index == 0 {
+                sink.out.requests.count_read::<S>(principal, bytes, sink.scratch);
+            }
             let name = (self.global.log(), at, index);
             sink.out.answer_part(reply_to, account, work, name, sink.scratch);
         }

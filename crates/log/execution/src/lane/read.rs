@@ -125,7 +125,7 @@ impl<S: StateMachine> Lane<S> {
             }
             self.scratch.clear();
             let work = cost_of::<S>(query.bytes) + self.answer_feed(query.partition, question);
-            return out.answer_query(query, account, work, &self.scratch);
+            return out.answer_query::<S>(query, account, work, &self.scratch);
         }
         self.scratch.clear();
         match self.partitions.get_mut(&query.partition) {
@@ -141,7 +141,7 @@ impl<S: StateMachine> Lane<S> {
                 );
             }
         }
-        out.answer_query(query, account, cost_of::<S>(query.bytes), &self.scratch);
+        out.answer_query::<S>(query, account, cost_of::<S>(query.bytes), &self.scratch);
     }
 
     #[inline]
@@ -179,7 +179,7 @@ impl<S: StateMachine> Group<'_, S> {
             let mut answered = 0;
             S::read_all(&self.readings, |index, answer| {
                 let Member { query, account, partition, .. } = &self.members[index];
-                out.answer_query(query, *account, cost_of::<S>(query.bytes), answer);
+                out.answer_query::<S>(query, *account, cost_of::<S>(query.bytes), answer);
                 left.answered.push(*partition);
                 answered = index + 1;
                 match out.accounts.has_budget(*account) {

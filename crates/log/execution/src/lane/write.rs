@@ -173,7 +173,7 @@ impl<S: StateMachine> Lane<S> {
             return sink.refuse(responder, command.reply_to, Refusal::Again);
         }
         match self.judge(shard, *partition, *partition, command, position, responder) {
-            Err(why) => sink.refuse(responder, command.reply_to, why),
+            Err(why) => sink.reject(responder, command, why),
             Ok(arrival) if self.is_pending(*partition) => {
                 sink.answer(&arrival, Err(Refusal::Again));
                 self.deliver(*partition, Record::Command(arrival, command.bytes), sink);
@@ -212,7 +212,7 @@ impl<S: StateMachine> Lane<S> {
             false => Err(Refusal::Again),
         };
         match judged {
-            Err(why) => sink.refuse(responder, reply_to, why),
+            Err(why) => sink.reject(responder, command, why),
             Ok(_) if self.is_pending(partition) => sink.refuse(responder, reply_to, Refusal::Again),
             Ok(_) => {}
         }

@@ -292,6 +292,9 @@ fn keep_and_answer<S: StateMachine>(
     command: &[u8],
     sink: &mut Sink<'_>,
 ) {
+    if sink.speaks_for(arrival.responder) {
+        sink.out.requests.count_write::<S>(arrival.tenant, command, sink.scratch);
+    }
     if (S::PARTS.routing.is_stored)(command, sink.scratch) {
         sink.answer(arrival, Ok(window.keep(arrival.seq, arrival.floor, sink.scratch)));
     } else {

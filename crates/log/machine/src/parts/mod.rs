@@ -8,6 +8,7 @@
 
 mod costs;
 mod feed;
+mod labels;
 mod release_0_1;
 mod routing;
 mod transactions;
@@ -15,6 +16,7 @@ mod uneven_repair;
 
 pub use costs::{CostCalls, Costs};
 pub use feed::{ChangeFeed, FeedCalls};
+pub use labels::{LabelCalls, Labels};
 pub use release_0_1::{Participant, Release01Replay, ReplayCalls};
 pub use routing::{Routing, RoutingCalls};
 pub use transactions::{TransactionCalls, Transactions};
@@ -34,6 +36,7 @@ pub struct Parts<S> {
     pub routing: RoutingCalls<S>,
     pub uneven_repair: RepairCalls<S>,
     pub release_0_1_replay: ReplayCalls<S>,
+    pub labels: LabelCalls,
 }
 
 impl<S: StateMachine> Parts<S> {
@@ -44,5 +47,6 @@ impl<S: StateMachine> Parts<S> {
         routing: RoutingCalls::ABSENT,
         uneven_repair: RepairCalls::ABSENT,
         release_0_1_replay: ReplayCalls::ABSENT,
+        labels: LabelCalls::ABSENT,
     };
 }

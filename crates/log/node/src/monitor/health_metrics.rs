@@ -5,7 +5,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
-use super::metrics::{encode, escape};
+use crate::exposition::{encode, escape};
 
 /// A trouble's detail is left out. It changes, and each change would start a new alert.
 pub fn render(health: &Health, nodes_answering: usize) -> String {

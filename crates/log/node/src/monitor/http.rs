@@ -20,6 +20,7 @@ use tokio::time::{sleep, timeout};
 
 use super::overview::Pages;
 use super::{Overview, metrics, page};
+use crate::exposition;
 use crate::inbox::{News, Post};
 use crate::snapshot::Snapshot;
 
@@ -50,7 +51,7 @@ pub async fn serve(listeners: Vec<TcpListener>, overview: Overview, post: Post) 
 }
 
 /// Serves a few callers at a time, each for at most `limit`.
-async fn accept_callers(listeners: Vec<TcpListener>, router: Router, limit: Duration) {
+pub async fn accept_callers(listeners: Vec<TcpListener>, router: Router, limit: Duration) {
     let room = Arc::new(Semaphore::new(CONNECTIONS));
     while let Ok(seat) = room.clone().acquire_owned().await {
         let callers = listeners.iter().map(|listener| Box::pin(listener.accept()));
@@ -92,7 +93,7 @@ async fn serve_one_request(socket: TcpStream, router: Router, room: &Semaphore) 
 
 async fn scrape(State(post): State<Post>) -> Result<impl IntoResponse, Unavailable> {
     let text = metrics::render(observe(&post).await?);
-    Ok(([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], text))
+    Ok(([(header::CONTENT_TYPE, exposition::CONTENT_TYPE)], text))
 }
 
 /// Whether the event loop is turning. A node that waits for others is alive: a restart won't help.
@@ -118,7 +119,7 @@ async fn cluster(State(overview): State<Overview>) -> Result<impl IntoResponse, 
 async fn cluster_metrics(
     State(overview): State<Overview>,
 ) -> Result<impl IntoResponse, Unavailable> {
-    Ok(([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], survey(&overview).await?.metrics))
+    Ok(([(header::CONTENT_TYPE, exposition::CONTENT_TYPE)], survey(&overview).await?.metrics))
 }
 
 async fn survey(overview: &Overview) -> Result<Pages, Unavailable> {

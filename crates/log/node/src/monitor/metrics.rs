@@ -1,62 +1,30 @@
 //! A [`Snapshot`] in Prometheus's words. docs/metrics.md lists them.
 
 use std::fmt;
-use std::time::Duration;
 
 use gridlog_protocol::grid::Standing;
-use gridlog_protocol::latency::Histogram;
 use gridlog_protocol::wire::planner::{PlannerCounts, PlannerStatus};
 use gridlog_protocol::wire::status::{
-    AcceptorStatus, LeaderStatus, ProcessStatus, ReplicaStatus, Status, TenantUsage,
+    AcceptorStatus, LeaderStatus, ProcessStatus, ReplicaStatus, TenantUsage,
 };
-use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet, text};
+use prometheus_client::encoding::EncodeMetric;
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
-use prometheus_client::registry::Registry;
 
+use crate::exposition::{self, Page, escape};
 use crate::snapshot::Snapshot;
 
-pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
-
 pub fn render(snapshot: Snapshot) -> String {
-    let mut registry =
-        Registry::with_labels([("node".into(), escape(&snapshot.member.name).into())].into_iter());
-    registry.register_collector(Box::new(snapshot));
-    encode(&registry)
+    let name = snapshot.member.name.clone();
+    exposition::render(&[("node", &name)], move |page| snapshot.draw(page))
 }
 
-/// A label's value as the text format needs it. The library writes values as they are.
-pub fn escape(value: &str) -> String {
-    value.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n")
-}
-
-pub fn encode(registry: &Registry) -> String {
-    let mut page = String::new();
-    text::encode(&mut page, registry).expect("a string takes any text");
-    classic(&page)
-}
-
-/// The library writes only OpenMetrics. Every scraper reads the older format, and `promtool` reads
-/// no other. Here they differ in one thing: the older describes a counter by its full name.
-fn classic(open_metrics: &str) -> String {
-    let family = |text: &str| {
-        let name = text.split(' ').next().unwrap_or_default();
-        match text.contains(&format!("# TYPE {name} counter")) {
-            true => text.replace(&format!("{name} "), &format!("{name}_total ")),
-            false => text.to_owned(),
-        }
-    };
-    let families = open_metrics.trim_end_matches("# EOF\n").split("# HELP ").map(family);
-    families.collect::<Vec<_>>().join("# HELP ")
-}
-
-impl Collector for Snapshot {
-    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
-        let (mut page, status) = (Page(encoder), &self.status);
+impl Snapshot {
+    fn draw(&self, page: &mut Page) -> fmt::Result {
+        let status = &self.status;
         page.roles(self)?;
-        page.build(status)?;
+        page.build()?;
         page.gauge("ready", "Whether the node is doing its job.", self.troubles().is_empty())?;
         page.gauge("epoch", "The latest membership that the node knows of.", status.epoch.0)?;
         page.gauge("log_format", "The log's format in that membership.", status.format.0)?;
@@ -74,12 +42,8 @@ impl Collector for Snapshot {
                 left,
             )?;
         }
-        if let Some(expiry) = status.process.certificate_expiry_s {
-            page.gauge("certificate_expiry_seconds", "When it runs out, since 1970.", expiry)?;
-        }
-        if let Some(expiry) = status.process.authority_expiry_s {
-            page.gauge("authority_expiry_seconds", "When its authority runs out.", expiry)?;
-        }
+        self.tls.iter().try_for_each(|tls| page.certificates(tls))?;
+        page.requests("gridlog_requests", &self.requests)?;
         page.network(self)?;
         page.process(&status.process)?;
         status.leader.iter().try_for_each(|leader| page.leader(leader))?;
@@ -88,8 +52,6 @@ impl Collector for Snapshot {
         status.replica.iter().try_for_each(|replica| page.replica(replica))
     }
 }
-
-struct Page<'a>(DescriptorEncoder<'a>);
 
 impl Page<'_> {
     fn roles(&mut self, Snapshot { member, .. }: &Snapshot) -> fmt::Result {
@@ -102,37 +64,6 @@ impl Page<'_> {
             ConstGauge::new(1i64).encode(family.encode_family(&labels)?)?;
         }
         Ok(())
-    }
-
-    fn build(&mut self, Status { process, formats, .. }: &Status) -> fmt::Result {
-        let (name, help) =
-            ("gridlog_build_info", "The release, and the log formats that it serves.");
-        let mut family = self.0.encode_descriptor(name, help, None, MetricType::Gauge)?;
-        let [oldest, newest] = [formats.oldest, formats.newest].map(|it| it.to_string());
-        let labels = [
-            ("version", &*process.version),
-            ("oldest_format", &oldest),
-            ("newest_format", &newest),
-        ];
-        ConstGauge::new(1i64).encode(family.encode_family(&labels)?)
-    }
-
-    fn latency(&mut self, stage: &str, times: &Histogram) -> fmt::Result {
-        if times.count() == 0 {
-            return Ok(());
-        }
-        let name = format!("gridlog_{stage}_seconds");
-        let help = format!("Time for one {}.", stage.replace('_', " "));
-        let seconds = |bound: Option<Duration>| bound.map_or(f64::MAX, |it| it.as_secs_f64());
-        let buckets: Vec<_> =
-            times.buckets().map(|(bound, count)| (seconds(bound), count)).collect();
-        let mut family = self.0.encode_descriptor(&name, &help, None, MetricType::Histogram)?;
-        family.encode_histogram::<NoLabelSet>(
-            times.sum().as_secs_f64(),
-            times.count(),
-            &buckets,
-            None,
-        )
     }
 
     fn network(&mut self, Snapshot { traffic, .. }: &Snapshot) -> fmt::Result {
@@ -229,17 +160,5 @@ impl Page<'_> {
         self.gauge("replica_result_bytes", help, usage.result_bytes)?;
         let help = "Tenants whose writes are refused until they hold fewer results.";
         self.gauge("replica_tenants_over_budget", help, usage.over_budget.len() as u64)
-    }
-
-    fn gauge(&mut self, name: &str, help: &str, value: impl Into<u64>) -> fmt::Result {
-        self.metric(&format!("gridlog_{name}"), help, ConstGauge::new(value.into() as f64))
-    }
-
-    fn counter(&mut self, name: &str, help: &str, count: u64) -> fmt::Result {
-        self.metric(&format!("gridlog_{name}"), help, ConstCounter::new(count))
-    }
-
-    fn metric(&mut self, name: &str, help: &str, metric: impl EncodeMetric) -> fmt::Result {
-        metric.encode(self.0.encode_descriptor(name, help, None, metric.metric_type())?)
     }
 }

@@ -16,6 +16,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
+pub use self::http::accept_callers;
 use self::overview::Overview;
 use crate::event_loop::DRAIN_LIMIT;
 use crate::inbox::{News, Post};

@@ -44,6 +44,7 @@ impl Batcher {
             && let Some(tag) = request.tag()
         {
             cx.note(Note::RequestsRefused);
+            cx.requests.count_refusal(from.principal, request.kind(), why);
             cx.append_answer(&Response::Refused { tag, why }, &mut from.refusals);
         }
     }
@@ -96,7 +97,12 @@ impl Batcher {
             Resource::Log => self.writes.stalled_for(cx) > self.writes.outage(cx) / 2,
             Resource::Shard(shard) => self.shards.is_silent(shard),
         };
-        refuse(&late, if has_stopped { Refusal::Unavailable } else { Refusal::Overloaded }, cx);
+        refuse(
+            tenant,
+            &late,
+            if has_stopped { Refusal::Unavailable } else { Refusal::Overloaded },
+            cx,
+        );
         if late.len() == HELD_PER_ROUND {
             self.next_shedding = cx.now;
         }
@@ -107,7 +113,7 @@ impl Batcher {
         let request = decode(held);
         let bill = self.bill(&request, cx);
         if let Err(why) = bill.and_then(|it| self.send_on(held.conn, tenant, &request, &it, cx)) {
-            refuse(std::slice::from_ref(held), why, cx);
+            refuse(tenant, std::slice::from_ref(held), why, cx);
         }
     }
 
@@ -317,9 +323,11 @@ fn decode(held: &Held) -> Request<'_> {
 }
 
 /// Sends each connection its refusals in one piece.
-fn refuse(requests: &[Held], why: Refusal, cx: &mut Context) {
+fn refuse(tenant: Principal, requests: &[Held], why: Refusal, cx: &mut Context) {
     let mut answers = BTreeMap::<_, Vec<u8>>::new();
-    for (conn, tag) in requests.iter().filter_map(|it| Some((it.conn, decode(it).tag()?))) {
+    for (conn, request) in requests.iter().map(|it| (it.conn, decode(it))) {
+        let Some(tag) = request.tag() else { continue };
+        cx.requests.count_refusal(tenant, request.kind(), why);
         cx.note(Note::RequestsRefused);
         cx.append_answer(&Response::Refused { tag, why }, answers.entry(conn).or_default());
     }

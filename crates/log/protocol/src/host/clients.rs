@@ -107,6 +107,7 @@ impl<R: ReplicaRole> Host<R> {
             && let Some(tag) = Request::tag_of_order(requests)
         {
             *requests = &[];
+            self.cx.requests.count_refusal(self.tenant_of(conn), "order", Refusal::Denied);
             self.cx.note(Note::RequestsDenied);
             self.cx.answer(conn, &Response::Refused { tag, why: Refusal::Denied });
             return Ok(None);
@@ -151,6 +152,7 @@ impl<R: ReplicaRole> Host<R> {
 
     fn refuse(&mut self, conn: ConnId, request: &Request<'_>, why: Refusal) {
         if let Some(tag) = request.tag() {
+            self.cx.requests.count_refusal(self.tenant_of(conn), request.kind(), why);
             self.cx.answer(conn, &Response::Refused { tag, why });
         }
     }

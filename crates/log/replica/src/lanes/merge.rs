@@ -20,7 +20,7 @@ pub(crate) fn merge(parts: Vec<Outcome>) -> Outcome {
     let mut whole = Outcome::default();
     let mut replies = BTreeMap::<NodeId, Vec<Replies>>::new();
     let (mut state_hashes, mut measurements) = (Vec::new(), Vec::new());
-    for part in parts {
+    for mut part in parts {
         part.replies.into_iter().for_each(|(to, some)| replies.entry(to).or_default().push(some));
         state_hashes.extend(part.state_hashes);
         whole.submissions.extend(part.submissions);
@@ -29,6 +29,7 @@ pub(crate) fn merge(parts: Vec<Outcome>) -> Outcome {
         whole.has_unsettled |= part.has_unsettled;
         measurements.extend(part.measurement);
         whole.charges.add(part.charges);
+        whole.requests.take_from(&mut part.requests);
         whole.samples.extend(part.samples);
         whole.alteration = whole.alteration.or(part.alteration);
         whole.pending_imports.began = part.pending_imports.began;

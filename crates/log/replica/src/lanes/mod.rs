@@ -219,6 +219,7 @@ impl<S: StateMachine> Lanes<S> {
         done.replies.extend(output.take_replies());
         done.charges.add(lane.charges(output));
         done.samples.extend(output.take_samples());
+        output.requests.take_from(&mut done.requests);
         let (submissions, state_hashes) = (output.take_submissions(), output.take_state_hashes());
         round
             .repeat_through
@@ -235,6 +236,11 @@ impl<S: StateMachine> Lanes<S> {
             pending_imports: pending_imports(lane),
             charges: done.charges,
             samples: done.samples,
+            requests: if is_measured {
+                std::mem::take(&mut output.requests)
+            } else {
+                Default::default()
+            },
             alteration: self.alteration(),
         };
         if outcome.alteration.is_some() {

@@ -53,6 +53,8 @@ pub(crate) struct Done {
     /// The helpers' charges. The owning lane keeps its own.
     pub charges: Charges,
     pub samples: Vec<Sample>,
+    /// Those that the helpers have answered.
+    pub requests: gridlog_protocol::RequestCounters,
 }
 
 impl SharedReads {
@@ -91,7 +93,9 @@ impl SharedReads {
     pub fn help<S: StateMachine>(&self, lane: &Lane<S>, output: &mut Output) {
         lane.begin_round(&self.budget, output);
         self.work(lane, output);
-        self.done.lock().charges.add(output.charges());
+        let mut done = self.done.lock();
+        done.charges.add(output.charges());
+        done.requests.take_from(&mut output.requests);
     }
 
     pub fn take_done(&self) -> Done {

@@ -184,6 +184,7 @@ impl Replica {
             self.applied_at = cx.now;
         }
         self.pending_imports = outcome.pending_imports;
+        cx.requests.take_from(&mut { outcome.requests });
         self.load.on_samples(outcome.samples, cx.now);
         for state_hash in
             outcome.state_hashes.into_iter().filter(|state_hash| state_hash.slot >= self.whole_at)

@@ -136,12 +136,13 @@ impl Read {
 
 fn refuse(queries: &[u8], why: Refusal, cx: &mut Context) {
     let mut refusals = BTreeMap::<NodeId, (Vec<_>, Vec<u8>)>::new();
-    for Query { reply_to, .. } in Record::each(queries).filter_map(Record::query) {
+    for Query { reply_to, principal, .. } in Record::each(queries).filter_map(Record::query) {
         let (runs, bytes) = refusals.entry(reply_to.unbatcher).or_default();
         let start = bytes.len();
         codec::append(&Response::Refused { tag: reply_to.tag, why }, bytes);
         runs.push((reply_to.conn, (bytes.len() - start) as u32));
         cx.note(Note::ReadsRefused);
+        cx.requests.count_refusal(principal, "read", why);
     }
     for (unbatcher, (runs, bytes)) in refusals {
         cx.send(unbatcher, Message::Unbatcher(Replies { runs, bytes: bytes.into() }));

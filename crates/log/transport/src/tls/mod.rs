@@ -2,6 +2,7 @@
 //! certificate says what its [`Holder`] is.
 
 mod authority;
+mod callers;
 mod chain;
 mod holder;
 mod revocation;
@@ -14,6 +15,7 @@ use std::time::{Duration, SystemTime};
 use std::{fmt, io, thread};
 
 pub use authority::Authority;
+pub use callers::{Caller, Callers};
 pub use holder::{Grant, Holder, Kind};
 use revocation::Unrevoked;
 pub use revocation::{Revoked, revoke, revoked_in};
@@ -107,6 +109,7 @@ struct Shared {
     files: TlsFiles,
     loaded: Mutex<Loaded>,
     revoked: Arc<Revoked>,
+    callers: Arc<Callers>,
     is_followed: Mutex<bool>,
 }
 
@@ -121,20 +124,20 @@ struct Loaded {
 
 impl Tls {
     pub fn load(files: TlsFiles) -> Result<Tls, TlsError> {
-        let revoked = Arc::<Revoked>::default();
-        let loaded = Mutex::new(Loaded::new(&files, files.read(&revoked)?, &revoked)?);
-        Ok(Tls(Arc::new(Shared { files, loaded, revoked, is_followed: Mutex::default() })))
+        let (revoked, callers) = (Arc::<Revoked>::default(), Arc::default());
+        let loaded = Mutex::new(Loaded::new(&files, files.read(&revoked)?, &revoked, &callers)?);
+        Ok(Tls(Arc::new(Shared { files, loaded, revoked, callers, is_followed: Mutex::default() })))
     }
 
     /// Takes up the files for new connections if they have changed, and says whether they had.
     /// After an error the old certificate stays in use, but newly revoked names are still refused.
     pub fn reload(&self) -> Result<bool, TlsError> {
-        let Shared { files, revoked, .. } = &*self.0;
+        let Shared { files, revoked, callers, .. } = &*self.0;
         let pems = files.read(revoked)?;
         if pems == self.loaded().pems {
             return Ok(false);
         }
-        let renewed = Loaded::new(files, pems, revoked)?;
+        let renewed = Loaded::new(files, pems, revoked, callers)?;
         if renewed.holder.principal() != self.holder().principal() {
             return Err(TlsError::Unusable(
                 files.identity.clone(),
@@ -185,6 +188,11 @@ impl Tls {
         &self.0.revoked
     }
 
+    /// Those who have called this side.
+    pub fn callers(&self) -> &Callers {
+        &self.0.callers
+    }
+
     /// When the certificate in use runs out.
     pub fn expiry(&self) -> SystemTime {
         self.loaded().expiry
@@ -224,10 +232,11 @@ impl Loaded {
         files: &TlsFiles,
         pems: [Vec<u8>; 2],
         revoked: &Arc<Revoked>,
+        callers: &Arc<Callers>,
     ) -> Result<Loaded, TlsError> {
         let roots =
             roots(&pems[0]).map_err(|e| TlsError::Unusable(files.authorities.clone(), e))?;
-        let loaded = Loaded::configure(roots, pems, revoked)
+        let loaded = Loaded::configure(roots, pems, revoked, callers)
             .map_err(|e| TlsError::Unusable(files.identity.clone(), e))?;
         match revoked.contains(&loaded.holder.name) {
             true => Err(TlsError::Revoked(loaded.holder.name)),
@@ -239,6 +248,7 @@ impl Loaded {
         roots: Arc<RootCertStore>,
         pems: [Vec<u8>; 2],
         revoked: &Arc<Revoked>,
+        callers: &Arc<Callers>,
     ) -> Result<Loaded, Fault> {
         let chain = CertificateDer::pem_slice_iter(&pems[1]).collect::<Result<Vec<_>, _>>()?;
         let key = PrivateKeyDer::from_pem_slice(&pems[1])?;
@@ -257,14 +267,22 @@ impl Loaded {
 
         let mut server = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_client_cert_verifier(Arc::new(Unrevoked(verifier, revoked.clone())))
+            .with_client_cert_verifier(Arc::new(Unrevoked(
+                verifier,
+                revoked.clone(),
+                callers.clone(),
+            )))
             .with_single_cert(chain.clone(), key.clone_key())?;
         let verifier =
             WebPkiServerVerifier::builder_with_provider(roots, provider.clone()).build()?;
         let mut client = ClientConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .dangerous()
-            .with_custom_certificate_verifier(Arc::new(Unrevoked(verifier, revoked.clone())))
+            .with_custom_certificate_verifier(Arc::new(Unrevoked(
+                verifier,
+                revoked.clone(),
+                callers.clone(),
+            )))
             .with_client_auth_cert(chain, key)?;
         // A resumed session would carry an old certificate's rights past its renewal.
         server.send_tls13_tickets = 0;

@@ -20,7 +20,7 @@ use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, 
 use twox_hash::XxHash3_64;
 
 use super::authority::replace;
-use super::{Grant, Holder, Kind, TlsError, read, roots};
+use super::{Callers, Grant, Holder, Kind, TlsError, read, roots};
 
 const PREFIX: &str = "revoked:";
 
@@ -121,9 +121,9 @@ impl Revoked {
     }
 }
 
-/// A verifier of either side's certificates, which also refuses the revoked names.
+/// A verifier of either side's certificates, which also refuses the revoked names and notes the callers.
 #[derive(Debug)]
-pub(super) struct Unrevoked<V: ?Sized>(pub Arc<V>, pub Arc<Revoked>);
+pub(super) struct Unrevoked<V: ?Sized>(pub Arc<V>, pub Arc<Revoked>, pub Arc<Callers>);
 
 /// The methods that both sides have, and that are left to the inner verifier.
 macro_rules! delegate_signatures {
@@ -164,7 +164,7 @@ impl ClientCertVerifier for Unrevoked<dyn ClientCertVerifier> {
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
         self.1.check(leaf)?;
-        self.0.verify_client_cert(leaf, intermediates, now)
+        self.0.verify_client_cert(leaf, intermediates, now).inspect(|_| self.2.note(leaf))
     }
 
     delegate_signatures!();

@@ -18,6 +18,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use crate::budget::{Budget, Pool};
+use crate::metrics::Metrics;
 
 /// One name's unfinished calls. More are refused, not queued.
 const CALLS_AT_ONCE: usize = 8192;
@@ -27,6 +28,7 @@ pub const CALLS_ON_A_CONNECTION: u32 = 1024;
 const LINGER: Duration = Duration::from_secs(60);
 
 pub struct Callers {
+    pub metrics: Arc<Metrics>,
     cluster: Cluster,
     connections_each: usize,
     memory: Pool,
@@ -34,6 +36,8 @@ pub struct Callers {
 }
 
 struct Upstream {
+    tenant: Principal,
+    metrics: Arc<Metrics>,
     client: Client,
     calls: Arc<Semaphore>,
     connections: Arc<Semaphore>,
@@ -59,7 +63,13 @@ pub struct Turn {
 
 impl Callers {
     pub fn new(cluster: Cluster, connections_each: usize) -> Callers {
-        Callers { cluster, connections_each, memory: Pool::default(), upstreams: Mutex::default() }
+        Callers {
+            metrics: Arc::default(),
+            cluster,
+            connections_each,
+            memory: Pool::default(),
+            upstreams: Mutex::default(),
+        }
     }
 
     /// There is no holder without TLS. Returns `None` if it has all the connections that it may,
@@ -104,6 +114,8 @@ impl Callers {
     fn connect(&self, principal: Principal) -> Arc<Upstream> {
         let options = Options { window: CALLS_AT_ONCE, ..Options::default() };
         Arc::new(Upstream {
+            tenant: principal,
+            metrics: self.metrics.clone(),
             client: Client::new(&self.cluster.clone().acting_for(principal), options),
             calls: Arc::new(Semaphore::new(CALLS_AT_ONCE)),
             connections: Arc::new(Semaphore::new(self.connections_each)),
@@ -119,7 +131,8 @@ impl Caller {
         let [calls, connections] = [CALLS_AT_ONCE, 1].map(|limit| Arc::new(Semaphore::new(limit)));
         let connection = connections.clone().try_acquire_owned().expect("it is the first");
         let memory = Pool::default().budget_for_a_name();
-        let upstream = Arc::new(Upstream { client, calls, connections, memory });
+        let (tenant, metrics) = Default::default();
+        let upstream = Arc::new(Upstream { tenant, metrics, client, calls, connections, memory });
         Caller {
             is_admin: only.is_none(),
             only,
@@ -147,6 +160,11 @@ impl Caller {
             _of_name: permit.map_err(|_| Failure::Overloaded)?,
             _of_connection: self.turns.clone(),
         })
+    }
+
+    /// Counts a call that has ended, perhaps with an `error`.
+    pub fn count(&self, operation: &'static str, error: Option<&'static str>, took: Duration) {
+        self.upstream.metrics.count(self.upstream.tenant, operation, error.unwrap_or("ok"), took);
     }
 
     /// The memory that all calls under this name share.

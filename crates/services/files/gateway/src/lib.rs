@@ -11,6 +11,7 @@ mod door;
 mod feed;
 mod in_process;
 mod memory;
+mod metrics;
 mod refusal;
 mod server;
 mod service;

@@ -37,6 +37,8 @@ const TENDING: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug)]
 pub struct Options {
     pub listen: String,
+    /// Where to serve metrics, if anywhere.
+    pub http_listen: Option<String>,
     /// Allows listening beyond loopback without TLS.
     pub insecure: bool,
 }
@@ -51,6 +53,8 @@ pub enum GatewayError {
     NotAGateway(String),
     #[error("cannot listen on {0}: {1}; choose another address with --listen")]
     Listen(String, io::Error),
+    #[error("cannot listen on {0}: {1}; choose another address with --http-listen")]
+    HttpListen(String, io::Error),
     #[error(
         "without TLS, anybody who can reach {0} could read and change every volume; \
          set it up with `gridlog certs`, or pass --insecure"
@@ -63,6 +67,7 @@ pub enum GatewayError {
 /// A gateway that is listening, and has yet to [`serve`](Self::serve).
 pub struct Gateway {
     listener: TcpListener,
+    http: Option<TcpListener>,
     address: SocketAddr,
     cluster: Cluster,
     id: ClusterId,
@@ -89,17 +94,26 @@ impl Gateway {
                  gateway. If one should, give --listen an IP address, such as 0.0.0.0"
             );
         }
+        let mut http = None;
+        if let Some(asked) = &options.http_listen {
+            let bound = TcpListener::bind(asked).await;
+            http = Some(bound.map_err(|error| GatewayError::HttpListen(asked.clone(), error))?);
+        }
         let cluster = Cluster::with_tls(config, tls.clone());
-        Ok(Gateway { listener, address, cluster, id: config.cluster, tls })
+        Ok(Gateway { listener, http, address, cluster, id: config.cluster, tls })
     }
 
     pub fn address(&self) -> SocketAddr {
         self.address
     }
 
+    pub fn http_address(&self) -> Option<SocketAddr> {
+        self.http.as_ref()?.local_addr().ok()
+    }
+
     /// Serves until `stop`, and then finishes the calls that it has begun.
     pub async fn serve(self, stop: impl Future<Output = ()>) -> Result<(), GatewayError> {
-        let Gateway { listener, cluster, id, tls, .. } = self;
+        let Gateway { listener, http, cluster, id, tls, .. } = self;
         let seats = seats();
         // Without TLS all callers are one, and there is nobody to leave room for.
         let each = if tls.is_some() { seats / 2 } else { seats };
@@ -112,6 +126,9 @@ impl Gateway {
             seats: Arc::new(Semaphore::new(seats)),
             admitted,
         };
+        let free_seats = door.seats.clone();
+        let open = move || seats - free_seats.available_permits();
+        let scraped = callers.metrics.clone().serve(http, tls.clone(), open);
         let (health, health_service) = tonic_health::server::health_reporter();
         report(&health, ServingStatus::Serving).await;
         let (stopping, is_stopping) = watch::channel(false);
@@ -137,6 +154,7 @@ impl Gateway {
         let running = async {
             tokio::select! {
                 () = stop => {}
+                () = scraped => {}
                 () = door.keep(listener) => {}
                 () = tend(&cluster, &callers, &health) => {}
                 () = follow_renewals(tls.as_ref()) => {}
@@ -224,6 +242,7 @@ async fn tend(cluster: &Cluster, callers: &Callers, health: &HealthReporter) {
             _ => {}
         }
         was_reachable = reached.is_ok();
+        callers.metrics.set_reachable(was_reachable);
         sleep(TENDING).await;
     }
 }

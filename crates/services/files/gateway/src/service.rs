@@ -242,7 +242,18 @@ async fn execute<T>(
     identity: Option<pb::Identity>,
     op: Op<'_>,
 ) -> Result<Answer, Error> {
-    let caller = caller(request);
+    let (caller, began) = (caller(request), Instant::now());
+    let outcome = send(caller, request, identity, op).await;
+    caller.count(op.label(), outcome.as_ref().err().map(|it| it.name()), began.elapsed());
+    outcome
+}
+
+async fn send<T>(
+    caller: &Caller,
+    request: &Request<T>,
+    identity: Option<pb::Identity>,
+    op: Op<'_>,
+) -> Result<Answer, Error> {
     caller.check(op)?;
     let _turn = caller.turn()?;
     let mut timeout = patience(request);

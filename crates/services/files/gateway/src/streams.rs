@@ -30,7 +30,7 @@ impl pb::streams_server::Streams for Service {
             let positions = streams.append_if(stream, if_end, &Batch::of(records)?).await?;
             Ok(pb::AppendResponse { first: positions.start })
         };
-        serve(&request, stream, identity, work).await
+        serve("append", &request, stream, identity, work).await
     }
 
     async fn read(&self, request: Request<pb::ReadRequest>) -> Reply<pb::ReadResponse> {
@@ -41,13 +41,13 @@ impl pb::streams_server::Streams for Service {
                 false => streams.read(stream, position).await.map(Into::into),
             }
         };
-        serve(&request, stream, None, work).await
+        serve("read", &request, stream, None, work).await
     }
 
     async fn trim(&self, request: Request<pb::TrimRequest>) -> Reply<pb::StreamInfo> {
         let pb::TrimRequest { identity, ref stream, before } = *request.get_ref();
         let work = |it: Streams| async move { it.trim(stream, before).await.map(Into::into) };
-        serve(&request, stream, identity, work).await
+        serve("trim", &request, stream, identity, work).await
     }
 
     async fn retain(&self, request: Request<pb::RetainRequest>) -> Reply<pb::StreamInfo> {
@@ -57,28 +57,33 @@ impl pb::streams_server::Streams for Service {
         let work = |it: Streams| async move {
             it.retain(stream, max_bytes, when_full).await.map(Into::into)
         };
-        serve(&request, stream, identity, work).await
+        serve("retain", &request, stream, identity, work).await
     }
 
     async fn info(&self, request: Request<pb::InfoRequest>) -> Reply<pb::StreamInfo> {
         let stream = &request.get_ref().stream;
         let work = |it: Streams| async move { it.info(stream).await.map(Into::into) };
-        serve(&request, stream, None, work).await
+        serve("info", &request, stream, None, work).await
     }
 }
 
 /// Checks the caller's rights and limits, and gives `work` a client that acts for the caller.
 async fn serve<Q, A, Work: Future<Output = Result<A, Error>>>(
+    operation: &'static str,
     request: &Request<Q>,
     stream: &str,
     identity: Option<pb::Identity>,
     work: impl FnOnce(Streams) -> Work,
 ) -> Reply<A> {
     let (caller, deadline) = (caller(request), Instant::now() + patience(request));
+    let began = Instant::now();
+    let count = |error| caller.count(operation, error, began.elapsed());
     if !gridlog_stream::api::covers(caller.volumes(), stream) {
+        count(Some("denied"));
         return Err(status(Failure::Denied.into()));
     }
-    let _turn = caller.turn().map_err(refusal::status)?;
+    let _turn =
+        caller.turn().inspect_err(|_| count(Some("overloaded"))).map_err(refusal::status)?;
     let connect = || {
         Streams::new(caller.client_for_call(deadline - Instant::now())).map_err(|mismatch| {
             refusal::named("invalid", Code::InvalidArgument, format!("this cluster {mismatch}"))
@@ -97,7 +102,9 @@ async fn serve<Q, A, Work: Future<Output = Result<A, Error>>>(
         let floor = identity.floor_if_consecutive().max(Seq(given.floor));
         streams = streams.with_identity_above(floor, identity);
     }
-    work(streams).await.map(Response::new).map_err(status)
+    let outcome = work(streams).await;
+    count(outcome.as_ref().err().map(|it| it.name()));
+    outcome.map(Response::new).map_err(status)
 }
 
 async fn read_or_wait(

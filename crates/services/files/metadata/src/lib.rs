@@ -8,6 +8,7 @@ mod access;
 pub mod api;
 mod batch;
 mod change;
+mod labels;
 mod layout;
 mod namespace;
 mod path;

@@ -33,7 +33,19 @@ pub const ROOT_PARTITION: PartitionId = PartitionId(0);
 ///
 /// The first nine are short forms of the [general](Op::general) writes, from [`Op::Make`] on. Those
 /// can also set an entry's group, time, data and extended attributes, and be guarded by its ID.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    Serialize,
+    Deserialize,
+    strum::IntoStaticStr,
+    strum::VariantNames,
+)]
+#[strum(serialize_all = "snake_case")]
 pub enum Op<'a> {
     /// Answers [`Answer::Created`].
     Mkdir {

@@ -90,6 +90,7 @@ impl StateMachine for Namespace {
         .with_transactions()
         .with_feed()
         .with_costs()
+        .with_labels()
         .with_routing()
         .with_uneven_repair()
         .with_release_0_1_replay();

@@ -1,0 +1,96 @@
+//! The names under which operations and errors are counted. They are those of `gridlog pipe`.
+
+use std::sync::LazyLock;
+
+use gridlog_machine::codec;
+use gridlog_machine::parts::Labels;
+use strum::VariantNames;
+
+use crate::Namespace;
+use crate::api::{Error, Kind, Op, is_redirect};
+
+/// For each variant of [`Op`], by its number.
+static OPERATIONS: LazyLock<Vec<Option<&str>>> =
+    LazyLock::new(|| Op::VARIANTS.iter().map(|variant| label_of(variant)).collect());
+
+/// Several variants do one operation. [`Op::Make`] has no label, since that depends on its kind.
+fn label_of(variant: &'static str) -> Option<&'static str> {
+    Some(match variant {
+        "make" => return None,
+        "update" | "set_directory" => "set_attr",
+        "remove" => "delete",
+        "move" => "rename",
+        "lease_acquire" | "lease_renew" | "lease_release" => "lease",
+        "limit" => "quota_set",
+        "stat_full" => "stat",
+        "list_part" | "list_full" | "list_full_part" => "list",
+        other => other,
+    })
+}
+
+fn making(kind: Kind) -> &'static str {
+    match kind {
+        Kind::File => "create",
+        Kind::Directory => "mkdir",
+        Kind::Symlink => "symlink",
+    }
+}
+
+impl Op<'_> {
+    /// The operation's name in metrics.
+    pub fn label(&self) -> &'static str {
+        match *self {
+            Op::Make { kind, .. } => making(kind),
+            _ => label_of(self.into()).unwrap_or_default(),
+        }
+    }
+}
+
+impl Labels for Namespace {
+    #[inline]
+    fn operation(request: &[u8]) -> Option<&'static str> {
+        let (&variant, mut fields) = request.split_first()?;
+        OPERATIONS.get(usize::from(variant))?.or_else(|| {
+            let (_path, kind): (&[u8], _) = codec::take(&mut fields).ok()?;
+            Some(making(kind))
+        })
+    }
+
+    #[inline]
+    fn error(result: &[u8]) -> Option<&'static str> {
+        const OK: u8 = 0;
+        const ERR: u8 = 1;
+        match result {
+            [OK, ..] => None,
+            [ERR, error @ ..] => codec::decode::<Error>(error).ok().map(Into::into),
+            _ => is_redirect(result).then_some("redirect"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::{Answer, Redirect, Reply};
+
+    #[test]
+    fn encoded_requests_and_results_have_the_names_that_users_know() {
+        let (path, fields, guard) = ("/v/a", Default::default(), Default::default());
+        for (op, name) in [
+            (Op::Make { path, kind: Kind::Directory, fields }, "mkdir"),
+            (Op::Make { path, kind: Kind::File, fields }, "create"),
+            (Op::Remove { path, guard }, "delete"),
+            (Op::Stat { path }, "stat"),
+        ] {
+            assert_eq!((op.label(), Namespace::operation(&codec::encode(&op))), (name, Some(name)));
+        }
+        assert_eq!(Namespace::operation(&[u8::MAX]), None);
+        for (reply, name) in [
+            (Reply::Ok(Answer::Done), None),
+            (Reply::Err(Error::NotFound), Some("not_found")),
+            (Reply::Redirect(Redirect::Busy), Some("redirect")),
+        ] {
+            assert_eq!(Namespace::error(&codec::encode(&reply)), name);
+        }
+    }
+}
