@@ -1,5 +1,6 @@
 //! `gridlog node` as an operator meets it: starting, stopping, watching and securing it.
 
+mod audit;
 mod gateway;
 mod lifecycle;
 mod monitoring;

@@ -94,6 +94,8 @@ async fn every_metric_that_the_alerts_and_the_dashboard_use_exists() {
     site.nodes.start_all().unwrap();
     admin::wait_ready(&site.cluster(), LONG).await.unwrap();
 
+    // Replicas pass on their counts of requests twice a second.
+    eventually(|| (0..3).any(|it| metric(&site.member(it), "gridlog_requests_total").is_some()));
     let mut pages: String = (0..3).map(|index| get(&site.member(index), "/metrics").1).collect();
     // A cluster without a trouble has no sample of that metric.
     site.nodes.kill(&site.member(1).name);

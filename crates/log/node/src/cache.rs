@@ -1,4 +1,4 @@
-//! Keeps the latest membership and the places of backups on disk for the next start, without
+//! Keeps the latest membership, the places of backups and the audit records on disk, without
 //! holding up the loop.
 
 use std::io;
@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 use std::thread::{self, JoinHandle};
 
+use gridlog_protocol::audit_trail::AuditRecord;
 use gridlog_protocol::{BackupPlaces, Context, Effect, Formats, LogFormat, Membership};
 use gridlog_storage::DataDir;
 
-use crate::NodeError;
 use crate::inbox::{News, Post};
+use crate::{NodeError, audit_file};
 
 /// It holds the data folder's lock. Dropping it waits for the last write.
 pub struct Cache {
@@ -24,6 +25,7 @@ pub struct Cache {
 enum Update {
     Membership(Arc<Membership>),
     Places(BackupPlaces),
+    Audit(AuditRecord),
 }
 
 impl Cache {
@@ -35,6 +37,12 @@ impl Cache {
         let thread = thread::Builder::new().name("membership".into()).spawn(move || {
             let outcome = queue.iter().try_for_each(|update| match update {
                 Update::Membership(latest) => dir.cache_membership(&latest),
+                Update::Audit(record) => {
+                    if let Err(error) = audit_file::append(dir.fs().path(), &record) {
+                        tracing::warn!(%error, "could not save an audit record");
+                    }
+                    Ok(())
+                }
                 Update::Places(more) => {
                     add_places(&dir, &mut saved, more, &post);
                     Ok(())
@@ -76,6 +84,10 @@ impl Cache {
         if !places.is_empty() {
             self.send(Update::Places(places));
         }
+    }
+
+    pub fn add_audit_record(&self, record: AuditRecord) {
+        self.send(Update::Audit(record));
     }
 
     fn send(&self, update: Update) {

@@ -57,6 +57,7 @@ pub struct EventLoop {
     pub edge: Edge,
     pub next_tick: Instant,
     pub recent_requests: RecentRequests,
+    pub auditor: crate::audit_file::Auditor,
     pub endpoint: Endpoint,
     pub tls: Option<Tls>,
     pub inbox: Receiver<News>,
@@ -202,6 +203,7 @@ impl EventLoop {
         self.edge.host.cx.effects = effects;
         self.votes.iter_mut().for_each(VoteWriter::flush);
         self.save_new_places();
+        self.auditor.save(&mut self.edge.host.cx, self.tls.as_ref(), &self.cache);
         Ok(())
     }
 

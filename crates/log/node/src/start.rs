@@ -123,6 +123,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     cx.readdressing = readdressing;
     let mut host = Host::new(cx, recovered);
     host.saved_places = places.clone();
+    let auditor = crate::audit_file::Auditor::start(&options.data, &mut host.cx);
 
     let (address, roles) = (endpoint.local_address()?, &member.roles);
     tracing::info!(node = member.name, id = %me, ?roles, %address, epoch = %membership.epoch, "started");
@@ -138,6 +139,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
         },
         next_tick: started,
         recent_requests: Default::default(),
+        auditor,
         endpoint,
         tls,
         inbox,

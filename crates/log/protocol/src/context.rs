@@ -67,6 +67,7 @@ pub struct Context {
     pub process: ProcessStatus,
     /// Kept up to date by the driver, if it runs a planner.
     pub planner: Option<PlannerStatus>,
+    pub audit_trail: crate::audit_trail::AuditTrail,
     pub requests: crate::RequestCounters,
     pub(crate) rng: SmallRng,
     pub(crate) to_self: VecDeque<Envelope>,
@@ -112,6 +113,7 @@ impl Context {
             tickets: rng.random::<u64>() >> 1,
             process: ProcessStatus::default(),
             planner: None,
+            audit_trail: Default::default(),
             requests: Default::default(),
             rng,
             to_self: VecDeque::new(),
@@ -240,6 +242,7 @@ impl Context {
     }
 
     pub fn answer(&mut self, conn: ConnId, response: &Response) {
+        self.audit_answer(conn, response);
         let mut encoded = Vec::new();
         self.append_answer(response, &mut encoded);
         self.effects.push(Effect::Answer(conn, encoded.into()));

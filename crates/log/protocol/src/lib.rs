@@ -31,6 +31,7 @@ mod throughput;
 mod unbatcher;
 
 pub mod access;
+pub mod audit_trail;
 pub mod backup_places;
 pub mod client_memory;
 mod cluster_settings;

@@ -121,6 +121,7 @@ fn owned(response: Response<'_>) -> Option<Result<Response<'static>, Error>> {
         Response::Status { tag, status } => Ok(Response::Status { tag, status }),
         Response::Audited { tag, audit } => Ok(Response::Audited { tag, audit }),
         Response::ReplicaAnswer { tag, answer } => Ok(Response::ReplicaAnswer { tag, answer }),
+        Response::AuditTrail { tag, records } => Ok(Response::AuditTrail { tag, records }),
         Response::Samples { tag, samples } => Ok(Response::Samples { tag, samples }),
         Response::BackupPlaces { tag, places } => Ok(Response::BackupPlaces { tag, places }),
         Response::Done { tag, outcome } => Ok(Response::Done { tag, outcome }),

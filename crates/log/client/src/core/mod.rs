@@ -355,6 +355,7 @@ impl Session {
             Response::Status { .. }
             | Response::Done { .. }
             | Response::InDoubt { .. }
+            | Response::AuditTrail { .. }
             | Response::Samples { .. }
             | Response::BackupPlaces { .. }
             | Response::Audited { .. }

@@ -42,6 +42,10 @@ impl Snapshot {
                 left,
             )?;
         }
+        if status.acceptor.is_some() || status.replica.is_some() {
+            let help = "When it was last told of a finished backup, since 1970, or zero.";
+            page.gauge("last_backup_seconds", help, status.process.last_backup_s.unwrap_or(0))?;
+        }
         self.tls.iter().try_for_each(|tls| page.certificates(tls))?;
         page.requests("gridlog_requests", &self.requests)?;
         page.network(self)?;

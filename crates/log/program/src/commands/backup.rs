@@ -3,7 +3,7 @@ use std::time::Duration;
 use anstream::eprintln;
 use gridlog_backup::{Extent, Manifest, Place, Salvage, Salvaged, mark_as_original, salvage, take};
 use gridlog_cluster::Config;
-use gridlog_log_client::Cluster;
+use gridlog_log_client::{Cluster, admin};
 use gridlog_protocol::LogId;
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 
@@ -54,6 +54,14 @@ pub fn run(args: Args, config: &ConfigPath, machines: &Machines) -> anyhow::Resu
         };
         if let Err(error) = mark_as_original(&place, &manifest).await {
             progress.suspend(|| eprintln!("warning: a restore will need --generation: {error}"));
+        }
+        let members = cluster.directory().membership().unwrap_or_else(|| config.membership());
+        if !admin::record_backup(&cluster, &members, &format!("slot {} to {place}", manifest.slot))
+            .await
+        {
+            progress.suspend(|| {
+                eprintln!("warning: no node has recorded this backup, so alerts will not count it")
+            });
         }
         Ok(manifest)
     })?;

@@ -1,5 +1,6 @@
 //! A module for each command of the log.
 
+mod audit;
 mod backup;
 mod certs;
 mod completions;
@@ -32,6 +33,7 @@ pub enum Command<C: Commands> {
     Status(status::Args),
     Health(health::Args),
     Verify(verify::Args),
+    Audit(audit::Args),
     Backup(backup::Args),
     Restore(restore::Args),
     Member(member::Args),
@@ -63,6 +65,7 @@ impl<C: Commands> Command<C> {
             Command::Status(args) => status::run(args, config),
             Command::Health(args) => health::run(args, config),
             Command::Verify(args) => verify::run(args, config),
+            Command::Audit(args) => audit::run(args, config),
             Command::Backup(args) => backup::run(args, config, machines),
             Command::Restore(args) => restore::run(args, config, machines),
             Command::Member(args) => member::run(args, config),

@@ -186,6 +186,7 @@ impl<R: ReplicaRole> Host<R> {
     }
 
     fn on_admin(&mut self, conn: ConnId, tag: Tag, order: Admin) {
+        self.cx.audit_order((conn, tag), self.tenant_of(conn), &order);
         let outcome = match (order, &mut self.leader, &mut self.acceptor) {
             (Admin::Status, ..) => {
                 let mut status = Box::new(self.status());
@@ -220,6 +221,11 @@ impl<R: ReplicaRole> Host<R> {
                 let places = self.saved_places.clone();
                 return self.cx.answer(conn, &Response::BackupPlaces { tag, places });
             }
+            (Admin::AuditTrail, ..) => {
+                let records = self.cx.audit_trail.recent.clone().into();
+                return self.cx.answer(conn, &Response::AuditTrail { tag, records });
+            }
+            (Admin::BackupFinished(_), ..) => Ok(()),
             (Admin::Greet(mut peers), ..) => {
                 peers.retain(|peer| self.cx.membership.nodes.contains_key(peer));
                 peers.into_iter().for_each(|peer| self.cx.send(peer, Message::Hello));

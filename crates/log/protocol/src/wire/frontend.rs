@@ -179,6 +179,10 @@ pub enum Admin {
     Audit,
     /// As `Vouch`, and no process has run in your seat on another disk since yours last caught up.
     VouchNeverReplaced,
+    /// To an acceptor or a replica: record that this backup is complete.
+    BackupFinished(String),
+    /// Show your latest audit records.
+    AuditTrail,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -247,6 +251,10 @@ pub enum Response<'a> {
     Audited {
         tag: Tag,
         audit: Audit,
+    },
+    AuditTrail {
+        tag: Tag,
+        records: Vec<crate::audit_trail::AuditRecord>,
     },
 }
 

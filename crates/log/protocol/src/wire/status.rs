@@ -56,6 +56,8 @@ pub struct ProcessStatus {
     pub certificate_expiry_s: Option<u64>,
     /// The same for the authority that signed the certificate.
     pub authority_expiry_s: Option<u64>,
+    /// When it was last told of a finished backup, in seconds since 1970.
+    pub last_backup_s: Option<u64>,
     /// The names that its `ca.pem` revokes.
     pub revoked: RevokedNames,
     /// The requests of the last [`RECENT_SECONDS`].

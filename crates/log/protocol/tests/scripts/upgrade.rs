@@ -185,8 +185,9 @@ fn a_finish_that_is_cut_short_at_any_step_can_be_given_again() {
         c.run_ms(3000);
         let mut next = c.host("l1").cx.membership.as_ref().clone();
         (next.epoch, next.format) = (Epoch(1), LogFormat::V4);
-        let (leader, order) = (c.leader().to_string(), Admin::Reconfigure(next.into()));
-        let operator = c.connect(&leader, 0);
+        let leader = if c.leads("l1") { "l1" } else { "l2" };
+        let order = Admin::Reconfigure(next.into());
+        let operator = c.connect(leader, 0);
         c.request(operator, |tag| Request::Admin { tag, order: order.clone() });
         let proposal = hold_the_seam(&mut c);
         c.heal();
@@ -195,7 +196,7 @@ fn a_finish_that_is_cut_short_at_any_step_can_be_given_again() {
             c.deliver(proposal);
         }
         c.run_ms(5);
-        assert_eq!(c.host(&leader).cx.membership.format, LogFormat::V3, "{step} was not needed");
+        assert_eq!(c.host(leader).cx.membership.format, LogFormat::V3, "{step} was not needed");
         victims.split(' ').for_each(|node| c.start(node));
         c.heal();
         c.run_ms(3000);

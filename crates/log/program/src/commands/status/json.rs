@@ -21,6 +21,7 @@ pub fn of(survey: &Survey, health: &Health, config: &Config) -> Value {
         "health": health,
         "epoch": membership.epoch,
         "format": membership.format,
+        "last_backup_s": super::last_backup_s(survey),
         "plain": membership.plain,
         "settings": membership.settings,
         "shards": membership.shards().len(),

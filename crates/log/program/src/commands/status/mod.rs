@@ -48,3 +48,8 @@ fn busiest(survey: &Survey) -> Option<(&Member, &Status)> {
     let nodes = survey.up().map(|(_, member, status)| (member, status));
     nodes.max_by(|(_, one), (_, other)| one.process.busy.total_cmp(&other.process.busy))
 }
+
+fn last_backup_s(survey: &Survey) -> Option<u64> {
+    let servers = survey.up().filter(|(_, member, _)| member.is_trusted());
+    servers.filter_map(|(.., status)| status.process.last_backup_s).max()
+}

@@ -41,6 +41,8 @@ fn headline(survey: &Survey, config: &Config) -> io::Result<()> {
     say!("grid {rows}x{columns}, write quorum {}, shards {shards}", grid.write_quorum)?;
     say!("settings: {}", settings::summary(&membership.settings))?;
     say!("log format {}, {}", membership.format, versions(survey))?;
+    let backup = super::last_backup_s(survey).map(|it| crate::commands::audit::time(it * 1000));
+    say!("last backup: {}", backup.as_deref().unwrap_or("none known"))?;
     say!("leader: {}", survey.leader_name().unwrap_or("none"))?;
     slow_hosts(survey)?;
     let Some((member, status)) = busiest(survey) else { return Ok(()) };

@@ -1,0 +1,51 @@
+use gridlog_cluster::Layout;
+use serde_json::Value;
+
+use crate::site::*;
+
+/// Each record as `BY ORDER DETAIL: OUTCOME`.
+fn trail(site: &Site) -> Vec<String> {
+    let output = site.command("audit --json").output().unwrap().stdout;
+    let describe = |line| {
+        let record: Value = serde_json::from_str(line).unwrap();
+        let [by, order, detail, outcome] =
+            ["by", "order", "detail", "outcome"].map(|it| record[it].as_str().unwrap());
+        format!("{by} {order} {detail}: {outcome}")
+    };
+    String::from_utf8(output).unwrap().lines().map(describe).collect()
+}
+
+#[tokio::test]
+async fn orders_and_backups_are_recorded_by_name_and_outlast_a_restart() {
+    let mut site = Site::serving(&Layout { tls: true, ..small() }).await;
+    let members = [0, 1, 2].map(|index| site.member(index));
+    let is_backed_up =
+        || members.iter().any(|it| metric(it, "gridlog_last_backup_seconds") > Some(0.0));
+    assert!(!is_backed_up());
+    for line in [
+        "certs admin ops",
+        "certs client shop --all-volumes",
+        "--as ops settings set session-ttl 77s",
+        "backup --to monday",
+    ] {
+        site.run(line);
+    }
+    site.refuses("--as shop audit", "denied");
+
+    let check = |site: &Site| {
+        for (start, end) in [
+            ("ops change epoch 1: session-ttl 77s", ""),
+            (" membership epoch 1: session-ttl 77s", "done"),
+            ("admin copy open the files of node-", "done"),
+            ("admin backup slot", "monday: done"),
+        ] {
+            eventually(|| trail(site).iter().any(|it| it.starts_with(start) && it.ends_with(end)));
+        }
+        assert_eq!(trail(site).iter().filter(|it| it.contains("monday")).count(), 1);
+        eventually(is_backed_up);
+    };
+    check(&site);
+    site.nodes.stop_all();
+    site.nodes.start_all().unwrap();
+    check(&site);
+}

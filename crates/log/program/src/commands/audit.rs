@@ -1,0 +1,83 @@
+use std::collections::BTreeMap;
+
+use anstream::eprintln;
+use anyhow::ensure;
+use chrono::{DateTime, SecondsFormat};
+use gridlog_log_client::admin;
+use gridlog_protocol::NodeId;
+use gridlog_protocol::audit_trail::AuditRecord;
+
+use crate::common::{ConfigPath, block_on, say};
+use crate::table;
+
+/// Several nodes record one event. Equal records from within this time are taken for the same.
+const SAME_EVENT_MS: u64 = 60_000;
+
+/// Show who has changed the cluster, vouched for a disk or taken a backup
+///
+/// This merges the latest 1,000 records of each leader, acceptor and replica, oldest first. Each node
+/// has all of its own in audit.jsonl, in its folder.
+#[derive(clap::Args)]
+pub struct Args {
+    /// One JSON object a line
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
+    let cluster = config.cluster()?;
+    let (membership, trails) = block_on(async {
+        let membership = admin::status(&cluster).await?.membership;
+        let trails = admin::audit_trails(&cluster, &membership).await;
+        Ok((membership, trails))
+    })?;
+    let (mut all, mut has_answer) = (Vec::new(), false);
+    for (node, trail) in trails {
+        has_answer |= trail.is_ok();
+        match trail {
+            Ok(records) => all.extend(records.into_iter().map(|record| (node, record))),
+            Err(error) => eprintln!(
+                "warning: the records of {} are missing: {error}",
+                membership.name_of(node)
+            ),
+        }
+    }
+    ensure!(has_answer, "no node gave its records");
+    let mut rows = Vec::new();
+    for (node, record) in merge(all) {
+        let node = membership.name_of(node).to_string();
+        if args.json {
+            let mut line = serde_json::to_value(record)?;
+            line["node"] = node.into();
+            say!("{line}")?;
+        } else {
+            let AuditRecord { time_ms, by, order, detail, outcome } = record;
+            let row = [time(time_ms), node, by, order, format!("{detail}: {outcome}")];
+            rows.push(row.map(|cell| cell.replace(char::is_control, " ")));
+        }
+    }
+    if !args.json {
+        table::print(["TIME", "NODE", "BY", "ORDER", "WHAT"], rows)?;
+    }
+    Ok(())
+}
+
+/// Puts the records in order of time, and keeps only the first node's record of each event.
+fn merge(mut all: Vec<(NodeId, AuditRecord)>) -> Vec<(NodeId, AuditRecord)> {
+    all.sort_by_key(|(_, record)| record.time_ms);
+    let mut kept = BTreeMap::<_, (NodeId, u64)>::new();
+    all.retain(|(node, it)| {
+        let event = [&it.by, &it.order, &it.detail, &it.outcome].map(String::clone);
+        let is_new = kept
+            .get(&event)
+            .is_none_or(|&(first, ms)| first == *node || it.time_ms - ms > SAME_EVENT_MS);
+        kept.extend(is_new.then_some((event, (*node, it.time_ms))));
+        is_new
+    });
+    all
+}
+
+pub fn time(since_1970_ms: u64) -> String {
+    let time = DateTime::from_timestamp_millis(since_1970_ms as i64).unwrap_or_default();
+    time.to_rfc3339_opts(SecondsFormat::Secs, true)
+}

@@ -1,0 +1,132 @@
+//! The record of the orders that a node has been given, and of what came of them.
+//!
+//! It is not in the log, because orders such as a vouch are given just when no log runs.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
+use strum::VariantArray;
+
+use crate::wire::frontend::{Admin, Response};
+use crate::{ConnId, Context, Membership, Principal, Setting, Tag};
+
+/// How many records a node keeps at hand. Its file has them all.
+pub const RECENT_RECORDS: usize = 1000;
+/// The [`AuditRecord::order`] of a backup that has finished.
+pub const BACKUP: &str = "backup";
+const LONGEST_DETAIL_BYTES: usize = 1000;
+/// A backup asks many questions on one connection, and only the first is recorded.
+const REMEMBERED_COPIERS: usize = 64;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuditRecord {
+    /// By the node's clock, since 1970.
+    pub time_ms: u64,
+    /// The name in the certificate of whoever gave the order, or empty if there is none.
+    pub by: String,
+    pub order: String,
+    pub detail: String,
+    /// `asked`, `done`, `in doubt`, or `refused: ` and the reason.
+    pub outcome: String,
+}
+
+#[derive(Default)]
+pub struct AuditTrail {
+    /// Records for the driver to take. It fills in the name, saves them and adds them to `recent`.
+    pub unsaved: Vec<(Principal, AuditRecord)>,
+    pub recent: VecDeque<AuditRecord>,
+    unanswered: BTreeMap<(ConnId, Tag), (Principal, AuditRecord)>,
+    copiers: VecDeque<ConnId>,
+}
+
+impl AuditRecord {
+    pub fn new(time_ms: u64, order: &str, mut detail: String, outcome: &str) -> AuditRecord {
+        detail.truncate(detail.floor_char_boundary(LONGEST_DETAIL_BYTES));
+        AuditRecord {
+            time_ms,
+            by: String::new(),
+            order: order.into(),
+            detail,
+            outcome: outcome.into(),
+        }
+    }
+}
+
+impl Context {
+    /// Records an order that changes the cluster or copies its data.
+    pub(crate) fn audit_order(&mut self, asker: (ConnId, Tag), by: Principal, order: &Admin) {
+        let (trail, me) = (&mut self.audit_trail, self.membership.name_of(self.me));
+        let (order, detail, outcome) = match order {
+            Admin::Reconfigure(next) => {
+                ("change", describe_change(&self.membership, next), "asked")
+            }
+            Admin::Vouch => ("vouch", me.to_string(), "asked"),
+            Admin::VouchForOnlyCopy => ("vouch", format!("{me} --only-copy"), "asked"),
+            Admin::VouchNeverReplaced => ("vouch", format!("{me} --never-replaced"), "asked"),
+            Admin::BackupFinished(detail) => (BACKUP, detail.clone(), "done"),
+            Admin::AskReplica(_) if !trail.copiers.contains(&asker.0) => {
+                trail.copiers.truncate(REMEMBERED_COPIERS - 1);
+                trail.copiers.push_front(asker.0);
+                ("copy", format!("open the files of {me}"), "done")
+            }
+            _ => return,
+        };
+        let record = (by, AuditRecord::new(self.wall_ms, order, detail, outcome));
+        trail.unanswered.extend((outcome == "asked").then(|| (asker, record.clone())));
+        trail.unsaved.push(record);
+    }
+
+    /// Records the outcome, if this response ends an order that has been recorded.
+    pub(crate) fn audit_answer(&mut self, conn: ConnId, response: &Response) {
+        let (tag, outcome) = match response {
+            Response::Done { tag, outcome: Ok(()) } => (tag, "done".into()),
+            Response::Done { tag, outcome: Err(why) } => (tag, format!("refused: {why}")),
+            Response::InDoubt { tag } => (tag, "in doubt".into()),
+            _ => return,
+        };
+        let trail = &mut self.audit_trail;
+        if let Some(asked) = trail.unanswered.remove(&(conn, *tag)) {
+            // An order that is answered at once needs only one record.
+            trail.unsaved.pop_if(|last| *last == asked);
+            trail
+                .unsaved
+                .push((asked.0, AuditRecord { time_ms: self.wall_ms, outcome, ..asked.1 }));
+        }
+    }
+}
+
+/// What differs between two memberships, for people.
+pub fn describe_change(now: &Membership, next: &Membership) -> String {
+    let mut parts = Vec::new();
+    parts.extend((next.format != now.format).then(|| format!("log format {}", next.format)));
+    for &setting in Setting::VARIANTS {
+        let value = next.settings.get(setting);
+        let describe = || format!("{setting} {}", setting.describe().unit.format(value));
+        parts.extend((value != now.settings.get(setting)).then(describe));
+    }
+    for (id, member) in next.nodes.iter().filter(|&(id, it)| now.nodes.get(id) != Some(it)) {
+        let verb = if now.nodes.contains_key(id) { "move" } else { "add" };
+        let place = format!("{} {}", member.address, member.zone);
+        parts.push(format!("{verb} {} at {}", member.name, place.trim_end()));
+    }
+    let removed = now.nodes.iter().filter(|(id, _)| !next.nodes.contains_key(id));
+    parts.extend(removed.map(|(_, member)| format!("remove {}", member.name)));
+    let grid = &next.grid;
+    if (&grid.columns, grid.write_quorum) != (&now.grid.columns, now.grid.write_quorum) {
+        let seated = Vec::from_iter(grid.acceptors().map(|node| next.name_of(node))).join(" ");
+        let (rows, columns, quorum) = (grid.rows(), grid.columns.len(), grid.write_quorum);
+        parts.push(format!("grid {rows}x{columns} of {seated}, write quorum {quorum}"));
+    }
+    if next.placement != now.placement {
+        let step = match next.placement.target {
+            Some(_) => "begin",
+            None if next.placement.map == now.placement.map => "cancel",
+            None => "finish",
+        };
+        parts.push(format!("{step} a move between shards"));
+    }
+    if parts.is_empty() {
+        parts.push("another change".into());
+    }
+    format!("epoch {}: {}", next.epoch, parts.join("; "))
+}
