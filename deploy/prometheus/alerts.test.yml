@@ -192,3 +192,67 @@ tests:
         exp_alerts:
           - exp_labels: {job: gridlog, node: bad, severity: warning}
             exp_annotations: {summary: "The votes on bad pile up, and will fill its disk."}
+
+  - name: Requests get their tenant's name if it is known
+    interval: 1m
+    input_series:
+      - {series: 'gridlog_requests_total{job="gridlog",node="a",tenant="1f",operation="stat",outcome="ok"}', values: 0+60x10}
+      - {series: 'gridlog_requests_total{job="gridlog",node="b",tenant="1f",operation="stat",outcome="ok"}', values: 0+60x10}
+      - {series: 'gridlog_requests_total{job="gridlog",node="b",tenant="other",operation="stat",outcome="ok"}', values: 0+60x10}
+      - {series: 'gridlog_client_certificate_expiry_seconds{job="gridlog-gateways",tenant="1f",name="shop"}', values: 9000000x10}
+    promql_expr_test:
+      - expr: job:gridlog_requests_total:rate5m
+        eval_time: 9m
+        exp_samples:
+          - {labels: 'job:gridlog_requests_total:rate5m{job="gridlog",tenant="1f",name="shop",operation="stat",outcome="ok"}', value: 2}
+          - {labels: 'job:gridlog_requests_total:rate5m{job="gridlog",tenant="other",operation="stat",outcome="ok"}', value: 1}
+
+  - name: BackupOld goes by the node that has heard of the latest
+    interval: 1m
+    input_series:
+      - {series: 'gridlog_last_backup_seconds{job="bad",node="a"}', values: -90000x70}
+      - {series: 'gridlog_last_backup_seconds{job="good",node="a"}', values: -90000x70}
+      - {series: 'gridlog_last_backup_seconds{job="good",node="b"}', values: -9000x70}
+    alert_rule_test:
+      - {alertname: GridlogBackupOld, eval_time: 4m}
+      - alertname: GridlogBackupOld
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {job: bad, severity: warning}
+            exp_annotations: {summary: "No backup has finished for over a day."}
+
+  - name: Certificates of gateways, and of clients that have shown no renewed one anywhere
+    interval: 1m
+    input_series:
+      - {series: 'gridlog_certificate_expiry_seconds{job="gridlog-gateways",instance="bad"}', values: 605400x30}
+      - {series: 'gridlog_certificate_expiry_seconds{job="gridlog-gateways",instance="good"}', values: 9000000x30}
+      - {series: 'gridlog_certificate_expiry_seconds{job="gridlog",instance="a",node="a"}', values: 605400x30}
+      - {series: 'gridlog_client_certificate_expiry_seconds{job="gridlog-gateways",instance="good",name="bad"}', values: 605400x30}
+      - {series: 'gridlog_client_certificate_expiry_seconds{job="gridlog-gateways",instance="good",name="renewed"}', values: 9000000x30}
+      - {series: 'gridlog_client_certificate_expiry_seconds{job="gridlog",instance="a",node="a",name="renewed"}', values: 605400x30}
+    alert_rule_test:
+      - {alertname: GridlogGatewayCertificateExpiring, eval_time: 4m}
+      - {alertname: GridlogClientCertificateExpiring, eval_time: 4m}
+      - alertname: GridlogGatewayCertificateExpiring
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: gridlog-gateways, instance: bad, severity: warning}
+            exp_annotations: {summary: "The certificate of the gateway at bad, or its authority, is about to expire."}
+      - alertname: GridlogClientCertificateExpiring
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: gridlog, name: bad, severity: warning}
+            exp_annotations: {summary: "The certificate of bad expires within a week, and no renewed one has been used."}
+
+  - name: UpgradeUnfinished begins to wait once a node serves a later format than the log's
+    interval: 1m
+    input_series:
+      - {series: 'gridlog_build_info{job="bad",node="a",newest_format="4"}', values: 1x10}
+      - {series: 'gridlog_build_info{job="bad",node="b",newest_format="5"}', values: 1x10}
+      - {series: 'gridlog_log_format{job="bad",node="b"}', values: 4x10}
+      - {series: 'gridlog_build_info{job="good",node="a",newest_format="5"}', values: 1x10}
+      - {series: 'gridlog_log_format{job="good",node="a"}', values: 5x10}
+    promql_expr_test:
+      - expr: count by (job) (ALERTS{alertname="GridlogUpgradeUnfinished"})
+        eval_time: 5m
+        exp_samples: [{labels: '{job="bad"}', value: 1}]

@@ -87,3 +87,48 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The votes on {{ $labels.node }} pile up, and will fill its disk."
+
+  # Chores that are overdue.
+  - name: gridlog-upkeep
+    rules:
+      - alert: GridlogBackupOld
+        expr: time() - max by (job) (gridlog_last_backup_seconds) > 25 * 3600
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "No backup has finished for over a day."
+
+      # A gateway has no `node` label. The certificates of nodes are among the troubles above.
+      - alert: GridlogGatewayCertificateExpiring
+        expr: >-
+          gridlog_certificate_expiry_seconds{node=""} - time() < 7 * 86400
+          or gridlog_authority_expiry_seconds{node=""} - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of the gateway at {{ $labels.instance }}, or its authority, is about to expire."
+
+      - alert: GridlogClientCertificateExpiring
+        expr: >-
+          max by (job, name) (label_replace(gridlog_client_certificate_expiry_seconds, "job", "$1", "job", "(.*)-gateways"))
+          - time() < 7 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.name }} expires within a week, and no renewed one has been used."
+
+      - alert: GridlogUpgradeUnfinished
+        expr: >-
+          count by (job) (count by (job, newest_format) (gridlog_build_info{node!=""})
+          unless count_values by (job) ("newest_format", gridlog_log_format))
+        for: 7d
+        labels: {severity: warning}
+        annotations:
+          summary: "Some nodes have had a newer release for a week. Upgrade the rest, and run `gridlog upgrade finish`."
+
+  - name: gridlog-tenants
+    rules:
+      # Replicas know a tenant only by a hash, and this adds its name where that is known.
+      - record: job:gridlog_requests_total:rate5m
+        expr: >-
+          sum by (job, tenant, operation, outcome) (rate(gridlog_requests_total[5m]))
+          * on (tenant) group_left (name) group by (tenant, name) (gridlog_client_certificate_expiry_seconds)
+          or ignoring (name) sum by (job, tenant, operation, outcome) (rate(gridlog_requests_total[5m]))

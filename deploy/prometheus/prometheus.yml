@@ -11,3 +11,6 @@ scrape_configs:
     metrics_path: /cluster/metrics
     file_sd_configs:
       - files: [health-targets.json]
+  - job_name: gridlog-gateways
+    file_sd_configs:
+      - files: [gateway-targets.json]
