@@ -27,7 +27,7 @@ use crate::table::some_of;
 
 pub const POLL: Duration = Duration::from_millis(100);
 /// After a change, a new leader takes a moment to learn who is up, and refuses more until it has.
-const SETTLING: Duration = Duration::from_secs(3);
+pub const SETTLING: Duration = Duration::from_secs(3);
 const LEADERLESS: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]

@@ -1,9 +1,10 @@
 use anyhow::{bail, ensure};
 use gridlog_log_client::admin::{NodeReport, Survey};
 use gridlog_protocol::{LogFormat, Membership};
+use tokio::time::{Instant, sleep};
 
 use crate::common::{ConfigPath, block_on, say};
-use crate::operator::{Operator, Patience};
+use crate::operator::{Operator, POLL, Patience, SETTLING};
 use crate::table::some_of;
 
 /// End an upgrade, once every node runs the new release
@@ -30,7 +31,12 @@ pub fn run(
 ) -> anyhow::Result<()> {
     let operator = Operator::new(config, patience)?;
     block_on(async {
-        let (survey, _) = operator.survey().await?;
+        let (mut survey, began) = (operator.survey().await?.0, Instant::now());
+        // Among many nodes, one is often too busy to answer in time.
+        while survey.up().count() < survey.nodes.len() && began.elapsed() < SETTLING {
+            sleep(POLL).await;
+            survey = operator.survey().await?.0;
+        }
         let raise = |next: &mut Membership| raise(next, LogFormat::LATEST, &survey);
         Ok(say!("the log is in format {}", operator.change(raise).await?.format)?)
     })
