@@ -14,8 +14,7 @@
 //!
 //! Every lane counts every partition's commands, from the log alone, so all decide alike.
 
-use std::collections::BTreeMap;
-
+use gridlog_machine::checked::{Checked, CheckedMap};
 use gridlog_protocol::log_format::{
     BULK_BYTES, BULK_INTERVAL_MS, BULK_INTERVALS_TO_THE_LIMIT, BULK_LIGHT_USERS,
     BULK_RESERVE_DIVISOR, GROWTH_PER_POSITION_BYTES, LEAST_BULK_INTERVAL_BYTES,
@@ -29,13 +28,13 @@ use serde::{Deserialize, Serialize};
 /// What one shard has admitted lately.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct BulkLimiter {
-    interval: u64,
+    interval: Checked<u64>,
     /// Those that owe anything, or that asked in this interval or the one before.
-    accounts: BTreeMap<PartitionId, Account>,
+    accounts: CheckedMap<PartitionId, Account>,
     /// The debt of the whole shard, of which each interval repays one budget.
-    debt_bytes: u64,
+    debt_bytes: Checked<u64>,
     /// How much of that came from the reserve in this interval.
-    reserve_used_bytes: u64,
+    reserve_used_bytes: Checked<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,33 +100,41 @@ impl BulkLimiter {
         !self.admit(account, growth_bytes, budget)
     }
 
+    pub fn is_intact(&self) -> bool {
+        let BulkLimiter { interval, accounts, debt_bytes, reserve_used_bytes } = self;
+        accounts.is_intact()
+            && [interval, debt_bytes, reserve_used_bytes].into_iter().all(Checked::is_intact)
+    }
+
     fn admit(&mut self, id: PartitionId, growth: u64, budget: u64) -> bool {
         // No transaction adds this much, and a vote that says so must not overflow the sums.
         let growth = growth.min(u32::MAX.into());
         let sharers = self.accounts.len() + usize::from(!self.accounts.contains_key(&id));
-        let account = self.accounts.entry(id).or_default();
-        account.asked_in_interval = self.interval;
-        if self.debt_bytes >= budget || account.debt_bytes >= budget / sharers as u64 {
+        let mut account = self.accounts.get_or_insert_with(id, Account::default);
+        account.asked_in_interval = *self.interval;
+        if *self.debt_bytes >= budget || account.debt_bytes >= budget / sharers as u64 {
             let reserve = budget / BULK_RESERVE_DIVISOR;
             let is_light = account.debt_bytes + growth <= reserve / BULK_LIGHT_USERS;
-            if !is_light || self.reserve_used_bytes + growth > reserve {
+            if !is_light || *self.reserve_used_bytes + growth > reserve {
                 return false;
             }
-            self.reserve_used_bytes += growth;
+            *self.reserve_used_bytes.edit() += growth;
         }
         account.debt_bytes += growth;
-        self.debt_bytes += growth;
+        *self.debt_bytes.edit() += growth;
         true
     }
 
     /// Repays the intervals that have passed.
     fn repay(&mut self, interval: u64, budget: u64) {
-        let passed = interval.saturating_sub(std::mem::replace(&mut self.interval, interval));
+        let passed =
+            interval.saturating_sub(std::mem::replace(&mut self.interval.edit(), interval));
         if passed == 0 {
             return;
         }
         let repaid = budget.saturating_mul(passed);
-        (self.debt_bytes, self.reserve_used_bytes) = (self.debt_bytes.saturating_sub(repaid), 0);
+        self.debt_bytes.set(self.debt_bytes.saturating_sub(repaid));
+        self.reserve_used_bytes.set(0);
         let share = repaid / self.accounts.len().max(1) as u64;
         self.accounts.retain(|_, account| {
             account.debt_bytes = account.debt_bytes.saturating_sub(share);
@@ -157,6 +164,12 @@ pub(crate) fn growth_bytes(command: &[u8], width: u32) -> u64 {
 mod tests {
     use super::*;
 
+    impl BulkLimiter {
+        pub fn spoil(&mut self) {
+            *self.debt_bytes.spoil() ^= 4;
+        }
+    }
+
     const BUDGET: u64 = 4 << 20;
     /// About what the largest import counts as.
     const LARGE: u64 = 1_200_000;
@@ -171,7 +184,7 @@ mod tests {
                     admitted[usize::from(id)] += LARGE;
                 }
             }
-            assert!(limiter.debt_bytes <= BUDGET + BUDGET / BULK_RESERVE_DIVISOR + LARGE);
+            assert!(*limiter.debt_bytes <= BUDGET + BUDGET / BULK_RESERVE_DIVISOR + LARGE);
         }
         admitted
     }

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use gridlog_machine::checked::CheckedMap;
 use gridlog_protocol::log_format::{LARGEST_COUNTED_LIMIT_BYTES, VOTE_GROWTH_DIVISOR};
 use gridlog_protocol::memory::{MemoryReport, Restriction, ShardMemory};
 use gridlog_protocol::wire::frontend::{NO_FLOOR, Refusal};
@@ -42,7 +43,7 @@ pub struct GlobalState {
     pub(crate) gained_at: Slot,
     pub(crate) lost_at: Slot,
     /// Every shard that exists, and what its replicas have reported of their memory.
-    pub(crate) memory: BTreeMap<ShardId, ShardMemory>,
+    pub(crate) memory: CheckedMap<ShardId, ShardMemory>,
     pub(crate) bulk: BulkLimiter,
     /// Counts the commands for moving partitions. Two shards run those and must decide alike, so
     /// neither can use its own limiter.
@@ -122,6 +123,20 @@ impl Era {
         if let Era::Release01(replay) = self { Some(replay) } else { None }
     }
 
+    /// The fields that keep no checksum of their own.
+    pub fn counters(&self) -> impl Serialize {
+        let since = if let Era::Numbered(era) = self { Some(era.since) } else { None };
+        (self.format(), since, self.transaction_limits().map(|limits| limits.restricted_at))
+    }
+
+    fn transaction_limits(&self) -> Option<&TransactionLimits> {
+        match self {
+            Era::Release01(_) | Era::Format2 => None,
+            Era::Format3(limits) => Some(limits),
+            Era::Numbered(era) => Some(&era.limits),
+        }
+    }
+
     fn limits(&mut self) -> Option<&mut TransactionLimits> {
         match self {
             Era::Release01(_) | Era::Format2 => None,
@@ -149,7 +164,7 @@ impl GlobalState {
             placed_at: Slot::default(),
             gained_at: Slot::default(),
             lost_at: Slot::default(),
-            memory: memory_under(first, BTreeMap::new()),
+            memory: memory_under(first, CheckedMap::default()),
             bulk: BulkLimiter::default(),
             moving_bulk: BulkLimiter::default(),
             next_position: Position(1),
@@ -334,16 +349,21 @@ impl GlobalState {
     /// has counted. And the two shards of a move must begin with the same ledger.
     fn forget_footprints(&mut self) {
         if let Some(limits) = self.era.limits() {
-            limits.footprints = Footprints::default();
+            limits.footprints.clear();
         }
     }
 
     pub(crate) fn footprints(&self) -> Option<&Footprints> {
-        match &self.era {
-            Era::Release01(_) | Era::Format2 => None,
-            Era::Format3(limits) => Some(&limits.footprints),
-            Era::Numbered(era) => Some(&era.limits.footprints),
-        }
+        self.era.transaction_limits().map(|limits| &limits.footprints)
+    }
+
+    /// Whether the limiters and the memory reports match their checksums.
+    pub(crate) fn has_intact_limiters(&self) -> bool {
+        let limits = self.era.transaction_limits();
+        self.memory.is_intact()
+            && self.bulk.is_intact()
+            && self.moving_bulk.is_intact()
+            && limits.is_none_or(|it| it.footprints.are_intact() && it.growth.is_intact())
     }
 
     /// See [`Footprints::admit`]. Every lane must call it, whether or not it runs a participant.
@@ -480,7 +500,7 @@ impl GlobalState {
     pub(crate) fn apply_memory_report(&mut self, encoded: &[u8]) {
         let now_ms = self.log_ms();
         if let Ok(report) = codec::decode::<MemoryReport>(encoded)
-            && let Some(memory) = self.memory.get_mut(&report.shard)
+            && let Some(mut memory) = self.memory.get_mut(&report.shard)
         {
             let before = memory.in_force().clone();
             memory.apply(report, now_ms);
@@ -493,7 +513,9 @@ impl GlobalState {
     }
 
     pub(crate) fn apply_memory_of_release_0_1(&mut self, shard: ShardId, has_free_memory: bool) {
-        self.memory.entry(shard).and_modify(|memory| memory.set_as_in_release_0_1(has_free_memory));
+        if let Some(mut memory) = self.memory.get_mut(&shard) {
+            memory.set_as_in_release_0_1(has_free_memory);
+        }
     }
 
     #[inline]
@@ -530,12 +552,14 @@ fn counted_limit_bytes<'a>(shards: impl IntoIterator<Item = &'a ShardMemory>) ->
 /// Carries the reports in `before` over to the shards and replicas of a membership.
 fn memory_under(
     membership: &Membership,
-    mut before: BTreeMap<ShardId, ShardMemory>,
-) -> BTreeMap<ShardId, ShardMemory> {
+    mut before: CheckedMap<ShardId, ShardMemory>,
+) -> CheckedMap<ShardId, ShardMemory> {
     let carry_over = |shard| {
         let mut memory = before.remove(&shard).unwrap_or_default();
         memory.set_replicas(membership.replicas_of(shard));
         (shard, memory)
     };
-    membership.shards().into_iter().map(carry_over).collect()
+    let after = BTreeMap::from_iter(membership.shards().into_iter().map(carry_over));
+    before.clear();
+    after.into()
 }

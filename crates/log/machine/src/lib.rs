@@ -6,6 +6,7 @@
 
 pub mod alteration;
 pub mod cache;
+pub mod checked;
 pub mod codec;
 pub mod feed;
 mod ids;

@@ -1,8 +1,8 @@
 //! Which topics have their changes recorded, and since when.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use gridlog_machine::checked::CheckedMap;
 use gridlog_protocol::wire::feed::{LINGER, Scope};
 use gridlog_protocol::{PartitionId, Position};
 use serde::{Deserialize, Serialize};
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 /// The active watches, which are part of the global state. A watch expires unless a log record
 /// renews it. A clone shares their memory.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Watches(Arc<BTreeMap<Scope, Watch>>);
+pub(crate) struct Watches(Arc<CheckedMap<Scope, Watch>>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Watch {
@@ -33,6 +33,10 @@ impl Watches {
         }
     }
 
+    pub fn are_intact(&self) -> bool {
+        self.0.is_intact()
+    }
+
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
@@ -49,5 +53,12 @@ impl Watches {
             .iter()
             .filter_map(|scope| Some(self.0.get(scope)?.after))
             .min()
+    }
+}
+
+#[cfg(test)]
+impl Watches {
+    pub fn spoil(&mut self) {
+        Arc::make_mut(&mut self.0).spoil().values_mut().for_each(|watch| watch.after.0 ^= 4);
     }
 }

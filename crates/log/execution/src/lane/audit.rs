@@ -1,7 +1,8 @@
 //! Finds changes that bad memory has made to the global state, which no state hash covers.
 //!
-//! The session table keeps its own checksum. The lane keeps one of the placement, and one of the
-//! counters and settings. It renews the second after each run of slots, and checks it before the next.
+//! The session table, the watches and the limiters keep their own checksums. The lane keeps one of the
+//! placement, and one of the counters and settings. It renews the second after each run of slots, and
+//! checks it before the next.
 
 use gridlog_protocol::{StateMachine, alteration, codec};
 use serde::Serialize;
@@ -30,7 +31,8 @@ fn sum(value: &impl Serialize, buffer: &mut Vec<u8>) -> u64 {
 
 fn counters(it: &GlobalState, buffer: &mut Vec<u8>) -> u64 {
     let membership = (it.log, it.epoch, it.settings, it.placed_at, it.gained_at, it.lost_at);
-    sum(&(membership, it.slot, it.next_position, it.clock, it.wall_ms, it.log_digest), buffer)
+    let progress = (it.slot, it.next_position, it.clock, it.wall_ms, it.log_digest);
+    sum(&(membership, progress, it.era.counters(), it.submitter), buffer)
 }
 
 impl<S: StateMachine> Lane<S> {
@@ -45,12 +47,14 @@ impl<S: StateMachine> Lane<S> {
         global
     }
 
-    /// [Reports](alteration) if the session table has been altered. The table decides which commands
-    /// run and which results are kept, so no snapshot is sound unless it passes afterwards.
+    /// [Reports](alteration) if the session table, the watches or the limiters have been altered. They
+    /// decide which commands run and what is kept of them, so no snapshot is sound unless they pass
+    /// afterwards.
     pub fn check_sessions(&self) {
         if !self.global.sessions.match_checksum() {
             alteration::report("the session table does not match its checksum");
         }
+        self.global.audit_watches_and_limiters().unwrap_or_else(alteration::report);
     }
 
     pub(super) fn check_counters(&mut self) {
@@ -69,22 +73,29 @@ impl<S: StateMachine> Lane<S> {
 }
 
 impl GlobalState {
-    /// Checks the session table, and that `encoded` loads as this state. It visits every session, so
-    /// call it on a clone.
+    /// Checks the parts that keep their own checksums, and that `encoded` loads as this state. It visits
+    /// every session, so call it on a clone.
     pub fn audit(&self, encoded: &[u8]) -> Result<(), &'static str> {
         if !self.sessions.is_intact() {
             return Err("the session table does not match its checksum");
         }
+        self.audit_watches_and_limiters()?;
         let loads = codec::decode::<GlobalState>(encoded).is_ok_and(|loaded| loaded == *self);
         if loads { Ok(()) } else { Err("the global state could not be loaded") }
+    }
+
+    fn audit_watches_and_limiters(&self) -> Result<(), &'static str> {
+        let are_intact = self.watches.are_intact() && self.has_intact_limiters();
+        if are_intact { Ok(()) } else { Err("a watch or a limiter does not match its checksum") }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use gridlog_kv::Store;
+    use gridlog_protocol::wire::feed::Scope;
     use gridlog_protocol::wire::value::{Body, Stamp, Value};
-    use gridlog_protocol::{NodeId, Placement, ShardId, Slot};
+    use gridlog_protocol::{NodeId, Placement, Position, ShardId, Slot};
 
     use super::*;
     use crate::{LaneConfig, Output};
@@ -126,5 +137,30 @@ mod tests {
         lane.global.placement = Placement::even(7);
         lane.checked_global();
         assert!(alteration::take().is_some());
+    }
+
+    #[test]
+    fn an_altered_watch_or_limiter_stops_a_checkpoints_files_and_its_manifest() {
+        let alterations: [fn(&mut GlobalState); 4] = [
+            |it| it.watches.spoil(),
+            |it| it.bulk.spoil(),
+            |it| it.moving_bulk.spoil(),
+            |it| it.memory.spoil().clear(),
+        ];
+        for (index, alter) in alterations.into_iter().enumerate() {
+            let mut lane = lane();
+            lane.global.watches.renew(Scope::All, Position(0), 0);
+            let findings = |lane: &Lane<Store>| {
+                lane.check_sessions();
+                [
+                    alteration::take().is_some(),
+                    lane.global.audit(&codec::encode(&lane.global)).is_err(),
+                ]
+            };
+            assert_eq!(findings(&lane), [false; 2]);
+            alter(&mut lane.global);
+            apply(&mut lane, 1);
+            assert_eq!(findings(&lane), [true; 2], "alteration {index}");
+        }
     }
 }

@@ -10,6 +10,7 @@ pub(crate) mod vacancy;
 
 use std::collections::HashSet;
 
+use gridlog_machine::checked::Checked;
 use gridlog_protocol::wire::frontend::NO_FLOOR;
 use gridlog_protocol::wire::value::ReplyTo;
 use gridlog_protocol::{
@@ -62,7 +63,7 @@ pub(crate) struct Ledger {
     pub queue: Option<Box<LockQueue>>,
     pub outbox: Outbox,
     /// How much log time its recent votes have taken to be logged.
-    pub trip_ms: u64,
+    pub trip_ms: Checked<u64>,
     pub changes: ChangesByTopic,
     /// Is present only during a restore, and is never saved.
     pub release_0_1: Option<Box<release_0_1::Queue>>,

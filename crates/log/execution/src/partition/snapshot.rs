@@ -98,7 +98,7 @@ impl<S: StateMachine> Snapshot<S> {
         self.partition.size_bytes()
     }
 
-    /// Checks the state machine, the stored results and the recorded changes against their digests.
+    /// Checks the state machine and the ledger against their digests and checksums.
     pub fn audit(&self) -> Result<(), String> {
         let Partition { machine, ledger, .. } = &self.partition;
         if !ledger.results.are_intact() {
@@ -106,6 +106,12 @@ impl<S: StateMachine> Snapshot<S> {
         }
         if !ledger.changes.values().all(Changes::is_intact) {
             return Err("its recorded changes do not match their checksum".into());
+        }
+        if !ledger.queue.as_deref().is_none_or(LockQueue::is_intact) {
+            return Err("its open transactions do not match their checksums".into());
+        }
+        if !ledger.outbox.is_intact() || !ledger.trip_ms.is_intact() {
+            return Err("its unconfirmed records or counters do not match their checksums".into());
         }
         let queued = || self.partition.queued().cloned().collect();
         if ledger.queue.is_some() && LockQueue::restore::<S>(queued()).is_none() {
@@ -227,7 +233,8 @@ impl SnapshotHeader {
 
     /// Reads the state machine that follows the header.
     pub fn read_state<S: StateMachine>(self, from: &mut dyn BufRead) -> io::Result<Snapshot<S>> {
-        let SnapshotHeader { log, id, restored, mut ledger, queued } = self;
+        let SnapshotHeader { log, id, restored, mut ledger, mut queued } = self;
+        queued.iter_mut().for_each(Queued::recount);
         ledger.changes.values_mut().for_each(Changes::recount);
         if !queued.is_empty() {
             let queue = LockQueue::restore::<S>(queued);
@@ -273,6 +280,18 @@ mod tests {
             assert_eq!(snapshot.audit(), Ok(()));
             alter(&mut snapshot.partition.ledger);
             assert!(snapshot.audit().is_err(), "alteration {index}");
+        }
+    }
+
+    #[test]
+    fn an_altered_counter_is_not_written() {
+        let alterations: [fn(&mut Ledger); 2] =
+            [|it| it.outbox.spoil(), |it| *it.trip_ms.spoil() ^= 4];
+        for alter in alterations {
+            let mut written = snapshot();
+            alter(&mut written.partition.ledger);
+            let error = written.write_audited(&mut io::sink()).unwrap_err();
+            assert!(error.downcast::<Altered>().is_ok());
         }
     }
 

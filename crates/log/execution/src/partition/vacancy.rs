@@ -7,6 +7,7 @@
 //! Invariant: a partition behaves the same whether or not it has been freed and made again. So
 //! replicas may free partitions at different times.
 
+use gridlog_machine::checked::Checked;
 use gridlog_protocol::{PartitionId, Slot, StateMachine};
 
 use super::{Ledger, Partition, Point};
@@ -20,8 +21,8 @@ pub const PARTITION_BYTES: u64 = 1400;
 pub struct Vacancy {
     pub(crate) changed: Slot,
     pub(crate) restored: Point,
-    trip_ms: u64,
-    next_message: u64,
+    trip_ms: Checked<u64>,
+    next_message: Checked<u64>,
 }
 
 impl Vacancy {
@@ -32,7 +33,7 @@ impl Vacancy {
 
     pub(crate) fn into_partition<S: StateMachine>(self, id: PartitionId) -> Partition<S> {
         let Vacancy { changed, restored, trip_ms, next_message } = self;
-        let outbox = Outbox::numbering_from(next_message);
+        let outbox = Outbox::numbering_from(*next_message.checked());
         let ledger = Ledger { trip_ms, outbox, ..Ledger::default() };
         Partition { changed, ..Partition::restored(id, S::new(id), ledger, restored) }
     }
@@ -49,7 +50,7 @@ impl<S: StateMachine> Partition<S> {
             && release_0_1.is_none()
             && self.has_new_machine();
         let Partition { changed, restored, .. } = *self;
-        let (trip_ms, next_message) = (*trip_ms, outbox.next_number());
+        let (trip_ms, next_message) = (*trip_ms, Checked::new(outbox.next_number()));
         is_empty.then_some(Vacancy { changed, restored, trip_ms, next_message })
     }
 

@@ -68,7 +68,8 @@ impl GlobalState {
                 .has_free_memory
                 .into_iter()
                 .map(|(shard, it)| (shard, memory(it)))
-                .collect(),
+                .collect::<BTreeMap<_, _>>()
+                .into(),
             bulk: Default::default(),
             moving_bulk: Default::default(),
             next_position: self.next_position,

@@ -189,7 +189,7 @@ impl Queued {
         match &self.stage {
             _ if has_timed_out || self.wants_abort => Some(self.abort_record()),
             Stage::Cast { vote, at } if at.slot <= through => {
-                Some(self.vote_record::<S>(vote, at.log_ms))
+                Some(self.vote_record::<S>(vote.checked(), at.log_ms))
             }
             _ => None,
         }

@@ -19,6 +19,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gridlog_machine::Participants;
+use gridlog_machine::checked::CheckedMap;
 use gridlog_protocol::log_format::{
     FOOTPRINT_ALLOWANCE_DIVISOR, FOOTPRINT_ALLOWANCE_TRIPS, FOOTPRINT_POOL_DIVISOR,
     LARGE_FOOTPRINT_BYTES, LEAST_FOOTPRINT_POOL_BYTES, MAX_OVERSIZE_FOOTPRINT_BYTES,
@@ -40,8 +41,8 @@ pub(crate) type Pair = [ShardId; 2];
 /// present placement.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Footprints {
-    pools: BTreeMap<Pair, Pool>,
-    undecided: BTreeMap<Position, Undecided>,
+    pools: CheckedMap<Pair, Pool>,
+    undecided: CheckedMap<Position, Undecided>,
 }
 
 /// A transaction, as it is logged.
@@ -126,7 +127,7 @@ impl Footprints {
         }
         let (mut admission, mut charges) = (Admission::default(), Vec::new());
         for (pair, count) in counts {
-            let pool = self.pools.entry(pair).or_insert_with(|| Pool::new(pair, placement));
+            let mut pool = self.pools.get_or_insert_with(pair, || Pool::new(pair, placement));
             // The extra bytes may make a transaction run alone, but must not keep it from ever running.
             let with_extra = count * (each + extra_bytes as u64);
             let bytes = with_extra.min(pool.most_oversize_bytes()).max(count * each);
@@ -155,7 +156,7 @@ impl Footprints {
     pub fn on_abort(&mut self, transaction: Position, now_ms: u64) {
         let Some(ended) = self.undecided.remove(&transaction) else { return };
         for (pair, bytes) in ended.charges {
-            let pool = self.pools.get_mut(&pair).expect("it was charged");
+            let mut pool = self.pools.get_mut(&pair).expect("it was charged");
             if !pool.oversize.give_back(transaction, now_ms - ended.log_ms) {
                 pool.give_back(ended.tenant, bytes);
             }
@@ -166,6 +167,15 @@ impl Footprints {
     /// The abort that takes a transaction out of the ledger, if it is there.
     pub fn release(&self, transaction: Position) -> Option<Submission> {
         self.undecided.get(&transaction).map(|it| Submission::abort(&it.participants, transaction))
+    }
+
+    pub fn are_intact(&self) -> bool {
+        self.pools.is_intact() && self.undecided.is_intact()
+    }
+
+    pub fn clear(&mut self) {
+        self.pools.clear();
+        self.undecided.clear();
     }
 
     pub fn is_empty(&self) -> bool {

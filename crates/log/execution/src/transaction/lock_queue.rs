@@ -13,7 +13,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use gridlog_machine::{KeyRange, Locks};
+use gridlog_machine::{KeyRange, Locks, alteration};
 use gridlog_protocol::log_format::{
     LONGEST_EXPECTED_WAIT_MS, LONGEST_JOINED_WAIT_MS, QUEUED_LOCK_BYTES,
 };
@@ -53,6 +53,8 @@ struct Entry {
     queued: Queued,
     locks: SmallVec<[Interval; 2]>,
     watched: Option<Position>,
+    /// A running sum, which equals [`Entry::checksum_of`] the command.
+    checksum: u64,
 }
 
 impl LockQueue {
@@ -84,6 +86,11 @@ impl LockQueue {
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
+    }
+
+    /// Whether each command and its votes match their checksums.
+    pub fn is_intact(&self) -> bool {
+        self.entries.values().all(|entry| entry.is_intact() && entry.queued.has_intact_votes())
     }
 
     /// The commands, in log order.
@@ -139,7 +146,8 @@ impl LockQueue {
     /// Adds the newest command. If it is blocked, the caller must ask whether it
     /// [is free](Self::is_free).
     pub fn push(&mut self, queued: Queued, locks: &Locks) {
-        let entry = Box::new(Entry { queued, locks: disjoint(locks), watched: None });
+        let checksum = Entry::checksum_of(&queued);
+        let entry = Box::new(Entry { queued, locks: disjoint(locks), watched: None, checksum });
         let arrival = &entry.queued.arrival;
         self.shares.add(arrival.tenant, entry.size_bytes());
         if entry.queued.is_first() {
@@ -171,7 +179,8 @@ impl LockQueue {
     /// Grants the locks of a blocked command that is free.
     pub fn unblock(&mut self, position: Position) {
         let entry = self.entries.get_mut(&position).expect("it is queued");
-        entry.queued.stage = Stage::Asked;
+        entry.check();
+        entry.change(|queued| queued.stage = Stage::Asked);
         if entry.queued.kind == Kind::Transaction {
             entry.remove_from(&mut self.blocked);
             entry.grant(&mut self.granted);
@@ -184,16 +193,17 @@ impl LockQueue {
         position: Position,
         change: impl FnOnce(&mut Queued) -> T,
     ) -> Option<T> {
-        let queued = &mut self.entries.get_mut(&position)?.queued;
-        let old_bytes = queued.size_bytes();
-        let outcome = change(queued);
-        self.shares.resize(queued.arrival.tenant, old_bytes, queued.size_bytes());
+        let entry = self.entries.get_mut(&position)?;
+        let old_bytes = entry.queued.size_bytes();
+        let outcome = entry.change(change);
+        self.shares.resize(entry.queued.arrival.tenant, old_bytes, entry.queued.size_bytes());
         Some(outcome)
     }
 
     /// Takes a command out, and releases its locks and its number.
     pub fn remove(&mut self, position: Position) -> Option<Queued> {
         let entry = self.entries.remove(&position)?;
+        entry.check();
         let arrival = &entry.queued.arrival;
         self.shares.remove(arrival.tenant, entry.size_bytes());
         if entry.queued.is_first() {
@@ -264,6 +274,27 @@ impl LockQueue {
 }
 
 impl Entry {
+    fn checksum_of(queued: &Queued) -> u64 {
+        queued.checksum_of_command().wrapping_add(queued.checksum_of_progress())
+    }
+
+    fn is_intact(&self) -> bool {
+        self.checksum == Entry::checksum_of(&self.queued)
+    }
+
+    fn check(&self) {
+        if !self.is_intact() {
+            alteration::report("a command in a lock queue does not match its checksum");
+        }
+    }
+
+    fn change<T>(&mut self, change: impl FnOnce(&mut Queued) -> T) -> T {
+        let rest = self.checksum.wrapping_sub(self.queued.checksum_of_progress());
+        let outcome = change(&mut self.queued);
+        self.checksum = rest.wrapping_add(self.queued.checksum_of_progress());
+        outcome
+    }
+
     fn owner(&self) -> Owner {
         Owner { position: self.queued.position(), log_ms: self.queued.arrival.at.log_ms }
     }
@@ -283,5 +314,95 @@ impl Entry {
     fn size_bytes(&self) -> usize {
         let locks = self.locks.iter().map(|lock| QUEUED_LOCK_BYTES + lock.key_bytes());
         self.queued.size_bytes() + locks.sum::<usize>()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use gridlog_kv::Store;
+    use gridlog_machine::checked::Checked;
+    use gridlog_protocol::wire::value::ReplyTo;
+    use gridlog_protocol::{ConnId, Moment, NodeId, PartitionId, Tag};
+
+    use super::*;
+    use crate::Snapshot;
+    use crate::partition::{Ledger, Partition, Point};
+    use crate::session::window::ResultLimit;
+    use crate::transaction::votes::LoggedVotes;
+
+    const ID: PartitionId = PartitionId(1);
+    const AT: Position = Position(5);
+
+    /// It has one transaction. This partition has cast its vote, and the other's has been logged.
+    fn queue() -> LockQueue {
+        let arrival = Arrival {
+            slot: Default::default(),
+            at: Moment::new(AT, 1, 0, 0),
+            client: ClientId(1),
+            tenant: Principal(0),
+            seq: Seq(1),
+            floor: Seq(1),
+            responder: NodeId(0),
+            reply_to: ReplyTo { unbatcher: NodeId(0), conn: ConnId(0), tag: Tag(0) },
+            watched: false,
+            result_limit: ResultLimit::Count,
+        };
+        let participants = [ID, PartitionId(2)].into();
+        let queued = Queued::new(arrival, [1, 2].into(), Kind::Transaction, &participants, ID);
+        let (mut queue, vote) = (LockQueue::default(), Checked::new(Bytes::from_static(b"yes")));
+        queue.push(queued, &Locks::default());
+        queue.unblock(AT);
+        queue.update(AT, |it| it.stage = Stage::Cast { vote, at: Point::default() });
+        log_vote(&mut queue, 1);
+        queue
+    }
+
+    fn log_vote(queue: &mut LockQueue, voter: u16) {
+        queue.update(AT, |it| {
+            it.add_votes::<Store>(&LoggedVotes::one(voter, 0, b"yes"), Position(9))
+        });
+    }
+
+    fn snapshot(queue: &LockQueue) -> Snapshot<Store> {
+        let ledger = Ledger { queue: Some(Box::new(queue.clone())), ..Ledger::default() };
+        let now = Point::default();
+        Snapshot::of(&Partition::restored(ID, Store::new(ID), ledger, now), now, None)
+    }
+
+    /// Whether an audit finds an alteration, and whether the end of the transaction reports one.
+    fn findings(alter: fn(&mut Queued)) -> [bool; 2] {
+        let mut queue = queue();
+        alter(&mut queue.entries.get_mut(&AT).unwrap().queued);
+        let fails_audit = snapshot(&queue).audit().is_err();
+        log_vote(&mut queue, 0);
+        queue.remove(AT);
+        [fails_audit, alteration::take().is_some()]
+    }
+
+    #[test]
+    fn an_altered_transaction_fails_an_audit_and_is_reported_when_it_ends() {
+        assert_eq!(findings(|_| {}), [false; 2]);
+        assert_eq!(findings(|it| it.command = [1, 3].into()), [true; 2]);
+        assert_eq!(findings(|it| it.arrival.seq.0 ^= 4), [true; 2]);
+        assert_eq!(findings(|it| it.wants_abort = true), [true; 2]);
+        assert_eq!(findings(Queued::spoil_votes), [true; 2]);
+    }
+
+    /// The tally uses the copy of the vote that the log delivers, so the outcome is sound.
+    #[test]
+    fn an_altered_vote_that_has_yet_to_be_logged_fails_an_audit() {
+        let alter = |it: &mut Queued| {
+            let Stage::Cast { vote, .. } = &mut it.stage else { unreachable!() };
+            *vote.spoil() = Bytes::from_static(b"yer");
+        };
+        assert_eq!(findings(alter), [true, false]);
+    }
+
+    #[test]
+    fn a_transaction_that_has_been_read_back_passes_its_audit() {
+        let mut bytes = Vec::new();
+        snapshot(&queue()).write_to(&mut bytes).unwrap();
+        assert_eq!(Snapshot::<Store>::read_from(&mut &bytes[..]).unwrap().audit(), Ok(()));
     }
 }

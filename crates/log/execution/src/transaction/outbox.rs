@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use gridlog_machine::checked::{Checked, CheckedMap};
 use gridlog_machine::{MAX_PARTICIPANTS, MAX_VOTE_BYTES, Message, Participants, Payload};
 use gridlog_protocol::wire::addressed::{Addressed, FirstVote, PartlyPrivateVote};
 use gridlog_protocol::wire::builder::{BatchBuilder, MAX_COPIES_BYTES};
@@ -80,11 +81,11 @@ pub struct VoteCharge {
 /// Invariant: `abort_bytes` is the size of `aborts`, and no message's number is ever used again.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Outbox {
-    messages: BTreeMap<u64, (Slot, Submission)>,
-    next_number: u64,
+    messages: CheckedMap<u64, (Slot, Submission)>,
+    next_number: Checked<u64>,
     /// For the transactions that this partition has refused, and has no other trace of.
-    aborts: BTreeMap<Position, (Slot, Submission)>,
-    abort_bytes: u64,
+    aborts: CheckedMap<Position, (Slot, Submission)>,
+    abort_bytes: Checked<u64>,
 }
 
 impl Submission {
@@ -277,11 +278,11 @@ impl Submission {
 
 impl Outbox {
     pub fn numbering_from(next_number: u64) -> Outbox {
-        Outbox { next_number, ..Outbox::default() }
+        Outbox { next_number: Checked::new(next_number), ..Outbox::default() }
     }
 
     pub fn next_number(&self) -> u64 {
-        self.next_number
+        *self.next_number.checked()
     }
 
     /// Numbers a message and remembers it. Returns the record to submit.
@@ -299,8 +300,8 @@ impl Outbox {
         if !fits {
             return None;
         }
-        let number = self.next_number;
-        self.next_number = number.wrapping_add(1);
+        let number = *self.next_number;
+        self.next_number.set(number.wrapping_add(1));
         let body = Body::Message { number, message: message.bytes };
         let submission = Submission { recipients, body };
         self.messages.insert(number, (slot, submission.clone()));
@@ -312,8 +313,8 @@ impl Outbox {
     }
 
     pub fn add_abort(&mut self, transaction: Position, abort: &Submission, slot: Slot) {
-        if self.abort_bytes < MAX_REMEMBERED_ABORT_BYTES {
-            self.abort_bytes += abort.size_bytes();
+        if *self.abort_bytes < MAX_REMEMBERED_ABORT_BYTES {
+            *self.abort_bytes.edit() += abort.size_bytes();
             self.aborts.insert(transaction, (slot, abort.clone()));
         }
     }
@@ -321,12 +322,13 @@ impl Outbox {
     /// Any participant's abort will do.
     pub fn confirm_abort(&mut self, transaction: Position) {
         if let Some((_, abort)) = self.aborts.remove(&transaction) {
-            self.abort_bytes = self.abort_bytes.saturating_sub(abort.size_bytes());
+            self.abort_bytes.set(self.abort_bytes.saturating_sub(abort.size_bytes()));
         }
     }
 
     pub fn forget_aborts(&mut self) {
-        (self.aborts, self.abort_bytes) = Default::default();
+        self.aborts.clear();
+        self.abort_bytes.set(0);
     }
 
     #[inline]
@@ -340,5 +342,18 @@ impl Outbox {
 
     pub fn size_bytes(&self) -> u64 {
         self.iter().map(|(_, submission)| submission.size_bytes()).sum()
+    }
+
+    pub fn is_intact(&self) -> bool {
+        let Outbox { messages, next_number, aborts, abort_bytes } = self;
+        messages.is_intact()
+            && next_number.is_intact()
+            && aborts.is_intact()
+            && abort_bytes.is_intact()
+    }
+
+    #[cfg(test)]
+    pub fn spoil(&mut self) {
+        *self.next_number.spoil() ^= 4;
     }
 }

@@ -1,6 +1,7 @@
 //! What one partition does about transactions: it locks, votes, tallies, and commits or aborts.
 
 use bytes::Bytes;
+use gridlog_machine::checked::Checked;
 use gridlog_machine::{Actions, Locks, MAX_VOTE_BYTES, Participants, Tally, Voting};
 use gridlog_protocol::log_format::MAX_TRANSACTION_VOTE_BYTES;
 use gridlog_protocol::wire::frontend::{NO_FLOOR, Refusal};
@@ -97,7 +98,7 @@ impl<S: StateMachine> Participant<'_, '_, S> {
 
     fn admits(&self, queued: &Queued, locks: &Locks, is_free: bool) -> bool {
         let is_congested =
-            || self.queue.is_congested(locks, self.now.at.log_ms, self.partition.ledger.trip_ms);
+            || self.queue.is_congested(locks, self.now.at.log_ms, *self.partition.ledger.trip_ms);
         self.queue.has_room_for_command(queued.arrival.tenant)
             && !(queued.is_first() && self.queue.has_number_of(&queued.arrival))
             && (is_free || queued.kind == Kind::Write || !is_congested())
@@ -115,7 +116,7 @@ impl<S: StateMachine> Participant<'_, '_, S> {
             self.sink.out.vote_charges.extend(charge.filter(|_| self.sink.me.is_some()));
             let (usual_ms, latest_ms) =
                 (&mut self.partition.ledger.trip_ms, self.now.at.log_ms.saturating_sub(cast_ms));
-            *usual_ms = usual_ms.midpoint(latest_ms);
+            usual_ms.set(usual_ms.midpoint(latest_ms));
         }
         let queued = self.queue.get(position).expect("it has just been updated");
         if queued.kind == Kind::Write {
@@ -232,6 +233,7 @@ impl<S: StateMachine> Participant<'_, '_, S> {
     fn cast(&mut self, position: Position, vote: Bytes) {
         self.queue.update(position, |queued| {
             self.sink.submit(|| queued.vote_record::<S>(&vote, self.now.at.log_ms));
+            let vote = Checked::new(vote);
             queued.stage =
                 Stage::Cast { vote, at: Point { slot: self.now.slot, log_ms: self.now.at.log_ms } };
         });

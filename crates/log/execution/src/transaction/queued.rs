@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use gridlog_machine::checked::{Checked, checksum};
 use gridlog_machine::{MAX_LATER_VOTES, Participants, Transaction};
 use gridlog_protocol::log_format::{QUEUED_COMMAND_BYTES, QUEUED_PARTICIPANT_BYTES};
 use gridlog_protocol::{ClientId, PartitionId, Position, StateMachine};
@@ -55,7 +56,7 @@ pub(crate) enum Stage {
     /// It is this partition's turn to vote, and the state machine has not done so yet.
     Asked,
     /// The vote that it has cast has yet to appear in the log.
-    Cast { vote: Bytes, at: Point },
+    Cast { vote: Checked<Bytes>, at: Point },
     /// Only other participants' votes are outstanding.
     Voted,
 }
@@ -103,6 +104,33 @@ impl Queued {
             && self.votes.are_sound(count)
     }
 
+    /// A checksum of what never changes.
+    pub fn checksum_of_command(&self) -> u64 {
+        let command = serde_bytes::Bytes::new(&self.command);
+        checksum(&(self.arrival, command, self.kind, &self.participants, self.own))
+    }
+
+    /// A checksum of the rest, except the votes, which may be large and have their own.
+    pub fn checksum_of_progress(&self) -> u64 {
+        let cast_at = if let Stage::Cast { at, .. } = self.stage { Some(at) } else { None };
+        checksum(&(self.digest(), cast_at, self.wants_abort, self.asked))
+    }
+
+    pub fn has_intact_votes(&self) -> bool {
+        self.votes.are_intact()
+            && !matches!(&self.stage, Stage::Cast { vote, .. } if !vote.is_intact())
+    }
+
+    /// Must be called after decoding.
+    pub fn recount(&mut self) {
+        self.votes.recount();
+    }
+
+    #[cfg(test)]
+    pub fn spoil_votes(&mut self) {
+        self.votes.spoil();
+    }
+
     pub fn position(&self) -> Position {
         self.arrival.at.position
     }
@@ -130,7 +158,7 @@ impl Queued {
     /// The vote that this partition is waiting to see and when it was cast, if it is among `logged`.
     pub fn cast_among(&self, logged: &LoggedVotes) -> Option<(&Bytes, Point)> {
         match &self.stage {
-            Stage::Cast { vote, at } if logged.includes(self.own) => Some((vote, *at)),
+            Stage::Cast { vote, at } if logged.includes(self.own) => Some((&**vote, *at)),
             _ => None,
         }
     }

@@ -9,7 +9,8 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use gridlog_machine::{MAX_LATER_VOTES, Transaction, Vote};
+use gridlog_machine::checked::checksum;
+use gridlog_machine::{MAX_LATER_VOTES, Transaction, Vote, alteration};
 use gridlog_protocol::wire::addressed::FirstVote;
 use gridlog_protocol::{PartitionId, Position, StateMachine, codec};
 use serde::{Deserialize, Serialize};
@@ -33,6 +34,9 @@ struct List {
     bytes: usize,
     #[serde(with = "serde_bytes")]
     summary: Vec<u8>,
+    /// A running sum, which equals [`List::recomputed_checksum`].
+    #[serde(skip)]
+    checksum: u64,
 }
 
 /// The votes in one log record, on their way to a lane's participants.
@@ -126,6 +130,22 @@ impl Votes {
         (size_of_val(&list.votes[..]) + list.bytes) / Arc::strong_count(list)
     }
 
+    /// Must be called after decoding.
+    pub fn recount(&mut self) {
+        if let Some(list) = self.0.as_mut().map(Arc::make_mut) {
+            list.checksum = list.recomputed_checksum();
+        }
+    }
+
+    pub fn are_intact(&self) -> bool {
+        self.0.as_ref().is_none_or(|list| list.checksum == list.recomputed_checksum())
+    }
+
+    #[cfg(test)]
+    pub fn spoil(&mut self) {
+        Arc::make_mut(self.0.as_mut().unwrap()).votes[1].bytes = Bytes::from_static(b"yer");
+    }
+
     /// Checks the invariant of votes that have been read from a snapshot.
     pub fn are_sound(&self, participants: usize) -> bool {
         let Some(List { votes, missing, bytes, .. }) = self.0.as_deref() else { return true };
@@ -140,7 +160,18 @@ impl List {
     fn new(participants: &[PartitionId]) -> List {
         let absent = |&voter| Vote { voter, position: NOT_LOGGED, bytes: Bytes::new() };
         let votes = participants.iter().map(absent).collect();
-        List { votes, missing: participants.len(), bytes: 0, summary: Vec::new() }
+        let missing = participants.len();
+        let list = List { votes, missing, bytes: 0, summary: Vec::new(), checksum: 0 };
+        List { checksum: list.checksum_of_totals(), ..list }
+    }
+
+    fn checksum_of_totals(&self) -> u64 {
+        checksum(&(self.missing, self.bytes, serde_bytes::Bytes::new(&self.summary)))
+    }
+
+    fn recomputed_checksum(&self) -> u64 {
+        let logged = self.votes.iter().filter(|vote| vote.position != NOT_LOGGED);
+        logged.map(checksum).fold(self.checksum_of_totals(), u64::wrapping_add)
     }
 
     fn add<S: StateMachine>(
@@ -150,14 +181,17 @@ impl List {
         transaction: &Transaction<'_>,
     ) -> bool {
         let (participants, mut has_news) = (transaction.participants, false);
+        self.checksum = self.checksum.wrapping_sub(self.checksum_of_totals());
         for (index, bytes) in logged.votes.iter().map(|(voter, it)| (usize::from(*voter), it)) {
             let Some(&voter) = participants.get(index) else { continue };
             let vote = Vote { voter, position, bytes: bytes.clone() };
+            let with_vote = self.checksum.wrapping_add(checksum(&vote));
             match (logged.turn, self.votes[index].position) {
                 (0, NOT_LOGGED) => (self.votes[index], self.missing) = (vote, self.missing - 1),
                 (0, _) => continue,
                 _ => self.votes.push(vote),
             }
+            self.checksum = with_vote;
             (self.bytes, has_news) =
                 (self.bytes + bytes.len() + logged.withheld_bytes as usize, true);
         }
@@ -166,6 +200,11 @@ impl List {
                 votes: &self.votes,
                 ..*transaction
             });
+        }
+        self.checksum = self.checksum.wrapping_add(self.checksum_of_totals());
+        // The tally comes next. Checking here takes one pass for all of a lane's participants.
+        if has_news && self.missing == 0 && self.checksum != self.recomputed_checksum() {
+            alteration::report("a transaction's votes do not match their checksum");
         }
         has_news
     }

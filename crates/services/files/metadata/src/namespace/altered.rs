@@ -57,6 +57,21 @@ fn altered(change: impl FnOnce(&mut Directory)) -> Namespace {
 }
 
 #[test]
+fn altered_reservations_counts_and_disputes_fail_an_audit() {
+    let alterations: [fn(&mut Namespace); 3] =
+        [|it| it.pending.spoil(), |it| it.counts.spoil(), |it| it.disputed.spoil().clear()];
+    for (index, alter) in alterations.into_iter().enumerate() {
+        let mut namespace = namespace();
+        let amounts = [(crate::store::EntryId::ROOT, crate::store::Usage::MOST)];
+        namespace.pending.reserved.add(Position(4), amounts.into_iter().collect());
+        namespace.disputed.edit().insert("w".into());
+        assert_eq!(namespace.audit(), Ok(()));
+        alter(&mut namespace);
+        assert!(namespace.audit().is_err(), "alteration {index}");
+    }
+}
+
+#[test]
 fn no_operation_relies_on_an_altered_entry_without_reporting_it() {
     let (if_version, token, to_token) = (None, None, None);
     for op in [

@@ -10,7 +10,8 @@
 use std::collections::BTreeSet;
 use std::io::{self, BufRead, Read, Write};
 
-use gridlog_machine::{PartitionId, alteration, codec};
+use gridlog_machine::checked::Checked;
+use gridlog_machine::{PartitionId, codec};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -29,8 +30,8 @@ struct Preamble {
     rows: Vec<Row>,
     pending: Pending,
     counts: Counts,
-    spread_history: SpreadHistory,
-    disputed: BTreeSet<String>,
+    spread_history: Checked<SpreadHistory>,
+    disputed: Checked<BTreeSet<String>>,
 }
 
 pub fn write(namespace: Namespace, to: &mut dyn Write) -> io::Result<()> {
@@ -43,10 +44,6 @@ pub fn write(namespace: Namespace, to: &mut dyn Write) -> io::Result<()> {
     {
         let rows = layout.below(EntryId::ROOT).map(|directory| directory.row.clone()).collect();
         let preamble = codec::encode(&Preamble { rows, pending, counts, spread_history, disputed });
-        // Only the rows have a digest that an audit could check.
-        if codec::decode::<Preamble>(&preamble).is_err() {
-            alteration::report("a namespace's reservations or history could not be loaded");
-        }
         to.write_all(&[TAG])?;
         to.write_all(&(preamble.len() as u64).to_le_bytes())?;
         to.write_all(&preamble)?;

@@ -45,6 +45,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::ControlFlow;
 
+use gridlog_machine::checked::Checked;
 use gridlog_machine::parts::{
     ChangeFeed, Costs, Parts, Release01Replay, Routing, Transactions, UnevenRepair,
 };
@@ -78,9 +79,9 @@ pub struct Namespace {
     layout: Layout,
     pending: Pending,
     counts: Counts,
-    spread_history: SpreadHistory,
+    spread_history: Checked<SpreadHistory>,
     /// The volumes about whose layout the partitions disagree. See [`uneven`].
-    disputed: BTreeSet<String>,
+    disputed: Checked<BTreeSet<String>>,
 }
 
 impl StateMachine for Namespace {
@@ -133,6 +134,13 @@ impl StateMachine for Namespace {
     }
 
     fn audit(&self) -> Result<(), String> {
+        let Namespace { pending, counts, spread_history, disputed, .. } = self;
+        if !pending.is_intact() || !counts.are_intact() {
+            return Err("its reservations or counts do not match their checksums".into());
+        }
+        if !spread_history.is_intact() || !disputed.is_intact() {
+            return Err("its volumes' history does not match its checksum".into());
+        }
         Ok(self.store.audit().and_then(|()| self.layout.audit())?)
     }
 

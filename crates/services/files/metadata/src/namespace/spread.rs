@@ -68,7 +68,7 @@ impl Namespace {
         let returned = commit(self);
         for volume in spread.into_iter().flatten() {
             if !self.is_spread(volume) {
-                self.spread_history.add(volume, at);
+                self.spread_history.edit().add(volume, at);
             }
         }
         returned

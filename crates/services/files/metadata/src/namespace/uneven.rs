@@ -48,7 +48,7 @@ impl Namespace {
 
     pub(super) fn recover_from_uneven_backup(&mut self, disputed: &BTreeSet<String>) {
         let is_here = |volume: &&String| self.store.get(DirectoryId::ROOT, volume).is_some();
-        self.disputed.extend(disputed.iter().filter(is_here).cloned());
+        self.disputed.edit().extend(disputed.iter().filter(is_here).cloned());
         self.counts = Default::default();
         let all = self.layout.below(EntryId::ROOT).map(|split| (split.row.id, split.row.ledger));
         for (id, ledger) in Vec::from_iter(all) {

@@ -13,6 +13,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use gridlog_machine::checked::{Checked, CheckedMap};
 use gridlog_machine::{Actions, MAX_PARTICIPANTS, Moment, PartitionId, Position, Voting, codec};
 use serde::{Deserialize, Serialize};
 
@@ -69,12 +70,12 @@ pub struct Measurement {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Counts {
     /// At most one for each directory. One that waits for a dead holder delays no other.
-    running: BTreeMap<EntryId, Count>,
-    waiters: BTreeMap<Position, Waiter>,
+    running: CheckedMap<EntryId, Count>,
+    waiters: CheckedMap<Position, Waiter>,
     /// The results for transactions that have been woken.
-    results: BTreeMap<Position, Measurement>,
-    next_round_ms: u64,
-    is_ticking: bool,
+    results: CheckedMap<Position, Measurement>,
+    next_round_ms: Checked<u64>,
+    is_ticking: Checked<bool>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -107,6 +108,20 @@ impl Counts {
         self.running.is_empty() && self.waiters.is_empty() && self.results.is_empty()
     }
 
+    pub fn are_intact(&self) -> bool {
+        let Counts { running, waiters, results, next_round_ms, is_ticking } = self;
+        running.is_intact()
+            && waiters.is_intact()
+            && results.is_intact()
+            && next_round_ms.is_intact()
+            && is_ticking.is_intact()
+    }
+
+    #[cfg(test)]
+    pub fn spoil(&mut self) {
+        *self.next_round_ms.spoil() ^= 4;
+    }
+
     /// Ends a transaction's wait, and returns the result if it has come.
     pub fn take_result(&mut self, transaction: Position) -> Option<Measurement> {
         self.waiters.remove(&transaction);
@@ -123,7 +138,7 @@ impl Counts {
 
     /// A grant that commits after a count's position is in none of its reports.
     pub(super) fn add_grant(&mut self, directory: EntryId, amount: Usage) {
-        if let Some(Count::Delivered(sums)) = self.running.get_mut(&directory) {
+        if let Some(Count::Delivered(sums)) = self.running.get_mut(&directory).as_deref_mut() {
             sums.granted = sums.granted + amount;
         }
     }
@@ -214,8 +229,13 @@ impl Namespace {
         }
         let is_affected = |id| affected.contains(&id);
         self.counts.running.retain(|&directory, _| !is_affected(directory));
-        let woken = self.counts.waiters.extract_if(.., |_, waiter| is_affected(waiter.directory));
-        woken.for_each(|(transaction, _)| actions.wake(transaction));
+        self.counts.waiters.retain(|&transaction, waiter| {
+            let is_woken = is_affected(waiter.directory);
+            if is_woken {
+                actions.wake(transaction);
+            }
+            !is_woken
+        });
     }
 }
 
@@ -249,8 +269,8 @@ impl Namespace {
             CountMessage::Tick { sent_ms } => {
                 // A tick counts as at least a millisecond, so a wait takes a bounded number of them.
                 let lag_ms = u64::from(at.log_ms == sent_ms);
-                self.counts.next_round_ms = self.counts.next_round_ms.saturating_sub(lag_ms);
-                self.counts.is_ticking = false;
+                self.counts.next_round_ms.set(self.counts.next_round_ms.saturating_sub(lag_ms));
+                self.counts.is_ticking.set(false);
                 self.start_round(at, actions);
             }
         }
@@ -258,8 +278,8 @@ impl Namespace {
 
     /// Starts the counts that are wanted, or if it is too soon, arranges to be called again.
     fn start_round(&mut self, at: Moment, actions: &mut Actions) {
-        let is_too_soon = at.log_ms < self.counts.next_round_ms;
-        if is_too_soon && self.counts.is_ticking {
+        let is_too_soon = at.log_ms < *self.counts.next_round_ms;
+        if is_too_soon && *self.counts.is_ticking {
             return;
         }
         let (directories, holders) = self.next_round();
@@ -267,13 +287,13 @@ impl Namespace {
             return;
         }
         if is_too_soon {
-            self.counts.is_ticking = true;
+            self.counts.is_ticking.set(true);
             return actions.send(&[], codec::encode(&CountMessage::Tick { sent_ms: at.log_ms }));
         }
-        let sent =
-            directories.iter().map(|(&directory, &purpose)| (directory, Count::Sent(purpose)));
-        self.counts.running.extend(sent);
-        self.counts.next_round_ms = at.log_ms + holders.len().div_ceil(REPORTS_PER_MS) as u64;
+        for (&directory, &purpose) in &directories {
+            self.counts.running.insert(directory, Count::Sent(purpose));
+        }
+        self.counts.next_round_ms.set(at.log_ms + holders.len().div_ceil(REPORTS_PER_MS) as u64);
         actions.send(&Vec::from_iter(holders), codec::encode(&CountMessage::Count(directories)));
     }
 
@@ -350,7 +370,8 @@ impl Namespace {
         position: Position,
         part: &Part,
     ) -> Option<(EntryId, Sums)> {
-        let Count::Delivered(sums) = self.counts.running.get_mut(&part.directory)? else {
+        let mut count = self.counts.running.get_mut(&part.directory)?;
+        let Count::Delivered(sums) = &mut *count else {
             return None;
         };
         let index =
@@ -359,6 +380,7 @@ impl Namespace {
         sums.measured.used = sums.measured.used + part.used;
         sums.granted = sums.granted + part.claim;
         let finished = sums.awaited.is_empty().then(|| sums.clone())?;
+        drop(count);
         self.counts.running.remove(&part.directory);
         Some((part.directory, finished))
     }

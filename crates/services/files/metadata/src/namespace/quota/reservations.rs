@@ -9,6 +9,7 @@ use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
 use gridlog_machine::Position;
+use gridlog_machine::checked::{Checked, CheckedMap};
 use serde::{Deserialize, Serialize};
 
 use super::Amounts;
@@ -30,6 +31,15 @@ impl Pending {
         [&self.reserved, &self.wished, &self.promised].iter().all(|it| it.amounts.is_empty())
     }
 
+    pub fn is_intact(&self) -> bool {
+        [&self.reserved, &self.wished, &self.promised].iter().all(|it| it.amounts.is_intact())
+    }
+
+    #[cfg(test)]
+    pub fn spoil(&mut self) {
+        self.reserved.amounts.spoil().values_mut().for_each(|amounts| amounts[0].1.bytes ^= 4);
+    }
+
     pub fn release(&mut self, transaction: Position) {
         self.reserved.release(transaction);
         self.wished.release(transaction);
@@ -43,8 +53,8 @@ impl Pending {
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(from = "BTreeMap<Position, Amounts>", into = "BTreeMap<Position, Amounts>")]
 pub struct Reservations {
-    amounts: BTreeMap<Position, Amounts>,
-    totals: HashMap<EntryId, Usage>,
+    amounts: CheckedMap<Position, Amounts>,
+    totals: HashMap<EntryId, Checked<Usage>>,
 }
 
 impl Reservations {
@@ -53,7 +63,7 @@ impl Reservations {
         if self.totals.is_empty() {
             return Usage::ZERO;
         }
-        self.totals.get(&directory).copied().unwrap_or_default()
+        self.totals.get(&directory).map_or(Usage::ZERO, |total| *total.checked())
     }
 
     /// They replace any amounts that the transaction has here.
@@ -62,7 +72,7 @@ impl Reservations {
         amounts.retain(|&(_, amount)| amount != Usage::ZERO);
         for &(directory, amount) in &amounts {
             let total = self.totals.entry(directory).or_default();
-            *total = *total + amount;
+            total.set(**total + amount);
         }
         if !amounts.is_empty() {
             self.amounts.insert(transaction, amounts);
@@ -77,9 +87,9 @@ impl Reservations {
         for (directory, amount) in self.amounts.remove(&transaction).into_iter().flatten() {
             // Forged votes can ask for so much that a total stops at the greatest number.
             let Entry::Occupied(mut total) = self.totals.entry(directory) else { continue };
-            match *total.get() - amount {
+            match *total.get().checked() - amount {
                 Usage::ZERO => drop(total.remove()),
-                left => *total.get_mut() = left,
+                left => total.get_mut().set(left),
             }
         }
     }
@@ -95,6 +105,6 @@ impl From<BTreeMap<Position, Amounts>> for Reservations {
 
 impl From<Reservations> for BTreeMap<Position, Amounts> {
     fn from(reservations: Reservations) -> Self {
-        reservations.amounts
+        BTreeMap::clone(&reservations.amounts)
     }
 }
