@@ -28,10 +28,25 @@ since a sidecar's key must not be able to keep replicas busy. It also fails whil
 
 ## What remains
 
-`altered-memory-is-read-before-its-audit` is open. Names and attributes are now [checked whenever they are used](altered-entry-is-answered.md), and so are [directories, branches and routes](altered-directory-is-answered.md). For the rest of what an audit covers, a replica can give wrong answers between the change and the next audit. If one of them is a vote in a transaction, it is logged, and takes effect on every replica.
+`altered-memory-is-read-before-its-audit` is open, and metadata's `no_answer_relies_on_a_partitions_altered_number` shows it.
+
+**Checked when used,** so that no answer relies on a changed bit: [names and attributes](altered-entry-is-answered.md), [directories, branches and routes](altered-directory-is-answered.md),
+[stored results and recorded changes](altered-result-is-repeated.md), and [a transaction's command, logged votes and reserved room](altered-transaction-is-saved.md).
+
+**Checked only by an audit.** A replica can give wrong answers between the change and the audit. If one of them is a vote or a message, it is logged, and takes effect on every replica. No checkpoint keeps the bit itself.
+
+- Audited with the partition: the table from sessions to their results, each session's floor there, unconfirmed messages and aborts, each transaction's reservations, quota counts, and the partition's counters and history of spread volumes.
+  An idle replica begins such an audit every 10 s, and takes about a minute for each GiB.
+- Audited only [by checkpoints and `gridlog verify`](altered-snapshot-replaces-the-good-file.md): the session table, the placement, watches, memory reports and limiters.
+
+**Not checked.** The state hashes find a change here once it alters the state, if the shard has a second replica. A checkpoint can keep its effect.
+
+- Pointers and lengths inside vectors, maps and the table of directories. A change to one usually ends the process.
+- Indexes: a lock queue's locks, waiters, numbers and shares, the keys of reserved totals, the keys of a directory's split children when all are walked, and the map from topics to their changes.
+- A partition's own number, its slots, its counts of bytes and its free list, and the list of a replica's files.
+- Records that wait for a moving partition, buffers, and messages on their way.
+- A global counter that changes in the middle of a run of slots, and two changes that cancel in a sum.
+- The contents of a state machine that does not implement `audit`.
 
 No program on one machine can close that gap. More checks would narrow it further, but a bit can still change after the last check, in the answer or in the code that checks it.
 Only ECC memory, or clients that compare the answers of several replicas, can do more.
-
-The session table and the placement [are audited less often](altered-snapshot-replaces-the-good-file.md). Audits do not cover open transactions with their reservations, or buffers. A change there is found by the state hashes once it alters a result, and not before.
-A state machine that does not implement `audit` has only its stored results and recorded changes audited.

@@ -54,12 +54,10 @@ which is likely to show with hundreds of thousands of them. `restore --check` ne
 
 ## What remains
 
-Some state has no checksum, so a bit that changes in it *before* the first sum is saved as it is: open transactions with their reservations, watches, limiters, a few counters of each partition, and the list of a replica's files.
-Summing the first would add work to every transaction, and the others are small. So is a counter that changes in the middle of a run of slots, or a journal entry that changes before it is written.
+A bit that changes *before* the first sum, in state that has no checksum, is saved as it is. That was true of open transactions, watches and limiters, which [now have checksums](altered-transaction-is-saved.md).
+[The list of what has none](altered-memory-passes-verify.md#what-remains) is the open bug `altered-memory-is-read-before-its-audit`.
 
 A replica panics, as it may on a garbled page, if it reviews the expiry of a session whose ID has been altered. The slower runs of that attack met this. It ends without replacing a file, and must be started again.
-
-A directory's usage is still read before its audit. A checksum for it would need room in a record that has none, and work in every write for each directory above the entry. That is the open bug `altered-memory-is-read-before-its-audit`.
 
 ## Independent review
 
