@@ -19,7 +19,7 @@ At first `Op::Make` answered `Answer::Created`, and `pipe` and the gateway showe
 `Op::Make` now has an answer of its own, and a stored `Created` is shown as it was. The gateway also accepts the stored answer of an old rename, which has no version.
 
 Format 3's counts are all below the positions of format 4, so no new version equals an old one. Old entries still share counts with each other. A rename therefore gives such an entry a new version,
-which closes the reported case for old files too. The bug's page says what remains.
+which closes the reported case for old files too. [The bug's page](bugs/guard-matches-another-file.md#old-entries-below-a-directory-that-moves) has the case of a directory that moves.
 
 **What it cost the tests.** Many checks of at-most-once counted writes by the version. They now do one of two things. They guard a write by the last version, so that a second run fails, or they count runs in the change feed.
 The judge of histories can no longer tell a second run from a first by its answer alone, and needs a read in between. It has gained two rules: versions rise, and none is given out twice.

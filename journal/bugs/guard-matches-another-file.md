@@ -11,16 +11,28 @@ An entry that format 3 stored keeps its count until it is changed or renamed. [T
 **Tests.** `guards.rs` in `crates/services/files/metadata/tests/namespace`, and `a_guard_does_not_match_the_file_that_has_replaced_its_own` in `crates/cli/tests/commands/files.rs`.
 The reference model's guards are versions and IDs that its callers saw earlier, often at the same path. The judge of histories rejects a version that is given out twice.
 
-## What is still open
+## Old entries below a directory that moves
 
-`old-versions-move-with-their-directory`. Renaming a directory touches nothing below it. So if `/w/d` is replaced by `/w/e`, and both hold an `a` that has not been changed or renamed since format 3,
-then `if_version: 1` on `/w/d/a` still matches the other file. `if_id` does not. Setting any attribute of an entry ends this for that entry.
+This was the open bug `old-versions-move-with-their-directory`. Renaming a directory touches nothing below it. So if `/w/d` was replaced by `/w/e`, and both held an `a` that had not been changed or renamed since format 3,
+then `if_version: 1` on `/w/d/a` matched the other file.
 
-Callers who read before and after that rename must be shown different versions, so a cure must change what `stat` answers for an entry that no write has touched. Three ways were considered:
+Callers who read before and after that rename must be shown different versions, so a cure must change what `stat` answers for an entry that no write has touched.
 
-- Show every old entry with a version made from its ID. Guards that callers hold over the upgrade would then all fail, and stored versions would not keep their values.
-- Do that only below a directory that has moved. Every `stat` would have to look at its ancestors, in every partition that holds part of the directory, and the version could fall.
-- Refuse such a guard, and give the entry a new version as it is refused. An error would then change something, with no event in the feed.
+| Option | Outcome |
+| --- | --- |
+| Show every old entry with a version made from its ID | Rejected: guards that callers hold over the upgrade would all fail |
+| Refuse such a guard, and give the entry a new version as it is refused | Rejected: an error would change something, with no event in the feed |
+| Show the ID, but only below a directory that has moved | Wrong: an ID can equal another entry's count, and can be less than the entry's own |
+| The same, with a constant added that exceeds every count | Rejected: the version would fall at the next change, unless the upgrade made log positions jump |
+| Show the position of the latest rename of a directory above the entry | Chosen |
+
+That position is above every version shown before it and below every later one. So a version never falls, and no path shows one version for two entries. The old entries below one directory share it,
+as they shared their counts. Every rename of a directory must note its position, also that of a new directory: it can move an old entry onto the former path of another with the same version.
+
+A directory's record keeps the position in the place of its size, and placeholders keep it too. A range transfer carries it to the new owner. One bit in the table of directories says which have moved,
+so an old entry pays for a climb that its lookup has just made, and for one more lookup for each ancestor that has moved. An entry of format 4 pays for one test of its flags. The feed has the rename, and no event for the entries below.
+
+**Tests.** `nor_does_one_whose_directory_moves` and the test after it in `guards.rs`. `nor_does_it_for_entries_of_format_3` upgrades a tree amid random splits, transfers and renames, and compares it with one that is never split.
 
 ## Independent review
 

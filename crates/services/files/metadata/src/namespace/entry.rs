@@ -149,6 +149,7 @@ fn updated(at: Moment, old: &Record, fields: &Fields<'_>, guard: Guard) -> Resul
         mtime_ms: fields.mtime_ms.unwrap_or(now_ms),
         ctime_ms: now_ms,
         version: at.commit.0,
+        moved_at: old.moved_at,
         grant: old.live_grant(at.log_ms),
         details,
         ..Record::blank(old.kind, old.id)

@@ -11,13 +11,14 @@ use gridlog_machine::codec;
 
 use super::Namespace;
 use super::command::{Command, Refusal};
+use super::old_versions::View;
 use crate::api::{
     Answer, COUNTED_PAGES, Entry, FullEntry, ListedRange, MAX_PAGE_ENTRIES, Op, ROOT_PARTITION,
     Redirect, Reply, Wanted,
 };
 use crate::layout::NameRange;
 use crate::path::Path;
-use crate::store::Packed;
+use crate::store::{DirectoryId, Packed};
 use crate::tree::{Page, Tree, split_cell};
 
 /// The encoded prefix of `Ok(Answer::Page { .. })`. Every test that decodes that answer checks it.
@@ -38,8 +39,10 @@ impl Namespace {
         result: &mut Vec<u8>,
     ) -> Result<(), Refusal> {
         let (after, start) = (after.unwrap_or(""), result.len());
-        let (entries, end) = self.range_of_page(path, after)?;
-        let has_more = append_page(entries, (after, end), page_limit(limit), log_ms, result);
+        let (directory, end) = self.range_of_page(path, after)?;
+        let (entries, view) =
+            (&self.store.directory(directory).entries, &self.view(directory, log_ms));
+        let has_more = append_page(entries, (after, end), page_limit(limit), view, result);
         // Even if the page is full, only the later ranges can say whether more follows.
         if end.is_some() && !has_more {
             result.truncate(start);
@@ -56,9 +59,11 @@ impl Namespace {
         limit: Option<u32>,
     ) -> Result<Answer, Refusal> {
         let (after, limit) = (after.unwrap_or(""), page_limit(limit));
-        let (tree, end) = self.range_of_page(path, after)?;
+        let (directory, end) = self.range_of_page(path, after)?;
+        let (tree, view) =
+            (&self.store.directory(directory).entries, &self.view(directory, log_ms));
         let range = NameRange { start: after, end, owner: None };
-        let listed = gather(tree, [range].into_iter(), after, limit + 1, list_full(log_ms, limit));
+        let listed = gather(tree, [range].into_iter(), after, limit + 1, list_full(view, limit));
         let mut entries = Vec::from_iter(listed.into_iter().flat_map(|range| range.entries));
         let more = entries.iter().map(|entry| entry.places(limit)).sum::<usize>() > limit;
         if end.is_some() && !more {
@@ -68,16 +73,20 @@ impl Namespace {
         Ok(Answer::FullPage { entries, more })
     }
 
-    /// The entries of a directory, and where the range ends in which a page after `after` starts.
+    /// A directory, and where the range ends in which a page after `after` starts.
     #[inline]
-    fn range_of_page(&self, path: Path<'_>, after: &str) -> Result<(&Tree, Option<&str>), Refusal> {
+    fn range_of_page(
+        &self,
+        path: Path<'_>,
+        after: &str,
+    ) -> Result<(DirectoryId, Option<&str>), Refusal> {
         let directory = self.resolve(path)?;
         let range = self.split(directory).map(|split| split.row.ranges.containing(after));
         let owner = if path.is_root() { Some(ROOT_PARTITION) } else { Some(self.partition) };
         if range.map_or(owner, |range| range.owner) != Some(self.partition) {
             return Err(Redirect::Misrouted.into());
         }
-        Ok((&self.store.directory(directory).entries, range.and_then(|range| range.end)))
+        Ok((directory, range.and_then(|range| range.end)))
     }
 
     /// This partition's part of a page, if the query is for one and it knows the directory to be split.
@@ -94,6 +103,7 @@ impl Namespace {
         let (after, limit) = (after.unwrap_or(""), page_limit(limit));
         let directory = self.resolve(query.path).ok()?;
         let (tree, most) = (&self.store.directory(directory).entries, limit + 1);
+        let view = &self.view(directory, log_ms);
         let is_wanted = |range: &NameRange<'_>| {
             range.owner == Some(self.partition)
                 && range.end.is_none_or(|end| after < end)
@@ -102,17 +112,16 @@ impl Namespace {
         let ranges = self.split(directory)?.row.ranges.iter().filter(is_wanted);
         Some(if wanted == Some(Wanted::Counts) {
             let count = |count: &mut usize, name: &[u8], packed: Packed<'_>| {
-                let places =
-                    if is_full { full_entry(name, packed, log_ms).places(limit) } else { 1 };
+                let places = if is_full { full_entry(name, packed, view).places(limit) } else { 1 };
                 *count += places;
                 places
             };
             Reply::PageCounts(gather(tree, ranges, after, COUNTED_PAGES * most, count))
         } else if is_full {
-            Reply::FullPagePart(gather(tree, ranges, after, most, list_full(log_ms, limit)))
+            Reply::FullPagePart(gather(tree, ranges, after, most, list_full(view, limit)))
         } else {
             let list = |entries: &mut Vec<Entry>, name: &[u8], packed: Packed<'_>| {
-                entries.push(entry(name, packed, log_ms));
+                entries.push(entry(name, packed, view));
                 1
             };
             Reply::PagePart(gather(tree, ranges, after, most, list))
@@ -120,24 +129,24 @@ impl Namespace {
     }
 }
 
-fn entry(name: &[u8], packed: Packed<'_>, log_ms: u64) -> Entry {
+fn entry(name: &[u8], packed: Packed<'_>, view: &View<'_>) -> Entry {
     let name = str::from_utf8(name).expect("names are checked before they are kept");
-    Entry { name: name.into(), attributes: packed.unpack().attributes(log_ms) }
+    Entry { name: name.into(), attributes: view.attributes(packed) }
 }
 
-fn full_entry(name: &[u8], packed: Packed<'_>, log_ms: u64) -> FullEntry {
-    let Entry { name, attributes } = entry(name, packed, log_ms);
+fn full_entry(name: &[u8], packed: Packed<'_>, view: &View<'_>) -> FullEntry {
+    let Entry { name, attributes } = entry(name, packed, view);
     let details = codec::decode(packed.details()).expect("only sound details are stored");
     FullEntry { name, attributes, details }
 }
 
 /// What [`gather`] needs to list the entries of a full page.
 fn list_full(
-    log_ms: u64,
+    view: &View<'_>,
     limit: usize,
 ) -> impl Fn(&mut Vec<FullEntry>, &[u8], Packed<'_>) -> usize {
     move |entries, name, packed| {
-        let entry = full_entry(name, packed, log_ms);
+        let entry = full_entry(name, packed, view);
         let places = entry.places(limit);
         entries.push(entry);
         places
@@ -178,7 +187,7 @@ fn append_page(
     entries: &Tree,
     (after, end): (&str, Option<&str>),
     limit: usize,
-    log_ms: u64,
+    view: &View<'_>,
     result: &mut Vec<u8>,
 ) -> bool {
     result.extend_from_slice(&OK_PAGE);
@@ -189,7 +198,7 @@ fn append_page(
         let in_range = end.map_or(page.len(), |end| count_before(page, end.as_bytes()));
         let last = in_range.min(first + limit - count);
         count += last - first;
-        append_entries(page.cells(first..last), log_ms, result);
+        append_entries(page.cells(first..last), view, result);
         if last < page.len() { Break(last < in_range) } else { Continue(()) }
     });
     let has_more = scanned == Break(true);
@@ -215,17 +224,17 @@ fn count_before(page: &Page, name: &[u8]) -> usize {
 /// of its entry in the answer, so consecutive cells are copied at once.
 fn append_entries(
     (cells, ends): (&[u8], impl Iterator<Item = usize>),
-    log_ms: u64,
+    view: &View<'_>,
     result: &mut Vec<u8>,
 ) {
     const LONGEST_WITH_ONE_BYTE_OF_LENGTH: usize = 127;
     let (mut copied, mut start) = (0, 0);
     for end in ends {
         let (name, value) = split_cell(&cells[start..end]);
-        if name.len() > LONGEST_WITH_ONE_BYTE_OF_LENGTH || !Packed(value).is_just_attributes() {
+        if name.len() > LONGEST_WITH_ONE_BYTE_OF_LENGTH || !view.can_copy(Packed(value)) {
             result.extend_from_slice(&cells[copied..start]);
             codec::append(serde_bytes::Bytes::new(name), result);
-            Packed(value).append_attributes(log_ms, result);
+            view.append_attributes(Packed(value), result);
             copied = end;
         }
         start = end;

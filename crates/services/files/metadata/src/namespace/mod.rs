@@ -30,6 +30,7 @@ mod invariants;
 mod list;
 mod locks;
 mod memory;
+mod old_versions;
 mod ownership;
 mod placeholders;
 mod quota;

@@ -86,7 +86,7 @@ impl Namespace {
         let occupant = place.occupant.as_ref()?;
         let is_split = occupant.contents.is_some_and(|contents| self.split(contents).is_some());
         Some(Found {
-            record: occupant.record.clone(),
+            record: self.shown(place.parent, &occupant.record),
             weight: (!is_split).then_some(occupant.weight),
         })
     }

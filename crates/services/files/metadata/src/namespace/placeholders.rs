@@ -98,7 +98,10 @@ impl Namespace {
     /// Gives a split directory its true entry, or with `None` leaves a placeholder in its place.
     pub(super) fn set_split_entry(&mut self, id: EntryId, record: Option<&Record>) {
         let path = self.layout.path_of(id);
-        self.set_entry(Path::of_stored(&path), Some(record.unwrap_or(&Record::placeholder(id))));
+        let place = self.known_place(Path::of_stored(&path));
+        let moved_at = place.record().map_or(0, |old| old.moved_at);
+        let placeholder = Record { moved_at, ..Record::placeholder(id) };
+        self.store.set(&place, Some(record.unwrap_or(&placeholder)));
     }
 
     /// Removes a split directory that has nothing in it here, with its entry or its placeholder.

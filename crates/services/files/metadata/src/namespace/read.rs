@@ -6,6 +6,7 @@ use std::ops::ControlFlow;
 use gridlog_machine::{Reading, StateMachine, codec};
 
 use super::command::{Command, Refusal};
+use super::old_versions::View;
 use super::{Namespace, OperationHeader};
 use crate::api::{
     Answer, Attributes, DEFAULT_DIRECTORY_MODE, Error, Kind, MAX_PATH_BYTES, Op, Outcome,
@@ -60,8 +61,8 @@ pub(super) fn read_all(
     for (index, (reading, stat)) in readings.iter().zip(stats).enumerate() {
         result.clear();
         match stat.and_then(|request| requests[request].found()) {
-            Some(found) if !found.is_placeholder() => {
-                append_stat(found, reading.log_ms, &mut result)
+            Some((directory, found)) if !found.is_placeholder() => {
+                append_stat((reading.machine.view(directory, reading.log_ms), found), &mut result)
             }
             _ => reading.machine.read(reading.log_ms, reading.query, &mut result),
         }
@@ -82,13 +83,13 @@ impl Namespace {
     ) -> Result<(), Refusal> {
         let answer = match op {
             Op::Stat { .. } if path.is_root() => Answer::Stat(ROOT),
-            Op::Stat { .. } => return self.stat(path).map(|it| append_stat(it, log_ms, result)),
+            Op::Stat { .. } => return self.stat(log_ms, path).map(|it| append_stat(it, result)),
             Op::List { after, limit, .. } | Op::ListPart { after, limit, .. } => {
                 return self.list(log_ms, path, after, limit, result);
             }
             Op::StatFull { .. } if path.is_root() => Answer::FullStat(ROOT, Box::default()),
             Op::StatFull { .. } => {
-                return self.stat(path).map(|it| append_full_stat(it, log_ms, result));
+                return self.stat(log_ms, path).map(|it| append_full_stat(it, result));
             }
             Op::ListFull { after, limit, .. } | Op::ListFullPart { after, limit, .. } => {
                 self.list_full(log_ms, path, after, limit)?
@@ -110,26 +111,27 @@ impl Namespace {
         Ok(())
     }
 
-    fn stat(&self, path: Path<'_>) -> Result<Packed<'_>, Refusal> {
+    fn stat(&self, log_ms: u64, path: Path<'_>) -> Result<(View<'_>, Packed<'_>), Refusal> {
         let (parent, name) = path.split_last().ok_or(Error::Invalid)?;
-        match self.store.get(self.resolve(parent)?, name) {
+        let directory = self.resolve(parent)?;
+        match self.store.get(directory, name) {
             None => Err(self.if_owner(path, Error::NotFound)),
             Some(found) if found.is_placeholder() || self.partition == ROOT_PARTITION => {
                 Err(Redirect::Misrouted.into())
             }
-            Some(found) => Ok(found),
+            Some(found) => Ok((self.view(directory, log_ms), found)),
         }
     }
 }
 
-fn append_full_stat(found: Packed<'_>, log_ms: u64, result: &mut Vec<u8>) {
+fn append_full_stat((view, found): (View<'_>, Packed<'_>), result: &mut Vec<u8>) {
     result.extend_from_slice(&OK_FULL_STAT);
-    found.append_attributes(log_ms, result);
+    view.append_attributes(found, result);
     result.extend_from_slice(found.details());
 }
 
 #[inline]
-fn append_stat(found: Packed<'_>, log_ms: u64, result: &mut Vec<u8>) {
+fn append_stat((view, found): (View<'_>, Packed<'_>), result: &mut Vec<u8>) {
     result.extend_from_slice(&OK_STAT);
-    found.append_attributes(log_ms, result);
+    view.append_attributes(found, result);
 }

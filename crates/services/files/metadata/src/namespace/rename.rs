@@ -36,11 +36,13 @@ pub struct Move {
 impl Move {
     /// The record that the entry must be given once it has moved, if that differs. A version from
     /// format 3 may be the same as that of an entry which had the new name before, so it is replaced.
+    /// A directory notes the rename, for the [old entries](super::old_versions) below it.
     #[inline]
     pub fn renewed(&self, at: Moment) -> Option<Record> {
         let record = &self.source.record;
-        (record.is_format_3 && !format_3::governs(at)).then(|| Record {
-            version: at.commit.0,
+        ((record.is_format_3 || record.is_directory()) && !format_3::governs(at)).then(|| Record {
+            version: if record.is_format_3 { at.commit.0 } else { record.version },
+            moved_at: if record.is_directory() { at.commit.0 } else { 0 },
             is_format_3: false,
             ..record.clone()
         })
@@ -167,8 +169,9 @@ impl Namespace {
     /// Carries out a rename that needs no other partition.
     pub(super) fn rename(&mut self, at: Moment, rename: &Rename<'_>) -> Result<Answer, Refusal> {
         let (from, to) = (self.locate(rename.from)?, self.locate(rename.to)?);
-        let checked = rename.check(at.log_ms, at.format, self.found(&from), self.found(&to))?;
-        let version = from.record().expect("the check has found it").version;
+        let source = self.found(&from);
+        let version = source.as_ref().map_or(0, |found| found.record.version);
+        let checked = rename.check(at.log_ms, at.format, source, self.found(&to))?;
         let Some(moved) = checked else { return Ok(rename.answer(version)) };
         let common = self.common_ancestor(rename, &from, &to);
         self.check_room(to.parent, common, moved.growth)?;

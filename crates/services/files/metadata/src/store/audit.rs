@@ -11,7 +11,7 @@ impl Store {
     /// from those, and used in answers, is derived again.
     pub fn audit(&self) -> Result<(), &'static str> {
         let (mut digest, mut waiting) = (0u64, vec![DirectoryId::ROOT]);
-        if self.directory(DirectoryId::ROOT).id != 0 {
+        if self.directory(DirectoryId::ROOT).id().0 != 0 {
             return Err("the root has another ID");
         }
         while let Some(id) = waiting.pop() {
@@ -22,7 +22,7 @@ impl Store {
                     Ok(weight) => used = used + weight,
                     Err(fault) => return Break(fault),
                 }
-                digest = digest.wrapping_add(entry_digest(directory.id, name, Packed(value)));
+                digest = digest.wrapping_add(entry_digest(directory.id().0, name, Packed(value)));
                 waiting.extend(Packed(value).contents());
                 Continue(())
             });
@@ -52,7 +52,8 @@ impl Store {
         let leads_back = |id: DirectoryId| {
             (id.0 as usize) < self.directories.len()
                 && (self.directory(id).parent, self.directory(id).name()) == (parent, name)
-                && self.directory(id).id == record.id
+                && self.directory(id).id().0 == record.id
+                && self.directory(id).has_moved() == (record.moved_at != 0)
         };
         if !contents.is_none_or(leads_back) {
             return Err("a directory and its entry disagree");
@@ -114,7 +115,7 @@ mod tests {
         let mut stores =
             [(Store::new(), DirectoryId::ROOT, "/w"), (store(), DirectoryId(3), "/v/e/w")];
         for (store, empty, path) in &mut stores {
-            store.directory_mut(*empty).id ^= 1 << 20;
+            store.alter(*empty, |it| it.set_id(it.id().0 ^ 1 << 20));
             let place = store.locate(Path::parse(path).unwrap()).unwrap();
             store.set(&place, Some(&record(Kind::Directory, 999)));
             assert!(store.audit().is_err(), "{path}");
@@ -123,13 +124,14 @@ mod tests {
 
     #[test]
     fn a_change_to_anything_else_that_answers_depend_on_is_found() {
-        let changes: [fn(&mut crate::store::Directory); 6] = [
+        let changes: [fn(&mut crate::store::Directory); 7] = [
             |it| it.entries.remove(b"file-7"),
             |it| it.used.bytes += 1,
             |it| it.set_limits(Usage::limited_to(Some(1001), None)),
             |it| it.set_name("e"),
             |it| it.parent = DirectoryId(3),
-            |it| it.id += 1,
+            |it| it.set_id(it.id().0 + 1),
+            |it| it.set_has_moved(true),
         ];
         for (index, change) in changes.into_iter().enumerate() {
             let mut store = store();

@@ -101,7 +101,7 @@ mod tests {
         for (id, path) in paths {
             let path = Path::parse(path).unwrap();
             let found = store.resolve(path).unwrap();
-            assert_eq!(store.directory(found).id, *id);
+            assert_eq!(store.directory(found).id().0, *id);
             assert!(store.has_path(found, path), "its parents lead elsewhere");
         }
     }

@@ -2,11 +2,14 @@
 
 use gridlog_machine::cache::fetch_line;
 
-use super::{DirectoryId, EntryId, Usage};
+use super::{DirectoryId, EntryId, Record, Usage};
 use crate::tree::Tree;
 
 /// As much as fits in 64 bytes with the rest of what a lookup reads.
 const SHORT_NAME_BYTES: usize = 43;
+
+/// IDs are below 2^53, which leaves this bit free.
+const HAS_MOVED: u64 = 1 << 63;
 
 /// A cache line and a half, since there is one for every 20 files or so.
 #[derive(Clone)]
@@ -20,8 +23,8 @@ pub struct Directory {
     short_name: [u8; SHORT_NAME_BYTES],
     /// All that is below it. Every directory keeps this, so a new quota has nothing to count.
     pub used: Usage,
-    /// The id that clients see, which ties its entries to it in the digest.
-    pub(super) id: u64,
+    /// The id that clients see, which ties its entries to it in the digest, and [`HAS_MOVED`].
+    marked_id: u64,
     extras: Option<Box<Extras>>,
 }
 
@@ -52,11 +55,31 @@ impl Directory {
             name_bytes: 0,
             short_name: [0; _],
             used: Usage::ZERO,
-            id,
+            marked_id: id,
             extras: None,
         };
         directory.set_name(name);
         directory
+    }
+
+    pub(super) fn of(record: &Record, parent: DirectoryId, name: &str) -> Self {
+        let mut directory = Directory::new(record.id, parent, name);
+        directory.set_has_moved(record.moved_at != 0);
+        directory
+    }
+
+    /// Whether its entry has a [`Record::moved_at`], so that most entries need not be looked up.
+    #[inline]
+    pub(super) fn has_moved(&self) -> bool {
+        self.marked_id & HAS_MOVED != 0
+    }
+
+    pub(super) fn set_has_moved(&mut self, has_moved: bool) {
+        self.marked_id = self.id().0 | if has_moved { HAS_MOVED } else { 0 };
+    }
+
+    pub(super) fn set_id(&mut self, id: u64) {
+        self.marked_id = id | self.marked_id & HAS_MOVED;
     }
 
     #[inline]
@@ -66,7 +89,7 @@ impl Directory {
 
     #[inline]
     pub fn id(&self) -> EntryId {
-        EntryId(self.id)
+        EntryId(self.marked_id & !HAS_MOVED)
     }
 
     /// How much more its limits allow.

@@ -215,7 +215,7 @@ impl Store {
     pub fn place<'a>(&self, parent: DirectoryId, name: &'a str) -> Place<'a> {
         let occupant = self.get(parent, name).map(|packed| {
             let (record, contents) = (packed.unpack(), packed.contents());
-            let summary = Summary::of_entry(self.directory(parent).id, name.as_bytes(), packed);
+            let summary = Summary::of_entry(self.directory(parent).id().0, name.as_bytes(), packed);
             Occupant { weight: self.weight(&record, contents), record, contents, summary }
         });
         Place { parent, name, occupant }
@@ -233,6 +233,13 @@ impl Store {
             id = directory.parent;
             Some(directory)
         })
+    }
+
+    /// The latest [`Record::moved_at`] of a directory and of those above it.
+    pub fn moved_at(&self, id: DirectoryId) -> u64 {
+        let moved = self.upwards(id, DirectoryId::ROOT).filter(|it| it.has_moved());
+        let entries = moved.filter_map(|it| self.directory(it.parent).entries.get(it.name()));
+        entries.map(|entry| Packed(entry).unpack().moved_at).max().unwrap_or(0)
     }
 
     pub fn ancestor(&self, directory: DirectoryId, levels: usize) -> DirectoryId {
@@ -265,7 +272,7 @@ impl Store {
         let contents = match (record.filter(|record| record.kind == Kind::Directory), old_contents)
         {
             (Some(record), None) => {
-                Some(self.allocate(Directory::new(record.id, place.parent, place.name)))
+                Some(self.allocate(Directory::of(record, place.parent, place.name)))
             }
             (None, Some(old)) => {
                 self.release(old);
@@ -329,8 +336,12 @@ impl Store {
         let Some((record, contents)) = entry else { return parent.entries.remove(name) };
         let mut buffer = PackBuffer::default();
         let packed = record.pack(contents, &mut buffer);
-        self.summary.add(Summary::of_entry(parent.id, name, packed));
+        self.summary.add(Summary::of_entry(parent.id().0, name, packed));
         parent.entries.put(name, packed.0);
+        let has_moved = record.moved_at != 0;
+        if let Some(stale) = contents.filter(|&it| self.directory(it).has_moved() != has_moved) {
+            self.directory_mut(stale).set_has_moved(has_moved);
+        }
     }
 
     fn allocate(&mut self, directory: Directory) -> DirectoryId {

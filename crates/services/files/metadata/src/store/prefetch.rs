@@ -35,6 +35,8 @@ pub struct PrefetchRequest<'a> {
     hash: PathHash,
     name: &'a [u8],
     reach: Reach,
+    /// The guess at the directory.
+    directory: DirectoryId,
     down: Option<&'a Tree>,
     up: Option<&'a Directory>,
     /// What should be the path of `up`, or `None` once it is known not to be.
@@ -82,20 +84,30 @@ impl<'a> PrefetchRequest<'a> {
     pub fn new(store: &'a Store, path: &'a [u8], name: &'a [u8], reach: Reach) -> Self {
         let hash = PathHash::of(path);
         store.hints.prefetch(hash);
-        PrefetchRequest { store, hash, name, reach, down: None, up: None, path: Some(path) }
+        PrefetchRequest {
+            store,
+            hash,
+            name,
+            reach,
+            directory: DirectoryId::ROOT,
+            down: None,
+            up: None,
+            path: Some(path),
+        }
     }
 
-    /// The entry at exactly that path, if [`prefetch`] came upon it. `None` says nothing.
+    /// The entry at exactly that path and its directory, if [`prefetch`] came upon it. `None` says nothing.
     #[inline]
-    pub fn found(&self) -> Option<Packed<'a>> {
+    pub fn found(&self) -> Option<(DirectoryId, Packed<'a>)> {
         let is_at_root = self.up.is_none() && self.path?.is_empty();
         let leaf = self.down.filter(|_| self.reach == Reach::Entry && is_at_root)?;
-        leaf.get(self.name).map(Packed)
+        Some((self.directory, Packed(leaf.get(self.name)?)))
     }
 
     #[inline]
     fn guess_directory(&mut self) {
-        self.up = self.store.hints.guess(self.hash).and_then(|id| self.fetch_directory(id));
+        self.directory = self.store.hints.guess(self.hash).unwrap_or(DirectoryId::ROOT);
+        self.up = self.fetch_directory(self.directory);
         self.down = self.up.map(|directory| &directory.entries);
     }
 

@@ -36,6 +36,9 @@ pub struct Record {
     pub mtime_ms: u64,
     pub ctime_ms: u64,
     pub version: u64,
+    /// The position at which a directory was last renamed, from format 4 on, or else 0. No client sees
+    /// it. A directory has no size, so this is packed in the place of that.
+    pub moved_at: u64,
     /// The latest lease. It may have run out: nothing sweeps them, and the next change drops it.
     pub grant: Option<Grant>,
     pub details: StoredDetails,
@@ -75,6 +78,7 @@ impl Record {
             mtime_ms,
             ctime_ms,
             version,
+            moved_at: 0,
             grant,
             details,
             is_format_3,
@@ -122,7 +126,8 @@ impl Record {
 
     /// Whether one that came from outside could have been made here.
     pub fn is_sound(&self) -> bool {
-        let numbers = [self.id, self.size, self.mtime_ms, self.ctime_ms, self.version];
+        let numbers =
+            [self.id, self.size, self.mtime_ms, self.ctime_ms, self.version, self.moved_at];
         numbers.iter().all(|&number| number <= MAX_NUMBER)
             && (!self.is_directory() || (self.size == 0 && self.grant.is_none()))
             && (self.is_format_3 || !self.is_placeholder())
@@ -161,7 +166,8 @@ impl Serialize for Record {
         let flags = if self.is_format_3 { 0 } else { Flags::FORMAT_4 }
             | self.grant.map_or(0, |_| Flags::LEASE)
             | details.map_or(0, |_| Flags::DETAILS);
-        self.head().write_head(Flags(flags), &mut to)?;
+        Attributes { size: self.size | self.moved_at, ..self.head() }
+            .write_head(Flags(flags), &mut to)?;
         self.grant.iter().try_for_each(|grant| to.serialize_element(grant))?;
         details.iter().try_for_each(|details| to.serialize_element(Bytes::new(details)))?;
         to.end()
@@ -195,6 +201,7 @@ impl<'a> de::Visitor<'a> for RecordVisitor {
             details = StoredDetails::from_encoded(next(&mut from)?);
             details.encoded().ok_or_else(|| de::Error::custom("its details are empty"))?;
         }
+        let (size, moved_at) = if kind == Kind::Directory { (0, size) } else { (size, 0) };
         let is_format_3 = !flags.has(Flags::FORMAT_4);
         Ok(Record {
             kind,
@@ -206,6 +213,7 @@ impl<'a> de::Visitor<'a> for RecordVisitor {
             mtime_ms,
             ctime_ms,
             version,
+            moved_at,
             grant,
             details,
             is_format_3,
@@ -320,8 +328,9 @@ impl<'a> Packed<'a> {
     }
 
     /// The memory that the record is counted as taking: its length, but with a fixed amount for each of
-    /// its times, its version and its grant. A partition that is out of memory still lets sizes be
-    /// lowered and leases be renewed, and those then add nothing that has not been counted.
+    /// its times, its version, its last rename and its grant. A partition that is out of memory still
+    /// lets sizes be lowered, directories be renamed and leases be renewed, and those then
+    /// add nothing that has not been counted.
     #[inline]
     pub fn charged_bytes(self) -> usize {
         let flags = self.flags();
@@ -335,7 +344,15 @@ impl<'a> Packed<'a> {
         };
         let dates = DATE_BYTES * (1 + flags.count(Flags::CTIME) as usize);
         let grant = GRANT_BYTES * flags.count(Flags::LEASE) as usize;
-        self.0.len() - (end - start) + dates + VERSION_BYTES + grant
+        let moved_at = self.moved_at().map_or(0, |encoded| encoded.len() - 1);
+        self.0.len() - (end - start) - moved_at + dates + VERSION_BYTES + grant
+    }
+
+    /// The encoded [`Record::moved_at`] of a directory that has been renamed.
+    #[inline]
+    fn moved_at(self) -> Option<&'a [u8]> {
+        let end_of = |numbers| end_of_numbers(numbers, self.0).expect(WHOLE);
+        self.is_directory().then(|| &self.0[end_of(1)..end_of(2)]).filter(|&it| it != [0])
     }
 
     /// The version counts as what it takes, and the date as at least a present one.
@@ -358,6 +375,12 @@ impl<'a> Packed<'a> {
         self.0[0] == Kind::Directory as u8 && self.logical().ends_with(&[0, 0])
     }
 
+    /// See [`Record::is_format_3`].
+    #[inline]
+    pub fn is_format_3(self) -> bool {
+        !self.flags().has(Flags::FORMAT_4)
+    }
+
     /// Whether these bytes are the encoded [`Attributes`], at any time.
     #[inline]
     pub fn is_just_attributes(self) -> bool {
@@ -369,7 +392,7 @@ impl<'a> Packed<'a> {
     /// Appends the encoded [`Attributes`].
     #[inline]
     pub fn append_attributes(self, log_ms: u64, to: &mut Vec<u8>) {
-        if self.has_grant() {
+        if self.has_grant() || self.moved_at().is_some() {
             codec::append(&self.unpack().attributes(log_ms), to);
         } else if self.flags().has(Flags::DETAILS) {
             to.push(self.0[0] & !Flags::DETAILS);

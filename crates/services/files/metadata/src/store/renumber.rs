@@ -29,11 +29,11 @@ impl Store {
         self.write(&place, Some((&record, Some(contents))));
 
         // The ID is in the digest of each of its entries, and of its limits.
-        self.directory_mut(contents).id = id;
+        self.directory_mut(contents).set_id(id);
         self.summary.remove(Summary::of_limits(&directory));
         self.summary.add(Summary::of_limits(self.directory(contents)));
         let Continue(()) = directory.entries.scan_from::<Infallible>(b"", |name, value| {
-            self.summary.remove(Summary::of_entry(directory.id, name, Packed(value)));
+            self.summary.remove(Summary::of_entry(directory.id().0, name, Packed(value)));
             self.summary.add(Summary::of_entry(id, name, Packed(value)));
             Continue(())
         });

@@ -207,7 +207,7 @@ impl Skimmer {
         let run = Run {
             items: mem::replace(&mut self.start, end)..end,
             parent: self.parent,
-            parent_id: self.store.directory(self.parent).id,
+            parent_id: self.store.directory(self.parent).id().0,
             first_child: mem::replace(&mut self.first_child, next_child),
         };
         if mem::take(&mut self.entries) > 0 {
@@ -226,7 +226,7 @@ impl Skimmer {
         if names.max(bytes) > Some(MAX_NUMBER) {
             return Err(damaged("a quota is impossible"));
         }
-        let directory = self.store.allocate(Directory::new(record.id, self.parent, name));
+        let directory = self.store.allocate(Directory::of(&record, self.parent, name));
         self.store.set_limits(directory, Usage::limited_to(names, bytes));
         Ok(())
     }

@@ -111,7 +111,6 @@ fn an_entry_of_format_3_does_not_bring_its_version_to_another_name() {
 }
 
 #[test]
-#[should_panic(expected = "old-versions-move-with-their-directory")]
 fn nor_does_one_whose_directory_moves() {
     let mut service = upgraded(&["/w/d/", "/w/d/a", "/w/e/", "/w/e/a"]);
     let old = service.stat("/w/d/a").unwrap();
@@ -119,7 +118,50 @@ fn nor_does_one_whose_directory_moves() {
     service.run(rename("/w/e", "/w/d")).unwrap();
     assert_eq!(service.run(Op::Remove { path: "/w/d/a", guard: if_id(old.id) }), MISMATCH);
     let removed = service.run(Op::Remove { path: "/w/d/a", guard: if_version(old.version) });
-    assert_eq!(removed, MISMATCH, "old-versions-move-with-their-directory");
+    assert_eq!(removed, MISMATCH);
+    let full = service.run(Op::ListFull { path: "/w/d", after: None, limit: None });
+    let Ok(Answer::FullPage { entries, .. }) = full else { panic!("{full:?}") };
+    let version = entries[0].attributes.version;
+    assert_eq!(version_of(&mut service, "/w/d/a"), version);
+    let removed = service.run(Op::Remove { path: "/w/d/a", guard: if_version(version) });
+    assert_eq!(removed, Ok(Answer::Done));
+}
+
+/// The version of the file `path`, which every kind of read must agree on.
+fn version_of(service: &mut Service, path: &str) -> u64 {
+    let (parent, name) = path.rsplit_once('/').unwrap();
+    let attributes = service.stat(path).unwrap();
+    let (page, _) = service.page(parent, "", None);
+    assert!(page.contains(&Entry { name: name.into(), attributes }), "{page:?}");
+    let full = service.run(Op::StatFull { path });
+    assert_eq!(full, Ok(Answer::FullStat(attributes, Box::default())));
+    attributes.version
+}
+
+#[test]
+fn an_old_version_rises_with_each_rename_above_it_in_every_partition_and_at_no_other_time() {
+    let mut service = upgraded(&["/v/d/", "/v/d/e/", "/v/d/e/a", "/v/d/e/z", "/v/still"]);
+    service.split("/v/d");
+    service.split("/v/d/e");
+    service.transfer("/v/d/e", "m", None, PartitionId(2));
+    let mut last = 1;
+    for (from, to, owner) in [("/v/d", "/v/x", 3), ("/v/x", "/w/d", 4), ("/w/d", "/v/d", 5)] {
+        service.run(rename(from, to)).unwrap();
+        let files = ["a", "z"].map(|name| format!("{to}/e/{name}"));
+        let version = version_of(&mut service, &files[1]);
+        assert!(version > last);
+        service.transfer(&format!("{to}/e"), "m", None, PartitionId(owner));
+        let (fields, guard) = Default::default();
+        service.run(Op::Update { path: to, fields, guard }).unwrap();
+        for path in &files {
+            assert_eq!(version_of(&mut service, path), version);
+            assert_eq!(service.run(Op::Remove { path, guard: if_version(last) }), MISMATCH);
+        }
+        last = version;
+    }
+    let moved = service.run(replace("/v/d/e/a", "/v/d/e/z", if_version(last)));
+    assert!(matches!(moved, Ok(Answer::Changed { version }) if version > last), "{moved:?}");
+    assert_eq!(version_of(&mut service, "/v/still"), 1);
 }
 
 #[test]

@@ -23,6 +23,8 @@ pub struct Log {
     pub messages: VecDeque<Letter>,
     /// The moment at which the latest write took effect.
     pub last_write: Option<Moment>,
+    /// The commit point that transactions are given in place of their own.
+    pub fixed_commit: Option<Position>,
     /// How many votes and messages have been logged.
     pub votes: usize,
     pub deliveries: usize,
@@ -123,7 +125,9 @@ impl Service {
             let at = self.moment(voter, transaction, position);
             match Namespace::tally(at, &undecided.view(transaction)) {
                 Tally::Ask(voter) => self.ask(voter, transaction, position),
-                Tally::Commit => self.commit(transaction, position),
+                Tally::Commit => {
+                    self.commit(transaction, self.log.fixed_commit.unwrap_or(position))
+                }
             }
         }
         self.end_record();

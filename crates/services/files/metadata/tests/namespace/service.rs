@@ -38,7 +38,7 @@ pub fn decode_exactly(result: &[u8]) -> Reply {
     // A record of format 3 is copied into an answer in its own layout.
     let is_old = |it: &Attributes| it.version == 1 || it.version < it.id;
     let has_old_layout = match &reply {
-        Reply::Ok(Answer::Stat(attributes)) => is_old(attributes),
+        Reply::Ok(Answer::Stat(attributes) | Answer::FullStat(attributes, _)) => is_old(attributes),
         Reply::Ok(Answer::Page { entries, .. }) => entries.iter().any(|it| is_old(&it.attributes)),
         _ => false,
     };
@@ -89,7 +89,12 @@ impl Service {
                 self.partition(id).apply(at, &codec::encode(&op), &mut result);
                 decode_outcome(&result).unwrap()
             }
-            _ => self.run(op),
+            _ => {
+                self.log.fixed_commit = Some(at.commit);
+                let outcome = self.run(op);
+                self.log.fixed_commit = None;
+                outcome
+            }
         }
     }
 

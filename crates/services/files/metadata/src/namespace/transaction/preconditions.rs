@@ -68,7 +68,8 @@ impl Namespace {
     ) -> Result<(), Error> {
         let place = self.locate(rename.to).map_err(|_| Error::Invalid)?;
         let (old, record) = (place.occupant.as_ref(), &moved.source.record);
-        require(place.record() == moved.replaced.as_ref().map(|old| &old.record))?;
+        let shown = place.record().map(|stored| self.shown(place.parent, stored));
+        require(shown.as_ref() == moved.replaced.as_ref().map(|old| &old.record))?;
         require(old.is_none_or(|old| !old.has_entries()))?;
         require(old.is_none_or(|old| old.record.is_directory() == record.is_directory()))?;
         require(record.is_sound() && !record.is_placeholder())?;

@@ -182,6 +182,8 @@ impl Namespace {
         if let Some(renewed) = renewed.as_ref().filter(|_| self.partition == *target_owner) {
             self.check_can_set(rename.to, Some(renewed))?;
             self.set_entry(rename.to, Some(renewed));
+        } else if let (Some(renewed), Cargo::SplitDirectory(_)) = (renewed, cargo) {
+            self.note_move(rename.to, renewed.moved_at);
         }
         Ok(())
     }

@@ -41,6 +41,7 @@ pub struct TransferEffect<'a> {
     /// The directory and those above it, from the volume down.
     ids: &'a [EntryId],
     subtrees: &'a [u8],
+    moved_at: u64,
 }
 
 impl Transfer<'_> {
@@ -77,6 +78,9 @@ impl Namespace {
         if let Some(large) = exported.take_if(|_| is_paced(at, growth_bytes)) {
             vote.say(Fact::Claim { growth_bytes });
             vote.say(Fact::Work(large.len()));
+        }
+        if is_source && let moved_at @ 1.. = self.store.moved_at(self.known_directory(path)) {
+            vote.say(Fact::MovedAt(moved_at));
         }
         if split.row.ledger.is_some() {
             vote.say(Fact::RangeOwner(self.check_table(split, transfer).map(|()| owner)));
@@ -134,16 +138,23 @@ pub fn judge<'a>(
     }
     let ids = &evidence.ancestors.as_ref().ok_or(Error::Invalid)?.ids;
     evidence.check_payload()?;
-    Ok(Effect::Transfer(TransferEffect { transfer, from, ids, subtrees }))
+    Ok(Effect::Transfer(TransferEffect {
+        transfer,
+        from,
+        ids,
+        subtrees,
+        moved_at: evidence.moved_at,
+    }))
 }
 
 impl Namespace {
     pub(super) fn apply_transfer(&mut self, effect: &TransferEffect<'_>) -> Result<(), Error> {
-        let &TransferEffect { transfer, from, ids, subtrees } = effect;
+        let &TransferEffect { transfer, from, ids, subtrees, moved_at } = effect;
         let arriving = self.check_can_transfer(transfer, from, ids, subtrees)?;
         let id = *ids.last().expect("it has been checked");
         if let Some(subtrees) = arriving {
             self.receive_range(transfer, ids, &subtrees);
+            self.note_move(transfer.directory, moved_at);
         } else if self.partition == from {
             self.send_range(transfer, id);
         }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::import::{Attempt, Verdict};
 use super::{Halt, Question};
-use crate::api::{Error, Redirect, partition_of};
+use crate::api::{Error, MAX_NUMBER, Redirect, partition_of};
 use crate::layout::{Ledger, SplitDirectory};
 use crate::namespace::Namespace;
 use crate::namespace::command::Refusal;
@@ -84,6 +84,9 @@ pub enum Fact<'a> {
     /// From a path's owner: the entry that it states has this many bytes of details. Every participant
     /// holds those until the transaction ends, and a rename moves them. So the log paces them as growth.
     LargeEntry(u64),
+    /// From the source of a range transfer: the [latest rename](crate::namespace::old_versions) of
+    /// the directory and of those above it, if there has been one.
+    MovedAt(u64),
 }
 
 impl Fact<'_> {
@@ -93,6 +96,7 @@ impl Fact<'_> {
             Fact::Limits(limits) => limits.is_limit(),
             Fact::Split(_, state) => state.ledger.limits.is_limit() && state.size.is_possible(),
             Fact::Ancestors(ancestors) => ancestors.size.is_possible(),
+            Fact::MovedAt(position) => *position <= MAX_NUMBER,
             _ => true,
         }
     }
@@ -304,6 +308,7 @@ pub struct Evidence<'a> {
     pub ancestors: Option<Ancestors>,
     pub range_owner: Option<Result<PartitionId, Refusal>>,
     pub rows: Option<&'a [u8]>,
+    pub moved_at: u64,
     /// The participant that has a payload, and whether it has delivered that.
     payload: Option<(PartitionId, bool)>,
     pub would_grow_when_stopped: bool,
@@ -380,6 +385,7 @@ impl<'a> Evidence<'a> {
                 Fact::Ancestors(ancestors) => self.ancestors = Some(ancestors),
                 Fact::RangeOwner(owner) => self.range_owner = Some(owner),
                 Fact::Rows(rows) => self.rows = Some(rows),
+                Fact::MovedAt(position) => self.moved_at = position,
                 Fact::TooDeep => self.is_too_deep = true,
                 Fact::Disputed => self.is_unusable = true,
                 Fact::NoVolume => self.has_no_volume = true,

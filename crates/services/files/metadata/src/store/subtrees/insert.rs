@@ -22,7 +22,7 @@ impl Store {
             let entries = &entries[parsed.entries.clone()];
             let parent = &mut self.directories[id.0 as usize];
             for &(name, value) in entries {
-                self.summary.add(Summary::of_entry(parent.id, name, Packed(value)));
+                self.summary.add(Summary::of_entry(parent.id().0, name, Packed(value)));
             }
             parent.entries.insert_sorted(entries, &mut builder);
         }
@@ -41,7 +41,7 @@ impl Store {
             let entry = &subtrees.entries[parsed.entry];
             let record: Record = codec::decode(entry.record).expect("it was parsed");
             let name = str::from_utf8(entry.name).expect("it was parsed");
-            let id = self.allocate(Directory::new(record.id, ids[parsed.parent], name));
+            let id = self.allocate(Directory::of(&record, ids[parsed.parent], name));
             self.directory_mut(id).used = parsed.used;
             self.set_limits(id, parsed.limits);
             ids.push(id);

@@ -19,8 +19,10 @@ impl Store {
         names: Names<'_>,
         is_split: impl Fn(&Directory) -> bool,
     ) -> Vec<String> {
-        let (parent_id, mut entries) =
-            (self.directory(directory).id, mem::take(&mut self.directory_mut(directory).entries));
+        let (parent_id, mut entries) = (
+            self.directory(directory).id().0,
+            mem::take(&mut self.directory_mut(directory).entries),
+        );
         let (mut weight, mut unlinked, mut split_children) = (Usage::ZERO, Vec::new(), Vec::new());
         entries.remove_from(names.start.as_bytes(), |name, value| {
             let packed = Packed(value);
@@ -49,7 +51,7 @@ impl Store {
         while let Some(id) = unlinked.pop() {
             let directory = self.directory_mut(id);
             let (parent_id, entries) =
-                (directory.id, mem::replace(&mut directory.entries, empty.clone()));
+                (directory.id().0, mem::replace(&mut directory.entries, empty.clone()));
             let Continue(()) = entries.drain::<Infallible>(&mut |name, value| {
                 self.summary.remove(Summary::of_entry(parent_id, name, Packed(value)));
                 unlinked.extend(Packed(value).contents());

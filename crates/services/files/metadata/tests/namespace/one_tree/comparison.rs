@@ -1,5 +1,8 @@
 //! Random operations on a tree whose layout keeps changing, against one that is never split.
 
+use std::collections::HashMap;
+
+use gridlog_machine::LogFormat;
 use gridlog_metadata::check_invariants;
 use rand::prelude::*;
 
@@ -33,11 +36,14 @@ pub fn change_layout(chooser: &mut Chooser, service: &mut Service) {
     }
 }
 
-fn compare(seed: u64, steps: usize) {
+/// The first `old_steps` run in format 3.
+fn compare(seed: u64, old_steps: usize) {
     let (mut chooser, mut unsplit, mut spread) =
         (Chooser::new(seed), Service::new(), Service::new());
     spread.log.is_checked = seed.is_multiple_of(16);
-    for _ in 0..steps {
+    let mut ids = HashMap::new();
+    for step in 0..2000 {
+        spread.at.format = if step < old_steps { LogFormat::V3 } else { LogFormat::LATEST };
         if chooser.rng.random_bool(0.3) {
             change_layout(&mut chooser, &mut spread);
         }
@@ -54,6 +60,10 @@ fn compare(seed: u64, steps: usize) {
             let expected = unsplit.repeat(op, &spread);
             assert_eq!(actual, expected, "seed {seed}: {op:?}");
             chooser.learn(&actual);
+            if let (Ok(Answer::Stat(found)), true) = (actual, step >= old_steps) {
+                let first = *ids.entry((path.clone(), found.version)).or_insert(found.id);
+                assert_eq!(first, found.id, "seed {seed}: a guard matches two entries at {path}");
+            }
         }
         assert_eq!(spread.logical_digest(), unsplit.digest(), "seed {seed}: {write:?}");
         check_invariants(spread.partitions.values()).unwrap();
@@ -63,5 +73,10 @@ fn compare(seed: u64, steps: usize) {
 
 #[test]
 fn where_entries_live_never_shows_in_an_answer() {
-    (0..seeds(32)).for_each(|seed| compare(seed, 2000));
+    (0..seeds(32)).for_each(|seed| compare(seed, 0));
+}
+
+#[test]
+fn nor_does_it_for_entries_of_format_3() {
+    (0..seeds(8)).for_each(|seed| compare(seed + 1, 1500));
 }
