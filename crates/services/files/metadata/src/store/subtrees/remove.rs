@@ -49,9 +49,8 @@ impl Store {
     fn release_subtrees(&mut self, mut unlinked: Vec<DirectoryId>) {
         let empty = Tree::default();
         while let Some(id) = unlinked.pop() {
-            let directory = self.directory_mut(id);
-            let (parent_id, entries) =
-                (directory.id().0, mem::replace(&mut directory.entries, empty.clone()));
+            let parent_id = self.directory(id).id().0;
+            let entries = mem::replace(&mut self.directory_mut(id).entries, empty.clone());
             let Continue(()) = entries.drain::<Infallible>(&mut |name, value| {
                 self.summary.remove(Summary::of_entry(parent_id, name, Packed(value)));
                 unlinked.extend(Packed(value).contents());
