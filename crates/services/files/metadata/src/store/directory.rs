@@ -85,7 +85,7 @@ impl Directory {
 
     pub(super) fn of(record: &Record, parent: DirectoryId, name: &str) -> Self {
         let mut directory = Directory::new(record.id, parent, name);
-        directory.set_has_moved(record.moved_at != 0);
+        directory.edit().set_has_moved(record.moved_at != 0);
         directory
     }
 
