@@ -15,9 +15,12 @@ shards, backups and verification for nothing. The price is that all that is kept
 **Positions are dense, and each stream has its own.** The log's own positions would have given an order across streams. But then a follower
 cannot tell a gap from a loss, and "ends where I expect" is no longer a count.
 
-**A stream cannot be deleted.** We designed a delete twice, and built neither. If positions begin again at 0, a follower that stored 500
-silently skips records of the new stream. If a new stream begins at its partition's highest deleted end, `if_end = 0` fails for
-an unrelated name that happens to share the partition, which is common with a million streams. A trim frees the records and keeps the end.
+**A deleted stream keeps its end.** If positions began again at 0, a follower that stored 500 would silently skip records of the new
+stream. If a new stream began at its partition's highest deleted end, `if_end = 0` would fail for an unrelated name that happens to share
+the partition, which is common with a million streams. So a delete frees the records and leaves a tombstone.
+
+**A list asks every partition.** A catalogue in one partition would make each stream's first append a transaction, and would need repair
+after an uneven restore. Asking all 65,536 partitions needs no state, and a read of an empty one stores nothing.
 
 **The default refuses when full.** A ring would never stop a writer, but would lose records that nobody had agreed to lose.
 

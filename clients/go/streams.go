@@ -3,6 +3,7 @@ package gridlog
 import (
 	"context"
 	"iter"
+	"maps"
 
 	"google.golang.org/grpc"
 
@@ -101,6 +102,30 @@ func (s Stream) Retain(ctx context.Context, maxBytes uint64, trimWhenFull bool) 
 // Info says where the stream begins and ends, and how much it keeps.
 func (s Stream) Info(ctx context.Context) (*pb.StreamInfo, error) {
 	return read(ctx, s.client, onStreams(pb.StreamsClient.Info), &pb.InfoRequest{Stream: s.name})
+}
+
+// Delete drops the stream's records and retention for good. With ifEnd, it does so only if the stream
+// ends there. If the stream is made again, its positions go on from where it ended.
+func (s Stream) Delete(ctx context.Context, ifEnd *uint64) error {
+	request := &pb.DeleteStreamRequest{Stream: s.name, IfEnd: ifEnd}
+	_, err := write(ctx, s.client, onStreams(pb.StreamsClient.DeleteStream), request, &request.Identity)
+	return err
+}
+
+// Streams gives the stream top and those whose names begin with that and a slash, or with "" all streams.
+func (c *Client) Streams(ctx context.Context, top string) (map[string]*pb.StreamInfo, error) {
+	all, request := map[string]*pb.StreamInfo{}, &pb.ListStreamsRequest{Stream: top}
+	for {
+		page, err := read(ctx, c, onStreams(pb.StreamsClient.ListStreams), request)
+		if err != nil {
+			return nil, err
+		}
+		maps.Copy(all, page.Streams)
+		if len(page.NextPage) == 0 {
+			return all, nil
+		}
+		request = &pb.ListStreamsRequest{Stream: top, Page: page.NextPage}
+	}
 }
 
 // stubs is what every [rpc] is given: both services, on one connection.

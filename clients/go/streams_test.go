@@ -34,6 +34,13 @@ func TestAStreamAnswersOrFailsWithTypedErrors(t *testing.T) {
 	fails(t, failure(stream.Append(ctx, nil)), gridlog.ErrFull)
 	equal(t, must(stream.Info(ctx))(t).Bytes, 5)
 	fails(t, failure(client.Stream("rival/orders").Info(ctx)), gridlog.ErrDenied)
+
+	equal(t, must(client.Streams(ctx, "acme"))(t)["acme/orders"].GetEnd(), 4)
+	fails(t, failure(client.Streams(ctx, "")), gridlog.ErrDenied)
+	fails(t, stream.Delete(ctx, proto.Uint64(3)), gridlog.ErrEndMismatch)
+	check(t, stream.Delete(ctx, nil))
+	fails(t, failure(stream.Info(ctx)), gridlog.ErrNotFound)
+	equal(t, must(stream.Append(ctx, []byte("longer than its old retention")))(t), 4)
 }
 
 func TestEveryAppendIsFollowedOnceAtItsPositionThoughAnswersAreLostAndProcessesDie(t *testing.T) {

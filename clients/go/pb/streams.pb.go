@@ -436,6 +436,210 @@ func (x *InfoRequest) GetStream() string {
 	return ""
 }
 
+type DeleteStreamRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Identity *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	Stream   string                 `protobuf:"bytes,2,opt,name=stream,proto3" json:"stream,omitempty"`
+	// Delete it only if its next record would get this position.
+	IfEnd         *uint64 `protobuf:"varint,3,opt,name=if_end,json=ifEnd,proto3,oneof" json:"if_end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteStreamRequest) Reset() {
+	*x = DeleteStreamRequest{}
+	mi := &file_gridlog_v1_streams_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteStreamRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteStreamRequest) ProtoMessage() {}
+
+func (x *DeleteStreamRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gridlog_v1_streams_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteStreamRequest.ProtoReflect.Descriptor instead.
+func (*DeleteStreamRequest) Descriptor() ([]byte, []int) {
+	return file_gridlog_v1_streams_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *DeleteStreamRequest) GetIdentity() *Identity {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
+func (x *DeleteStreamRequest) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *DeleteStreamRequest) GetIfEnd() uint64 {
+	if x != nil && x.IfEnd != nil {
+		return *x.IfEnd
+	}
+	return 0
+}
+
+type DeleteStreamResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteStreamResponse) Reset() {
+	*x = DeleteStreamResponse{}
+	mi := &file_gridlog_v1_streams_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteStreamResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteStreamResponse) ProtoMessage() {}
+
+func (x *DeleteStreamResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_gridlog_v1_streams_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteStreamResponse.ProtoReflect.Descriptor instead.
+func (*DeleteStreamResponse) Descriptor() ([]byte, []int) {
+	return file_gridlog_v1_streams_proto_rawDescGZIP(), []int{8}
+}
+
+type ListStreamsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only this stream, and those whose names begin with it and a `/`. Empty stands for all.
+	Stream string `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	// The `next_page` of the last response, or empty at first.
+	Page          []byte `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListStreamsRequest) Reset() {
+	*x = ListStreamsRequest{}
+	mi := &file_gridlog_v1_streams_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListStreamsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListStreamsRequest) ProtoMessage() {}
+
+func (x *ListStreamsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gridlog_v1_streams_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListStreamsRequest.ProtoReflect.Descriptor instead.
+func (*ListStreamsRequest) Descriptor() ([]byte, []int) {
+	return file_gridlog_v1_streams_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ListStreamsRequest) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *ListStreamsRequest) GetPage() []byte {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+type ListStreamsResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Streams map[string]*StreamInfo `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Empty after the last page.
+	NextPage      []byte `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListStreamsResponse) Reset() {
+	*x = ListStreamsResponse{}
+	mi := &file_gridlog_v1_streams_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListStreamsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListStreamsResponse) ProtoMessage() {}
+
+func (x *ListStreamsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_gridlog_v1_streams_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListStreamsResponse.ProtoReflect.Descriptor instead.
+func (*ListStreamsResponse) Descriptor() ([]byte, []int) {
+	return file_gridlog_v1_streams_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ListStreamsResponse) GetStreams() map[string]*StreamInfo {
+	if x != nil {
+		return x.Streams
+	}
+	return nil
+}
+
+func (x *ListStreamsResponse) GetNextPage() []byte {
+	if x != nil {
+		return x.NextPage
+	}
+	return nil
+}
+
 type StreamInfo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The position of the oldest record that is kept, or `end` if none is.
@@ -452,7 +656,7 @@ type StreamInfo struct {
 
 func (x *StreamInfo) Reset() {
 	*x = StreamInfo{}
-	mi := &file_gridlog_v1_streams_proto_msgTypes[7]
+	mi := &file_gridlog_v1_streams_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +668,7 @@ func (x *StreamInfo) String() string {
 func (*StreamInfo) ProtoMessage() {}
 
 func (x *StreamInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_streams_proto_msgTypes[7]
+	mi := &file_gridlog_v1_streams_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +681,7 @@ func (x *StreamInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamInfo.ProtoReflect.Descriptor instead.
 func (*StreamInfo) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_streams_proto_rawDescGZIP(), []int{7}
+	return file_gridlog_v1_streams_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StreamInfo) GetFirst() uint64 {
@@ -551,20 +755,37 @@ const file_gridlog_v1_streams_proto_rawDesc = "" +
 	"_max_bytesB\x11\n" +
 	"\x0f_trim_when_full\"%\n" +
 	"\vInfoRequest\x12\x16\n" +
-	"\x06stream\x18\x01 \x01(\tR\x06stream\"\x8d\x01\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\"\x86\x01\n" +
+	"\x13DeleteStreamRequest\x120\n" +
+	"\bidentity\x18\x01 \x01(\v2\x14.gridlog.v1.IdentityR\bidentity\x12\x16\n" +
+	"\x06stream\x18\x02 \x01(\tR\x06stream\x12\x1a\n" +
+	"\x06if_end\x18\x03 \x01(\x04H\x00R\x05ifEnd\x88\x01\x01B\t\n" +
+	"\a_if_end\"\x16\n" +
+	"\x14DeleteStreamResponse\"@\n" +
+	"\x12ListStreamsRequest\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x12\n" +
+	"\x04page\x18\x02 \x01(\fR\x04page\"\xce\x01\n" +
+	"\x13ListStreamsResponse\x12F\n" +
+	"\astreams\x18\x01 \x03(\v2,.gridlog.v1.ListStreamsResponse.StreamsEntryR\astreams\x12\x1b\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\x1aR\n" +
+	"\fStreamsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.gridlog.v1.StreamInfoR\x05value:\x028\x01\"\x8d\x01\n" +
 	"\n" +
 	"StreamInfo\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x1b\n" +
 	"\tmax_bytes\x18\x04 \x01(\x04R\bmaxBytes\x12$\n" +
-	"\x0etrim_when_full\x18\x05 \x01(\bR\ftrimWhenFull2\xb4\x02\n" +
+	"\x0etrim_when_full\x18\x05 \x01(\bR\ftrimWhenFull2\xd7\x03\n" +
 	"\aStreams\x12?\n" +
 	"\x06Append\x12\x19.gridlog.v1.AppendRequest\x1a\x1a.gridlog.v1.AppendResponse\x129\n" +
 	"\x04Read\x12\x17.gridlog.v1.ReadRequest\x1a\x18.gridlog.v1.ReadResponse\x127\n" +
 	"\x04Trim\x12\x17.gridlog.v1.TrimRequest\x1a\x16.gridlog.v1.StreamInfo\x12;\n" +
 	"\x06Retain\x12\x19.gridlog.v1.RetainRequest\x1a\x16.gridlog.v1.StreamInfo\x127\n" +
-	"\x04Info\x12\x17.gridlog.v1.InfoRequest\x1a\x16.gridlog.v1.StreamInfoB\fZ\n" +
+	"\x04Info\x12\x17.gridlog.v1.InfoRequest\x1a\x16.gridlog.v1.StreamInfo\x12Q\n" +
+	"\fDeleteStream\x12\x1f.gridlog.v1.DeleteStreamRequest\x1a .gridlog.v1.DeleteStreamResponse\x12N\n" +
+	"\vListStreams\x12\x1e.gridlog.v1.ListStreamsRequest\x1a\x1f.gridlog.v1.ListStreamsResponseB\fZ\n" +
 	"gridlog/pbb\x06proto3"
 
 var (
@@ -579,37 +800,49 @@ func file_gridlog_v1_streams_proto_rawDescGZIP() []byte {
 	return file_gridlog_v1_streams_proto_rawDescData
 }
 
-var file_gridlog_v1_streams_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_gridlog_v1_streams_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_gridlog_v1_streams_proto_goTypes = []any{
-	(*AppendRequest)(nil),  // 0: gridlog.v1.AppendRequest
-	(*AppendResponse)(nil), // 1: gridlog.v1.AppendResponse
-	(*ReadRequest)(nil),    // 2: gridlog.v1.ReadRequest
-	(*ReadResponse)(nil),   // 3: gridlog.v1.ReadResponse
-	(*TrimRequest)(nil),    // 4: gridlog.v1.TrimRequest
-	(*RetainRequest)(nil),  // 5: gridlog.v1.RetainRequest
-	(*InfoRequest)(nil),    // 6: gridlog.v1.InfoRequest
-	(*StreamInfo)(nil),     // 7: gridlog.v1.StreamInfo
-	(*Identity)(nil),       // 8: gridlog.v1.Identity
+	(*AppendRequest)(nil),        // 0: gridlog.v1.AppendRequest
+	(*AppendResponse)(nil),       // 1: gridlog.v1.AppendResponse
+	(*ReadRequest)(nil),          // 2: gridlog.v1.ReadRequest
+	(*ReadResponse)(nil),         // 3: gridlog.v1.ReadResponse
+	(*TrimRequest)(nil),          // 4: gridlog.v1.TrimRequest
+	(*RetainRequest)(nil),        // 5: gridlog.v1.RetainRequest
+	(*InfoRequest)(nil),          // 6: gridlog.v1.InfoRequest
+	(*DeleteStreamRequest)(nil),  // 7: gridlog.v1.DeleteStreamRequest
+	(*DeleteStreamResponse)(nil), // 8: gridlog.v1.DeleteStreamResponse
+	(*ListStreamsRequest)(nil),   // 9: gridlog.v1.ListStreamsRequest
+	(*ListStreamsResponse)(nil),  // 10: gridlog.v1.ListStreamsResponse
+	(*StreamInfo)(nil),           // 11: gridlog.v1.StreamInfo
+	nil,                          // 12: gridlog.v1.ListStreamsResponse.StreamsEntry
+	(*Identity)(nil),             // 13: gridlog.v1.Identity
 }
 var file_gridlog_v1_streams_proto_depIdxs = []int32{
-	8, // 0: gridlog.v1.AppendRequest.identity:type_name -> gridlog.v1.Identity
-	8, // 1: gridlog.v1.TrimRequest.identity:type_name -> gridlog.v1.Identity
-	8, // 2: gridlog.v1.RetainRequest.identity:type_name -> gridlog.v1.Identity
-	0, // 3: gridlog.v1.Streams.Append:input_type -> gridlog.v1.AppendRequest
-	2, // 4: gridlog.v1.Streams.Read:input_type -> gridlog.v1.ReadRequest
-	4, // 5: gridlog.v1.Streams.Trim:input_type -> gridlog.v1.TrimRequest
-	5, // 6: gridlog.v1.Streams.Retain:input_type -> gridlog.v1.RetainRequest
-	6, // 7: gridlog.v1.Streams.Info:input_type -> gridlog.v1.InfoRequest
-	1, // 8: gridlog.v1.Streams.Append:output_type -> gridlog.v1.AppendResponse
-	3, // 9: gridlog.v1.Streams.Read:output_type -> gridlog.v1.ReadResponse
-	7, // 10: gridlog.v1.Streams.Trim:output_type -> gridlog.v1.StreamInfo
-	7, // 11: gridlog.v1.Streams.Retain:output_type -> gridlog.v1.StreamInfo
-	7, // 12: gridlog.v1.Streams.Info:output_type -> gridlog.v1.StreamInfo
-	8, // [8:13] is the sub-list for method output_type
-	3, // [3:8] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	13, // 0: gridlog.v1.AppendRequest.identity:type_name -> gridlog.v1.Identity
+	13, // 1: gridlog.v1.TrimRequest.identity:type_name -> gridlog.v1.Identity
+	13, // 2: gridlog.v1.RetainRequest.identity:type_name -> gridlog.v1.Identity
+	13, // 3: gridlog.v1.DeleteStreamRequest.identity:type_name -> gridlog.v1.Identity
+	12, // 4: gridlog.v1.ListStreamsResponse.streams:type_name -> gridlog.v1.ListStreamsResponse.StreamsEntry
+	11, // 5: gridlog.v1.ListStreamsResponse.StreamsEntry.value:type_name -> gridlog.v1.StreamInfo
+	0,  // 6: gridlog.v1.Streams.Append:input_type -> gridlog.v1.AppendRequest
+	2,  // 7: gridlog.v1.Streams.Read:input_type -> gridlog.v1.ReadRequest
+	4,  // 8: gridlog.v1.Streams.Trim:input_type -> gridlog.v1.TrimRequest
+	5,  // 9: gridlog.v1.Streams.Retain:input_type -> gridlog.v1.RetainRequest
+	6,  // 10: gridlog.v1.Streams.Info:input_type -> gridlog.v1.InfoRequest
+	7,  // 11: gridlog.v1.Streams.DeleteStream:input_type -> gridlog.v1.DeleteStreamRequest
+	9,  // 12: gridlog.v1.Streams.ListStreams:input_type -> gridlog.v1.ListStreamsRequest
+	1,  // 13: gridlog.v1.Streams.Append:output_type -> gridlog.v1.AppendResponse
+	3,  // 14: gridlog.v1.Streams.Read:output_type -> gridlog.v1.ReadResponse
+	11, // 15: gridlog.v1.Streams.Trim:output_type -> gridlog.v1.StreamInfo
+	11, // 16: gridlog.v1.Streams.Retain:output_type -> gridlog.v1.StreamInfo
+	11, // 17: gridlog.v1.Streams.Info:output_type -> gridlog.v1.StreamInfo
+	8,  // 18: gridlog.v1.Streams.DeleteStream:output_type -> gridlog.v1.DeleteStreamResponse
+	10, // 19: gridlog.v1.Streams.ListStreams:output_type -> gridlog.v1.ListStreamsResponse
+	13, // [13:20] is the sub-list for method output_type
+	6,  // [6:13] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_gridlog_v1_streams_proto_init() }
@@ -621,13 +854,14 @@ func file_gridlog_v1_streams_proto_init() {
 	file_gridlog_v1_streams_proto_msgTypes[0].OneofWrappers = []any{}
 	file_gridlog_v1_streams_proto_msgTypes[2].OneofWrappers = []any{}
 	file_gridlog_v1_streams_proto_msgTypes[5].OneofWrappers = []any{}
+	file_gridlog_v1_streams_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gridlog_v1_streams_proto_rawDesc), len(file_gridlog_v1_streams_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,11 +21,13 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Streams_Append_FullMethodName = "/gridlog.v1.Streams/Append"
-	Streams_Read_FullMethodName   = "/gridlog.v1.Streams/Read"
-	Streams_Trim_FullMethodName   = "/gridlog.v1.Streams/Trim"
-	Streams_Retain_FullMethodName = "/gridlog.v1.Streams/Retain"
-	Streams_Info_FullMethodName   = "/gridlog.v1.Streams/Info"
+	Streams_Append_FullMethodName       = "/gridlog.v1.Streams/Append"
+	Streams_Read_FullMethodName         = "/gridlog.v1.Streams/Read"
+	Streams_Trim_FullMethodName         = "/gridlog.v1.Streams/Trim"
+	Streams_Retain_FullMethodName       = "/gridlog.v1.Streams/Retain"
+	Streams_Info_FullMethodName         = "/gridlog.v1.Streams/Info"
+	Streams_DeleteStream_FullMethodName = "/gridlog.v1.Streams/DeleteStream"
+	Streams_ListStreams_FullMethodName  = "/gridlog.v1.Streams/ListStreams"
 )
 
 // StreamsClient is the client API for Streams service.
@@ -53,6 +55,10 @@ type StreamsClient interface {
 	// Changes what is given of the stream's retention, and makes the stream if it is new.
 	Retain(ctx context.Context, in *RetainRequest, opts ...grpc.CallOption) (*StreamInfo, error)
 	Info(ctx context.Context, in *InfoRequest, opts ...grpc.CallOption) (*StreamInfo, error)
+	// Drops a stream's records and retention. If it is made again, it goes on from where it ended.
+	DeleteStream(ctx context.Context, in *DeleteStreamRequest, opts ...grpc.CallOption) (*DeleteStreamResponse, error)
+	// One page of streams, in no order. A page may be empty though others follow.
+	ListStreams(ctx context.Context, in *ListStreamsRequest, opts ...grpc.CallOption) (*ListStreamsResponse, error)
 }
 
 type streamsClient struct {
@@ -113,6 +119,26 @@ func (c *streamsClient) Info(ctx context.Context, in *InfoRequest, opts ...grpc.
 	return out, nil
 }
 
+func (c *streamsClient) DeleteStream(ctx context.Context, in *DeleteStreamRequest, opts ...grpc.CallOption) (*DeleteStreamResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DeleteStreamResponse)
+	err := c.cc.Invoke(ctx, Streams_DeleteStream_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *streamsClient) ListStreams(ctx context.Context, in *ListStreamsRequest, opts ...grpc.CallOption) (*ListStreamsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListStreamsResponse)
+	err := c.cc.Invoke(ctx, Streams_ListStreams_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // StreamsServer is the server API for Streams service.
 // All implementations must embed UnimplementedStreamsServer
 // for forward compatibility.
@@ -138,6 +164,10 @@ type StreamsServer interface {
 	// Changes what is given of the stream's retention, and makes the stream if it is new.
 	Retain(context.Context, *RetainRequest) (*StreamInfo, error)
 	Info(context.Context, *InfoRequest) (*StreamInfo, error)
+	// Drops a stream's records and retention. If it is made again, it goes on from where it ended.
+	DeleteStream(context.Context, *DeleteStreamRequest) (*DeleteStreamResponse, error)
+	// One page of streams, in no order. A page may be empty though others follow.
+	ListStreams(context.Context, *ListStreamsRequest) (*ListStreamsResponse, error)
 	mustEmbedUnimplementedStreamsServer()
 }
 
@@ -162,6 +192,12 @@ func (UnimplementedStreamsServer) Retain(context.Context, *RetainRequest) (*Stre
 }
 func (UnimplementedStreamsServer) Info(context.Context, *InfoRequest) (*StreamInfo, error) {
 	return nil, status.Error(codes.Unimplemented, "method Info not implemented")
+}
+func (UnimplementedStreamsServer) DeleteStream(context.Context, *DeleteStreamRequest) (*DeleteStreamResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeleteStream not implemented")
+}
+func (UnimplementedStreamsServer) ListStreams(context.Context, *ListStreamsRequest) (*ListStreamsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListStreams not implemented")
 }
 func (UnimplementedStreamsServer) mustEmbedUnimplementedStreamsServer() {}
 func (UnimplementedStreamsServer) testEmbeddedByValue()                 {}
@@ -274,6 +310,42 @@ func _Streams_Info_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Streams_DeleteStream_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeleteStreamRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StreamsServer).DeleteStream(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Streams_DeleteStream_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StreamsServer).DeleteStream(ctx, req.(*DeleteStreamRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Streams_ListStreams_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListStreamsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StreamsServer).ListStreams(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Streams_ListStreams_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StreamsServer).ListStreams(ctx, req.(*ListStreamsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Streams_ServiceDesc is the grpc.ServiceDesc for Streams service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -300,6 +372,14 @@ var Streams_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Info",
 			Handler:    _Streams_Info_Handler,
+		},
+		{
+			MethodName: "DeleteStream",
+			Handler:    _Streams_DeleteStream_Handler,
+		},
+		{
+			MethodName: "ListStreams",
+			Handler:    _Streams_ListStreams_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -11,8 +11,9 @@ from ._requests import build
 from ._sessions import Sessions
 from ._tls import Tls
 from .lease import Lease
-from .stream import Stream
+from .stream import Stream, list_streams
 from .v1 import namespace_pb2 as pb
+from .v1.streams_pb2 import StreamInfo
 from .watch import Watch
 
 
@@ -202,6 +203,10 @@ class Client:
     def stream(self, name: str) -> Stream:
         """Names a stream, in a cluster of the state machine `stream`. It need not exist yet."""
         return Stream(name, self._read, self._write)
+
+    def streams(self, top: str = "") -> dict[str, StreamInfo]:
+        """The stream `top` and those whose names begin with that and a `/`, or else all streams."""
+        return list_streams(top, self._read)
 
     def _read(self, method: str, request):
         return self._gateways.call(method, request, time.monotonic() + self.timeout)

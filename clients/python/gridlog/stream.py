@@ -74,6 +74,23 @@ class Stream:
         """Where the stream begins and ends, and how much it keeps."""
         return self._read("Info", build(pb.InfoRequest, stream=self.name))
 
+    def delete(self, *, if_end: int | None = None) -> None:
+        """Drops its records and retention for good, or with `if_end` only if it ends there.
+
+        If the stream is made again, its positions go on from where it ended.
+        """
+        self._write("DeleteStream", build(pb.DeleteStreamRequest, stream=self.name, if_end=if_end))
+
     def _page(self, position: int | None, *, wait: bool) -> pb.ReadResponse:
         request = build(pb.ReadRequest, stream=self.name, position=position, wait=wait)
         return self._read("Read", request)
+
+
+def list_streams(top: str, read: Send) -> dict[str, pb.StreamInfo]:
+    found: dict[str, pb.StreamInfo] = {}
+    next_page = b""
+    while True:
+        page = read("ListStreams", build(pb.ListStreamsRequest, stream=top, page=next_page))
+        found.update(page.streams)
+        if not (next_page := page.next_page):
+            return dict(sorted(found.items()))

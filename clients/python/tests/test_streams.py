@@ -39,6 +39,15 @@ def test_a_stream_answers_or_fails_with_typed_errors(files):
     assert stream.append([b"e"]) == range(4, 5)
     assert list(stream.read()) == [(3, b"d"), (4, b"e")]
 
+    assert files.streams("acme") == {"acme/orders": stream.info()}
+    pytest.raises(errors.EndMismatch, stream.delete, if_end=4)
+    stream.delete()
+    pytest.raises(errors.NotFound, stream.info)
+    pytest.raises(errors.NotFound, next, stream.follow(4))
+    # A follower that has missed nothing waits for the stream to be made again.
+    assert stream._page(None, wait=True).first == 5
+    assert stream.append([b"f"]) == range(5, 6)
+
 
 def test_a_follower_gets_every_record_once_through_a_leader_kill_and_a_gateway_kill(cluster, files):
     stream, records = files.stream("acme/orders"), [b"%d" % n for n in range(60_000)]

@@ -73,6 +73,43 @@ class InfoRequest(_message.Message):
     stream: str
     def __init__(self, stream: _Optional[str] = ...) -> None: ...
 
+class DeleteStreamRequest(_message.Message):
+    __slots__ = ("identity", "stream", "if_end")
+    IDENTITY_FIELD_NUMBER: _ClassVar[int]
+    STREAM_FIELD_NUMBER: _ClassVar[int]
+    IF_END_FIELD_NUMBER: _ClassVar[int]
+    identity: _namespace_pb2.Identity
+    stream: str
+    if_end: int
+    def __init__(self, identity: _Optional[_Union[_namespace_pb2.Identity, _Mapping]] = ..., stream: _Optional[str] = ..., if_end: _Optional[int] = ...) -> None: ...
+
+class DeleteStreamResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class ListStreamsRequest(_message.Message):
+    __slots__ = ("stream", "page")
+    STREAM_FIELD_NUMBER: _ClassVar[int]
+    PAGE_FIELD_NUMBER: _ClassVar[int]
+    stream: str
+    page: bytes
+    def __init__(self, stream: _Optional[str] = ..., page: _Optional[bytes] = ...) -> None: ...
+
+class ListStreamsResponse(_message.Message):
+    __slots__ = ("streams", "next_page")
+    class StreamsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: StreamInfo
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[_Union[StreamInfo, _Mapping]] = ...) -> None: ...
+    STREAMS_FIELD_NUMBER: _ClassVar[int]
+    NEXT_PAGE_FIELD_NUMBER: _ClassVar[int]
+    streams: _containers.MessageMap[str, StreamInfo]
+    next_page: bytes
+    def __init__(self, streams: _Optional[_Mapping[str, StreamInfo]] = ..., next_page: _Optional[bytes] = ...) -> None: ...
+
 class StreamInfo(_message.Message):
     __slots__ = ("first", "end", "bytes", "max_bytes", "trim_when_full")
     FIRST_FIELD_NUMBER: _ClassVar[int]

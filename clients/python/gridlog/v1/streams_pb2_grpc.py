@@ -70,6 +70,16 @@ class StreamsStub:
                 request_serializer=gridlog_dot_v1_dot_streams__pb2.InfoRequest.SerializeToString,
                 response_deserializer=gridlog_dot_v1_dot_streams__pb2.StreamInfo.FromString,
                 _registered_method=True)
+        self.DeleteStream = channel.unary_unary(
+                '/gridlog.v1.Streams/DeleteStream',
+                request_serializer=gridlog_dot_v1_dot_streams__pb2.DeleteStreamRequest.SerializeToString,
+                response_deserializer=gridlog_dot_v1_dot_streams__pb2.DeleteStreamResponse.FromString,
+                _registered_method=True)
+        self.ListStreams = channel.unary_unary(
+                '/gridlog.v1.Streams/ListStreams',
+                request_serializer=gridlog_dot_v1_dot_streams__pb2.ListStreamsRequest.SerializeToString,
+                response_deserializer=gridlog_dot_v1_dot_streams__pb2.ListStreamsResponse.FromString,
+                _registered_method=True)
 
 
 class StreamsServicer:
@@ -120,6 +130,20 @@ class StreamsServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def DeleteStream(self, request, context):
+        """Drops a stream's records and retention. If it is made again, it goes on from where it ended.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def ListStreams(self, request, context):
+        """One page of streams, in no order. A page may be empty though others follow.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
 
 def add_StreamsServicer_to_server(servicer, server):
     rpc_method_handlers = {
@@ -147,6 +171,16 @@ def add_StreamsServicer_to_server(servicer, server):
                     servicer.Info,
                     request_deserializer=gridlog_dot_v1_dot_streams__pb2.InfoRequest.FromString,
                     response_serializer=gridlog_dot_v1_dot_streams__pb2.StreamInfo.SerializeToString,
+            ),
+            'DeleteStream': grpc.unary_unary_rpc_method_handler(
+                    servicer.DeleteStream,
+                    request_deserializer=gridlog_dot_v1_dot_streams__pb2.DeleteStreamRequest.FromString,
+                    response_serializer=gridlog_dot_v1_dot_streams__pb2.DeleteStreamResponse.SerializeToString,
+            ),
+            'ListStreams': grpc.unary_unary_rpc_method_handler(
+                    servicer.ListStreams,
+                    request_deserializer=gridlog_dot_v1_dot_streams__pb2.ListStreamsRequest.FromString,
+                    response_serializer=gridlog_dot_v1_dot_streams__pb2.ListStreamsResponse.SerializeToString,
             ),
     }
     generic_handler = grpc.method_handlers_generic_handler(
@@ -295,6 +329,60 @@ class Streams:
             '/gridlog.v1.Streams/Info',
             gridlog_dot_v1_dot_streams__pb2.InfoRequest.SerializeToString,
             gridlog_dot_v1_dot_streams__pb2.StreamInfo.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def DeleteStream(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/gridlog.v1.Streams/DeleteStream',
+            gridlog_dot_v1_dot_streams__pb2.DeleteStreamRequest.SerializeToString,
+            gridlog_dot_v1_dot_streams__pb2.DeleteStreamResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def ListStreams(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/gridlog.v1.Streams/ListStreams',
+            gridlog_dot_v1_dot_streams__pb2.ListStreamsRequest.SerializeToString,
+            gridlog_dot_v1_dot_streams__pb2.ListStreamsResponse.FromString,
             options,
             channel_credentials,
             insecure,

@@ -67,6 +67,27 @@ fn lines_are_appended_read_and_trimmed_and_each_limit_has_its_error() {
 }
 
 #[test]
+fn streams_are_listed_and_deleted_and_no_position_is_used_again() {
+    let shell = Shell::with_cluster("--machine stream --plain");
+    for name in ["acme/b", "acme", "acme2", "acme/a"] {
+        append(&shell, name, "x\ny\n");
+    }
+    let names = |top: &str| {
+        let listed = shell.run(format!("stream list {top}").trim());
+        Vec::from_iter(listed.lines().map(|it| it.split('\t').next().unwrap())).join(" ")
+    };
+    assert_eq!(names(""), "acme acme/a acme/b acme2");
+    shell.fail("stream delete acme/a --if-end 1", "its next position is 2");
+    shell.run("stream delete acme/a --if-end 2");
+    assert_eq!(names("acme/"), "acme acme/b");
+    for order in ["delete acme/a", "info acme/a", "read acme/a", "read acme/a --from 1 --follow"] {
+        shell.fail(&format!("stream {order}"), "has been deleted");
+    }
+    assert_eq!(append(&shell, "acme/a", "z\n"), ("2\n".into(), None));
+    assert_eq!(shell.run("stream read acme/a"), "2\tz");
+}
+
+#[test]
 fn a_follower_sees_every_record_through_crashes_and_a_restore_has_them_all() {
     let mut shell = Shell::with_cluster("--machine stream --restart");
     let spawn = |line| {

@@ -44,6 +44,16 @@ pub enum Op<'a> {
         max_bytes: u32,
     },
     Info,
+    /// Drops the stream's records and retention. Its end is kept, and a stream that is later made
+    /// under its name goes on from there.
+    Delete {
+        if_end: Option<u64>,
+    },
+    /// Asks any one partition for its streams after a name. It covers the request's stream and those
+    /// whose names begin with that and a `/`, or all streams if that is empty.
+    List {
+        after: Option<&'a str>,
+    },
 }
 
 /// How much a stream keeps.
@@ -108,6 +118,13 @@ pub enum Answer<'a> {
         #[serde(with = "serde_bytes")]
         packed: &'a [u8],
     },
+    Deleted,
+    /// Encoded pairs of a name and its [`Info`]. The partition may have more after `more_after`.
+    Listing {
+        #[serde(with = "serde_bytes")]
+        streams: &'a [u8],
+        more_after: Option<&'a str>,
+    },
 }
 
 /// Why the service refused a request. The request has changed nothing.
@@ -150,6 +167,9 @@ pub enum Rejection {
     BatchTooLarge,
     #[error("the stream's shard is short of memory; trim its streams, or give it more")]
     NoSpace,
+    #[error("the stream has been deleted; an append makes it again, from position {end}")]
+    #[strum(serialize = "not_found")]
+    Deleted { end: u64 },
 }
 
 impl<'a> Request<'a> {
@@ -158,7 +178,7 @@ impl<'a> Request<'a> {
     }
 
     pub fn checked(self) -> Result<Request<'a>, Rejection> {
-        let is_name = (1..=MAX_NAME_BYTES).contains(&self.stream.len())
+        let is_name = (usize::from(!self.is_list())..=MAX_NAME_BYTES).contains(&self.stream.len())
             && !self.stream.contains(char::is_control);
         if is_name { Ok(self) } else { Err(Rejection::BadName) }
     }
@@ -168,7 +188,16 @@ impl<'a> Request<'a> {
     }
 
     pub fn is_read(&self) -> bool {
-        matches!(self.op, Op::Read { .. } | Op::Info)
+        matches!(self.op, Op::Read { .. } | Op::Info | Op::List { .. })
+    }
+
+    /// Whether it may be sent to `partition`.
+    pub fn belongs_in(&self, partition: PartitionId) -> bool {
+        self.is_list() || partition == self.partition()
+    }
+
+    fn is_list(&self) -> bool {
+        matches!(self.op, Op::List { .. })
     }
 }
 
@@ -182,7 +211,8 @@ pub fn covers(volumes: Option<&BTreeSet<String>>, stream: &str) -> bool {
 /// The gate that a node puts a client's requests through. It also checks the route, since even a
 /// refused command has its result stored in the partition that it names.
 pub fn permits(volumes: Option<&BTreeSet<String>>, route: &Route, request: &[u8]) -> bool {
-    let is_own =
-        |it: Request<'_>| covers(volumes, it.stream) && *route == Route::One(it.partition());
+    let is_own = |it: Request<'_>| {
+        covers(volumes, it.stream) && matches!(*route, Route::One(to) if it.belongs_in(to))
+    };
     volumes.is_none() || Request::parse(request).is_ok_and(is_own)
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use gridlog_log_client::{Call, Client, Failure, Identity};
-use gridlog_machine::{MachineId, MachineMismatch, Route, codec};
+use gridlog_machine::{MachineId, MachineMismatch, PartitionId, Route, codec};
 use gridlog_protocol::Seq;
 use gridlog_protocol::wire::frontend::NO_FLOOR;
 
@@ -131,6 +131,15 @@ impl Streams {
         self.info_after(stream, Op::Retain { max_bytes, when_full }).await
     }
 
+    /// Drops a stream's records and retention. With `end`, it does so only if the stream ends there.
+    /// If the stream is made again, its positions go on from where it ended.
+    pub async fn delete(&self, stream: &str, end: Option<u64>) -> Result<(), Error> {
+        match decode(&self.send(stream, Op::Delete { if_end: end }).await?)? {
+            Answer::Deleted => Ok(()),
+            _ => Err(Error::Unreadable),
+        }
+    }
+
     pub async fn info(&self, stream: &str) -> Result<Info, Error> {
         self.info_after(stream, Op::Info).await
     }
@@ -143,8 +152,16 @@ impl Streams {
     }
 
     async fn send(&self, stream: &str, op: Op<'_>) -> Result<Vec<u8>, Error> {
-        let request = Request { stream, op }.checked()?;
-        let (partition, bytes) = (request.partition(), &codec::encode(&request));
+        let request = Request { stream, op };
+        self.send_to(request.partition(), request).await
+    }
+
+    pub(crate) async fn send_to(
+        &self,
+        partition: PartitionId,
+        request: Request<'_>,
+    ) -> Result<Vec<u8>, Error> {
+        let bytes = &codec::encode(&request.checked()?);
         let route = Route::One(partition);
         let call = match self.numbered {
             _ if request.is_read() => Call::Read { partition, query: bytes },
@@ -157,7 +174,7 @@ impl Streams {
     }
 }
 
-fn decode(answer: &[u8]) -> Result<Answer<'_>, Error> {
+pub(crate) fn decode(answer: &[u8]) -> Result<Answer<'_>, Error> {
     match codec::decode(answer).map_err(|_| Error::Unreadable)? {
         Answer::Rejected(rejection) => Err(rejection.into()),
         answer => Ok(answer),
@@ -193,7 +210,8 @@ pub struct Follower {
 
 impl Follower {
     /// Waits for the next records. After a [`Failure`], or if the future is dropped, nothing is
-    /// lost: call it again. It gives [`Rejection::Trimmed`] if records went before it had read them.
+    /// lost: call it again. It gives [`Rejection::Trimmed`] or [`Rejection::Deleted`] if records
+    /// went before it had read them.
     pub async fn next(&mut self) -> Result<Page, Error> {
         let mut wait = FOLLOW_WAIT.start;
         loop {
@@ -207,11 +225,14 @@ impl Follower {
 
     /// Asks once, without waiting. The page may be empty, and is `None` until the stream exists.
     pub async fn poll(&mut self) -> Result<Option<Page>, Error> {
-        let page = match self.streams.read(&self.stream, self.next).await {
-            Err(Error::Rejected(Rejection::NotFound)) if self.next.unwrap_or(0) == 0 => None,
-            page => Some(page?),
+        let is_at = |end| self.next.is_none_or(|next| next == end);
+        let (next, page) = match self.streams.read(&self.stream, self.next).await {
+            Ok(page) => (page.positions.end, Some(page)),
+            Err(Error::Rejected(Rejection::NotFound)) if is_at(0) => (0, None),
+            Err(Error::Rejected(Rejection::Deleted { end })) if is_at(end) => (end, None),
+            Err(error) => return Err(error),
         };
-        self.next = Some(page.as_ref().map_or(0, |page| page.positions.end));
+        self.next = Some(next);
         Ok(page)
     }
 

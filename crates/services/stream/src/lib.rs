@@ -19,6 +19,7 @@
 pub mod api;
 mod batch;
 mod client;
+mod listing;
 mod records;
 mod store;
 
@@ -27,4 +28,5 @@ pub use gridlog_log_client::{Cluster, Failure, Identity};
 pub use self::api::{Info, Rejection, Retention, WhenFull, permits};
 pub use self::batch::{Batch, MAX_BATCH_BYTES, MAX_RECORD_BYTES};
 pub use self::client::{Error, Follower, Page, Streams};
+pub use self::listing::{ListCursor, Listed};
 pub use self::store::Store;

@@ -1,6 +1,7 @@
 //! One partition of the service: the streams whose names hash to it.
 
 use std::io;
+use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use gridlog_machine::parts::{Costs, Parts};
 use gridlog_machine::{Growth, MAX_COMMAND_BYTES, Moment, PartitionId, StateMachine, codec};
@@ -17,8 +18,12 @@ const STREAM_OVERHEAD_BYTES: u64 = 192;
 /// Finding the ends of a page means a scan of two chunks, which takes about as long as this many
 /// lookups when records have 64 bytes.
 const LOOKUPS_IN_A_READ: usize = 32;
+/// The answer to a list looks at this many streams at most, so that it costs no more than a read.
+const STREAMS_IN_A_LISTING: usize = 32;
+/// In a checkpoint, this follows the header of a stream that has been deleted.
+const DELETED: &[u8] = &[1];
 
-/// The state machine. A stream is never removed, so that a position never names two records.
+/// The state machine. A deleted stream keeps its end, so that a position never names two records.
 #[derive(Clone)]
 pub struct Store {
     partition: PartitionId,
@@ -33,6 +38,7 @@ struct Stream {
     name_hash: u64,
     retention: Retention,
     records: Records,
+    is_deleted: bool,
 }
 
 /// What a checkpoint has before each stream's chunks.
@@ -75,10 +81,11 @@ impl StateMachine for Store {
 
     fn checkpoint(&self, to: &mut dyn io::Write) -> io::Result<()> {
         write_piece(&codec::encode(&(self.streams.size() as u64)), to)?;
-        for (name, Stream { retention, records, .. }) in &self.streams {
+        for (name, Stream { retention, records, is_deleted, .. }) in &self.streams {
             let (held_from, first, end) = (records.held_from(), records.first(), records.end());
             let header = Header { name, retention: *retention, held_from, first, end };
-            write_piece(&codec::encode(&header), to)?;
+            let mark = if *is_deleted { DELETED } else { &[] };
+            write_piece(&[&codec::encode(&header), mark].concat(), to)?;
             records.between(held_from, end).try_for_each(|chunk| write_piece(chunk, to))?;
         }
         Ok(())
@@ -88,8 +95,14 @@ impl StateMachine for Store {
         let (mut store, mut header, mut chunk) = (Store::new(partition), Vec::new(), Vec::new());
         let count: u64 = codec::decode(read_piece(from, &mut header)?).map_err(invalid)?;
         for _ in 0..count {
+            let mut piece = read_piece(from, &mut header)?;
             let Header { name, retention, held_from, first, end } =
-                codec::decode(read_piece(from, &mut header)?).map_err(invalid)?;
+                codec::take(&mut piece).map_err(invalid)?;
+            let is_deleted = match piece {
+                [] => false,
+                DELETED => true,
+                _ => return Err(invalid("a stream's header is too long")),
+            };
             let mut records = Records::starting_at(held_from);
             while records.end().position < end.position {
                 records.append(read_piece(from, &mut chunk)?);
@@ -99,7 +112,7 @@ impl StateMachine for Store {
                 return Err(invalid("a stream's records do not match its header"));
             }
             records.trim(first);
-            store.change(name, |stream| (stream.retention, stream.records) = (retention, records));
+            store.change(name, |it| *it = Stream { retention, records, is_deleted, ..*it });
         }
         Ok(store)
     }
@@ -130,7 +143,7 @@ impl Store {
     /// The request, if it really is for this partition. The client chose the route.
     fn own<'a>(&self, request: &'a [u8]) -> Result<Request<'a>, Rejection> {
         let request = Request::parse(request)?;
-        if request.partition() == self.partition { Ok(request) } else { Err(Rejection::Invalid) }
+        if request.belongs_in(self.partition) { Ok(request) } else { Err(Rejection::Invalid) }
     }
 
     fn write(
@@ -147,7 +160,7 @@ impl Store {
                 Ok(Answer::Appended { first })
             }
             Op::Trim { before: position } => {
-                let Info { first, end, .. } = before.ok_or(Rejection::NotFound)?;
+                let Info { first, end, .. } = self.find(name)?.info();
                 if position > end {
                     return Err(Rejection::BeyondEnd { end });
                 }
@@ -162,16 +175,35 @@ impl Store {
                     retention.when_full = when_full.unwrap_or(retention.when_full);
                 })))
             }
-            Op::Read { .. } | Op::Info => Err(Rejection::Invalid),
+            Op::Delete { if_end } => {
+                let end = self.find(name)?.info().end;
+                if if_end.is_some_and(|expected| expected != end) {
+                    return Err(Rejection::EndMismatch { end });
+                }
+                self.change(name, |stream| {
+                    stream.records.trim(stream.records.end());
+                    (stream.retention, stream.is_deleted) = (Retention::DEFAULT, true);
+                });
+                Ok(Answer::Deleted)
+            }
+            Op::Read { .. } | Op::Info | Op::List { .. } => Err(Rejection::Invalid),
         }
     }
 
-    /// Every change comes through here, which makes a new stream, enforces its retention and keeps
-    /// the sums true.
+    fn find(&self, name: &str) -> Result<&Stream, Rejection> {
+        match self.streams.get(name).ok_or(Rejection::NotFound)? {
+            stream if stream.is_deleted => Err(Rejection::Deleted { end: stream.info().end }),
+            stream => Ok(stream),
+        }
+    }
+
+    /// Every change comes through here, which makes a new or deleted stream, enforces its retention
+    /// and keeps the sums true.
     fn change(&mut self, name: &str, change: impl FnOnce(&mut Stream)) -> Info {
         if !self.streams.contains_key(name) {
             let (name_hash, records) = (xxh3_64(name.as_bytes()), Records::default());
-            let stream = Stream { name_hash, retention: Retention::DEFAULT, records };
+            let stream =
+                Stream { name_hash, retention: Retention::DEFAULT, records, is_deleted: false };
             self.digest = self.digest.wrapping_add(stream.digest());
             self.size_bytes +=
                 STREAM_OVERHEAD_BYTES + name.len() as u64 + stream.records.size_bytes();
@@ -179,6 +211,7 @@ impl Store {
         }
         let stream = self.streams.get_mut(name).expect("it has been made");
         let (old_digest, old_bytes) = (stream.digest(), stream.records.size_bytes());
+        stream.is_deleted = false;
         change(stream);
         if stream.retention.when_full == WhenFull::Trim {
             stream.records.trim_to_fit(stream.retention.max_bytes);
@@ -189,12 +222,36 @@ impl Store {
     }
 
     fn answer(&self, request: Request<'_>, result: &mut Vec<u8>) -> Result<(), Rejection> {
-        let stream = self.streams.get(request.stream).ok_or(Rejection::NotFound);
+        let stream = self.find(request.stream);
         match request.op {
             Op::Read { from, max_bytes } => stream?.read(from, max_bytes, result),
             Op::Info => stream.map(|it| codec::append(&Answer::Info(it.info()), result)),
-            Op::Append { .. } | Op::Trim { .. } | Op::Retain { .. } => Err(Rejection::Invalid),
+            Op::List { after } => {
+                self.list(request.stream, after, result);
+                Ok(())
+            }
+            Op::Append { .. } | Op::Trim { .. } | Op::Retain { .. } | Op::Delete { .. } => {
+                Err(Rejection::Invalid)
+            }
         }
+    }
+
+    /// Appends an encoded [`Answer::Listing`], which names nothing outside `top`.
+    fn list(&self, top: &str, after: Option<&str>, result: &mut Vec<u8>) {
+        let prefix = if top.is_empty() { String::new() } else { format!("{top}/") };
+        let start = after.filter(|&it| *it >= *prefix).map_or(Included(&*prefix), Excluded);
+        let below = self.streams.range::<str, _>((start, Unbounded));
+        let itself = self.streams.get_key_value(top).filter(|_| after.is_none());
+        let mut all = itself.into_iter().chain(below.take_while(|it| it.0.starts_with(&prefix)));
+        let (mut streams, mut last) = (Vec::new(), None);
+        for (name, stream) in all.by_ref().take(STREAMS_IN_A_LISTING) {
+            last = Some(name.as_str());
+            if !stream.is_deleted {
+                codec::append(&(name, stream.info()), &mut streams);
+            }
+        }
+        let more_after = all.next().and(last);
+        codec::append(&Answer::Listing { streams: &streams, more_after }, result);
     }
 }
 
@@ -229,7 +286,8 @@ impl Stream {
 
     fn digest(&self) -> u64 {
         let Info { first, end, bytes, retention: Retention { max_bytes, when_full } } = self.info();
-        let facts = [first, end, bytes, max_bytes, when_full as u64, self.records.digest()];
+        let flags = when_full as u64 | u64::from(self.is_deleted) << 8;
+        let facts = [first, end, bytes, max_bytes, flags, self.records.digest()];
         xxh3_64_with_seed(facts.map(u64::to_le_bytes).as_flattened(), self.name_hash)
     }
 

@@ -26,10 +26,16 @@ struct Model {
     first: u64,
     records: VecDeque<Vec<u8>>,
     retention: Retention,
+    is_deleted: bool,
 }
 
 impl Model {
-    const NEW: Model = Model { first: 0, records: VecDeque::new(), retention: Retention::DEFAULT };
+    const NEW: Model = Model {
+        first: 0,
+        records: VecDeque::new(),
+        retention: Retention::DEFAULT,
+        is_deleted: false,
+    };
 
     fn info(&self) -> Info {
         let (end, bytes) = (self.first + self.records.len() as u64, self.records.iter());
@@ -42,7 +48,9 @@ impl Model {
         cost(&self.records.pop_front().unwrap())
     }
 
+    /// Follows each append and each change of retention.
     fn enforce_retention(&mut self) {
+        self.is_deleted = false;
         let mut bytes = self.info().bytes;
         while self.retention.when_full == WhenFull::Trim && bytes > self.retention.max_bytes {
             bytes -= self.drop_oldest();
@@ -53,6 +61,17 @@ impl Model {
     fn run(&mut self, op: Op<'_>, records: &[Vec<u8>], at: Moment) -> Result<Vec<u8>, Rejection> {
         let Info { first, end, bytes, retention: Retention { max_bytes, when_full } } = self.info();
         match op {
+            Op::Trim { .. } | Op::Read { .. } | Op::Info | Op::Delete { .. } if self.is_deleted => {
+                return Err(Rejection::Deleted { end });
+            }
+            Op::Delete { if_end: Some(it) } if it != end => {
+                return Err(Rejection::EndMismatch { end });
+            }
+            Op::Delete { .. } => {
+                *self = Model { first: end, is_deleted: true, ..Model::NEW };
+                return Ok(codec::encode(&Answer::Deleted));
+            }
+            Op::List { .. } => unreachable!("a list is not about one stream"),
             Op::Append { if_end, .. } => {
                 let costs = records.iter().map(|it| cost(it));
                 let is_full = match when_full {
@@ -128,6 +147,9 @@ fn random_op<'a>(rng: &mut StdRng, first: u64, end: u64, packed: &'a [u8]) -> Op
             when_full: *[None, Some(WhenFull::Refuse), Some(WhenFull::Trim)].choose(rng).unwrap(),
         },
         20 => Op::Info,
+        21 if rng.random_bool(0.3) => {
+            Op::Delete { if_end: rng.random_bool(0.5).then_some(position) }
+        }
         _ => Op::Read { from: rng.random_bool(0.8).then_some(position), max_bytes: size },
     }
 }
@@ -157,7 +179,9 @@ fn every_answer_is_the_models() {
             let growth = if rng.random_bool(0.1) { Growth::Stopped } else { Growth::Allowed };
             let (request, at) = (Request { stream, op }, Moment { growth, ..AT });
             let expected = match op {
-                Op::Trim { .. } | Op::Read { .. } | Op::Info if is_new => Err(Rejection::NotFound),
+                Op::Trim { .. } | Op::Read { .. } | Op::Info | Op::Delete { .. } if is_new => {
+                    Err(Rejection::NotFound)
+                }
                 Op::Retain { .. } if is_new && growth == Growth::Stopped => Err(Rejection::NoSpace),
                 _ => model.run(op, &records, at),
             };
@@ -194,6 +218,40 @@ fn the_test_kit_finds_nothing() {
             }
         }
     });
+}
+
+#[test]
+fn a_partition_lists_in_pages_what_is_at_or_below_a_name_and_not_deleted() {
+    let home = PartitionId::of(b"a");
+    let in_home = |prefix: &str, count| {
+        let names = (0..).map(|number| format!("{prefix}{number}"));
+        BTreeSet::from_iter(names.filter(|it| PartitionId::of(it.as_bytes()) == home).take(count))
+    };
+    let (mut own, others) = (in_home("a/", 35), &in_home("a-", 1) | &in_home("ab", 1));
+    own.insert("a".into());
+    let mut store = Store::new(home);
+    for stream in own.union(&others) {
+        ask(&mut store, Request { stream, op: Op::Append { if_end: None, packed: b"" } }, AT);
+    }
+    let deleted = own.pop_last().unwrap();
+    ask(&mut store, Request { stream: &deleted, op: Op::Delete { if_end: None } }, AT);
+
+    let mut pages_of = |stream| {
+        let (mut pages, mut after) = (Vec::new(), None::<String>);
+        while pages.is_empty() || after.is_some() {
+            let op = Op::List { after: after.as_deref() };
+            let answer = ask(&mut store, Request { stream, op }, AT);
+            let Ok(Answer::Listing { streams, more_after }) = codec::decode(&answer) else {
+                panic!("it is no listing");
+            };
+            let names = codec::decode_each::<(String, Info)>(streams).map(|it| it.unwrap().0);
+            pages.push(Vec::from_iter(names));
+            after = more_after.map(String::from);
+        }
+        (pages.len(), pages.concat())
+    };
+    assert_eq!(pages_of(""), (2, Vec::from_iter(&own | &others)));
+    assert_eq!(pages_of("a"), (2, Vec::from_iter(own)));
 }
 
 #[test]
@@ -235,6 +293,11 @@ fn a_certificate_covers_the_streams_of_its_volumes() {
     assert!(may("acme", "acme") && may("acme/orders", "acme/orders"));
     assert!(!may("acme2", "acme2") && !may("other/acme", "other/acme") && !may("acme", "other"));
     assert!(!permits(Some(&acme), &Route::One(PartitionId(1)), b"\xff"));
+    let may_list = |stream| {
+        let request = codec::encode(&Request { stream, op: Op::List { after: None } });
+        permits(Some(&acme), &Route::One(PartitionId(1)), &request)
+    };
+    assert!(may_list("acme") && !may_list("") && !may_list("acm"));
 }
 
 /// Replicas compare digests, and a restore checks the recorded one. So the chunks' size, the hashes,

@@ -4,6 +4,8 @@ mod append;
 mod bench;
 mod read;
 
+use std::io::{self, Write};
+
 use anyhow::anyhow;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use gridlog_cluster::stock;
@@ -54,6 +56,23 @@ enum Order {
         #[arg(long, group = "retention", value_parser = when_full())]
         when_full: Option<WhenFull>,
     },
+    /// List streams in byte order, each with a tab and what `info` shows
+    List {
+        /// Only this stream, and those whose names begin with it and a `/`
+        name: Option<String>,
+        /// Print one JSON object a line
+        #[arg(long)]
+        json: bool,
+    },
+    /// Delete a stream and all its records for good
+    ///
+    /// If it is made again, its positions go on from where it ended.
+    Delete {
+        name: String,
+        /// Only if this is the position that its next record would get
+        #[arg(long, value_name = "POSITION")]
+        if_end: Option<u64>,
+    },
     Bench(bench::Args),
 }
 
@@ -93,26 +112,33 @@ impl Service {
         })
     }
 
+    fn ask<T>(&self, ask: impl AsyncFnOnce(&Streams) -> Result<T, Error>) -> anyhow::Result<T> {
+        self.with_client(async |it| ask(it).await.map_err(|error| self.explain(error)))
+    }
+
     fn show(
         &self,
         as_json: bool,
         ask: impl AsyncFnOnce(&Streams) -> Result<Info, Error>,
     ) -> anyhow::Result<()> {
-        let info =
-            self.with_client(async |it| ask(it).await.map_err(|error| self.explain(error)))?;
-        let Info { first, end, bytes, retention: Retention { max_bytes, when_full } } = info;
-        match as_json {
-            true => say!(
-                "{}",
-                json!({"first": first, "end": end, "bytes": bytes, "max_bytes": max_bytes,
-                    "when_full": when_full.to_string()})
-            )?,
-            false => say!(
-                "first={first} end={end} bytes={bytes} max_bytes={max_bytes} when_full={when_full}"
-            )?,
-        }
-        Ok(())
+        Ok(say!("{}", describe(None, self.ask(ask)?, as_json))?)
     }
+}
+
+fn describe(name: Option<&str>, info: Info, as_json: bool) -> String {
+    let Info { first, end, bytes, retention: Retention { max_bytes, when_full } } = info;
+    if !as_json {
+        let name = name.map(|name| format!("{name}\t")).unwrap_or_default();
+        return format!(
+            "{name}first={first} end={end} bytes={bytes} max_bytes={max_bytes} when_full={when_full}"
+        );
+    }
+    let mut object = json!({"first": first, "end": end, "bytes": bytes, "max_bytes": max_bytes,
+        "when_full": when_full.to_string()});
+    if let Some(name) = name {
+        object["name"] = name.into();
+    }
+    object.to_string()
 }
 
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
@@ -129,6 +155,12 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
         Order::Retain { name, max_bytes, when_full } => {
             service.show(false, async |it| it.retain(&name, max_bytes, when_full).await)
         }
+        Order::List { name, json } => {
+            let streams = service.ask(async |it| it.list(&name.unwrap_or_default()).await)?;
+            let lines = streams.iter().map(|(name, info)| describe(Some(name), *info, json) + "\n");
+            Ok(io::stdout().write_all(lines.collect::<String>().as_bytes())?)
+        }
+        Order::Delete { name, if_end } => service.ask(async |it| it.delete(&name, if_end).await),
         Order::Bench(args) => bench::run(args, &service),
     }
 }

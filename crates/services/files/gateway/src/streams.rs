@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use gridlog_protocol::Seq;
+use gridlog_protocol::{Seq, codec};
 use gridlog_stream::{
-    Batch, Error, Failure, Identity, Info, Page, Rejection, Retention, Streams, WhenFull,
+    Batch, Error, Failure, Identity, Info, ListCursor, Page, Rejection, Retention, Streams,
+    WhenFull,
 };
 use tokio::time::{Instant, timeout};
 use tonic::{Code, Request, Response, Status};
@@ -65,6 +66,34 @@ impl pb::streams_server::Streams for Service {
         let work = |it: Streams| async move { it.info(stream).await.map(Into::into) };
         serve(&request, stream, None, work).await
     }
+
+    async fn delete_stream(
+        &self,
+        request: Request<pb::DeleteStreamRequest>,
+    ) -> Reply<pb::DeleteStreamResponse> {
+        let pb::DeleteStreamRequest { identity, ref stream, if_end } = *request.get_ref();
+        let work = |it: Streams| async move {
+            it.delete(stream, if_end).await.map(|()| pb::DeleteStreamResponse {})
+        };
+        serve(&request, stream, identity, work).await
+    }
+
+    async fn list_streams(
+        &self,
+        request: Request<pb::ListStreamsRequest>,
+    ) -> Reply<pb::ListStreamsResponse> {
+        let pb::ListStreamsRequest { stream, page } = request.get_ref();
+        let work = |it: Streams| async move {
+            let from =
+                if page.is_empty() { Ok(ListCursor::default()) } else { codec::decode(page) };
+            let (listed, next) = it.list_page(stream, from.or(Err(Rejection::Invalid))?).await?;
+            Ok(pb::ListStreamsResponse {
+                streams: listed.into_iter().map(|(name, info)| (name, info.into())).collect(),
+                next_page: next.as_ref().map(codec::encode).unwrap_or_default(),
+            })
+        };
+        serve(&request, stream, None, work).await
+    }
 }
 
 /// Checks the caller's rights and limits, and gives `work` a client that acts for the caller.
@@ -111,7 +140,8 @@ async fn read_or_wait(
     {
         return page.map(Into::into);
     }
-    follower.poll().await.map(|page| page.map_or(pb::ReadResponse::default(), Into::into))
+    let (page, end) = (follower.poll().await?, follower.position().unwrap_or_default());
+    Ok(page.map_or(pb::ReadResponse { first: end, records: Vec::new(), end }, Into::into))
 }
 
 impl From<Page> for pb::ReadResponse {
@@ -133,7 +163,7 @@ fn status(error: Error) -> Status {
         Error::Failed(failure) => return refusal::status(failure),
         Error::Unreadable => Code::Unknown,
         Error::Rejected(rejection) => match rejection {
-            Rejection::NotFound => Code::NotFound,
+            Rejection::NotFound | Rejection::Deleted { .. } => Code::NotFound,
             Rejection::EndMismatch { .. } => Code::Aborted,
             Rejection::Trimmed { .. } | Rejection::BeyondEnd { .. } => Code::FailedPrecondition,
             Rejection::Full { .. } | Rejection::NoSpace => Code::ResourceExhausted,
