@@ -57,6 +57,21 @@ fn altered(change: impl FnOnce(&mut Directory)) -> Namespace {
 }
 
 #[test]
+fn altered_reservations_counts_and_disputes_fail_an_audit() {
+    let alterations: [fn(&mut Namespace); 3] =
+        [|it| it.pending.spoil(), |it| it.counts.spoil(), |it| it.disputed.spoil().clear()];
+    for (index, alter) in alterations.into_iter().enumerate() {
+        let mut namespace = namespace();
+        let amounts = [(crate::store::EntryId::ROOT, crate::store::Usage::MOST)];
+        namespace.pending.reserved.add(Position(4), amounts.into_iter().collect());
+        namespace.disputed.edit().insert("w".into());
+        assert_eq!(namespace.audit(), Ok(()));
+        alter(&mut namespace);
+        assert!(namespace.audit().is_err(), "alteration {index}");
+    }
+}
+
+#[test]
 fn no_operation_relies_on_an_altered_entry_without_reporting_it() {
     let (if_version, token, to_token) = (None, None, None);
     for op in [
@@ -74,9 +89,17 @@ fn no_operation_relies_on_an_altered_entry_without_reporting_it() {
 }
 
 #[test]
-#[should_panic(expected = "altered-memory-is-read-before-its-audit")]
 fn no_answer_relies_on_a_directorys_altered_usage() {
     let op = Op::QuotaGet { path: "/v/d" };
     let (right, given) = (answer(namespace(), op), answer(altered(|it| it.used.bytes ^= 64), op));
+    assert!(given.is_none() || given == right);
+}
+
+#[test]
+#[should_panic(expected = "altered-memory-is-read-before-its-audit")]
+fn no_answer_relies_on_a_partitions_altered_number() {
+    let (op, mut altered) = (Op::Stat { path: "/v/d/file-1" }, namespace());
+    altered.partition.0 ^= 1;
+    let (right, given) = (answer(namespace(), op), answer(altered, op));
     assert!(given.is_none() || given == right, "altered-memory-is-read-before-its-audit");
 }

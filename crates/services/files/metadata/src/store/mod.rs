@@ -24,6 +24,7 @@ use crate::path::Path;
 use crate::tree::ENTRY_OVERHEAD_BYTES;
 pub use details::StoredDetails;
 pub use directory::Directory;
+use directory::DirectoryMut;
 use hints::{Hints, PathHash};
 pub use prefetch::{PrefetchRequest, Reach, prefetch};
 use record::PackBuffer;
@@ -172,6 +173,11 @@ impl Store {
 
     #[inline]
     pub fn directory(&self, id: DirectoryId) -> &Directory {
+        self.unchecked_directory(id).checked()
+    }
+
+    #[inline]
+    fn unchecked_directory(&self, id: DirectoryId) -> &Directory {
         &self.directories[id.0 as usize]
     }
 
@@ -199,9 +205,11 @@ impl Store {
     fn has_path(&self, mut id: DirectoryId, path: Path<'_>) -> bool {
         let mut rest = path.as_str().as_bytes();
         while id != DirectoryId::ROOT {
-            let directory = self.directory(id);
-            let Some(above) = directory.strip_from(rest) else { return false };
-            (id, rest) = (directory.parent, above);
+            let directory = self.unchecked_directory(id);
+            let Some(above) = directory.checked_parent().zip(directory.strip_from(rest)) else {
+                return false;
+            };
+            (id, rest) = above;
         }
         rest.is_empty()
     }
@@ -215,7 +223,7 @@ impl Store {
     pub fn place<'a>(&self, parent: DirectoryId, name: &'a str) -> Place<'a> {
         let occupant = self.get(parent, name).map(|packed| {
             let (record, contents) = (packed.unpack(), packed.contents());
-            let summary = Summary::of_entry(self.directory(parent).id, name.as_bytes(), packed);
+            let summary = Summary::of_entry(self.directory(parent).id().0, name.as_bytes(), packed);
             Occupant { weight: self.weight(&record, contents), record, contents, summary }
         });
         Place { parent, name, occupant }
@@ -230,9 +238,16 @@ impl Store {
     ) -> impl Iterator<Item = &Directory> {
         std::iter::from_fn(move || {
             let directory = (id != stop).then(|| self.directory(id))?;
-            id = directory.parent;
+            id = directory.checked_parent()?;
             Some(directory)
         })
+    }
+
+    /// The latest [`Record::moved_at`] of a directory and of those above it.
+    pub fn moved_at(&self, id: DirectoryId) -> u64 {
+        let moved = self.upwards(id, DirectoryId::ROOT).filter(|it| it.checked().has_moved());
+        let entries = moved.filter_map(|it| self.directory(it.parent).entries.get(it.name()));
+        entries.map(|entry| Packed(entry).unpack().moved_at).max().unwrap_or(0)
     }
 
     pub fn ancestor(&self, directory: DirectoryId, levels: usize) -> DirectoryId {
@@ -265,7 +280,7 @@ impl Store {
         let contents = match (record.filter(|record| record.kind == Kind::Directory), old_contents)
         {
             (Some(record), None) => {
-                Some(self.allocate(Directory::new(record.id, place.parent, place.name)))
+                Some(self.allocate(Directory::of(record, place.parent, place.name)))
             }
             (None, Some(old)) => {
                 self.release(old);
@@ -284,7 +299,7 @@ impl Store {
         self.write(from, None);
         self.write(to, Some((&moved.record, moved.contents)));
         if let Some(contents) = moved.contents {
-            let directory = self.directory_mut(contents);
+            let mut directory = self.directory_mut(contents);
             directory.parent = to.parent;
             directory.set_name(to.name);
         }
@@ -309,9 +324,9 @@ impl Store {
     /// including, `stop`.
     pub fn charge(&mut self, mut id: DirectoryId, stop: DirectoryId, before: Usage, after: Usage) {
         while id != stop && before != after {
-            let directory = self.directory_mut(id);
-            directory.used = directory.used + after - before;
-            id = directory.parent;
+            let directory = &mut self.directories[id.0 as usize];
+            directory.set_used(directory.used + after - before);
+            id = directory.checked_parent().unwrap_or(stop);
         }
     }
 
@@ -322,15 +337,20 @@ impl Store {
 
     fn write(&mut self, place: &Place<'_>, entry: Option<(&Record, Option<DirectoryId>)>) {
         let name = place.name.as_bytes();
-        let parent = &mut self.directories[place.parent.0 as usize];
+        let mut parent = self.directories[place.parent.0 as usize].edit();
         if let Some(old) = &place.occupant {
             self.summary.remove(old.summary);
         }
         let Some((record, contents)) = entry else { return parent.entries.remove(name) };
         let mut buffer = PackBuffer::default();
         let packed = record.pack(contents, &mut buffer);
-        self.summary.add(Summary::of_entry(parent.id, name, packed));
+        self.summary.add(Summary::of_entry(parent.id().0, name, packed));
         parent.entries.put(name, packed.0);
+        drop(parent);
+        let has_moved = record.moved_at != 0;
+        if let Some(stale) = contents.filter(|&it| self.directory(it).has_moved() != has_moved) {
+            self.directory_mut(stale).set_has_moved(has_moved);
+        }
     }
 
     fn allocate(&mut self, directory: Directory) -> DirectoryId {
@@ -342,7 +362,8 @@ impl Store {
             return DirectoryId(place);
         }
         self.free_count -= 1;
-        self.free = std::mem::replace(self.directory_mut(place), directory).parent;
+        self.free = self.directory(place).parent;
+        *self.directory_mut(place) = directory;
         place
     }
 
@@ -354,7 +375,7 @@ impl Store {
         self.free_count += 1;
     }
 
-    fn directory_mut(&mut self, id: DirectoryId) -> &mut Directory {
-        &mut self.directories[id.0 as usize]
+    fn directory_mut(&mut self, id: DirectoryId) -> DirectoryMut<'_> {
+        self.directories[id.0 as usize].edit()
     }
 }

@@ -48,7 +48,7 @@ impl Store {
     fn attach(&mut self, Built { leaves, summary }: Built) -> io::Result<()> {
         self.summary.add(summary);
         leaves.into_iter().try_for_each(|(parent, leaf, used)| {
-            let directory = self.directory_mut(parent);
+            let mut directory = self.directory_mut(parent);
             directory.used = directory.used + used;
             directory.entries.append(leaf).map_err(out_of_order)
         })
@@ -58,11 +58,11 @@ impl Store {
     /// backwards carries the sums up.
     fn with_use_counted(mut self) -> io::Result<Store> {
         for index in (1..self.directories.len()).rev() {
-            let (used, parent) = (self.directories[index].used, self.directories[index].parent);
+            let &Directory { used, parent, .. } = self.directories[index].checked();
             if used.bytes > MAX_NUMBER {
                 return Err(damaged("a volume is impossibly large"));
             }
-            let parent = self.directory_mut(parent);
+            let mut parent = self.directory_mut(parent);
             parent.used = parent.used + used;
         }
         self.directory_mut(DirectoryId::ROOT).used = Usage::ZERO;
@@ -207,7 +207,7 @@ impl Skimmer {
         let run = Run {
             items: mem::replace(&mut self.start, end)..end,
             parent: self.parent,
-            parent_id: self.store.directory(self.parent).id,
+            parent_id: self.store.directory(self.parent).id().0,
             first_child: mem::replace(&mut self.first_child, next_child),
         };
         if mem::take(&mut self.entries) > 0 {
@@ -226,7 +226,7 @@ impl Skimmer {
         if names.max(bytes) > Some(MAX_NUMBER) {
             return Err(damaged("a quota is impossible"));
         }
-        let directory = self.store.allocate(Directory::new(record.id, self.parent, name));
+        let directory = self.store.allocate(Directory::of(&record, self.parent, name));
         self.store.set_limits(directory, Usage::limited_to(names, bytes));
         Ok(())
     }
