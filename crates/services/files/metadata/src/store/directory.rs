@@ -9,7 +9,7 @@ use std::ops::{Deref, DerefMut};
 use gridlog_machine::alteration;
 use gridlog_machine::cache::fetch_line;
 
-use super::{DirectoryId, EntryId, Usage};
+use super::{DirectoryId, EntryId, Record, Usage};
 use crate::tree::Tree;
 
 /// As much as fits in 64 bytes with the rest of what a lookup reads.
@@ -17,6 +17,9 @@ const SHORT_NAME_BYTES: usize = 43;
 /// No text ends in a byte as high as this. So the last byte of a name that does not fill its field can
 /// hold this plus the length.
 const LENGTH_MARK: u8 = 0xc0;
+
+/// IDs are below 2^53, which leaves this bit free.
+const HAS_MOVED: u64 = 1 << 63;
 
 /// A cache line and a half, since there is one for every 20 files or so.
 #[repr(C, align(32))]
@@ -30,8 +33,8 @@ pub struct Directory {
     short_name: [u8; SHORT_NAME_BYTES],
     /// All that is below it. Every directory keeps this, so a new quota has nothing to count.
     pub used: Usage,
-    /// The id that clients see, which ties its entries to it in the digest.
-    pub(super) id: u64,
+    /// The id that clients see, which ties its entries to it in the digest, and [`HAS_MOVED`].
+    marked_id: u64,
     extras: Option<Box<Extras>>,
 }
 
@@ -72,12 +75,32 @@ impl Directory {
             seal: 0,
             short_name: [0; _],
             used: Usage::ZERO,
-            id,
+            marked_id: id,
             extras: None,
         };
         directory.set_name(name);
         directory.seal = directory.checksum();
         directory
+    }
+
+    pub(super) fn of(record: &Record, parent: DirectoryId, name: &str) -> Self {
+        let mut directory = Directory::new(record.id, parent, name);
+        directory.edit().set_has_moved(record.moved_at != 0);
+        directory
+    }
+
+    /// Whether its entry has a [`Record::moved_at`], so that most entries need not be looked up.
+    #[inline]
+    pub(super) fn has_moved(&self) -> bool {
+        self.marked_id & HAS_MOVED != 0
+    }
+
+    pub(super) fn set_has_moved(&mut self, has_moved: bool) {
+        self.marked_id = self.id().0 | if has_moved { HAS_MOVED } else { 0 };
+    }
+
+    pub(super) fn set_id(&mut self, id: u64) {
+        self.marked_id = id | self.marked_id & HAS_MOVED;
     }
 
     /// Reports an [`alteration`] if the directory is not as its last change left it.
@@ -116,7 +139,7 @@ impl Directory {
     #[inline]
     fn checksum(&self) -> u8 {
         let extras = address_of(&self.extras) ^ self.limits().names ^ self.limits().bytes;
-        let rest = self.entries.pointer_bits() ^ self.used.names ^ self.used.bytes ^ self.id;
+        let rest = self.entries.pointer_bits() ^ self.used.names ^ self.used.bytes ^ self.marked_id;
         fold(rest ^ extras) << 4 | self.link_checksum()
     }
 
@@ -137,7 +160,7 @@ impl Directory {
 
     #[inline]
     pub fn id(&self) -> EntryId {
-        EntryId(self.id)
+        EntryId(self.marked_id & !HAS_MOVED)
     }
 
     /// How much more its limits allow.
@@ -278,7 +301,7 @@ mod tests {
             (true, |it, bit| extras(it).long_name[bit / 8 + 7] ^= 1 << (bit % 8)),
             (false, |it, bit| it.used.names ^= 1 << (bit % 64)),
             (false, |it, bit| it.used.bytes ^= 1 << (bit % 64)),
-            (false, |it, bit| it.id ^= 1 << (bit % 64)),
+            (false, |it, bit| it.marked_id ^= 1 << (bit % 64)),
             (false, |it, bit| extras(it).limits.names ^= 1 << (bit % 64)),
             (false, |it, bit| extras(it).limits.bytes ^= 1 << (bit % 64)),
         ];
