@@ -444,8 +444,31 @@ move() {
   done
 }
 
+# roll RATE SECONDS: under load, a third of the nodes at a time get the program that
+# `tools/next-release/build.py --optimized` makes, and then the upgrade is finished.
+roll() {
+  local next=${GRIDLOG_NEXT:-target/next-release/gridlog} begin running third name pids
+  start_cluster ${LAYOUT:---shards 2 --replicas 3 --lanes 4 --batchers 3 --unbatchers 3}
+  load $mix
+  begin=$((EPOCHSECONDS + 2))
+  trial $mix "$1" "$2" --start-at $begin --warmup 1 &
+  running=$!
+  sleep "$(jq -n "$begin + 3 - now")"
+  for third in 0 1 2; do
+    pids=$(ask ".nodes[] | select(.name | endswith(\"$third\")).pid")
+    kill $pids
+    for name in $pids; do tail --pid="$name" -s 0.05 -f /dev/null; done
+    for name in $(ask '.nodes[] | select(.up | not).name'); do gridlog=$next start_node "$name"; done
+    timeout 180 bash -c "until $next health &>/dev/null; do sleep 0.1; done"
+  done
+  "$next" upgrade finish >/dev/null
+  local ended=$((EPOCHSECONDS - begin - 1))
+  wait $running
+  show roll "$(last .lost_service_s) s of service lost; the upgrade ended at $ended s"
+}
+
 case ${1:-} in
   number | hold | idle | leader | kills | connections | ablation | secure | shards | large | small_disk | rebuild) "$@" ;;
-  library | churn | restarts | catch_up | move | spread | grow | dead_shard | crossing | large_renames) "$@" ;;
+  library | churn | restarts | catch_up | move | spread | grow | dead_shard | crossing | large_renames | roll) "$@" ;;
   *) sed -n '2,/^# shellcheck/{/shellcheck/d;s/^# \?//p}' "$0" >&2; exit 2 ;;
 esac
