@@ -26,6 +26,7 @@ strip -o "$top/bin/gridlog" "$GRIDLOG"
 "$top/bin/gridlog" completions fish >"$top/share/fish/vendor_completions.d/gridlog.fish"
 cp "$root"/deploy/systemd/*.service "$top/lib/systemd/system"
 cp -r "$root"/{README.md,CHANGELOG.md,LICENSE,docs,deploy,proto,workloads} "$top/share/doc/gridlog"
+install -D -t "$top/share/doc/gridlog/scripts" "$root/scripts/from-hdfs.py"
 
 mkdir -p "$scratch/made" "$scratch/python"
 tar -czf "$scratch/made/$name.tar.gz" --sort=name --owner=0 --group=0 --numeric-owner -C "$scratch" "$name"
