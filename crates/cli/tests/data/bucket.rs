@@ -22,6 +22,8 @@ pub struct Bucket {
     /// Each upload takes one permit, and there are none at first.
     pub uploads: Arc<Semaphore>,
     pub is_holding: Arc<Notify>,
+    /// While it has permits, each upload takes one and is told to slow down.
+    pub refusals: Arc<Semaphore>,
     root: Arc<TempDir>,
 }
 
@@ -41,15 +43,21 @@ impl Bucket {
         let mut builder = S3ServiceBuilder::new(s3s_fs::FileSystem::new(root.path()).unwrap());
         builder.set_auth(SimpleAuth::from_single(KEY, SECRET));
         let (uploads, is_holding) = (Arc::new(Semaphore::new(0)), Arc::new(Notify::new()));
-        let parts = (builder.build(), uploads.clone(), is_holding.clone());
+        let refusals = Arc::new(Semaphore::new(0));
+        let parts = (builder.build(), uploads.clone(), is_holding.clone(), refusals.clone());
         let service = service_fn(move |request: hyper::Request<hyper::body::Incoming>| {
-            let (s3, uploads, is_holding) = parts.clone();
+            let (s3, uploads, is_holding, refusals) = parts.clone();
             async move {
                 if [Method::DELETE, Method::POST].contains(request.method()) {
                     let denial = hyper::Response::builder().status(StatusCode::FORBIDDEN);
                     return Ok(denial.body(s3s::Body::empty()).unwrap());
                 }
                 if request.method() == Method::PUT {
+                    if refusals.forget_permits(1) == 1 {
+                        let busy =
+                            hyper::Response::builder().status(StatusCode::SERVICE_UNAVAILABLE);
+                        return Ok(busy.body(s3s::Body::empty()).unwrap());
+                    }
                     if uploads.available_permits() == 0 {
                         is_holding.notify_one();
                     }
@@ -66,7 +74,7 @@ impl Bucket {
                 tokio::spawn(http.serve_connection(TokioIo::new(socket), service.clone()));
             }
         });
-        Bucket { endpoint, uploads, is_holding, root }
+        Bucket { endpoint, uploads, is_holding, refusals, root }
     }
 
     /// Where the objects are kept, as files.

@@ -216,3 +216,14 @@ async fn a_folder_and_a_bucket_know_of_each_other_though_one_backup_had_no_crede
     succeed(&mut bucket.reach(site.command("restore --from s3://vault/copy --dir second")));
     assert_eq!(["first", "second"].map(|dir| generation_in(&site, dir)), [1, 2]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_waits_for_a_store_that_is_busy_for_some_seconds() {
+    let (site, bucket) = (with_a_file().await, Bucket::start().await);
+    refuses(bucket.reach(site.command("backup --to")).arg("s3://My Vault/copy"), "is not a place");
+    bucket.uploads.add_permits(1 << 20);
+    // One more than the library would send.
+    bucket.refusals.add_permits(12);
+    succeed(&mut bucket.reach(site.command("backup --to s3://vault/copy")));
+    assert_eq!(bucket.refusals.available_permits(), 0);
+}

@@ -80,6 +80,9 @@ impl Place {
             }
             Some(("s3", rest)) if !rest.is_empty() && !rest.starts_with('/') => {
                 let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+                if !bucket.chars().all(|it| it.is_ascii_alphanumeric() || "-_.:".contains(it)) {
+                    return Err(bad());
+                }
                 let (store, endpoint) = bucket::open(bucket, &name, stall)?;
                 let (store, medium) = (Arc::new(store), Medium::Bucket(endpoint));
                 (Root { name: format!("s3://{bucket}/"), store, medium }, Path::parse(prefix).ok())

@@ -5,6 +5,7 @@
 
 use std::error::Error;
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -18,9 +19,9 @@ use object_store::{ClientConfigKey, ClientOptions};
 use reqwest::header::CONTENT_LENGTH;
 use reqwest::{Body, Certificate, NoProxy, Proxy};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
-use super::is_true;
+use super::{RETRY_AGE, is_true};
 
 /// An upload's progress is seen in pieces of this size.
 const PIECE_BYTES: usize = 16 << 10;
@@ -37,7 +38,8 @@ impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let unusable =
             |cause| object_store::Error::Generic { store: "S3", source: explain(&cause) };
-        Ok(HttpClient::new(Client { http: build(options).map_err(unusable)?, stall: self.stall }))
+        let client = Client { http: build(options).map_err(unusable)?, stall: self.stall };
+        Ok(HttpClient::new(Persistent { client, has_answered: AtomicBool::new(false) }))
     }
 }
 
@@ -58,6 +60,34 @@ fn build(options: &ClientOptions) -> reqwest::Result<reqwest::Client> {
         builder = builder.tls_certs_merge([Certificate::from_pem(pem.as_bytes())?]);
     }
     builder.build()
+}
+
+/// Waits out a restart or an overload of a store that has worked, for as long as a stall. The library
+/// gives up after about two seconds, which suits only an endpoint that is wrong.
+#[derive(Debug)]
+struct Persistent {
+    client: Client,
+    has_answered: AtomicBool,
+}
+
+#[async_trait]
+impl HttpService for Persistent {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let (began, has_answered) = (Instant::now(), self.has_answered.load(Relaxed));
+        loop {
+            let outcome = self.client.call(request.clone()).await;
+            let is_down = match &outcome {
+                Ok(response) => [429, 502, 503, 504].contains(&response.status().as_u16()),
+                Err(error) => error.kind() == HttpErrorKind::Request,
+            };
+            if !(is_down && has_answered) || began.elapsed() > self.client.stall.min(RETRY_AGE) {
+                self.has_answered.store(!is_down, Relaxed);
+                return outcome;
+            }
+            sleep((began.elapsed() / 4).clamp(Duration::from_millis(100), Duration::from_secs(2)))
+                .await;
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -137,7 +167,7 @@ fn explain(error: &(dyn Error + 'static)) -> Box<dyn Error + Send + Sync> {
 mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::{TcpListener, TcpSocket};
-    use tokio::time::{Instant, advance};
+    use tokio::time::advance;
 
     use super::*;
 
