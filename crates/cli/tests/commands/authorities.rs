@@ -1,6 +1,7 @@
 //! An authority of the operator's own either gives certificates that work, or changes nothing.
 
 use std::fs;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::time::{Duration, SystemTime};
 
 use gridlog_transport::tls::{Tls, TlsFiles};
@@ -144,4 +145,31 @@ fn certificates_end_with_their_authority_and_say_so() {
             assert_eq!(tls.authority_expiry(), Some(tls.expiry()));
         }
     }
+}
+
+#[test]
+fn a_renewed_key_can_be_read_by_whoever_could_read_the_old_one() {
+    let shell = Shell::new();
+    shell.run("certs --dir ca node first");
+    let path = shell.path("ca/first.pem");
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
+    // Only root can, and root is who renews the files of a service's user.
+    _ = chown(&path, Some(1234), Some(1234));
+    let access = || path.metadata().map(|it| (it.uid(), it.gid(), it.mode())).unwrap();
+    let before = access();
+    shell.run("certs --dir ca renew");
+    assert_eq!(access(), before);
+}
+
+#[test]
+fn typed_grants_and_revocations_mean_what_they_seem_to_or_are_refused() {
+    let shell = Shell::new();
+    shell.fail("certs --dir ca client shop --volume acme,shop", "has the character ','");
+    shell.run("certs --dir ca client shop --volume /acme,shop/");
+    let lines = "Revoked: a\nrevoked: b # stolen\nrevoked : c, \"d\"\n";
+    shell.write("ca/ca.pem", shell.read("ca/ca.pem") + lines);
+    for name in ["a", "b", "c", "d"] {
+        shell.fail(&format!("certs --dir ca admin {name}"), "has been revoked");
+    }
+    shell.run("certs --dir ca admin stolen");
 }

@@ -40,9 +40,9 @@ fn split_amount(text: &str) -> Option<(f64, &str)> {
     Some((amount.parse().ok().filter(|it| (0.0..1e18).contains(it))?, rest.trim_start()))
 }
 
-/// A name is only hashed, so a misread one would pin another volume and nothing would show it.
+/// Reads a typed name. A misread one would pin or grant another volume, and nothing would show it.
 /// Whatever stands between two slashes is taken exactly.
-fn parse_name(field: &str) -> Result<&str, String> {
+pub fn parse_name(field: &str) -> Result<&str, String> {
     let name = field.strip_prefix('/').unwrap_or(field);
     let name = name.strip_suffix('/').unwrap_or(name);
     if name.is_empty() || name.contains('/') {
@@ -59,7 +59,7 @@ fn parse_name(field: &str) -> Result<&str, String> {
         None => "looks like more than a volume's name".into(),
     };
     Err(format!(
-        "{field:?} {cause}; remove any quotes, comment, invisible character or other column, or \
+        "{field:?} {cause}; remove any quotes, comment, invisible character or second field, or \
          write /{name}/ if that is the name"
     ))
 }

@@ -43,7 +43,7 @@ enum Order {
     /// For a client, which may use only the volumes granted to it
     Client {
         name: String,
-        /// A volume to grant; or several, by repeating this
+        /// A volume to grant; or several, by repeating this. Write one with odd characters as /NAME/
         #[arg(long = "volume", value_name = "NAME", required_unless_present = "all_volumes", value_parser = volume)]
         volumes: Vec<String>,
         /// Grant every volume, and `/`
@@ -59,10 +59,8 @@ enum Order {
     Revoke { name: String },
 }
 
-fn volume(text: &str) -> Result<String, &'static str> {
-    let name = text.strip_prefix('/').unwrap_or(text);
-    let is_name = !name.is_empty() && !name.contains('/');
-    is_name.then(|| name.to_owned()).ok_or("give the name of a volume, such as acme")
+fn volume(text: &str) -> Result<String, String> {
+    gridlog_cluster::volumes::parse_name(text).map(String::from)
 }
 
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {

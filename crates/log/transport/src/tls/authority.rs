@@ -1,8 +1,8 @@
 //! A cluster's own certificate authority, kept in a folder.
 
-use std::fs::{self, OpenOptions};
+use std::fs::{self, OpenOptions, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -20,7 +20,7 @@ const AUTHORITY_LIFETIME: Duration = Duration::from_secs(20 * 365 * 24 * 3600);
 /// A new certificate must be good on a machine whose clock is behind.
 const BACKDATING: Duration = Duration::from_secs(3600);
 const SECRET: u32 = 0o600;
-const PUBLIC: u32 = 0o644;
+pub(super) const PUBLIC: u32 = 0o644;
 
 pub struct Authority {
     folder: PathBuf,
@@ -166,11 +166,19 @@ fn params(name: &str, now: SystemTime, lifetime: Duration) -> CertificateParams 
     params
 }
 
-/// A running node may read the file at any moment, so it changes in one step.
+/// A running node may read the file at any moment, so it changes in one step. Whoever could read it
+/// still can: it keeps its owner and mode. A new file gets `mode`.
 pub(super) fn replace(path: &Path, contents: &impl AsRef<[u8]>, mode: u32) -> Result<(), TlsError> {
     let draft = path.with_extension(format!("{:08x}.new", rand::random::<u32>()));
     let write = || -> io::Result<()> {
         let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
+        if let Some(before) = path.symlink_metadata().ok().filter(|it| it.is_file()) {
+            // Only root may give a file away, but a member of its group may keep that.
+            _ = fchown(&file, Some(before.uid()), None);
+            let is_same_group = fchown(&file, None, Some(before.gid())).is_ok();
+            let allowed = if is_same_group { 0o777 } else { 0o707 | mode };
+            file.set_permissions(Permissions::from_mode(before.mode() & allowed))?;
+        }
         file.write_all(contents.as_ref())?;
         file.sync_all()?;
         fs::rename(&draft, path)

@@ -5,7 +5,6 @@
 
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -19,10 +18,10 @@ use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
 use twox_hash::XxHash3_64;
 
-use super::authority::replace;
+use super::authority::{PUBLIC, replace};
 use super::{Callers, Grant, Holder, Kind, TlsError, read, roots};
 
-const PREFIX: &str = "revoked:";
+const LABEL: &str = "revoked";
 
 /// The names that the `ca.pem` in `folder` revokes.
 pub fn revoked_in(folder: &Path) -> Result<BTreeSet<String>, TlsError> {
@@ -46,21 +45,24 @@ pub fn revoke(folder: &Path, name: &str) -> Result<bool, TlsError> {
     if !pem.ends_with(b"\n") {
         pem.push(b'\n');
     }
-    pem.extend(format!("{PREFIX} {name}\n").bytes());
-    let before = path.metadata().map_err(unreadable)?;
-    replace(&path, &pem, before.mode() & 0o777)?;
-    // Whoever could read the file must still be able to, whoever revokes and whatever the umask is.
-    // Only root may give a file away, but a member of its group may keep that.
-    _ = lchown(&path, Some(before.uid()), None);
-    _ = lchown(&path, None, Some(before.gid()));
-    let finished = std::fs::set_permissions(&path, before.permissions());
-    finished.and_then(|()| lock.sync_all()).map(|()| true).map_err(|it| TlsError::Write(path, it))
+    pem.extend(format!("{LABEL}: {name}\n").bytes());
+    replace(&path, &pem, PUBLIC)?;
+    lock.sync_all().map(|()| true).map_err(|it| TlsError::Write(path, it))
 }
 
+/// A line that was typed may have capitals, quotes, a comment or several names. Each of those names
+/// counts as well as the whole, since a line that revoked nothing would leave a stolen key working.
 fn names_in(pem: &[u8]) -> BTreeSet<String> {
-    let text = String::from_utf8_lossy(pem);
-    let names = text.lines().filter_map(|line| line.trim_start().strip_prefix(PREFIX));
-    names.map(|name| name.trim().to_owned()).collect()
+    let mut names = BTreeSet::new();
+    for line in String::from_utf8_lossy(pem).lines() {
+        let Some((label, text)) = line.split_once(':') else { continue };
+        if label.trim().eq_ignore_ascii_case(LABEL) {
+            let listed = text.split(['#', ';']).next().unwrap_or_default().split(',');
+            let words = listed.map(|it| it.trim().trim_matches(['"', '\'', '“', '”']));
+            names.extend(words.chain([text.trim()]).filter(|it| !it.is_empty()).map(String::from));
+        }
+    }
+    names
 }
 
 /// The names that a process refuses.
