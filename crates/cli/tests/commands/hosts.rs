@@ -122,3 +122,46 @@ fn the_service_outlasts_a_node_that_is_killed_for_its_memory() {
     let unit = include_str!("../../../../deploy/systemd/gridlog.service");
     assert!(unit.lines().any(|line| line == "OOMPolicy=continue"));
 }
+
+#[test]
+fn a_node_serves_while_nobody_reads_its_log() {
+    let (shell, _ports) = configured(|_| ());
+    let (_unread, output) = std::io::pipe().unwrap();
+    rustix::io::ioctl_fionbio(&output, true).unwrap();
+    while (&output).write(&[0]).is_ok() {}
+    rustix::io::ioctl_fionbio(&output, false).unwrap();
+    let _node =
+        Process(shell.command("node --name node-0 --data data").stderr(output).spawn().unwrap());
+    let answers = || shell.command("status").output().unwrap().status.success();
+    eventually("the node answers", answers);
+}
+
+#[test]
+fn a_mistyped_log_level_or_a_file_in_place_of_the_folder_is_named() {
+    let (shell, _ports) = configured(|_| ());
+    shell.write("data", "");
+    shell.fail("node --name node-0 --data data --log warning", "warning is not a level");
+    shell.fail("node --name node-0 --data data", "data is a file, and not a folder");
+}
+
+#[test]
+fn a_host_is_found_however_its_name_is_capitalized() {
+    let shell = Shell::new();
+    shell.write("hosts", "LocalHost\n");
+    shell.write("data", "");
+    shell.run("init --hosts hosts --plain");
+    // It gets as far as its folder, and so has found its nodes.
+    shell.fail("--config cluster.toml host --host localhost --data data", "cannot make data");
+}
+
+#[test]
+fn seeds_and_addresses_that_can_have_no_effect_are_named() {
+    let (shell, _ports) = configured(|config| {
+        config.extra_seeds = vec!["127.0.0.1:1,127.0.0.1:2".into()];
+        config.addresses.insert("Node_0".into(), ["127.0.0.1:1", "127.0.0.1:2"].map(String::from));
+    });
+    for warning in ["in seeds, \"127.0.0.1:1,127.0.0.1\" is not a host", "\"Node_0\" is not node-0"]
+    {
+        shell.fail("certs renew", warning);
+    }
+}

@@ -14,6 +14,7 @@ use gridlog_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::file::File;
+use crate::spelling::{check_new_address, zone_key};
 
 /// The contents of `cluster.toml`.
 #[derive(Clone, Debug, PartialEq)]
@@ -211,6 +212,22 @@ impl Config {
                  kept in the log; remove the line, and run `gridlog settings set session-ttl {asked}s`"
             )
         })
+    }
+
+    /// What has been typed into the file and can have no effect. The file is still used, since it
+    /// may be that of a running cluster or of a backup.
+    pub fn slips(&self) -> Vec<String> {
+        let seeds = self.extra_seeds.iter().map(|it| ("seeds", it));
+        let listed = self.addresses.values().flatten().map(|it| ("[addresses]", it));
+        let check = |(key, it): (&str, &String)| {
+            Some(format!("in {key}, {}", check_new_address(it).err()?))
+        };
+        let mut slips = Vec::from_iter(seeds.chain(listed).filter_map(check));
+        for name in self.addresses.keys().filter(|name| self.first.id_of(name).is_none()) {
+            let meant = self.first.nodes.values().find(|it| zone_key(&it.name) == zone_key(name));
+            slips.extend(meant.map(|it| format!("in [addresses], {name:?} is not {}", it.name)));
+        }
+        slips
     }
 
     /// Every address of a server at which the cluster may be found, the likeliest first.

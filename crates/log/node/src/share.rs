@@ -1,5 +1,6 @@
 //! How much of its machine a node takes, unless it is told.
 
+use std::net::SocketAddr;
 use std::thread;
 
 use gridlog_cluster::hosts::split_address;
@@ -33,10 +34,16 @@ impl Share {
         let is_sidecar = |member: &Member| member.roles.contains(&Role::Sidecar);
         let sidecars = here.iter().filter(|member| is_sidecar(member)).count().max(1);
         let io_threads = if is_sidecar(&membership.nodes[&me]) { cores / 4 / sidecars } else { 0 };
+        // Different loopback addresses are one machine too, and share its memory.
+        let is_here = |it: &&Member| {
+            host(it) == mine || is_loopback(it) && is_loopback(&membership.nodes[&me])
+        };
+        let sharers =
+            membership.nodes.values().filter(is_here).filter(|it| it.shard.is_some()).count();
         Share {
             io_threads: io_threads.min(MOST_IO_THREADS),
             lanes: lanes.clamp(1, MOST_LANES),
-            state_bytes: state_within(memory_in_force() / replicas as u64),
+            state_bytes: state_within(memory_in_force() / sharers.max(1) as u64),
         }
     }
 }
@@ -46,6 +53,10 @@ fn state_within(memory_bytes: u64) -> u64 {
     (memory_bytes / 100 * STATE_PERCENT).min(memory_bytes - least_rest)
 }
 
+fn is_loopback(member: &Member) -> bool {
+    member.address.parse::<SocketAddr>().is_ok_and(|it| it.ip().is_loopback())
+}
+
 fn host(member: &Member) -> Option<&str> {
     split_address(&member.address).map(|(host, _)| host)
 }
@@ -53,6 +64,15 @@ fn host(member: &Member) -> Option<&str> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn replicas_on_different_loopback_addresses_share_the_memory() {
+        let hosts = gridlog_cluster::hosts::parse("127.0.1.1\n127.0.1.2\n127.0.1.3").unwrap();
+        let spread = |first: &mut _| gridlog_cluster::hosts::spread(first, &hosts, 7400);
+        let first = gridlog_cluster::Layout::default().config(spread).unwrap().first;
+        let shares = first.with_role(Role::Replica).map(|it| Share::of(it, &first).state_bytes);
+        assert!(shares.sum::<u64>() <= memory_in_force());
+    }
 
     #[test]
     fn a_small_machine_keeps_a_larger_part_of_its_memory_in_hand() {

@@ -267,7 +267,8 @@ fn tuning(config: &Config, settings: &Settings) -> Tuning {
         pending_backlog_bytes: budget.migration_backlog_bytes() as usize,
         migration_chunk_bytes: budget.migration_chunk_bytes(),
         reads: ReadLimits { answer_bytes: buffer_bytes / 2, queue_bytes: buffer_bytes / 4 },
-        feed_bytes: asked.unwrap_or(modest),
+        // The feed counts as state, so more than this would leave files no room.
+        feed_bytes: asked.unwrap_or(modest).min(state_limit_bytes / 2),
         ..usual
     }
 }
@@ -289,5 +290,8 @@ mod tests {
         let (config, _ports) = LocalCluster::plan(&Layout::default(), None).unwrap();
         let settings = Settings { state_limit_bytes: 64 << 20, ..config.settings() };
         assert_eq!(tuning(&config, &settings).feed_bytes, 4 << 20);
+        let mut generous = config;
+        generous.tuning.feed_mib = Some(256);
+        assert_eq!(tuning(&generous, &settings).feed_bytes, 32 << 20);
     }
 }

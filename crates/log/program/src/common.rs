@@ -52,7 +52,14 @@ impl ConfigPath {
     }
 
     pub fn load(&self) -> anyhow::Result<Config> {
+        static WARNED: std::sync::Once = std::sync::Once::new();
         let mut config = Config::load(self.path())?;
+        WARNED.call_once(|| {
+            config
+                .slips()
+                .iter()
+                .for_each(|it| remark!("warning: {}: {it}", self.path().display()));
+        });
         match (&mut config.tls, &self.holder) {
             (Some(tls), Some(holder)) => tls.client = Some(holder.clone()),
             (None, Some(_)) => bail!("--as names a certificate, and this cluster does not use TLS"),

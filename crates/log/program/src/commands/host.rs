@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use gridlog_cluster::Config;
-use gridlog_cluster::hosts::split_address;
+use gridlog_cluster::hosts::{host_key, split_address};
 use gridlog_node::{NodeError, Options};
 use gridlog_protocol::{Member, Role};
 use gridlog_storage::make_folder;
@@ -117,8 +117,9 @@ fn end_formatting(data: &Path) -> anyhow::Result<()> {
 pub fn members_on<'a>(config: &'a Config, host: Option<&str>) -> anyhow::Result<Vec<&'a Member>> {
     let own_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
     let host = host.map_or_else(own_name, String::from);
-    let is_here =
-        |member: &&Member| split_address(&member.address).is_some_and(|(at, _)| at == host);
+    let is_here = |member: &&Member| {
+        split_address(&member.address).is_some_and(|(at, _)| host_key(at) == host_key(&host))
+    };
     let members: Vec<_> = config.first.nodes.values().filter(is_here).collect();
     ensure!(
         !members.is_empty(),

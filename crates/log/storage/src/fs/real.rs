@@ -69,7 +69,12 @@ fn create_folders(builder: &mut fs::DirBuilder, path: &Path) -> io::Result<()> {
         let missing =
             path.ancestors().map(|it| it.components().as_path()).filter(|it| !it.exists());
         match missing.filter_map(|link| Some((link, link.read_link().ok()?))).next() {
-            None => error,
+            None => match path.ancestors().find(|it| it.is_file()) {
+                Some(file) => {
+                    io::Error::other(format!("{} is a file, and not a folder", file.display()))
+                }
+                None => error,
+            },
             Some((link, target)) => io::Error::other(format!(
                 "{} is a link to {}, which does not exist; mount that disk, or make that folder",
                 link.display(),
