@@ -6,9 +6,10 @@ Usage: from-hdfs.py < image.tsv > hdfs.list. See docs/moving-from-hdfs.md.
 
 import functools
 import grp
+import io
 import pwd
 import sys
-from datetime import datetime, timezone
+from datetime import UTC, datetime
 
 COLUMNS = "Path Replication ModificationTime AccessTime PreferredBlockSize BlocksCount FileSize NSQUOTA DSQUOTA Permission UserName GroupName"
 NOBODY = 65534
@@ -31,13 +32,13 @@ def record(row: str) -> str:
         path = path[1:-1].replace('""', '"').replace("%x0A", "\n").replace("%x0D", "\r")
     mode = sum(0o400 >> place for place, letter in enumerate(permission[1:10]) if letter not in "-T")
     mode |= 0o1000 if permission[9] in "tT" else 0
-    seconds = int(datetime.fromisoformat(mtime).replace(tzinfo=timezone.utc).timestamp())
+    seconds = int(datetime.fromisoformat(mtime).replace(tzinfo=UTC).timestamp())
     kind = "d" if permission.startswith("d") else "f"
     return f"{kind} {int(size)} {mode:o} {number_of(user, False)}:{number_of(group, True)} {seconds} {path[1:]}\0"
 
 
 def main() -> None:
-    lines = open(sys.stdin.fileno(), encoding="utf-8-sig", errors="surrogateescape", newline="\n")
+    lines = io.TextIOWrapper(sys.stdin.buffer, encoding="utf-8-sig", errors="surrogateescape", newline="\n")
     if next(lines, "").rstrip().split("\t") != COLUMNS.split():
         sys.exit("error: line 1 is not the heading that `hdfs oiv -p Delimited` writes when given no other options")
     for number, line in enumerate(lines, 2):

@@ -12,7 +12,7 @@ def row(path, permission="-rw-r--r--"):
 
 
 def convert(text):
-    return subprocess.run([Path(__file__).with_name("from-hdfs.py")], input=text.encode(), capture_output=True)
+    return subprocess.run([Path(__file__).with_name("from-hdfs.py")], input=text.encode(), capture_output=True, check=False)
 
 
 class Conversion(unittest.TestCase):

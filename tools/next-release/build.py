@@ -13,7 +13,7 @@ HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
 OUT = ROOT / "target/next-release"
 SOURCES = ["Cargo.*", ".cargo/*", "crates/**/*", "proto/**/*", "workloads/*"]
-# It must only keep up with a light load, and this takes a fraction of the release build's time.
+# This builds sooner than a release. With no optimization at all, nodes miss their timeouts.
 LIGHT = {"CARGO_PROFILE_RELEASE_OPT_LEVEL": "1", "CARGO_PROFILE_RELEASE_LTO": "off", "CARGO_PROFILE_RELEASE_DEBUG": "0"}
 
 
@@ -52,7 +52,8 @@ def main() -> None:
         return
     copy_source(edited)
     command = ["cargo", "build", "--release", "--bin", "gridlog", "--target-dir", str(OUT / "build")]
-    if subprocess.run(command, cwd=OUT / "source", env=os.environ | ({} if options.optimized else LIGHT)).returncode:
+    env = os.environ | ({} if options.optimized else LIGHT)
+    if subprocess.run(command, cwd=OUT / "source", env=env, check=False).returncode:
         sys.exit("the source does not compile with tools/next-release/edits.toml applied")
     (OUT / "gridlog").unlink(missing_ok=True)
     shutil.copy(OUT / "build/release/gridlog", OUT)

@@ -125,7 +125,12 @@ def after_the_others_are_done(cluster):
         expect_exit(cluster, name, UPGRADED)
 
 
-STEPS = {"": before_the_order, "vote": after_one_vote, "apply": before_any_replica_applies, "done": after_the_others_are_done}
+STEPS = {
+    "": before_the_order,
+    "vote": after_one_vote,
+    "apply": before_any_replica_applies,
+    "done": after_the_others_are_done,
+}
 
 
 def scenario():

@@ -49,7 +49,7 @@ def finish_while_the_leader_dies(cluster, program):
     """The kill comes as the leader takes the order, or within a few milliseconds of that."""
     leader = cluster.leader()
     finish = cluster.begin(program, "upgrade", "finish")
-    wait_for(60, lambda: "log format 5" in cluster.log(leader) or finish.poll() is not None, "no order came", pause=0.0005)
+    wait_for(60, lambda: "log format 5" in cluster.log(leader) or finish.poll() is not None, "no order", pause=0.0005)
     time.sleep(random.choice([0, 0.002, 0.01]))
     cluster.kill(leader)
     said = finish.communicate(timeout=120)[0]
