@@ -32,6 +32,10 @@ as they shared their counts. Every rename of a directory must note its position,
 A directory's record keeps the position in the place of its size, and placeholders keep it too. A range transfer carries it to the new owner. One bit in the table of directories says which have moved,
 so an old entry pays for a climb that its lookup has just made, and for one more lookup for each ancestor that has moved. An entry of format 4 pays for one test of its flags. The feed has the rename, and no event for the entries below.
 
+The first form of this fix left a hole, which an independent review found. An old directory that was renamed became an entry of format 4, with the same position as its version as its old children showed.
+It kept that version through later renames, so `mv d x; mkdir d; mv x d/a` let a guard for the child `d/a` match the directory. Renewing the version at the directory's own next rename is not enough, since a rename
+above it can do the same. So an old directory stays old until it is changed. The test is `an_old_directory_does_not_bring_its_childs_version_to_that_childs_former_path`.
+
 **Tests.** `nor_does_one_whose_directory_moves` and the test after it in `guards.rs`. `nor_does_it_for_entries_of_format_3` upgrades a tree amid random splits, transfers and renames, and compares it with one that is never split.
 
 ## Independent review

@@ -36,14 +36,15 @@ pub struct Move {
 impl Move {
     /// The record that the entry must be given once it has moved, if that differs. A version from
     /// format 3 may be the same as that of an entry which had the new name before, so it is replaced.
-    /// A directory notes the rename, for the [old entries](super::old_versions) below it.
+    /// A directory notes the rename, for the [old entries](super::old_versions) below it. An old
+    /// directory then shares its version with them, so it stays old, and its next move replaces that too.
     #[inline]
     pub fn renewed(&self, at: Moment) -> Option<Record> {
         let record = &self.source.record;
         ((record.is_format_3 || record.is_directory()) && !format_3::governs(at)).then(|| Record {
             version: if record.is_format_3 { at.commit.0 } else { record.version },
             moved_at: if record.is_directory() { at.commit.0 } else { 0 },
-            is_format_3: false,
+            is_format_3: record.is_format_3 && record.is_directory(),
             ..record.clone()
         })
     }

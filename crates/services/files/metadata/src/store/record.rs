@@ -43,8 +43,8 @@ pub struct Record {
     pub grant: Option<Grant>,
     pub details: StoredDetails,
     /// Whether it is packed as format 3 packed it, which keeps that format's digests. Its version is
-    /// then a count of its changes, which other entries share. It has no group, no details, and no
-    /// `ctime_ms` apart from its `mtime_ms`.
+    /// then a count of its changes or the position of a rename, which other entries share. It has no
+    /// group, no details, and no `ctime_ms` apart from its `mtime_ms`.
     pub is_format_3: bool,
 }
 

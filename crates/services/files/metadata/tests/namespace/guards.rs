@@ -127,6 +127,30 @@ fn nor_does_one_whose_directory_moves() {
     assert_eq!(removed, Ok(Answer::Done));
 }
 
+#[test]
+fn an_old_directory_does_not_bring_its_childs_version_to_that_childs_former_path() {
+    // It is renamed itself, or with the directory above it.
+    for top in ["/w/d/d", "/w/d"] {
+        for is_split in [false, true] {
+            let mut service = upgraded(&["/w/d/", "/w/d/e/", "/w/d/e/d"]);
+            for path in ["/w", "/w/d", "/w/d/e"].into_iter().filter(|_| is_split) {
+                service.split(path);
+            }
+            service.run(rename("/w/d/e", "/w/d/d")).unwrap();
+            let path = "/w/d/d/d";
+            let child = service.stat(path).unwrap();
+            for op in [rename(top, "/w/x"), mkdir(top), rename("/w/x", &format!("{top}/d"))] {
+                service.run(op).unwrap();
+            }
+            let directory = service.stat(path).unwrap();
+            assert_ne!(directory.id, child.id);
+            let touch = |it| Op::Update { path, fields: Fields::default(), guard: if_version(it) };
+            assert_eq!(service.run(touch(child.version)), MISMATCH, "{top}");
+            assert!(service.run(touch(directory.version)).is_ok());
+        }
+    }
+}
+
 /// The version of the file `path`, which every kind of read must agree on.
 fn version_of(service: &mut Service, path: &str) -> u64 {
     let (parent, name) = path.rsplit_once('/').unwrap();
