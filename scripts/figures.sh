@@ -90,6 +90,13 @@ hold() {
   done
 }
 
+# The replicas' resident bytes in the last trial, for one copy of one file.
+bytes_a_file() {
+  local copies
+  copies=$(ask '[.nodes[] | select(.replica).shard] | length / (unique | length)')
+  last "\"\(resident(\"replica\") / $copies / .files | places(1)) resident bytes a file\""
+}
+
 # What the planner has done so far.
 planned() {
   ask '.planner | "\(.counts.moved_bytes / 1e6 | round) MB moved, \([.volumes[].places[]] | length) partitions,"
@@ -101,7 +108,7 @@ planned() {
 spread() {
   start_for "workloads/$1.toml"
   trial "workloads/$1.toml" "$3" "$2" --warmup 0 "${@:5}"
-  show "$1 at first" "$(last last_refusal); $(planned); $(last 'resident("replica") / 2 / .files | places(1)') resident bytes a file"
+  show "$1 at first" "$(last last_refusal); $(planned); $(bytes_a_file)"
   (($4 == 0)) || search "$1" "workloads/$1.toml" "${@:4}"
 }
 
@@ -326,7 +333,7 @@ large() {
     show "before the search"
   done
   search "$1 files" $mix "$2" --files "$1"
-  last "\"then \(resident(\"replica\") / 2 / $1 | places(1)) resident bytes a file\""
+  echo "then $(bytes_a_file)"
   restart "$1"
 }
 
@@ -339,7 +346,7 @@ churn() {
   fill "$1"
   for ((turn = 1; turn <= $3; turn++)); do
     trial "$workload" "$2" $((2 * $1 / $2)) --files "$1"
-    show "turn $turn" "$(last "resident(\"replica\") / 2 / $1 | places(1)") resident bytes a file"
+    show "turn $turn" "$(bytes_a_file)"
   done
 }
 
