@@ -9,9 +9,10 @@ mod forest;
 mod harness;
 mod transactions;
 
+use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
-use gridlog_machine::{PartitionId, Route, StateMachine};
+use gridlog_machine::{PartitionId, Reading, Route, StateMachine};
 use gridlog_metadata::Namespace;
 use harness::{Harness, Request, Subject};
 use transactions::Namespaces;
@@ -31,6 +32,10 @@ struct Partitions {
 impl Subject for Partitions {
     fn serve(&mut self, requests: &[Request]) {
         for group in requests.chunks(PREFETCH_GROUP) {
+            if self.prefetches && group.iter().all(|request| request.is_read) {
+                self.read_all(group);
+                continue;
+            }
             if self.prefetches {
                 self.prefetch(group);
             }
@@ -49,6 +54,18 @@ impl Partitions {
         Namespace::prefetch(&upcoming);
     }
 
+    fn read_all(&mut self, group: &[Request]) {
+        let log_ms = self.namespaces.next_moment().log_ms;
+        let readings = Vec::from_iter(group.iter().map(|Request { route, bytes, .. }| {
+            let machine = self.namespaces.all[usize::from(route.first().0)].as_ref().unwrap();
+            Reading { machine, log_ms, query: bytes }
+        }));
+        Namespace::read_all(&readings, |_, result| {
+            assert_eq!(result[0], 0, "{:?}", gridlog_metadata::api::decode_reply(result));
+            ControlFlow::Continue(())
+        });
+    }
+
     fn serve_one(&mut self, Request { route, is_read, bytes }: &Request) {
         let (at, result) = (self.namespaces.next_moment(), &mut self.result);
         result.clear();
@@ -61,7 +78,7 @@ impl Partitions {
     }
 
     fn time_checkpoints(&self, files: u64) {
-        let (mut writing, mut reading) = (Duration::ZERO, Duration::ZERO);
+        let [mut writing, mut auditing, mut reading] = [Duration::ZERO; 3];
         let (mut written, mut estimated) = (0, 0);
         let (mut image, mut restored) = (Vec::new(), Vec::new());
         for namespace in self.namespaces.all.iter().flatten() {
@@ -75,6 +92,11 @@ impl Partitions {
             written += image.len() as u64;
             estimated += namespace.size_bytes();
         }
+        for namespace in self.namespaces.all.iter().flatten() {
+            let start = Instant::now();
+            namespace.audit().unwrap();
+            auditing += start.elapsed();
+        }
         let millions_a_second = |time: Duration| files as f64 / time.as_secs_f64() / 1e6;
         println!("size_bytes: {:.1} a file", estimated as f64 / files as f64);
         println!(
@@ -83,6 +105,7 @@ impl Partitions {
             millions_a_second(writing),
             millions_a_second(reading),
         );
+        println!("audit: {:.1}M files/s", millions_a_second(auditing));
     }
 }
 
