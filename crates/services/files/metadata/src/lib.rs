@@ -10,6 +10,7 @@ mod batch;
 mod change;
 mod layout;
 mod namespace;
+mod parity;
 mod path;
 mod search;
 mod store;

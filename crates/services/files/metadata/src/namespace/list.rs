@@ -19,7 +19,7 @@ use crate::api::{
 use crate::layout::NameRange;
 use crate::path::Path;
 use crate::store::{DirectoryId, Packed};
-use crate::tree::{Page, Tree, split_cell};
+use crate::tree::{LONGEST_WITH_ONE_BYTE_OF_LENGTH, Page, Tree, split_cell};
 
 /// The encoded prefix of `Ok(Answer::Page { .. })`. Every test that decodes that answer checks it.
 const OK_PAGE: [u8; 2] = [0, 5];
@@ -227,7 +227,6 @@ fn append_entries(
     view: &View<'_>,
     result: &mut Vec<u8>,
 ) {
-    const LONGEST_WITH_ONE_BYTE_OF_LENGTH: usize = 127;
     let (mut copied, mut start) = (0, 0);
     for end in ends {
         let (name, value) = split_cell(&cells[start..end]);

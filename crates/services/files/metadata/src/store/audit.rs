@@ -4,26 +4,33 @@ use std::ops::ControlFlow::{Break, Continue};
 
 use gridlog_machine::codec;
 
-use super::{DirectoryId, Packed, Record, Store, Usage, entry_digest, limits_digest};
+use super::breadth_first::BreadthFirst;
+use super::{Directory, DirectoryId, Packed, Record, Store, Usage, entry_digest, limits_digest};
+use crate::tree::{Page, Tree};
 
 impl Store {
     /// Visits every entry. The digest covers the names, the records and the limits. What is derived
     /// from those, and used in answers, is derived again.
     pub fn audit(&self) -> Result<(), &'static str> {
-        let (mut digest, mut waiting) = (0u64, vec![DirectoryId::ROOT]);
+        let (mut digest, mut waiting) = (0u64, BreadthFirst::from_root());
         if self.directory(DirectoryId::ROOT).id().0 != 0 {
             return Err("the root has another ID");
         }
-        while let Some(id) = waiting.pop() {
+        while let Some(id) = waiting.pop(self) {
             let (directory, mut used) = (self.directory(id), Usage::ZERO);
             digest = digest.wrapping_add(limits_digest(directory.id(), directory.limits()));
-            let scanned = directory.entries.scan_from(&[], |name, value| {
-                match self.audit_entry(id, name, value) {
-                    Ok(weight) => used = used + weight,
-                    Err(fault) => return Break(fault),
+            let scanned = directory.entries.scan_leaves(&[], &mut |leaf, _| {
+                if !can_find_all_of(&directory.entries, leaf) {
+                    return Break("an entry cannot be found by its name");
                 }
-                digest = digest.wrapping_add(entry_digest(directory.id().0, name, Packed(value)));
-                waiting.extend(Packed(value).contents());
+                for (name, value) in leaf.all() {
+                    match self.audit_entry(id, name, Packed(value), &mut waiting) {
+                        Ok(weight) => used = used + weight,
+                        Err(fault) => return Break(fault),
+                    }
+                    let of_entry = entry_digest(directory.id().0, name, Packed(value));
+                    digest = digest.wrapping_add(of_entry);
+                }
                 Continue(())
             });
             scanned.break_value().map_or(Ok(()), Err)?;
@@ -35,37 +42,41 @@ impl Store {
     }
 
     /// Returns the entry's weight. A directory is accepted under one name only, so the walk ends.
+    /// A file's record is not decoded, since the digest covers all of it.
+    #[inline]
     fn audit_entry(
         &self,
         parent: DirectoryId,
         name: &[u8],
-        value: &[u8],
+        packed: Packed<'_>,
+        waiting: &mut BreadthFirst,
     ) -> Result<Usage, &'static str> {
-        // The scan has checked this leaf.
-        let found = self.directory(parent).entries.unchecked_leaf(name).find(name);
-        if name.is_empty() || !found.is_some_and(|(_, found)| std::ptr::eq(found, value)) {
-            return Err("an entry cannot be found by its name");
-        }
-        let record: Record = codec::decode(Packed(value).logical())
-            .map_err(|_| "an entry's attributes are garbled")?;
-        let contents = Packed(value).contents();
-        let leads_back = |id: DirectoryId| {
-            (id.0 as usize) < self.directories.len()
-                && (self.directory(id).parent, self.directory(id).name()) == (parent, name)
-                && self.directory(id).id().0 == record.id
-                && self.directory(id).has_moved() == (record.moved_at != 0)
+        const GARBLED: &str = "an entry's attributes are garbled";
+        let Some(id) = packed.contents() else { return packed.weight_of_file().ok_or(GARBLED) };
+        let record: Record = codec::decode(packed.logical()).map_err(|_| GARBLED)?;
+        let leads_back = |directory: &Directory| {
+            (directory.parent, directory.name()) == (parent, name)
+                && directory.id().0 == record.id
+                && directory.has_moved() == (record.moved_at != 0)
         };
-        if !contents.is_none_or(leads_back) {
+        if id.0 as usize >= self.directories.len() || !leads_back(self.directory(id)) {
             return Err("a directory and its entry disagree");
         }
-        Ok(self.weight(&record, contents))
+        waiting.push(id);
+        Ok(self.weight(&record, Some(id)))
     }
+}
+
+/// If a leaf's first and last names lead to it, then so do those between them.
+fn can_find_all_of(tree: &Tree, leaf: &Page) -> bool {
+    let leads_here = |index| std::ptr::eq(tree.unchecked_leaf(leaf.entry(index).0), leaf);
+    leaf.is_well_formed() && (leaf.len() == 0 || leads_here(0) && leads_here(leaf.len() - 1))
 }
 
 #[cfg(test)]
 impl Store {
     /// Changes a directory behind the back of its checksum, as bad memory would.
-    pub fn alter(&mut self, id: DirectoryId, change: impl FnOnce(&mut super::Directory)) {
+    pub fn alter(&mut self, id: DirectoryId, change: impl FnOnce(&mut Directory)) {
         change(&mut self.directories[id.0 as usize]);
     }
 }

@@ -10,14 +10,14 @@
 //! Directories come breadth first, so a reader needs no ids to know whose entries are next, and no
 //! bytes can describe a cycle. Use is not written: it is counted again.
 
-use std::collections::VecDeque;
 use std::io::{self, Write};
 use std::ops::ControlFlow;
 
 use gridlog_machine::codec;
 
-use super::{DirectoryId, Packed, Store};
-use crate::tree::Tree;
+use super::breadth_first::BreadthFirst;
+use super::{Packed, Store};
+use crate::tree::{LONGEST_WITH_ONE_BYTE_OF_LENGTH, Page, Tree, split_cell};
 
 pub const FORMAT: u8 = 1;
 /// A block ends with the item that takes it past this.
@@ -32,21 +32,12 @@ impl Store {
     pub fn into_checkpoint(mut self, to: &mut dyn Write) -> io::Result<()> {
         to.write_all(&[FORMAT])?;
         let (mut block, empty) = (Vec::new(), Tree::default());
-        let mut waiting = VecDeque::from([DirectoryId::ROOT]);
-        while let Some(directory) = waiting.pop_front() {
+        let mut waiting = BreadthFirst::from_root();
+        while let Some(directory) = waiting.pop(&self) {
             let entries =
                 std::mem::replace(&mut self.directory_mut(directory).entries, empty.clone());
-            let scanned = entries.drain(&mut |name, value| {
-                codec::append(serde_bytes::Bytes::new(name), &mut block);
-                block.extend_from_slice(Packed(value).logical());
-                if let Some(contents) = Packed(value).contents() {
-                    codec::append::<Limits>(
-                        &self.directory(contents).limits().limits(),
-                        &mut block,
-                    );
-                    waiting.push_back(contents);
-                }
-                flush_if(block.len() >= BLOCK_BYTES, &mut block, to)
+            let scanned = entries.drain_leaves(&mut |leaf| {
+                self.write_leaf(leaf, &mut waiting, &mut block, to)
                     .map_or_else(ControlFlow::Break, ControlFlow::Continue)
             });
             if let ControlFlow::Break(error) = scanned {
@@ -56,6 +47,38 @@ impl Store {
             flush_if(block.len() >= BLOCK_BYTES || waiting.is_empty(), &mut block, to)?;
         }
         to.write_all(&self.digest().to_le_bytes())
+    }
+
+    /// The cell of a file with a short name is its item, so a run of those is copied at once.
+    fn write_leaf(
+        &self,
+        leaf: &Page,
+        waiting: &mut BreadthFirst,
+        block: &mut Vec<u8>,
+        to: &mut dyn Write,
+    ) -> io::Result<()> {
+        let (cells, ends) = leaf.cells(0..leaf.len());
+        let (mut copied, mut start) = (0, 0);
+        for end in ends {
+            let (name, value) = split_cell(&cells[start..end]);
+            let contents = Packed(value).contents();
+            if contents.is_some() || name.len() > LONGEST_WITH_ONE_BYTE_OF_LENGTH {
+                block.extend_from_slice(&cells[std::mem::replace(&mut copied, end)..start]);
+                codec::append(serde_bytes::Bytes::new(name), block);
+                block.extend_from_slice(Packed(value).logical());
+            }
+            if let Some(contents) = contents {
+                codec::append::<Limits>(&self.directory(contents).limits().limits(), block);
+                waiting.push(contents);
+            }
+            if block.len() + end - copied >= BLOCK_BYTES {
+                block.extend_from_slice(&cells[std::mem::replace(&mut copied, end)..end]);
+                flush_if(true, block, to)?;
+            }
+            start = end;
+        }
+        block.extend_from_slice(&cells[copied..]);
+        Ok(())
     }
 }
 

@@ -10,6 +10,7 @@ use gridlog_machine::alteration;
 use gridlog_machine::cache::fetch_line;
 
 use super::{DirectoryId, EntryId, Record, Usage};
+use crate::parity::xor_of_words;
 use crate::tree::Tree;
 
 /// As much as fits in 64 bytes with the rest of what a lookup reads.
@@ -258,13 +259,6 @@ impl Drop for DirectoryMut<'_> {
 #[inline]
 fn address_of(extras: &Option<Box<Extras>>) -> u64 {
     extras.as_deref().map_or(0, |extras| std::ptr::from_ref(extras).addr() as u64)
-}
-
-#[inline]
-fn xor_of_words(bytes: &[u8]) -> u64 {
-    let (words, rest) = bytes.as_chunks();
-    let rest = rest.iter().fold(0, |sum, &byte| sum << 8 | u64::from(byte));
-    words.iter().fold(rest, |sum, &word| sum ^ u64::from_le_bytes(word))
 }
 
 /// The exclusive or of a word's sixteen groups of four bits.

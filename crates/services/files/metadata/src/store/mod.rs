@@ -4,6 +4,7 @@
 //! so a move touches nothing below it, and no code here follows the namespace's depth recursively.
 
 mod audit;
+mod breadth_first;
 mod checkpoint;
 mod compaction;
 mod details;

@@ -7,20 +7,17 @@
 //! An errand for one [`Reach::Entry`] also checks the names that it passes, and so ends up with
 //! the answer.
 
-use gridlog_machine::cache::{LINE_BYTES, fetch_line, fetch_span};
+use gridlog_machine::cache::{fetch_line, fetch_span};
 use smallvec::SmallVec;
 
 use super::hints::PathHash;
 use super::{Directory, DirectoryId, Packed, Store};
-use crate::tree::{Branch, Child, Page, Tree};
+use crate::tree::{Child, Tree};
 
-/// A branch, with the count of references before it.
-const BRANCH_BYTES: usize = size_of::<usize>() + size_of::<Branch>();
-const MOST_FETCHED_BYTES: usize = 48 * LINE_BYTES;
 /// A stale guess may lead anywhere, so the climb needs a bound.
 const MOST_LEVELS: usize = 64;
 
-/// What an operation does with a leaf. Each reads all of it, to [check](Page::checked) it.
+/// What an operation does with a leaf. All but `Entry` read the whole leaf, to check it.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Reach {
     Entry,
@@ -61,6 +58,7 @@ pub fn prefetch(requests: &mut [PrefetchRequest<'_>]) {
         advance(&mut climbing, requests, PrefetchRequest::climb);
         descending.iter().for_each(|&index| requests[index].choose_child());
     }
+    requests.iter().for_each(PrefetchRequest::fetch_cell);
 }
 
 /// Takes a step of each, and keeps those for which it says that there is more.
@@ -151,8 +149,8 @@ impl<'a> PrefetchRequest<'a> {
         self.down = self.child.take().map(Child::get).or(self.down);
         match self.down {
             None => {}
-            Some(Tree::Branch(branch)) => fetch_span(branch.heap_ptr(), BRANCH_BYTES),
-            Some(Tree::Leaf(page)) => fetch_page(page),
+            Some(Tree::Leaf(page)) if self.reach == Reach::Entry => page.prefetch_slots(),
+            Some(node) => node.prefetch(),
         }
         matches!(self.down, Some(Tree::Branch(_)))
     }
@@ -172,12 +170,11 @@ impl<'a> PrefetchRequest<'a> {
             self.child = Some(child);
         }
     }
-}
 
-/// Starts from the count of references that lies before the page, which a change reads.
-#[inline]
-fn fetch_page(page: &Page) {
-    let bytes = page.as_bytes();
-    let start = bytes.as_ptr().wrapping_sub(size_of::<usize>());
-    fetch_span(start, size_of::<usize>() + bytes.len().min(MOST_FETCHED_BYTES));
+    #[inline]
+    fn fetch_cell(&self) {
+        if let (Some(Tree::Leaf(page)), Reach::Entry) = (self.down, self.reach) {
+            page.prefetch_cell(self.name);
+        }
+    }
 }

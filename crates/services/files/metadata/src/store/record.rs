@@ -313,6 +313,13 @@ impl<'a> Packed<'a> {
         Some(rest)
     }
 
+    /// The [`Record::weight`] of an entry that is not a directory. `None` if its size cannot be read.
+    #[inline]
+    pub fn weight_of_file(self) -> Option<Usage> {
+        let bytes = codec::take(&mut &self.0[end_of_numbers(1, self.0)?..]).ok()?;
+        Some(Usage { names: 1, bytes })
+    }
+
     /// Where a directory's entries are. `None` for a file.
     #[inline]
     pub fn contents(self) -> Option<DirectoryId> {

@@ -4,8 +4,9 @@
 //! directory has a tree of its own, and most are a single [`Page`]. Functions here recurse on the
 //! height, which is logarithmic.
 //!
-//! Each leaf is [checked](Page::checked) whenever it is read, changed or copied. Of a branch, a
-//! search checks only what its result relies on: one [`Child`], and the [`Separators`] beside that.
+//! Each leaf is [checked](Page::checked) whenever it is scanned, changed or copied. A search checks
+//! only what its result relies on: one [`Child`] of each branch, the [`Separators`] beside that, and
+//! the entry that it finds. If it finds none, it checks the whole leaf.
 
 mod bulk;
 mod child;
@@ -18,11 +19,14 @@ mod tests;
 use std::ops::ControlFlow;
 
 use gridlog_machine::alteration;
+use gridlog_machine::cache::fetch_span;
 use triomphe::Arc;
 
 pub use bulk::Removal;
 pub use child::Child;
-pub use page::{ENTRY_OVERHEAD_BYTES, Page, PageBuilder, split_cell};
+pub use page::{
+    ENTRY_OVERHEAD_BYTES, LONGEST_WITH_ONE_BYTE_OF_LENGTH, Page, PageBuilder, split_cell,
+};
 use separators::Separators;
 
 /// The most entries in a leaf, or children in a branch. A leaf's tags are searched all at once.
@@ -74,7 +78,18 @@ impl Tree {
 
     #[inline]
     pub fn get(&self, name: &[u8]) -> Option<&[u8]> {
-        self.unchecked_leaf(name).checked().find(name).map(|(_, value)| value)
+        self.unchecked_leaf(name).get(name)
+    }
+
+    /// Prefetches a leaf, or the part of a branch that leads to its keys and children.
+    #[inline]
+    pub fn prefetch(&self) {
+        match self {
+            Tree::Leaf(page) => page.prefetch(),
+            Tree::Branch(branch) => {
+                fetch_span(branch.heap_ptr(), size_of::<usize>() + size_of::<Branch>());
+            }
+        }
     }
 
     /// The pointer to this node, for the checksum of whatever holds it.
@@ -152,17 +167,29 @@ impl Tree {
         self,
         visit: &mut impl FnMut(&[u8], &[u8]) -> ControlFlow<B>,
     ) -> ControlFlow<B> {
+        self.drain_leaves(&mut |page| page.all().try_for_each(|(name, value)| visit(name, value)))
+    }
+
+    /// The same, a leaf at a time.
+    pub fn drain_leaves<B>(
+        self,
+        visit: &mut impl FnMut(&Page) -> ControlFlow<B>,
+    ) -> ControlFlow<B> {
         match self {
             Tree::Leaf(page) => {
-                let visited = page.all().try_for_each(|(name, value)| visit(name, value));
+                let visited = visit(&page);
                 // Afterwards, since a checkpoint may pause in the middle of a leaf.
                 page.checked();
                 visited
             }
-            Tree::Branch(branch) => Arc::unwrap_or_clone(branch)
-                .children
-                .into_iter()
-                .try_for_each(|it| it.into_node().drain(visit)),
+            Tree::Branch(branch) => {
+                let mut children = Arc::unwrap_or_clone(branch).children.into_iter().peekable();
+                while let Some(child) = children.next() {
+                    children.peek().into_iter().for_each(|next| next.get().prefetch());
+                    child.into_node().drain_leaves(visit)?;
+                }
+                ControlFlow::Continue(())
+            }
         }
     }
 

@@ -1,7 +1,7 @@
 //! A sorted run of names and values in one allocation.
 //!
 //! ```text
-//! count: u16 │ tags: [u8; count] │ ends: [u16; count] │ cells │ slack │ seal: u32
+//! count: u16 │ tags: [u8; count] │ checks: [u8; count] │ ends: [u16; count] │ cells │ slack │ seal: u32
 //! cell = name length: u8 │ name │ value
 //! ```
 //!
@@ -9,26 +9,36 @@
 //! several. The allocation follows the contents both ways, so a half-empty page wastes nothing.
 //!
 //! The seal is a checksum: it makes all the words of the allocation add up to [`SEALED_SUM`]. Every
-//! change ends by setting it, so the tree must [check](Page::checked) a page before any use or change.
+//! change ends by setting it, so the tree must [check](Page::checked) a page before any scan or change.
+//! A check is a checksum of one cell, so that a lookup which [finds](Page::get) its name reads no others.
 
 use std::cmp::Ordering;
 use std::ops::Range;
 
 use gridlog_machine::alteration;
+use gridlog_machine::cache::{LINE_BYTES, fetch, fetch_span};
 use triomphe::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::spares::{self, capacity_for};
+use crate::parity::xor_of_words;
 use crate::search::{WINDOW_BYTES, places_of};
 
 const COUNT_BYTES: usize = 2;
-const SLOT_BYTES: usize = 3;
+/// An entry's tag, check and end.
+const SLOT_BYTES: usize = 4;
 const SEAL_BYTES: usize = size_of::<u32>();
 /// It is odd, so a page that has become all zeros or all ones does not add up to it.
 const SEALED_SUM: u32 = 0x9e37_79b9;
 
-/// What a page spends on an entry beside its name and value.
-pub const ENTRY_OVERHEAD_BYTES: usize = SLOT_BYTES + 1;
+/// What an entry is counted as taking beside its name and value. Limits on memory decide results, so
+/// this is part of the log's format. It is one byte less than a page spends.
+pub const ENTRY_OVERHEAD_BYTES: usize = 4;
+/// A cell holds a name of up to this length just as the codec encodes it.
+pub const LONGEST_WITH_ONE_BYTE_OF_LENGTH: usize = 127;
+const MOST_FETCHED_BYTES: usize = 48 * LINE_BYTES;
+/// The slots of a page of usual entries lie within this fraction of it.
+const USUAL_BYTES_PER_SLOT_BYTE: usize = 10;
 
 #[derive(Clone)]
 pub struct Page(Arc<[u8]>);
@@ -76,6 +86,56 @@ impl Page {
 
     pub fn all(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
         self.entries(0..self.len())
+    }
+
+    /// The value of `name`. Reports an [`alteration`] if any one wrong bit may have changed the answer.
+    #[inline]
+    pub fn get(&self, name: &[u8]) -> Option<&[u8]> {
+        let Some((index, value)) = self.find(name) else {
+            self.checked();
+            return None;
+        };
+        if !self.has_sound_cell(index) {
+            alteration::report("an entry does not match its checksum");
+        }
+        Some(value)
+    }
+
+    /// Whether the names rise, and each has the tag and the check by which [`get`](Self::get) finds it.
+    pub fn is_well_formed(&self) -> bool {
+        let mut before = &[][..];
+        self.all().enumerate().all(|(index, (name, _))| {
+            compare(std::mem::replace(&mut before, name), name).is_lt()
+                && self.0[COUNT_BYTES + index] == tag(name)
+                && self.has_sound_cell(index)
+        })
+    }
+
+    #[inline]
+    fn has_sound_cell(&self, index: usize) -> bool {
+        self.0[COUNT_BYTES + self.len() + index] == check(&self.0[self.cell(index)])
+    }
+
+    /// Starts from the count of references that lies before the page, which a change reads.
+    #[inline]
+    pub fn prefetch(&self) {
+        fetch_span(self.0.heap_ptr(), size_of::<usize>() + self.0.len().min(MOST_FETCHED_BYTES));
+    }
+
+    /// Prefetches what [`prefetch_cell`](Self::prefetch_cell) will read.
+    #[inline]
+    pub fn prefetch_slots(&self) {
+        let slots = (self.0.len() / USUAL_BYTES_PER_SLOT_BYTE).min(SLOT_BYTES * WINDOW_BYTES);
+        fetch_span(self.as_bytes().as_ptr(), COUNT_BYTES + slots.max(WINDOW_BYTES));
+    }
+
+    /// Prefetches the rest of what [`get`](Self::get) will most likely read.
+    #[inline]
+    pub fn prefetch_cell(&self, name: &[u8]) {
+        match self.candidates(name) {
+            0 => self.prefetch(),
+            candidates => fetch(&self.0[self.cell(candidates.trailing_zeros() as usize)]),
+        }
     }
 
     /// The index and value of `name`.
@@ -142,16 +202,18 @@ impl Page {
         let bytes = self.make_mut(used, used + SLOT_BYTES + cell_bytes);
         bytes.copy_within(cell_at..used, cell_at + SLOT_BYTES + cell_bytes);
         bytes.copy_within(end_at..cell_at, end_at + SLOT_BYTES);
-        bytes.copy_within(tag_at..end_at, tag_at + 1);
+        bytes.copy_within(tag_at + count..end_at, tag_at + count + 2);
+        bytes.copy_within(tag_at..tag_at + count, tag_at + 1);
         write_u16(bytes, 0, count + 1);
         bytes[tag_at] = tag(name);
-        write_u16(bytes, end_at + 1, start);
-        shift_ends(&mut bytes[end_at + 1..cells_at(count + 1)], 0, cell_bytes);
+        write_u16(bytes, end_at + 2, start);
+        shift_ends(&mut bytes[end_at + 2..cells_at(count + 1)], 0, cell_bytes);
 
         let cell = &mut bytes[cell_at + SLOT_BYTES..][..cell_bytes];
         cell[0] = name_length(name);
         cell[1..=name.len()].copy_from_slice(name);
         cell[1 + name.len()..].copy_from_slice(value);
+        bytes[tag_at + count + 1] = check(cell);
         self.seal();
     }
 
@@ -162,8 +224,9 @@ impl Page {
 
         let bytes = self.make_mut(used, used);
         shift_ends(&mut bytes[end_at + 2..cells_at(count)], cell_bytes, 0);
-        bytes.copy_within(tag_at + 1..end_at, tag_at);
-        bytes.copy_within(end_at + 2..cell_at, end_at - 1);
+        bytes.copy_within(tag_at + 1..tag_at + count, tag_at);
+        bytes.copy_within(tag_at + count + 1..end_at, tag_at + count - 1);
+        bytes.copy_within(end_at + 2..cell_at, end_at - 2);
         bytes.copy_within(cell_at + cell_bytes..used, cell_at - SLOT_BYTES);
         write_u16(bytes, 0, count - 1);
         self.fit(used - SLOT_BYTES - cell_bytes);
@@ -172,7 +235,7 @@ impl Page {
 
     pub fn replace(&mut self, index: usize, value: &[u8]) {
         let (count, used) = (self.len(), self.used());
-        let (_, end_at, _) = self.places(index);
+        let (tag_at, end_at, cell_at) = self.places(index);
         let old_end = self.cell(index).end;
         let old_bytes = self.entry(index).1.len();
         let start = old_end - old_bytes;
@@ -184,6 +247,7 @@ impl Page {
             shift_ends(&mut bytes[end_at..cells_at(count)], old_bytes, value.len());
         }
         bytes[start..][..value.len()].copy_from_slice(value);
+        bytes[tag_at + count] = check(&bytes[cell_at..start + value.len()]);
         self.fit(new_used);
         self.seal();
     }
@@ -216,7 +280,7 @@ impl Page {
     #[inline]
     fn places(&self, index: usize) -> (usize, usize, usize) {
         let count = self.len();
-        let end_at = COUNT_BYTES + count + 2 * index;
+        let end_at = COUNT_BYTES + 2 * count + 2 * index;
         let start = if index == 0 { 0 } else { read_u16(&self.0, end_at - 2) };
         (COUNT_BYTES + index, end_at, cells_at(count) + start)
     }
@@ -255,6 +319,7 @@ impl Page {
 #[derive(Default)]
 pub struct PageBuilder {
     tags: Vec<u8>,
+    checks: Vec<u8>,
     ends: Vec<u8>,
     cells: Vec<u8>,
 }
@@ -263,9 +328,9 @@ impl PageBuilder {
     /// With room for a full page of usual entries.
     fn roomy() -> PageBuilder {
         const CELL_BYTES: usize = 64;
-        let [tags, ends, cells] =
-            [1, 2, CELL_BYTES].map(|it| Vec::with_capacity(it * WINDOW_BYTES));
-        PageBuilder { tags, ends, cells }
+        let [tags, checks, ends, cells] =
+            [1, 1, 2, CELL_BYTES].map(|it| Vec::with_capacity(it * WINDOW_BYTES));
+        PageBuilder { tags, checks, ends, cells }
     }
 
     fn len(&self) -> usize {
@@ -273,17 +338,20 @@ impl PageBuilder {
     }
 
     pub fn push(&mut self, name: &[u8], value: &[u8]) {
+        let start = self.cells.len();
         self.tags.push(tag(name));
         self.cells.push(name_length(name));
         self.cells.extend_from_slice(name);
         self.cells.extend_from_slice(value);
+        self.checks.push(check(&self.cells[start..]));
         self.ends.extend_from_slice(&to_u16(self.cells.len()));
     }
 
     pub fn finish(&mut self) -> Page {
-        let parts = [&to_u16(self.len())[..], &self.tags, &self.ends, &self.cells];
+        let parts = [&to_u16(self.len())[..], &self.tags, &self.checks, &self.ends, &self.cells];
         let page = Page::sealed(allocate(&parts, cells_at(self.len()) + self.cells.len()));
         self.tags.clear();
+        self.checks.clear();
         self.ends.clear();
         self.cells.clear();
         page
@@ -319,6 +387,13 @@ fn allocate(parts: &[&[u8]], needed: usize) -> Arc<[u8]> {
 #[inline]
 fn sum_of_words(bytes: &[u8]) -> u32 {
     bytes.as_chunks().0.iter().fold(0, |sum, &word| sum.wrapping_add(u32::from_le_bytes(word)))
+}
+
+/// One wrong bit changes a cell's length, or else its words' exclusive or, by a power of two. Neither 3
+/// nor 85 divides one.
+#[inline]
+fn check(cell: &[u8]) -> u8 {
+    (xor_of_words(cell) % 85 * 3) as u8 + (cell.len() % 3) as u8
 }
 
 /// Byte order. Most names differ at once, and settling that here saves a call to `memcmp`.

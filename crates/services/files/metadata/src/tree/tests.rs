@@ -276,6 +276,26 @@ fn any_one_bit_that_changes_in_a_page_is_reported() {
     }
 }
 
+/// A lookup that panics gives no answer, so it gives no wrong one.
+#[test]
+fn no_one_bit_that_changes_in_a_page_changes_a_lookup_without_a_report() {
+    // The names differ by single bits, and two of them probably share a tag.
+    let map: Map = (0..40).map(|n| (format!("part-{n:04}").into(), vec![n; n.into()])).collect();
+    let sound: Page = map.iter().map(|(name, value)| (&name[..], &value[..])).collect();
+    let mut changed = 0;
+    for bit in 0..8 * sound.as_bytes().len() {
+        let mut page = sound.clone();
+        page.flip(bit);
+        for name in (0..50).map(|n| format!("part-{n:04}").into_bytes()) {
+            let found = std::panic::catch_unwind(|| page.get(&name).map(<[u8]>::to_vec));
+            let is_wrong = found.is_ok_and(|found| found.as_ref() != map.get(&name));
+            assert!(alteration::take().is_some() || !is_wrong, "bit {bit}");
+            changed += usize::from(is_wrong);
+        }
+    }
+    assert!(changed > 0);
+}
+
 /// A change sets the page's checksum anew, so one that did not report would hide the fault.
 #[test]
 fn whatever_reads_changes_or_copies_an_altered_leaf_reports_it() {
