@@ -91,6 +91,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [The plumbing](plumbing.md): indexed rounds, cheap refusals, and why not a pool of threads, compression or fewer copies
 - [Tracing stalls](tracing-stalls.md)
 - [What format 4 and its fixes cost](cost-of-format-4.md)
+- [Cheaper checks of memory](cheaper-checks-of-memory.md): a check for each entry, and quicker audits and checkpoints
 
 **Checks, and what they found**
 

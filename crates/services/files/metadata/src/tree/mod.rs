@@ -35,7 +35,7 @@ const MAX_FANOUT: usize = crate::search::WINDOW_BYTES;
 /// near a half so that churn leaves pages of the sizes that loading did: the allocator cannot make
 /// small ones of the holes that large ones leave.
 const MIN_FANOUT: usize = MAX_FANOUT * 3 / 8;
-/// A leaf whose values take more bytes is split too, unless it has only one entry. Every use of a leaf
+/// A leaf whose values take more bytes is split too, unless it has only one entry. Every change to a leaf
 /// reads all of it, so this bounds what large values cost their neighbours. It also keeps a leaf, with
 /// the longest names and all that one change adds, within the 64 KiB that a [`Page`] can address.
 const MAX_VALUE_BYTES: usize = 8 << 10;

@@ -80,6 +80,7 @@ impl Page {
         (&self.0[start..end], ends.map(move |&end| usize::from(u16::from_le_bytes(end)) - skipped))
     }
 
+    #[inline]
     pub fn entries(&self, range: Range<usize>) -> impl Iterator<Item = (&[u8], &[u8])> {
         range.map(|index| self.entry(index))
     }
