@@ -11,6 +11,7 @@ mod change;
 mod labels;
 mod layout;
 mod namespace;
+mod parity;
 mod path;
 mod search;
 mod store;
