@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"gridlog/pb"
 )
 
 // leased holds a client's leases by token, and tells them of its own deletes and renames.
@@ -32,6 +34,42 @@ func (all *leased) pathsOf(l *Lease) (paths []string, changes int) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	return slices.Clone(l.paths), l.changes
+}
+
+// deleting comes before a delete, which may be nil. done takes its outcome.
+func (all *leased) deleting(q *pb.DeleteRequest) (done func(error)) {
+	told := []func(error){all.removing(q.GetToken())}
+	if q.GetRecursive() {
+		all.mu.Lock()
+		below := all.moves(q.Path, q.Path, 0)
+		all.mu.Unlock()
+		for _, m := range below {
+			told = append(told, all.removing(m.lease.Token))
+		}
+	}
+	return together(told)
+}
+
+// renaming comes before a rename, which may be nil. done takes its outcome.
+func (all *leased) renaming(q *pb.RenameRequest) (done func(error)) {
+	// A rename to the same path changes nothing, and the service does not look at its tokens.
+	if q.GetPath() == q.GetTo() {
+		return func(error) {}
+	}
+	moved := all.moving(q.Path, q.To, q.GetToken())
+	if q.Exchange {
+		return together([]func(error){moved, all.moving(q.To, q.Path, q.GetToToken())})
+	}
+	return together([]func(error){moved, all.removing(q.GetToToken())})
+}
+
+// together passes an outcome to all, the last first. So the first move of an exchange has the last word.
+func together(all []func(error)) func(error) {
+	return func(err error) {
+		for _, done := range slices.Backward(all) {
+			done(err)
+		}
+	}
 }
 
 // removing comes before a write that deletes or replaces the file with this token. done takes its outcome.

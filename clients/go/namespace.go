@@ -33,6 +33,8 @@ type If struct {
 // RenameOptions may be left zero, and the rename then fails if the new name is taken.
 type RenameOptions struct {
 	Replace bool
+	// Exchange swaps the two entries, which must both exist.
+	Exchange bool
 	// For leases on what moves, and on what it replaces.
 	Token, ToToken uint64
 	// Conditions on what moves, and on what it replaces. Zero is no condition.
@@ -48,32 +50,35 @@ func given(n uint64) *uint64 {
 
 // Mkdir makes a directory, or at the top level a volume, and returns its ID.
 func (c *Client) Mkdir(ctx context.Context, path string, a Attrs) (uint64, error) {
-	if a.Size != nil {
-		return 0, ErrInvalid.because("a directory has no size")
+	return c.mkdir(ctx, path, a, false)
+}
+
+// MkdirAll is `mkdir -p`, at one position. It may make the volume. Only the last directory gets a.
+func (c *Client) MkdirAll(ctx context.Context, path string, a Attrs) (uint64, error) {
+	return c.mkdir(ctx, path, a, true)
+}
+
+func (c *Client) mkdir(ctx context.Context, path string, a Attrs, parents bool) (uint64, error) {
+	q, err := mkdirRequest(path, a, parents)
+	if err != nil {
+		return 0, err
 	}
-	q := &pb.MkdirRequest{Path: path, Mode: a.Mode, Owner: a.Owner, Group: a.Group, MtimeMs: a.MtimeMs, Data: a.Data, Xattrs: a.Xattrs}
 	answer, err := write(ctx, c, pb.NamespaceClient.Mkdir, q, &q.Identity)
 	return answer.GetId(), err
 }
 
 // Create makes a file, and returns its ID, which is also its first version.
 func (c *Client) Create(ctx context.Context, path string, a Attrs) (uint64, error) {
-	q := &pb.CreateRequest{
-		Path: path, Size: a.Size, Mode: a.Mode, Owner: a.Owner,
-		Group: a.Group, MtimeMs: a.MtimeMs, Data: a.Data, Xattrs: a.Xattrs,
-	}
+	q := createRequest(path, a)
 	answer, err := write(ctx, c, pb.NamespaceClient.Create, q, &q.Identity)
 	return answer.GetId(), err
 }
 
 // Symlink makes a symbolic link, which the service never follows, and returns its ID.
 func (c *Client) Symlink(ctx context.Context, path, target string, a Attrs) (uint64, error) {
-	if a.Size != nil || a.Data != nil {
-		return 0, ErrInvalid.because("a link has no size or data of its own")
-	}
-	q := &pb.SymlinkRequest{
-		Path: path, Target: target, Mode: a.Mode, Owner: a.Owner,
-		Group: a.Group, MtimeMs: a.MtimeMs, Xattrs: a.Xattrs,
+	q, err := symlinkRequest(path, target, a)
+	if err != nil {
+		return 0, err
 	}
 	answer, err := write(ctx, c, pb.NamespaceClient.Symlink, q, &q.Identity)
 	return answer.GetId(), err
@@ -81,40 +86,41 @@ func (c *Client) Symlink(ctx context.Context, path, target string, a Attrs) (uin
 
 // SetAttr raises the version, and returns it.
 func (c *Client) SetAttr(ctx context.Context, path string, a Attrs, only If) (uint64, error) {
-	q := &pb.SetAttrRequest{
-		Path: path, Size: a.Size, Mode: a.Mode, Owner: a.Owner,
-		Group: a.Group, MtimeMs: a.MtimeMs, Data: a.Data, Xattrs: a.Xattrs, RemoveXattrs: a.RemoveXattrs,
-		IfId: given(only.ID), IfVersion: given(only.Version), Token: given(only.Token),
-	}
+	q := setAttrRequest(path, a, only)
 	answer, err := write(ctx, c, pb.NamespaceClient.SetAttr, q, &q.Identity)
 	return answer.GetVersion(), err
 }
 
 // Delete removes a file, a link or an empty directory.
 func (c *Client) Delete(ctx context.Context, path string, only If) error {
-	q := &pb.DeleteRequest{Path: path, IfId: given(only.ID), IfVersion: given(only.Version), Token: given(only.Token)}
-	removed := c.leased.removing(only.Token)
+	return c.delete(ctx, deleteRequest(path, only, false))
+}
+
+// DeleteAll removes an entry with all that is below it, at a cost that does not grow with that.
+func (c *Client) DeleteAll(ctx context.Context, path string, only If) error {
+	return c.delete(ctx, deleteRequest(path, only, true))
+}
+
+// Purge is DeleteAll, but keeps the entry out of its volume's trash.
+func (c *Client) Purge(ctx context.Context, path string, only If) error {
+	q := deleteRequest(path, only, true)
+	q.Permanent = true
+	return c.delete(ctx, q)
+}
+
+func (c *Client) delete(ctx context.Context, q *pb.DeleteRequest) error {
+	done := c.leased.deleting(q)
 	_, err := write(ctx, c, pb.NamespaceClient.Delete, q, &q.Identity)
-	removed(err)
+	done(err)
 	return err
 }
 
 // Rename is atomic. Files and directories may cross volumes.
-func (c *Client) Rename(ctx context.Context, from, to string, o RenameOptions) (err error) {
-	// A rename to the same path changes nothing, and the service does not look at its tokens.
-	if from != to {
-		moved, replaced := c.leased.moving(from, to, o.Token), c.leased.removing(o.ToToken)
-		defer func() {
-			moved(err)
-			replaced(err)
-		}()
-	}
-	q := &pb.RenameRequest{
-		Path: from, To: to, Replace: o.Replace,
-		IfId: given(o.IfID), IfVersion: given(o.IfVersion), Token: given(o.Token),
-		ToIfId: given(o.ToIfID), ToIfVersion: given(o.ToIfVersion), ToToken: given(o.ToToken),
-	}
-	_, err = write(ctx, c, pb.NamespaceClient.Rename, q, &q.Identity)
+func (c *Client) Rename(ctx context.Context, from, to string, o RenameOptions) error {
+	q := renameRequest(from, to, o)
+	done := c.leased.renaming(q)
+	_, err := write(ctx, c, pb.NamespaceClient.Rename, q, &q.Identity)
+	done(err)
 	return err
 }
 

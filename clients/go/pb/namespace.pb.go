@@ -92,6 +92,17 @@ const (
 	// Entries were added somewhere in the volume at `path`.
 	Change_OP_IMPORT  Change_Op = 10
 	Change_OP_SYMLINK Change_Op = 11
+	// A transaction in the volume at `path`, with its `steps`.
+	Change_OP_TXN Change_Op = 12
+	// The entries at `path` and `to` have changed places.
+	Change_OP_EXCHANGE Change_Op = 13
+	// All at and below `path` has gone.
+	Change_OP_DELETE_ALL Change_Op = 14
+	// The directory at `path` has been made, with the `parents` directories above it.
+	Change_OP_MKDIR_ALL Change_Op = 15
+	Change_OP_TRASH_SET Change_Op = 16
+	// The entry `id` is back at `path`, with all that was below it.
+	Change_OP_UNDELETE Change_Op = 17
 )
 
 // Enum value maps for Change_Op.
@@ -109,6 +120,12 @@ var (
 		9:  "OP_QUOTA_SET",
 		10: "OP_IMPORT",
 		11: "OP_SYMLINK",
+		12: "OP_TXN",
+		13: "OP_EXCHANGE",
+		14: "OP_DELETE_ALL",
+		15: "OP_MKDIR_ALL",
+		16: "OP_TRASH_SET",
+		17: "OP_UNDELETE",
 	}
 	Change_Op_value = map[string]int32{
 		"OP_UNSPECIFIED":   0,
@@ -123,6 +140,12 @@ var (
 		"OP_QUOTA_SET":     9,
 		"OP_IMPORT":        10,
 		"OP_SYMLINK":       11,
+		"OP_TXN":           12,
+		"OP_EXCHANGE":      13,
+		"OP_DELETE_ALL":    14,
+		"OP_MKDIR_ALL":     15,
+		"OP_TRASH_SET":     16,
+		"OP_UNDELETE":      17,
 	}
 )
 
@@ -150,7 +173,7 @@ func (x Change_Op) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Op.Descriptor instead.
 func (Change_Op) EnumDescriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{39, 0}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{52, 0}
 }
 
 // Names one write for good: it runs at most once, and a repeat gets the first answer. Never give
@@ -607,7 +630,9 @@ type MkdirRequest struct {
 	// Up to 4 KiB, which the service stores and never interprets.
 	Data []byte `protobuf:"bytes,7,opt,name=data,proto3,oneof" json:"data,omitempty"`
 	// At most 256, whose names and values take 4 KiB in all.
-	Xattrs        map[string][]byte `protobuf:"bytes,8,rep,name=xattrs,proto3" json:"xattrs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Xattrs map[string][]byte `protobuf:"bytes,8,rep,name=xattrs,proto3" json:"xattrs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// As `mkdir -p`, and it may make the volume. Not in a transaction.
+	Parents       bool `protobuf:"varint,9,opt,name=parents,proto3" json:"parents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -696,6 +721,13 @@ func (x *MkdirRequest) GetXattrs() map[string][]byte {
 		return x.Xattrs
 	}
 	return nil
+}
+
+func (x *MkdirRequest) GetParents() bool {
+	if x != nil {
+		return x.Parents
+	}
+	return false
 }
 
 type MkdirResponse struct {
@@ -1256,12 +1288,16 @@ func (x *SetAttrResponse) GetVersion() uint64 {
 }
 
 type DeleteRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Identity      *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
-	Path          string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	IfVersion     *uint64                `protobuf:"varint,3,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
-	Token         *uint64                `protobuf:"varint,4,opt,name=token,proto3,oneof" json:"token,omitempty"`
-	IfId          *uint64                `protobuf:"varint,5,opt,name=if_id,json=ifId,proto3,oneof" json:"if_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Identity  *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	Path      string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	IfVersion *uint64                `protobuf:"varint,3,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
+	Token     *uint64                `protobuf:"varint,4,opt,name=token,proto3,oneof" json:"token,omitempty"`
+	IfId      *uint64                `protobuf:"varint,5,opt,name=if_id,json=ifId,proto3,oneof" json:"if_id,omitempty"`
+	// Delete all that is below it too.
+	Recursive bool `protobuf:"varint,6,opt,name=recursive,proto3" json:"recursive,omitempty"`
+	// With `recursive`: keep it out of the volume's trash.
+	Permanent     bool `protobuf:"varint,7,opt,name=permanent,proto3" json:"permanent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1331,6 +1367,20 @@ func (x *DeleteRequest) GetIfId() uint64 {
 	return 0
 }
 
+func (x *DeleteRequest) GetRecursive() bool {
+	if x != nil {
+		return x.Recursive
+	}
+	return false
+}
+
+func (x *DeleteRequest) GetPermanent() bool {
+	if x != nil {
+		return x.Permanent
+	}
+	return false
+}
+
 type DeleteResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1380,8 +1430,10 @@ type RenameRequest struct {
 	IfId      *uint64 `protobuf:"varint,7,opt,name=if_id,json=ifId,proto3,oneof" json:"if_id,omitempty"`
 	IfVersion *uint64 `protobuf:"varint,8,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
 	// These guard what is replaced. Neither matches a name that is free.
-	ToIfId        *uint64 `protobuf:"varint,9,opt,name=to_if_id,json=toIfId,proto3,oneof" json:"to_if_id,omitempty"`
-	ToIfVersion   *uint64 `protobuf:"varint,10,opt,name=to_if_version,json=toIfVersion,proto3,oneof" json:"to_if_version,omitempty"`
+	ToIfId      *uint64 `protobuf:"varint,9,opt,name=to_if_id,json=toIfId,proto3,oneof" json:"to_if_id,omitempty"`
+	ToIfVersion *uint64 `protobuf:"varint,10,opt,name=to_if_version,json=toIfVersion,proto3,oneof" json:"to_if_version,omitempty"`
+	// Swap the two entries, which must both exist. `replace` then has no effect.
+	Exchange      bool `protobuf:"varint,11,opt,name=exchange,proto3" json:"exchange,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1486,6 +1538,13 @@ func (x *RenameRequest) GetToIfVersion() uint64 {
 	return 0
 }
 
+func (x *RenameRequest) GetExchange() bool {
+	if x != nil {
+		return x.Exchange
+	}
+	return false
+}
+
 type RenameResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// That of the entry that has moved.
@@ -1531,6 +1590,944 @@ func (x *RenameResponse) GetVersion() uint64 {
 	return 0
 }
 
+type TxnRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Identity *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	// 64 KiB in all. Each is judged against the state before them all, and none may name a path at or
+	// below one that another changes.
+	Ops           []*TxnOp `protobuf:"bytes,2,rep,name=ops,proto3" json:"ops,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TxnRequest) Reset() {
+	*x = TxnRequest{}
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TxnRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TxnRequest) ProtoMessage() {}
+
+func (x *TxnRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TxnRequest.ProtoReflect.Descriptor instead.
+func (*TxnRequest) Descriptor() ([]byte, []int) {
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *TxnRequest) GetIdentity() *Identity {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
+func (x *TxnRequest) GetOps() []*TxnOp {
+	if x != nil {
+		return x.Ops
+	}
+	return nil
+}
+
+// The identity of a request in here has no meaning.
+type TxnOp struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Op:
+	//
+	//	*TxnOp_Check
+	//	*TxnOp_Mkdir
+	//	*TxnOp_Create
+	//	*TxnOp_Symlink
+	//	*TxnOp_SetAttr
+	//	*TxnOp_Delete
+	//	*TxnOp_Rename
+	//	*TxnOp_LeaseAcquire
+	//	*TxnOp_LeaseRenew
+	//	*TxnOp_LeaseRelease
+	//	*TxnOp_QuotaSet
+	Op            isTxnOp_Op `protobuf_oneof:"op"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TxnOp) Reset() {
+	*x = TxnOp{}
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TxnOp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TxnOp) ProtoMessage() {}
+
+func (x *TxnOp) ProtoReflect() protoreflect.Message {
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TxnOp.ProtoReflect.Descriptor instead.
+func (*TxnOp) Descriptor() ([]byte, []int) {
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *TxnOp) GetOp() isTxnOp_Op {
+	if x != nil {
+		return x.Op
+	}
+	return nil
+}
+
+func (x *TxnOp) GetCheck() *Check {
+	if x != nil {
+		if x, ok := x.Op.(*TxnOp_Check); ok {
+			return x.Check
+		}
+	}
+	return nil
+}
+
+func (x *TxnOp) GetMkdir() *MkdirRequest {
+	if x != nil {
+		if x, ok := x.Op.(*TxnOp_Mkdir); ok {
+			return x.Mkdir
+		}
+	}
+	return nil
+}
+
+func (x *TxnOp) GetCreate() *CreateRequest {
+	if x != nil {
+		if x, ok := x.Op.(*TxnOp_Create); ok {
+			return x.Create
+		}
+	}
+	return nil
+}
+
+func (x *TxnOp) GetSymlink() *SymlinkRequest {
+	if x != nil {
+		if x, ok := x.Op.(*TxnOp_Symlink); ok {
+			return x.Symlink
+		}
+	}
+	return nil
+}
+
+func (x *TxnOp) GetSetAttr() *SetAttrRequest {
+	if x != nil {
+		if x, ok := x.Op.(*TxnOp_SetAttr); ok {
+			return x.SetAttr
+		}
+	}
+	return nil
+}
+
+func (x *TxnOp) GetDelete() *DeleteRequest {
+	if x != nil {
+		if x, ok := x.Op.(*TxnOp_Delete); ok {
+			return x.Delete
+		}
+	}
+	return nil
+}
+
+func (x *TxnOp) GetRename() *RenameRequest {
+	if x != nil {
+		if x, ok := x.Op.(*TxnOp_Rename); ok {
+			return x.Rename
+		}
+	}
+	return nil
+}
+
+func (x *TxnOp) GetLeaseAcquire() *LeaseAcquireRequest {
+	if x != nil {
+		if x, ok := x.Op.(*TxnOp_LeaseAcquire); ok {
+			return x.LeaseAcquire
+		}
+	}
+	return nil
+}
+
+func (x *TxnOp) GetLeaseRenew() *LeaseRenewRequest {
+	if x != nil {
+		if x, ok := x.Op.(*TxnOp_LeaseRenew); ok {
+			return x.LeaseRenew
+		}
+	}
+	return nil
+}
+
+func (x *TxnOp) GetLeaseRelease() *LeaseReleaseRequest {
+	if x != nil {
+		if x, ok := x.Op.(*TxnOp_LeaseRelease); ok {
+			return x.LeaseRelease
+		}
+	}
+	return nil
+}
+
+func (x *TxnOp) GetQuotaSet() *QuotaSetRequest {
+	if x != nil {
+		if x, ok := x.Op.(*TxnOp_QuotaSet); ok {
+			return x.QuotaSet
+		}
+	}
+	return nil
+}
+
+type isTxnOp_Op interface {
+	isTxnOp_Op()
+}
+
+type TxnOp_Check struct {
+	Check *Check `protobuf:"bytes,1,opt,name=check,proto3,oneof"`
+}
+
+type TxnOp_Mkdir struct {
+	Mkdir *MkdirRequest `protobuf:"bytes,2,opt,name=mkdir,proto3,oneof"`
+}
+
+type TxnOp_Create struct {
+	Create *CreateRequest `protobuf:"bytes,3,opt,name=create,proto3,oneof"`
+}
+
+type TxnOp_Symlink struct {
+	Symlink *SymlinkRequest `protobuf:"bytes,4,opt,name=symlink,proto3,oneof"`
+}
+
+type TxnOp_SetAttr struct {
+	SetAttr *SetAttrRequest `protobuf:"bytes,5,opt,name=set_attr,json=setAttr,proto3,oneof"`
+}
+
+type TxnOp_Delete struct {
+	Delete *DeleteRequest `protobuf:"bytes,6,opt,name=delete,proto3,oneof"`
+}
+
+type TxnOp_Rename struct {
+	Rename *RenameRequest `protobuf:"bytes,7,opt,name=rename,proto3,oneof"`
+}
+
+type TxnOp_LeaseAcquire struct {
+	LeaseAcquire *LeaseAcquireRequest `protobuf:"bytes,8,opt,name=lease_acquire,json=leaseAcquire,proto3,oneof"`
+}
+
+type TxnOp_LeaseRenew struct {
+	LeaseRenew *LeaseRenewRequest `protobuf:"bytes,9,opt,name=lease_renew,json=leaseRenew,proto3,oneof"`
+}
+
+type TxnOp_LeaseRelease struct {
+	LeaseRelease *LeaseReleaseRequest `protobuf:"bytes,10,opt,name=lease_release,json=leaseRelease,proto3,oneof"`
+}
+
+type TxnOp_QuotaSet struct {
+	QuotaSet *QuotaSetRequest `protobuf:"bytes,11,opt,name=quota_set,json=quotaSet,proto3,oneof"`
+}
+
+func (*TxnOp_Check) isTxnOp_Op() {}
+
+func (*TxnOp_Mkdir) isTxnOp_Op() {}
+
+func (*TxnOp_Create) isTxnOp_Op() {}
+
+func (*TxnOp_Symlink) isTxnOp_Op() {}
+
+func (*TxnOp_SetAttr) isTxnOp_Op() {}
+
+func (*TxnOp_Delete) isTxnOp_Op() {}
+
+func (*TxnOp_Rename) isTxnOp_Op() {}
+
+func (*TxnOp_LeaseAcquire) isTxnOp_Op() {}
+
+func (*TxnOp_LeaseRenew) isTxnOp_Op() {}
+
+func (*TxnOp_LeaseRelease) isTxnOp_Op() {}
+
+func (*TxnOp_QuotaSet) isTxnOp_Op() {}
+
+// A guard that changes nothing. The entry must exist, unless it must be `absent`.
+type Check struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Path      string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	IfId      *uint64                `protobuf:"varint,2,opt,name=if_id,json=ifId,proto3,oneof" json:"if_id,omitempty"`
+	IfVersion *uint64                `protobuf:"varint,3,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
+	// The lease with this token must be alive.
+	Token         *uint64 `protobuf:"varint,4,opt,name=token,proto3,oneof" json:"token,omitempty"`
+	Absent        bool    `protobuf:"varint,5,opt,name=absent,proto3" json:"absent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Check) Reset() {
+	*x = Check{}
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Check) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Check) ProtoMessage() {}
+
+func (x *Check) ProtoReflect() protoreflect.Message {
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Check.ProtoReflect.Descriptor instead.
+func (*Check) Descriptor() ([]byte, []int) {
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Check) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *Check) GetIfId() uint64 {
+	if x != nil && x.IfId != nil {
+		return *x.IfId
+	}
+	return 0
+}
+
+func (x *Check) GetIfVersion() uint64 {
+	if x != nil && x.IfVersion != nil {
+		return *x.IfVersion
+	}
+	return 0
+}
+
+func (x *Check) GetToken() uint64 {
+	if x != nil && x.Token != nil {
+		return *x.Token
+	}
+	return 0
+}
+
+func (x *Check) GetAbsent() bool {
+	if x != nil {
+		return x.Absent
+	}
+	return false
+}
+
+type TxnResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each of `ops`, unless there is a failure.
+	Results []*TxnResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// If this is set, nothing has changed.
+	Failure       *TxnFailure `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TxnResponse) Reset() {
+	*x = TxnResponse{}
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TxnResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TxnResponse) ProtoMessage() {}
+
+func (x *TxnResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TxnResponse.ProtoReflect.Descriptor instead.
+func (*TxnResponse) Descriptor() ([]byte, []int) {
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *TxnResponse) GetResults() []*TxnResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+func (x *TxnResponse) GetFailure() *TxnFailure {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
+}
+
+// It has the fields that the step's own response has.
+type TxnResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Token         uint64                 `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TxnResult) Reset() {
+	*x = TxnResult{}
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TxnResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TxnResult) ProtoMessage() {}
+
+func (x *TxnResult) ProtoReflect() protoreflect.Message {
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TxnResult.ProtoReflect.Descriptor instead.
+func (*TxnResult) Descriptor() ([]byte, []int) {
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *TxnResult) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *TxnResult) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *TxnResult) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+type TxnFailure struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first step that failed, from 0.
+	Index uint32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// A name as in the trailer `gridlog-error`.
+	Error         string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	Message       string `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TxnFailure) Reset() {
+	*x = TxnFailure{}
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TxnFailure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TxnFailure) ProtoMessage() {}
+
+func (x *TxnFailure) ProtoReflect() protoreflect.Message {
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TxnFailure.ProtoReflect.Descriptor instead.
+func (*TxnFailure) Descriptor() ([]byte, []int) {
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *TxnFailure) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *TxnFailure) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *TxnFailure) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+type TrashSetRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Identity *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	// A volume.
+	Path string `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	// 0 empties the trash, and is what a new volume has.
+	KeepS         uint64 `protobuf:"varint,3,opt,name=keep_s,json=keepS,proto3" json:"keep_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrashSetRequest) Reset() {
+	*x = TrashSetRequest{}
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrashSetRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrashSetRequest) ProtoMessage() {}
+
+func (x *TrashSetRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrashSetRequest.ProtoReflect.Descriptor instead.
+func (*TrashSetRequest) Descriptor() ([]byte, []int) {
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *TrashSetRequest) GetIdentity() *Identity {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
+func (x *TrashSetRequest) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *TrashSetRequest) GetKeepS() uint64 {
+	if x != nil {
+		return x.KeepS
+	}
+	return 0
+}
+
+type TrashSetResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrashSetResponse) Reset() {
+	*x = TrashSetResponse{}
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrashSetResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrashSetResponse) ProtoMessage() {}
+
+func (x *TrashSetResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrashSetResponse.ProtoReflect.Descriptor instead.
+func (*TrashSetResponse) Descriptor() ([]byte, []int) {
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{26}
+}
+
+type TrashListRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// Only IDs that are greater.
+	After *uint64 `protobuf:"varint,2,opt,name=after,proto3,oneof" json:"after,omitempty"`
+	// At most 1,000, which is the default.
+	Limit         *uint32 `protobuf:"varint,3,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrashListRequest) Reset() {
+	*x = TrashListRequest{}
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrashListRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrashListRequest) ProtoMessage() {}
+
+func (x *TrashListRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrashListRequest.ProtoReflect.Descriptor instead.
+func (*TrashListRequest) Descriptor() ([]byte, []int) {
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *TrashListRequest) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *TrashListRequest) GetAfter() uint64 {
+	if x != nil && x.After != nil {
+		return *x.After
+	}
+	return 0
+}
+
+func (x *TrashListRequest) GetLimit() uint32 {
+	if x != nil && x.Limit != nil {
+		return *x.Limit
+	}
+	return 0
+}
+
+type TrashListResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       []*TrashEntry          `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	KeepS         uint64                 `protobuf:"varint,3,opt,name=keep_s,json=keepS,proto3" json:"keep_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrashListResponse) Reset() {
+	*x = TrashListResponse{}
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrashListResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrashListResponse) ProtoMessage() {}
+
+func (x *TrashListResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrashListResponse.ProtoReflect.Descriptor instead.
+func (*TrashListResponse) Descriptor() ([]byte, []int) {
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *TrashListResponse) GetEntries() []*TrashEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *TrashListResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *TrashListResponse) GetKeepS() uint64 {
+	if x != nil {
+		return x.KeepS
+	}
+	return 0
+}
+
+type TrashEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Where it was.
+	Path          string `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Kind          Kind   `protobuf:"varint,3,opt,name=kind,proto3,enum=gridlog.v1.Kind" json:"kind,omitempty"`
+	Size          uint64 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	DeletedMs     uint64 `protobuf:"varint,5,opt,name=deleted_ms,json=deletedMs,proto3" json:"deleted_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrashEntry) Reset() {
+	*x = TrashEntry{}
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrashEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrashEntry) ProtoMessage() {}
+
+func (x *TrashEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrashEntry.ProtoReflect.Descriptor instead.
+func (*TrashEntry) Descriptor() ([]byte, []int) {
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *TrashEntry) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *TrashEntry) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *TrashEntry) GetKind() Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Kind_KIND_UNSPECIFIED
+}
+
+func (x *TrashEntry) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *TrashEntry) GetDeletedMs() uint64 {
+	if x != nil {
+		return x.DeletedMs
+	}
+	return 0
+}
+
+type UndeleteRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Identity *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	// A free path in the volume from which it was deleted.
+	To            string `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	Id            uint64 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UndeleteRequest) Reset() {
+	*x = UndeleteRequest{}
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndeleteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndeleteRequest) ProtoMessage() {}
+
+func (x *UndeleteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndeleteRequest.ProtoReflect.Descriptor instead.
+func (*UndeleteRequest) Descriptor() ([]byte, []int) {
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *UndeleteRequest) GetIdentity() *Identity {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
+func (x *UndeleteRequest) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *UndeleteRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+type UndeleteResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UndeleteResponse) Reset() {
+	*x = UndeleteResponse{}
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndeleteResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndeleteResponse) ProtoMessage() {}
+
+func (x *UndeleteResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndeleteResponse.ProtoReflect.Descriptor instead.
+func (*UndeleteResponse) Descriptor() ([]byte, []int) {
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *UndeleteResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type ImportRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Identity *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
@@ -1544,7 +2541,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[19]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +2553,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[19]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +2566,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{19}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ImportRequest) GetIdentity() *Identity {
@@ -1613,7 +2610,7 @@ type NewEntry struct {
 
 func (x *NewEntry) Reset() {
 	*x = NewEntry{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[20]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +2622,7 @@ func (x *NewEntry) String() string {
 func (*NewEntry) ProtoMessage() {}
 
 func (x *NewEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[20]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +2635,7 @@ func (x *NewEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewEntry.ProtoReflect.Descriptor instead.
 func (*NewEntry) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{20}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *NewEntry) GetDirectory() string {
@@ -1723,7 +2720,7 @@ type ImportResponse struct {
 
 func (x *ImportResponse) Reset() {
 	*x = ImportResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[21]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1735,7 +2732,7 @@ func (x *ImportResponse) String() string {
 func (*ImportResponse) ProtoMessage() {}
 
 func (x *ImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[21]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,7 +2745,7 @@ func (x *ImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResponse.ProtoReflect.Descriptor instead.
 func (*ImportResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{21}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ImportResponse) GetCreated() uint32 {
@@ -1783,7 +2780,7 @@ type StatRequest struct {
 
 func (x *StatRequest) Reset() {
 	*x = StatRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[22]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +2792,7 @@ func (x *StatRequest) String() string {
 func (*StatRequest) ProtoMessage() {}
 
 func (x *StatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[22]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +2805,7 @@ func (x *StatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatRequest.ProtoReflect.Descriptor instead.
 func (*StatRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{22}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StatRequest) GetPath() string {
@@ -1834,7 +2831,7 @@ type StatResponse struct {
 
 func (x *StatResponse) Reset() {
 	*x = StatResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[23]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +2843,7 @@ func (x *StatResponse) String() string {
 func (*StatResponse) ProtoMessage() {}
 
 func (x *StatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[23]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +2856,7 @@ func (x *StatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatResponse.ProtoReflect.Descriptor instead.
 func (*StatResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{23}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StatResponse) GetAttributes() *Attributes {
@@ -1884,7 +2881,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[24]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +2893,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[24]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +2906,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{24}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListRequest) GetPath() string {
@@ -1950,7 +2947,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[25]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1962,7 +2959,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[25]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1975,7 +2972,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{25}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListResponse) GetEntries() []*Entry {
@@ -2002,7 +2999,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[26]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +3011,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[26]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +3024,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{26}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Entry) GetName() string {
@@ -2056,7 +3053,7 @@ type LeaseAcquireRequest struct {
 
 func (x *LeaseAcquireRequest) Reset() {
 	*x = LeaseAcquireRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[27]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +3065,7 @@ func (x *LeaseAcquireRequest) String() string {
 func (*LeaseAcquireRequest) ProtoMessage() {}
 
 func (x *LeaseAcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[27]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +3078,7 @@ func (x *LeaseAcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseAcquireRequest.ProtoReflect.Descriptor instead.
 func (*LeaseAcquireRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{27}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *LeaseAcquireRequest) GetIdentity() *Identity {
@@ -2122,7 +3119,7 @@ type LeaseAcquireResponse struct {
 
 func (x *LeaseAcquireResponse) Reset() {
 	*x = LeaseAcquireResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[28]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +3131,7 @@ func (x *LeaseAcquireResponse) String() string {
 func (*LeaseAcquireResponse) ProtoMessage() {}
 
 func (x *LeaseAcquireResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[28]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +3144,7 @@ func (x *LeaseAcquireResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseAcquireResponse.ProtoReflect.Descriptor instead.
 func (*LeaseAcquireResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{28}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *LeaseAcquireResponse) GetToken() uint64 {
@@ -2171,7 +3168,7 @@ type LeaseRenewRequest struct {
 
 func (x *LeaseRenewRequest) Reset() {
 	*x = LeaseRenewRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[29]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +3180,7 @@ func (x *LeaseRenewRequest) String() string {
 func (*LeaseRenewRequest) ProtoMessage() {}
 
 func (x *LeaseRenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[29]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +3193,7 @@ func (x *LeaseRenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRenewRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRenewRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{29}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *LeaseRenewRequest) GetIdentity() *Identity {
@@ -2242,7 +3239,7 @@ type LeaseRenewResponse struct {
 
 func (x *LeaseRenewResponse) Reset() {
 	*x = LeaseRenewResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[30]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +3251,7 @@ func (x *LeaseRenewResponse) String() string {
 func (*LeaseRenewResponse) ProtoMessage() {}
 
 func (x *LeaseRenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[30]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +3264,7 @@ func (x *LeaseRenewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRenewResponse.ProtoReflect.Descriptor instead.
 func (*LeaseRenewResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{30}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{43}
 }
 
 type LeaseReleaseRequest struct {
@@ -2282,7 +3279,7 @@ type LeaseReleaseRequest struct {
 
 func (x *LeaseReleaseRequest) Reset() {
 	*x = LeaseReleaseRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[31]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +3291,7 @@ func (x *LeaseReleaseRequest) String() string {
 func (*LeaseReleaseRequest) ProtoMessage() {}
 
 func (x *LeaseReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[31]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +3304,7 @@ func (x *LeaseReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReleaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{31}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *LeaseReleaseRequest) GetIdentity() *Identity {
@@ -2346,7 +3343,7 @@ type LeaseReleaseResponse struct {
 
 func (x *LeaseReleaseResponse) Reset() {
 	*x = LeaseReleaseResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[32]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +3355,7 @@ func (x *LeaseReleaseResponse) String() string {
 func (*LeaseReleaseResponse) ProtoMessage() {}
 
 func (x *LeaseReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[32]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +3368,7 @@ func (x *LeaseReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReleaseResponse.ProtoReflect.Descriptor instead.
 func (*LeaseReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{32}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{45}
 }
 
 type QuotaSetRequest struct {
@@ -2387,7 +3384,7 @@ type QuotaSetRequest struct {
 
 func (x *QuotaSetRequest) Reset() {
 	*x = QuotaSetRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[33]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2399,7 +3396,7 @@ func (x *QuotaSetRequest) String() string {
 func (*QuotaSetRequest) ProtoMessage() {}
 
 func (x *QuotaSetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[33]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2412,7 +3409,7 @@ func (x *QuotaSetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaSetRequest.ProtoReflect.Descriptor instead.
 func (*QuotaSetRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{33}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *QuotaSetRequest) GetIdentity() *Identity {
@@ -2458,7 +3455,7 @@ type QuotaSetResponse struct {
 
 func (x *QuotaSetResponse) Reset() {
 	*x = QuotaSetResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[34]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +3467,7 @@ func (x *QuotaSetResponse) String() string {
 func (*QuotaSetResponse) ProtoMessage() {}
 
 func (x *QuotaSetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[34]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +3480,7 @@ func (x *QuotaSetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaSetResponse.ProtoReflect.Descriptor instead.
 func (*QuotaSetResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{34}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{47}
 }
 
 type QuotaGetRequest struct {
@@ -2495,7 +3492,7 @@ type QuotaGetRequest struct {
 
 func (x *QuotaGetRequest) Reset() {
 	*x = QuotaGetRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[35]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2507,7 +3504,7 @@ func (x *QuotaGetRequest) String() string {
 func (*QuotaGetRequest) ProtoMessage() {}
 
 func (x *QuotaGetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[35]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2520,7 +3517,7 @@ func (x *QuotaGetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaGetRequest.ProtoReflect.Descriptor instead.
 func (*QuotaGetRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{35}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *QuotaGetRequest) GetPath() string {
@@ -2542,7 +3539,7 @@ type QuotaGetResponse struct {
 
 func (x *QuotaGetResponse) Reset() {
 	*x = QuotaGetResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[36]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +3551,7 @@ func (x *QuotaGetResponse) String() string {
 func (*QuotaGetResponse) ProtoMessage() {}
 
 func (x *QuotaGetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[36]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +3564,7 @@ func (x *QuotaGetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaGetResponse.ProtoReflect.Descriptor instead.
 func (*QuotaGetResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{36}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *QuotaGetResponse) GetNames() uint64 {
@@ -2610,7 +3607,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[37]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +3619,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[37]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +3632,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{37}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *WatchRequest) GetPath() string {
@@ -2667,7 +3664,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[38]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2679,7 +3676,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[38]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2692,7 +3689,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{38}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *WatchResponse) GetChanges() []*Change {
@@ -2735,14 +3732,18 @@ type Change struct {
 	Bytes   *uint64 `protobuf:"varint,12,opt,name=bytes,proto3,oneof" json:"bytes,omitempty"`
 	Created uint32  `protobuf:"varint,13,opt,name=created,proto3" json:"created,omitempty"`
 	// Only if the write gave any of these.
-	Written       *Written `protobuf:"bytes,14,opt,name=written,proto3" json:"written,omitempty"`
+	Written *Written `protobuf:"bytes,14,opt,name=written,proto3" json:"written,omitempty"`
+	// Those of a transaction's writes that the watcher sees.
+	Steps         []*Change `protobuf:"bytes,15,rep,name=steps,proto3" json:"steps,omitempty"`
+	Parents       uint32    `protobuf:"varint,16,opt,name=parents,proto3" json:"parents,omitempty"`
+	KeepS         uint64    `protobuf:"varint,17,opt,name=keep_s,json=keepS,proto3" json:"keep_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[39]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2754,7 +3755,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[39]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2767,7 +3768,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{39}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Change) GetPosition() uint64 {
@@ -2868,6 +3869,27 @@ func (x *Change) GetWritten() *Written {
 	return nil
 }
 
+func (x *Change) GetSteps() []*Change {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *Change) GetParents() uint32 {
+	if x != nil {
+		return x.Parents
+	}
+	return 0
+}
+
+func (x *Change) GetKeepS() uint64 {
+	if x != nil {
+		return x.KeepS
+	}
+	return 0
+}
+
 type Written struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Group   *uint32                `protobuf:"varint,1,opt,name=group,proto3,oneof" json:"group,omitempty"`
@@ -2882,7 +3904,7 @@ type Written struct {
 
 func (x *Written) Reset() {
 	*x = Written{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[40]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2894,7 +3916,7 @@ func (x *Written) String() string {
 func (*Written) ProtoMessage() {}
 
 func (x *Written) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[40]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2907,7 +3929,7 @@ func (x *Written) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Written.ProtoReflect.Descriptor instead.
 func (*Written) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{40}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Written) GetGroup() uint32 {
@@ -2986,7 +4008,7 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"@\n" +
 	"\x05Lease\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12!\n" +
-	"\fremaining_ms\x18\x02 \x01(\x04R\vremainingMs\"\x88\x03\n" +
+	"\fremaining_ms\x18\x02 \x01(\x04R\vremainingMs\"\xa2\x03\n" +
 	"\fMkdirRequest\x120\n" +
 	"\bidentity\x18\x01 \x01(\v2\x14.gridlog.v1.IdentityR\bidentity\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x17\n" +
@@ -2995,7 +4017,8 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\x05group\x18\x05 \x01(\rH\x02R\x05group\x88\x01\x01\x12\x1e\n" +
 	"\bmtime_ms\x18\x06 \x01(\x04H\x03R\amtimeMs\x88\x01\x01\x12\x17\n" +
 	"\x04data\x18\a \x01(\fH\x04R\x04data\x88\x01\x01\x12<\n" +
-	"\x06xattrs\x18\b \x03(\v2$.gridlog.v1.MkdirRequest.XattrsEntryR\x06xattrs\x1a9\n" +
+	"\x06xattrs\x18\b \x03(\v2$.gridlog.v1.MkdirRequest.XattrsEntryR\x06xattrs\x12\x18\n" +
+	"\aparents\x18\t \x01(\bR\aparents\x1a9\n" +
 	"\vXattrsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B\a\n" +
@@ -3077,18 +4100,20 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\t_mtime_msB\a\n" +
 	"\x05_data\"+\n" +
 	"\x0fSetAttrResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\xd1\x01\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\x8d\x02\n" +
 	"\rDeleteRequest\x120\n" +
 	"\bidentity\x18\x01 \x01(\v2\x14.gridlog.v1.IdentityR\bidentity\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\"\n" +
 	"\n" +
 	"if_version\x18\x03 \x01(\x04H\x00R\tifVersion\x88\x01\x01\x12\x19\n" +
 	"\x05token\x18\x04 \x01(\x04H\x01R\x05token\x88\x01\x01\x12\x18\n" +
-	"\x05if_id\x18\x05 \x01(\x04H\x02R\x04ifId\x88\x01\x01B\r\n" +
+	"\x05if_id\x18\x05 \x01(\x04H\x02R\x04ifId\x88\x01\x01\x12\x1c\n" +
+	"\trecursive\x18\x06 \x01(\bR\trecursive\x12\x1c\n" +
+	"\tpermanent\x18\a \x01(\bR\tpermanentB\r\n" +
 	"\v_if_versionB\b\n" +
 	"\x06_tokenB\b\n" +
 	"\x06_if_id\"\x10\n" +
-	"\x0eDeleteResponse\"\x8f\x03\n" +
+	"\x0eDeleteResponse\"\xab\x03\n" +
 	"\rRenameRequest\x120\n" +
 	"\bidentity\x18\x01 \x01(\v2\x14.gridlog.v1.IdentityR\bidentity\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x0e\n" +
@@ -3101,7 +4126,8 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"if_version\x18\b \x01(\x04H\x03R\tifVersion\x88\x01\x01\x12\x1d\n" +
 	"\bto_if_id\x18\t \x01(\x04H\x04R\x06toIfId\x88\x01\x01\x12'\n" +
 	"\rto_if_version\x18\n" +
-	" \x01(\x04H\x05R\vtoIfVersion\x88\x01\x01B\b\n" +
+	" \x01(\x04H\x05R\vtoIfVersion\x88\x01\x01\x12\x1a\n" +
+	"\bexchange\x18\v \x01(\bR\bexchangeB\b\n" +
 	"\x06_tokenB\v\n" +
 	"\t_to_tokenB\b\n" +
 	"\x06_if_idB\r\n" +
@@ -3109,6 +4135,76 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\t_to_if_idB\x10\n" +
 	"\x0e_to_if_version\"*\n" +
 	"\x0eRenameResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"c\n" +
+	"\n" +
+	"TxnRequest\x120\n" +
+	"\bidentity\x18\x01 \x01(\v2\x14.gridlog.v1.IdentityR\bidentity\x12#\n" +
+	"\x03ops\x18\x02 \x03(\v2\x11.gridlog.v1.TxnOpR\x03ops\"\x88\x05\n" +
+	"\x05TxnOp\x12)\n" +
+	"\x05check\x18\x01 \x01(\v2\x11.gridlog.v1.CheckH\x00R\x05check\x120\n" +
+	"\x05mkdir\x18\x02 \x01(\v2\x18.gridlog.v1.MkdirRequestH\x00R\x05mkdir\x123\n" +
+	"\x06create\x18\x03 \x01(\v2\x19.gridlog.v1.CreateRequestH\x00R\x06create\x126\n" +
+	"\asymlink\x18\x04 \x01(\v2\x1a.gridlog.v1.SymlinkRequestH\x00R\asymlink\x127\n" +
+	"\bset_attr\x18\x05 \x01(\v2\x1a.gridlog.v1.SetAttrRequestH\x00R\asetAttr\x123\n" +
+	"\x06delete\x18\x06 \x01(\v2\x19.gridlog.v1.DeleteRequestH\x00R\x06delete\x123\n" +
+	"\x06rename\x18\a \x01(\v2\x19.gridlog.v1.RenameRequestH\x00R\x06rename\x12F\n" +
+	"\rlease_acquire\x18\b \x01(\v2\x1f.gridlog.v1.LeaseAcquireRequestH\x00R\fleaseAcquire\x12@\n" +
+	"\vlease_renew\x18\t \x01(\v2\x1d.gridlog.v1.LeaseRenewRequestH\x00R\n" +
+	"leaseRenew\x12F\n" +
+	"\rlease_release\x18\n" +
+	" \x01(\v2\x1f.gridlog.v1.LeaseReleaseRequestH\x00R\fleaseRelease\x12:\n" +
+	"\tquota_set\x18\v \x01(\v2\x1b.gridlog.v1.QuotaSetRequestH\x00R\bquotaSetB\x04\n" +
+	"\x02op\"\xaf\x01\n" +
+	"\x05Check\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
+	"\x05if_id\x18\x02 \x01(\x04H\x00R\x04ifId\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"if_version\x18\x03 \x01(\x04H\x01R\tifVersion\x88\x01\x01\x12\x19\n" +
+	"\x05token\x18\x04 \x01(\x04H\x02R\x05token\x88\x01\x01\x12\x16\n" +
+	"\x06absent\x18\x05 \x01(\bR\x06absentB\b\n" +
+	"\x06_if_idB\r\n" +
+	"\v_if_versionB\b\n" +
+	"\x06_token\"p\n" +
+	"\vTxnResponse\x12/\n" +
+	"\aresults\x18\x01 \x03(\v2\x15.gridlog.v1.TxnResultR\aresults\x120\n" +
+	"\afailure\x18\x02 \x01(\v2\x16.gridlog.v1.TxnFailureR\afailure\"K\n" +
+	"\tTxnResult\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05token\x18\x03 \x01(\x04R\x05token\"R\n" +
+	"\n" +
+	"TxnFailure\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\x12\x18\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\"n\n" +
+	"\x0fTrashSetRequest\x120\n" +
+	"\bidentity\x18\x01 \x01(\v2\x14.gridlog.v1.IdentityR\bidentity\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\tR\x04path\x12\x15\n" +
+	"\x06keep_s\x18\x03 \x01(\x04R\x05keepS\"\x12\n" +
+	"\x10TrashSetResponse\"p\n" +
+	"\x10TrashListRequest\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x19\n" +
+	"\x05after\x18\x02 \x01(\x04H\x00R\x05after\x88\x01\x01\x12\x19\n" +
+	"\x05limit\x18\x03 \x01(\rH\x01R\x05limit\x88\x01\x01B\b\n" +
+	"\x06_afterB\b\n" +
+	"\x06_limit\"p\n" +
+	"\x11TrashListResponse\x120\n" +
+	"\aentries\x18\x01 \x03(\v2\x16.gridlog.v1.TrashEntryR\aentries\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\x12\x15\n" +
+	"\x06keep_s\x18\x03 \x01(\x04R\x05keepS\"\x89\x01\n" +
+	"\n" +
+	"TrashEntry\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\tR\x04path\x12$\n" +
+	"\x04kind\x18\x03 \x01(\x0e2\x10.gridlog.v1.KindR\x04kind\x12\x12\n" +
+	"\x04size\x18\x04 \x01(\x04R\x04size\x12\x1d\n" +
+	"\n" +
+	"deleted_ms\x18\x05 \x01(\x04R\tdeletedMs\"c\n" +
+	"\x0fUndeleteRequest\x120\n" +
+	"\bidentity\x18\x01 \x01(\v2\x14.gridlog.v1.IdentityR\bidentity\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\x04R\x02id\",\n" +
+	"\x10UndeleteResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"\x85\x01\n" +
 	"\rImportRequest\x120\n" +
 	"\bidentity\x18\x01 \x01(\v2\x14.gridlog.v1.IdentityR\bidentity\x12\x12\n" +
@@ -3210,7 +4306,7 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\rWatchResponse\x12,\n" +
 	"\achanges\x18\x01 \x03(\v2\x12.gridlog.v1.ChangeR\achanges\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x18\n" +
-	"\awaiting\x18\x03 \x01(\bR\awaiting\"\x83\x05\n" +
+	"\awaiting\x18\x03 \x01(\bR\awaiting\"\xc3\x06\n" +
 	"\x06Change\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12%\n" +
 	"\x02op\x18\x02 \x01(\x0e2\x15.gridlog.v1.Change.OpR\x02op\x12\x12\n" +
@@ -3226,7 +4322,10 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\x05names\x18\v \x01(\x04H\x03R\x05names\x88\x01\x01\x12\x19\n" +
 	"\x05bytes\x18\f \x01(\x04H\x04R\x05bytes\x88\x01\x01\x12\x18\n" +
 	"\acreated\x18\r \x01(\rR\acreated\x12-\n" +
-	"\awritten\x18\x0e \x01(\v2\x13.gridlog.v1.WrittenR\awritten\"\xd5\x01\n" +
+	"\awritten\x18\x0e \x01(\v2\x13.gridlog.v1.WrittenR\awritten\x12(\n" +
+	"\x05steps\x18\x0f \x03(\v2\x12.gridlog.v1.ChangeR\x05steps\x12\x18\n" +
+	"\aparents\x18\x10 \x01(\rR\aparents\x12\x15\n" +
+	"\x06keep_s\x18\x11 \x01(\x04R\x05keepS\"\xba\x02\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bOP_MKDIR\x10\x01\x12\r\n" +
@@ -3241,7 +4340,14 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\tOP_IMPORT\x10\n" +
 	"\x12\x0e\n" +
 	"\n" +
-	"OP_SYMLINK\x10\vB\a\n" +
+	"OP_SYMLINK\x10\v\x12\n" +
+	"\n" +
+	"\x06OP_TXN\x10\f\x12\x0f\n" +
+	"\vOP_EXCHANGE\x10\r\x12\x11\n" +
+	"\rOP_DELETE_ALL\x10\x0e\x12\x10\n" +
+	"\fOP_MKDIR_ALL\x10\x0f\x12\x10\n" +
+	"\fOP_TRASH_SET\x10\x10\x12\x0f\n" +
+	"\vOP_UNDELETE\x10\x11B\a\n" +
 	"\x05_sizeB\a\n" +
 	"\x05_modeB\b\n" +
 	"\x06_ownerB\b\n" +
@@ -3263,7 +4369,7 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tKIND_FILE\x10\x01\x12\x12\n" +
 	"\x0eKIND_DIRECTORY\x10\x02\x12\x10\n" +
-	"\fKIND_SYMLINK\x10\x032\xaf\t\n" +
+	"\fKIND_SYMLINK\x10\x032\xbf\v\n" +
 	"\tNamespace\x12N\n" +
 	"\vOpenSession\x12\x1e.gridlog.v1.OpenSessionRequest\x1a\x1f.gridlog.v1.OpenSessionResponse\x12Q\n" +
 	"\fCloseSession\x12\x1f.gridlog.v1.CloseSessionRequest\x1a .gridlog.v1.CloseSessionResponse\x12<\n" +
@@ -3272,7 +4378,8 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\aSymlink\x12\x1a.gridlog.v1.SymlinkRequest\x1a\x1b.gridlog.v1.SymlinkResponse\x12B\n" +
 	"\aSetAttr\x12\x1a.gridlog.v1.SetAttrRequest\x1a\x1b.gridlog.v1.SetAttrResponse\x12?\n" +
 	"\x06Delete\x12\x19.gridlog.v1.DeleteRequest\x1a\x1a.gridlog.v1.DeleteResponse\x12?\n" +
-	"\x06Rename\x12\x19.gridlog.v1.RenameRequest\x1a\x1a.gridlog.v1.RenameResponse\x12?\n" +
+	"\x06Rename\x12\x19.gridlog.v1.RenameRequest\x1a\x1a.gridlog.v1.RenameResponse\x126\n" +
+	"\x03Txn\x12\x16.gridlog.v1.TxnRequest\x1a\x17.gridlog.v1.TxnResponse\x12?\n" +
 	"\x06Import\x12\x19.gridlog.v1.ImportRequest\x1a\x1a.gridlog.v1.ImportResponse\x129\n" +
 	"\x04Stat\x12\x17.gridlog.v1.StatRequest\x1a\x18.gridlog.v1.StatResponse\x129\n" +
 	"\x04List\x12\x17.gridlog.v1.ListRequest\x1a\x18.gridlog.v1.ListResponse\x12Q\n" +
@@ -3281,7 +4388,10 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"LeaseRenew\x12\x1d.gridlog.v1.LeaseRenewRequest\x1a\x1e.gridlog.v1.LeaseRenewResponse\x12Q\n" +
 	"\fLeaseRelease\x12\x1f.gridlog.v1.LeaseReleaseRequest\x1a .gridlog.v1.LeaseReleaseResponse\x12E\n" +
 	"\bQuotaSet\x12\x1b.gridlog.v1.QuotaSetRequest\x1a\x1c.gridlog.v1.QuotaSetResponse\x12E\n" +
-	"\bQuotaGet\x12\x1b.gridlog.v1.QuotaGetRequest\x1a\x1c.gridlog.v1.QuotaGetResponse\x12>\n" +
+	"\bQuotaGet\x12\x1b.gridlog.v1.QuotaGetRequest\x1a\x1c.gridlog.v1.QuotaGetResponse\x12E\n" +
+	"\bTrashSet\x12\x1b.gridlog.v1.TrashSetRequest\x1a\x1c.gridlog.v1.TrashSetResponse\x12H\n" +
+	"\tTrashList\x12\x1c.gridlog.v1.TrashListRequest\x1a\x1d.gridlog.v1.TrashListResponse\x12E\n" +
+	"\bUndelete\x12\x1b.gridlog.v1.UndeleteRequest\x1a\x1c.gridlog.v1.UndeleteResponse\x12>\n" +
 	"\x05Watch\x12\x18.gridlog.v1.WatchRequest\x1a\x19.gridlog.v1.WatchResponse0\x01B\fZ\n" +
 	"gridlog/pbb\x06proto3"
 
@@ -3298,7 +4408,7 @@ func file_gridlog_v1_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_gridlog_v1_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_gridlog_v1_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_gridlog_v1_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_gridlog_v1_namespace_proto_goTypes = []any{
 	(Kind)(0),                    // 0: gridlog.v1.Kind
 	(Change_Op)(0),               // 1: gridlog.v1.Change.Op
@@ -3321,104 +4431,145 @@ var file_gridlog_v1_namespace_proto_goTypes = []any{
 	(*DeleteResponse)(nil),       // 18: gridlog.v1.DeleteResponse
 	(*RenameRequest)(nil),        // 19: gridlog.v1.RenameRequest
 	(*RenameResponse)(nil),       // 20: gridlog.v1.RenameResponse
-	(*ImportRequest)(nil),        // 21: gridlog.v1.ImportRequest
-	(*NewEntry)(nil),             // 22: gridlog.v1.NewEntry
-	(*ImportResponse)(nil),       // 23: gridlog.v1.ImportResponse
-	(*StatRequest)(nil),          // 24: gridlog.v1.StatRequest
-	(*StatResponse)(nil),         // 25: gridlog.v1.StatResponse
-	(*ListRequest)(nil),          // 26: gridlog.v1.ListRequest
-	(*ListResponse)(nil),         // 27: gridlog.v1.ListResponse
-	(*Entry)(nil),                // 28: gridlog.v1.Entry
-	(*LeaseAcquireRequest)(nil),  // 29: gridlog.v1.LeaseAcquireRequest
-	(*LeaseAcquireResponse)(nil), // 30: gridlog.v1.LeaseAcquireResponse
-	(*LeaseRenewRequest)(nil),    // 31: gridlog.v1.LeaseRenewRequest
-	(*LeaseRenewResponse)(nil),   // 32: gridlog.v1.LeaseRenewResponse
-	(*LeaseReleaseRequest)(nil),  // 33: gridlog.v1.LeaseReleaseRequest
-	(*LeaseReleaseResponse)(nil), // 34: gridlog.v1.LeaseReleaseResponse
-	(*QuotaSetRequest)(nil),      // 35: gridlog.v1.QuotaSetRequest
-	(*QuotaSetResponse)(nil),     // 36: gridlog.v1.QuotaSetResponse
-	(*QuotaGetRequest)(nil),      // 37: gridlog.v1.QuotaGetRequest
-	(*QuotaGetResponse)(nil),     // 38: gridlog.v1.QuotaGetResponse
-	(*WatchRequest)(nil),         // 39: gridlog.v1.WatchRequest
-	(*WatchResponse)(nil),        // 40: gridlog.v1.WatchResponse
-	(*Change)(nil),               // 41: gridlog.v1.Change
-	(*Written)(nil),              // 42: gridlog.v1.Written
-	nil,                          // 43: gridlog.v1.Attributes.XattrsEntry
-	nil,                          // 44: gridlog.v1.MkdirRequest.XattrsEntry
-	nil,                          // 45: gridlog.v1.CreateRequest.XattrsEntry
-	nil,                          // 46: gridlog.v1.SymlinkRequest.XattrsEntry
-	nil,                          // 47: gridlog.v1.SetAttrRequest.XattrsEntry
-	nil,                          // 48: gridlog.v1.NewEntry.XattrsEntry
-	nil,                          // 49: gridlog.v1.Written.XattrsEntry
+	(*TxnRequest)(nil),           // 21: gridlog.v1.TxnRequest
+	(*TxnOp)(nil),                // 22: gridlog.v1.TxnOp
+	(*Check)(nil),                // 23: gridlog.v1.Check
+	(*TxnResponse)(nil),          // 24: gridlog.v1.TxnResponse
+	(*TxnResult)(nil),            // 25: gridlog.v1.TxnResult
+	(*TxnFailure)(nil),           // 26: gridlog.v1.TxnFailure
+	(*TrashSetRequest)(nil),      // 27: gridlog.v1.TrashSetRequest
+	(*TrashSetResponse)(nil),     // 28: gridlog.v1.TrashSetResponse
+	(*TrashListRequest)(nil),     // 29: gridlog.v1.TrashListRequest
+	(*TrashListResponse)(nil),    // 30: gridlog.v1.TrashListResponse
+	(*TrashEntry)(nil),           // 31: gridlog.v1.TrashEntry
+	(*UndeleteRequest)(nil),      // 32: gridlog.v1.UndeleteRequest
+	(*UndeleteResponse)(nil),     // 33: gridlog.v1.UndeleteResponse
+	(*ImportRequest)(nil),        // 34: gridlog.v1.ImportRequest
+	(*NewEntry)(nil),             // 35: gridlog.v1.NewEntry
+	(*ImportResponse)(nil),       // 36: gridlog.v1.ImportResponse
+	(*StatRequest)(nil),          // 37: gridlog.v1.StatRequest
+	(*StatResponse)(nil),         // 38: gridlog.v1.StatResponse
+	(*ListRequest)(nil),          // 39: gridlog.v1.ListRequest
+	(*ListResponse)(nil),         // 40: gridlog.v1.ListResponse
+	(*Entry)(nil),                // 41: gridlog.v1.Entry
+	(*LeaseAcquireRequest)(nil),  // 42: gridlog.v1.LeaseAcquireRequest
+	(*LeaseAcquireResponse)(nil), // 43: gridlog.v1.LeaseAcquireResponse
+	(*LeaseRenewRequest)(nil),    // 44: gridlog.v1.LeaseRenewRequest
+	(*LeaseRenewResponse)(nil),   // 45: gridlog.v1.LeaseRenewResponse
+	(*LeaseReleaseRequest)(nil),  // 46: gridlog.v1.LeaseReleaseRequest
+	(*LeaseReleaseResponse)(nil), // 47: gridlog.v1.LeaseReleaseResponse
+	(*QuotaSetRequest)(nil),      // 48: gridlog.v1.QuotaSetRequest
+	(*QuotaSetResponse)(nil),     // 49: gridlog.v1.QuotaSetResponse
+	(*QuotaGetRequest)(nil),      // 50: gridlog.v1.QuotaGetRequest
+	(*QuotaGetResponse)(nil),     // 51: gridlog.v1.QuotaGetResponse
+	(*WatchRequest)(nil),         // 52: gridlog.v1.WatchRequest
+	(*WatchResponse)(nil),        // 53: gridlog.v1.WatchResponse
+	(*Change)(nil),               // 54: gridlog.v1.Change
+	(*Written)(nil),              // 55: gridlog.v1.Written
+	nil,                          // 56: gridlog.v1.Attributes.XattrsEntry
+	nil,                          // 57: gridlog.v1.MkdirRequest.XattrsEntry
+	nil,                          // 58: gridlog.v1.CreateRequest.XattrsEntry
+	nil,                          // 59: gridlog.v1.SymlinkRequest.XattrsEntry
+	nil,                          // 60: gridlog.v1.SetAttrRequest.XattrsEntry
+	nil,                          // 61: gridlog.v1.NewEntry.XattrsEntry
+	nil,                          // 62: gridlog.v1.Written.XattrsEntry
 }
 var file_gridlog_v1_namespace_proto_depIdxs = []int32{
 	0,  // 0: gridlog.v1.Attributes.kind:type_name -> gridlog.v1.Kind
 	8,  // 1: gridlog.v1.Attributes.lease:type_name -> gridlog.v1.Lease
-	43, // 2: gridlog.v1.Attributes.xattrs:type_name -> gridlog.v1.Attributes.XattrsEntry
+	56, // 2: gridlog.v1.Attributes.xattrs:type_name -> gridlog.v1.Attributes.XattrsEntry
 	2,  // 3: gridlog.v1.MkdirRequest.identity:type_name -> gridlog.v1.Identity
-	44, // 4: gridlog.v1.MkdirRequest.xattrs:type_name -> gridlog.v1.MkdirRequest.XattrsEntry
+	57, // 4: gridlog.v1.MkdirRequest.xattrs:type_name -> gridlog.v1.MkdirRequest.XattrsEntry
 	2,  // 5: gridlog.v1.CreateRequest.identity:type_name -> gridlog.v1.Identity
-	45, // 6: gridlog.v1.CreateRequest.xattrs:type_name -> gridlog.v1.CreateRequest.XattrsEntry
+	58, // 6: gridlog.v1.CreateRequest.xattrs:type_name -> gridlog.v1.CreateRequest.XattrsEntry
 	2,  // 7: gridlog.v1.SymlinkRequest.identity:type_name -> gridlog.v1.Identity
-	46, // 8: gridlog.v1.SymlinkRequest.xattrs:type_name -> gridlog.v1.SymlinkRequest.XattrsEntry
+	59, // 8: gridlog.v1.SymlinkRequest.xattrs:type_name -> gridlog.v1.SymlinkRequest.XattrsEntry
 	2,  // 9: gridlog.v1.SetAttrRequest.identity:type_name -> gridlog.v1.Identity
-	47, // 10: gridlog.v1.SetAttrRequest.xattrs:type_name -> gridlog.v1.SetAttrRequest.XattrsEntry
+	60, // 10: gridlog.v1.SetAttrRequest.xattrs:type_name -> gridlog.v1.SetAttrRequest.XattrsEntry
 	2,  // 11: gridlog.v1.DeleteRequest.identity:type_name -> gridlog.v1.Identity
 	2,  // 12: gridlog.v1.RenameRequest.identity:type_name -> gridlog.v1.Identity
-	2,  // 13: gridlog.v1.ImportRequest.identity:type_name -> gridlog.v1.Identity
-	22, // 14: gridlog.v1.ImportRequest.entries:type_name -> gridlog.v1.NewEntry
-	0,  // 15: gridlog.v1.NewEntry.kind:type_name -> gridlog.v1.Kind
-	48, // 16: gridlog.v1.NewEntry.xattrs:type_name -> gridlog.v1.NewEntry.XattrsEntry
-	7,  // 17: gridlog.v1.StatResponse.attributes:type_name -> gridlog.v1.Attributes
-	28, // 18: gridlog.v1.ListResponse.entries:type_name -> gridlog.v1.Entry
-	7,  // 19: gridlog.v1.Entry.attributes:type_name -> gridlog.v1.Attributes
-	2,  // 20: gridlog.v1.LeaseAcquireRequest.identity:type_name -> gridlog.v1.Identity
-	2,  // 21: gridlog.v1.LeaseRenewRequest.identity:type_name -> gridlog.v1.Identity
-	2,  // 22: gridlog.v1.LeaseReleaseRequest.identity:type_name -> gridlog.v1.Identity
-	2,  // 23: gridlog.v1.QuotaSetRequest.identity:type_name -> gridlog.v1.Identity
-	41, // 24: gridlog.v1.WatchResponse.changes:type_name -> gridlog.v1.Change
-	1,  // 25: gridlog.v1.Change.op:type_name -> gridlog.v1.Change.Op
-	42, // 26: gridlog.v1.Change.written:type_name -> gridlog.v1.Written
-	49, // 27: gridlog.v1.Written.xattrs:type_name -> gridlog.v1.Written.XattrsEntry
-	3,  // 28: gridlog.v1.Namespace.OpenSession:input_type -> gridlog.v1.OpenSessionRequest
-	5,  // 29: gridlog.v1.Namespace.CloseSession:input_type -> gridlog.v1.CloseSessionRequest
-	9,  // 30: gridlog.v1.Namespace.Mkdir:input_type -> gridlog.v1.MkdirRequest
-	11, // 31: gridlog.v1.Namespace.Create:input_type -> gridlog.v1.CreateRequest
-	13, // 32: gridlog.v1.Namespace.Symlink:input_type -> gridlog.v1.SymlinkRequest
-	15, // 33: gridlog.v1.Namespace.SetAttr:input_type -> gridlog.v1.SetAttrRequest
-	17, // 34: gridlog.v1.Namespace.Delete:input_type -> gridlog.v1.DeleteRequest
-	19, // 35: gridlog.v1.Namespace.Rename:input_type -> gridlog.v1.RenameRequest
-	21, // 36: gridlog.v1.Namespace.Import:input_type -> gridlog.v1.ImportRequest
-	24, // 37: gridlog.v1.Namespace.Stat:input_type -> gridlog.v1.StatRequest
-	26, // 38: gridlog.v1.Namespace.List:input_type -> gridlog.v1.ListRequest
-	29, // 39: gridlog.v1.Namespace.LeaseAcquire:input_type -> gridlog.v1.LeaseAcquireRequest
-	31, // 40: gridlog.v1.Namespace.LeaseRenew:input_type -> gridlog.v1.LeaseRenewRequest
-	33, // 41: gridlog.v1.Namespace.LeaseRelease:input_type -> gridlog.v1.LeaseReleaseRequest
-	35, // 42: gridlog.v1.Namespace.QuotaSet:input_type -> gridlog.v1.QuotaSetRequest
-	37, // 43: gridlog.v1.Namespace.QuotaGet:input_type -> gridlog.v1.QuotaGetRequest
-	39, // 44: gridlog.v1.Namespace.Watch:input_type -> gridlog.v1.WatchRequest
-	4,  // 45: gridlog.v1.Namespace.OpenSession:output_type -> gridlog.v1.OpenSessionResponse
-	6,  // 46: gridlog.v1.Namespace.CloseSession:output_type -> gridlog.v1.CloseSessionResponse
-	10, // 47: gridlog.v1.Namespace.Mkdir:output_type -> gridlog.v1.MkdirResponse
-	12, // 48: gridlog.v1.Namespace.Create:output_type -> gridlog.v1.CreateResponse
-	14, // 49: gridlog.v1.Namespace.Symlink:output_type -> gridlog.v1.SymlinkResponse
-	16, // 50: gridlog.v1.Namespace.SetAttr:output_type -> gridlog.v1.SetAttrResponse
-	18, // 51: gridlog.v1.Namespace.Delete:output_type -> gridlog.v1.DeleteResponse
-	20, // 52: gridlog.v1.Namespace.Rename:output_type -> gridlog.v1.RenameResponse
-	23, // 53: gridlog.v1.Namespace.Import:output_type -> gridlog.v1.ImportResponse
-	25, // 54: gridlog.v1.Namespace.Stat:output_type -> gridlog.v1.StatResponse
-	27, // 55: gridlog.v1.Namespace.List:output_type -> gridlog.v1.ListResponse
-	30, // 56: gridlog.v1.Namespace.LeaseAcquire:output_type -> gridlog.v1.LeaseAcquireResponse
-	32, // 57: gridlog.v1.Namespace.LeaseRenew:output_type -> gridlog.v1.LeaseRenewResponse
-	34, // 58: gridlog.v1.Namespace.LeaseRelease:output_type -> gridlog.v1.LeaseReleaseResponse
-	36, // 59: gridlog.v1.Namespace.QuotaSet:output_type -> gridlog.v1.QuotaSetResponse
-	38, // 60: gridlog.v1.Namespace.QuotaGet:output_type -> gridlog.v1.QuotaGetResponse
-	40, // 61: gridlog.v1.Namespace.Watch:output_type -> gridlog.v1.WatchResponse
-	45, // [45:62] is the sub-list for method output_type
-	28, // [28:45] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	2,  // 13: gridlog.v1.TxnRequest.identity:type_name -> gridlog.v1.Identity
+	22, // 14: gridlog.v1.TxnRequest.ops:type_name -> gridlog.v1.TxnOp
+	23, // 15: gridlog.v1.TxnOp.check:type_name -> gridlog.v1.Check
+	9,  // 16: gridlog.v1.TxnOp.mkdir:type_name -> gridlog.v1.MkdirRequest
+	11, // 17: gridlog.v1.TxnOp.create:type_name -> gridlog.v1.CreateRequest
+	13, // 18: gridlog.v1.TxnOp.symlink:type_name -> gridlog.v1.SymlinkRequest
+	15, // 19: gridlog.v1.TxnOp.set_attr:type_name -> gridlog.v1.SetAttrRequest
+	17, // 20: gridlog.v1.TxnOp.delete:type_name -> gridlog.v1.DeleteRequest
+	19, // 21: gridlog.v1.TxnOp.rename:type_name -> gridlog.v1.RenameRequest
+	42, // 22: gridlog.v1.TxnOp.lease_acquire:type_name -> gridlog.v1.LeaseAcquireRequest
+	44, // 23: gridlog.v1.TxnOp.lease_renew:type_name -> gridlog.v1.LeaseRenewRequest
+	46, // 24: gridlog.v1.TxnOp.lease_release:type_name -> gridlog.v1.LeaseReleaseRequest
+	48, // 25: gridlog.v1.TxnOp.quota_set:type_name -> gridlog.v1.QuotaSetRequest
+	25, // 26: gridlog.v1.TxnResponse.results:type_name -> gridlog.v1.TxnResult
+	26, // 27: gridlog.v1.TxnResponse.failure:type_name -> gridlog.v1.TxnFailure
+	2,  // 28: gridlog.v1.TrashSetRequest.identity:type_name -> gridlog.v1.Identity
+	31, // 29: gridlog.v1.TrashListResponse.entries:type_name -> gridlog.v1.TrashEntry
+	0,  // 30: gridlog.v1.TrashEntry.kind:type_name -> gridlog.v1.Kind
+	2,  // 31: gridlog.v1.UndeleteRequest.identity:type_name -> gridlog.v1.Identity
+	2,  // 32: gridlog.v1.ImportRequest.identity:type_name -> gridlog.v1.Identity
+	35, // 33: gridlog.v1.ImportRequest.entries:type_name -> gridlog.v1.NewEntry
+	0,  // 34: gridlog.v1.NewEntry.kind:type_name -> gridlog.v1.Kind
+	61, // 35: gridlog.v1.NewEntry.xattrs:type_name -> gridlog.v1.NewEntry.XattrsEntry
+	7,  // 36: gridlog.v1.StatResponse.attributes:type_name -> gridlog.v1.Attributes
+	41, // 37: gridlog.v1.ListResponse.entries:type_name -> gridlog.v1.Entry
+	7,  // 38: gridlog.v1.Entry.attributes:type_name -> gridlog.v1.Attributes
+	2,  // 39: gridlog.v1.LeaseAcquireRequest.identity:type_name -> gridlog.v1.Identity
+	2,  // 40: gridlog.v1.LeaseRenewRequest.identity:type_name -> gridlog.v1.Identity
+	2,  // 41: gridlog.v1.LeaseReleaseRequest.identity:type_name -> gridlog.v1.Identity
+	2,  // 42: gridlog.v1.QuotaSetRequest.identity:type_name -> gridlog.v1.Identity
+	54, // 43: gridlog.v1.WatchResponse.changes:type_name -> gridlog.v1.Change
+	1,  // 44: gridlog.v1.Change.op:type_name -> gridlog.v1.Change.Op
+	55, // 45: gridlog.v1.Change.written:type_name -> gridlog.v1.Written
+	54, // 46: gridlog.v1.Change.steps:type_name -> gridlog.v1.Change
+	62, // 47: gridlog.v1.Written.xattrs:type_name -> gridlog.v1.Written.XattrsEntry
+	3,  // 48: gridlog.v1.Namespace.OpenSession:input_type -> gridlog.v1.OpenSessionRequest
+	5,  // 49: gridlog.v1.Namespace.CloseSession:input_type -> gridlog.v1.CloseSessionRequest
+	9,  // 50: gridlog.v1.Namespace.Mkdir:input_type -> gridlog.v1.MkdirRequest
+	11, // 51: gridlog.v1.Namespace.Create:input_type -> gridlog.v1.CreateRequest
+	13, // 52: gridlog.v1.Namespace.Symlink:input_type -> gridlog.v1.SymlinkRequest
+	15, // 53: gridlog.v1.Namespace.SetAttr:input_type -> gridlog.v1.SetAttrRequest
+	17, // 54: gridlog.v1.Namespace.Delete:input_type -> gridlog.v1.DeleteRequest
+	19, // 55: gridlog.v1.Namespace.Rename:input_type -> gridlog.v1.RenameRequest
+	21, // 56: gridlog.v1.Namespace.Txn:input_type -> gridlog.v1.TxnRequest
+	34, // 57: gridlog.v1.Namespace.Import:input_type -> gridlog.v1.ImportRequest
+	37, // 58: gridlog.v1.Namespace.Stat:input_type -> gridlog.v1.StatRequest
+	39, // 59: gridlog.v1.Namespace.List:input_type -> gridlog.v1.ListRequest
+	42, // 60: gridlog.v1.Namespace.LeaseAcquire:input_type -> gridlog.v1.LeaseAcquireRequest
+	44, // 61: gridlog.v1.Namespace.LeaseRenew:input_type -> gridlog.v1.LeaseRenewRequest
+	46, // 62: gridlog.v1.Namespace.LeaseRelease:input_type -> gridlog.v1.LeaseReleaseRequest
+	48, // 63: gridlog.v1.Namespace.QuotaSet:input_type -> gridlog.v1.QuotaSetRequest
+	50, // 64: gridlog.v1.Namespace.QuotaGet:input_type -> gridlog.v1.QuotaGetRequest
+	27, // 65: gridlog.v1.Namespace.TrashSet:input_type -> gridlog.v1.TrashSetRequest
+	29, // 66: gridlog.v1.Namespace.TrashList:input_type -> gridlog.v1.TrashListRequest
+	32, // 67: gridlog.v1.Namespace.Undelete:input_type -> gridlog.v1.UndeleteRequest
+	52, // 68: gridlog.v1.Namespace.Watch:input_type -> gridlog.v1.WatchRequest
+	4,  // 69: gridlog.v1.Namespace.OpenSession:output_type -> gridlog.v1.OpenSessionResponse
+	6,  // 70: gridlog.v1.Namespace.CloseSession:output_type -> gridlog.v1.CloseSessionResponse
+	10, // 71: gridlog.v1.Namespace.Mkdir:output_type -> gridlog.v1.MkdirResponse
+	12, // 72: gridlog.v1.Namespace.Create:output_type -> gridlog.v1.CreateResponse
+	14, // 73: gridlog.v1.Namespace.Symlink:output_type -> gridlog.v1.SymlinkResponse
+	16, // 74: gridlog.v1.Namespace.SetAttr:output_type -> gridlog.v1.SetAttrResponse
+	18, // 75: gridlog.v1.Namespace.Delete:output_type -> gridlog.v1.DeleteResponse
+	20, // 76: gridlog.v1.Namespace.Rename:output_type -> gridlog.v1.RenameResponse
+	24, // 77: gridlog.v1.Namespace.Txn:output_type -> gridlog.v1.TxnResponse
+	36, // 78: gridlog.v1.Namespace.Import:output_type -> gridlog.v1.ImportResponse
+	38, // 79: gridlog.v1.Namespace.Stat:output_type -> gridlog.v1.StatResponse
+	40, // 80: gridlog.v1.Namespace.List:output_type -> gridlog.v1.ListResponse
+	43, // 81: gridlog.v1.Namespace.LeaseAcquire:output_type -> gridlog.v1.LeaseAcquireResponse
+	45, // 82: gridlog.v1.Namespace.LeaseRenew:output_type -> gridlog.v1.LeaseRenewResponse
+	47, // 83: gridlog.v1.Namespace.LeaseRelease:output_type -> gridlog.v1.LeaseReleaseResponse
+	49, // 84: gridlog.v1.Namespace.QuotaSet:output_type -> gridlog.v1.QuotaSetResponse
+	51, // 85: gridlog.v1.Namespace.QuotaGet:output_type -> gridlog.v1.QuotaGetResponse
+	28, // 86: gridlog.v1.Namespace.TrashSet:output_type -> gridlog.v1.TrashSetResponse
+	30, // 87: gridlog.v1.Namespace.TrashList:output_type -> gridlog.v1.TrashListResponse
+	33, // 88: gridlog.v1.Namespace.Undelete:output_type -> gridlog.v1.UndeleteResponse
+	53, // 89: gridlog.v1.Namespace.Watch:output_type -> gridlog.v1.WatchResponse
+	69, // [69:90] is the sub-list for method output_type
+	48, // [48:69] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_gridlog_v1_namespace_proto_init() }
@@ -3432,23 +4583,38 @@ func file_gridlog_v1_namespace_proto_init() {
 	file_gridlog_v1_namespace_proto_msgTypes[13].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[15].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[17].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[20].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[24].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[20].OneofWrappers = []any{
+		(*TxnOp_Check)(nil),
+		(*TxnOp_Mkdir)(nil),
+		(*TxnOp_Create)(nil),
+		(*TxnOp_Symlink)(nil),
+		(*TxnOp_SetAttr)(nil),
+		(*TxnOp_Delete)(nil),
+		(*TxnOp_Rename)(nil),
+		(*TxnOp_LeaseAcquire)(nil),
+		(*TxnOp_LeaseRenew)(nil),
+		(*TxnOp_LeaseRelease)(nil),
+		(*TxnOp_QuotaSet)(nil),
+	}
+	file_gridlog_v1_namespace_proto_msgTypes[21].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[27].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[29].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[31].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[33].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[36].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[37].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[39].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[40].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[42].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[44].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[46].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[49].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[50].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[52].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[53].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gridlog_v1_namespace_proto_rawDesc), len(file_gridlog_v1_namespace_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   48,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -30,6 +30,7 @@ const (
 	Namespace_SetAttr_FullMethodName      = "/gridlog.v1.Namespace/SetAttr"
 	Namespace_Delete_FullMethodName       = "/gridlog.v1.Namespace/Delete"
 	Namespace_Rename_FullMethodName       = "/gridlog.v1.Namespace/Rename"
+	Namespace_Txn_FullMethodName          = "/gridlog.v1.Namespace/Txn"
 	Namespace_Import_FullMethodName       = "/gridlog.v1.Namespace/Import"
 	Namespace_Stat_FullMethodName         = "/gridlog.v1.Namespace/Stat"
 	Namespace_List_FullMethodName         = "/gridlog.v1.Namespace/List"
@@ -38,6 +39,9 @@ const (
 	Namespace_LeaseRelease_FullMethodName = "/gridlog.v1.Namespace/LeaseRelease"
 	Namespace_QuotaSet_FullMethodName     = "/gridlog.v1.Namespace/QuotaSet"
 	Namespace_QuotaGet_FullMethodName     = "/gridlog.v1.Namespace/QuotaGet"
+	Namespace_TrashSet_FullMethodName     = "/gridlog.v1.Namespace/TrashSet"
+	Namespace_TrashList_FullMethodName    = "/gridlog.v1.Namespace/TrashList"
+	Namespace_Undelete_FullMethodName     = "/gridlog.v1.Namespace/Undelete"
 	Namespace_Watch_FullMethodName        = "/gridlog.v1.Namespace/Watch"
 )
 
@@ -73,10 +77,13 @@ type NamespaceClient interface {
 	Symlink(ctx context.Context, in *SymlinkRequest, opts ...grpc.CallOption) (*SymlinkResponse, error)
 	// Raises the version. No two entries are given the same one, so `if_version` matches no other entry.
 	SetAttr(ctx context.Context, in *SetAttrRequest, opts ...grpc.CallOption) (*SetAttrResponse, error)
-	// Deletes a file or an empty directory.
+	// Deletes a file, an empty directory or, with `recursive`, a whole subtree.
 	Delete(ctx context.Context, in *DeleteRequest, opts ...grpc.CallOption) (*DeleteResponse, error)
 	// Atomic. Files and directories may cross volumes.
 	Rename(ctx context.Context, in *RenameRequest, opts ...grpc.CallOption) (*RenameResponse, error)
+	// Carries out up to 64 writes and checks in one volume, all at one position or none. If a step
+	// fails, the call succeeds and its response has a `failure`.
+	Txn(ctx context.Context, in *TxnRequest, opts ...grpc.CallOption) (*TxnResponse, error)
 	// Adds many entries to one volume, skipping those whose names are taken. One that is too large for
 	// the number of partitions that it needs changes nothing, and fails as `overloaded`.
 	Import(ctx context.Context, in *ImportRequest, opts ...grpc.CallOption) (*ImportResponse, error)
@@ -90,6 +97,12 @@ type NamespaceClient interface {
 	// Replaces both limits. One that is not given is removed.
 	QuotaSet(ctx context.Context, in *QuotaSetRequest, opts ...grpc.CallOption) (*QuotaSetResponse, error)
 	QuotaGet(ctx context.Context, in *QuotaGetRequest, opts ...grpc.CallOption) (*QuotaGetResponse, error)
+	// Sets how long a volume keeps what is deleted or replaced. It is for administrators.
+	TrashSet(ctx context.Context, in *TrashSetRequest, opts ...grpc.CallOption) (*TrashSetResponse, error)
+	// One page of a volume's trash, in the order of the IDs.
+	TrashList(ctx context.Context, in *TrashListRequest, opts ...grpc.CallOption) (*TrashListResponse, error)
+	// Brings an entry back from the trash, with all that was below it and the same IDs.
+	Undelete(ctx context.Context, in *UndeleteRequest, opts ...grpc.CallOption) (*UndeleteResponse, error)
 	// The committed changes at or below a path, in log order. It ends only with an error: `trimmed`
 	// if the changes asked for are no longer kept, `future` if the log has not come that far.
 	Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchResponse], error)
@@ -183,6 +196,16 @@ func (c *namespaceClient) Rename(ctx context.Context, in *RenameRequest, opts ..
 	return out, nil
 }
 
+func (c *namespaceClient) Txn(ctx context.Context, in *TxnRequest, opts ...grpc.CallOption) (*TxnResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TxnResponse)
+	err := c.cc.Invoke(ctx, Namespace_Txn_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *namespaceClient) Import(ctx context.Context, in *ImportRequest, opts ...grpc.CallOption) (*ImportResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ImportResponse)
@@ -263,6 +286,36 @@ func (c *namespaceClient) QuotaGet(ctx context.Context, in *QuotaGetRequest, opt
 	return out, nil
 }
 
+func (c *namespaceClient) TrashSet(ctx context.Context, in *TrashSetRequest, opts ...grpc.CallOption) (*TrashSetResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TrashSetResponse)
+	err := c.cc.Invoke(ctx, Namespace_TrashSet_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *namespaceClient) TrashList(ctx context.Context, in *TrashListRequest, opts ...grpc.CallOption) (*TrashListResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TrashListResponse)
+	err := c.cc.Invoke(ctx, Namespace_TrashList_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *namespaceClient) Undelete(ctx context.Context, in *UndeleteRequest, opts ...grpc.CallOption) (*UndeleteResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(UndeleteResponse)
+	err := c.cc.Invoke(ctx, Namespace_Undelete_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *namespaceClient) Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Namespace_ServiceDesc.Streams[0], Namespace_Watch_FullMethodName, cOpts...)
@@ -314,10 +367,13 @@ type NamespaceServer interface {
 	Symlink(context.Context, *SymlinkRequest) (*SymlinkResponse, error)
 	// Raises the version. No two entries are given the same one, so `if_version` matches no other entry.
 	SetAttr(context.Context, *SetAttrRequest) (*SetAttrResponse, error)
-	// Deletes a file or an empty directory.
+	// Deletes a file, an empty directory or, with `recursive`, a whole subtree.
 	Delete(context.Context, *DeleteRequest) (*DeleteResponse, error)
 	// Atomic. Files and directories may cross volumes.
 	Rename(context.Context, *RenameRequest) (*RenameResponse, error)
+	// Carries out up to 64 writes and checks in one volume, all at one position or none. If a step
+	// fails, the call succeeds and its response has a `failure`.
+	Txn(context.Context, *TxnRequest) (*TxnResponse, error)
 	// Adds many entries to one volume, skipping those whose names are taken. One that is too large for
 	// the number of partitions that it needs changes nothing, and fails as `overloaded`.
 	Import(context.Context, *ImportRequest) (*ImportResponse, error)
@@ -331,6 +387,12 @@ type NamespaceServer interface {
 	// Replaces both limits. One that is not given is removed.
 	QuotaSet(context.Context, *QuotaSetRequest) (*QuotaSetResponse, error)
 	QuotaGet(context.Context, *QuotaGetRequest) (*QuotaGetResponse, error)
+	// Sets how long a volume keeps what is deleted or replaced. It is for administrators.
+	TrashSet(context.Context, *TrashSetRequest) (*TrashSetResponse, error)
+	// One page of a volume's trash, in the order of the IDs.
+	TrashList(context.Context, *TrashListRequest) (*TrashListResponse, error)
+	// Brings an entry back from the trash, with all that was below it and the same IDs.
+	Undelete(context.Context, *UndeleteRequest) (*UndeleteResponse, error)
 	// The committed changes at or below a path, in log order. It ends only with an error: `trimmed`
 	// if the changes asked for are no longer kept, `future` if the log has not come that far.
 	Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error
@@ -368,6 +430,9 @@ func (UnimplementedNamespaceServer) Delete(context.Context, *DeleteRequest) (*De
 func (UnimplementedNamespaceServer) Rename(context.Context, *RenameRequest) (*RenameResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Rename not implemented")
 }
+func (UnimplementedNamespaceServer) Txn(context.Context, *TxnRequest) (*TxnResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Txn not implemented")
+}
 func (UnimplementedNamespaceServer) Import(context.Context, *ImportRequest) (*ImportResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Import not implemented")
 }
@@ -391,6 +456,15 @@ func (UnimplementedNamespaceServer) QuotaSet(context.Context, *QuotaSetRequest) 
 }
 func (UnimplementedNamespaceServer) QuotaGet(context.Context, *QuotaGetRequest) (*QuotaGetResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method QuotaGet not implemented")
+}
+func (UnimplementedNamespaceServer) TrashSet(context.Context, *TrashSetRequest) (*TrashSetResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method TrashSet not implemented")
+}
+func (UnimplementedNamespaceServer) TrashList(context.Context, *TrashListRequest) (*TrashListResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method TrashList not implemented")
+}
+func (UnimplementedNamespaceServer) Undelete(context.Context, *UndeleteRequest) (*UndeleteResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Undelete not implemented")
 }
 func (UnimplementedNamespaceServer) Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error {
 	return status.Error(codes.Unimplemented, "method Watch not implemented")
@@ -560,6 +634,24 @@ func _Namespace_Rename_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Namespace_Txn_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TxnRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NamespaceServer).Txn(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Namespace_Txn_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NamespaceServer).Txn(ctx, req.(*TxnRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Namespace_Import_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ImportRequest)
 	if err := dec(in); err != nil {
@@ -704,6 +796,60 @@ func _Namespace_QuotaGet_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Namespace_TrashSet_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TrashSetRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NamespaceServer).TrashSet(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Namespace_TrashSet_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NamespaceServer).TrashSet(ctx, req.(*TrashSetRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Namespace_TrashList_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TrashListRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NamespaceServer).TrashList(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Namespace_TrashList_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NamespaceServer).TrashList(ctx, req.(*TrashListRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Namespace_Undelete_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UndeleteRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NamespaceServer).Undelete(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Namespace_Undelete_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NamespaceServer).Undelete(ctx, req.(*UndeleteRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Namespace_Watch_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(WatchRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -755,6 +901,10 @@ var Namespace_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Namespace_Rename_Handler,
 		},
 		{
+			MethodName: "Txn",
+			Handler:    _Namespace_Txn_Handler,
+		},
+		{
 			MethodName: "Import",
 			Handler:    _Namespace_Import_Handler,
 		},
@@ -785,6 +935,18 @@ var Namespace_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "QuotaGet",
 			Handler:    _Namespace_QuotaGet_Handler,
+		},
+		{
+			MethodName: "TrashSet",
+			Handler:    _Namespace_TrashSet_Handler,
+		},
+		{
+			MethodName: "TrashList",
+			Handler:    _Namespace_TrashList_Handler,
+		},
+		{
+			MethodName: "Undelete",
+			Handler:    _Namespace_Undelete_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

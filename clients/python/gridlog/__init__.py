@@ -5,6 +5,7 @@ from ._tls import Tls
 from .client import Client
 from .lease import Lease
 from .stream import Stream
+from .txn import Txn
 from .watch import Watch
 
-__all__ = ["Client", "Lease", "Stream", "Tls", "Watch", "errors"]
+__all__ = ["Client", "Lease", "Stream", "Tls", "Txn", "Watch", "errors"]

@@ -23,3 +23,7 @@ def known(attributes: Attributes) -> dict[str, object]:
     given = attributes.get("xattrs") or {}
     xattrs = {name: value for name, value in given.items() if value is not None}
     return {**attributes, "xattrs": xattrs}
+
+
+def removed_xattrs(attributes: Attributes) -> list[str]:
+    return [name for name, value in (attributes.get("xattrs") or {}).items() if value is None]

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 
 from . import errors
 from ._process import Process, this_process
+from .v1 import namespace_pb2 as pb
 
 
 @dataclass
@@ -32,6 +33,38 @@ class LeasedFiles:
         with self._lock:
             file = self._by_token[token] = LeasedFile((path,))
         return file
+
+    @contextlib.contextmanager
+    def deleting(self, request: pb.DeleteRequest) -> Iterator[None]:
+        tokens = [request.token]
+        if request.recursive:
+            with self._lock:
+                for token, file in self._by_token.items():
+                    if any(it.startswith(f"{request.path}/") for it in file.paths):
+                        tokens.append(token)
+        with contextlib.ExitStack() as stack:
+            for token in tokens:
+                stack.enter_context(self.removing(token))
+            yield
+
+    @contextlib.contextmanager
+    def renaming(self, request: pb.RenameRequest) -> Iterator[None]:
+        path, to, to_token = request.path, request.to, request.to_token
+        if path == to:
+            # That changes nothing, and the service does not look at its tokens.
+            yield
+            return
+        other = self.moving(to, path, to_token) if request.exchange else self.removing(to_token)
+        with self.moving(path, to, request.token), other:
+            yield
+
+    @contextlib.contextmanager
+    def committing(self, request: pb.TxnRequest) -> Iterator[None]:
+        with contextlib.ExitStack() as stack:
+            for op in request.ops:
+                stack.enter_context(self.deleting(op.delete))
+                stack.enter_context(self.renaming(op.rename))
+            yield
 
     @contextlib.contextmanager
     def removing(self, token: int) -> Iterator[None]:

@@ -4,7 +4,7 @@ import time
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Self, Unpack
 
-from ._attributes import Attributes, known
+from ._attributes import Attributes, known, removed_xattrs
 from ._gateways import Gateways
 from ._leased import LeasedByProcess
 from ._requests import build
@@ -12,6 +12,7 @@ from ._sessions import Sessions
 from ._tls import Tls
 from .lease import Lease
 from .stream import Stream
+from .txn import Txn, results_of
 from .v1 import namespace_pb2 as pb
 from .watch import Watch
 
@@ -51,11 +52,20 @@ class Client:
         self.close()
 
     def mkdir(
-        self, path: str, *, data: bytes | None = None, **attributes: Unpack[Attributes]
+        self,
+        path: str,
+        *,
+        parents: bool = False,
+        data: bytes | None = None,
+        **attributes: Unpack[Attributes],
     ) -> int:
-        """Makes a directory, or at the top level a volume, and returns its ID."""
+        """Makes a directory, or at the top level a volume, and returns its ID.
+
+        With `parents` it is `mkdir -p`, at one position, and may make the volume.
+        """
         return self._write(
-            "Mkdir", build(pb.MkdirRequest, path=path, data=data, **known(attributes))
+            "Mkdir",
+            build(pb.MkdirRequest, path=path, parents=parents, data=data, **known(attributes)),
         ).id
 
     def create(
@@ -87,13 +97,12 @@ class Client:
         **attributes: Unpack[Attributes],
     ) -> int:
         """Raises the version, and returns it. Of `xattrs` it changes only the names that are given."""
-        xattrs = attributes.get("xattrs") or {}
         request = build(
             pb.SetAttrRequest,
             path=path,
             size=size,
             data=data,
-            remove_xattrs=[name for name, value in xattrs.items() if value is None],
+            remove_xattrs=removed_xattrs(attributes),
             if_id=if_id,
             if_version=if_version,
             token=token,
@@ -105,15 +114,26 @@ class Client:
         self,
         path: str,
         *,
+        recursive: bool = False,
+        permanent: bool = False,
         if_id: int | None = None,
         if_version: int | None = None,
         token: int | None = None,
     ) -> None:
-        """Removes a file, a link or an empty directory."""
+        """Removes a file, a link or an empty directory.
+
+        With `recursive` it removes a whole subtree at once, and `permanent` keeps that out of the trash.
+        """
         request = build(
-            pb.DeleteRequest, path=path, if_id=if_id, if_version=if_version, token=token
+            pb.DeleteRequest,
+            path=path,
+            recursive=recursive,
+            permanent=permanent,
+            if_id=if_id,
+            if_version=if_version,
+            token=token,
         )
-        with self._leased.own().removing(request.token):
+        with self._leased.own().deleting(request):
             self._write("Delete", request)
 
     def rename(
@@ -122,6 +142,7 @@ class Client:
         to: str,
         *,
         replace: bool = False,
+        exchange: bool = False,
         if_id: int | None = None,
         if_version: int | None = None,
         token: int | None = None,
@@ -135,6 +156,7 @@ class Client:
             path=path,
             to=to,
             replace=replace,
+            exchange=exchange,
             if_id=if_id,
             if_version=if_version,
             token=token,
@@ -142,15 +164,17 @@ class Client:
             to_if_version=to_if_version,
             to_token=to_token,
         )
-        if request.path == request.to:
-            # That changes nothing, and the service does not look at its tokens.
+        with self._leased.own().renaming(request):
             return self._write("Rename", request).version
-        leased = self._leased.own()
-        with (
-            leased.moving(request.path, request.to, request.token),
-            leased.removing(request.to_token),
-        ):
-            return self._write("Rename", request).version
+
+    def commit(self, txn: Txn) -> Sequence[pb.TxnResult]:
+        """Carries out all the steps at one position, and returns the result of each.
+
+        If a step fails, none takes effect, and the error has that step's `index`.
+        """
+        request = build(pb.TxnRequest, ops=txn.ops)
+        with self._leased.own().committing(request):
+            return results_of(self._write("Txn", request))
 
     def import_entries(self, volume: str, entries: Iterable[pb.NewEntry]) -> pb.ImportResponse:
         """Adds up to 256 KiB of entries, skipping those whose names are taken.
@@ -194,6 +218,23 @@ class Client:
 
     def quota(self, path: str) -> pb.QuotaGetResponse:
         return self._read("QuotaGet", build(pb.QuotaGetRequest, path=path))
+
+    def set_trash(self, volume: str, keep_s: int) -> None:
+        """Makes a volume keep what is deleted or replaced for so long. 0 empties its trash."""
+        self._write("TrashSet", build(pb.TrashSetRequest, path=volume, keep_s=keep_s))
+
+    def trash(self, volume: str, *, after: int | None = None) -> Iterator[pb.TrashEntry]:
+        """What can be brought back, in the order of the IDs."""
+        while True:
+            page = self._read("TrashList", build(pb.TrashListRequest, path=volume, after=after))
+            yield from page.entries
+            if not page.more:
+                return
+            after = page.entries[-1].id
+
+    def undelete(self, id: int, to: str) -> None:
+        """Brings an entry back to a free path in its volume, with all that was below it."""
+        self._write("Undelete", build(pb.UndeleteRequest, id=id, to=to))
 
     def watch(self, path: str, *, after: int | None = None) -> Watch:
         """Follows the changes at or below `path`, after a position or else from now."""

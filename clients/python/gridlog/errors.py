@@ -4,6 +4,9 @@
 class Error(Exception):
     """Any failure of an operation."""
 
+    # For a transaction that failed at one of its steps: which, from 0.
+    index: int | None = None
+
 
 class NoEffect(Error):
     """The operation had no effect, and never will."""

@@ -11,6 +11,9 @@ use crate::escape;
 pub const PATH_RULES: &str = "a path is `/`, or names that each follow a `/`, in at most 4,096 \
     bytes; a name is 1 to 255 bytes without NUL, and is not `.` or `..`";
 
+pub const TXN_RULES: &str = "a transaction has 1 to 64 writes and checks inside one volume, in 64 KiB; \
+    none may name a path at or below one that another changes, or make parents, or use the trash";
+
 /// A failure of a command that a person typed, with its paths and the name that scripts go by.
 pub fn about(error: Error, op: Op<'_>, cluster: &Cluster) -> anyhow::Error {
     let to = op.destination().map(|to| format!(" to {}", escape::line(to))).unwrap_or_default();
@@ -38,6 +41,9 @@ pub fn explain_failure(failure: Failure, cluster: &ClusterWith<impl Routes>) -> 
 
 /// The service says only `invalid`, but the usual causes can be seen from here.
 fn why_invalid(op: Op<'_>) -> Option<String> {
+    if let Op::Txn { .. } = op {
+        return Some(TXN_RULES.into());
+    }
     let target = op.destination().unwrap_or(op.path());
     if [op.path(), target].into_iter().any(|path| Path::parse(path).is_err()) {
         return Some(format!("that is not a path: {PATH_RULES}"));
@@ -49,6 +55,13 @@ fn why_invalid(op: Op<'_>) -> Option<String> {
         }
         Op::Make { kind: Kind::File | Kind::Symlink, .. } | Op::Move { .. } if to.depth() == 1 => {
             "files live only inside volumes; make one with mkdir, such as /acme"
+        }
+        Op::Check { .. } => "a check belongs among the `ops` of a `txn`",
+        Op::TrashSet { .. } | Op::TrashList { .. } if to.depth() > 1 => {
+            "a trash belongs to a whole volume; name one, such as /acme"
+        }
+        Op::Exchange { .. } if to.is_below(from) || from.is_below(to) => {
+            "a directory cannot change places with something inside it"
         }
         Op::Move { .. } if to.is_below(from) => "a directory cannot move into itself",
         Op::Make { fields, .. } | Op::Update { fields, .. }

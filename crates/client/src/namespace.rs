@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gridlog_metadata::api::{
     self, Answer, Attributes, Details, Entry, Fields, FullEntry, Guard, Kind, Op, Quota, Redirect,
-    Reply,
+    Reply, StepAnswer, StepError, TrashPage, Txn,
 };
 use gridlog_protocol::wire::frontend::NO_FLOOR;
 use gridlog_protocol::{MachineId, MachineMismatch, PartitionId, Route, Seq, Time, codec};
@@ -46,6 +46,16 @@ pub enum Error {
     /// Nothing was sent.
     #[error("the cluster {0}")]
     OtherMachine(#[from] MachineMismatch),
+}
+
+/// Why a transaction failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+pub enum TxnError {
+    /// It was refused at one of its steps, and changed nothing.
+    #[error(transparent)]
+    Step(#[from] StepError),
+    #[error(transparent)]
+    Whole(#[from] Error),
 }
 
 impl Error {
@@ -267,6 +277,44 @@ impl Namespace {
     /// Deletes a file or an empty directory.
     pub async fn delete(&self, path: &str) -> Result<(), Error> {
         self.execute(Op::Delete { path, if_version: None, token: None }).await.map(drop)
+    }
+
+    /// As `mkdir -p`, at one position. It may make the volume. Returns the directory's ID.
+    pub async fn mkdir_all(&self, path: &str) -> Result<u64, Error> {
+        expect!(self, Op::MakeAll { path, fields: Fields::default() }, Answer::MadeAll { id, .. } => id)
+    }
+
+    /// Deletes an entry with all that is below it, at a cost that does not grow with that.
+    pub async fn delete_all(&self, path: &str) -> Result<(), Error> {
+        self.execute(Op::RemoveAll { path, guard: Guard::default(), is_permanent: false })
+            .await
+            .map(drop)
+    }
+
+    /// Swaps two entries, which may be directories.
+    pub async fn exchange(&self, from: &str, to: &str) -> Result<(), Error> {
+        let (guard, to_guard) = Default::default();
+        self.execute(Op::Exchange { from, to, guard, to_guard }).await.map(drop)
+    }
+
+    /// Carries out all the steps at one position, or none. Returns the answer to each.
+    pub async fn txn(&self, txn: &Txn) -> Result<Vec<StepAnswer>, TxnError> {
+        Ok(expect!(self, txn.op(), Answer::Txn(outcome) => outcome)??)
+    }
+
+    /// Makes a volume keep what is deleted or replaced for so many seconds. 0 empties its trash.
+    pub async fn trash_set(&self, volume: &str, keep_s: u64) -> Result<(), Error> {
+        self.execute(Op::TrashSet { path: volume, keep_s }).await.map(drop)
+    }
+
+    /// One page of a volume's trash, from the ID after `after`.
+    pub async fn trash_list(&self, volume: &str, after: Option<u64>) -> Result<TrashPage, Error> {
+        expect!(self, Op::TrashList { path: volume, after, limit: None }, Answer::Trash(page) => page)
+    }
+
+    /// Brings an entry back from the trash to a free path in its volume, with all that was below it.
+    pub async fn undelete(&self, id: u64, to: &str) -> Result<(), Error> {
+        self.execute(Op::Undelete { to, id }).await.map(drop)
     }
 
     /// Returns the fencing token. Count `ttl` from before this call.

@@ -98,7 +98,7 @@ class Lease(_message.Message):
     def __init__(self, token: _Optional[int] = ..., remaining_ms: _Optional[int] = ...) -> None: ...
 
 class MkdirRequest(_message.Message):
-    __slots__ = ("identity", "path", "mode", "owner", "group", "mtime_ms", "data", "xattrs")
+    __slots__ = ("identity", "path", "mode", "owner", "group", "mtime_ms", "data", "xattrs", "parents")
     class XattrsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -114,6 +114,7 @@ class MkdirRequest(_message.Message):
     MTIME_MS_FIELD_NUMBER: _ClassVar[int]
     DATA_FIELD_NUMBER: _ClassVar[int]
     XATTRS_FIELD_NUMBER: _ClassVar[int]
+    PARENTS_FIELD_NUMBER: _ClassVar[int]
     identity: Identity
     path: str
     mode: int
@@ -122,7 +123,8 @@ class MkdirRequest(_message.Message):
     mtime_ms: int
     data: bytes
     xattrs: _containers.ScalarMap[str, bytes]
-    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., mode: _Optional[int] = ..., owner: _Optional[int] = ..., group: _Optional[int] = ..., mtime_ms: _Optional[int] = ..., data: _Optional[bytes] = ..., xattrs: _Optional[_Mapping[str, bytes]] = ...) -> None: ...
+    parents: bool
+    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., mode: _Optional[int] = ..., owner: _Optional[int] = ..., group: _Optional[int] = ..., mtime_ms: _Optional[int] = ..., data: _Optional[bytes] = ..., xattrs: _Optional[_Mapping[str, bytes]] = ..., parents: _Optional[bool] = ...) -> None: ...
 
 class MkdirResponse(_message.Message):
     __slots__ = ("id", "version")
@@ -248,25 +250,29 @@ class SetAttrResponse(_message.Message):
     def __init__(self, version: _Optional[int] = ...) -> None: ...
 
 class DeleteRequest(_message.Message):
-    __slots__ = ("identity", "path", "if_version", "token", "if_id")
+    __slots__ = ("identity", "path", "if_version", "token", "if_id", "recursive", "permanent")
     IDENTITY_FIELD_NUMBER: _ClassVar[int]
     PATH_FIELD_NUMBER: _ClassVar[int]
     IF_VERSION_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     IF_ID_FIELD_NUMBER: _ClassVar[int]
+    RECURSIVE_FIELD_NUMBER: _ClassVar[int]
+    PERMANENT_FIELD_NUMBER: _ClassVar[int]
     identity: Identity
     path: str
     if_version: int
     token: int
     if_id: int
-    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., if_version: _Optional[int] = ..., token: _Optional[int] = ..., if_id: _Optional[int] = ...) -> None: ...
+    recursive: bool
+    permanent: bool
+    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., if_version: _Optional[int] = ..., token: _Optional[int] = ..., if_id: _Optional[int] = ..., recursive: _Optional[bool] = ..., permanent: _Optional[bool] = ...) -> None: ...
 
 class DeleteResponse(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
 
 class RenameRequest(_message.Message):
-    __slots__ = ("identity", "path", "to", "replace", "token", "to_token", "if_id", "if_version", "to_if_id", "to_if_version")
+    __slots__ = ("identity", "path", "to", "replace", "token", "to_token", "if_id", "if_version", "to_if_id", "to_if_version", "exchange")
     IDENTITY_FIELD_NUMBER: _ClassVar[int]
     PATH_FIELD_NUMBER: _ClassVar[int]
     TO_FIELD_NUMBER: _ClassVar[int]
@@ -277,6 +283,7 @@ class RenameRequest(_message.Message):
     IF_VERSION_FIELD_NUMBER: _ClassVar[int]
     TO_IF_ID_FIELD_NUMBER: _ClassVar[int]
     TO_IF_VERSION_FIELD_NUMBER: _ClassVar[int]
+    EXCHANGE_FIELD_NUMBER: _ClassVar[int]
     identity: Identity
     path: str
     to: str
@@ -287,9 +294,150 @@ class RenameRequest(_message.Message):
     if_version: int
     to_if_id: int
     to_if_version: int
-    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., to: _Optional[str] = ..., replace: _Optional[bool] = ..., token: _Optional[int] = ..., to_token: _Optional[int] = ..., if_id: _Optional[int] = ..., if_version: _Optional[int] = ..., to_if_id: _Optional[int] = ..., to_if_version: _Optional[int] = ...) -> None: ...
+    exchange: bool
+    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., to: _Optional[str] = ..., replace: _Optional[bool] = ..., token: _Optional[int] = ..., to_token: _Optional[int] = ..., if_id: _Optional[int] = ..., if_version: _Optional[int] = ..., to_if_id: _Optional[int] = ..., to_if_version: _Optional[int] = ..., exchange: _Optional[bool] = ...) -> None: ...
 
 class RenameResponse(_message.Message):
+    __slots__ = ("version",)
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    version: int
+    def __init__(self, version: _Optional[int] = ...) -> None: ...
+
+class TxnRequest(_message.Message):
+    __slots__ = ("identity", "ops")
+    IDENTITY_FIELD_NUMBER: _ClassVar[int]
+    OPS_FIELD_NUMBER: _ClassVar[int]
+    identity: Identity
+    ops: _containers.RepeatedCompositeFieldContainer[TxnOp]
+    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., ops: _Optional[_Iterable[_Union[TxnOp, _Mapping]]] = ...) -> None: ...
+
+class TxnOp(_message.Message):
+    __slots__ = ("check", "mkdir", "create", "symlink", "set_attr", "delete", "rename", "lease_acquire", "lease_renew", "lease_release", "quota_set")
+    CHECK_FIELD_NUMBER: _ClassVar[int]
+    MKDIR_FIELD_NUMBER: _ClassVar[int]
+    CREATE_FIELD_NUMBER: _ClassVar[int]
+    SYMLINK_FIELD_NUMBER: _ClassVar[int]
+    SET_ATTR_FIELD_NUMBER: _ClassVar[int]
+    DELETE_FIELD_NUMBER: _ClassVar[int]
+    RENAME_FIELD_NUMBER: _ClassVar[int]
+    LEASE_ACQUIRE_FIELD_NUMBER: _ClassVar[int]
+    LEASE_RENEW_FIELD_NUMBER: _ClassVar[int]
+    LEASE_RELEASE_FIELD_NUMBER: _ClassVar[int]
+    QUOTA_SET_FIELD_NUMBER: _ClassVar[int]
+    check: Check
+    mkdir: MkdirRequest
+    create: CreateRequest
+    symlink: SymlinkRequest
+    set_attr: SetAttrRequest
+    delete: DeleteRequest
+    rename: RenameRequest
+    lease_acquire: LeaseAcquireRequest
+    lease_renew: LeaseRenewRequest
+    lease_release: LeaseReleaseRequest
+    quota_set: QuotaSetRequest
+    def __init__(self, check: _Optional[_Union[Check, _Mapping]] = ..., mkdir: _Optional[_Union[MkdirRequest, _Mapping]] = ..., create: _Optional[_Union[CreateRequest, _Mapping]] = ..., symlink: _Optional[_Union[SymlinkRequest, _Mapping]] = ..., set_attr: _Optional[_Union[SetAttrRequest, _Mapping]] = ..., delete: _Optional[_Union[DeleteRequest, _Mapping]] = ..., rename: _Optional[_Union[RenameRequest, _Mapping]] = ..., lease_acquire: _Optional[_Union[LeaseAcquireRequest, _Mapping]] = ..., lease_renew: _Optional[_Union[LeaseRenewRequest, _Mapping]] = ..., lease_release: _Optional[_Union[LeaseReleaseRequest, _Mapping]] = ..., quota_set: _Optional[_Union[QuotaSetRequest, _Mapping]] = ...) -> None: ...
+
+class Check(_message.Message):
+    __slots__ = ("path", "if_id", "if_version", "token", "absent")
+    PATH_FIELD_NUMBER: _ClassVar[int]
+    IF_ID_FIELD_NUMBER: _ClassVar[int]
+    IF_VERSION_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
+    ABSENT_FIELD_NUMBER: _ClassVar[int]
+    path: str
+    if_id: int
+    if_version: int
+    token: int
+    absent: bool
+    def __init__(self, path: _Optional[str] = ..., if_id: _Optional[int] = ..., if_version: _Optional[int] = ..., token: _Optional[int] = ..., absent: _Optional[bool] = ...) -> None: ...
+
+class TxnResponse(_message.Message):
+    __slots__ = ("results", "failure")
+    RESULTS_FIELD_NUMBER: _ClassVar[int]
+    FAILURE_FIELD_NUMBER: _ClassVar[int]
+    results: _containers.RepeatedCompositeFieldContainer[TxnResult]
+    failure: TxnFailure
+    def __init__(self, results: _Optional[_Iterable[_Union[TxnResult, _Mapping]]] = ..., failure: _Optional[_Union[TxnFailure, _Mapping]] = ...) -> None: ...
+
+class TxnResult(_message.Message):
+    __slots__ = ("id", "version", "token")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
+    id: int
+    version: int
+    token: int
+    def __init__(self, id: _Optional[int] = ..., version: _Optional[int] = ..., token: _Optional[int] = ...) -> None: ...
+
+class TxnFailure(_message.Message):
+    __slots__ = ("index", "error", "message")
+    INDEX_FIELD_NUMBER: _ClassVar[int]
+    ERROR_FIELD_NUMBER: _ClassVar[int]
+    MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    index: int
+    error: str
+    message: str
+    def __init__(self, index: _Optional[int] = ..., error: _Optional[str] = ..., message: _Optional[str] = ...) -> None: ...
+
+class TrashSetRequest(_message.Message):
+    __slots__ = ("identity", "path", "keep_s")
+    IDENTITY_FIELD_NUMBER: _ClassVar[int]
+    PATH_FIELD_NUMBER: _ClassVar[int]
+    KEEP_S_FIELD_NUMBER: _ClassVar[int]
+    identity: Identity
+    path: str
+    keep_s: int
+    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., keep_s: _Optional[int] = ...) -> None: ...
+
+class TrashSetResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class TrashListRequest(_message.Message):
+    __slots__ = ("path", "after", "limit")
+    PATH_FIELD_NUMBER: _ClassVar[int]
+    AFTER_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    path: str
+    after: int
+    limit: int
+    def __init__(self, path: _Optional[str] = ..., after: _Optional[int] = ..., limit: _Optional[int] = ...) -> None: ...
+
+class TrashListResponse(_message.Message):
+    __slots__ = ("entries", "more", "keep_s")
+    ENTRIES_FIELD_NUMBER: _ClassVar[int]
+    MORE_FIELD_NUMBER: _ClassVar[int]
+    KEEP_S_FIELD_NUMBER: _ClassVar[int]
+    entries: _containers.RepeatedCompositeFieldContainer[TrashEntry]
+    more: bool
+    keep_s: int
+    def __init__(self, entries: _Optional[_Iterable[_Union[TrashEntry, _Mapping]]] = ..., more: _Optional[bool] = ..., keep_s: _Optional[int] = ...) -> None: ...
+
+class TrashEntry(_message.Message):
+    __slots__ = ("id", "path", "kind", "size", "deleted_ms")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    PATH_FIELD_NUMBER: _ClassVar[int]
+    KIND_FIELD_NUMBER: _ClassVar[int]
+    SIZE_FIELD_NUMBER: _ClassVar[int]
+    DELETED_MS_FIELD_NUMBER: _ClassVar[int]
+    id: int
+    path: str
+    kind: Kind
+    size: int
+    deleted_ms: int
+    def __init__(self, id: _Optional[int] = ..., path: _Optional[str] = ..., kind: _Optional[_Union[Kind, str]] = ..., size: _Optional[int] = ..., deleted_ms: _Optional[int] = ...) -> None: ...
+
+class UndeleteRequest(_message.Message):
+    __slots__ = ("identity", "to", "id")
+    IDENTITY_FIELD_NUMBER: _ClassVar[int]
+    TO_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    identity: Identity
+    to: str
+    id: int
+    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., to: _Optional[str] = ..., id: _Optional[int] = ...) -> None: ...
+
+class UndeleteResponse(_message.Message):
     __slots__ = ("version",)
     VERSION_FIELD_NUMBER: _ClassVar[int]
     version: int
@@ -495,7 +643,7 @@ class WatchResponse(_message.Message):
     def __init__(self, changes: _Optional[_Iterable[_Union[Change, _Mapping]]] = ..., position: _Optional[int] = ..., waiting: _Optional[bool] = ...) -> None: ...
 
 class Change(_message.Message):
-    __slots__ = ("position", "op", "path", "to", "id", "version", "size", "mode", "owner", "token", "names", "bytes", "created", "written")
+    __slots__ = ("position", "op", "path", "to", "id", "version", "size", "mode", "owner", "token", "names", "bytes", "created", "written", "steps", "parents", "keep_s")
     class Op(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         OP_UNSPECIFIED: _ClassVar[Change.Op]
@@ -510,6 +658,12 @@ class Change(_message.Message):
         OP_QUOTA_SET: _ClassVar[Change.Op]
         OP_IMPORT: _ClassVar[Change.Op]
         OP_SYMLINK: _ClassVar[Change.Op]
+        OP_TXN: _ClassVar[Change.Op]
+        OP_EXCHANGE: _ClassVar[Change.Op]
+        OP_DELETE_ALL: _ClassVar[Change.Op]
+        OP_MKDIR_ALL: _ClassVar[Change.Op]
+        OP_TRASH_SET: _ClassVar[Change.Op]
+        OP_UNDELETE: _ClassVar[Change.Op]
     OP_UNSPECIFIED: Change.Op
     OP_MKDIR: Change.Op
     OP_CREATE: Change.Op
@@ -522,6 +676,12 @@ class Change(_message.Message):
     OP_QUOTA_SET: Change.Op
     OP_IMPORT: Change.Op
     OP_SYMLINK: Change.Op
+    OP_TXN: Change.Op
+    OP_EXCHANGE: Change.Op
+    OP_DELETE_ALL: Change.Op
+    OP_MKDIR_ALL: Change.Op
+    OP_TRASH_SET: Change.Op
+    OP_UNDELETE: Change.Op
     POSITION_FIELD_NUMBER: _ClassVar[int]
     OP_FIELD_NUMBER: _ClassVar[int]
     PATH_FIELD_NUMBER: _ClassVar[int]
@@ -536,6 +696,9 @@ class Change(_message.Message):
     BYTES_FIELD_NUMBER: _ClassVar[int]
     CREATED_FIELD_NUMBER: _ClassVar[int]
     WRITTEN_FIELD_NUMBER: _ClassVar[int]
+    STEPS_FIELD_NUMBER: _ClassVar[int]
+    PARENTS_FIELD_NUMBER: _ClassVar[int]
+    KEEP_S_FIELD_NUMBER: _ClassVar[int]
     position: int
     op: Change.Op
     path: str
@@ -550,7 +713,10 @@ class Change(_message.Message):
     bytes: int
     created: int
     written: Written
-    def __init__(self, position: _Optional[int] = ..., op: _Optional[_Union[Change.Op, str]] = ..., path: _Optional[str] = ..., to: _Optional[str] = ..., id: _Optional[int] = ..., version: _Optional[int] = ..., size: _Optional[int] = ..., mode: _Optional[int] = ..., owner: _Optional[int] = ..., token: _Optional[int] = ..., names: _Optional[int] = ..., bytes: _Optional[int] = ..., created: _Optional[int] = ..., written: _Optional[_Union[Written, _Mapping]] = ...) -> None: ...
+    steps: _containers.RepeatedCompositeFieldContainer[Change]
+    parents: int
+    keep_s: int
+    def __init__(self, position: _Optional[int] = ..., op: _Optional[_Union[Change.Op, str]] = ..., path: _Optional[str] = ..., to: _Optional[str] = ..., id: _Optional[int] = ..., version: _Optional[int] = ..., size: _Optional[int] = ..., mode: _Optional[int] = ..., owner: _Optional[int] = ..., token: _Optional[int] = ..., names: _Optional[int] = ..., bytes: _Optional[int] = ..., created: _Optional[int] = ..., written: _Optional[_Union[Written, _Mapping]] = ..., steps: _Optional[_Iterable[_Union[Change, _Mapping]]] = ..., parents: _Optional[int] = ..., keep_s: _Optional[int] = ...) -> None: ...
 
 class Written(_message.Message):
     __slots__ = ("group", "mtime_ms", "data", "xattrs", "remove_xattrs")

@@ -89,6 +89,11 @@ class NamespaceStub:
                 request_serializer=gridlog_dot_v1_dot_namespace__pb2.RenameRequest.SerializeToString,
                 response_deserializer=gridlog_dot_v1_dot_namespace__pb2.RenameResponse.FromString,
                 _registered_method=True)
+        self.Txn = channel.unary_unary(
+                '/gridlog.v1.Namespace/Txn',
+                request_serializer=gridlog_dot_v1_dot_namespace__pb2.TxnRequest.SerializeToString,
+                response_deserializer=gridlog_dot_v1_dot_namespace__pb2.TxnResponse.FromString,
+                _registered_method=True)
         self.Import = channel.unary_unary(
                 '/gridlog.v1.Namespace/Import',
                 request_serializer=gridlog_dot_v1_dot_namespace__pb2.ImportRequest.SerializeToString,
@@ -128,6 +133,21 @@ class NamespaceStub:
                 '/gridlog.v1.Namespace/QuotaGet',
                 request_serializer=gridlog_dot_v1_dot_namespace__pb2.QuotaGetRequest.SerializeToString,
                 response_deserializer=gridlog_dot_v1_dot_namespace__pb2.QuotaGetResponse.FromString,
+                _registered_method=True)
+        self.TrashSet = channel.unary_unary(
+                '/gridlog.v1.Namespace/TrashSet',
+                request_serializer=gridlog_dot_v1_dot_namespace__pb2.TrashSetRequest.SerializeToString,
+                response_deserializer=gridlog_dot_v1_dot_namespace__pb2.TrashSetResponse.FromString,
+                _registered_method=True)
+        self.TrashList = channel.unary_unary(
+                '/gridlog.v1.Namespace/TrashList',
+                request_serializer=gridlog_dot_v1_dot_namespace__pb2.TrashListRequest.SerializeToString,
+                response_deserializer=gridlog_dot_v1_dot_namespace__pb2.TrashListResponse.FromString,
+                _registered_method=True)
+        self.Undelete = channel.unary_unary(
+                '/gridlog.v1.Namespace/Undelete',
+                request_serializer=gridlog_dot_v1_dot_namespace__pb2.UndeleteRequest.SerializeToString,
+                response_deserializer=gridlog_dot_v1_dot_namespace__pb2.UndeleteResponse.FromString,
                 _registered_method=True)
         self.Watch = channel.unary_stream(
                 '/gridlog.v1.Namespace/Watch',
@@ -197,7 +217,7 @@ class NamespaceServicer:
         raise NotImplementedError('Method not implemented!')
 
     def Delete(self, request, context):
-        """Deletes a file or an empty directory.
+        """Deletes a file, an empty directory or, with `recursive`, a whole subtree.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
@@ -205,6 +225,14 @@ class NamespaceServicer:
 
     def Rename(self, request, context):
         """Atomic. Files and directories may cross volumes.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def Txn(self, request, context):
+        """Carries out up to 64 writes and checks in one volume, all at one position or none. If a step
+        fails, the call succeeds and its response has a `failure`.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
@@ -263,6 +291,27 @@ class NamespaceServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def TrashSet(self, request, context):
+        """Sets how long a volume keeps what is deleted or replaced. It is for administrators.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def TrashList(self, request, context):
+        """One page of a volume's trash, in the order of the IDs.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def Undelete(self, request, context):
+        """Brings an entry back from the trash, with all that was below it and the same IDs.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
     def Watch(self, request, context):
         """The committed changes at or below a path, in log order. It ends only with an error: `trimmed`
         if the changes asked for are no longer kept, `future` if the log has not come that far.
@@ -314,6 +363,11 @@ def add_NamespaceServicer_to_server(servicer, server):
                     request_deserializer=gridlog_dot_v1_dot_namespace__pb2.RenameRequest.FromString,
                     response_serializer=gridlog_dot_v1_dot_namespace__pb2.RenameResponse.SerializeToString,
             ),
+            'Txn': grpc.unary_unary_rpc_method_handler(
+                    servicer.Txn,
+                    request_deserializer=gridlog_dot_v1_dot_namespace__pb2.TxnRequest.FromString,
+                    response_serializer=gridlog_dot_v1_dot_namespace__pb2.TxnResponse.SerializeToString,
+            ),
             'Import': grpc.unary_unary_rpc_method_handler(
                     servicer.Import,
                     request_deserializer=gridlog_dot_v1_dot_namespace__pb2.ImportRequest.FromString,
@@ -353,6 +407,21 @@ def add_NamespaceServicer_to_server(servicer, server):
                     servicer.QuotaGet,
                     request_deserializer=gridlog_dot_v1_dot_namespace__pb2.QuotaGetRequest.FromString,
                     response_serializer=gridlog_dot_v1_dot_namespace__pb2.QuotaGetResponse.SerializeToString,
+            ),
+            'TrashSet': grpc.unary_unary_rpc_method_handler(
+                    servicer.TrashSet,
+                    request_deserializer=gridlog_dot_v1_dot_namespace__pb2.TrashSetRequest.FromString,
+                    response_serializer=gridlog_dot_v1_dot_namespace__pb2.TrashSetResponse.SerializeToString,
+            ),
+            'TrashList': grpc.unary_unary_rpc_method_handler(
+                    servicer.TrashList,
+                    request_deserializer=gridlog_dot_v1_dot_namespace__pb2.TrashListRequest.FromString,
+                    response_serializer=gridlog_dot_v1_dot_namespace__pb2.TrashListResponse.SerializeToString,
+            ),
+            'Undelete': grpc.unary_unary_rpc_method_handler(
+                    servicer.Undelete,
+                    request_deserializer=gridlog_dot_v1_dot_namespace__pb2.UndeleteRequest.FromString,
+                    response_serializer=gridlog_dot_v1_dot_namespace__pb2.UndeleteResponse.SerializeToString,
             ),
             'Watch': grpc.unary_stream_rpc_method_handler(
                     servicer.Watch,
@@ -602,6 +671,33 @@ class Namespace:
             _registered_method=True)
 
     @staticmethod
+    def Txn(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/gridlog.v1.Namespace/Txn',
+            gridlog_dot_v1_dot_namespace__pb2.TxnRequest.SerializeToString,
+            gridlog_dot_v1_dot_namespace__pb2.TxnResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
     def Import(request,
             target,
             options=(),
@@ -807,6 +903,87 @@ class Namespace:
             '/gridlog.v1.Namespace/QuotaGet',
             gridlog_dot_v1_dot_namespace__pb2.QuotaGetRequest.SerializeToString,
             gridlog_dot_v1_dot_namespace__pb2.QuotaGetResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def TrashSet(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/gridlog.v1.Namespace/TrashSet',
+            gridlog_dot_v1_dot_namespace__pb2.TrashSetRequest.SerializeToString,
+            gridlog_dot_v1_dot_namespace__pb2.TrashSetResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def TrashList(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/gridlog.v1.Namespace/TrashList',
+            gridlog_dot_v1_dot_namespace__pb2.TrashListRequest.SerializeToString,
+            gridlog_dot_v1_dot_namespace__pb2.TrashListResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def Undelete(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/gridlog.v1.Namespace/Undelete',
+            gridlog_dot_v1_dot_namespace__pb2.UndeleteRequest.SerializeToString,
+            gridlog_dot_v1_dot_namespace__pb2.UndeleteResponse.FromString,
             options,
             channel_credentials,
             insecure,

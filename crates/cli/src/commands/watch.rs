@@ -90,23 +90,44 @@ async fn follow(
 }
 
 fn line(Event { position, change, written }: Event, as_json: bool) -> String {
+    let fields = fields_of(&change, &written);
+    if as_json {
+        let all = [("position".to_owned(), json!(position))].into_iter().chain(fields);
+        return Value::Object(all.collect()).to_string();
+    }
+    format!("{position} {}", words(&fields))
+}
+
+fn fields_of(change: &Change, written: &Written) -> Map<String, Value> {
     let Value::Object(tagged) = json!(change) else { unreachable!("a change has fields") };
-    let Some((op, Value::Object(mut fields))) = tagged.into_iter().next() else {
+    let Some((op, Value::Object(own))) = tagged.into_iter().next() else {
         unreachable!("a change has fields")
     };
-    fields.extend(written_fields(&change, &written));
-    fields.retain(|_, value| !value.is_null());
-    if as_json {
-        let head = [("position".to_owned(), json!(position)), ("op".to_owned(), json!(op))];
-        return Value::Object(head.into_iter().chain(fields).collect::<Map<_, _>>()).to_string();
+    let mut fields = Map::from_iter([("op".to_owned(), json!(op))].into_iter().chain(own));
+    fields.extend(written_fields(change, written));
+    if let Change::Txn { steps, .. } = change {
+        fields["steps"] = steps.iter().map(|(step, written)| fields_of(step, written)).collect();
     }
-    let words = fields.iter().map(|(name, value)| match (name.as_str(), value.as_str()) {
-        ("path", Some(path)) => format!(" {}", escape::word(path)),
-        ("from" | "to" | "target", Some(path)) => format!(" {name} {}", escape::word(path)),
-        (_, Some(base64)) => format!(" {name}={base64}"),
-        (_, None) => format!(" {name}={}", escape::word(value.to_string())),
+    fields.retain(|_, value| !value.is_null());
+    fields
+}
+
+fn words(fields: &Map<String, Value>) -> String {
+    let rest = fields.iter().map(|(name, value)| match (name.as_str(), value) {
+        ("op", _) => String::new(),
+        ("path", Value::String(path)) => format!(" {}", escape::word(path)),
+        ("from" | "to" | "target", Value::String(path)) => {
+            format!(" {name} {}", escape::word(path))
+        }
+        ("steps", Value::Array(steps)) => steps
+            .iter()
+            .filter_map(Value::as_object)
+            .flat_map(|it| [" ; ".into(), words(it)])
+            .collect(),
+        (_, Value::String(base64)) => format!(" {name}={base64}"),
+        _ => format!(" {name}={}", escape::word(value.to_string())),
     });
-    format!("{position} {op}{}", words.collect::<String>())
+    format!("{}{}", fields["op"].as_str().unwrap_or_default(), rest.collect::<String>())
 }
 
 /// What was not written is `null`.

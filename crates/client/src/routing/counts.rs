@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use gridlog_metadata::api::Redirect;
 
-const REDIRECTS: [Redirect; 8] = [
+const REDIRECTS: [Redirect; 9] = [
     Redirect::Misrouted,
     Redirect::NeedsHome,
     Redirect::NeedsHolders,
@@ -15,6 +15,7 @@ const REDIRECTS: [Redirect; 8] = [
     Redirect::Busy,
     Redirect::TableFull,
     Redirect::TooLarge,
+    Redirect::KeepsTrash,
 ];
 
 /// Each operation counts at most once in each number, however many steps it takes.

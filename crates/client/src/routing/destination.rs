@@ -1,7 +1,7 @@
 //! Which partitions an operation is sent to, by a routing table.
 
 use gridlog_metadata::Path;
-use gridlog_metadata::api::{Op, partition_of};
+use gridlog_metadata::api::{Op, ROOT_PARTITION, partition_of, volume_of};
 use gridlog_protocol::{Participants, PartitionId, Route};
 
 use super::import::{owners_of, path_of_entry};
@@ -25,10 +25,18 @@ pub fn route(table: &Table, op: Op<'_>, needs: &Needs) -> Route {
     if let Op::Import { path, items, .. } = op {
         return route_of_import(table, path, items, needs);
     }
+    if let Op::Txn { .. } = op {
+        return route_of_txn(table, op, needs);
+    }
     let owner = first_owner(table, op);
     let other = match op {
         Op::QuotaGet { path } if needs.homes => return Route::many([partition_of(path)]),
-        Op::Rename { to, .. } | Op::Move { to, .. } => entry_owner(table, to),
+        Op::Rename { to, .. } | Op::Move { to, .. } | Op::Exchange { to, .. } => {
+            entry_owner(table, to)
+        }
+        Op::Undelete { to, .. } => partition_of(to),
+        // It asks for holders only if it must make the volume.
+        Op::MakeAll { .. } if !needs.holders.is_empty() => ROOT_PARTITION,
         Op::Transfer { to, .. } => to,
         Op::QuotaSet { path, .. } | Op::Limit { path, .. } if needs.homes => {
             entry_owner(table, path)
@@ -71,8 +79,41 @@ fn route_of_import(table: &Table, volume: &str, items: &[u8], needs: &Needs) -> 
     }
 }
 
+fn route_of_txn(table: &Table, op: Op<'_>, needs: &Needs) -> Route {
+    let home = partition_of(op.path());
+    let first = (needs.is_anchored || needs.homes).then_some(home);
+    // The home partition refuses a step in another volume.
+    let inside = paths_of(op).filter(|path| volume_of(path) == volume_of(op.path()));
+    let owners = inside.map(|path| entry_owner(table, path));
+    let all = Participants::distinct(
+        first.into_iter().chain(owners).chain(needs.holders.iter().copied()),
+    );
+    match *all {
+        [] => Route::One(home),
+        [only] if !needs.homes => Route::One(only),
+        _ => Route::Many(all),
+    }
+}
+
 pub fn paths_of(op: Op<'_>) -> impl Iterator<Item = &str> {
-    [op.path()].into_iter().chain(op.destination())
+    op.steps().flat_map(|step| [step.path()].into_iter().chain(step.destination()))
+}
+
+/// The paths whose holders `op` may need.
+pub fn held_paths_of(op: Op<'_>) -> Vec<String> {
+    match op {
+        Op::Undelete { to, .. } => vec![format!("/{}", volume_of(to))],
+        Op::Txn { .. } => {
+            let is_narrow = |step: &Op<'_>| {
+                matches!(
+                    step.general(),
+                    Op::Check { .. } | Op::Make { .. } | Op::Update { .. } | Op::Lease { .. }
+                )
+            };
+            op.steps().filter(|step| !is_narrow(step)).flat_map(paths_of).map(Into::into).collect()
+        }
+        _ => paths_of(op).map(Into::into).collect(),
+    }
 }
 
 /// The questions whose answers say where `op` must go: a path, and a name that its children follow.
@@ -146,5 +187,5 @@ pub fn leaves_homes(route: &Route, homes: &Route) -> bool {
 }
 
 fn is_volume(path: &str) -> bool {
-    path.len() == 1 + gridlog_metadata::api::volume_of(path).len()
+    path.len() == 1 + volume_of(path).len()
 }

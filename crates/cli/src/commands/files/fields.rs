@@ -58,10 +58,10 @@ pub struct GuardArgs {
 #[derive(clap::Args, Clone, Copy)]
 pub struct TargetGuardArgs {
     /// Do it only if TO names the entry with this ID
-    #[arg(long, value_name = "ID", requires = "replace")]
+    #[arg(long, value_name = "ID", requires = "onto")]
     to_if_id: Option<u64>,
     /// Do it only if TO has this version
-    #[arg(long, value_name = "VERSION", requires = "replace")]
+    #[arg(long, value_name = "VERSION", requires = "onto")]
     to_if_version: Option<u64>,
     /// The token of the lease on TO
     #[arg(long, value_name = "TOKEN")]

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use gridlog_client::{Error, Namespace};
 use gridlog_cluster::stock;
-use gridlog_metadata::api::{self, Answer, Fields, Kind, LeaseAction, Op, Xattrs};
+use gridlog_metadata::api::{Answer, Fields, Kind, LeaseAction, Op, Xattrs};
 
 use self::fields::{AttributeArgs, DataArgs, GuardArgs, IfId, TargetGuardArgs};
 use self::show::ListFormat;
@@ -79,8 +79,11 @@ pub enum Command {
         #[arg(value_parser = |text: &str| path(text).map(|_| text.to_owned()))]
         to: String,
         /// Replace what is at TO, as rename(2) does
-        #[arg(long)]
+        #[arg(long, group = "onto")]
         replace: bool,
+        /// Swap FROM and TO, which must both exist
+        #[arg(long, group = "onto")]
+        exchange: bool,
         #[command(flatten)]
         guard: GuardArgs,
         #[command(flatten)]
@@ -88,10 +91,16 @@ pub enum Command {
         #[command(flatten)]
         timeout: Timeout,
     },
-    /// Delete a file, a link or an empty directory
+    /// Delete a file, a link or an empty directory, or with -r a whole subtree
     Rm {
         #[command(flatten)]
         target: Target,
+        /// Delete all that is below it too, at once
+        #[arg(short, short_alias = 'R', long)]
+        recursive: bool,
+        /// Keep it out of the volume's trash
+        #[arg(long, requires = "recursive")]
+        permanent: bool,
         #[command(flatten)]
         guard: GuardArgs,
     },
@@ -118,6 +127,30 @@ pub enum Command {
     /// Limit the names and bytes below a directory
     #[command(subcommand)]
     Quota(QuotaCommand),
+    /// Keep what is deleted or replaced in a volume for a while, or list it
+    #[command(subcommand)]
+    Trash(TrashCommand),
+    /// Bring an entry back from the trash, with all that was below it and the same IDs
+    Undelete {
+        /// Its ID, as `gridlog trash list` shows it
+        id: u64,
+        #[command(flatten)]
+        target: Target,
+    },
+}
+
+#[derive(clap::Subcommand)]
+pub enum TrashCommand {
+    /// Set how long a volume keeps each entry. The new term applies to what is in the trash too
+    Set {
+        #[command(flatten)]
+        target: Target,
+        /// 0 empties the trash, and is what a new volume has
+        #[arg(long, value_name = "SECONDS")]
+        keep: u64,
+    },
+    /// Show the ID and the former path of each entry that can be brought back
+    List(Target),
 }
 
 #[derive(clap::Subcommand)]
@@ -223,9 +256,12 @@ impl Command {
             ..attributes.fields(xattrs)
         };
         match *self {
-            Command::Mkdir { ref target, ref attributes, ref data, .. } => {
+            Command::Mkdir { ref target, parents, ref attributes, ref data } => {
                 let fields = fields(attributes, None, data.bytes());
-                target.with(|path| Op::Make { path, kind: Kind::Directory, fields })
+                target.with(|path| match parents {
+                    true => Op::MakeAll { path, fields },
+                    false => Op::Make { path, kind: Kind::Directory, fields },
+                })
             }
             Command::Create { ref target, size, ref attributes, ref data } => {
                 let fields = fields(attributes, size, data.bytes());
@@ -238,17 +274,33 @@ impl Command {
             Command::Stat { ref target, full: false } => target.with(|path| Op::Stat { path }),
             Command::Stat { ref target, full: true } => target.with(|path| Op::StatFull { path }),
             Command::Ls { ref path, format, ref timeout } => (list(path, None, format), timeout),
-            Command::Mv { ref from, ref to, replace, guard, to_guard, ref timeout } => {
+            Command::Mv {
+                ref from, ref to, exchange: true, guard, to_guard, ref timeout, ..
+            } => {
+                let (guard, to_guard) = (guard.into(), to_guard.into());
+                (Op::Exchange { from, to: without_last_slash(to), guard, to_guard }, timeout)
+            }
+            Command::Mv { ref from, ref to, replace, guard, to_guard, ref timeout, .. } => {
                 let (guard, to_guard) = (guard.into(), to_guard.into());
                 (Op::Move { from, to: without_last_slash(to), replace, guard, to_guard }, timeout)
             }
-            Command::Rm { ref target, guard } => {
+            Command::Rm { ref target, recursive: true, permanent: is_permanent, guard } => {
+                target.with(|path| Op::RemoveAll { path, guard: guard.into(), is_permanent })
+            }
+            Command::Rm { ref target, guard, .. } => {
                 target.with(|path| Op::Remove { path, guard: guard.into() })
             }
             Command::SetAttr { ref target, size, ref attributes, ref data, guard, .. } => {
                 let fields = fields(attributes, size, data.bytes());
                 target.with(|path| Op::Update { path, fields, guard: guard.into() })
             }
+            Command::Trash(TrashCommand::Set { ref target, keep: keep_s }) => {
+                target.with(|path| Op::TrashSet { path, keep_s })
+            }
+            Command::Trash(TrashCommand::List(ref target)) => {
+                target.with(|path| Op::TrashList { path, after: None, limit: None })
+            }
+            Command::Undelete { id, ref target } => target.with(|to| Op::Undelete { to, id }),
             Command::Lease(ref command) => command.op(),
             Command::Quota(QuotaCommand::Set { ref target, names, bytes, id: IfId { if_id } }) => {
                 target.with(|path| Op::Limit { path, if_id, names, bytes })
@@ -303,9 +355,6 @@ pub fn run(command: Command, config: &ConfigPath) -> anyhow::Result<()> {
             outcome.map_err(|error| errors::about(error, op, &cluster))
         };
         let outcome = match (&command, op) {
-            (Command::Mkdir { parents: true, .. }, _) => {
-                explained(op, make_with_parents(&namespace, op).await)
-            }
             (Command::Mv { to: typed, .. }, Op::Move { from, to, replace, guard, to_guard })
                 if typed.ends_with('/')
                     && is_directory(&namespace, to)
@@ -323,34 +372,22 @@ pub fn run(command: Command, config: &ConfigPath) -> anyhow::Result<()> {
         let mut answer = outcome?;
         loop {
             show::answer(op, &answer, format)?;
-            let after = match &answer {
-                Answer::Page { entries, more: true } => entries.last().map(|entry| &*entry.name),
+            let path = op.path();
+            let next = match &answer {
+                Answer::Page { entries, more: true } => {
+                    list(path, entries.last().map(|it| &*it.name), format)
+                }
                 Answer::FullPage { entries, more: true } => {
-                    entries.last().map(|entry| &*entry.name)
+                    list(path, entries.last().map(|it| &*it.name), format)
+                }
+                Answer::Trash(page) if page.more => {
+                    Op::TrashList { path, after: page.entries.last().map(|it| it.id), limit: None }
                 }
                 _ => return Ok(io::stdout().flush()?),
             };
-            let next = list(op.path(), after, format);
             answer = explained(next, namespace.execute(next).await)?;
         }
     })
-}
-
-/// As `mkdir -p`: the directories above get the default attributes, and each is made on its own.
-async fn make_with_parents(namespace: &Namespace, make: Op<'_>) -> Result<Answer, Error> {
-    let path = make.path();
-    for (slash, _) in path.match_indices('/').skip(1) {
-        match namespace.mkdir(&path[..slash]).await {
-            Ok(_) | Err(Error::Rejected(api::Error::Exists)) => {}
-            Err(error) => return Err(error),
-        }
-    }
-    match namespace.execute(make).await {
-        Err(Error::Rejected(api::Error::Exists)) if is_directory(namespace, path).await? => {
-            Ok(Answer::Done)
-        }
-        outcome => outcome,
-    }
 }
 
 async fn is_directory(namespace: &Namespace, path: &str) -> Result<bool, Error> {

@@ -40,6 +40,10 @@ pub fn answer(op: Op<'_>, answer: &Answer, format: ListFormat) -> io::Result<()>
             });
             io::stdout().write_all(lines.collect::<String>().as_bytes())
         }
+        Answer::Trash(page) => page.entries.iter().try_for_each(|entry| {
+            let slash = if entry.kind == Kind::Directory { "/" } else { "" };
+            say!("{} {}{slash}", entry.id, escape::line(&entry.path))
+        }),
         Answer::Quota(Quota { names, bytes, used_names, used_bytes }) => {
             let limit = |limit: &Option<u64>| {
                 limit.map_or("no limit".into(), |most| format!("limit {most}"))

@@ -1,9 +1,10 @@
 //! The lines that come out.
 
-use gridlog_metadata::api::{Answer, Attributes, Details, Entry, FullEntry};
+use gridlog_metadata::api::{self, Answer, Attributes, Details, Entry, FullEntry, StepError};
 use gridlog_protocol::ClientId;
 use serde_json::{Map, Value, json};
 
+use crate::errors::TXN_RULES;
 use crate::json;
 
 pub fn of(answer: Answer) -> Value {
@@ -27,6 +28,19 @@ pub fn of(answer: Answer) -> Value {
             };
             json!({ "entries": entries.into_iter().map(entry).collect::<Vec<_>>(), "more": more })
         }
+        Answer::MadeAll { id, version, .. } => json!({ "id": id, "version": version }),
+        Answer::Txn(Ok(steps)) => {
+            json!({ "results": Vec::from_iter(steps.into_iter().map(|it| of(it.into()))) })
+        }
+        Answer::Txn(Err(failure @ StepError { index, error: why })) => {
+            let rules =
+                if why == api::Error::Invalid { format!("; {TXN_RULES}") } else { String::new() };
+            return join(
+                error(why.into(), &format!("{failure}{rules}")),
+                json!({ "index": index }),
+            );
+        }
+        Answer::Trash(page) => json!(page),
         Answer::Quota(quota) => json!(quota),
         Answer::Imported(imported) => json!(imported),
         layout => json!(layout),

@@ -31,12 +31,12 @@ const HELP: &str = r#"Example:
   {"op":"create","path":"/acme/a"}           {"ok":false,"error":"exists","message":"..."}
 
 Operations, and their fields (? is optional):
-  mkdir          path data? ATTRIBUTES
+  mkdir          path parents? data? ATTRIBUTES
   create         path size? data? ATTRIBUTES
   symlink        path target ATTRIBUTES
   set_attr       path size? data? ATTRIBUTES if_id? if_version? token?
-  delete         path if_id? if_version? token?
-  rename         from to replace? if_id? if_version? token? to_if_id? to_if_version? to_token?
+  delete         path recursive? permanent? if_id? if_version? token?
+  rename         from to replace? exchange? if_id? if_version? token? to_if_id? to_if_version? to_token?
   stat           path full?
   list           path after? limit? full?
   lease_acquire  path ttl_ms if_id?
@@ -44,6 +44,12 @@ Operations, and their fields (? is optional):
   lease_release  path token if_id?
   quota_set      path names? bytes? if_id?
   quota_get      path
+  txn            ops: up to 64 writes and checks in one volume. All take effect at once, and it gives
+                 their `results`; or none does, and it gives the first `error` with its `index`
+  check          path if_id? if_version? token? absent?   (only in a txn)
+  trash_set      path keep_s
+  trash_list     path after? limit?
+  undelete       id to
   open_session   gives a `client`. A write with `client` and `seq` (from 1) runs at most once,
                  and a repeat from any process gets the first answer, for the newest 1,024 writes
 

@@ -3,9 +3,11 @@
 use std::io::BufReader;
 
 use gridlog_client::Identity;
-use gridlog_metadata::api::{Fields, Guard, Kind, LeaseAction, MAX_NUMBER, Op, Xattrs};
+use gridlog_metadata::api::{
+    Fields, Guard, Kind, LeaseAction, MAX_NUMBER, Op, Txn, Xattrs, volume_of,
+};
 use gridlog_protocol::{ClientId, Seq};
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer, de};
 use serde_json::{Map, Value};
 
 use crate::json::{self, Base64};
@@ -22,6 +24,7 @@ pub struct Line {
 enum Request {
     Mkdir {
         path: String,
+        parents: Option<bool>,
         data: Option<Base64>,
     },
     Create {
@@ -43,6 +46,8 @@ enum Request {
     },
     Delete {
         path: String,
+        recursive: Option<bool>,
+        permanent: Option<bool>,
         if_id: Option<u64>,
         if_version: Option<u64>,
         token: Option<u64>,
@@ -51,6 +56,7 @@ enum Request {
         from: String,
         to: String,
         replace: Option<bool>,
+        exchange: Option<bool>,
         if_id: Option<u64>,
         if_version: Option<u64>,
         token: Option<u64>,
@@ -96,6 +102,32 @@ enum Request {
     QuotaGet {
         path: String,
     },
+    Txn {
+        #[serde(deserialize_with = "read_steps")]
+        ops: Txn,
+    },
+    Check {
+        path: String,
+        if_id: Option<u64>,
+        if_version: Option<u64>,
+        token: Option<u64>,
+        absent: Option<bool>,
+    },
+    TrashSet {
+        path: String,
+        keep_s: u64,
+    },
+    TrashList {
+        path: String,
+        after: Option<u64>,
+        limit: Option<u32>,
+    },
+    Undelete {
+        /// The volume, which `to` names too.
+        path: Option<String>,
+        id: u64,
+        to: String,
+    },
     OpenSession {},
 }
 
@@ -110,6 +142,7 @@ struct Attributes {
     xattrs: Xattrs,
 }
 
+const SEE_HELP: &str = "; see `gridlog pipe --help`";
 const SETTING_OPS: [&str; 4] = ["mkdir", "create", "symlink", "set_attr"];
 const ATTRIBUTES: [&str; 5] = ["mode", "owner", "group", "mtime_ms", "xattrs"];
 
@@ -120,8 +153,12 @@ impl Line {
         }
         // Each line is decoded alone, since a look ahead in the stream could wait for the next line.
         let input = BufReader::new(gridlog_text::decoded(text));
-        let mut fields: Map<String, Value> = serde_json::from_reader(input)
+        let fields = serde_json::from_reader(input)
             .map_err(|error| format!("each line must be one JSON object: {error}"))?;
+        Line::of(fields)
+    }
+
+    fn of(mut fields: Map<String, Value>) -> Result<Line, String> {
         let identity = match (take_number(&mut fields, "client")?, take_number(&mut fields, "seq")?)
         {
             (Some(client), Some(seq @ 1..)) => {
@@ -139,17 +176,28 @@ impl Line {
         };
         let names: &[&str] = if SETTING_OPS.contains(&op) { &ATTRIBUTES } else { &[] };
         let attributes = names.iter().filter_map(|&name| fields.remove_entry(name)).collect();
-        let fault = |error| format!("{error}; see `gridlog pipe --help`");
+        let fault = |error| format!("{error}{SEE_HELP}");
         let attributes = serde_json::from_value(Value::Object(attributes)).map_err(fault)?;
         let request = serde_json::from_value(Value::Object(fields)).map_err(fault)?;
-        Ok(Line { request, attributes, identity })
+        match &request {
+            Request::Delete { permanent: Some(true), recursive: None | Some(false), .. } => {
+                Err("`permanent` goes with `recursive`".into())
+            }
+            Request::Undelete { path: Some(path), to, .. } if volume_of(path) != volume_of(to) => {
+                Err("an entry comes back in its own volume; rename it afterwards".into())
+            }
+            _ => Ok(Line { request, attributes, identity }),
+        }
     }
 
     /// `None` for opening a session, which is not the namespace's business.
     pub fn op(&self) -> Option<Op<'_>> {
         let lease = |path, if_id, action| Op::Lease { path, if_id, action };
         Some(match self.request {
-            Request::Mkdir { ref path, ref data } => {
+            Request::Mkdir { ref path, parents: Some(true), ref data } => {
+                Op::MakeAll { path, fields: self.fields(None, data) }
+            }
+            Request::Mkdir { ref path, ref data, .. } => {
                 Op::Make { path, kind: Kind::Directory, fields: self.fields(None, data) }
             }
             Request::Create { ref path, size, ref data } => {
@@ -163,13 +211,20 @@ impl Line {
                 let guard = Guard { if_id, if_version, token };
                 Op::Update { path, fields: self.fields(size, data), guard }
             }
-            Request::Delete { ref path, if_id, if_version, token } => {
-                Op::Remove { path, guard: Guard { if_id, if_version, token } }
+            Request::Delete { ref path, recursive, permanent, if_id, if_version, token } => {
+                let guard = Guard { if_id, if_version, token };
+                match recursive {
+                    Some(true) => {
+                        Op::RemoveAll { path, guard, is_permanent: permanent == Some(true) }
+                    }
+                    _ => Op::Remove { path, guard },
+                }
             }
             Request::Rename {
                 ref from,
                 ref to,
                 replace,
+                exchange,
                 if_id,
                 if_version,
                 token,
@@ -180,7 +235,10 @@ impl Line {
                 let guard = Guard { if_id, if_version, token };
                 let to_guard =
                     Guard { if_id: to_if_id, if_version: to_if_version, token: to_token };
-                Op::Move { from, to, replace: replace.unwrap_or(false), guard, to_guard }
+                match exchange {
+                    Some(true) => Op::Exchange { from, to, guard, to_guard },
+                    _ => Op::Move { from, to, replace: replace.unwrap_or(false), guard, to_guard },
+                }
             }
             Request::Stat { ref path, full: Some(true) } => Op::StatFull { path },
             Request::Stat { ref path, .. } => Op::Stat { path },
@@ -204,6 +262,15 @@ impl Line {
                 Op::Limit { path, if_id, names, bytes }
             }
             Request::QuotaGet { ref path } => Op::QuotaGet { path },
+            Request::Txn { ref ops } => ops.op(),
+            Request::Check { ref path, if_id, if_version, token, absent } => Op::Check {
+                path,
+                guard: Guard { if_id, if_version, token },
+                is_absent: absent == Some(true),
+            },
+            Request::TrashSet { ref path, keep_s } => Op::TrashSet { path, keep_s },
+            Request::TrashList { ref path, after, limit } => Op::TrashList { path, after, limit },
+            Request::Undelete { id, ref to, .. } => Op::Undelete { to, id },
             Request::OpenSession {} => return None,
         })
     }
@@ -213,6 +280,19 @@ impl Line {
         let data = data.as_ref().map(|data| &data.0[..]);
         Fields { size, mode, owner, group, mtime_ms, data, xattrs: xattrs.changes() }
     }
+}
+
+fn read_steps<'a, D: Deserializer<'a>>(from: D) -> Result<Txn, D::Error> {
+    let mut txn = Txn::default();
+    for (index, fields) in Vec::deserialize(from)?.into_iter().enumerate() {
+        let fault = |why: &str| {
+            de::Error::custom(format!("in step {index}: {}", why.trim_end_matches(SEE_HELP)))
+        };
+        let step = Line::of(fields).map_err(|why| fault(&why))?;
+        let op = step.op().filter(|_| step.identity.is_none());
+        txn.push(op.ok_or_else(|| fault("a session is for the whole transaction"))?);
+    }
+    Ok(txn)
 }
 
 fn take_number(fields: &mut Map<String, Value>, name: &str) -> Result<Option<u64>, String> {

@@ -41,8 +41,17 @@ async fn call(
         |id| if let Op::Make { .. } = op { Answer::Made { id } } else { Answer::Created { id } };
     Ok(match op.general() {
         Op::Make { kind: Kind::Directory, .. } => {
-            let request =
-                pb::MkdirRequest { identity, path, mode, owner, group, mtime_ms, data, xattrs };
+            let request = pb::MkdirRequest {
+                parents: false,
+                identity,
+                path,
+                mode,
+                owner,
+                group,
+                mtime_ms,
+                data,
+                xattrs,
+            };
             made(files.mkdir(request).await?.into_inner().id)
         }
         Op::Make { kind: Kind::File, .. } => {
@@ -86,13 +95,25 @@ async fn call(
             Answer::Changed { version: files.set_attr(request).await?.into_inner().version }
         }
         Op::Remove { guard: Guard { if_id, if_version, token }, .. } => {
-            call!(delete, DeleteRequest { identity, path, if_id, if_version, token });
+            call!(
+                delete,
+                DeleteRequest {
+                    recursive: false,
+                    permanent: false,
+                    identity,
+                    path,
+                    if_id,
+                    if_version,
+                    token
+                }
+            );
             Answer::Done
         }
         Op::Move { to, replace, guard: Guard { if_id, if_version, token }, to_guard, .. } => {
             let (to, Guard { if_id: to_if_id, if_version: to_if_version, token: to_token }) =
                 (to.into(), to_guard);
             let request = pb::RenameRequest {
+                exchange: false,
                 identity,
                 path,
                 to,

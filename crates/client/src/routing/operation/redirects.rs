@@ -1,6 +1,6 @@
 //! What an operation does about each reply that is not its outcome.
 
-use gridlog_metadata::api::{Op, Redirect, Reply};
+use gridlog_metadata::api::{Op, Options, Redirect, Reply, decode_command};
 use gridlog_protocol::{MAX_PARTICIPANTS, Participants, PartitionId, codec};
 
 use super::tasks::Task;
@@ -8,7 +8,7 @@ use super::{Operation, Progress, op_of};
 use crate::Failure;
 use crate::routing::RouteCache;
 use crate::routing::counts::Event;
-use crate::routing::destination::{child_owner, paths_of, questions_for, split_directory};
+use crate::routing::destination::{child_owner, held_paths_of, questions_for, split_directory};
 use crate::routing::page::{Joined, Listing, Page, join};
 use crate::routing::table::Table;
 
@@ -36,6 +36,7 @@ impl Operation {
                     self.ask_for_holders();
                 }
             }
+            Redirect::KeepsTrash => self.on_keeps_trash(),
             Redirect::SpansRanges => self.on_spans_ranges(cache),
             Redirect::Busy => {
                 self.excuse = Failure::Overloaded;
@@ -95,8 +96,14 @@ impl Operation {
 
     fn ask_for_holders(&mut self) {
         self.needs.homes = true;
-        let paths = paths_of(op_of(&self.command));
-        self.tasks.extend(paths.map(|path| Task::AskHolders(path.into())));
+        self.tasks.extend(held_paths_of(op_of(&self.command)).into_iter().map(Task::AskHolders));
+    }
+
+    fn on_keeps_trash(&mut self) {
+        let (op, options) = decode_command(&self.command).expect("a partition has decoded it");
+        let mut command = codec::encode(&op);
+        Options { may_trash: true, ..options }.append_to(&mut command);
+        (self.command, self.needs.homes) = (command, true);
     }
 
     fn on_spans_ranges(&mut self, cache: &RouteCache) {

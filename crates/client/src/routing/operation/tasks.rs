@@ -5,7 +5,7 @@ use std::time::Duration;
 use gridlog_flow::Backoff;
 use gridlog_metadata::Path;
 use gridlog_metadata::api::{
-    Answer, Op, Redirect, Reply, decode_reply, expand_paths, partition_of,
+    Answer, Error, Op, Redirect, Reply, decode_reply, expand_paths, partition_of,
 };
 use gridlog_protocol::{PartitionId, Route, Time, codec};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -126,14 +126,17 @@ impl Operation {
     /// the owner of its entry owns, so all the directories on one path have the same owner.
     fn plan_splits(&mut self) {
         let parent = |path| Some(Path::parse(path).ok()?.split_last()?.0);
-        let deepest = match op_of(&self.command) {
+        let deepest = op_of(&self.command).steps().flat_map(|step| match step {
             Op::Rename { from, to, .. } | Op::Move { from, to, .. } => {
                 [Path::parse(from).ok(), parent(to)]
             }
+            Op::Exchange { from, to, .. } => [Path::parse(from).ok(), Path::parse(to).ok()],
+            Op::RemoveAll { path, .. } => [Path::parse(path).ok(), None],
+            Op::Check { .. } => [None, None],
             op => [parent(op.path()), None],
-        };
+        });
         let (table, mut splits) = (self.own_routes.get_or_insert_default(), Vec::new());
-        for path in deepest.into_iter().flatten() {
+        for path in deepest.flatten() {
             let (walk, text) = (table.walk(path), path.as_str());
             let owner = walk.owner.unwrap_or_else(|| partition_of(text));
             let ends = path.names().scan(0, |end, name| {
@@ -181,7 +184,8 @@ impl Operation {
         match (task, decode_reply(result)) {
             (Task::AskRoutes { path, .. }, Ok(reply)) => self.on_routes(cache, &path, reply),
             (Task::AskHolders(_), Ok(Reply::Ok(Answer::Holders(all)))) => self.add_holders(&all),
-            (Task::Split { .. }, Ok(Reply::Ok(_))) => {}
+            // An exchange or a transaction may move files beside the directory that needs the split.
+            (Task::Split { .. }, Ok(Reply::Ok(_) | Reply::Err(Error::NotADirectory))) => {}
             (Task::Split { .. }, Ok(Reply::Redirect(Redirect::TableFull))) => {
                 self.on_redirect(cache, Redirect::TableFull);
             }

@@ -92,6 +92,19 @@ impl From<api::Quota> for pb::QuotaGetResponse {
     }
 }
 
+impl From<api::TrashPage> for pb::TrashListResponse {
+    fn from(api::TrashPage { keep_s, entries, more }: api::TrashPage) -> Self {
+        let entry = |api::TrashEntry { id, path, kind, size, deleted_ms }| pb::TrashEntry {
+            id,
+            path,
+            kind: pb::Kind::from(kind).into(),
+            size,
+            deleted_ms,
+        };
+        pb::TrashListResponse { entries: entries.into_iter().map(entry).collect(), more, keep_s }
+    }
+}
+
 impl From<api::Imported> for pb::ImportResponse {
     fn from(api::Imported { created, skipped, stopped }: api::Imported) -> Self {
         let stopped = stopped.map_or("", <&str>::from).into();

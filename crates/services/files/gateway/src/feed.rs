@@ -162,6 +162,20 @@ impl From<Event> for pb::Change {
             Change::QuotaSet { path, names, bytes } => {
                 pb::Change { names, bytes, ..of(Op::QuotaSet, path) }
             }
+            Change::Txn { path, steps } => {
+                let step = |(change, written)| Event { position, change, written }.into();
+                pb::Change { steps: steps.into_iter().map(step).collect(), ..of(Op::Txn, path) }
+            }
+            Change::Exchange { from, to } => pb::Change {
+                to: to.unwrap_or_default(),
+                ..of(Op::Exchange, from.unwrap_or_default())
+            },
+            Change::DeleteAll { path } => of(Op::DeleteAll, path),
+            Change::MkdirAll { path, id, parents } => {
+                pb::Change { id, parents, ..of(Op::MkdirAll, path) }
+            }
+            Change::TrashSet { path, keep_s } => pb::Change { keep_s, ..of(Op::TrashSet, path) },
+            Change::Undelete { path, id } => pb::Change { id, ..of(Op::Undelete, path) },
             Change::Import { path, created } => pb::Change { created, ..of(Op::Import, path) },
         }
     }

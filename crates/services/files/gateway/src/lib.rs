@@ -15,6 +15,7 @@ mod refusal;
 mod server;
 mod service;
 mod streams;
+mod writes;
 
 pub use self::cluster_id::{CLUSTER_HEADER, LOG_HEADER};
 pub use self::in_process::{Handlers, handlers};

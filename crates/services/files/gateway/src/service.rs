@@ -5,17 +5,17 @@ use std::time::{Duration, Instant};
 
 use gridlog_client::{Error, Failure, Identity, Namespace};
 use gridlog_metadata::ImportBatch;
-use gridlog_metadata::api::{Answer, Fields, Guard, Kind, LeaseAction, Op};
+use gridlog_metadata::api::{Answer, Op, Txn};
 use gridlog_protocol::{ClientId, Position, Seq};
 use tokio::sync::watch;
 use tonic::{Request, Response, Status};
 
 use crate::callers::Caller;
 use crate::cluster_id::UncheckedLog;
-use crate::convert::xattrs;
 use crate::feed::{self, Feed};
 use crate::pb;
 use crate::refusal::status;
+use crate::writes::Write;
 
 /// No operation is retried for longer, whatever its caller's deadline.
 pub const LONGEST_CALL: Duration = Duration::from_secs(10);
@@ -28,6 +28,12 @@ type Reply<T> = Result<Response<T>, Status>;
 
 /// Executes an operation, and takes apart the one kind of answer that it can have.
 macro_rules! answer {
+    ($write:ident, $answer:pat => $response:expr) => {
+        match write(&$write, $write.get_ref().identity).await? {
+            $answer => Ok(Response::new($response)),
+            _ => Err(status(Error::Unreadable)),
+        }
+    };
     ($request:expr, $identity:expr, $op:expr, $answer:pat => $response:expr) => {
         match execute(&$request, $identity, $op).await.map_err(status)? {
             $answer => Ok(Response::new($response)),
@@ -65,68 +71,65 @@ impl pb::namespace_server::Namespace for Service {
     }
 
     async fn mkdir(&self, request: Request<pb::MkdirRequest>) -> Reply<pb::MkdirResponse> {
-        let it @ &pb::MkdirRequest { identity, ref path, mode, owner, group, mtime_ms, .. } =
-            request.get_ref();
-        let (data, xattrs) = (it.data.as_deref(), xattrs(&it.xattrs, &[]));
-        let fields =
-            Fields { size: None, mode, owner, group, mtime_ms, data, xattrs: xattrs.changes() };
-        let op = Op::Make { path, kind: Kind::Directory, fields };
-        let (id, version) = make(&request, identity, op).await?;
+        let (id, version) = made(write(&request, request.get_ref().identity).await?)?;
         Ok(Response::new(pb::MkdirResponse { id, version }))
     }
 
     async fn create(&self, request: Request<pb::CreateRequest>) -> Reply<pb::CreateResponse> {
-        let it @ &pb::CreateRequest {
-            identity, ref path, size, mode, owner, group, mtime_ms, ..
-        } = request.get_ref();
-        let (data, xattrs) = (it.data.as_deref(), xattrs(&it.xattrs, &[]));
-        let fields = Fields { size, mode, owner, group, mtime_ms, data, xattrs: xattrs.changes() };
-        let op = Op::Make { path, kind: Kind::File, fields };
-        let (id, version) = make(&request, identity, op).await?;
+        let (id, version) = made(write(&request, request.get_ref().identity).await?)?;
         Ok(Response::new(pb::CreateResponse { id, version }))
     }
 
     async fn symlink(&self, request: Request<pb::SymlinkRequest>) -> Reply<pb::SymlinkResponse> {
-        let it @ &pb::SymlinkRequest { identity, ref path, mode, owner, group, mtime_ms, .. } =
-            request.get_ref();
-        let (data, xattrs) = (Some(it.target.as_bytes()), xattrs(&it.xattrs, &[]));
-        let fields =
-            Fields { size: None, mode, owner, group, mtime_ms, data, xattrs: xattrs.changes() };
-        let op = Op::Make { path, kind: Kind::Symlink, fields };
-        let (id, version) = make(&request, identity, op).await?;
+        let (id, version) = made(write(&request, request.get_ref().identity).await?)?;
         Ok(Response::new(pb::SymlinkResponse { id, version }))
     }
 
     async fn set_attr(&self, request: Request<pb::SetAttrRequest>) -> Reply<pb::SetAttrResponse> {
-        let it @ &pb::SetAttrRequest {
-            identity, ref path, size, mode, owner, group, mtime_ms, ..
-        } = request.get_ref();
-        let (data, xattrs) = (it.data.as_deref(), xattrs(&it.xattrs, &it.remove_xattrs));
-        let fields = Fields { size, mode, owner, group, mtime_ms, data, xattrs: xattrs.changes() };
-        let guard = Guard { if_id: it.if_id, if_version: it.if_version, token: it.token };
-        let op = Op::Update { path, fields, guard };
-        answer!(request, identity, op, Answer::Changed { version } => pb::SetAttrResponse { version })
+        answer!(request, Answer::Changed { version } => pb::SetAttrResponse { version })
     }
 
     async fn delete(&self, request: Request<pb::DeleteRequest>) -> Reply<pb::DeleteResponse> {
-        let pb::DeleteRequest { identity, ref path, if_id, if_version, token } = *request.get_ref();
-        let op = Op::Remove { path, guard: Guard { if_id, if_version, token } };
-        answer!(request, identity, op, Answer::Done => pb::DeleteResponse {})
+        answer!(request, Answer::Done => pb::DeleteResponse {})
     }
 
     async fn rename(&self, request: Request<pb::RenameRequest>) -> Reply<pb::RenameResponse> {
-        let it @ &pb::RenameRequest { identity, ref path, ref to, replace, .. } = request.get_ref();
-        let guard = Guard { if_id: it.if_id, if_version: it.if_version, token: it.token };
-        let to_guard =
-            Guard { if_id: it.to_if_id, if_version: it.to_if_version, token: it.to_token };
-        let op = Op::Move { from: path, to, replace, guard, to_guard };
-        let version = match execute(&request, identity, op).await.map_err(status)? {
+        let version = match write(&request, request.get_ref().identity).await? {
             Answer::Changed { version } => version,
             // The repeat of a rename that format 3 ran. No entry has this version.
             Answer::Done => 0,
             _ => return Err(status(Error::Unreadable)),
         };
         Ok(Response::new(pb::RenameResponse { version }))
+    }
+
+    async fn txn(&self, request: Request<pb::TxnRequest>) -> Reply<pb::TxnResponse> {
+        let txn = Txn::try_from(request.get_ref()).map_err(status)?;
+        answer!(request, request.get_ref().identity, txn.op(), Answer::Txn(it) => it.into())
+    }
+
+    async fn trash_set(
+        &self,
+        request: Request<pb::TrashSetRequest>,
+    ) -> Reply<pb::TrashSetResponse> {
+        let pb::TrashSetRequest { identity, ref path, keep_s } = *request.get_ref();
+        let op = Op::TrashSet { path, keep_s };
+        answer!(request, identity, op, Answer::Done => pb::TrashSetResponse {})
+    }
+
+    async fn trash_list(
+        &self,
+        request: Request<pb::TrashListRequest>,
+    ) -> Reply<pb::TrashListResponse> {
+        let pb::TrashListRequest { ref path, after, limit } = *request.get_ref();
+        let op = Op::TrashList { path, after, limit };
+        answer!(request, None, op, Answer::Trash(page) => page.into())
+    }
+
+    async fn undelete(&self, request: Request<pb::UndeleteRequest>) -> Reply<pb::UndeleteResponse> {
+        let pb::UndeleteRequest { identity, ref to, id } = *request.get_ref();
+        let op = Op::Undelete { to, id };
+        answer!(request, identity, op, Answer::Changed { version } => pb::UndeleteResponse { version })
     }
 
     async fn import(&self, request: Request<pb::ImportRequest>) -> Reply<pb::ImportResponse> {
@@ -168,36 +171,28 @@ impl pb::namespace_server::Namespace for Service {
         &self,
         request: Request<pb::LeaseAcquireRequest>,
     ) -> Reply<pb::LeaseAcquireResponse> {
-        let pb::LeaseAcquireRequest { identity, ref path, ttl_ms, if_id } = *request.get_ref();
-        let op = Op::Lease { path, if_id, action: LeaseAction::Acquire { ttl_ms } };
-        answer!(request, identity, op, Answer::Leased { token } => pb::LeaseAcquireResponse { token })
+        answer!(request, Answer::Leased { token } => pb::LeaseAcquireResponse { token })
     }
 
     async fn lease_renew(
         &self,
         request: Request<pb::LeaseRenewRequest>,
     ) -> Reply<pb::LeaseRenewResponse> {
-        let pb::LeaseRenewRequest { identity, ref path, token, ttl_ms, if_id } = *request.get_ref();
-        let op = Op::Lease { path, if_id, action: LeaseAction::Renew { token, ttl_ms } };
-        answer!(request, identity, op, Answer::Leased { .. } => pb::LeaseRenewResponse {})
+        answer!(request, Answer::Leased { .. } => pb::LeaseRenewResponse {})
     }
 
     async fn lease_release(
         &self,
         request: Request<pb::LeaseReleaseRequest>,
     ) -> Reply<pb::LeaseReleaseResponse> {
-        let pb::LeaseReleaseRequest { identity, ref path, token, if_id } = *request.get_ref();
-        let op = Op::Lease { path, if_id, action: LeaseAction::Release { token } };
-        answer!(request, identity, op, Answer::Done => pb::LeaseReleaseResponse {})
+        answer!(request, Answer::Done => pb::LeaseReleaseResponse {})
     }
 
     async fn quota_set(
         &self,
         request: Request<pb::QuotaSetRequest>,
     ) -> Reply<pb::QuotaSetResponse> {
-        let pb::QuotaSetRequest { identity, ref path, names, bytes, if_id } = *request.get_ref();
-        let op = Op::Limit { path, if_id, names, bytes };
-        answer!(request, identity, op, Answer::Done => pb::QuotaSetResponse {})
+        answer!(request, Answer::Done => pb::QuotaSetResponse {})
     }
 
     async fn quota_get(
@@ -223,13 +218,19 @@ impl pb::namespace_server::Namespace for Service {
     }
 }
 
-/// Returns the new entry's ID and version.
-async fn make<T>(
+async fn write<T: Write>(
     request: &Request<T>,
     identity: Option<pb::Identity>,
-    op: Op<'_>,
-) -> Result<(u64, u64), Status> {
-    match execute(request, identity, op).await.map_err(status)? {
+) -> Result<Answer, Status> {
+    let xattrs = request.get_ref().xattr_changes();
+    let op = request.get_ref().op(&xattrs).ok_or_else(|| status(Failure::Invalid))?;
+    execute(request, identity, op).await.map_err(status)
+}
+
+/// Returns the new entry's ID and version.
+fn made(answer: Answer) -> Result<(u64, u64), Status> {
+    match answer {
+        Answer::MadeAll { id, version, .. } => Ok((id, version)),
         Answer::Made { id } => Ok((id, id)),
         // The repeat of a write that format 3 ran, which gave every new entry version 1.
         Answer::Created { id } => Ok((id, 1)),

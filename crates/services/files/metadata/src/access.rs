@@ -17,10 +17,16 @@ pub fn permits(volumes: Option<&BTreeSet<String>>, route: &Route, request: &[u8]
         && volumes.is_none_or(|volumes| stays_within(volumes, route, request))
 }
 
-/// Deleting a volume counts, because the volume could then be made again without its limits.
+/// The trash counts, because no quota does. Deleting a volume counts, because the volume could then be made again without its limits.
 fn changes_a_volumes_limits(request: &[u8]) -> bool {
     let op = decode_command(request).map(|(op, _)| op.general());
-    let Ok(Op::Limit { path, .. } | Op::Remove { path, .. }) = op else {
+    let Ok(
+        Op::Limit { path, .. }
+        | Op::Remove { path, .. }
+        | Op::RemoveAll { path, .. }
+        | Op::TrashSet { path, .. },
+    ) = op
+    else {
         return false;
     };
     Path::parse(path).is_ok_and(|path| path.depth() == 1)
@@ -40,7 +46,7 @@ pub fn stays_within(volumes: &BTreeSet<String>, route: &Route, request: &[u8]) -
     let Ok((op, options)) = decode_command(request) else { return false };
     let is_allowed = match op.general() {
         _ if options.makes_room => false,
-        Op::Move { to, .. } => granted(to),
+        Op::Move { to, .. } | Op::Exchange { to, .. } => granted(to),
         // The client library needs these. Where data goes is up to operators and the planner.
         Op::Split { .. }
         | Op::Routes { .. }

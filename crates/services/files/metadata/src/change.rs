@@ -67,6 +67,36 @@ pub enum Change<P = String> {
         path: P,
         id: u64,
     },
+    /// The writes of a transaction in the volume at `path`, as far as the watcher sees them.
+    Txn {
+        path: P,
+        steps: Vec<(Change<P>, Written)>,
+    },
+    /// Two entries have changed places. An end in another volume is `None`, as in a rename.
+    Exchange {
+        from: Option<P>,
+        to: Option<P>,
+    },
+    /// An entry has gone with all that was below it. Those who watch below it are told too.
+    DeleteAll {
+        path: P,
+    },
+    /// A directory has been made, with the `parents` directories above it. Their IDs are the ones
+    /// just before `id`.
+    MkdirAll {
+        path: P,
+        id: u64,
+        parents: u32,
+    },
+    TrashSet {
+        path: P,
+        keep_s: u64,
+    },
+    /// An entry is back with all that was below it. Those who watch below it are told too.
+    Undelete {
+        path: P,
+        id: u64,
+    },
 }
 
 /// What a write gave its entry, beside the fields of its [`Change`]. What is `None` was not given.
@@ -89,16 +119,39 @@ pub fn decode_change(mut bytes: &[u8]) -> Result<(Change, Written), Malformed> {
 
 /// Appends what a command did, given its result.
 pub(crate) fn describe(command: &[u8], result: &[u8], to: &mut Vec<u8>) {
-    let Ok((op, _)) = decode_command(command) else { return };
-    let Some(change) = of(op, result) else { return };
+    let (Ok((op, _)), Ok(reply)) = (decode_command(command), decode_reply(result)) else { return };
+    let answer = match reply.without_call() {
+        Reply::Ok(answer) => answer,
+        Reply::PartlyImported(imported, _) => Answer::Imported(imported),
+        _ => return,
+    };
+    let Some(change) = of(op, answer) else { return };
     codec::append(&change, to);
-    if let Op::Make { fields, .. } | Op::Update { fields, .. } = op {
-        let Fields { group, mtime_ms, data, xattrs, .. } = fields;
-        let xattrs = xattrs.iter().map(|(name, it)| (name.into(), it.map(Vec::from))).collect();
-        let written = Written { group, mtime_ms, data: data.map(Vec::from), xattrs };
-        if written != Written::default() {
-            codec::append(&written, to);
-        }
+    let written = written_by(op);
+    if written != Written::default() {
+        codec::append(&written, to);
+    }
+}
+
+fn written_by(op: Op<'_>) -> Written {
+    let (Op::Make { fields, .. } | Op::MakeAll { fields, .. } | Op::Update { fields, .. }) = op
+    else {
+        return Written::default();
+    };
+    let Fields { group, mtime_ms, data, xattrs, .. } = fields;
+    let xattrs = xattrs.iter().map(|(name, it)| (name.into(), it.map(Vec::from))).collect();
+    Written { group, mtime_ms, data: data.map(Vec::from), xattrs }
+}
+
+/// Calls `each` with every path that an encoded change names. Only a watcher at, above or below one
+/// of them can see the change.
+pub fn paths_of_change(mut shown: &[u8], mut each: impl FnMut(&str)) {
+    let mut visit =
+        |change: &Change<&str>| change.paths().into_iter().flatten().for_each(&mut each);
+    match codec::take(&mut shown) {
+        Ok(Change::Txn { steps, .. }) => steps.iter().for_each(|(step, _)| visit(step)),
+        Ok(change) => visit(&change),
+        Err(_) => {}
     }
 }
 
@@ -128,12 +181,7 @@ pub(crate) fn topics(command: &[u8]) -> Participants {
     }
 }
 
-fn of<'a>(op: Op<'a>, result: &[u8]) -> Option<Change<&'a str>> {
-    let answer = match decode_reply(result).ok()?.without_call() {
-        Reply::Ok(answer) => answer,
-        Reply::PartlyImported(imported, _) => Answer::Imported(imported),
-        _ => return None,
-    };
+fn of(op: Op<'_>, answer: Answer) -> Option<Change<&str>> {
     Some(match (op.general(), answer) {
         (Op::Make { path, kind, fields }, Answer::Created { id } | Answer::Made { id }) => {
             match kind {
@@ -163,36 +211,76 @@ fn of<'a>(op: Op<'a>, result: &[u8]) -> Option<Change<&'a str>> {
         (Op::Import { path, .. }, Answer::Imported(imported)) if imported.created > 0 => {
             Change::Import { path, created: imported.created }
         }
+        (Op::Txn { path, .. }, Answer::Txn(Ok(answers))) => {
+            let steps = op.steps().zip(answers);
+            let steps =
+                steps.filter_map(|(step, it)| Some((of(step, it.into())?, written_by(step))));
+            Change::Txn { path, steps: Some(Vec::from_iter(steps)).filter(|it| !it.is_empty())? }
+        }
+        (Op::Exchange { from, to, .. }, _) => Change::Exchange { from: Some(from), to: Some(to) },
+        (Op::RemoveAll { path, .. }, _) => Change::DeleteAll { path },
+        (Op::MakeAll { path, .. }, Answer::MadeAll { id, created, .. }) => {
+            match created.checked_sub(1)? {
+                0 => Change::Mkdir { path, id },
+                parents => Change::MkdirAll { path, id, parents },
+            }
+        }
+        (Op::TrashSet { path, keep_s }, _) => Change::TrashSet { path, keep_s },
+        (Op::Undelete { to, id }, _) => Change::Undelete { path: to, id },
         _ => return None,
     })
 }
 
 impl<'a> Change<&'a str> {
-    /// The change as a watcher of `watched` sees it, if at all.
-    fn seen_from(self, watched: &str) -> Option<Self> {
-        if watched == "/" {
-            return Some(self);
-        }
-        match self {
-            Change::Rename { from, to } => {
-                // Moving a directory above the watched path takes that path along.
-                let touches = |end| is_within(end, watched) || is_within(watched, end);
-                let near =
-                    |end: Option<&'a str>| end.filter(|it| volume_of(it) == volume_of(watched));
-                let is_seen = from.into_iter().chain(to).any(touches);
-                is_seen.then(|| Change::Rename { from: near(from), to: near(to) })
-            }
-            Change::Import { path, .. } => is_within(watched, path).then_some(self),
+    fn paths(&self) -> [Option<&'a str>; 2] {
+        match *self {
+            Change::Rename { from, to } | Change::Exchange { from, to } => [from, to],
             Change::Mkdir { path, .. }
+            | Change::MkdirAll { path, .. }
             | Change::Create { path, .. }
             | Change::Symlink { path, .. }
             | Change::SetAttr { path, .. }
             | Change::Delete { path }
+            | Change::DeleteAll { path }
+            | Change::Undelete { path, .. }
             | Change::LeaseAcquire { path, .. }
             | Change::LeaseRenew { path, .. }
             | Change::LeaseRelease { path, .. }
-            | Change::QuotaSet { path, .. } => is_within(path, watched).then_some(self),
+            | Change::QuotaSet { path, .. }
+            | Change::TrashSet { path, .. }
+            | Change::Import { path, .. }
+            | Change::Txn { path, .. } => [Some(path), None],
         }
+    }
+
+    /// The change as a watcher of `watched` sees it, if at all.
+    fn seen_from(mut self, watched: &str) -> Option<Self> {
+        if watched == "/" {
+            return Some(self);
+        }
+        let mut paths = self.paths().into_iter().flatten();
+        // What happens to a whole directory above the watched path happens to that path too.
+        let touches = |path| is_within(path, watched) || is_within(watched, path);
+        let is_seen = match &mut self {
+            Change::Rename { from, to } | Change::Exchange { from, to } => {
+                for end in [from, to] {
+                    end.take_if(|it| volume_of(it) != volume_of(watched));
+                }
+                paths.any(touches)
+            }
+            Change::Import { .. } | Change::DeleteAll { .. } | Change::Undelete { .. } => {
+                paths.any(touches)
+            }
+            Change::Txn { steps, .. } => {
+                let all = std::mem::take(steps).into_iter();
+                steps.extend(
+                    all.filter_map(|(step, written)| Some((step.seen_from(watched)?, written))),
+                );
+                !steps.is_empty()
+            }
+            _ => paths.any(|path| is_within(path, watched)),
+        };
+        is_seen.then_some(self)
     }
 }
 

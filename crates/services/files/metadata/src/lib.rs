@@ -8,6 +8,7 @@ mod access;
 pub mod api;
 mod batch;
 mod change;
+mod hidden;
 mod layout;
 mod namespace;
 mod path;
@@ -17,6 +18,6 @@ mod tree;
 
 pub use access::{permits, stays_within};
 pub use batch::{ImportBatch, ImportItem, NewEntry};
-pub use change::{Change, Written, decode_change, scope_of};
+pub use change::{Change, Written, decode_change, paths_of_change, scope_of};
 pub use namespace::{Namespace, check_invariants};
 pub use path::Path;

@@ -24,6 +24,7 @@ mod live;
 mod manual;
 mod moves;
 mod observe;
+mod reaping;
 mod report;
 mod requests;
 mod run;

@@ -124,6 +124,7 @@ impl Planner {
         let mut shards = Shards::of(&view);
         self.moving.values().for_each(|running| running.expect_the_rest(&mut shards));
 
+        crate::reaping::start_reapers(env, &view.homes).await;
         let has_job = |path: &str| self.moving.contains_key(path);
         self.scanner.add_volumes(env, &mut view, &limits, has_job).await;
         let facts = Facts { view: &view, history: &self.history, limits: &limits, now: env.now() };

@@ -1,14 +1,14 @@
 //! Random operations that are chosen by looking at the tree.
 
-use gridlog_metadata::api::{Answer, Kind, Op, Outcome, Quota, volume_of};
+use gridlog_metadata::api::{Answer, Error, Kind, Op, Outcome, Quota, volume_of};
 use gridlog_metadata::{ImportBatch, NewEntry};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 
-use super::Generator;
+use super::{Compounder, Generator, INGREDIENTS};
 use crate::history::OwnedOp;
-use crate::model::Namespace as Model;
+use crate::model::{Circumstances, Namespace as Model};
 
 /// The generator's names, and more. One is a prefix of another, and `a.` sorts before `a/`.
 const NAMES: [&str; 8] = ["a", "a.", "b", "c", "long-name-1", "long-name-2", "z", "é"];
@@ -24,6 +24,7 @@ pub struct Informed {
     /// A `quota_set`, and a rename that just fills or just exceeds that quota.
     planned: Option<(OwnedOp, OwnedOp)>,
     due: Option<OwnedOp>,
+    compounder: Option<Compounder>,
 }
 
 pub(super) fn pick<'a>(
@@ -47,10 +48,42 @@ impl Informed {
             sets_quotas,
             planned: None,
             due: None,
+            compounder: None,
+        }
+    }
+
+    /// Makes it send compound writes too.
+    pub fn with_compounds(mut self) -> Informed {
+        Informed {
+            compounder: Some(Compounder::new(self.rng.random(), &[0, 1, 1, 2, 2, 600])),
+            ..self
         }
     }
 
     pub fn next(&mut self, model: &Model) -> OwnedOp {
+        if !self.compounder.as_mut().is_some_and(Compounder::is_due) {
+            return self.next_single(model);
+        }
+        let ops = [(); INGREDIENTS].map(|()| {
+            let op = self.next_single(model);
+            // An exchange needs a target that exists.
+            match (op.get().general(), pick(model, None, &mut self.rng)) {
+                (Op::Move { from, guard, to_guard, .. }, Some(to)) if self.rng.random() => {
+                    Op::Exchange { from, to, guard, to_guard }.into()
+                }
+                _ => op,
+            }
+        });
+        let at = Circumstances { number: 0, log_ms: 0, wall_ms: 0, has_free_memory: true };
+        // Those that are too much for a quota are wanted too.
+        let works = |op: Op<'_>| match model.clone().execute(op, at) {
+            Ok(Answer::Txn(Err(step))) => step.error == Error::QuotaExceeded,
+            outcome => outcome.is_ok(),
+        };
+        self.compounder.as_mut().expect("it is due").combine(&ops, works)
+    }
+
+    fn next_single(&mut self, model: &Model) -> OwnedOp {
         if let Some(rename) = self.due.take() {
             return rename;
         }

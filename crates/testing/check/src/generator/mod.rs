@@ -1,5 +1,6 @@
 //! Random operations over so few names that they collide all the time.
 
+mod compounder;
 mod embellisher;
 mod informed;
 mod shuffler;
@@ -9,6 +10,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
+use self::compounder::{Compounder, INGREDIENTS};
 use self::embellisher::Embellisher;
 pub use self::informed::Informed;
 pub use self::shuffler::Shuffler;
@@ -30,6 +32,7 @@ pub struct Generator {
     /// Paths and their tokens.
     leases: Vec<(String, u64)>,
     embellisher: Embellisher,
+    compounder: Option<Compounder>,
 }
 
 impl Generator {
@@ -41,6 +44,15 @@ impl Generator {
             files: Vec::new(),
             leases: Vec::new(),
             embellisher: Embellisher::new(seed),
+            compounder: None,
+        }
+    }
+
+    /// Makes it send compound writes too. No trash expires in them, since a client cannot see log time.
+    pub fn with_compounds(mut self) -> Generator {
+        Generator {
+            compounder: Some(Compounder::new(self.rng.random(), &[0, 86_400, 86_400])),
+            ..self
         }
     }
 
@@ -50,6 +62,14 @@ impl Generator {
     }
 
     pub fn next_op(&mut self) -> OwnedOp {
+        if !self.compounder.as_mut().is_some_and(Compounder::is_due) {
+            return self.next_single_op();
+        }
+        let ops = [(); INGREDIENTS / 2].map(|()| self.next_single_op());
+        self.compounder.as_mut().expect("it is due").combine(&ops, |_| true)
+    }
+
+    fn next_single_op(&mut self) -> OwnedOp {
         let op = self.next_short_op();
         self.embellisher.embellish(op.get())
     }
@@ -70,8 +90,9 @@ impl Generator {
     pub fn learn(&mut self, op: Op<'_>, outcome: &Outcome) {
         let path = op.path().to_owned();
         self.embellisher.learn(op, outcome);
+        self.compounder.iter_mut().for_each(|it| it.learn(op, outcome));
         match (op.general(), outcome) {
-            (Op::Make { kind: Kind::Directory, .. }, Ok(_)) => {
+            (Op::Make { kind: Kind::Directory, .. } | Op::MakeAll { .. }, Ok(_)) => {
                 remember(&mut self.directories, path)
             }
             (Op::Make { .. }, Ok(_)) => remember(&mut self.files, path),
@@ -83,6 +104,9 @@ impl Generator {
             (Op::Remove { .. }, Ok(_)) => {
                 self.files.retain(|known| *known != path);
                 self.directories.retain(|known| *known != path);
+            }
+            (_, Ok(Answer::Txn(Ok(answers)))) => {
+                op.steps().zip(answers).for_each(|(step, &it)| self.learn(step, &Ok(it.into())));
             }
             (_, Ok(Answer::Leased { token })) => remember(&mut self.leases, (path, *token)),
             (_, Ok(Answer::Page { entries, .. })) if path != "/" => {

@@ -45,7 +45,9 @@ enum Written<'a> {
 impl Serialize for OwnedOp {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match self.get() {
-            Op::Make { .. } | Op::Update { .. } => Written::Encoded(self.bytes().into()),
+            Op::Make { .. } | Op::Update { .. } | Op::MakeAll { .. } | Op::Txn { .. } => {
+                Written::Encoded(self.bytes().into())
+            }
             op => Written::Readable(op),
         }
         .serialize(serializer)
@@ -93,6 +95,12 @@ pub fn verb_of(op: Op<'_>) -> &'static str {
         Op::Split { .. } => "split",
         Op::Transfer { .. } => "transfer",
         Op::Merge { .. } => "merge",
+        Op::Txn { .. } => "txn",
+        Op::Exchange { .. } => "exchange",
+        Op::RemoveAll { .. } => "delete_all",
+        Op::MakeAll { .. } => "mkdir_all",
+        Op::TrashSet { .. } => "trash_set",
+        Op::Undelete { .. } => "undelete",
         _ => "read",
     }
 }

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
-use gridlog_metadata::api::{Answer, Attributes, LeaseAction, Op, Outcome};
+use gridlog_metadata::api::{
+    Answer, Attributes, LeaseAction, MAX_PATH_BYTES, Op, Outcome, StepAnswer,
+};
 
 use super::Violation;
 use crate::history::{OwnedOp, Record, Reply};
@@ -33,7 +35,7 @@ pub fn merge(records: &[&Record]) -> Result<Vec<Command>, Violation> {
     let unclaimed = unclaimed(records);
     let mut commands = Vec::new();
     let mut named = BTreeMap::new();
-    for (record, unseen) in records.iter().zip(FIRST_UNSEEN..) {
+    for (record, unseen) in records.iter().zip((FIRST_UNSEEN..).step_by(MAX_PATH_BYTES)) {
         let (outcome, returned_us) = match &record.reply {
             Reply::Answered(outcome) => (Some(within_group(record, outcome)), record.returned_us),
             Reply::Unknown(_) if !record.op.get().is_read() => (None, u64::MAX),
@@ -95,6 +97,21 @@ fn unclaimed(records: &[&Record]) -> Arc<[u64]> {
             (_, Ok(Answer::Stat(attributes) | Answer::FullStat(attributes, _))) => {
                 seen.extend(numbers(&attributes))
             }
+            (op, Ok(answer @ (Answer::Txn(_) | Answer::MadeAll { .. }))) => {
+                claimed
+                    .extend(given_by_compound(op, &answer).into_iter().map(|(_, number)| number));
+                match answer {
+                    Answer::MadeAll { id, version, .. } => seen.extend([Some(id), Some(version)]),
+                    Answer::Txn(steps) => {
+                        seen.extend(steps.into_iter().flatten().map(|it| match it {
+                            StepAnswer::Changed { version } => Some(version),
+                            _ => None,
+                        }))
+                    }
+                    _ => {}
+                }
+            }
+            (_, Ok(Answer::Trash(page))) => seen.extend(page.entries.iter().map(|it| Some(it.id))),
             (_, Ok(Answer::Page { entries, .. })) => {
                 seen.extend(entries.iter().flat_map(|entry| numbers(&entry.attributes)));
             }
@@ -105,6 +122,30 @@ fn unclaimed(records: &[&Record]) -> Arc<[u64]> {
         }
     }
     seen.into_iter().flatten().filter(|number| !claimed.contains(number)).collect()
+}
+
+/// The new identifiers and versions in a compound write's answer, each after its distance from the
+/// command's position.
+pub fn given_by_compound(op: Op<'_>, answer: &Answer) -> Vec<(u64, u64)> {
+    match *answer {
+        Answer::MadeAll { id, created, .. } => {
+            (0..created.into()).rev().zip((0..=id).rev()).collect()
+        }
+        Answer::Txn(Ok(ref answers)) => {
+            let given = |(index, (step, answer)): (u64, (Op<'_>, &StepAnswer))| match (
+                step.general(),
+                *answer,
+            ) {
+                (_, StepAnswer::Made { id: number })
+                | (Op::Update { .. }, StepAnswer::Changed { version: number }) => {
+                    Some((index, number))
+                }
+                _ => None,
+            };
+            (0..).zip(op.steps().zip(answers)).filter_map(given).collect()
+        }
+        _ => Vec::new(),
+    }
 }
 
 impl fmt::Display for Command {

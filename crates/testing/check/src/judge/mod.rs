@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
-use gridlog_metadata::api::Answer;
+use gridlog_metadata::api::{Answer, Op};
 use gridlog_protocol::{ClientId, Seq};
 use porcupine_rs::{CheckResult, LinearizationInfo, Operation};
 use serde::Serialize;
@@ -56,11 +56,18 @@ pub fn judge(records: &[Record]) -> Result<Summary, Violation> {
     for (group, records) in &groups {
         let commands = commands::merge(records)?;
         for command in &commands {
+            let answers = command.outcome.iter().flatten();
+            let mut given =
+                answers.flat_map(|it| commands::given_by_compound(command.op.get(), it));
+            if let Some((_, id)) = given.find(|&(_, id)| !ids.insert(id)) {
+                return Err(Violation::DuplicateId(id));
+            }
             // A rename answers with a version that its entry had already.
             if let Some(Ok(
                 Answer::Created { id } | Answer::Made { id } | Answer::Changed { version: id },
             )) = command.outcome
                 && command.op.get().destination().is_none()
+                && !matches!(command.op.get(), Op::Undelete { .. })
                 && !ids.insert(id)
             {
                 return Err(Violation::DuplicateId(id));

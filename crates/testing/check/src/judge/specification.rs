@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use gridlog_metadata::api::{Answer, Attributes, LeaseAction, Op, Outcome};
 
-use super::commands::{Command, FIRST_UNSEEN};
+use super::commands::{Command, FIRST_UNSEEN, given_by_compound};
 use crate::model::{Circumstances, Namespace};
 
 #[derive(Clone)]
@@ -47,7 +47,14 @@ impl World {
         // Each is a set of `tokens`, as bits. No set comes before one that it contains.
         let subsets = 0..1u64 << tokens.len();
         let Some(outcome) = &command.outcome else {
-            let numbers = || command.unclaimed.iter().copied().chain([command.unseen]);
+            // Any step of a compound write may have been given a number that was seen.
+            let steps = match command.op.get() {
+                Op::Txn { count, .. } => count,
+                op => op.width(),
+            };
+            let firsts =
+                |&seen: &u64| (0..steps).filter_map(move |step| seen.checked_sub(step.into()));
+            let numbers = || command.unclaimed.iter().flat_map(firsts).chain([command.unseen]);
             let starts = subsets.map(|subset| self.with_leases_ended(&tokens, subset));
             let runs =
                 starts.flat_map(|start| numbers().map(move |n| start.clone().run(command, n)));
@@ -60,7 +67,11 @@ impl World {
                 | Answer::Leased { token: number },
             ) => number,
             Ok(Answer::Changed { version }) => version,
-            _ => command.unseen,
+            Ok(ref answer) => {
+                let given = given_by_compound(command.op.get(), answer).pop();
+                given.map_or(command.unseen, |(distance, number)| number.saturating_sub(distance))
+            }
+            Err(_) => command.unseen,
         };
         // Every minimal set of ended leases that explains the answer is kept. A larger set adds
         // nothing, because its other leases can still end later.
@@ -89,10 +100,12 @@ impl World {
     fn run(mut self, command: &Command, number: u64) -> Option<(World, Outcome)> {
         let op = command.op.get();
         let at = Circumstances { number, log_ms: 0, wall_ms: 0, has_free_memory: true };
-        let before = self.namespace.stat(op.path(), 0).map_or(0, |entry| entry.version);
+        let lowers_version = op.steps().zip(number..).any(|(step, number)| {
+            let before = self.namespace.stat(step.path(), 0).map_or(0, |entry| entry.version);
+            matches!(step.general(), Op::Update { .. }) && before < FIRST_UNSEEN && number <= before
+        });
         let outcome = self.namespace.execute(op, at);
-        let sets_version = outcome.is_ok() && matches!(op.general(), Op::Update { .. });
-        if sets_version && before < FIRST_UNSEEN && number <= before {
+        if lowers_version && !matches!(outcome, Err(_) | Ok(Answer::Txn(Err(_)))) {
             return None;
         }
         if let Ok(Answer::Leased { token }) = outcome {
@@ -127,6 +140,7 @@ fn timeless(mut outcome: Outcome) -> Outcome {
         Ok(Answer::Page { entries, .. }) => {
             entries.iter_mut().for_each(|e| blank(&mut e.attributes))
         }
+        Ok(Answer::Trash(page)) => page.entries.iter_mut().for_each(|it| it.deleted_ms = 0),
         Ok(Answer::FullPage { entries, .. }) => {
             entries.iter_mut().for_each(|e| blank(&mut e.attributes))
         }

@@ -62,7 +62,7 @@ impl Group {
         let name: Arc<str> = format!("{team}-{seed:x}-").into();
         Group {
             seed,
-            generator: Generator::new(&name, seed),
+            generator: Generator::new(&name, seed).with_compounds(),
             name,
             directories: Model::default(),
             ops: 0,
@@ -80,6 +80,10 @@ impl Group {
                 Op::Rename { from, to, replace, token: None, to_token: None }
             }
             (Op::Remove { path, .. }, Ok(_)) => Op::Delete { path, if_version: None, token: None },
+            (Op::MakeAll { .. }, Ok(_)) => op,
+            (Op::RemoveAll { path, .. }, Ok(_)) => {
+                Op::RemoveAll { path, guard: Default::default(), is_permanent: true }
+            }
             _ => return,
         };
         let at = Circumstances { number: 0, log_ms: 0, wall_ms: 0, has_free_memory: true };

@@ -3,6 +3,7 @@
 //! It is one map from whole paths to entries. A write runs on a copy, and use is counted afresh
 //! each time. It shares only the types of operations and answers with the real one.
 
+mod compound;
 mod paths;
 mod writes;
 
@@ -40,6 +41,8 @@ impl Circumstances {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Namespace {
     nodes: BTreeMap<String, Node>,
+    /// By the name of the volume, for those that keep one.
+    trashes: BTreeMap<String, compound::Trash>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -72,21 +75,24 @@ impl Default for Namespace {
     fn default() -> Namespace {
         let mode = DEFAULT_DIRECTORY_MODE;
         let root = Node { is_directory: true, mode, version: 1, ..Node::default() };
-        Namespace { nodes: [("/".into(), root)].into() }
+        Namespace { nodes: [("/".into(), root)].into(), trashes: BTreeMap::new() }
     }
 }
 
 impl Namespace {
-    /// Runs any operation but an import, which it calls invalid.
+    /// Runs any operation but an import, which it calls invalid. It does not know which compound
+    /// writes need free memory.
     pub fn execute(&mut self, op: Op<'_>, at: Circumstances) -> Outcome {
         match op {
             _ if op.is_read() => self.read(op, at.log_ms),
             _ if !paths::is_well_formed(op) => Err(Error::Invalid),
+            Op::Check { .. } => Err(Error::Invalid),
+            Op::Txn { .. } => Ok(Answer::Txn(self.txn(op, at))),
             _ => {
                 let mut next = self.clone();
                 let answer = next.write(op, at)?;
                 let target = op.destination().unwrap_or(op.path());
-                self.check_quotas(&next, target)?;
+                paths::paths_of(op).try_for_each(|path| self.check_quotas(&next, path))?;
                 let brings_directory = paths::volume(op.path()) != paths::volume(target)
                     && next.nodes[target].is_directory;
                 let grows = || self.space(target) < next.space(target);
@@ -116,6 +122,7 @@ impl Namespace {
                 let (entries, more) = self.list(path, after, limit, log_ms, places_in_full_page)?;
                 Ok(Answer::FullPage { entries, more })
             }
+            Op::TrashList { path, after, limit } => self.list_trash(path, after, limit, log_ms),
             Op::QuotaGet { path } if path != "/" => {
                 self.directory(path).map(|_| Answer::Quota(self.quota(path)))
             }
@@ -138,7 +145,7 @@ impl Namespace {
             Op::List { path: listed, .. } | Op::ListFull { path: listed, .. } => {
                 parent(path) == Some(listed)
             }
-            _ => path == op.path() || Some(path) == op.destination(),
+            _ => op.steps().flat_map(paths::paths_of).any(|it| it == path),
         };
         let seen = self.nodes.iter().filter(|(path, _)| is_seen(path));
         seen.filter_map(|(_, node)| Some(node.lease?.token)).collect()
@@ -193,7 +200,7 @@ impl Namespace {
     fn check_quotas(&self, next: &Namespace, target: &str) -> Result<(), Error> {
         let breaks =
             |old, new, limit: Option<u64>| new > old && limit.is_some_and(|most| new > most);
-        for directory in ancestors(target).filter(|&directory| directory != "/") {
+        for directory in ancestors(target).filter(|&it| it != "/" && self.nodes.contains_key(it)) {
             let (old, new) = (self.quota(directory), next.quota(directory));
             let hidden_limit = is_volume(directory).then_some(MAX_NUMBER);
             if breaks(old.used_names, new.used_names, new.names)

@@ -1,8 +1,8 @@
 //! What makes an operation well formed, and how paths relate.
 
 use gridlog_metadata::api::{
-    Fields, Guard, Kind, LeaseAction, MAX_DATA_BYTES, MAX_NAME_BYTES, MAX_NUMBER, MAX_PATH_BYTES,
-    MAX_XATTR_BYTES, MAX_XATTRS, Op,
+    Fields, Guard, Kind, LeaseAction, MAX_DATA_BYTES, MAX_KEEP_S, MAX_NAME_BYTES, MAX_NUMBER,
+    MAX_PATH_BYTES, MAX_TXN_BYTES, MAX_TXN_STEPS, MAX_XATTR_BYTES, MAX_XATTRS, Op,
 };
 
 pub fn is_well_formed(op: Op<'_>) -> bool {
@@ -27,8 +27,24 @@ pub fn is_well_formed(op: Op<'_>) -> bool {
                     && (kind != Kind::Symlink || is_target)
             }
             Op::Update { fields, guard, .. } => fields_fit(fields) && guard_fits(guard),
-            Op::Remove { guard, .. } => guard_fits(guard),
-            Op::Move { to, guard, to_guard, .. } => {
+            Op::Remove { guard, .. } | Op::RemoveAll { guard, .. } => guard_fits(guard),
+            Op::MakeAll { path, fields } => {
+                is_well_formed(Op::Make { path, kind: Kind::Directory, fields })
+            }
+            Op::Check { guard, is_absent, .. } => {
+                guard_fits(guard) && (!is_absent || guard == Guard::default())
+            }
+            Op::Txn { path, count, steps } => {
+                is_volume(path)
+                    && (1..=MAX_TXN_STEPS).contains(&count)
+                    && steps.len() <= MAX_TXN_BYTES
+            }
+            Op::TrashSet { path, keep_s } => is_volume(path) && keep_s <= MAX_KEEP_S,
+            Op::TrashList { path, after, limit } => {
+                is_volume(path) && limit != Some(0) && fit(&[after])
+            }
+            Op::Undelete { id, .. } => id <= MAX_NUMBER,
+            Op::Move { to, guard, to_guard, .. } | Op::Exchange { to, guard, to_guard, .. } => {
                 is_path(to) && guard_fits(guard) && guard_fits(to_guard)
             }
             Op::Lease { if_id, action, .. } => match action {
@@ -45,6 +61,10 @@ pub fn is_well_formed(op: Op<'_>) -> bool {
             // The model has no imports, and knows nothing of where entries live.
             _ => false,
         }
+}
+
+pub fn paths_of(op: Op<'_>) -> impl Iterator<Item = &str> {
+    [op.path()].into_iter().chain(op.destination())
 }
 
 /// Whether one entry may have extended attributes of these sizes.

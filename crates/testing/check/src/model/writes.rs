@@ -15,7 +15,21 @@ impl Namespace {
             | Op::Remove { path: "/", .. }
             | Op::Limit { path: "/", .. }
             | Op::Move { from: "/", .. }
-            | Op::Move { to: "/", .. } => Err(Error::Invalid),
+            | Op::Move { to: "/", .. }
+            | Op::Exchange { from: "/", .. }
+            | Op::Exchange { to: "/", .. }
+            | Op::RemoveAll { path: "/", .. }
+            | Op::Undelete { to: "/", .. } => Err(Error::Invalid),
+            Op::Check { path, guard, is_absent } => self.check(path, guard, is_absent, at),
+            Op::Exchange { from, to, guard, to_guard } => {
+                self.exchange([from, to], [guard, to_guard], at)
+            }
+            Op::RemoveAll { path, guard, is_permanent } => {
+                self.remove_all(path, guard, is_permanent, at)
+            }
+            Op::MakeAll { path, fields } => self.make_all(path, fields, at),
+            Op::TrashSet { path, keep_s } => self.set_trash(path, keep_s, at),
+            Op::Undelete { to, id } => self.undelete(to, id, at),
             Op::Make { path, kind, fields } => {
                 let id = self.make(path, kind, fields, at).map(|()| at.number)?;
                 Ok(if let Op::Make { .. } = op {
@@ -41,7 +55,7 @@ impl Namespace {
                 refuse_if(self.below(path).next().is_some(), Error::NotEmpty)?;
                 check_identity(Some(node), guard)?;
                 node.check_token(guard.token, at)?;
-                self.nodes.remove(path);
+                self.discard(path, at);
                 Ok(Answer::Done)
             }
             Op::Move { from, to, replace, guard, to_guard } => {
@@ -116,11 +130,9 @@ impl Namespace {
         source.check_token(guard.token, at)?;
         target.unwrap_or(&Node::default()).check_token(to_guard.token, at)?;
 
-        let moves = |path: &String, _: &mut Node| path == from || is_below(path, from);
-        let moved: Vec<_> = self.nodes.extract_if(.., moves).collect();
-        for (path, node) in moved {
-            self.nodes.insert(format!("{to}{}", &path[from.len()..]), node);
-        }
+        self.discard(to, at);
+        let moved = self.detach(from);
+        self.attach(to, moved);
         Ok(())
     }
 
@@ -173,18 +185,18 @@ impl Node {
         Ok(self.lease.map_or(Answer::Done, |lease| Answer::Leased { token: lease.token }))
     }
 
-    fn check_token(&self, given: Option<u64>, at: Circumstances) -> Result<(), Error> {
+    pub(super) fn check_token(&self, given: Option<u64>, at: Circumstances) -> Result<(), Error> {
         let live = self.live_lease(at.log_ms).map(|lease| lease.token);
         refuse_if(given != live, if given.is_none() { Error::LeaseHeld } else { Error::LeaseLost })
     }
 }
 
-fn check_identity(node: Option<&Node>, guard: Guard) -> Result<(), Error> {
+pub(super) fn check_identity(node: Option<&Node>, guard: Guard) -> Result<(), Error> {
     let has_id = guard.if_id.is_none_or(|id| node.is_some_and(|node| node.id == id));
     let has_version = guard.if_version.is_none_or(|it| node.is_some_and(|node| node.version == it));
     refuse_if(!has_id || !has_version, Error::VersionMismatch)
 }
 
-fn refuse_if(condition: bool, error: Error) -> Result<(), Error> {
+pub(super) fn refuse_if(condition: bool, error: Error) -> Result<(), Error> {
     if condition { Err(error) } else { Ok(()) }
 }

@@ -84,6 +84,36 @@ const MUST_REACH: &[&str] = &[
     "transaction transfer Ok",
 ];
 
+/// The same for the runs that have compound writes.
+const COMPOUNDS_MUST_REACH: &[&str] = &[
+    "redirect keeps_trash",
+    "local txn Ok",
+    "local exchange Ok",
+    "local delete_all Ok",
+    "local mkdir_all Ok",
+    "local trash_set Ok",
+    "local undelete Ok",
+    "transaction txn Ok",
+    "transaction exchange Ok",
+    "transaction delete_all Ok",
+    "transaction mkdir_all Ok",
+    "transaction trash_set Ok",
+    "transaction undelete Ok",
+    "transaction txn NeedsSplit",
+    "transaction exchange NeedsSplit",
+    "transaction delete_all NeedsSplit",
+    "transaction undelete NeedsSplit",
+    "transaction txn NeedsHolders",
+    "transaction exchange NeedsHolders",
+    "transaction delete_all NeedsHolders",
+    "transaction undelete NeedsHolders",
+    "transaction txn QuotaExceeded",
+    "transaction exchange QuotaExceeded",
+    "transaction mkdir_all QuotaExceeded",
+    "transaction undelete QuotaExceeded",
+    "transaction txn Busy",
+];
+
 static SEEDS: LazyLock<Range<u64>> = LazyLock::new(|| {
     let Ok(seeds) = std::env::var("SEEDS") else { return USUAL_SEEDS };
     let (first, end) = seeds.split_once("..").expect("SEEDS is a range, such as 0..1000");
@@ -94,8 +124,9 @@ fn is_tracing() -> bool {
     SEEDS.end - SEEDS.start == 1
 }
 
-fn run(seed: u64) -> impl IntoIterator<Item = String> {
-    let conditions = Conditions::random(&mut SmallRng::seed_from_u64(seed));
+fn run(seed: u64, has_compounds: bool) -> impl IntoIterator<Item = String> {
+    let conditions =
+        Conditions { has_compounds, ..Conditions::random(&mut SmallRng::seed_from_u64(seed)) };
     if is_tracing() {
         println!("{conditions:?}");
     }
@@ -106,13 +137,22 @@ fn run(seed: u64) -> impl IntoIterator<Item = String> {
 
 #[test]
 fn concurrent_clients_of_a_splitting_tree_get_the_answers_of_an_unsplit_one() {
+    run_seeds(false, MUST_REACH);
+}
+
+#[test]
+fn compound_writes_in_a_splitting_tree_get_the_answers_of_an_unsplit_one() {
+    run_seeds(true, COMPOUNDS_MUST_REACH);
+}
+
+fn run_seeds(has_compounds: bool, must_reach: &[&str]) {
     let threads = std::env::var("THREADS").map_or(USUAL_THREADS, |it| it.parse().unwrap());
     let (seeds, failed) = (Mutex::new(SEEDS.clone()), Mutex::new(Vec::new()));
     let reached = Mutex::new(BTreeMap::<String, u64>::new());
     let next_seed = || seeds.lock().unwrap().next();
     let work = || {
         while let Some(seed) = next_seed() {
-            match catch_unwind(|| run(seed)) {
+            match catch_unwind(|| run(seed, has_compounds)) {
                 Ok(paths) => {
                     let mut reached = reached.lock().unwrap();
                     paths.into_iter().for_each(|path| *reached.entry(path).or_default() += 1);
@@ -130,6 +170,6 @@ fn concurrent_clients_of_a_splitting_tree_get_the_answers_of_an_unsplit_one() {
     let reached = reached.into_inner().unwrap();
     reached.iter().for_each(|(path, runs)| println!("{runs:>7} runs reached {path}"));
     assert_eq!(failed.into_inner().unwrap(), [0; 0], "these seeds failed");
-    let missed: Vec<_> = MUST_REACH.iter().filter(|&&path| !reached.contains_key(path)).collect();
+    let missed: Vec<_> = must_reach.iter().filter(|&&path| !reached.contains_key(path)).collect();
     assert!(is_tracing() || missed.is_empty(), "no run reached {missed:?}");
 }

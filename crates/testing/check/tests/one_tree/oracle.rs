@@ -10,7 +10,7 @@ use gridlog_check::history::{OwnedOp, import_entries, verb_of};
 use gridlog_check::model::{Circumstances, Namespace as Model};
 use gridlog_client::Failure;
 use gridlog_metadata::api::{
-    Answer, Error, Imported, Op, Outcome, Reply, decode_command, decode_reply, volume_of,
+    Answer, Error, Imported, Op, Outcome, Reply, StepError, decode_command, decode_reply, volume_of,
 };
 use gridlog_protocol::{Moment, Position};
 
@@ -124,6 +124,7 @@ impl Oracle {
             Reply::Ok(Answer::Imported(Imported { created: 1.., stopped: Some(why), .. })) => {
                 format!("stopped by {why:?}")
             }
+            Reply::Ok(Answer::Txn(Err(step))) => format!("{:?}", step.error),
             Reply::Ok(_) => "Ok".into(),
             Reply::PartlyImported(..) | Reply::Unfinished { .. } => panic!("{op:?} ran in part"),
             Reply::PagePart(_) | Reply::FullPagePart(_) | Reply::PageCounts(_) => unreachable!(),
@@ -158,13 +159,17 @@ impl Oracle {
 
     /// Runs a write on the model, where it must have the real one's outcome.
     fn run(&mut self, id: OperationId, op: Op<'_>, at: Circumstances, real: &Outcome) {
+        let error = match *real {
+            Err(error) | Ok(Answer::Txn(Err(StepError { error, .. }))) => Some(error),
+            Ok(_) => None,
+        };
         // Which writes need memory depends on the layout, so only the lack of an effect is judged.
-        if *real == Err(Error::NoSpace) && IS_SHORT_OF_MEMORY.get() {
+        if error == Some(Error::NoSpace) && IS_SHORT_OF_MEMORY.get() {
             return;
         }
         let mut next = self.model().clone();
         let expected = next.execute(op, at);
-        if *real == Err(Error::QuotaExceeded) && expected != *real {
+        if error == Some(Error::QuotaExceeded) && expected != *real {
             self.reach("a refusal for quota that was right earlier");
             return self.assert_was_right(id, op, real, self.operations[id as usize].began);
         }

@@ -36,6 +36,7 @@ pub struct Conditions {
     pub faults: Faults,
     pub limits: Limits,
     pub sets_quotas: bool,
+    pub has_compounds: bool,
     pub is_short_of_memory: bool,
     /// The chance, in each slot, of each of a restart, a restore, a new epoch and a long stall.
     pub upsets: f64,
@@ -80,6 +81,7 @@ impl Conditions {
                 ..Limits::default()
             },
             sets_quotas: rng.random_bool(0.8),
+            has_compounds: false,
             is_short_of_memory: rng.random_bool(0.15),
             upsets: one_of(rng, &[0.0, 0.001, 0.005]),
         };
@@ -109,9 +111,10 @@ impl World {
         let shared_session = open_session(&mut log);
         log.faults = conditions.faults;
         IS_SHORT_OF_MEMORY.set(conditions.is_short_of_memory);
+        let workload = Informed::new("g", rng.random(), conditions.sets_quotas);
         World {
             oracle: Oracle::new(),
-            workload: Informed::new("g", rng.random(), conditions.sets_quotas),
+            workload: if conditions.has_compounds { workload.with_compounds() } else { workload },
             shuffler: Shuffler::new(rng.random(), conditions.limits.most_split_directories),
             conditions,
             log,
@@ -260,7 +263,11 @@ impl World {
     fn on_finished(&mut self, finished: Finished) {
         let (id, op): (_, OwnedOp) = (finished.id, self.oracle.op(finished.id).clone());
         if let Err(failure) = finished.outcome {
-            let may_find_table_full = op.get().destination().is_some()
+            let moves = |op: Op| {
+                op.destination().is_some()
+                    || matches!(op, Op::RemoveAll { .. } | Op::Undelete { .. })
+            };
+            let may_find_table_full = op.get().steps().any(moves)
                 && self.conditions.limits.most_split_directories < MAX_SPLIT_DIRECTORIES
                 && matches!(failure, Failure::Overloaded | Failure::Unknown)
                 && !finished.is_late;

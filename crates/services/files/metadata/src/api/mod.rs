@@ -5,6 +5,8 @@ mod details;
 mod general;
 mod layout;
 mod reply;
+mod trash;
+mod txn;
 
 use gridlog_machine::codec::{self, Malformed};
 use gridlog_machine::{PartitionId, Route};
@@ -15,6 +17,9 @@ pub use self::details::*;
 pub use self::general::*;
 pub use self::layout::*;
 pub use self::reply::*;
+pub use self::trash::*;
+pub use self::txn::*;
+use crate::hidden::home_of_trash;
 use crate::search::first_slash;
 
 pub const MAX_NAME_BYTES: usize = 255;
@@ -209,6 +214,38 @@ pub enum Op<'a> {
     ListFull { path: &'a str, after: Option<&'a str>, limit: Option<u32> },
     /// The [`Op::ListPart`] for an [`Op::ListFull`].
     ListFullPart { path: &'a str, after: Option<&'a str>, limit: Option<u32>, wanted: Wanted<'a> },
+    /// Carries out `count` writes and checks in the volume at `path`, all at one position or none. Each
+    /// is judged against the state before them all. Made by a [`Txn`]. Answers [`Answer::Txn`].
+    Txn {
+        path: &'a str,
+        count: u32,
+        #[serde(with = "serde_bytes")]
+        steps: &'a [u8],
+    },
+    /// A step of a transaction that changes nothing. The entry must exist and match the guard, or with
+    /// `is_absent` must not exist. A lease matters only if the guard has a token.
+    Check { path: &'a str, guard: Guard, is_absent: bool },
+    /// Swaps two entries of any kinds. Answers as [`Op::Move`] does.
+    Exchange { from: &'a str, to: &'a str, guard: Guard, to_guard: Guard },
+    /// Deletes an entry with all that is below it. `is_permanent` keeps it out of the volume's trash.
+    RemoveAll { path: &'a str, guard: Guard, is_permanent: bool },
+    /// Makes a directory, and those above it that are missing. Only the last gets the fields, and it
+    /// may exist already. Answers [`Answer::MadeAll`].
+    MakeAll {
+        path: &'a str,
+        #[serde(borrow)]
+        fields: Fields<'a>,
+    },
+    /// Sets how long the volume at `path` keeps what is deleted or replaced. 0 empties its trash.
+    TrashSet { path: &'a str, keep_s: u64 },
+    /// Lists the trash of the volume at `path`, from the ID after `after`. Answers [`Answer::Trash`].
+    TrashList { path: &'a str, after: Option<u64>, limit: Option<u32> },
+    /// Brings an entry back from the trash of the volume of `to`. Answers as [`Op::Move`] does.
+    Undelete { to: &'a str, id: u64 },
+    /// Asks any partition whether it needs an [`Op::Reap`]. Answers [`Answer::Done`] if so.
+    NeedsReaping,
+    /// A transaction of any one partition, which then frees what has expired in its trash.
+    Reap,
 }
 
 /// Checks a path's encoding several times faster than the standard library does.
@@ -266,6 +303,15 @@ pub enum Answer {
     Made {
         id: u64,
     },
+    /// A transaction that has been refused at one of its steps gives this too.
+    Txn(TxnOutcome),
+    /// `created` counts the new directories, which are the last of the path and have consecutive IDs.
+    MadeAll {
+        id: u64,
+        version: u64,
+        created: u32,
+    },
+    Trash(TrashPage),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -354,6 +400,8 @@ impl<'a> Op<'a> {
                 | Op::StatFull { .. }
                 | Op::ListFull { .. }
                 | Op::ListFullPart { .. }
+                | Op::TrashList { .. }
+                | Op::NeedsReaping
         )
     }
 
@@ -372,6 +420,8 @@ impl<'a> Op<'a> {
                 | Op::Sizes { .. }
                 | Op::ListPart { .. }
                 | Op::ListFullPart { .. }
+                | Op::NeedsReaping
+                | Op::Reap
         )
     }
 
@@ -380,6 +430,14 @@ impl<'a> Op<'a> {
         match *self {
             Op::Rename { from: path, .. }
             | Op::Move { from: path, .. }
+            | Op::Exchange { from: path, .. }
+            | Op::Undelete { to: path, .. }
+            | Op::Txn { path, .. }
+            | Op::Check { path, .. }
+            | Op::RemoveAll { path, .. }
+            | Op::MakeAll { path, .. }
+            | Op::TrashSet { path, .. }
+            | Op::TrashList { path, .. }
             | Op::Make { path, .. }
             | Op::Update { path, .. }
             | Op::Remove { path, .. }
@@ -410,14 +468,18 @@ impl<'a> Op<'a> {
             | Op::Sizes { path, .. }
             | Op::ListPart { path, .. }
             | Op::Survey { path, .. } => path,
-            Op::Holdings { .. } => "/",
+            Op::Holdings { .. } | Op::NeedsReaping | Op::Reap => "/",
         }
     }
 
     /// A rename's target.
     #[inline]
     pub fn destination(&self) -> Option<&'a str> {
-        if let Op::Rename { to, .. } | Op::Move { to, .. } = *self { Some(to) } else { None }
+        if let Op::Rename { to, .. } | Op::Move { to, .. } | Op::Exchange { to, .. } = *self {
+            Some(to)
+        } else {
+            None
+        }
     }
 
     /// Whether the [`ROOT_PARTITION`] must take part when the path is a volume's, since it keeps a
@@ -430,6 +492,8 @@ impl<'a> Op<'a> {
                 | Op::Update { .. }
                 | Op::SetDirectory { .. }
                 | Op::Remove { .. }
+                | Op::RemoveAll { .. }
+                | Op::MakeAll { .. }
         )
     }
 
@@ -437,6 +501,10 @@ impl<'a> Op<'a> {
     pub fn width(&self) -> u32 {
         match *self {
             Op::Import { count, .. } => count.max(1),
+            // Each step may be an exchange, which may give two versions.
+            Op::Txn { count, .. } => 2 * count.clamp(1, MAX_TXN_STEPS),
+            Op::Exchange { .. } => 2,
+            Op::MakeAll { path, .. } => path.matches('/').count().clamp(1, MAX_PATH_BYTES) as u32,
             _ => 1,
         }
     }
@@ -464,6 +532,9 @@ pub fn volume_of(path: &str) -> &str {
 pub fn partition_of(path: &str) -> PartitionId {
     match volume_of(path) {
         "" => ROOT_PARTITION,
+        name if name.starts_with('\0') => {
+            home_of_trash(name).unwrap_or(PartitionId::of(name.as_bytes()))
+        }
         volume => PartitionId::of(volume.as_bytes()),
     }
 }

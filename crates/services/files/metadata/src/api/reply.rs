@@ -34,6 +34,10 @@ pub struct Options {
     /// this, an import goes as far as one partition can take it. It is encoded after `call`, if it is set.
     #[serde(skip)]
     pub is_atomic: bool,
+    /// On a delete or a rename: it is ready to put an entry in the volume's trash. See
+    /// [`Redirect::KeepsTrash`]. It is encoded after the other fields, if it is set.
+    #[serde(skip)]
+    pub may_trash: bool,
 }
 
 /// Tells one call of a numbered import from its repeats. Each call drew one at random.
@@ -49,6 +53,7 @@ impl Default for Options {
             on_behalf_of: None,
             makes_room: false,
             is_atomic: false,
+            may_trash: false,
         }
     }
 }
@@ -61,7 +66,7 @@ impl Options {
             if self.call.is_some() || self.on_behalf_of.is_some() || self.is_atomic {
                 codec::append(&(self.call, self.on_behalf_of), command);
             }
-            if self.makes_room || self.is_atomic {
+            if self.makes_room || self.is_atomic || self.may_trash {
                 codec::append(&true, command);
             }
         }
@@ -86,6 +91,11 @@ pub fn decode_command(mut command: &[u8]) -> Result<(Op<'_>, Options), Malformed
         }
         Op::Split { .. } | Op::Transfer { .. } if !command.is_empty() => {
             options.makes_room = codec::decode(command)?;
+        }
+        Op::Delete { .. } | Op::Remove { .. } | Op::Rename { .. } | Op::Move { .. }
+            if command == [u8::from(true)] =>
+        {
+            options.may_trash = true;
         }
         _ => codec::decode::<()>(command)?,
     }
@@ -183,6 +193,9 @@ pub enum Redirect {
     TableFull,
     /// A transfer would move more than [`MAX_TRANSFER_BYTES`](super::MAX_TRANSFER_BYTES).
     TooLarge,
+    /// It would put an entry in the volume's trash. Send it with [`Options::may_trash`], as a
+    /// transaction that includes the home partition of each of its paths.
+    KeepsTrash,
 }
 
 /// The entries of one range that follow a page's `after`.

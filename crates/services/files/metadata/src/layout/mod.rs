@@ -159,6 +159,19 @@ impl Layout {
         }
     }
 
+    /// Removes a directory and all that are below it.
+    pub fn remove_tree(&mut self, top: EntryId) {
+        let below = Vec::from_iter(self.below(top).map(|directory| directory.row.id));
+        let index = self.index();
+        for id in below {
+            let removed = index.directories.remove(&id).expect("it has just been listed");
+            index.digest = index.digest.wrapping_sub(removed.row.digest());
+            index.bytes -= removed.row.size_bytes();
+        }
+        self.directory_mut(top).children.clear();
+        self.remove(top);
+    }
+
     pub fn rename(&mut self, id: EntryId, parent: EntryId, name: &str) {
         self.unlink(id);
         let SplitDirectory { row, seal, .. } = self.directory_mut(id);

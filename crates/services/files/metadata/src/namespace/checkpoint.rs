@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! checkpoint = preamble? │ the store's checkpoint
-//! preamble   = TAG │ length: u64 │ the layout, reservations, counts and history │ checksum: u64
+//! preamble   = TAG │ length: u64 │ the layout, reservations, counts and history │ disposal? │ checksum: u64
 //! ```
 //!
 //! A partition that has none of those writes no preamble. So its checkpoint is just what release 0.1 wrote.
@@ -17,6 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Namespace;
 use super::quota::{Counts, Pending};
 use super::spread::SpreadHistory;
+use super::trash::Disposal;
 use crate::layout::Row;
 use crate::store::{EntryId, Store};
 
@@ -34,19 +35,31 @@ struct Preamble {
 }
 
 pub fn write(namespace: Namespace, to: &mut dyn Write) -> io::Result<()> {
-    let Namespace { partition: _, store, layout, pending, counts, spread_history, disputed } =
-        namespace;
+    let Namespace {
+        partition: _,
+        store,
+        layout,
+        pending,
+        counts,
+        spread_history,
+        disputed,
+        disposal,
+    } = namespace;
+    let disposal = Some(disposal).filter(|it| *it != Disposal::default());
     if !layout.is_empty()
         || !pending.is_empty()
         || !spread_history.is_empty()
         || !disputed.is_empty()
+        || disposal.is_some()
     {
         let rows = layout.below(EntryId::ROOT).map(|directory| directory.row.clone()).collect();
-        let preamble = codec::encode(&Preamble { rows, pending, counts, spread_history, disputed });
+        let mut preamble =
+            codec::encode(&Preamble { rows, pending, counts, spread_history, disputed });
         // Only the rows have a digest that an audit could check.
         if codec::decode::<Preamble>(&preamble).is_err() {
             alteration::report("a namespace's reservations or history could not be loaded");
         }
+        disposal.inspect(|it| codec::append(it, &mut preamble));
         to.write_all(&[TAG])?;
         to.write_all(&(preamble.len() as u64).to_le_bytes())?;
         to.write_all(&preamble)?;
@@ -57,23 +70,26 @@ pub fn write(namespace: Namespace, to: &mut dyn Write) -> io::Result<()> {
 
 pub fn read(partition: PartitionId, from: &mut dyn BufRead) -> io::Result<Namespace> {
     let has_preamble = from.fill_buf()?.first() == Some(&TAG);
-    let Preamble { rows, pending, counts, spread_history, disputed } =
-        if has_preamble { read_preamble(from)? } else { Preamble::default() };
+    let (Preamble { rows, pending, counts, spread_history, disputed }, disposal) =
+        if has_preamble { read_preamble(from)? } else { Default::default() };
     let (layout, store) = (rows.into_iter().collect(), Store::restore(from)?);
-    Ok(Namespace { partition, store, layout, pending, counts, spread_history, disputed })
+    Ok(Namespace { partition, store, layout, pending, counts, spread_history, disputed, disposal })
 }
 
-fn read_preamble(from: &mut dyn BufRead) -> io::Result<Preamble> {
+fn read_preamble(from: &mut dyn BufRead) -> io::Result<(Preamble, Disposal)> {
     from.consume(size_of_val(&TAG));
     let (length, mut bytes) = (read_u64(from)?, Vec::new());
     from.take(length).read_to_end(&mut bytes)?;
     let is_intact = read_u64(from)? == xxh3_64(&bytes);
-    is_intact.then(|| codec::decode(&bytes).ok()).flatten().ok_or_else(|| {
-        io::Error::new(
-            io::ErrorKind::InvalidData,
-            "cannot restore a namespace: its layout is damaged",
-        )
-    })
+    let without_disposal = |_| codec::decode(&bytes).map(|it| (it, Disposal::default()));
+    is_intact.then(|| codec::decode(&bytes).or_else(without_disposal).ok()).flatten().ok_or_else(
+        || {
+            io::Error::new(
+                io::ErrorKind::InvalidData,
+                "cannot restore a namespace: its layout is damaged",
+            )
+        },
+    )
 }
 
 fn read_u64(from: &mut dyn BufRead) -> io::Result<u64> {

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::api::{
-    Answer, Error, LeaseAction, MAX_NAME_BYTES, MAX_NUMBER, Op, Options, ROOT_PARTITION, Redirect,
-    Reply, decode_command,
+    Answer, Error, Guard, Kind, LeaseAction, MAX_KEEP_S, MAX_NAME_BYTES, MAX_NUMBER, Op, Options,
+    ROOT_PARTITION, Redirect, Reply, decode_command,
 };
 use crate::path::Path;
 
@@ -27,23 +27,52 @@ impl<'a> Command<'a> {
     #[inline(always)]
     pub fn parse(bytes: &'a [u8]) -> Result<Self, Error> {
         let (op, options) = decode_command(bytes).map_err(|_| Error::Invalid)?;
-        if !is_in_range(&op) {
-            return Err(Error::Invalid);
-        }
-        Ok(Command { op, path: Path::parse(op.path())?, options })
+        Ok(Command { path: Self::validate(&op)?, op, options })
     }
+
+    /// Checks an operation's numbers, and returns its first path.
+    #[inline(always)]
+    pub fn validate(op: &Op<'a>) -> Result<Path<'a>, Error> {
+        if is_in_range(op) { Path::parse(op.path()) } else { Err(Error::Invalid) }
+    }
+}
+
+/// Whether an operation is always a compound write. One with [`Options::may_trash`] is too.
+#[inline(always)]
+pub fn is_compound(op: &Op<'_>) -> bool {
+    matches!(
+        op,
+        Op::Txn { .. }
+            | Op::Exchange { .. }
+            | Op::RemoveAll { .. }
+            | Op::MakeAll { .. }
+            | Op::TrashSet { .. }
+            | Op::Undelete { .. }
+    )
 }
 
 #[inline(always)]
 fn is_in_range(op: &Op<'_>) -> bool {
     let fit = |numbers: &[Option<u64>]| numbers.iter().all(|&number| number <= Some(MAX_NUMBER));
     let is_short = |after: Option<&str>| after.is_none_or(|after| after.len() <= MAX_NAME_BYTES);
+    let is_volume = |path| Path::parse(path).is_ok_and(|path| path.depth() == 1);
     match op.general() {
         Op::Make { kind, fields, .. } => fields.can_make(kind),
         Op::Update { fields, guard, .. } => fields.are_in_range() && guard.is_in_range(),
         Op::SetDirectory { mtime_ms, if_version, .. } => fit(&[Some(mtime_ms), Some(if_version)]),
-        Op::Remove { guard, .. } => guard.is_in_range(),
-        Op::Move { guard, to_guard, .. } => guard.is_in_range() && to_guard.is_in_range(),
+        Op::MakeAll { fields, .. } => fields.can_make(Kind::Directory),
+        Op::Check { guard, is_absent: true, .. } => guard == Guard::default(),
+        Op::Remove { guard, .. } | Op::RemoveAll { guard, .. } | Op::Check { guard, .. } => {
+            guard.is_in_range()
+        }
+        Op::TrashSet { path, keep_s } => is_volume(path) && keep_s <= MAX_KEEP_S,
+        Op::TrashList { path, after, limit } => {
+            is_volume(path) && limit != Some(0) && fit(&[after])
+        }
+        Op::Undelete { id, .. } => id <= MAX_NUMBER,
+        Op::Move { guard, to_guard, .. } | Op::Exchange { guard, to_guard, .. } => {
+            guard.is_in_range() && to_guard.is_in_range()
+        }
         Op::Lease { if_id, action, .. } => {
             let (token, ttl_ms) = match action {
                 LeaseAction::Acquire { ttl_ms } => (None, Some(ttl_ms)),

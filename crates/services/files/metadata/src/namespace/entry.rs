@@ -218,7 +218,7 @@ fn next_grant(
 }
 
 #[inline]
-fn check_guard(record: &Record, guard: Guard, log_ms: u64) -> Result<(), Error> {
+pub fn check_guard(record: &Record, guard: Guard, log_ms: u64) -> Result<(), Error> {
     check_is_expected(Some(record), guard)?;
     check_token(record.live_grant(log_ms), guard.token)
 }

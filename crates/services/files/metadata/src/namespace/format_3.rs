@@ -5,6 +5,7 @@
 
 use gridlog_machine::{LogFormat, Moment, codec};
 
+use super::command::is_compound;
 use crate::ImportItem;
 use crate::api::{Error, MAX_NUMBER, Op, Options};
 use crate::store::Record;
@@ -22,7 +23,10 @@ pub fn check_is_known(op: Op<'_>, options: Options) -> Result<(), Error> {
         | Op::Remove { .. }
         | Op::Move { .. }
         | Op::Lease { .. }
-        | Op::Limit { .. } => false,
+        | Op::Limit { .. }
+        | Op::Check { .. }
+        | Op::Reap => false,
+        _ if is_compound(&op) || options.may_trash => false,
         Op::Import { .. } if options.is_atomic => false,
         Op::Import { items, .. } => !codec::decode_each(items)
             .any(|item| matches!(item, Ok(ImportItem::Entry(entry)) if !entry.is_plain())),

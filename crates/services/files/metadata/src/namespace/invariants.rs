@@ -9,6 +9,7 @@ use gridlog_machine::{PartitionId, StateMachine};
 
 use super::Namespace;
 use crate::api::{ROOT_PARTITION, partition_of};
+use crate::hidden::{DEAD, is_hidden, trash_of};
 use crate::layout::{Ledger, Row, SplitDirectory, Totals};
 use crate::path::Path;
 use crate::store::{DirectoryId, EntryId, Packed, Record, Usage, limits_digest};
@@ -34,6 +35,7 @@ pub fn check_invariants<'a>(partitions: impl IntoIterator<Item = &'a Namespace>)
         let in_partition = |problem| format!("partition {id}: {problem}");
         partition.audit().map_err(in_partition)?;
         partition.check_store().map_err(in_partition)?;
+        partition.check_knows_of_trash(&all).map_err(in_partition)?;
         gridlog_machine::alteration::take()
             .map_or(Ok(()), |fault| Err(in_partition(fault.into())))?;
         for split in partition.layout.below(EntryId::ROOT) {
@@ -51,7 +53,10 @@ fn check_catalogue(all: &Partitions<'_>) -> Checked {
         let entries = partition.entries(DirectoryId::ROOT).into_iter();
         let records = entries.map(|(name, record, _)| (name, record));
         let to = if id == ROOT_PARTITION { &mut copies } else { &mut volumes };
-        to.extend(records.filter(|(_, record)| !record.is_placeholder()));
+        to.extend(
+            records
+                .filter(|(name, record)| !record.is_placeholder() && !is_hidden(name.as_bytes())),
+        );
     }
     require!(copies == volumes, "the catalogue has {copies:?}, but the volumes are {volumes:?}");
     Ok(())
@@ -72,10 +77,10 @@ impl Namespace {
         })
     }
 
-    /// Whether nothing is reserved or being counted, as must be so once all transactions have ended
+    /// Whether nothing is reserved, being counted or left to free, as must be so once all transactions have ended
     /// and all messages have arrived.
     pub fn is_idle(&self) -> bool {
-        self.pending.is_empty() && self.counts.is_idle()
+        self.pending.is_empty() && self.counts.is_idle() && self.first_dead().is_none()
     }
 
     fn entries(&self, directory: DirectoryId) -> Vec<(String, Record, Option<DirectoryId>)> {
@@ -95,6 +100,9 @@ impl Namespace {
         while let Some((id, path)) = directories.pop() {
             let (directory, mut used) = (self.store.directory(id), Usage::ZERO);
             for (name, record, contents) in self.entries(id) {
+                if name.starts_with(DEAD) {
+                    continue;
+                }
                 let is_owned = self.place(id, &name).is_ok() || self.partition == ROOT_PARTITION;
                 let split = contents.and_then(|contents| self.split(contents));
                 let is_placed =
@@ -111,6 +119,21 @@ impl Namespace {
             require!(path.is_empty() || used == directory.used, "{path} has a usage of {used:?}");
             require!(reserved.fits(directory.room()), "{path} has no room for {reserved:?}");
         }
+        Ok(())
+    }
+
+    /// Each holder of a volume knows whether that has a trash.
+    fn check_knows_of_trash(&self, all: &Partitions<'_>) -> Checked {
+        let has_trash = |volume: &String| {
+            let home = all.get(&partition_of(volume)).filter(|_| self.partition != ROOT_PARTITION);
+            home.is_some_and(|home| home.hidden_record(&trash_of(volume)).is_some())
+        };
+        let volumes = self.entries(DirectoryId::ROOT).into_iter().map(|(name, ..)| name);
+        let known = &self.disposal.with_trash;
+        require!(
+            volumes.filter(has_trash).eq(known.iter().cloned()),
+            "it keeps a trash for {known:?}"
+        );
         Ok(())
     }
 

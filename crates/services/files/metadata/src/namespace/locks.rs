@@ -6,8 +6,9 @@
 
 use gridlog_machine::Locks;
 
-use super::command::Command;
+use super::command::{Command, is_compound};
 use super::import::Import;
+use super::transaction::Compound;
 use crate::api::Op;
 use crate::path::Path;
 
@@ -20,6 +21,10 @@ pub fn add(command: &[u8], is_transaction: bool, locks: &mut Locks) {
     let Ok(Command { op, path, options }) = Command::parse(command) else { return };
     match op.general() {
         _ if op.is_read() || path.is_root() => {}
+        _ if is_compound(&op) => {
+            Compound::parse(op, path).iter().for_each(|it| add_steps(it, locks))
+        }
+        Op::Check { .. } => {}
         Op::Update { .. } | Op::SetDirectory { .. } | Op::Lease { .. } => add_entry(path, locks),
         // On its own it looks at the reservations below. A transaction waits for them to end.
         Op::Limit { .. } if !is_transaction => add_entry(path, locks),
@@ -36,6 +41,24 @@ pub fn add(command: &[u8], is_transaction: bool, locks: &mut Locks) {
         }
         Op::Transfer { start, end, .. } => add_names(path, start, end, locks),
         _ => add_subtree(path, locks),
+    }
+}
+
+fn add_steps(compound: &Compound<'_>, locks: &mut Locks) {
+    for step in &compound.steps {
+        match step.op.general() {
+            Op::Check { .. } | Op::Update { .. } | Op::Lease { .. } => add_entry(step.path, locks),
+            // The command does not show which directories are missing, and the trash has no keys.
+            Op::MakeAll { .. } | Op::Undelete { .. } => {
+                add_subtree((1..step.path.depth()).fold(step.path, |it, _| it.parent()), locks);
+            }
+            _ => {
+                add_subtree(step.path, locks);
+                if step.to != step.path {
+                    add_subtree(step.to, locks);
+                }
+            }
+        }
     }
 }
 

@@ -10,6 +10,7 @@
 //!   [`placeholders`] keeps the paths to it. [`routes`] tells clients where things are.
 //! - [`transaction`] has the writes that involve several partitions, including those that split a
 //!   directory and move its ranges. [`locks`] says what each must have to itself.
+//! - [`trash`] keeps what is deleted for a while, and the [`reaper`] frees large subtrees.
 //! - [`quota`] keeps nested quotas exact across partitions, and [`memory`] says whose memory is whose.
 //! - [`invariants`] states all that must hold, as a check that tests run. [`uneven`] deals with
 //!   a backup in which it does not.
@@ -34,11 +35,13 @@ mod ownership;
 mod placeholders;
 mod quota;
 mod read;
+mod reaper;
 mod release_0_1;
 mod rename;
 mod routes;
 mod spread;
 mod transaction;
+mod trash;
 mod uneven;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -53,13 +56,14 @@ use gridlog_machine::{
     StateMachine, Tally, Transaction, Voting, codec,
 };
 
-use self::command::{Command, Refusal};
+use self::command::{Command, Refusal, is_compound};
 use self::header::OperationHeader;
 use self::import::Import;
 pub use self::invariants::check_invariants;
 use self::quota::{Counts, Pending};
 use self::rename::Rename;
 use self::spread::SpreadHistory;
+use self::trash::Disposal;
 use crate::api::{Error, Op, Redirect, Reply, decode_command, is_redirect, volume_of};
 use crate::change;
 use crate::layout::Layout;
@@ -81,6 +85,7 @@ pub struct Namespace {
     spread_history: SpreadHistory,
     /// The volumes about whose layout the partitions disagree. See [`uneven`].
     disputed: BTreeSet<String>,
+    disposal: Disposal,
 }
 
 impl StateMachine for Namespace {
@@ -95,9 +100,9 @@ impl StateMachine for Namespace {
         .with_release_0_1_replay();
 
     fn new(partition: PartitionId) -> Self {
-        let (layout, pending, counts, spread_history, disputed) = Default::default();
+        let (layout, pending, counts, spread_history, disputed, disposal) = Default::default();
         let store = Store::new();
-        Namespace { partition, store, layout, pending, counts, spread_history, disputed }
+        Namespace { partition, store, layout, pending, counts, spread_history, disputed, disposal }
     }
 
     fn apply(&mut self, at: Moment, command: &[u8], result: &mut Vec<u8>) {
@@ -129,7 +134,7 @@ impl StateMachine for Namespace {
     }
 
     fn digest(&self) -> u64 {
-        self.store.digest().wrapping_add(self.layout.digest())
+        self.store.digest().wrapping_add(self.layout.digest()).wrapping_add(self.disposal.digest())
     }
 
     fn audit(&self) -> Result<(), String> {
@@ -193,7 +198,9 @@ impl Transactions for Namespace {
         message: &[u8],
         actions: &mut Actions,
     ) {
-        self.on_count_message(at, from, to, message, actions);
+        if !self.on_reaper_message(at, message, actions) {
+            self.on_count_message(at, from, to, message, actions);
+        }
     }
 }
 
@@ -267,6 +274,8 @@ impl Routing for Namespace {
     fn has_routes(&self) -> bool {
         let volumes = self.layout.children(EntryId::ROOT);
         volumes.values().any(|&volume| self.layout[volume].row.ledger.is_some())
+ // The planner restarts a reaper whose message an uneven backup has lost.
+ || self.disposal.next_step.is_none() && self.first_dead().is_some()
     }
 }
 
@@ -329,6 +338,15 @@ impl Namespace {
         if format_3::governs(at) {
             format_3::check_is_known(op, options)?;
         }
+        if is_compound(&op) {
+            return Ok(self.write_compound(at, op, path));
+        }
+        if self.would_trash(&op) {
+            return match self.write_compound(at, op, path) {
+                Reply::Redirect(Redirect::NeedsHome) => Err(Redirect::KeepsTrash.into()),
+                reply => Ok(reply),
+            };
+        }
         let answer = match op {
             Op::Import { count, items, .. } => {
                 let import = Import::parse(path, count, items)?;
@@ -347,9 +365,10 @@ impl Namespace {
             Op::Limit { if_id, names, bytes, .. } => {
                 self.set_quota(at, path, if_id, Usage::limited_to(names, bytes))
             }
-            Op::Split { .. } | Op::Transfer { .. } | Op::Merge { .. } => {
+            Op::Split { .. } | Op::Transfer { .. } | Op::Merge { .. } | Op::Reap => {
                 Err(Redirect::NeedsHome.into())
             }
+            Op::Check { .. } => Err(Error::Invalid.into()),
             _ if op.is_read() => Err(Error::Invalid.into()),
             _ => self.write_entry(at, op, path),
         };

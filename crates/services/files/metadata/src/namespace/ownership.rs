@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::Namespace;
 use super::command::Refusal;
 use crate::api::{Error, ROOT_PARTITION, Redirect, partition_of};
+use crate::hidden::ASIDE;
 use crate::layout::SplitDirectory;
 use crate::path::Path;
 use crate::store::{DirectoryId, Place, Record, Usage};
@@ -72,7 +73,11 @@ impl Namespace {
             Some(split) => split.row.ranges.containing(name).owner == Some(self.partition),
             None => parent != DirectoryId::ROOT || partition_of(name) == self.partition,
         };
-        if is_owned { Ok(self.store.place(parent, name)) } else { Err(Redirect::Misrouted.into()) }
+        if is_owned || name == ASIDE {
+            Ok(self.store.place(parent, name))
+        } else {
+            Err(Redirect::Misrouted.into())
+        }
     }
 
     /// What is known about a directory of the store, if it is split.

@@ -97,6 +97,10 @@ impl Namespace {
             Op::Routes { after, extra_bytes, .. } => {
                 self.routes(path, after.unwrap_or(""), extra_bytes)?
             }
+            Op::TrashList { after, limit, .. } => self.list_trash(log_ms, path, after, limit)?,
+            Op::NeedsReaping => {
+                self.needs_reaper(log_ms).then_some(Answer::Done).ok_or(Error::NotFound)?
+            }
             Op::Holders { .. } => self.holders(path)?,
             Op::Table { after, .. } => self.table(path, after)?,
             Op::Survey { start, end, most_bytes, .. } => {

@@ -59,6 +59,11 @@ impl<'a> Rename<'a> {
         Ok(Rename { from, to, replace, guard, to_guard, is_general: matches!(op, Op::Move { .. }) })
     }
 
+    /// A leg of a compound write. Either path may be [hidden](crate::hidden).
+    pub fn to_free_name(from: Path<'a>, to: Path<'a>, guard: Guard) -> Self {
+        Rename { from, to, replace: false, guard, to_guard: Guard::default(), is_general: true }
+    }
+
     pub fn crosses_volumes(&self) -> bool {
         self.from.volume() != self.to.volume()
     }

@@ -11,6 +11,7 @@ use crate::api::{
     Answer, DirectoryRoutes, Error, Holding, MAX_EXTRA_ROUTE_BYTES, MAX_TRANSFER_BYTES,
     ROOT_PARTITION, Range, Redirect, Survey, partition_of,
 };
+use crate::hidden::trash_of;
 use crate::layout::SplitDirectory;
 use crate::path::Path;
 use crate::store::{DirectoryId, Extent, Names};
@@ -65,7 +66,9 @@ impl Namespace {
 
     pub(super) fn holders(&self, path: Path<'_>) -> Result<Answer, Refusal> {
         self.check_is_home(path)?;
-        let below = self.layout.find(path).into_iter().flat_map(|split| split.totals.holders());
+        let trash = if path.depth() == 1 { trash_of(path.name()) } else { String::new() };
+        let split = [path, Path::of_stored(&trash)].map(|path| self.layout.find(path));
+        let below = split.into_iter().flatten().flat_map(|split| split.totals.holders());
         let mut all: Vec<_> = below.chain(self.layout.owner(path)).collect();
         all.push(self.partition);
         all.sort_unstable();
@@ -163,9 +166,12 @@ impl Namespace {
     /// The path of the first volume here whose name is greater than `after`.
     fn next_volume(&self, after: &str) -> Option<String> {
         let volumes = &self.store.directory(DirectoryId::ROOT).entries;
-        let next = volumes.scan_from(after.as_bytes(), |name, _| match name == after.as_bytes() {
-            true => Continue(()),
-            false => Break(format!("/{}", String::from_utf8_lossy(name))),
+        // Hidden names begin with NUL.
+        let next = volumes.scan_from(after.max("\u{1}").as_bytes(), |name, _| {
+            match name == after.as_bytes() {
+                true => Continue(()),
+                false => Break(format!("/{}", String::from_utf8_lossy(name))),
+            }
         });
         next.break_value().filter(|_| self.partition != ROOT_PARTITION)
     }

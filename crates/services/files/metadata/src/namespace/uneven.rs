@@ -47,6 +47,7 @@ impl Namespace {
     }
 
     pub(super) fn recover_from_uneven_backup(&mut self, disputed: &BTreeSet<String>) {
+        self.drop_disputed_trash(disputed);
         let is_here = |volume: &&String| self.store.get(DirectoryId::ROOT, volume).is_some();
         self.disputed.extend(disputed.iter().filter(is_here).cloned());
         self.counts = Default::default();

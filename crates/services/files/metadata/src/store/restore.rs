@@ -15,6 +15,7 @@ use super::checkpoint::{FORMAT, Limits, MAX_BLOCK_BYTES};
 use super::record::PackBuffer;
 use super::{Directory, DirectoryId, Packed, Record, Store, Summary, Usage};
 use crate::api::{Kind, MAX_NUMBER};
+use crate::hidden::is_hidden;
 use crate::path::is_encoded_name;
 use crate::tree::{FILLED_VALUE_BYTES, LeafBuilder, OutOfOrder, Page};
 
@@ -220,7 +221,7 @@ impl Skimmer {
         if record.kind != Kind::Directory {
             return Err(garbled());
         }
-        if !is_encoded_name(name.as_bytes()) {
+        if !is_encoded_name(name.as_bytes()) && !is_hidden(name.as_bytes()) {
             return Err(damaged("an entry is impossible"));
         }
         if names.max(bytes) > Some(MAX_NUMBER) {
@@ -265,7 +266,9 @@ impl Run {
             let (encoded, record) = (items, take::<Record>(&mut items)?);
             let encoded = &encoded[..encoded.len() - items.len()];
             let is_stray_file = !record.is_directory() && self.parent == DirectoryId::ROOT;
-            if !is_encoded_name(name) || !record.is_sound() || is_stray_file {
+            let is_name =
+                is_encoded_name(name) || self.parent == DirectoryId::ROOT && is_hidden(name);
+            if !is_name || !record.is_sound() || is_stray_file {
                 return Err(damaged("an entry is impossible"));
             }
             let packed = match record.kind {

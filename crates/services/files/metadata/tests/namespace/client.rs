@@ -16,7 +16,7 @@ fn ancestry(path: &str) -> Vec<&str> {
 }
 
 fn paths_of<'a>(op: Op<'a>) -> Vec<&'a str> {
-    [op.path()].into_iter().chain(op.destination()).collect()
+    op.steps().flat_map(|step| [step.path()].into_iter().chain(step.destination())).collect()
 }
 
 pub fn split(path: &str) -> Op<'_> {
@@ -36,6 +36,20 @@ impl Service {
                 Reply::Redirect(Redirect::Misrouted) => self.route(op),
                 Reply::Redirect(Redirect::NeedsHome) => self.route_with_homes(op),
                 Reply::Redirect(Redirect::NeedsHolders) => self.route_with_holders(op),
+                Reply::Redirect(Redirect::KeepsTrash) => {
+                    command = codec::encode(&op);
+                    Options { may_trash: true, ..self.options }.append_to(&mut command);
+                    self.route_with_homes(op)
+                }
+                Reply::Redirect(Redirect::NeedsSplit)
+                    if !op.is_about_layout() && !matches!(op.general(), Op::Move { .. }) =>
+                {
+                    paths_of(op)
+                        .into_iter()
+                        .flat_map(ancestry)
+                        .for_each(|path| _ = self.run(split(path)));
+                    self.route_with_holders(op)
+                }
                 Reply::Redirect(Redirect::NeedsSplit) if op.destination().is_some() => {
                     let (from, to) = (ancestry(op.path()), ancestry(paths_of(op)[1]));
                     from.iter().chain(&to[..to.len() - 1]).for_each(|path| self.split(path));
@@ -56,6 +70,7 @@ impl Service {
             _ => paths_of(op).into_iter().map(|path| self.owner(path)).collect(),
         };
         owners.extend(op.route().partitions().iter().filter(|&&id| id == ROOT_PARTITION));
+        owners.extend(matches!(op, Op::Undelete { .. }).then(|| partition_of(op.path())));
         let route = Route::many(owners);
         if route.partitions().len() == 1 { Route::One(route.first()) } else { route }
     }
@@ -69,6 +84,11 @@ impl Service {
     pub fn route_with_holders(&mut self, op: Op<'_>) -> Route {
         let mut all = self.route_with_homes(op).partitions().to_vec();
         paths_of(op).into_iter().for_each(|path| all.extend(self.holders(path)));
+        match op {
+            Op::MakeAll { .. } => all.push(ROOT_PARTITION),
+            Op::Undelete { to, .. } => all.extend(self.holders(ancestry(to)[0])),
+            _ => {}
+        }
         Route::many(all)
     }
 

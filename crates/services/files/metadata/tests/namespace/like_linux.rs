@@ -45,6 +45,12 @@ impl Linux<'_> {
                 let flags = if replace { RenameFlags::empty() } else { RenameFlags::NOREPLACE };
                 renameat_with(CWD, path, CWD, self.real(to), flags)?;
             }
+            Op::Exchange { to, .. } => {
+                renameat_with(CWD, path, CWD, self.real(to), RenameFlags::EXCHANGE)?
+            }
+            Op::MakeAll { .. } => fs::create_dir_all(path)?,
+            Op::RemoveAll { .. } if path.is_dir() => fs::remove_dir_all(path)?,
+            Op::RemoveAll { .. } => fs::remove_file(path)?,
             Op::Stat { .. } => return Ok(vec![(String::new(), size(path.symlink_metadata()?))]),
             Op::List { .. } => {
                 let mut seen: Seen = (path.read_dir()?.map(Result::unwrap))
@@ -76,6 +82,10 @@ impl Linux<'_> {
                     fs::create_dir(self.real(to)).unwrap();
                 }
                 Err(if is_directory { Error::CrossVolume } else { Error::Invalid })
+            }
+            Op::Exchange { from, to, .. } if from != to && (is_volume(from) || is_volume(to)) => {
+                self.run(op).unwrap();
+                Err(Error::CrossVolume)
             }
             _ => Ok(()),
         }
@@ -135,11 +145,11 @@ fn compare(seeds: Range<u64>, mut before_each: impl FnMut(&mut Chooser, &mut Ser
         let target = tempfile::NamedTempFile::new().unwrap();
         let fields =
             Fields { data: Some(target.path().as_os_str().as_bytes()), ..Fields::default() };
-        for step in 0..2000 {
+        for step in 0..2500 {
             before_each(&mut chooser, &mut service);
             let (path, to, rng) = (&chooser.path(), &chooser.path(), &mut chooser.rng);
             let (size, replace) = (rng.random_range(0..1000), rng.random_bool(0.7));
-            let op = match rng.random_range(0..15) {
+            let op = match rng.random_range(0..if step < 2000 { 15 } else { 22 }) {
                 0..2 => mkdir(path),
                 2 => create(path, size),
                 3 => resize(path, size, None),
@@ -148,6 +158,9 @@ fn compare(seeds: Range<u64>, mut before_each: impl FnMut(&mut Chooser, &mut Ser
                 11 => Op::Stat { path },
                 12 => Op::List { path, after: None, limit: None },
                 13 => Op::Make { path, kind: Kind::Symlink, fields },
+                15..19 => exchange(path, to),
+                19 | 20 => Op::MakeAll { path, fields: Fields::default() },
+                21 => delete_all(path),
                 _ => Op::List { path: "/", after: None, limit: None },
             };
             let outcome = service.run(op).map(seen);
@@ -157,6 +170,6 @@ fn compare(seeds: Range<u64>, mut before_each: impl FnMut(&mut Chooser, &mut Ser
         }
         service.audit("/");
     }
-    // Success and every error that each call can give: 4 + 5 + 5 + 5 + 4 + 8 + 3 + 3.
-    assert_eq!(cases.len(), 37);
+    // Success and every error that each call can give: 4 + 5 + 5 + 5 + 4 + 8 + 3 + 3 + 5 + 3 + 3.
+    assert_eq!(cases.len(), 48);
 }

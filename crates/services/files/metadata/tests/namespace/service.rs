@@ -185,6 +185,14 @@ pub fn rename<'a>(from: &'a str, to: &'a str) -> Op<'a> {
     Op::Rename { from, to, replace: true, token: None, to_token: None }
 }
 
+pub fn exchange<'a>(from: &'a str, to: &'a str) -> Op<'a> {
+    Op::Exchange { from, to, guard: Guard::default(), to_guard: Guard::default() }
+}
+
+pub fn delete_all(path: &str) -> Op<'_> {
+    Op::RemoveAll { path, guard: Guard::default(), is_permanent: false }
+}
+
 /// Another volume in the partition of `volume`.
 pub fn neighbour_of(volume: &str) -> String {
     let mut names = (0..).map(|number| format!("/n{number}"));

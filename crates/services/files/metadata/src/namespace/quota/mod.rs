@@ -117,7 +117,10 @@ impl Namespace {
             check_id(if_id, directory.id().0)?;
             check_space_for_limits(at.growth, path, directory.limits(), limits)?;
             // As a transaction it will lock the subtree, and so wait for the reservations to end.
-            if !self.pending.reserved.total(directory.id()).fits(limits - directory.used) {
+            // A compound write that has voted has only a wish here, since it does not know its need yet.
+            if !self.pending.reserved.total(directory.id()).fits(limits - directory.used)
+                || self.pending.wished.total(directory.id()) != Usage::ZERO
+            {
                 return Err(Redirect::NeedsHome.into());
             }
             self.store.set_limits(id, limits);

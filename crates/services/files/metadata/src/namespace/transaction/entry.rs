@@ -20,7 +20,7 @@ pub struct EntryEffect<'a> {
     path: Path<'a>,
     owner: PartitionId,
     /// `None` deletes the entry.
-    record: Option<Record>,
+    pub record: Option<Record>,
 }
 
 impl Namespace {

@@ -13,8 +13,9 @@
 //! makes everybody answer with a redirect, and a superfluous participant has nothing to say or do.
 //!
 //! Each kind of write has a file, with those three steps in order: [`entry`], [`rename`] and
-//! [`directory_wide`], [`import`], [`limits`], [`split`] and [`transfer`].
+//! [`directory_wide`], [`import`], [`limits`], [`split`] and [`transfer`]. A [`compound`] write combines several.
 
+mod compound;
 mod directory_wide;
 mod entry;
 mod import;
@@ -24,15 +25,17 @@ mod preconditions;
 mod rename;
 mod split;
 mod transfer;
+mod trash;
 mod votes;
 
-use gridlog_machine::{Actions, Moment, PartitionId, Position, Tally, Transaction, Voting};
+use gridlog_machine::{Actions, Moment, PartitionId, Position, Tally, Transaction, Voting, codec};
 
+pub use self::compound::Compound;
 use self::import::AtomicImport;
 use self::transfer::Transfer;
 use self::votes::{End, Evidence, Fact, Statement};
 pub use self::votes::{extra_footprint, extra_work, payload_of, summarize};
-use super::command::{Command, Refusal};
+use super::command::{Command, Refusal, is_compound};
 use super::import::{FirstEntry, Import};
 use super::quota::{Amounts, Room, Shortfall};
 use super::rename::Rename;
@@ -52,6 +55,8 @@ enum Request<'a> {
     Split { path: Path<'a>, most_split_directories: u32, makes_room: bool },
     Merge(Path<'a>),
     Transfer(Transfer<'a>),
+    Compound(Compound<'a>),
+    Reap,
 }
 
 /// What changes at the commit point.
@@ -81,6 +86,8 @@ enum Question {
     Payload,
     /// To the home partition: say how an atomic import ends.
     Verdict,
+    /// To an owner or a home partition: find room for a compound write.
+    NetGrowth,
 }
 
 impl<R: Into<Refusal>> From<R> for Halt {
@@ -90,12 +97,24 @@ impl<R: Into<Refusal>> From<R> for Halt {
 }
 
 impl<'a> Request<'a> {
-    fn parse(at: Moment, command: &'a [u8]) -> Result<Self, Error> {
-        let Command { op, path, options } = Command::parse(command)?;
+    /// Fails with the reply to a command that is malformed.
+    fn parse(at: Moment, command: &'a [u8]) -> Result<Self, Reply> {
+        let command @ Command { op, path, options } =
+            Command::parse(command).map_err(Reply::Err)?;
         if format_3::governs(at) {
-            format_3::check_is_known(op, options)?;
+            format_3::check_is_known(op, options).map_err(Reply::Err)?;
         }
+        match is_compound(&op) || options.may_trash {
+            true if op.width() > at.width => Err(Reply::Err(Error::Invalid)),
+            true => Compound::parse(op, path).map(Request::Compound),
+            false => Self::of_single(at, command).map_err(Reply::Err),
+        }
+    }
+
+    fn of_single(at: Moment, Command { op, path, options }: Command<'a>) -> Result<Self, Error> {
         Ok(match op.general() {
+            Op::Reap => Request::Reap,
+            Op::Check { .. } => return Err(Error::Invalid),
             _ if path.is_root() => return Err(super::entry::refusal_at_root(op)),
             Op::Import { count, items, .. } if count <= at.width && options.is_atomic => {
                 Request::AtomicImport(AtomicImport { volume: path, count, items })
@@ -125,7 +144,15 @@ impl<'a> Request<'a> {
     }
 
     fn source(&self) -> Option<Path<'_>> {
-        if let Request::Rename { rename, .. } = self { Some(rename.from) } else { None }
+        match self {
+            Request::Rename { rename, .. } => Some(rename.from),
+            Request::Compound(compound) => Some(compound.ends()[0]),
+            _ => None,
+        }
+    }
+
+    fn ends(&self) -> [Option<Path<'_>>; 2] {
+        [self.source(), Some(self.target())]
     }
 
     /// The path that is written. For a rename that is its target.
@@ -133,6 +160,8 @@ impl<'a> Request<'a> {
         match self {
             Request::Import(first) => first.path(),
             Request::Rename { rename, .. } => rename.to,
+            Request::Compound(compound) => compound.ends()[1],
+            Request::Reap => Path::of_stored(""),
             Request::Transfer(Transfer { directory: path, .. })
             | Request::AtomicImport(AtomicImport { volume: path, .. })
             | Request::Entry(_, path)
@@ -152,13 +181,15 @@ fn judge<'a>(
 ) -> Result<(Effect<'a>, Reply), Halt> {
     let effect = match *request {
         _ if evidence.is_unusable => return Err(Error::Invalid.into()),
+        _ if evidence.would_trash => return Err(Redirect::KeepsTrash.into()),
+        Request::Compound(_) => unreachable!("it has a judge of its own"),
         Request::Entry(op, path) => return entry::judge(at, op, path, evidence),
         Request::Import(ref first) => return entry::judge_import(at, first, evidence),
         Request::AtomicImport(ref import) => return import::judge(import, evidence),
         Request::Rename { ref rename, .. } => return rename::judge(at, rename, evidence),
         Request::QuotaSet { path, if_id, limits } => limits::judge(path, if_id, limits, evidence)?,
         // Only a sole participant is asked this, and it answers without a vote.
-        Request::QuotaGet(_) => return Err(Error::Invalid.into()),
+        Request::QuotaGet(_) | Request::Reap => return Err(Error::Invalid.into()),
         Request::Split { path, most_split_directories: most, makes_room } => {
             split::judge_split(path, most, makes_room, evidence)?
         }
@@ -170,6 +201,9 @@ fn judge<'a>(
 
 pub fn tally(at: Moment, transaction: &Transaction<'_>) -> Tally {
     let Ok(request) = Request::parse(at, transaction.command) else { return Tally::Commit };
+    if let Request::Compound(compound) = &request {
+        return compound.tally(at, transaction);
+    }
     match judge(at, &request, &Evidence::of(transaction)) {
         Err(Halt::Ask(participant, _)) => Tally::Ask(participant),
         Ok(_) | Err(Halt::Refused(_)) => Tally::Commit,
@@ -193,8 +227,15 @@ impl Namespace {
             Ok(Request::QuotaGet(path)) if transaction.participants.len() == 1 => {
                 self.vote_on_quota_get(at, transaction.position, path, actions)
             }
+            Ok(Request::Reap) if transaction.participants.len() == 1 => {
+                self.start_reaper(at, actions);
+                Voting::Answer(codec::encode(&Reply::Ok(Answer::Done)))
+            }
             Ok(request) if transaction.votes.is_empty() => {
                 self.first_vote(at, transaction, &request).cast()
+            }
+            Ok(Request::Compound(compound)) => {
+                self.vote_again_on_compound(at, &compound, transaction, actions)
             }
             Ok(request) => self.later_vote(at, transaction, &request, actions),
         }
@@ -230,8 +271,14 @@ impl Namespace {
                 self.state_transfer(at, transfer, transaction, &mut vote);
                 false
             }
-            Request::QuotaGet(_) => false,
+            Request::Compound(compound) => {
+                self.state_compound(at, compound, transaction, &mut vote);
+                false
+            }
+            Request::QuotaGet(_) | Request::Reap => false,
         };
+        self.state_trash(request.ends(), &mut vote);
+        self.state_would_trash(request.target(), transaction, &mut vote);
         // The owner of everything knows the exact need already, which saves a trip through the log.
         if owns_every_end {
             let evidence = Evidence::of_one(transaction, self.partition, &vote);
@@ -278,7 +325,7 @@ impl Namespace {
                 }
             }
             // A lease ran out while this partition waited, which settles it. Any vote will do.
-            Ok(_) | Err(Halt::Refused(_)) => {}
+            Ok(_) | Err(Halt::Refused(_) | Halt::Ask(_, Question::NetGrowth)) => {}
         }
         vote.cast()
     }
@@ -303,11 +350,27 @@ impl Namespace {
         self.release(transaction.position);
         let request = match Request::parse(at, transaction.command) {
             Ok(request) => request,
-            Err(error) => return Reply::Err(error),
+            Err(reply) => return reply,
         };
-        let evidence = Evidence::of(transaction);
-        self.apply_grant(request.target(), &evidence);
-        match judge(at, &request, &evidence) {
+        let evidence = &Evidence::of(transaction);
+        self.tracking_trash(request.ends(), evidence, |it| match &request {
+            Request::Compound(compound) => {
+                it.commit_compound(at, compound, (transaction, evidence), promised, actions)
+            }
+            single => it.commit_single(at, single, evidence, promised, actions),
+        })
+    }
+
+    fn commit_single(
+        &mut self,
+        at: Moment,
+        request: &Request<'_>,
+        evidence: &Evidence<'_>,
+        promised: Option<Amounts>,
+        actions: &mut Actions,
+    ) -> Reply {
+        self.apply_grant(request.target(), evidence);
+        match judge(at, request, evidence) {
             Ok((effect, reply)) => {
                 self.apply_effect(at, effect, promised, actions).map_or_else(Reply::Err, |()| reply)
             }

@@ -39,7 +39,7 @@ pub struct RenameEffect<'a> {
     pub target_owner: PartitionId,
     cargo: Cargo<'a>,
     /// See [`Move::renewed`].
-    renewed: Option<Record>,
+    pub renewed: Option<Record>,
 }
 
 /// What passes from the source to the target.
@@ -84,7 +84,11 @@ impl Namespace {
     }
 
     /// An unsplit directory with all that is in it, and about how much memory that takes.
-    fn export_small_directory(&self, place: &Place, most_bytes: usize) -> Option<(Vec<u8>, u64)> {
+    pub(super) fn export_small_directory(
+        &self,
+        place: &Place,
+        most_bytes: usize,
+    ) -> Option<(Vec<u8>, u64)> {
         let contents = place.contents().filter(|&it| self.split(it).is_none())?;
         let names = Names::only(place.name);
         let exported = self.store.export_subtrees(place.parent, names, most_bytes, |_| false)?;

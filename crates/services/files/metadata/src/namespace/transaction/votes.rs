@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use gridlog_machine::{Growth, PartitionId, Payload, Transaction, Vote, Voting, codec};
 use serde::{Deserialize, Serialize};
 
+use super::compound::Report;
 use super::import::{Attempt, Verdict};
 use super::{Halt, Question};
 use crate::api::{Error, Redirect, partition_of};
@@ -84,6 +85,12 @@ pub enum Fact<'a> {
     /// From a path's owner: the entry that it states has this many bytes of details. Every participant
     /// holds those until the transaction ends, and a rename moves them. So the log paces them as growth.
     LargeEntry(u64),
+    /// From anybody: all that it knows about a compound write.
+    Report(#[serde(borrow)] Report<'a>),
+    /// From the home partition: the volume keeps a [trash](crate::namespace::trash).
+    KeepsTrash(End),
+    /// From a path's owner: the entry there would go to the trash.
+    WouldTrash,
 }
 
 impl Fact<'_> {
@@ -151,6 +158,18 @@ impl Statement {
 
     pub fn say(&mut self, fact: Fact<'_>) {
         codec::append(&fact, &mut self.0);
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    pub fn append(&mut self, other: &Statement) {
+        self.0.extend_from_slice(&other.0);
+    }
+
+    pub fn claims_payload(&self) -> bool {
+        facts(&self.0).any(|fact| matches!(fact, Fact::HasPayload | Fact::Claim { .. }))
     }
 
     pub fn cast(self) -> Voting {
@@ -314,6 +333,10 @@ pub struct Evidence<'a> {
     pub grant: Option<Result<Amounts, Refusal>>,
     pub attempts: Vec<(PartitionId, Attempt<'a>)>,
     pub verdict: Option<Verdict>,
+    pub reports: Vec<(PartitionId, Report<'a>)>,
+    /// For each end.
+    pub keeps_trash: [bool; 2],
+    pub would_trash: bool,
 }
 
 #[derive(Default)]
@@ -355,7 +378,24 @@ impl<'a> Evidence<'a> {
         evidence
     }
 
-    fn add(&mut self, voter: PartitionId, vote: &'a [u8]) {
+    /// Evidence for one leg of this compound write, to which no vote has been added yet.
+    pub fn for_leg(&self) -> Evidence<'a> {
+        Evidence { participants: self.participants, ..Self::default() }
+    }
+
+    /// Lets a leg pass the quotas, which judge only the whole. An exchange also frees its targets.
+    pub fn assume_room(&mut self, frees_target: bool) {
+        let is_split =
+            matches!(&self.ends[End::Source as usize].entry, Some(Ok(it)) if it.is_split);
+        self.room = (!is_split).then_some(Room::Reserved(Usage::UNLIMITED));
+        self.grant = Some(Ok(Amounts::new()));
+        if let (Some(Ok(target)), true) = (&mut self.ends[End::Target as usize].entry, frees_target)
+        {
+            (target.found, target.is_split) = (None, false);
+        }
+    }
+
+    pub fn add(&mut self, voter: PartitionId, vote: &'a [u8]) {
         for fact in codec::decode_each(vote) {
             let Some(fact) = fact.ok().filter(Fact::is_possible) else {
                 return self.is_unusable = true;
@@ -389,6 +429,9 @@ impl<'a> Evidence<'a> {
                 Fact::WouldGrow => self.would_grow_when_stopped = true,
                 Fact::Attempt(attempt) => self.attempts.push((voter, attempt)),
                 Fact::Verdict(verdict) => self.verdict = Some(verdict),
+                Fact::Report(report) => self.reports.push((voter, report)),
+                Fact::KeepsTrash(end) => self.keeps_trash[end as usize] = true,
+                Fact::WouldTrash => self.would_trash = true,
                 Fact::Work(_) | Fact::LargeEntry(_) => {}
             }
         }

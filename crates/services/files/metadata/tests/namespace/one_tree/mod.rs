@@ -15,6 +15,8 @@ mod misuse;
 mod pages;
 mod ranges;
 mod renames;
+mod trash;
+mod txn;
 mod uneven;
 
 use gridlog_machine::{PartitionId, Route, codec};

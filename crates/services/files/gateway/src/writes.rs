@@ -1,0 +1,180 @@
+//! The operation for each write that may stand alone or be a step of a transaction.
+
+use gridlog_client::Failure;
+use gridlog_metadata::api::{
+    Fields, Guard, Kind, LeaseAction, Op, StepAnswer, StepError, Txn, TxnOutcome, Xattrs,
+};
+
+use crate::convert::xattrs;
+use crate::pb;
+
+pub trait Write {
+    /// The changes to extended attributes, which the operation borrows.
+    fn xattr_changes(&self) -> Xattrs {
+        Xattrs::default()
+    }
+
+    /// `None` if the request's flags contradict each other.
+    fn op<'a>(&'a self, xattrs: &'a Xattrs) -> Option<Op<'a>>;
+}
+
+/// The [`Fields`] of a request that has the usual attributes.
+macro_rules! fields {
+    ($it:expr, $size:expr, $data:expr, $xattrs:expr) => {{
+        let Self { mode, owner, group, mtime_ms, .. } = *$it;
+        Fields { size: $size, mode, owner, group, mtime_ms, data: $data, xattrs: $xattrs.changes() }
+    }};
+}
+
+macro_rules! guard {
+    ($it:expr) => {
+        Guard { if_id: $it.if_id, if_version: $it.if_version, token: $it.token }
+    };
+}
+
+impl Write for pb::MkdirRequest {
+    fn xattr_changes(&self) -> Xattrs {
+        xattrs(&self.xattrs, &[])
+    }
+
+    fn op<'a>(&'a self, xattrs: &'a Xattrs) -> Option<Op<'a>> {
+        let (path, fields) = (&self.path, fields!(self, None, self.data.as_deref(), xattrs));
+        Some(match self.parents {
+            true => Op::MakeAll { path, fields },
+            false => Op::Make { path, kind: Kind::Directory, fields },
+        })
+    }
+}
+
+impl Write for pb::CreateRequest {
+    fn xattr_changes(&self) -> Xattrs {
+        xattrs(&self.xattrs, &[])
+    }
+
+    fn op<'a>(&'a self, xattrs: &'a Xattrs) -> Option<Op<'a>> {
+        let fields = fields!(self, self.size, self.data.as_deref(), xattrs);
+        Some(Op::Make { path: &self.path, kind: Kind::File, fields })
+    }
+}
+
+impl Write for pb::SymlinkRequest {
+    fn xattr_changes(&self) -> Xattrs {
+        xattrs(&self.xattrs, &[])
+    }
+
+    fn op<'a>(&'a self, xattrs: &'a Xattrs) -> Option<Op<'a>> {
+        let fields = fields!(self, None, Some(self.target.as_bytes()), xattrs);
+        Some(Op::Make { path: &self.path, kind: Kind::Symlink, fields })
+    }
+}
+
+impl Write for pb::SetAttrRequest {
+    fn xattr_changes(&self) -> Xattrs {
+        xattrs(&self.xattrs, &self.remove_xattrs)
+    }
+
+    fn op<'a>(&'a self, xattrs: &'a Xattrs) -> Option<Op<'a>> {
+        let fields = fields!(self, self.size, self.data.as_deref(), xattrs);
+        Some(Op::Update { path: &self.path, fields, guard: guard!(self) })
+    }
+}
+
+impl Write for pb::DeleteRequest {
+    fn op<'a>(&'a self, _: &'a Xattrs) -> Option<Op<'a>> {
+        let (path, guard) = (&self.path, guard!(self));
+        match (self.recursive, self.permanent) {
+            (true, is_permanent) => Some(Op::RemoveAll { path, guard, is_permanent }),
+            (false, is_permanent) => (!is_permanent).then_some(Op::Remove { path, guard }),
+        }
+    }
+}
+
+impl Write for pb::RenameRequest {
+    fn op<'a>(&'a self, _: &'a Xattrs) -> Option<Op<'a>> {
+        let (from, to, guard) = (&self.path, &self.to, guard!(self));
+        let to_guard =
+            Guard { if_id: self.to_if_id, if_version: self.to_if_version, token: self.to_token };
+        Some(match self.exchange {
+            true => Op::Exchange { from, to, guard, to_guard },
+            false => Op::Move { from, to, replace: self.replace, guard, to_guard },
+        })
+    }
+}
+
+impl Write for pb::LeaseAcquireRequest {
+    fn op<'a>(&'a self, _: &'a Xattrs) -> Option<Op<'a>> {
+        let action = LeaseAction::Acquire { ttl_ms: self.ttl_ms };
+        Some(Op::Lease { path: &self.path, if_id: self.if_id, action })
+    }
+}
+
+impl Write for pb::LeaseRenewRequest {
+    fn op<'a>(&'a self, _: &'a Xattrs) -> Option<Op<'a>> {
+        let action = LeaseAction::Renew { token: self.token, ttl_ms: self.ttl_ms };
+        Some(Op::Lease { path: &self.path, if_id: self.if_id, action })
+    }
+}
+
+impl Write for pb::LeaseReleaseRequest {
+    fn op<'a>(&'a self, _: &'a Xattrs) -> Option<Op<'a>> {
+        let action = LeaseAction::Release { token: self.token };
+        Some(Op::Lease { path: &self.path, if_id: self.if_id, action })
+    }
+}
+
+impl Write for pb::QuotaSetRequest {
+    fn op<'a>(&'a self, _: &'a Xattrs) -> Option<Op<'a>> {
+        let pb::QuotaSetRequest { ref path, if_id, names, bytes, .. } = *self;
+        Some(Op::Limit { path, if_id, names, bytes })
+    }
+}
+
+impl Write for pb::Check {
+    fn op<'a>(&'a self, _: &'a Xattrs) -> Option<Op<'a>> {
+        Some(Op::Check { path: &self.path, guard: guard!(self), is_absent: self.absent })
+    }
+}
+
+impl TryFrom<&pb::TxnRequest> for Txn {
+    type Error = Failure;
+
+    fn try_from(request: &pb::TxnRequest) -> Result<Txn, Failure> {
+        use pb::txn_op::Op::*;
+        let mut txn = Txn::default();
+        for step in &request.ops {
+            let write: &dyn Write = match step.op.as_ref().ok_or(Failure::Invalid)? {
+                Check(it) => it,
+                Mkdir(it) => it,
+                Create(it) => it,
+                Symlink(it) => it,
+                SetAttr(it) => it,
+                Delete(it) => it,
+                Rename(it) => it,
+                LeaseAcquire(it) => it,
+                LeaseRenew(it) => it,
+                LeaseRelease(it) => it,
+                QuotaSet(it) => it,
+            };
+            txn.push(write.op(&write.xattr_changes()).ok_or(Failure::Invalid)?);
+        }
+        Ok(txn)
+    }
+}
+
+impl From<TxnOutcome> for pb::TxnResponse {
+    fn from(outcome: TxnOutcome) -> pb::TxnResponse {
+        let result = |answer| match answer {
+            StepAnswer::Done => pb::TxnResult::default(),
+            StepAnswer::Made { id } => pb::TxnResult { id, version: id, token: 0 },
+            StepAnswer::Changed { version } => pb::TxnResult { version, ..Default::default() },
+            StepAnswer::Leased { token } => pb::TxnResult { token, ..Default::default() },
+        };
+        let failure = |&StepError { index, error }: &StepError| pb::TxnFailure {
+            index,
+            error: <&str>::from(error).into(),
+            message: error.to_string(),
+        };
+        let failure = outcome.as_ref().err().map(failure);
+        pb::TxnResponse { results: outcome.into_iter().flatten().map(result).collect(), failure }
+    }
+}

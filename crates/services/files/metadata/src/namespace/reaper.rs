@@ -1,0 +1,182 @@
+//! Frees deleted subtrees, and expired trash, a little at a time.
+//!
+//! A recursive delete *buries* its directory: each holder moves its part to a [hidden](crate::hidden)
+//! name at the top level, where it counts in no quota. The reaper then takes one step for each message
+//! that the partition logs to itself, so other commands run in between. No answer shows how far it is.
+//!
+//! A state machine has no timers. So the planner asks whether anything has expired, and starts the reaper.
+
+use std::ops::ControlFlow::{Break, Continue};
+
+use gridlog_machine::{Actions, Moment, Position, codec};
+use serde::{Deserialize, Serialize};
+
+use super::Namespace;
+use super::trash::entry_path;
+use crate::hidden::{DEAD, TRASH};
+use crate::path::Path;
+use crate::store::{DirectoryId, Names, Packed, Place, Record};
+
+/// A subtree of this many entries is freed by the command that deletes it.
+pub const FREED_AT_ONCE: u64 = 256;
+/// About how many entries one step frees.
+const STEP_ENTRIES: u64 = 4096;
+/// A move or a single delete takes as long as freeing this many entries in bulk.
+const SINGLE_WRITE_ENTRIES: u64 = 16;
+/// Begins the reaper's messages. No message about a count does.
+const TAG: u8 = 0x7f;
+
+#[derive(Serialize, Deserialize)]
+enum ReaperMessage<'a> {
+    /// From a partition to itself. Only the awaited one counts, since a message may come twice.
+    Step(Position),
+    /// From the home partition to the holders of a split directory that has expired in a trash.
+    Expired { path: &'a str },
+}
+
+impl Namespace {
+    /// Takes all that this partition has at and below `path` out of the tree.
+    pub(super) fn bury(&mut self, path: Path<'_>, actions: &mut Actions) {
+        let Some(place) = self.store.locate(path).ok().filter(|it| it.occupant.is_some()) else {
+            return;
+        };
+        let top = self.layout.find(path).map(|split| (split.row.id, split.row.parent));
+        let mut entries = place.occupant.as_ref().map_or(0, |it| it.weight.names);
+        if let Some((top, _)) = top {
+            self.forget_counts(top, actions);
+            entries += u64::from(self.layout[top].totals.directories);
+            self.layout.remove_tree(top);
+            if self.layout.is_empty() {
+                self.counts = Default::default();
+            }
+        }
+        if entries <= FREED_AT_ONCE {
+            self.store.remove_subtrees(place.parent, Names::only(place.name), |_| false);
+            self.store.free_unused_memory();
+        } else {
+            self.move_to_the_dead(&place);
+        }
+        self.prune(top.map(|(_, parent)| parent));
+    }
+
+    fn move_to_the_dead(&mut self, place: &Place<'_>) {
+        let id = place.record().map_or(0, |record| record.id);
+        let mut names = (id..).map(|number| format!("{DEAD}{number:x}"));
+        let name = names.find(|it| self.store.get(DirectoryId::ROOT, it).is_none());
+        let name = name.expect("the numbers do not run out");
+        self.store.rename(place, &self.store.place(DirectoryId::ROOT, &name), DirectoryId::ROOT);
+    }
+
+    /// The paths of the first `most` hidden directories whose names begin so.
+    fn hidden_paths(&self, prefix: &str, most: usize) -> Vec<String> {
+        let (mut paths, top) = (Vec::new(), &self.store.directory(DirectoryId::ROOT).entries);
+        _ = top.scan_from(prefix.as_bytes(), |name, _| {
+            if paths.len() == most || !name.starts_with(prefix.as_bytes()) {
+                return Break(());
+            }
+            paths.push(format!("/{}", String::from_utf8_lossy(name)));
+            Continue(())
+        });
+        paths
+    }
+
+    pub(super) fn first_dead(&self) -> Option<String> {
+        self.hidden_paths(DEAD, 1).pop()
+    }
+
+    /// A trash, and the note of an entry that has expired there.
+    fn next_expired(&self, log_ms: u64) -> Option<(String, Record)> {
+        let mut all = self.hidden_paths(TRASH, usize::MAX).into_iter();
+        all.find_map(|trash| self.first_expired(&trash, log_ms).map(|note| (trash, note)))
+    }
+
+    /// Whether there is something to free, and the reaper does not run.
+    pub(super) fn needs_reaper(&self, log_ms: u64) -> bool {
+        self.disposal.next_step.is_none()
+            && (self.first_dead().is_some() || self.next_expired(log_ms).is_some())
+    }
+
+    pub(super) fn start_reaper(&mut self, at: Moment, actions: &mut Actions) {
+        if self.needs_reaper(at.log_ms) {
+            self.disposal.next_step = Some(at.commit);
+            actions.send(&[], codec::encode(&(TAG, ReaperMessage::Step(at.commit))));
+        }
+    }
+
+    /// Returns false if the message is not the reaper's.
+    pub(super) fn on_reaper_message(
+        &mut self,
+        at: Moment,
+        bytes: &[u8],
+        actions: &mut Actions,
+    ) -> bool {
+        let Some(Ok(message)) = bytes.strip_prefix(&[TAG]).map(codec::decode) else { return false };
+        match message {
+            ReaperMessage::Expired { path } => self.bury(Path::of_stored(path), actions),
+            ReaperMessage::Step(name) if self.disposal.next_step == Some(name) => {
+                self.disposal.next_step = None;
+                self.reap(at, actions);
+            }
+            ReaperMessage::Step(_) => {}
+        }
+        self.start_reaper(at, actions);
+        true
+    }
+
+    fn reap(&mut self, at: Moment, actions: &mut Actions) {
+        let mut left = STEP_ENTRIES;
+        while left > 0 {
+            let done = if let Some(dead) = self.first_dead() {
+                self.free_some(Path::of_stored(&dead), left)
+            } else if let Some((trash, note)) = self.next_expired(at.log_ms) {
+                self.expire(&trash, note.id, actions)
+            } else {
+                return;
+            };
+            left = left.saturating_sub(SINGLE_WRITE_ENTRIES + done);
+        }
+    }
+
+    /// Frees about `most` entries of a dead directory, and says how many. A child that is too large
+    /// becomes a dead directory of its own, so no step descends.
+    fn free_some(&mut self, dead: Path<'_>, most: u64) -> u64 {
+        let (directory, mut entries) = (self.known_directory(dead), 0);
+        let scanned = self.store.directory(directory).entries.scan_from(b"", |name, value| {
+            let below =
+                Packed(value).contents().map_or(0, |it| self.store.directory(it).used.names);
+            if entries + 1 + below > most {
+                return Break(String::from_utf8_lossy(name).into_owned());
+            }
+            entries += 1 + below;
+            Continue(())
+        });
+        match scanned {
+            Continue(()) => {
+                self.store.remove_subtrees(DirectoryId::ROOT, Names::only(dead.name()), |_| false);
+            }
+            Break(first) if entries == 0 => {
+                self.move_to_the_dead(&self.store.place(directory, &first))
+            }
+            Break(end) => {
+                self.store.remove_subtrees(directory, Names::range("", Some(&end)), |_| false);
+            }
+        }
+        self.store.free_unused_memory();
+        entries
+    }
+
+    /// Returns the work that it took. It needs no lock: an undelete that is undecided will find at its
+    /// commit point that the entry has expired.
+    fn expire(&mut self, trash: &str, id: u64, actions: &mut Actions) -> u64 {
+        self.remove_notes(trash, id);
+        let path = &entry_path(trash, id);
+        if let Some(split) = self.layout.find(Path::of_stored(path)) {
+            let holders = Vec::from_iter(split.totals.holders());
+            actions.send(&holders, codec::encode(&(TAG, ReaperMessage::Expired { path })));
+            return STEP_ENTRIES;
+        }
+        let entry = self.known_place(Path::of_stored(path)).occupant;
+        self.bury(Path::of_stored(path), actions);
+        SINGLE_WRITE_ENTRIES + entry.map_or(0, |it| it.weight.names.min(FREED_AT_ONCE))
+    }
+}

@@ -1,0 +1,349 @@
+//! Decides a compound write from its first votes, apart from the quotas.
+
+use gridlog_machine::{Growth, Moment, PartitionId, Position};
+
+use super::room::NetGrowth;
+use super::{Compound, Moves, Step};
+use crate::api::{Answer, Error, Fields, Guard, Op, ROOT_PARTITION, Redirect, Reply, StepAnswer};
+use crate::namespace::command::Refusal;
+use crate::namespace::entry::{check_guard, check_is_expected, check_token};
+use crate::namespace::quota::Amounts;
+use crate::namespace::rename::Rename;
+use crate::namespace::transaction::rename::RenameEffect;
+use crate::namespace::transaction::votes::{End, Evidence};
+use crate::namespace::transaction::{Effect, Halt, entry, limits, rename};
+use crate::namespace::trash::NOTES;
+use crate::path::Path;
+use crate::store::{Record, Usage};
+
+/// What a compound write does if there is room for it.
+pub struct Plan<'a> {
+    /// One for each step.
+    pub effects: Vec<StepEffect<'a>>,
+    pub answer: Answer,
+    pub growth: NetGrowth<'a>,
+    /// The index of the last step that adds to any directory. A quota's refusal names this one.
+    pub last_to_grow: usize,
+    /// The participant that owns everything, and the escrow that it wishes for.
+    pub wishes: Option<(PartitionId, &'a Amounts)>,
+}
+
+type Leg<'a> = Box<RenameEffect<'a>>;
+
+pub enum StepEffect<'a> {
+    /// What the ordinary transaction does.
+    Plain(Effect<'a>),
+    /// An entry moves to the trash, and another may then take its place.
+    Trash {
+        dropped: Leg<'a>,
+        replacement: Option<Leg<'a>>,
+    },
+    Exchange([Leg<'a>; 2]),
+    Undelete(Leg<'a>, u64),
+    Bury {
+        entries: u64,
+    },
+    MakeAll {
+        owner: PartitionId,
+        existing_depth: usize,
+        fields: Fields<'a>,
+    },
+    SetTrash {
+        keep_ms: u64,
+    },
+}
+
+/// One step, with all that is known about it.
+struct Case<'a> {
+    /// Its `position` is the step's own.
+    at: Moment,
+    /// One more position that the step owns, if it is an exchange.
+    spare: Position,
+    step: &'a Step<'a>,
+    moves: &'a Moves<'a>,
+    legs: &'a [Evidence<'a>],
+    whole: &'a Evidence<'a>,
+}
+
+type Verdict<'a> = Result<(StepEffect<'a>, Answer), Refusal>;
+
+impl Compound<'_> {
+    /// Calls `then` with the plan, or with the reply to a write that does nothing. A plan borrows from
+    /// what is put together here, and so cannot be returned.
+    pub(super) fn judge<T>(
+        &self,
+        at: Moment,
+        whole: &Evidence<'_>,
+        then: impl FnOnce(Result<Plan<'_>, Reply>) -> T,
+    ) -> T {
+        let mut legs = Vec::from_iter((0..2 * self.steps.len()).map(|_| whole.for_leg()));
+        for (voter, report) in &whole.reports {
+            for &(number, vote) in &report.legs {
+                legs.get_mut(usize::from(number)).into_iter().for_each(|leg| leg.add(*voter, vote));
+            }
+        }
+        for (number, leg) in legs.iter_mut().enumerate() {
+            leg.assume_room(matches!(self.steps[number / 2].op, Op::Exchange { .. }));
+        }
+        let moves = Vec::from_iter(self.steps.iter().map(Step::moves));
+        then(self.plan(at, whole, &legs, &moves))
+    }
+
+    fn plan<'a>(
+        &'a self,
+        at: Moment,
+        whole: &'a Evidence<'a>,
+        legs: &'a [Evidence<'a>],
+        moves: &'a [Moves<'a>],
+    ) -> Result<Plan<'a>, Reply> {
+        if whole.is_unusable || legs.iter().any(|leg| leg.is_unusable) {
+            return Err(Reply::Err(Error::Invalid));
+        }
+        if whole.would_trash && !whole.keeps_trash[End::Target as usize] {
+            whole.home(self.ends()[1])?;
+        }
+        let (mut effects, mut answers) = (Vec::new(), Vec::new());
+        let (mut growth, mut last_to_grow) = (NetGrowth::above(self), 0);
+        for (index, ((step, moves), legs)) in
+            self.steps.iter().zip(moves).zip(legs.chunks(2)).enumerate()
+        {
+            let position = Position(at.position.0 + index as u64);
+            let spare = Position(position.0 + self.steps.len() as u64);
+            let case = Case { at: Moment { position, ..at }, spare, step, moves, legs, whole };
+            let gains = growth.gains;
+            let (effect, answer) = case.judge(&mut growth).map_err(|it| self.refusal(index, it))?;
+            last_to_grow = if growth.gains > gains { index } else { last_to_grow };
+            effects.push(effect);
+            answers.push(answer);
+        }
+        let answer = match self.is_txn {
+            true => Answer::Txn(Ok(answers.into_iter().map(StepAnswer::from).collect())),
+            false => answers.remove(0),
+        };
+        let mut wishes = whole.reports.iter().map(|(voter, report)| (*voter, &report.above.wishes));
+        let wishes = wishes.find(|(_, wishes)| !wishes.is_empty());
+        Ok(Plan { effects, answer, growth, last_to_grow, wishes })
+    }
+}
+
+/// The result of an ordinary transaction's judge. It can ask only for a payload that was too large.
+fn settled(judged: Result<(Effect<'_>, Reply), Halt>) -> Result<(Effect<'_>, Answer), Refusal> {
+    match judged {
+        Ok((effect, Reply::Ok(answer))) => Ok((effect, answer)),
+        Ok(_) => unreachable!("a write that goes ahead has an answer"),
+        Err(Halt::Refused(refusal)) => Err(refusal),
+        Err(Halt::Ask(..)) => Err(Error::CrossVolume.into()),
+    }
+}
+
+/// Several entries get versions at one commit point, so each takes a position of the command's. If a
+/// later write has overtaken the command, that position is too low, and the client must send it again.
+fn check_rises(old: &Record, new: Position) -> Result<(), Refusal> {
+    if old.version < new.0 { Ok(()) } else { Err(Redirect::Busy.into()) }
+}
+
+impl<'a> Case<'a> {
+    fn judge(&self, growth: &mut NetGrowth<'a>) -> Verdict<'a> {
+        let (path, evidence) = (self.step.path, &self.legs[0]);
+        let verdict = match self.step.op.general() {
+            Op::Check { guard, is_absent, .. } => self.check(guard, is_absent),
+            Op::Move { .. } => self.rename(growth),
+            Op::Exchange { guard, to_guard, .. } => self.exchange([guard, to_guard], growth),
+            Op::Undelete { id, .. } => self.undelete(id, growth),
+            Op::Remove { guard, .. } | Op::RemoveAll { guard, .. } => self.remove(guard, growth),
+            Op::MakeAll { fields, .. } => self.make_all(fields, growth),
+            Op::TrashSet { keep_s, .. } => {
+                evidence.entry(End::Target)?.found.ok_or(Error::NotFound)?;
+                Ok((StepEffect::SetTrash { keep_ms: keep_s * 1000 }, Answer::Done))
+            }
+            Op::Limit { if_id, names, bytes, .. } => {
+                let judged = limits::judge(path, if_id, Usage::limited_to(names, bytes), evidence);
+                let (effect, answer) = settled(judged.map(|it| (it, Reply::Ok(Answer::Done))))?;
+                Ok((StepEffect::Plain(effect), answer))
+            }
+            _ => self.write_entry(growth),
+        }?;
+        let lacks_holders = || self.whole.reports.iter().any(|(_, report)| report.lacks_holders);
+        if self.step.needs_whole_trash() && lacks_holders() {
+            return Err(Redirect::NeedsHolders.into());
+        }
+        Ok(verdict)
+    }
+
+    fn check(&self, guard: Guard, is_absent: bool) -> Verdict<'a> {
+        let found = match self.legs[0].entry(End::Target) {
+            Err(Refusal::Error(Error::NotFound)) => None,
+            owned => owned?.found,
+        };
+        match (found, is_absent) {
+            (None, true) => {}
+            (Some(_), true) => return Err(Error::Exists.into()),
+            (None, false) => return Err(Error::NotFound.into()),
+            (Some(found), false) if guard.token.is_some() => {
+                check_guard(&found.record, guard, self.at.log_ms)?
+            }
+            (Some(found), false) => check_is_expected(Some(&found.record), guard)?,
+        }
+        Ok((StepEffect::Plain(Effect::None), Answer::Done))
+    }
+
+    fn write_entry(&self, growth: &mut NetGrowth<'a>) -> Verdict<'a> {
+        let (&Step { op, path, .. }, evidence) = (self.step, &self.legs[0]);
+        let is_update = matches!(op.general(), Op::Update { .. });
+        let at = if is_update { Moment { commit: self.at.position, ..self.at } } else { self.at };
+        let (effect, answer) = settled(entry::judge(at, op, path, evidence))?;
+        let old = evidence.entry(End::Target)?.found.map(|found| found.record);
+        old.iter().filter(|_| is_update).try_for_each(|old| check_rises(old, at.position))?;
+        let Effect::Entry(change) = &effect else { unreachable!("it is a write to one entry") };
+        let [before, after] =
+            [&old, &change.record].map(|it| it.as_ref().map_or(Usage::ZERO, Record::weight));
+        growth.lose(path, before - after);
+        growth.gain(path, after - before);
+        Ok((StepEffect::Plain(effect), answer))
+    }
+
+    fn remove(&self, guard: Guard, growth: &mut NetGrowth<'a>) -> Verdict<'a> {
+        let (&Step { op, path, .. }, is_volume) = (self.step, self.step.path.depth() == 1);
+        if is_volume && !self.whole.includes(ROOT_PARTITION) {
+            return Err(Redirect::Misrouted.into());
+        }
+        let found = self.legs[0].entry(End::Target)?.found.ok_or(Error::NotFound)?;
+        let must_be_empty = match op {
+            // The trash goes with its volume, so this mistake could not be undone.
+            Op::RemoveAll { is_permanent, .. } => is_volume && self.keeps_trash() && !is_permanent,
+            _ => true,
+        };
+        if must_be_empty && found.has_entries()? {
+            return Err(Error::NotEmpty.into());
+        }
+        check_guard(&found.record, guard, self.at.log_ms)?;
+        let weight = found.weight()?;
+        growth.lose(path, weight);
+        let effect = match self.to_trash(growth)? {
+            Some(dropped) => StepEffect::Trash { dropped, replacement: None },
+            None => StepEffect::Bury { entries: weight.names },
+        };
+        Ok((effect, Answer::Done))
+    }
+
+    fn keeps_trash(&self) -> bool {
+        self.whole.keeps_trash[End::Target as usize]
+    }
+
+    /// The leg that takes what the step drops to the trash, if it goes there.
+    fn to_trash(&self, growth: &mut NetGrowth<'a>) -> Result<Option<Leg<'a>>, Refusal> {
+        let Some(leg) = self.moves[1].as_ref().filter(|_| self.keeps_trash()) else {
+            return Ok(None);
+        };
+        let (Effect::Rename(mut effect), _) = settled(rename::judge(self.at, leg, &self.legs[1]))?
+        else {
+            unreachable!("nothing is at two paths")
+        };
+        effect.renewed = None;
+        growth.gain_in_trash(leg.to, effect.moved.weight + NOTES);
+        Ok(Some(effect))
+    }
+
+    /// Judges the move of a leg. It has no effect if its two ends are the same.
+    fn judge_move(
+        &self,
+        leg: usize,
+        growth: &mut NetGrowth<'a>,
+    ) -> Result<(Option<Leg<'a>>, Answer), Refusal> {
+        let rename: &Rename<'_> = self.moves[leg].as_ref().expect("the step has this move");
+        let (effect, mut answer) = settled(rename::judge(self.at, rename, &self.legs[leg]))?;
+        let Effect::Rename(mut effect) = effect else { return Ok((None, answer)) };
+        let old = &effect.moved.source.record;
+        if let Some(renewed) = effect.renewed.as_mut().filter(|_| old.is_format_3) {
+            let own = [self.at.position, self.spare][leg];
+            check_rises(old, own)?;
+            (renewed.version, answer) = (own.0, rename.answer(own.0));
+        }
+        growth.lose(rename.from, effect.moved.weight);
+        growth.gain(rename.to, effect.moved.weight);
+        Ok((Some(effect), answer))
+    }
+
+    fn rename(&self, growth: &mut NetGrowth<'a>) -> Verdict<'a> {
+        let (effect, answer) = self.judge_move(0, growth)?;
+        let Some(mut effect) = effect else { return Ok((StepEffect::Plain(Effect::None), answer)) };
+        if let Some(replaced) = &effect.moved.replaced {
+            growth.lose(self.step.to, replaced.weight()?);
+            if let Some(dropped) = self.to_trash(growth)? {
+                effect.moved.replaced = None;
+                return Ok((StepEffect::Trash { dropped, replacement: Some(effect) }, answer));
+            }
+        }
+        Ok((StepEffect::Plain(Effect::Rename(effect)), answer))
+    }
+
+    fn exchange(&self, guards: [Guard; 2], growth: &mut NetGrowth<'a>) -> Verdict<'a> {
+        let (from, to): (Path<'_>, Path<'_>) = (self.step.path, self.step.to);
+        let [one, other] = [self.legs[0].entry(End::Source)?, self.legs[1].entry(End::Source)?];
+        let records =
+            [one.found.ok_or(Error::NotFound)?.record, other.found.ok_or(Error::NotFound)?.record];
+        if from.is_below(to) || to.is_below(from) {
+            return Err(Error::Invalid.into());
+        }
+        if from != to && (from.depth() == 1 || to.depth() == 1) {
+            return Err(Error::CrossVolume.into());
+        }
+        let ends = || records.iter().zip(guards);
+        ends().try_for_each(|(record, guard)| check_is_expected(Some(record), guard))?;
+        if from == to {
+            return Ok((
+                StepEffect::Plain(Effect::None),
+                Answer::Changed { version: records[0].version },
+            ));
+        }
+        ends().try_for_each(|(record, guard)| {
+            check_token(record.live_grant(self.at.log_ms), guard.token)
+        })?;
+        let ((there, answer), (back, _)) =
+            (self.judge_move(0, growth)?, self.judge_move(1, growth)?);
+        Ok((StepEffect::Exchange([there, back].map(|it| it.expect("its ends differ"))), answer))
+    }
+
+    fn undelete(&self, id: u64, growth: &mut NetGrowth<'a>) -> Verdict<'a> {
+        self.legs[0].entry(End::Source)?;
+        if self.whole.reports.iter().all(|(_, report)| report.expiry_ms <= Some(self.at.log_ms)) {
+            return Err(Error::NotFound.into());
+        }
+        let (effect, answer) = self.judge_move(0, growth)?;
+        Ok((StepEffect::Undelete(effect.expect("its ends differ"), id), answer))
+    }
+
+    fn make_all(&self, fields: Fields<'a>, growth: &mut NetGrowth<'a>) -> Verdict<'a> {
+        let (path, evidence) = (self.step.path, &self.legs[0]);
+        match evidence.entry(End::Target).map(|owned| owned.found.map(|found| found.record)) {
+            Ok(Some(record @ Record { id, version, .. })) if record.is_directory() => {
+                return Ok((
+                    StepEffect::Plain(Effect::None),
+                    Answer::MadeAll { id, version, created: 0 },
+                ));
+            }
+            Ok(Some(_)) => return Err(Error::Exists.into()),
+            Ok(None) | Err(Refusal::Error(Error::NotFound)) => {}
+            Err(refusal) => return Err(refusal),
+        }
+        let mut reports = self.whole.reports.iter();
+        let stated = reports.find_map(|(voter, report)| Some((*voter, report.existing_depth?)));
+        let (owner, existing_depth) =
+            stated.filter(|it| it.1 < path.depth()).ok_or(Error::Invalid)?;
+        let catalogue = (existing_depth == 0).then_some(ROOT_PARTITION);
+        if catalogue.is_some_and(|it| !evidence.includes(it)) {
+            return Err(Redirect::NeedsHolders.into());
+        }
+        if catalogue.into_iter().chain([owner]).any(|it| evidence.growth(it) != Growth::Allowed) {
+            return Err(Error::NoSpace.into());
+        }
+        let created = (path.depth() - existing_depth) as u32;
+        let highest = (1..created).fold(path, |below, _| below.parent());
+        growth.gain(highest, Usage { names: created.into(), bytes: 0 });
+        let id = self.at.position.0 + u64::from(created - 1);
+        Ok((
+            StepEffect::MakeAll { owner, existing_depth, fields },
+            Answer::MadeAll { id, version: id, created },
+        ))
+    }
+}

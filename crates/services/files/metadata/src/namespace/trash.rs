@@ -1,0 +1,256 @@
+//! A volume's trash, which keeps what is deleted or replaced for a while.
+//!
+//! The trash is a [hidden](crate::hidden) volume with the same home partition. So a delete and an
+//! undelete are renames between volumes, which keep quotas exact and cost the same for any subtree. It is
+//! a split directory with one range, which the home owns, so that it can take a split directory too.
+//!
+//! ```text
+//! the trash's own record   mtime_ms: how long it keeps    ctime_ms: what is older has expired for good
+//! e{id}                    the entry, with all that was below it
+//! n{id}                    a note: the entry's former path, and when it was deleted
+//! q{log time}{id}          nothing but its name, which puts the entries in the order of their expiry
+//! ```
+//!
+//! **Invariant: every partition that holds a part of a volume knows whether it keeps a trash.** All
+//! holders take part in `trash_set`. A partition becomes a holder only in a transaction with the home,
+//! whose vote tells it.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow::{Break, Continue};
+
+use gridlog_machine::{Actions, Moment, Position};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Namespace;
+use super::command::Refusal;
+use super::entry::new_record;
+use crate::api::{
+    Answer, Details, Error, FULL_PAGE_BYTES, Fields, Kind, MAX_PAGE_ENTRIES, Op, TrashEntry,
+    TrashPage, volume_of,
+};
+use crate::hidden::trash_of;
+use crate::layout::{Ledger, Ranges, Row};
+use crate::path::Path;
+use crate::store::{Packed, Record, Usage};
+
+/// What the two records that describe an entry count for in the trash.
+pub const NOTES: Usage = Usage { names: 2, bytes: 0 };
+
+/// What a partition keeps about deleted entries, beside its store.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Disposal {
+    /// The volumes that keep a trash, among those of which this partition holds a part.
+    pub with_trash: BTreeSet<String>,
+    /// Names the message for the [reaper](super::reaper)'s next step, while it runs.
+    pub next_step: Option<Position>,
+}
+
+impl Disposal {
+    pub fn digest(&self) -> u64 {
+        self.with_trash.iter().map(|it| xxh3_64(it.as_bytes())).fold(0, u64::wrapping_add)
+    }
+}
+
+pub fn entry_path(trash: &str, id: u64) -> String {
+    format!("{trash}/e{id:016x}")
+}
+
+/// Where an entry is for a moment. A command does not show the ID that will name it.
+pub fn arrival_path(trash: &str) -> String {
+    format!("{trash}/arriving")
+}
+
+fn note_name(id: u64) -> String {
+    format!("n{id:016x}")
+}
+
+fn queue_path(trash: &str, note: &Record) -> String {
+    format!("{trash}/q{:016x}{:016x}", note.mtime_ms, note.id)
+}
+
+/// The log time at which the entry of this note expires, in the trash that has this record.
+fn expiry_ms(trash: &Record, note: &Record) -> u64 {
+    if note.mtime_ms < trash.ctime_ms { 0 } else { note.mtime_ms + trash.mtime_ms }
+}
+
+/// The path whose entry `op` would put in a trash.
+#[inline]
+pub fn dropped_by(op: Op<'_>) -> Option<&str> {
+    match op.general() {
+        Op::Remove { path, .. }
+        | Op::RemoveAll { path, is_permanent: false, .. }
+        | Op::Move { to: path, replace: true, .. } => Some(path),
+        _ => None,
+    }
+}
+
+impl Namespace {
+    /// Whether the volume of `path` keeps a trash, if this partition holds a part of it.
+    #[inline]
+    pub(super) fn keeps_trash(&self, path: &str) -> bool {
+        let volumes = &self.disposal.with_trash;
+        !volumes.is_empty() && volumes.contains(volume_of(path))
+    }
+
+    /// Whether `op` names an entry of this partition that would go to a trash.
+    #[inline]
+    pub(super) fn would_trash(&self, op: &Op<'_>) -> bool {
+        let is_here = |path| self.locate(path).is_ok_and(|place| place.occupant.is_some());
+        !self.disposal.with_trash.is_empty()
+            && dropped_by(*op)
+                .is_some_and(|path| self.keeps_trash(path) && Path::parse(path).is_ok_and(is_here))
+    }
+
+    pub(super) fn note_trash(&mut self, path: &str, is_kept: bool) {
+        match is_kept {
+            true => self.disposal.with_trash.insert(volume_of(path).into()),
+            false => self.disposal.with_trash.remove(volume_of(path)),
+        };
+    }
+
+    /// The record at a hidden path.
+    pub(super) fn hidden_record(&self, path: &str) -> Option<Record> {
+        Some(self.store.locate(Path::of_stored(path)).ok()?.occupant?.record)
+    }
+
+    /// The log time at which an entry expires, if it is in this trash.
+    pub(super) fn expiry_of(&self, trash: &str, id: u64) -> Option<u64> {
+        let note = self.hidden_record(&format!("{trash}/{}", note_name(id)))?;
+        Some(expiry_ms(&self.hidden_record(trash)?, &note))
+    }
+
+    /// The note of the oldest entry, if that has expired.
+    pub(super) fn first_expired(&self, trash: &str, log_ms: u64) -> Option<Record> {
+        let directory = self.store.directory(self.store.resolve(Path::of_stored(trash)).ok()?);
+        let first = directory.entries.scan_from(b"q", |_, value| Break(Packed(value).unpack()));
+        let record = self.hidden_record(trash)?;
+        first.break_value().filter(|note| expiry_ms(&record, note) <= log_ms)
+    }
+
+    pub(super) fn list_trash(
+        &self,
+        log_ms: u64,
+        volume: Path<'_>,
+        after: Option<u64>,
+        limit: Option<u32>,
+    ) -> Result<Answer, Refusal> {
+        self.locate(volume)?.occupant.ok_or(Error::NotFound)?;
+        let path = trash_of(volume.name());
+        let Some(trash) = self.hidden_record(&path) else {
+            return Ok(Answer::Trash(TrashPage::default()));
+        };
+        let directory = self.known_directory(Path::of_stored(&path));
+        let limit = limit.map_or(MAX_PAGE_ENTRIES, |limit| limit.min(MAX_PAGE_ENTRIES)) as usize;
+        let mut page = TrashPage { keep_s: trash.mtime_ms / 1000, ..TrashPage::default() };
+        let (start, mut bytes) = (note_name(after.map_or(0, |id| id + 1)), 0);
+        _ = self.store.directory(directory).entries.scan_from(start.as_bytes(), |name, value| {
+            let note = Packed(value).unpack();
+            if name[0] != b'n' {
+                return Break(());
+            }
+            if expiry_ms(&trash, &note) <= log_ms {
+                return Continue(());
+            }
+            page.more = page.entries.len() == limit || bytes >= FULL_PAGE_BYTES;
+            if page.more {
+                return Break(());
+            }
+            let entry = self.hidden_record(&entry_path(&path, note.id));
+            let Record { kind, size, .. } = entry.expect("each note has its entry");
+            let details: Details = gridlog_machine::codec::decode(Packed(value).details())
+                .expect("only sound details are stored");
+            let path = String::from_utf8_lossy(&details.data).into_owned();
+            bytes += path.len();
+            page.entries.push(TrashEntry {
+                id: note.id,
+                path,
+                kind,
+                size,
+                deleted_ms: note.ctime_ms,
+            });
+            Continue(())
+        });
+        Ok(Answer::Trash(page))
+    }
+
+    /// The home partition's share of a `trash_set` that keeps something. What has expired stays so.
+    pub(super) fn open_trash(&mut self, at: Moment, trash: &str, keep_ms: u64) {
+        let (path, old) = (Path::of_stored(trash), self.hidden_record(trash));
+        let expired_before = |old: &Record| (at.log_ms + 1).saturating_sub(old.mtime_ms);
+        let record = Record {
+            mtime_ms: keep_ms,
+            ctime_ms: old.as_ref().map_or(0, |old| old.ctime_ms.max(expired_before(old))),
+            ..Record::blank(Kind::Directory, old.as_ref().map_or(at.position.0, |old| old.id))
+        };
+        self.set_entry(path, Some(&record));
+        if old.is_none() {
+            self.split_hidden(path, Usage::MOST / 2);
+        }
+    }
+
+    /// Splits a hidden directory, which this partition owns as its home, and takes this much escrow.
+    pub(super) fn split_hidden(&mut self, path: Path<'_>, share: Usage) {
+        let parent = self.store.directory(self.known_directory(path.parent())).id();
+        let directory = self.store.directory(self.known_directory(path));
+        let ledger = Some(Ledger { limits: directory.limits(), granted: share + directory.used });
+        let (id, ranges) = (directory.id(), Ranges::whole(Some(self.partition)));
+        self.store.set_limits(self.known_directory(path), share);
+        self.layout.insert(Row { id, parent, name: path.name().into(), ranges, ledger });
+    }
+
+    /// Files the entry that has just arrived in the trash from `path`.
+    pub(super) fn file_in_trash(&mut self, at: Moment, trash: &str, id: u64, path: Path<'_>) {
+        let name = entry_path(trash, id);
+        // An uneven backup can have a file at two paths, and the later delete counts.
+        self.bury(Path::of_stored(&name), &mut Actions::default());
+        self.remove_notes(trash, id);
+        let arrived = arrival_path(trash);
+        self.rename_in_place(Path::of_stored(&arrived), Path::of_stored(&name).name());
+        if self.hidden_record(trash).is_none_or(|it| it.is_placeholder()) {
+            return;
+        }
+        if let Some(leased) = self.hidden_record(&name).filter(|it| it.grant.is_some()) {
+            self.set_entry(Path::of_stored(&name), Some(&Record { grant: None, ..leased }));
+        }
+        let (at, mtime_ms) = (Moment { position: Position(id), ..at }, Some(at.log_ms));
+        let note =
+            |data| new_record(at, Kind::File, &Fields { mtime_ms, data, ..Fields::default() });
+        let (queued, note) = (note(None), note(Some(path.as_str().as_bytes())));
+        self.set_entry(Path::of_stored(&format!("{trash}/{}", note_name(id))), Some(&note));
+        self.set_entry(Path::of_stored(&queue_path(trash, &note)), Some(&queued));
+    }
+
+    pub(super) fn remove_notes(&mut self, trash: &str, id: u64) {
+        let path = format!("{trash}/{}", note_name(id));
+        if let Some(note) = self.hidden_record(&path) {
+            self.set_entry(Path::of_stored(&path), None);
+            self.set_entry(Path::of_stored(&queue_path(trash, &note)), None);
+        }
+    }
+
+    /// Gives whatever this partition has at `path` another name, which must be free.
+    pub(super) fn rename_in_place(&mut self, path: Path<'_>, name: &str) {
+        let Some(from) = self.store.locate(path).ok().filter(|it| it.occupant.is_some()) else {
+            return;
+        };
+        if let Some(split) = self.layout.find(path) {
+            self.layout.rename(split.row.id, split.row.parent, name);
+        }
+        self.store.rename(&from, &self.store.place(from.parent, name), from.parent);
+    }
+
+    /// Gives up each trash about whose layout, or whose volume's, the partitions of an uneven backup
+    /// disagree. Such a volume refuses transactions, and so could otherwise delete nothing.
+    pub(super) fn drop_disputed_trash(&mut self, disputed: &BTreeSet<String>) {
+        self.disposal.next_step = None;
+        let is_disputed =
+            |it: &String| disputed.contains(it) || disputed.contains(&trash_of(it)[1..]);
+        self.disposal.with_trash.retain(|volume| !is_disputed(volume));
+        for name in disputed {
+            let is_trash = crate::hidden::is_hidden(name.as_bytes());
+            let trash = if is_trash { format!("/{name}") } else { trash_of(name) };
+            self.bury(Path::of_stored(&trash), &mut Actions::default());
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! Recursive deletes, the trash, and the reaper that frees both.
+
+use gridlog_machine::StateMachine;
+
+use super::*;
+
+/// `/v/d` has 5,000 files in each of `A` and `C`, and half of `C`'s are below a long chain of directories.
+fn large_directory() -> Service {
+    let mut service = spread(&["/v/d/"]);
+    service.log.is_checked = false;
+    service.split("/v/d");
+    service.transfer("/v/d", "n", None, C);
+    let deep = format!("/v/d{}", "/x".repeat(300));
+    service.run(Op::MakeAll { path: &deep, fields: Fields::default() }).unwrap();
+    for number in 0..2500 {
+        for prefix in ["/v/d/a", "/v/d/b", "/v/d/n", &format!("{deep}/")] {
+            service.run(create(&format!("{prefix}{number}"), 1)).unwrap();
+        }
+    }
+    service.log.is_checked = true;
+    service
+}
+
+impl Service {
+    fn bytes(&self) -> u64 {
+        self.partitions.values().map(Namespace::size_bytes).sum()
+    }
+
+    fn keep(&mut self, keep_s: u64) {
+        self.run(Op::TrashSet { path: "/v", keep_s }).unwrap();
+    }
+
+    fn trash(&mut self) -> Vec<String> {
+        let op = Op::TrashList { path: "/v", after: None, limit: None };
+        let Ok(Answer::Trash(page)) = self.run(op) else { panic!() };
+        page.entries.into_iter().map(|entry| entry.path).collect()
+    }
+
+    /// Does what the planner does in each round.
+    fn reap(&mut self) {
+        if self.send_to(home(), Op::NeedsReaping) == DONE {
+            self.send(Route::many([home()]), false, &codec::encode(&Op::Reap));
+        }
+        self.assert_idle();
+    }
+}
+
+#[test]
+fn a_recursive_delete_frees_its_quota_at_once_and_its_memory_in_steps() {
+    let mut service = large_directory();
+    let full = service.bytes();
+    service.run(delete_all("/v/d")).unwrap();
+    assert!(service.bytes() > full * 99 / 100, "the delete itself did the work");
+    assert_eq!(service.stat("/v/d/n7"), Err(Error::NotFound));
+    // A message that comes twice must not double the reaper's pace.
+    while let Some(letter) = service.log.messages.pop_front() {
+        let before = service.bytes();
+        service.deliver(&letter);
+        service.deliver(&letter);
+        assert!(
+            before.saturating_sub(service.bytes()) < full / 2 && service.log.messages.len() <= 2
+        );
+    }
+    assert_eq!((service.used("/v"), service.bytes()), ((0, 0), spread(&[]).bytes()));
+}
+
+#[test]
+fn a_split_directory_comes_back_whole_or_expires_in_all_its_holders() {
+    let mut service = large_directory();
+    service.keep(60);
+    service.limit("/v/d", Some(20_000), None);
+    let (id, file) = (service.stat("/v/d").unwrap().id, service.stat("/v/d/n7"));
+    let quota = service.run(Op::QuotaGet { path: "/v/d" });
+    service.run(delete_all("/v/d")).unwrap();
+    assert_eq!((service.trash(), service.used("/v")), (vec!["/v/d".into()], (0, 0)));
+    service.run(Op::Undelete { to: "/v/z", id }).unwrap();
+    assert_eq!(
+        (service.stat("/v/z/n7"), service.run(Op::QuotaGet { path: "/v/z" })),
+        (file, quota)
+    );
+
+    service.run(delete_all("/v/z")).unwrap();
+    service.at.log_ms += 59_999;
+    service.reap();
+    assert_eq!(service.trash(), ["/v/z"]);
+    service.at.log_ms += 1;
+    service.reap();
+    assert_eq!(service.partition(C).size_bytes(), 0);
+    service.keep(0);
+    assert_eq!(service.bytes(), spread(&[]).bytes());
+}
+
+#[test]
+fn a_new_holder_keeps_what_it_deletes_or_replaces() {
+    let mut service = spread(&["/v/x", "/v/y", "/v/z"]);
+    service.keep(60);
+    service.transfer("/v", "x", None, C);
+    service.run(delete("/v/x")).and(service.run(rename("/v/z", "/v/y"))).unwrap();
+    assert_eq!(service.trash(), ["/v/x", "/v/y"]);
+}
+
+#[test]
+fn a_longer_term_brings_back_nothing_that_has_expired() {
+    let mut service = spread(&["/v/a"]);
+    let id = service.stat("/v/a").unwrap().id;
+    service.keep(1);
+    service.run(delete("/v/a")).unwrap();
+    service.at.log_ms += 1000;
+    service.keep(60);
+    assert_eq!(service.run(Op::Undelete { to: "/v/a", id }), Err(Error::NotFound));
+}
+
+#[test]
+fn an_entry_that_is_freed_during_its_undelete_stays_deleted() {
+    let mut service = spread(&["/v/a"]);
+    let id = service.stat("/v/a").unwrap().id;
+    service.keep(1);
+    service.run(delete("/v/a")).unwrap();
+    let undecided = service.begin(&[home(), A], Op::Undelete { to: "/v/a", id });
+    service.at.log_ms += 1000;
+    service.send(Route::many([home()]), false, &codec::encode(&Op::Reap));
+    service.deliver_all();
+    assert_eq!(service.finish(undecided), Reply::Err(Error::NotFound));
+    assert_eq!(service.audit("/v"), (0, 0));
+}
+
+#[test]
+fn a_volume_with_a_trash_is_deleted_whole_only_for_good() {
+    let mut service = spread(&["/v/a", "/v/z"]);
+    service.keep(60);
+    service.run(delete("/v/a")).unwrap();
+    assert_eq!(service.run(delete_all("/v")), Err(Error::NotEmpty));
+    service.run(Op::RemoveAll { path: "/v", guard: Guard::default(), is_permanent: true }).unwrap();
+    assert_eq!((service.bytes(), service.digest()), (0, 0));
+}

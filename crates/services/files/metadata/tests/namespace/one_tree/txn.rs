@@ -1,0 +1,177 @@
+//! Transactions. `gridlog-check` compares random ones with the reference model.
+
+use gridlog_machine::parts::ChangeFeed;
+use gridlog_metadata::{Change, decode_change, paths_of_change};
+
+use super::*;
+
+fn refused(index: u32, error: Error) -> Outcome {
+    Ok(Answer::Txn(Err(StepError { index, error })))
+}
+
+fn holds(path: &str, token: Option<u64>) -> Op<'_> {
+    Op::Check { path, guard: Guard { token, ..Guard::default() }, is_absent: false }
+}
+
+impl Service {
+    fn txn(&mut self, steps: &[Op<'_>]) -> Outcome {
+        self.run(Txn::from_iter(steps.iter().copied()).op())
+    }
+
+    #[track_caller]
+    fn committed(&mut self, steps: &[Op<'_>]) -> Vec<StepAnswer> {
+        let Ok(Answer::Txn(outcome)) = self.txn(steps) else { panic!() };
+        outcome.unwrap()
+    }
+}
+
+#[test]
+fn a_job_whose_lease_ends_between_the_votes_and_the_commit_changes_nothing() {
+    let mut service = spread(&["/v/lock", "/v/a/", "/v/a/new", "/v/out/", "/v/out/old"]);
+    let token = service.acquire("/v/lock", 100).ok();
+    let job = Txn::from_iter([exchange("/v/a", "/v/out"), holds("/v/lock", token)]);
+    let undecided = service.begin(&[A, B], job.op());
+    service.at.log_ms += 101;
+    assert_eq!(outcome(service.finish(undecided)), refused(1, Error::LeaseLost));
+    assert!(service.stat("/v/out/old").is_ok());
+
+    let token = service.acquire("/v/lock", 100).ok();
+    let job = Txn::from_iter([exchange("/v/a", "/v/out"), holds("/v/lock", token)]);
+    assert_eq!(service.cost_of(job.op()), (2, 0));
+    assert!(service.stat("/v/out/new").is_ok() && service.stat("/v/a/old").is_ok());
+    service.assert_idle();
+}
+
+#[test]
+fn a_malformed_transaction_changes_nothing() {
+    let mut service = Service::with(&["/v/", "/v/d/", "/w/"]);
+    let (digest, first) = (service.digest(), create("/v/d/f", 1));
+    let nested = Txn::from_iter([create("/v/g", 1)]);
+    for second in [
+        first,
+        holds("/v/d/f/below", None),
+        delete_all("/v/d"),
+        create("/w/f", 1),
+        rename("/v/g", "/w/g"),
+        create("/v/g", MAX_NUMBER + 1),
+        limit_names("/v", 1),
+        Op::Stat { path: "/v/g" },
+        nested.op(),
+    ] {
+        assert_eq!(service.txn(&[first, second]), refused(1, Error::Invalid), "{second:?}");
+    }
+    let paths = Vec::from_iter((0..=MAX_TXN_STEPS).map(|number| format!("/v/{number}")));
+    let fields = Fields { data: Some(&[0; MAX_DATA_BYTES]), ..Fields::default() };
+    let many = Vec::from_iter(paths.iter().map(|path| create(path, 0)));
+    let large =
+        Vec::from_iter(paths[..16].iter().map(|path| Op::Make { path, kind: Kind::File, fields }));
+    for steps in [&many[..], &large, &[]] {
+        assert_eq!(service.txn(steps), Err(Error::Invalid));
+    }
+    assert_eq!(service.run(holds("/v/d", None)), Err(Error::Invalid));
+    assert_eq!(service.digest(), digest);
+    assert_eq!(service.committed(&many[1..]).len(), 64);
+}
+
+#[test]
+fn a_transaction_that_a_write_has_overtaken_lowers_no_version_and_no_token() {
+    let mut service = Service::with(&["/v/", "/v/f"]);
+    let position = service.next_command().position;
+    service.run(resize("/v/f", 1, None)).unwrap();
+    let waited = gridlog_machine::Moment { position, width: 2, ..service.next_command() };
+    let mut run = |step| {
+        let (command, mut result) = (codec::encode(&Txn::from_iter([step]).op()), Vec::new());
+        gridlog_machine::StateMachine::apply(
+            service.partition(home()),
+            waited,
+            &command,
+            &mut result,
+        );
+        decode_exactly(&result)
+    };
+    assert_eq!(run(resize("/v/f", 2, None)), redirect(Redirect::Busy));
+    let leased = vec![StepAnswer::Leased { token: waited.commit.0 }];
+    assert_eq!(
+        run(Op::LeaseAcquire { path: "/v/f", ttl_ms: 1 }),
+        Reply::Ok(Answer::Txn(Ok(leased)))
+    );
+}
+
+#[test]
+fn a_full_quota_allows_what_frees_as_much_in_another_partition() {
+    let mut service = spread(&["/v/a", "/v/b"]);
+    service.limit("/v", Some(2), None);
+    service.committed(&[create("/v/y", 10), delete("/v/a")]);
+    let too_many = [create("/v/x", 0), create("/v/z", 0), delete("/v/b")];
+    assert_eq!(service.txn(&too_many), refused(1, Error::QuotaExceeded));
+    assert_eq!(service.audit("/v"), (2, 20));
+}
+
+#[test]
+fn a_first_quota_waits_for_a_transaction_that_has_voted_below_it() {
+    let mut service = spread(&["/v/d/", "/v/z"]);
+    let undecided = service.begin(&[A, B], Txn::from_iter([rename("/v/z", "/v/d/z")]).op());
+    assert_eq!(service.send_to(A, limit_names("/v/d", 0)), redirect(Redirect::NeedsHome));
+    service.abort(undecided);
+    assert_eq!(service.send_to(A, limit_names("/v/d", 0)), DONE);
+}
+
+#[test]
+fn more_owners_may_have_quotas_than_can_vote_again() {
+    let (mut service, mut files) = (spread(&[]), Vec::new());
+    for number in 10..20 {
+        let path = format!("/v/{number}");
+        service.run(mkdir(&path)).unwrap();
+        service.limit(&path, Some(1), None);
+        service.transfer("/v", &path[3..], Some(&format!("{number}~")), PartitionId(number));
+        files.push(path + "/f");
+    }
+    service.committed(&Vec::from_iter(files.iter().map(|path| create(path, 0))));
+    assert_eq!((service.audit("/v"), service.fill("/v/15/")), ((20, 0), 0));
+}
+
+#[test]
+fn an_owner_that_only_gets_transactions_soon_needs_no_other_partition() {
+    let mut service = spread(&[]);
+    service.committed(&[create("/v/a", 1), create("/v/b", 1)]);
+    let next = Txn::from_iter([create("/v/c", 1), create("/v/d", 1)]);
+    assert_eq!(service.cost_of(next.op()), (0, 0));
+}
+
+#[test]
+fn volumes_that_hold_the_most_bytes_can_still_swap_them() {
+    let mut service = spread(&["/w/"]);
+    service.run(create("/v/a", MAX_NUMBER)).and(service.run(create("/w/a", MAX_NUMBER))).unwrap();
+    service.committed(&[create("/v/b", MAX_NUMBER), delete("/v/a")]);
+    service.run(exchange("/v/b", "/w/a")).unwrap();
+    assert_eq!([service.audit("/v"), service.audit("/w")], [(1, MAX_NUMBER); 2]);
+}
+
+#[test]
+fn a_partition_without_memory_refuses_the_step_that_would_grow_it() {
+    let mut service = spread(&["/v/z"]);
+    service.log.out_of_memory = vec![B];
+    assert_eq!(service.txn(&[create("/v/a", 0), create("/v/y", 0)]), refused(1, Error::NoSpace));
+    service.committed(&[create("/v/a", 0), delete("/v/z")]);
+}
+
+#[test]
+fn a_watcher_sees_only_its_own_steps() {
+    let txn = Txn::from_iter([delete("/v/f"), delete_all("/v/d")]);
+    let result = codec::encode(&Service::with(&["/v/", "/v/d/", "/v/f"]).run(txn.op()));
+    let (mut change, mut paths) = (Vec::new(), Vec::new());
+    Namespace::describe_change(&codec::encode(&txn.op()), &result, &mut change);
+    paths_of_change(&change, |path| paths.push(path.to_owned()));
+    assert_eq!(paths, ["/v/f", "/v/d"]);
+    let seen_from = |path: &str| {
+        let mut shown = Vec::new();
+        Namespace::show_change(path.as_bytes(), &change, &mut shown);
+        decode_change(&shown).ok().map(|(change, _)| change)
+    };
+    let Some(Change::Txn { steps, .. }) = seen_from("/v/d/deep") else { panic!() };
+    assert_eq!(
+        Vec::from_iter(steps.into_iter().map(|it| it.0)),
+        [Change::DeleteAll { path: "/v/d".into() }]
+    );
+    assert_eq!(seen_from("/v/other"), None);
+}
