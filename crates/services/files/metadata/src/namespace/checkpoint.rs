@@ -10,7 +10,8 @@
 use std::collections::BTreeSet;
 use std::io::{self, BufRead, Read, Write};
 
-use gridlog_machine::{PartitionId, alteration, codec};
+use gridlog_machine::checked::Checked;
+use gridlog_machine::{PartitionId, codec};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -30,8 +31,8 @@ struct Preamble {
     rows: Vec<Row>,
     pending: Pending,
     counts: Counts,
-    spread_history: SpreadHistory,
-    disputed: BTreeSet<String>,
+    spread_history: Checked<SpreadHistory>,
+    disputed: Checked<BTreeSet<String>>,
 }
 
 pub fn write(namespace: Namespace, to: &mut dyn Write) -> io::Result<()> {
@@ -45,7 +46,7 @@ pub fn write(namespace: Namespace, to: &mut dyn Write) -> io::Result<()> {
         disputed,
         disposal,
     } = namespace;
-    let disposal = Some(disposal).filter(|it| *it != Disposal::default());
+    let disposal = Some(disposal).filter(|it| **it != Disposal::default());
     if !layout.is_empty()
         || !pending.is_empty()
         || !spread_history.is_empty()
@@ -55,10 +56,6 @@ pub fn write(namespace: Namespace, to: &mut dyn Write) -> io::Result<()> {
         let rows = layout.below(EntryId::ROOT).map(|directory| directory.row.clone()).collect();
         let mut preamble =
             codec::encode(&Preamble { rows, pending, counts, spread_history, disputed });
-        // Only the rows have a digest that an audit could check.
-        if codec::decode::<Preamble>(&preamble).is_err() {
-            alteration::report("a namespace's reservations or history could not be loaded");
-        }
         disposal.inspect(|it| codec::append(it, &mut preamble));
         to.write_all(&[TAG])?;
         to.write_all(&(preamble.len() as u64).to_le_bytes())?;
@@ -76,12 +73,12 @@ pub fn read(partition: PartitionId, from: &mut dyn BufRead) -> io::Result<Namesp
     Ok(Namespace { partition, store, layout, pending, counts, spread_history, disputed, disposal })
 }
 
-fn read_preamble(from: &mut dyn BufRead) -> io::Result<(Preamble, Disposal)> {
+fn read_preamble(from: &mut dyn BufRead) -> io::Result<(Preamble, Checked<Disposal>)> {
     from.consume(size_of_val(&TAG));
     let (length, mut bytes) = (read_u64(from)?, Vec::new());
     from.take(length).read_to_end(&mut bytes)?;
     let is_intact = read_u64(from)? == xxh3_64(&bytes);
-    let without_disposal = |_| codec::decode(&bytes).map(|it| (it, Disposal::default()));
+    let without_disposal = |_| codec::decode(&bytes).map(|it| (it, Checked::default()));
     is_intact.then(|| codec::decode(&bytes).or_else(without_disposal).ok()).flatten().ok_or_else(
         || {
             io::Error::new(

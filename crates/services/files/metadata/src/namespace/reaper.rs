@@ -98,7 +98,7 @@ impl Namespace {
 
     pub(super) fn start_reaper(&mut self, at: Moment, actions: &mut Actions) {
         if self.needs_reaper(at.log_ms) {
-            self.disposal.next_step = Some(at.commit);
+            self.disposal.edit().next_step = Some(at.commit);
             actions.send(&[], codec::encode(&(TAG, ReaperMessage::Step(at.commit))));
         }
     }
@@ -114,7 +114,7 @@ impl Namespace {
         match message {
             ReaperMessage::Expired { path } => self.bury(Path::of_stored(path), actions),
             ReaperMessage::Step(name) if self.disposal.next_step == Some(name) => {
-                self.disposal.next_step = None;
+                self.disposal.edit().next_step = None;
                 self.reap(at, actions);
             }
             ReaperMessage::Step(_) => {}

@@ -89,8 +89,8 @@ impl Namespace {
     /// Whether the volume of `path` keeps a trash, if this partition holds a part of it.
     #[inline]
     pub(super) fn keeps_trash(&self, path: &str) -> bool {
-        let volumes = &self.disposal.with_trash;
-        !volumes.is_empty() && volumes.contains(volume_of(path))
+        !self.disposal.with_trash.is_empty()
+            && self.disposal.checked().with_trash.contains(volume_of(path))
     }
 
     /// Whether `op` names an entry of this partition that would go to a trash.
@@ -104,8 +104,8 @@ impl Namespace {
 
     pub(super) fn note_trash(&mut self, path: &str, is_kept: bool) {
         match is_kept {
-            true => self.disposal.with_trash.insert(volume_of(path).into()),
-            false => self.disposal.with_trash.remove(volume_of(path)),
+            true => self.disposal.edit().with_trash.insert(volume_of(path).into()),
+            false => self.disposal.edit().with_trash.remove(volume_of(path)),
         };
     }
 
@@ -243,10 +243,10 @@ impl Namespace {
     /// Gives up each trash about whose layout, or whose volume's, the partitions of an uneven backup
     /// disagree. Such a volume refuses transactions, and so could otherwise delete nothing.
     pub(super) fn drop_disputed_trash(&mut self, disputed: &BTreeSet<String>) {
-        self.disposal.next_step = None;
+        self.disposal.edit().next_step = None;
         let is_disputed =
             |it: &String| disputed.contains(it) || disputed.contains(&trash_of(it)[1..]);
-        self.disposal.with_trash.retain(|volume| !is_disputed(volume));
+        self.disposal.edit().with_trash.retain(|volume| !is_disputed(volume));
         for name in disputed {
             let is_trash = crate::hidden::is_hidden(name.as_bytes());
             let trash = if is_trash { format!("/{name}") } else { trash_of(name) };

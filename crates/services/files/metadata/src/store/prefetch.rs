@@ -35,7 +35,7 @@ pub struct PrefetchRequest<'a> {
     hash: PathHash,
     name: &'a [u8],
     reach: Reach,
-    directory: Option<&'a Directory>,
+    directory: Option<(DirectoryId, &'a Directory)>,
     down: Option<&'a Tree>,
     /// The next value of `down`, which cannot be checked until it has arrived.
     child: Option<&'a Child>,
@@ -98,19 +98,21 @@ impl<'a> PrefetchRequest<'a> {
         }
     }
 
-    /// The entry at exactly that path, if [`prefetch`] came upon it. `None` says nothing.
+    /// The entry at exactly that path and its directory, if [`prefetch`] came upon it. `None` says nothing.
     #[inline]
-    pub fn found(&self) -> Option<Packed<'a>> {
+    pub fn found(&self) -> Option<(DirectoryId, Packed<'a>)> {
         let is_at_root = self.up.is_none() && self.path?.is_empty();
         let leaf = self.down.filter(|_| self.reach == Reach::Entry && is_at_root)?;
-        self.directory?.checked();
-        leaf.get(self.name).map(Packed)
+        let (id, directory) = self.directory?;
+        directory.checked();
+        Some((id, Packed(leaf.get(self.name)?)))
     }
 
     #[inline]
     fn guess_directory(&mut self) {
-        self.up = self.store.hints.guess(self.hash).and_then(|id| self.fetch_directory(id));
-        self.directory = self.up.inspect(|directory| fetch_line(&directory.used));
+        let guess = self.store.hints.guess(self.hash);
+        self.up = guess.and_then(|id| self.fetch_directory(id));
+        self.directory = guess.zip(self.up.inspect(|directory| fetch_line(&directory.used)));
         self.down = self.up.map(|directory| &directory.entries);
     }
 
