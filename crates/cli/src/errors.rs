@@ -26,6 +26,10 @@ pub fn explain(error: Error, op: Op<'_>, cluster: &Cluster) -> String {
         Error::Rejected(api::Error::Invalid) => {
             why_invalid(op).unwrap_or_else(|| error.to_string())
         }
+        Error::Rejected(api::Error::NotEmpty) if matches!(op, Op::RemoveAll { .. }) => {
+            "the volume's trash would go with it, so only a permanent delete removes it whole"
+                .into()
+        }
         _ => error.to_string(),
     }
 }

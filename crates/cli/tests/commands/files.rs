@@ -159,3 +159,24 @@ fn the_shell_takes_what_people_type() {
     assert!(shell.run("quota get /v").ends_with("limit 10000"));
     shell.fail("find /v/none", "[not_found]");
 }
+
+#[test]
+fn a_subtree_that_was_deleted_by_mistake_comes_back() {
+    let shell = Shell::with_cluster("--plain");
+    for line in
+        ["mkdir -p /v/d/a", "create /v/d/z", "split /v/d --at m", "trash set /v --keep 3600"]
+    {
+        shell.run(line);
+    }
+    let file = shell.run("stat /v/d/z");
+    shell.fail("rm /v/d", "[not_empty]");
+    shell.run("rm -r /v/d");
+    assert_eq!(shell.run("du /v"), "0\t0\t/v");
+    shell.run(&format!("undelete {}", shell.run("trash list /v")));
+    assert_eq!(shell.run("stat /v/d/z"), file);
+    shell.run("mv --exchange /v/d/a /v/d/z");
+    assert_eq!(shell.run("ls /v/d"), "a\nz/");
+    shell.fail("rm -r /v", "permanent");
+    shell.run("rm -r --permanent /v");
+    assert_eq!(shell.run("ls"), "");
+}

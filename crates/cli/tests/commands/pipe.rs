@@ -163,3 +163,27 @@ fn a_request_that_cannot_be_sent_is_invalid_without_asking_the_cluster() {
     pipe.refused(json!({"op": "create", "path": "/a/b", "mode": 1u64 << 32}), "invalid");
     assert_eq!(pipe.ask_raw(br#"{"op":"create","path":"/a/\udcff"}"#)["error"], "invalid");
 }
+
+#[test]
+fn a_transaction_gives_all_its_results_or_its_first_error() {
+    let shell = Shell::with_cluster("--plain");
+    let mut pipe = shell.pipe("");
+    let new = pipe.ok(json!({"op": "mkdir", "path": "/v/a/new", "parents": true}));
+    assert_eq!(pipe.ok(json!({"op": "mkdir", "path": "/v/a/new", "parents": true})), new);
+    pipe.ok(json!({"op": "mkdir", "path": "/v/z/old", "parents": true}));
+    shell.run("split /v --at m");
+    let txn = json!({"op": "txn", "ops": [
+        {"op": "rename", "from": "/v/a", "to": "/v/z", "exchange": true},
+        {"op": "check", "path": "/v/lock", "absent": true},
+        {"op": "create", "path": "/v/done", "xattrs": {"by": "bWU="}},
+    ]});
+    let results = &pipe.ok(txn.clone())["results"];
+    assert_eq!(results[2]["id"], pipe.ok(json!({"op": "stat", "path": "/v/done"}))["id"]);
+    let again = pipe.ask(txn);
+    assert!(again["ok"] == false && again["error"] == "exists" && again["index"] == 2, "{again}");
+    assert_eq!(pipe.ok(json!({"op": "stat", "path": "/v/z/new"}))["id"], new["id"]);
+    for ops in [json!([]), json!([{"op": "delete", "path": "/v/done", "if_verison": 1}]), json!(7)]
+    {
+        pipe.refused(json!({"op": "txn", "ops": ops}), "invalid");
+    }
+}

@@ -25,7 +25,7 @@ impl ListFormat {
 
 pub fn answer(op: Op<'_>, answer: &Answer, format: ListFormat) -> io::Result<()> {
     match answer {
-        Answer::Changed { .. } if op.destination().is_some() => Ok(()),
+        Answer::Changed { .. } if !matches!(op.general(), Op::Update { .. }) => Ok(()),
         Answer::Changed { version: number } | Answer::Leased { token: number } => say!("{number}"),
         Answer::Stat(found) => attributes(found),
         Answer::FullStat(found, its) => attributes(found).and_then(|()| details(found.kind, its)),

@@ -80,7 +80,14 @@ impl Informed {
             Ok(Answer::Txn(Err(step))) => step.error == Error::QuotaExceeded,
             outcome => outcome.is_ok(),
         };
-        self.compounder.as_mut().expect("it is due").combine(&ops, works)
+        let compounder = self.compounder.as_mut().expect("it is due");
+        let list = Op::TrashList {
+            path: &format!("/{}", volume_of(ops[0].get().path())),
+            after: None,
+            limit: None,
+        };
+        compounder.learn(list, &model.read(list, 0));
+        compounder.combine(&ops, works)
     }
 
     fn next_single(&mut self, model: &Model) -> OwnedOp {

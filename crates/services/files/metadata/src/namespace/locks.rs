@@ -47,7 +47,7 @@ pub fn add(command: &[u8], is_transaction: bool, locks: &mut Locks) {
 fn add_steps(compound: &Compound<'_>, locks: &mut Locks) {
     for step in &compound.steps {
         match step.op.general() {
-            Op::Check { .. } | Op::Update { .. } | Op::Lease { .. } => add_entry(step.path, locks),
+            Op::Check { .. } | Op::Lease { .. } | Op::Update { .. } => add_entry(step.path, locks),
             // The command does not show which directories are missing, and the trash has no keys.
             Op::MakeAll { .. } | Op::Undelete { .. } => {
                 add_subtree((1..step.path.depth()).fold(step.path, |it, _| it.parent()), locks);

@@ -144,7 +144,7 @@ impl StateMachine for Namespace {
         if !pending.is_intact() || !counts.are_intact() {
             return Err("its reservations or counts do not match their checksums".into());
         }
-        if !spread_history.is_intact() || !disputed.is_intact() {
+        if !spread_history.is_intact() || !disputed.is_intact() || !self.disposal.is_intact() {
             return Err("its volumes' history does not match its checksum".into());
         }
         Ok(self.store.audit().and_then(|()| self.layout.audit())?)
