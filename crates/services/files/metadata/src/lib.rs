@@ -11,6 +11,7 @@ mod change;
 mod hidden;
 mod layout;
 mod namespace;
+mod parity;
 mod path;
 mod search;
 mod store;
