@@ -157,7 +157,8 @@ impl TryFrom<&pb::TxnRequest> for Txn {
             };
             txn.push(write.op(&write.xattr_changes()).ok_or(Failure::Invalid)?);
         }
-        Ok(txn)
+        // Without a step it has no volume, and a tenant would be told that it is denied.
+        if request.ops.is_empty() { Err(Failure::Invalid) } else { Ok(txn) }
     }
 }
 

@@ -254,7 +254,9 @@ impl<'a> Case<'a> {
         let (effect, mut answer) = settled(rename::judge(self.at, rename, &self.legs[leg]))?;
         let Effect::Rename(mut effect) = effect else { return Ok((None, answer)) };
         let old = &effect.moved.source.record;
-        if let Some(renewed) = effect.renewed.as_mut().filter(|_| old.is_format_3) {
+        if let Some(renewed) =
+            effect.renewed.as_mut().filter(|new| old.is_format_3 && !new.is_format_3)
+        {
             let own = [self.at.position, self.spare][leg];
             check_rises(old, own)?;
             (renewed.version, answer) = (own.0, rename.answer(own.0));
