@@ -11,8 +11,8 @@ import (
 
 // A Lease is the exclusive right to change a file. It is renewed until it is released or lost.
 //
-// It follows the renames that its own client makes, of the file or of a directory above it. It is
-// lost as soon as that client has deleted or replaced the file, or may have.
+// It follows renames of the file or of a directory above it: all within its volume, and its own client's
+// between volumes. It is lost as soon as that client has deleted or replaced the file, or may have.
 type Lease struct {
 	// Token goes with every change to the file, and fences writes to other stores.
 	Token uint64
@@ -79,8 +79,8 @@ func (l *Lease) Release(ctx context.Context) error {
 	}
 	ctx, cancel := l.client.bounded(ctx)
 	defer cancel()
-	return l.atItsPath(func(path string) error {
-		q := &pb.LeaseReleaseRequest{Path: path, Token: l.Token}
+	return l.atItsPath(func(path string, id *uint64) error {
+		q := &pb.LeaseReleaseRequest{Path: path, Token: l.Token, Id: id}
 		_, err := write(ctx, l.client, pb.NamespaceClient.LeaseRelease, q, &q.Identity)
 		return err
 	})
@@ -92,14 +92,15 @@ func (l *Lease) lose(why any) {
 }
 
 // atItsPath tries each path that the file may have, and starts again if a rename has come between.
-func (l *Lease) atItsPath(send func(path string) error) (err error) {
+// With the last, the service searches that volume.
+func (l *Lease) atItsPath(send func(path string, id *uint64) error) (err error) {
 	for tried := -1; ; {
 		paths, changes := l.client.leased.pathsOf(l)
 		if changes == tried {
 			return err
 		}
-		for _, path := range paths {
-			if err = send(path); !isNotThere(err) {
+		for index, path := range paths {
+			if err = send(path, following(index == len(paths)-1)); !isNotThere(err) {
 				return err
 			}
 		}
@@ -129,8 +130,8 @@ func (l *Lease) renew() error {
 	defer cancel()
 	for {
 		until := time.Now().Add(l.ttl)
-		err := l.atItsPath(func(path string) error {
-			q := &pb.LeaseRenewRequest{Path: path, Token: l.Token}
+		err := l.atItsPath(func(path string, id *uint64) error {
+			q := &pb.LeaseRenewRequest{Path: path, Token: l.Token, Id: id}
 			_, err := write(ctx, l.client, pb.NamespaceClient.LeaseRenew, q, &q.Identity)
 			return err
 		})

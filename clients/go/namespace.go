@@ -28,6 +28,8 @@ type If struct {
 	Token uint64
 	// ID is that of the entry which the path must still name.
 	ID uint64
+	// Follow makes SetAttr reach the file that has Token, even after renames within its volume.
+	Follow bool
 }
 
 // RenameOptions may be left zero, and the rename then fails if the new name is taken.

@@ -35,7 +35,7 @@ func setAttrRequest(path string, a Attrs, only If) *pb.SetAttrRequest {
 	return &pb.SetAttrRequest{
 		Path: path, Size: a.Size, Mode: a.Mode, Owner: a.Owner,
 		Group: a.Group, MtimeMs: a.MtimeMs, Data: a.Data, Xattrs: a.Xattrs, RemoveXattrs: a.RemoveXattrs,
-		IfId: given(only.ID), IfVersion: given(only.Version), Token: given(only.Token),
+		Id: following(only.Follow), IfId: given(only.ID), IfVersion: given(only.Version), Token: given(only.Token),
 	}
 }
 
@@ -52,4 +52,12 @@ func renameRequest(from, to string, o RenameOptions) *pb.RenameRequest {
 		IfId: given(o.IfID), IfVersion: given(o.IfVersion), Token: given(o.Token),
 		ToIfId: given(o.ToIfID), ToIfVersion: given(o.ToIfVersion), ToToken: given(o.ToToken),
 	}
+}
+
+// following gives the id with which a write reaches whichever file has its token.
+func following(follow bool) *uint64 {
+	if !follow {
+		return nil
+	}
+	return new(uint64)
 }

@@ -1116,8 +1116,11 @@ type SetAttrRequest struct {
 	MtimeMs *uint64 `protobuf:"varint,10,opt,name=mtime_ms,json=mtimeMs,proto3,oneof" json:"mtime_ms,omitempty"`
 	Data    []byte  `protobuf:"bytes,11,opt,name=data,proto3,oneof" json:"data,omitempty"`
 	// Extended attributes that are named in neither of these stay as they are.
-	Xattrs        map[string][]byte `protobuf:"bytes,12,rep,name=xattrs,proto3" json:"xattrs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	RemoveXattrs  []string          `protobuf:"bytes,13,rep,name=remove_xattrs,json=removeXattrs,proto3" json:"remove_xattrs,omitempty"`
+	Xattrs       map[string][]byte `protobuf:"bytes,12,rep,name=xattrs,proto3" json:"xattrs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	RemoveXattrs []string          `protobuf:"bytes,13,rep,name=remove_xattrs,json=removeXattrs,proto3" json:"remove_xattrs,omitempty"`
+	// With `token`: reach this leased file even if renames have taken it elsewhere in its volume.
+	// 0 stands for whichever file has that token. Not in a transaction.
+	Id            *uint64 `protobuf:"varint,14,opt,name=id,proto3,oneof" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1241,6 +1244,13 @@ func (x *SetAttrRequest) GetRemoveXattrs() []string {
 		return x.RemoveXattrs
 	}
 	return nil
+}
+
+func (x *SetAttrRequest) GetId() uint64 {
+	if x != nil && x.Id != nil {
+		return *x.Id
+	}
+	return 0
 }
 
 type SetAttrResponse struct {
@@ -3160,8 +3170,10 @@ type LeaseRenewRequest struct {
 	Path     string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
 	Token    uint64                 `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
 	// By default, as long as last time.
-	TtlMs         *uint64 `protobuf:"varint,4,opt,name=ttl_ms,json=ttlMs,proto3,oneof" json:"ttl_ms,omitempty"`
-	IfId          *uint64 `protobuf:"varint,5,opt,name=if_id,json=ifId,proto3,oneof" json:"if_id,omitempty"`
+	TtlMs *uint64 `protobuf:"varint,4,opt,name=ttl_ms,json=ttlMs,proto3,oneof" json:"ttl_ms,omitempty"`
+	IfId  *uint64 `protobuf:"varint,5,opt,name=if_id,json=ifId,proto3,oneof" json:"if_id,omitempty"`
+	// As in SetAttrRequest.
+	Id            *uint64 `protobuf:"varint,6,opt,name=id,proto3,oneof" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3231,6 +3243,13 @@ func (x *LeaseRenewRequest) GetIfId() uint64 {
 	return 0
 }
 
+func (x *LeaseRenewRequest) GetId() uint64 {
+	if x != nil && x.Id != nil {
+		return *x.Id
+	}
+	return 0
+}
+
 type LeaseRenewResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -3268,11 +3287,13 @@ func (*LeaseRenewResponse) Descriptor() ([]byte, []int) {
 }
 
 type LeaseReleaseRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Identity      *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
-	Path          string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	Token         uint64                 `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
-	IfId          *uint64                `protobuf:"varint,4,opt,name=if_id,json=ifId,proto3,oneof" json:"if_id,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Identity *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	Path     string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Token    uint64                 `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
+	IfId     *uint64                `protobuf:"varint,4,opt,name=if_id,json=ifId,proto3,oneof" json:"if_id,omitempty"`
+	// As in SetAttrRequest.
+	Id            *uint64 `protobuf:"varint,5,opt,name=id,proto3,oneof" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3331,6 +3352,13 @@ func (x *LeaseReleaseRequest) GetToken() uint64 {
 func (x *LeaseReleaseRequest) GetIfId() uint64 {
 	if x != nil && x.IfId != nil {
 		return *x.IfId
+	}
+	return 0
+}
+
+func (x *LeaseReleaseRequest) GetId() uint64 {
+	if x != nil && x.Id != nil {
+		return *x.Id
 	}
 	return 0
 }
@@ -3731,7 +3759,7 @@ type Change struct {
 	Names   *uint64 `protobuf:"varint,11,opt,name=names,proto3,oneof" json:"names,omitempty"`
 	Bytes   *uint64 `protobuf:"varint,12,opt,name=bytes,proto3,oneof" json:"bytes,omitempty"`
 	Created uint32  `protobuf:"varint,13,opt,name=created,proto3" json:"created,omitempty"`
-	// Only if the write gave any of these.
+	// For a write that makes, changes, moves or deletes an entry.
 	Written *Written `protobuf:"bytes,14,opt,name=written,proto3" json:"written,omitempty"`
 	// Those of a transaction's writes that the watcher sees.
 	Steps         []*Change `protobuf:"bytes,15,rep,name=steps,proto3" json:"steps,omitempty"`
@@ -3895,9 +3923,15 @@ type Written struct {
 	Group   *uint32                `protobuf:"varint,1,opt,name=group,proto3,oneof" json:"group,omitempty"`
 	MtimeMs *uint64                `protobuf:"varint,2,opt,name=mtime_ms,json=mtimeMs,proto3,oneof" json:"mtime_ms,omitempty"`
 	// For a symbolic link, its target.
-	Data          []byte            `protobuf:"bytes,3,opt,name=data,proto3,oneof" json:"data,omitempty"`
-	Xattrs        map[string][]byte `protobuf:"bytes,4,rep,name=xattrs,proto3" json:"xattrs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	RemoveXattrs  []string          `protobuf:"bytes,5,rep,name=remove_xattrs,json=removeXattrs,proto3" json:"remove_xattrs,omitempty"`
+	Data         []byte            `protobuf:"bytes,3,opt,name=data,proto3,oneof" json:"data,omitempty"`
+	Xattrs       map[string][]byte `protobuf:"bytes,4,rep,name=xattrs,proto3" json:"xattrs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	RemoveXattrs []string          `protobuf:"bytes,5,rep,name=remove_xattrs,json=removeXattrs,proto3" json:"remove_xattrs,omitempty"`
+	// The entry that is now at the change's `path`, or at a rename's `to`. It is not `full`.
+	Entry *Attributes `protobuf:"bytes,6,opt,name=entry,proto3" json:"entry,omitempty"`
+	// The entry that is now at an exchange's `path`.
+	Exchanged *Attributes `protobuf:"bytes,7,opt,name=exchanged,proto3" json:"exchanged,omitempty"`
+	// The entry that was deleted or replaced.
+	DroppedId     *uint64 `protobuf:"varint,8,opt,name=dropped_id,json=droppedId,proto3,oneof" json:"dropped_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3965,6 +3999,27 @@ func (x *Written) GetRemoveXattrs() []string {
 		return x.RemoveXattrs
 	}
 	return nil
+}
+
+func (x *Written) GetEntry() *Attributes {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+func (x *Written) GetExchanged() *Attributes {
+	if x != nil {
+		return x.Exchanged
+	}
+	return nil
+}
+
+func (x *Written) GetDroppedId() uint64 {
+	if x != nil && x.DroppedId != nil {
+		return *x.DroppedId
+	}
+	return 0
 }
 
 var File_gridlog_v1_namespace_proto protoreflect.FileDescriptor
@@ -4070,7 +4125,7 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\t_mtime_ms\";\n" +
 	"\x0fSymlinkResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xcf\x04\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xeb\x04\n" +
 	"\x0eSetAttrRequest\x120\n" +
 	"\bidentity\x18\x01 \x01(\v2\x14.gridlog.v1.IdentityR\bidentity\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x17\n" +
@@ -4086,7 +4141,8 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	" \x01(\x04H\aR\amtimeMs\x88\x01\x01\x12\x17\n" +
 	"\x04data\x18\v \x01(\fH\bR\x04data\x88\x01\x01\x12>\n" +
 	"\x06xattrs\x18\f \x03(\v2&.gridlog.v1.SetAttrRequest.XattrsEntryR\x06xattrs\x12#\n" +
-	"\rremove_xattrs\x18\r \x03(\tR\fremoveXattrs\x1a9\n" +
+	"\rremove_xattrs\x18\r \x03(\tR\fremoveXattrs\x12\x13\n" +
+	"\x02id\x18\x0e \x01(\x04H\tR\x02id\x88\x01\x01\x1a9\n" +
 	"\vXattrsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B\a\n" +
@@ -4098,7 +4154,8 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\x06_if_idB\b\n" +
 	"\x06_groupB\v\n" +
 	"\t_mtime_msB\a\n" +
-	"\x05_data\"+\n" +
+	"\x05_dataB\x05\n" +
+	"\x03_id\"+\n" +
 	"\x0fSetAttrResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"\x8d\x02\n" +
 	"\rDeleteRequest\x120\n" +
@@ -4261,22 +4318,26 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\x05if_id\x18\x04 \x01(\x04H\x00R\x04ifId\x88\x01\x01B\b\n" +
 	"\x06_if_id\",\n" +
 	"\x14LeaseAcquireResponse\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\x04R\x05token\"\xba\x01\n" +
+	"\x05token\x18\x01 \x01(\x04R\x05token\"\xd6\x01\n" +
 	"\x11LeaseRenewRequest\x120\n" +
 	"\bidentity\x18\x01 \x01(\v2\x14.gridlog.v1.IdentityR\bidentity\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x04R\x05token\x12\x1a\n" +
 	"\x06ttl_ms\x18\x04 \x01(\x04H\x00R\x05ttlMs\x88\x01\x01\x12\x18\n" +
-	"\x05if_id\x18\x05 \x01(\x04H\x01R\x04ifId\x88\x01\x01B\t\n" +
+	"\x05if_id\x18\x05 \x01(\x04H\x01R\x04ifId\x88\x01\x01\x12\x13\n" +
+	"\x02id\x18\x06 \x01(\x04H\x02R\x02id\x88\x01\x01B\t\n" +
 	"\a_ttl_msB\b\n" +
-	"\x06_if_id\"\x14\n" +
-	"\x12LeaseRenewResponse\"\x95\x01\n" +
+	"\x06_if_idB\x05\n" +
+	"\x03_id\"\x14\n" +
+	"\x12LeaseRenewResponse\"\xb1\x01\n" +
 	"\x13LeaseReleaseRequest\x120\n" +
 	"\bidentity\x18\x01 \x01(\v2\x14.gridlog.v1.IdentityR\bidentity\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x04R\x05token\x12\x18\n" +
-	"\x05if_id\x18\x04 \x01(\x04H\x00R\x04ifId\x88\x01\x01B\b\n" +
-	"\x06_if_id\"\x16\n" +
+	"\x05if_id\x18\x04 \x01(\x04H\x00R\x04ifId\x88\x01\x01\x12\x13\n" +
+	"\x02id\x18\x05 \x01(\x04H\x01R\x02id\x88\x01\x01B\b\n" +
+	"\x06_if_idB\x05\n" +
+	"\x03_id\"\x16\n" +
 	"\x14LeaseReleaseResponse\"\xc5\x01\n" +
 	"\x0fQuotaSetRequest\x120\n" +
 	"\bidentity\x18\x01 \x01(\v2\x14.gridlog.v1.IdentityR\bidentity\x12\x12\n" +
@@ -4352,19 +4413,24 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\x05_modeB\b\n" +
 	"\x06_ownerB\b\n" +
 	"\x06_namesB\b\n" +
-	"\x06_bytes\"\x96\x02\n" +
+	"\x06_bytes\"\xad\x03\n" +
 	"\aWritten\x12\x19\n" +
 	"\x05group\x18\x01 \x01(\rH\x00R\x05group\x88\x01\x01\x12\x1e\n" +
 	"\bmtime_ms\x18\x02 \x01(\x04H\x01R\amtimeMs\x88\x01\x01\x12\x17\n" +
 	"\x04data\x18\x03 \x01(\fH\x02R\x04data\x88\x01\x01\x127\n" +
 	"\x06xattrs\x18\x04 \x03(\v2\x1f.gridlog.v1.Written.XattrsEntryR\x06xattrs\x12#\n" +
-	"\rremove_xattrs\x18\x05 \x03(\tR\fremoveXattrs\x1a9\n" +
+	"\rremove_xattrs\x18\x05 \x03(\tR\fremoveXattrs\x12,\n" +
+	"\x05entry\x18\x06 \x01(\v2\x16.gridlog.v1.AttributesR\x05entry\x124\n" +
+	"\texchanged\x18\a \x01(\v2\x16.gridlog.v1.AttributesR\texchanged\x12\"\n" +
+	"\n" +
+	"dropped_id\x18\b \x01(\x04H\x03R\tdroppedId\x88\x01\x01\x1a9\n" +
 	"\vXattrsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B\b\n" +
 	"\x06_groupB\v\n" +
 	"\t_mtime_msB\a\n" +
-	"\x05_data*Q\n" +
+	"\x05_dataB\r\n" +
+	"\v_dropped_id*Q\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tKIND_FILE\x10\x01\x12\x12\n" +
@@ -4523,53 +4589,55 @@ var file_gridlog_v1_namespace_proto_depIdxs = []int32{
 	55, // 45: gridlog.v1.Change.written:type_name -> gridlog.v1.Written
 	54, // 46: gridlog.v1.Change.steps:type_name -> gridlog.v1.Change
 	62, // 47: gridlog.v1.Written.xattrs:type_name -> gridlog.v1.Written.XattrsEntry
-	3,  // 48: gridlog.v1.Namespace.OpenSession:input_type -> gridlog.v1.OpenSessionRequest
-	5,  // 49: gridlog.v1.Namespace.CloseSession:input_type -> gridlog.v1.CloseSessionRequest
-	9,  // 50: gridlog.v1.Namespace.Mkdir:input_type -> gridlog.v1.MkdirRequest
-	11, // 51: gridlog.v1.Namespace.Create:input_type -> gridlog.v1.CreateRequest
-	13, // 52: gridlog.v1.Namespace.Symlink:input_type -> gridlog.v1.SymlinkRequest
-	15, // 53: gridlog.v1.Namespace.SetAttr:input_type -> gridlog.v1.SetAttrRequest
-	17, // 54: gridlog.v1.Namespace.Delete:input_type -> gridlog.v1.DeleteRequest
-	19, // 55: gridlog.v1.Namespace.Rename:input_type -> gridlog.v1.RenameRequest
-	21, // 56: gridlog.v1.Namespace.Txn:input_type -> gridlog.v1.TxnRequest
-	34, // 57: gridlog.v1.Namespace.Import:input_type -> gridlog.v1.ImportRequest
-	37, // 58: gridlog.v1.Namespace.Stat:input_type -> gridlog.v1.StatRequest
-	39, // 59: gridlog.v1.Namespace.List:input_type -> gridlog.v1.ListRequest
-	42, // 60: gridlog.v1.Namespace.LeaseAcquire:input_type -> gridlog.v1.LeaseAcquireRequest
-	44, // 61: gridlog.v1.Namespace.LeaseRenew:input_type -> gridlog.v1.LeaseRenewRequest
-	46, // 62: gridlog.v1.Namespace.LeaseRelease:input_type -> gridlog.v1.LeaseReleaseRequest
-	48, // 63: gridlog.v1.Namespace.QuotaSet:input_type -> gridlog.v1.QuotaSetRequest
-	50, // 64: gridlog.v1.Namespace.QuotaGet:input_type -> gridlog.v1.QuotaGetRequest
-	27, // 65: gridlog.v1.Namespace.TrashSet:input_type -> gridlog.v1.TrashSetRequest
-	29, // 66: gridlog.v1.Namespace.TrashList:input_type -> gridlog.v1.TrashListRequest
-	32, // 67: gridlog.v1.Namespace.Undelete:input_type -> gridlog.v1.UndeleteRequest
-	52, // 68: gridlog.v1.Namespace.Watch:input_type -> gridlog.v1.WatchRequest
-	4,  // 69: gridlog.v1.Namespace.OpenSession:output_type -> gridlog.v1.OpenSessionResponse
-	6,  // 70: gridlog.v1.Namespace.CloseSession:output_type -> gridlog.v1.CloseSessionResponse
-	10, // 71: gridlog.v1.Namespace.Mkdir:output_type -> gridlog.v1.MkdirResponse
-	12, // 72: gridlog.v1.Namespace.Create:output_type -> gridlog.v1.CreateResponse
-	14, // 73: gridlog.v1.Namespace.Symlink:output_type -> gridlog.v1.SymlinkResponse
-	16, // 74: gridlog.v1.Namespace.SetAttr:output_type -> gridlog.v1.SetAttrResponse
-	18, // 75: gridlog.v1.Namespace.Delete:output_type -> gridlog.v1.DeleteResponse
-	20, // 76: gridlog.v1.Namespace.Rename:output_type -> gridlog.v1.RenameResponse
-	24, // 77: gridlog.v1.Namespace.Txn:output_type -> gridlog.v1.TxnResponse
-	36, // 78: gridlog.v1.Namespace.Import:output_type -> gridlog.v1.ImportResponse
-	38, // 79: gridlog.v1.Namespace.Stat:output_type -> gridlog.v1.StatResponse
-	40, // 80: gridlog.v1.Namespace.List:output_type -> gridlog.v1.ListResponse
-	43, // 81: gridlog.v1.Namespace.LeaseAcquire:output_type -> gridlog.v1.LeaseAcquireResponse
-	45, // 82: gridlog.v1.Namespace.LeaseRenew:output_type -> gridlog.v1.LeaseRenewResponse
-	47, // 83: gridlog.v1.Namespace.LeaseRelease:output_type -> gridlog.v1.LeaseReleaseResponse
-	49, // 84: gridlog.v1.Namespace.QuotaSet:output_type -> gridlog.v1.QuotaSetResponse
-	51, // 85: gridlog.v1.Namespace.QuotaGet:output_type -> gridlog.v1.QuotaGetResponse
-	28, // 86: gridlog.v1.Namespace.TrashSet:output_type -> gridlog.v1.TrashSetResponse
-	30, // 87: gridlog.v1.Namespace.TrashList:output_type -> gridlog.v1.TrashListResponse
-	33, // 88: gridlog.v1.Namespace.Undelete:output_type -> gridlog.v1.UndeleteResponse
-	53, // 89: gridlog.v1.Namespace.Watch:output_type -> gridlog.v1.WatchResponse
-	69, // [69:90] is the sub-list for method output_type
-	48, // [48:69] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	7,  // 48: gridlog.v1.Written.entry:type_name -> gridlog.v1.Attributes
+	7,  // 49: gridlog.v1.Written.exchanged:type_name -> gridlog.v1.Attributes
+	3,  // 50: gridlog.v1.Namespace.OpenSession:input_type -> gridlog.v1.OpenSessionRequest
+	5,  // 51: gridlog.v1.Namespace.CloseSession:input_type -> gridlog.v1.CloseSessionRequest
+	9,  // 52: gridlog.v1.Namespace.Mkdir:input_type -> gridlog.v1.MkdirRequest
+	11, // 53: gridlog.v1.Namespace.Create:input_type -> gridlog.v1.CreateRequest
+	13, // 54: gridlog.v1.Namespace.Symlink:input_type -> gridlog.v1.SymlinkRequest
+	15, // 55: gridlog.v1.Namespace.SetAttr:input_type -> gridlog.v1.SetAttrRequest
+	17, // 56: gridlog.v1.Namespace.Delete:input_type -> gridlog.v1.DeleteRequest
+	19, // 57: gridlog.v1.Namespace.Rename:input_type -> gridlog.v1.RenameRequest
+	21, // 58: gridlog.v1.Namespace.Txn:input_type -> gridlog.v1.TxnRequest
+	34, // 59: gridlog.v1.Namespace.Import:input_type -> gridlog.v1.ImportRequest
+	37, // 60: gridlog.v1.Namespace.Stat:input_type -> gridlog.v1.StatRequest
+	39, // 61: gridlog.v1.Namespace.List:input_type -> gridlog.v1.ListRequest
+	42, // 62: gridlog.v1.Namespace.LeaseAcquire:input_type -> gridlog.v1.LeaseAcquireRequest
+	44, // 63: gridlog.v1.Namespace.LeaseRenew:input_type -> gridlog.v1.LeaseRenewRequest
+	46, // 64: gridlog.v1.Namespace.LeaseRelease:input_type -> gridlog.v1.LeaseReleaseRequest
+	48, // 65: gridlog.v1.Namespace.QuotaSet:input_type -> gridlog.v1.QuotaSetRequest
+	50, // 66: gridlog.v1.Namespace.QuotaGet:input_type -> gridlog.v1.QuotaGetRequest
+	27, // 67: gridlog.v1.Namespace.TrashSet:input_type -> gridlog.v1.TrashSetRequest
+	29, // 68: gridlog.v1.Namespace.TrashList:input_type -> gridlog.v1.TrashListRequest
+	32, // 69: gridlog.v1.Namespace.Undelete:input_type -> gridlog.v1.UndeleteRequest
+	52, // 70: gridlog.v1.Namespace.Watch:input_type -> gridlog.v1.WatchRequest
+	4,  // 71: gridlog.v1.Namespace.OpenSession:output_type -> gridlog.v1.OpenSessionResponse
+	6,  // 72: gridlog.v1.Namespace.CloseSession:output_type -> gridlog.v1.CloseSessionResponse
+	10, // 73: gridlog.v1.Namespace.Mkdir:output_type -> gridlog.v1.MkdirResponse
+	12, // 74: gridlog.v1.Namespace.Create:output_type -> gridlog.v1.CreateResponse
+	14, // 75: gridlog.v1.Namespace.Symlink:output_type -> gridlog.v1.SymlinkResponse
+	16, // 76: gridlog.v1.Namespace.SetAttr:output_type -> gridlog.v1.SetAttrResponse
+	18, // 77: gridlog.v1.Namespace.Delete:output_type -> gridlog.v1.DeleteResponse
+	20, // 78: gridlog.v1.Namespace.Rename:output_type -> gridlog.v1.RenameResponse
+	24, // 79: gridlog.v1.Namespace.Txn:output_type -> gridlog.v1.TxnResponse
+	36, // 80: gridlog.v1.Namespace.Import:output_type -> gridlog.v1.ImportResponse
+	38, // 81: gridlog.v1.Namespace.Stat:output_type -> gridlog.v1.StatResponse
+	40, // 82: gridlog.v1.Namespace.List:output_type -> gridlog.v1.ListResponse
+	43, // 83: gridlog.v1.Namespace.LeaseAcquire:output_type -> gridlog.v1.LeaseAcquireResponse
+	45, // 84: gridlog.v1.Namespace.LeaseRenew:output_type -> gridlog.v1.LeaseRenewResponse
+	47, // 85: gridlog.v1.Namespace.LeaseRelease:output_type -> gridlog.v1.LeaseReleaseResponse
+	49, // 86: gridlog.v1.Namespace.QuotaSet:output_type -> gridlog.v1.QuotaSetResponse
+	51, // 87: gridlog.v1.Namespace.QuotaGet:output_type -> gridlog.v1.QuotaGetResponse
+	28, // 88: gridlog.v1.Namespace.TrashSet:output_type -> gridlog.v1.TrashSetResponse
+	30, // 89: gridlog.v1.Namespace.TrashList:output_type -> gridlog.v1.TrashListResponse
+	33, // 90: gridlog.v1.Namespace.Undelete:output_type -> gridlog.v1.UndeleteResponse
+	53, // 91: gridlog.v1.Namespace.Watch:output_type -> gridlog.v1.WatchResponse
+	71, // [71:92] is the sub-list for method output_type
+	50, // [50:71] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_gridlog_v1_namespace_proto_init() }

@@ -95,9 +95,13 @@ class Client:
         if_id: int | None = None,
         if_version: int | None = None,
         token: int | None = None,
+        id: int | None = None,
         **attributes: Unpack[Attributes],
     ) -> int:
-        """Raises the version, and returns it. Of `xattrs` it changes only the names that are given."""
+        """Raises the version, and returns it. Of `xattrs` it changes only the names that are given.
+
+        With `id` and `token` it reaches that leased file even after renames within its volume.
+        """
         request = build(
             pb.SetAttrRequest,
             path=path,
@@ -107,6 +111,7 @@ class Client:
             if_id=if_id,
             if_version=if_version,
             token=token,
+            id=id,
             **known(attributes),
         )
         return self._write("SetAttr", request).version

@@ -22,8 +22,8 @@ class Lease:
     is set when the lease can no longer be counted on. It stays with the process that took it: in a
     forked one it is lost, and releasing it does nothing.
 
-    It follows the renames that its own client makes, of the file or of a directory above it. It is
-    lost as soon as that client has deleted or replaced the file, or may have.
+    It follows renames of the file or of a directory above it: all within its volume, and its own
+    client's between volumes. It is lost as soon as that client has deleted or replaced the file, or may have.
     """
 
     def __init__(
@@ -99,8 +99,12 @@ class Lease:
         while True:
             paths = self._file.paths
             for path in paths:
+                # With the last, the service searches that volume for the token.
+                request = build(
+                    kind, path=path, token=self.token, id=0 if path == paths[-1] else None
+                )
                 try:
-                    self._sessions.write(method, build(kind, path=path, token=self.token), deadline)
+                    self._sessions.write(method, request, deadline)
                     return
                 except NOT_THERE:
                     if path == paths[-1] and paths is self._file.paths:

@@ -36,3 +36,13 @@ def test_a_subtree_comes_back_from_the_trash(cluster, files):
     assert files.stat("/acme/a/b/f").id == made
     files.delete("/acme/a", recursive=True, permanent=True)
     assert not list(files.trash("/acme"))
+
+
+def test_a_lease_follows_another_clients_rename(cluster, files):
+    files.mkdir("/acme/d")
+    made = files.create("/acme/d/f")
+    with files.lease("/acme/d/f", LONG) as lease:
+        cluster.run("mv", "/acme/d", "/acme/e")
+        files.set_attr("/acme/d/f", size=7, id=made, token=lease.token)
+    found = files.stat("/acme/e/f")
+    assert found.size == 7 and not found.HasField("lease")

@@ -12,7 +12,7 @@ pub const PATH_RULES: &str = "a path is `/`, or names that each follow a `/`, in
     bytes; a name is 1 to 255 bytes without NUL, and is not `.` or `..`";
 
 pub const TXN_RULES: &str = "a transaction has 1 to 64 writes and checks inside one volume, in 64 KiB; \
-    none may name a path at or below one that another changes, or make parents, or use the trash";
+    none may name a path at or below one that another changes, or make parents, or follow an `id`, or use the trash";
 
 /// A failure of a command that a person typed, with its paths and the name that scripts go by.
 pub fn about(error: Error, op: Op<'_>, cluster: &Cluster) -> anyhow::Error {

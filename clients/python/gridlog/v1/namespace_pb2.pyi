@@ -207,7 +207,7 @@ class SymlinkResponse(_message.Message):
     def __init__(self, id: _Optional[int] = ..., version: _Optional[int] = ...) -> None: ...
 
 class SetAttrRequest(_message.Message):
-    __slots__ = ("identity", "path", "size", "mode", "owner", "if_version", "token", "if_id", "group", "mtime_ms", "data", "xattrs", "remove_xattrs")
+    __slots__ = ("identity", "path", "size", "mode", "owner", "if_version", "token", "if_id", "group", "mtime_ms", "data", "xattrs", "remove_xattrs", "id")
     class XattrsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -228,6 +228,7 @@ class SetAttrRequest(_message.Message):
     DATA_FIELD_NUMBER: _ClassVar[int]
     XATTRS_FIELD_NUMBER: _ClassVar[int]
     REMOVE_XATTRS_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
     identity: Identity
     path: str
     size: int
@@ -241,7 +242,8 @@ class SetAttrRequest(_message.Message):
     data: bytes
     xattrs: _containers.ScalarMap[str, bytes]
     remove_xattrs: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., size: _Optional[int] = ..., mode: _Optional[int] = ..., owner: _Optional[int] = ..., if_version: _Optional[int] = ..., token: _Optional[int] = ..., if_id: _Optional[int] = ..., group: _Optional[int] = ..., mtime_ms: _Optional[int] = ..., data: _Optional[bytes] = ..., xattrs: _Optional[_Mapping[str, bytes]] = ..., remove_xattrs: _Optional[_Iterable[str]] = ...) -> None: ...
+    id: int
+    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., size: _Optional[int] = ..., mode: _Optional[int] = ..., owner: _Optional[int] = ..., if_version: _Optional[int] = ..., token: _Optional[int] = ..., if_id: _Optional[int] = ..., group: _Optional[int] = ..., mtime_ms: _Optional[int] = ..., data: _Optional[bytes] = ..., xattrs: _Optional[_Mapping[str, bytes]] = ..., remove_xattrs: _Optional[_Iterable[str]] = ..., id: _Optional[int] = ...) -> None: ...
 
 class SetAttrResponse(_message.Message):
     __slots__ = ("version",)
@@ -555,34 +557,38 @@ class LeaseAcquireResponse(_message.Message):
     def __init__(self, token: _Optional[int] = ...) -> None: ...
 
 class LeaseRenewRequest(_message.Message):
-    __slots__ = ("identity", "path", "token", "ttl_ms", "if_id")
+    __slots__ = ("identity", "path", "token", "ttl_ms", "if_id", "id")
     IDENTITY_FIELD_NUMBER: _ClassVar[int]
     PATH_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     TTL_MS_FIELD_NUMBER: _ClassVar[int]
     IF_ID_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
     identity: Identity
     path: str
     token: int
     ttl_ms: int
     if_id: int
-    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., token: _Optional[int] = ..., ttl_ms: _Optional[int] = ..., if_id: _Optional[int] = ...) -> None: ...
+    id: int
+    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., token: _Optional[int] = ..., ttl_ms: _Optional[int] = ..., if_id: _Optional[int] = ..., id: _Optional[int] = ...) -> None: ...
 
 class LeaseRenewResponse(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
 
 class LeaseReleaseRequest(_message.Message):
-    __slots__ = ("identity", "path", "token", "if_id")
+    __slots__ = ("identity", "path", "token", "if_id", "id")
     IDENTITY_FIELD_NUMBER: _ClassVar[int]
     PATH_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     IF_ID_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
     identity: Identity
     path: str
     token: int
     if_id: int
-    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., token: _Optional[int] = ..., if_id: _Optional[int] = ...) -> None: ...
+    id: int
+    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., token: _Optional[int] = ..., if_id: _Optional[int] = ..., id: _Optional[int] = ...) -> None: ...
 
 class LeaseReleaseResponse(_message.Message):
     __slots__ = ()
@@ -719,7 +725,7 @@ class Change(_message.Message):
     def __init__(self, position: _Optional[int] = ..., op: _Optional[_Union[Change.Op, str]] = ..., path: _Optional[str] = ..., to: _Optional[str] = ..., id: _Optional[int] = ..., version: _Optional[int] = ..., size: _Optional[int] = ..., mode: _Optional[int] = ..., owner: _Optional[int] = ..., token: _Optional[int] = ..., names: _Optional[int] = ..., bytes: _Optional[int] = ..., created: _Optional[int] = ..., written: _Optional[_Union[Written, _Mapping]] = ..., steps: _Optional[_Iterable[_Union[Change, _Mapping]]] = ..., parents: _Optional[int] = ..., keep_s: _Optional[int] = ...) -> None: ...
 
 class Written(_message.Message):
-    __slots__ = ("group", "mtime_ms", "data", "xattrs", "remove_xattrs")
+    __slots__ = ("group", "mtime_ms", "data", "xattrs", "remove_xattrs", "entry", "exchanged", "dropped_id")
     class XattrsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -732,9 +738,15 @@ class Written(_message.Message):
     DATA_FIELD_NUMBER: _ClassVar[int]
     XATTRS_FIELD_NUMBER: _ClassVar[int]
     REMOVE_XATTRS_FIELD_NUMBER: _ClassVar[int]
+    ENTRY_FIELD_NUMBER: _ClassVar[int]
+    EXCHANGED_FIELD_NUMBER: _ClassVar[int]
+    DROPPED_ID_FIELD_NUMBER: _ClassVar[int]
     group: int
     mtime_ms: int
     data: bytes
     xattrs: _containers.ScalarMap[str, bytes]
     remove_xattrs: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, group: _Optional[int] = ..., mtime_ms: _Optional[int] = ..., data: _Optional[bytes] = ..., xattrs: _Optional[_Mapping[str, bytes]] = ..., remove_xattrs: _Optional[_Iterable[str]] = ...) -> None: ...
+    entry: Attributes
+    exchanged: Attributes
+    dropped_id: int
+    def __init__(self, group: _Optional[int] = ..., mtime_ms: _Optional[int] = ..., data: _Optional[bytes] = ..., xattrs: _Optional[_Mapping[str, bytes]] = ..., remove_xattrs: _Optional[_Iterable[str]] = ..., entry: _Optional[_Union[Attributes, _Mapping]] = ..., exchanged: _Optional[_Union[Attributes, _Mapping]] = ..., dropped_id: _Optional[int] = ...) -> None: ...

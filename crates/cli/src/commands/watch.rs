@@ -114,7 +114,7 @@ fn fields_of(change: &Change, written: &Written) -> Map<String, Value> {
 
 fn words(fields: &Map<String, Value>) -> String {
     let rest = fields.iter().map(|(name, value)| match (name.as_str(), value) {
-        ("op", _) => String::new(),
+        ("op" | "dropped_id" | "entry" | "exchanged", _) => String::new(),
         ("path", Value::String(path)) => format!(" {}", escape::word(path)),
         ("from" | "to" | "target", Value::String(path)) => {
             format!(" {name} {}", escape::word(path))
@@ -131,16 +131,24 @@ fn words(fields: &Map<String, Value>) -> String {
 }
 
 /// What was not written is `null`.
-fn written_fields(change: &Change, written: &Written) -> [(String, Value); 4] {
-    let Written { group, mtime_ms, data, xattrs } = written;
+fn written_fields(change: &Change, written: &Written) -> [(String, Value); 7] {
+    let Written { group, mtime_ms, data, xattrs, aftermath } = written;
     let data = match change {
         Change::Symlink { .. } => ("target", json!(data.as_deref().map(String::from_utf8_lossy))),
         _ => ("data", json!(data.as_deref().map(json::bytes))),
     };
     let values = xattrs.iter().map(|(name, value)| (name, value.as_deref().map(json::bytes)));
     let xattrs = if xattrs.is_empty() { Value::Null } else { values.collect() };
-    [("group", json!(group)), ("mtime_ms", json!(mtime_ms)), data, ("xattrs", xattrs)]
-        .map(|(name, value)| (name.into(), value))
+    [
+        ("group", json!(group)),
+        ("mtime_ms", json!(mtime_ms)),
+        data,
+        ("xattrs", xattrs),
+        ("dropped_id", json!(aftermath.dropped_id)),
+        ("entry", json!(aftermath.entry)),
+        ("exchanged", json!(aftermath.exchanged)),
+    ]
+    .map(|(name, value)| (name.into(), value))
 }
 
 fn explain(error: WatchError, cluster: &Cluster) -> anyhow::Error {

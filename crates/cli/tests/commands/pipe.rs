@@ -187,3 +187,28 @@ fn a_transaction_gives_all_its_results_or_its_first_error() {
         pipe.refused(json!({"op": "txn", "ops": ops}), "invalid");
     }
 }
+
+#[test]
+fn a_holder_reaches_its_file_after_renames_between_partitions() {
+    let shell = Shell::with_cluster("--plain");
+    let mut pipe = shell.pipe("");
+    shell.run("mkdir -p /v/a");
+    shell.run("split /v --at m");
+    let id = &pipe.ok(json!({"op": "create", "path": "/v/a/f"}))["id"];
+    let token =
+        &pipe.ok(json!({"op": "lease_acquire", "path": "/v/a/f", "ttl_ms": 600_000}))["token"];
+    for line in ["mv /v/a /v/z", "mkdir /v/a", "create /v/a/f"] {
+        shell.run(line);
+    }
+    let held = |op| json!({"op": op, "path": "/v/a/f", "id": id, "token": token});
+    let mut numbered = held("set_attr");
+    numbered["client"] = pipe.ok(json!({"op": "open_session"}))["client"].take();
+    numbered["seq"] = json!(1);
+    let changed = pipe.ok(numbered.clone());
+    assert_eq!(pipe.ok(json!({"op": "stat", "path": "/v/z/f"}))["version"], changed["version"]);
+    pipe.ok(held("lease_renew"));
+    shell.run(&format!("lease release /v/gone --id {id} --token {token}"));
+    pipe.refused(held("lease_renew"), "lease_lost");
+    assert_eq!(pipe.ok(numbered), changed);
+    pipe.refused(json!({"op": "set_attr", "path": "/v/a/f", "id": id}), "invalid");
+}

@@ -42,7 +42,7 @@ fn seen_in(directory: &str, all: &[Event]) -> Vec<Event> {
         Change::Rename { from, to } => from.iter().chain(to).any(is_in).then(|| Event {
             position: event.position,
             change: Change::Rename { from: near(from), to: near(to) },
-            written: Default::default(),
+            written: event.written.clone(),
         }),
         Change::Create { path, .. } | Change::Mkdir { path, .. } => {
             is_in(path).then(|| event.clone())

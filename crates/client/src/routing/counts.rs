@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use gridlog_metadata::api::Redirect;
 
-const REDIRECTS: [Redirect; 9] = [
+const REDIRECTS: [Redirect; 10] = [
     Redirect::Misrouted,
     Redirect::NeedsHome,
     Redirect::NeedsHolders,
@@ -16,6 +16,7 @@ const REDIRECTS: [Redirect; 9] = [
     Redirect::TableFull,
     Redirect::TooLarge,
     Redirect::KeepsTrash,
+    Redirect::Moved,
 ];
 
 /// Each operation counts at most once in each number, however many steps it takes.

@@ -54,6 +54,13 @@ pub struct GuardArgs {
     token: Option<u64>,
 }
 
+#[derive(clap::Args, Clone, Copy)]
+pub struct Followed {
+    /// The leased file's ID, to reach it even after renames within its volume
+    #[arg(long, requires = "token", conflicts_with = "if_id")]
+    pub id: Option<u64>,
+}
+
 /// The guard on what a rename replaces.
 #[derive(clap::Args, Clone, Copy)]
 pub struct TargetGuardArgs {

@@ -10,7 +10,7 @@ use gridlog_client::{Error, Namespace};
 use gridlog_cluster::stock;
 use gridlog_metadata::api::{Answer, Fields, Kind, LeaseAction, Op, Xattrs};
 
-use self::fields::{AttributeArgs, DataArgs, GuardArgs, IfId, TargetGuardArgs};
+use self::fields::{AttributeArgs, DataArgs, Followed, GuardArgs, IfId, TargetGuardArgs};
 use self::show::ListFormat;
 use crate::common::{ConfigPath, Timeout, block_on, seconds};
 use crate::errors;
@@ -119,6 +119,8 @@ pub enum Command {
         #[arg(long, value_name = "NAME")]
         remove_xattr: Vec<String>,
         #[command(flatten)]
+        followed: Followed,
+        #[command(flatten)]
         guard: GuardArgs,
     },
     /// Take, keep or give up an exclusive lease on a file
@@ -172,6 +174,8 @@ pub enum LeaseCommand {
         /// What `acquire` printed
         #[arg(long)]
         token: u64,
+        #[command(flatten)]
+        followed: Followed,
         /// How long it lasts [default: as long as last time]
         #[arg(long, value_name = "SECONDS", value_parser = seconds)]
         ttl: Option<Duration>,
@@ -185,6 +189,8 @@ pub enum LeaseCommand {
         /// What `acquire` printed
         #[arg(long)]
         token: u64,
+        #[command(flatten)]
+        followed: Followed,
         #[command(flatten)]
         id: IfId,
     },
@@ -246,6 +252,16 @@ impl Command {
             | Command::Symlink { attributes, .. } => attributes.xattrs(&[]),
             Command::SetAttr { attributes, remove_xattr, .. } => attributes.xattrs(remove_xattr),
             _ => Xattrs::default(),
+        }
+    }
+
+    fn followed_id(&self) -> Option<u64> {
+        match self {
+            Command::SetAttr { followed, .. }
+            | Command::Lease(
+                LeaseCommand::Renew { followed, .. } | LeaseCommand::Release { followed, .. },
+            ) => followed.id,
+            _ => None,
         }
     }
 
@@ -327,10 +343,10 @@ impl LeaseCommand {
             LeaseCommand::Acquire { ref target, ttl, id } => {
                 (target, id, LeaseAction::Acquire { ttl_ms: ms(ttl) })
             }
-            LeaseCommand::Renew { ref target, token, ttl, id } => {
+            LeaseCommand::Renew { ref target, token, ttl, id, .. } => {
                 (target, id, LeaseAction::Renew { token, ttl_ms: ttl.map(ms) })
             }
-            LeaseCommand::Release { ref target, token, id } => {
+            LeaseCommand::Release { ref target, token, id, .. } => {
                 (target, id, LeaseAction::Release { token })
             }
         };
@@ -348,6 +364,7 @@ pub fn run(command: Command, config: &ConfigPath) -> anyhow::Result<()> {
     let cluster: gridlog_client::Cluster = config.cluster_of(stock::METADATA)?;
     let xattrs = command.xattrs();
     let (op, timeout) = command.op(&xattrs);
+    let op = command.followed_id().and_then(|id| op.following(Some(id))).unwrap_or(op);
     let format = if let Command::Ls { format, .. } = command { format } else { Default::default() };
     block_on(async {
         let namespace = Namespace::from(timeout.client(&cluster));

@@ -34,14 +34,14 @@ Operations, and their fields (? is optional):
   mkdir          path parents? data? ATTRIBUTES
   create         path size? data? ATTRIBUTES
   symlink        path target ATTRIBUTES
-  set_attr       path size? data? ATTRIBUTES if_id? if_version? token?
+  set_attr       path size? data? ATTRIBUTES if_id? if_version? token? id?
   delete         path recursive? permanent? if_id? if_version? token?
   rename         from to replace? exchange? if_id? if_version? token? to_if_id? to_if_version? to_token?
   stat           path full?
   list           path after? limit? full?
   lease_acquire  path ttl_ms if_id?
-  lease_renew    path token ttl_ms? if_id?
-  lease_release  path token if_id?
+  lease_renew    path token ttl_ms? if_id? id?
+  lease_release  path token if_id? id?
   quota_set      path names? bytes? if_id?
   quota_get      path
   txn            ops: up to 64 writes and checks in one volume. All take effect at once, and it gives
@@ -55,6 +55,7 @@ Operations, and their fields (? is optional):
 
 ATTRIBUTES are mode? owner? group? mtime_ms? xattrs?. `data` is up to 4 KiB, in base64. `xattrs` is an
 object from names to values in base64, and `null` removes a name. `full` shows them and a link's `target`.
+With `id` and `token`, a write reaches that leased file even after renames within its volume.
 
 After the errors `unknown` and `session_expired` a write may have happened, once.
 After any other it has not. A write with `client` and `seq` may be a repeat, so it gets `unknown`

@@ -15,6 +15,8 @@ use crate::json::{self, Base64};
 pub struct Line {
     request: Request,
     attributes: Attributes,
+    /// The `id` of a leased file that the write follows.
+    followed: Option<u64>,
     pub identity: Option<Identity>,
 }
 
@@ -144,6 +146,7 @@ struct Attributes {
 
 const SEE_HELP: &str = "; see `gridlog pipe --help`";
 const SETTING_OPS: [&str; 4] = ["mkdir", "create", "symlink", "set_attr"];
+const FOLLOWING_OPS: [&str; 3] = ["set_attr", "lease_renew", "lease_release"];
 const ATTRIBUTES: [&str; 5] = ["mode", "owner", "group", "mtime_ms", "xattrs"];
 
 impl Line {
@@ -174,24 +177,35 @@ impl Line {
         let Some(op) = fields.get("op").and_then(Value::as_str) else {
             return Err("name an operation in `op`; see `gridlog pipe --help`".into());
         };
+        let may_follow = FOLLOWING_OPS.contains(&op);
         let names: &[&str] = if SETTING_OPS.contains(&op) { &ATTRIBUTES } else { &[] };
+        let followed = if may_follow { take_number(&mut fields, "id")? } else { None };
         let attributes = names.iter().filter_map(|&name| fields.remove_entry(name)).collect();
         let fault = |error| format!("{error}{SEE_HELP}");
         let attributes = serde_json::from_value(Value::Object(attributes)).map_err(fault)?;
         let request = serde_json::from_value(Value::Object(fields)).map_err(fault)?;
-        match &request {
+        let line = Line { request, attributes, followed, identity };
+        match &line.request {
+            _ if followed.is_some() && line.op().is_none() => {
+                Err("`id` needs a `token`, and no other `if_id`".into())
+            }
             Request::Delete { permanent: Some(true), recursive: None | Some(false), .. } => {
                 Err("`permanent` goes with `recursive`".into())
             }
             Request::Undelete { path: Some(path), to, .. } if volume_of(path) != volume_of(to) => {
                 Err("an entry comes back in its own volume; rename it afterwards".into())
             }
-            _ => Ok(Line { request, attributes, identity }),
+            _ => Ok(line),
         }
     }
 
     /// `None` for opening a session, which is not the namespace's business.
     pub fn op(&self) -> Option<Op<'_>> {
+        let op = self.op_by_path()?;
+        if self.followed.is_some() { op.following(self.followed) } else { Some(op) }
+    }
+
+    fn op_by_path(&self) -> Option<Op<'_>> {
         let lease = |path, if_id, action| Op::Lease { path, if_id, action };
         Some(match self.request {
             Request::Mkdir { ref path, parents: Some(true), ref data } => {

@@ -78,6 +78,7 @@ async fn call(
             let remove_xattrs =
                 changes.iter().filter(|it| it.1.is_none()).map(|it| it.0.into()).collect();
             let request = pb::SetAttrRequest {
+                id: None,
                 identity,
                 path,
                 size,
@@ -134,11 +135,14 @@ async fn call(
             Answer::Leased { token: leased.token }
         }
         Op::Lease { if_id, action: LeaseAction::Renew { token, ttl_ms }, .. } => {
-            call!(lease_renew, LeaseRenewRequest { identity, path, token, ttl_ms, if_id });
+            call!(
+                lease_renew,
+                LeaseRenewRequest { id: None, identity, path, token, ttl_ms, if_id }
+            );
             Answer::Leased { token }
         }
         Op::Lease { if_id, action: LeaseAction::Release { token }, .. } => {
-            call!(lease_release, LeaseReleaseRequest { identity, path, token, if_id });
+            call!(lease_release, LeaseReleaseRequest { id: None, identity, path, token, if_id });
             Answer::Done
         }
         Op::Limit { if_id, names, bytes, .. } => {

@@ -10,6 +10,7 @@
 
 mod dead_shards;
 mod imports;
+mod leases;
 mod redirects;
 mod tasks;
 

@@ -7,7 +7,7 @@ use gridlog_metadata::Path;
 use gridlog_metadata::api::{
     Answer, Error, Op, Redirect, Reply, decode_reply, expand_paths, partition_of,
 };
-use gridlog_protocol::{PartitionId, Route, Time, codec};
+use gridlog_protocol::{Participants, PartitionId, Route, Time, codec};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Operation, op_of};
@@ -41,6 +41,8 @@ pub enum Task {
     /// Asks for routes if it is this operation's turn. See [`super::dead_shards`].
     Recheck,
     AskHolders(String),
+    /// Asks these partitions, of which the first is the home. See [`super::leases`].
+    FindLease(Participants),
     /// Finds, in the routes that were just fetched, the directories that must be split.
     PlanSplits,
     Split {
@@ -66,7 +68,10 @@ impl Task {
     }
 
     pub fn is_request(&self) -> bool {
-        matches!(self, Task::AskRoutes { .. } | Task::AskHolders(_) | Task::Split { .. })
+        matches!(
+            self,
+            Task::AskRoutes { .. } | Task::AskHolders(_) | Task::FindLease(_) | Task::Split { .. }
+        )
     }
 }
 
@@ -164,6 +169,7 @@ impl Operation {
                 let extra_bytes = cache.extra_bytes_to_ask(partition_of(path));
                 (Op::Routes { path, after: after.as_deref(), extra_bytes }, None)
             }
+            Task::FindLease(asked) => return self.ask_for_lease(asked.clone()),
             Task::AskHolders(path) => (Op::Holders { path }, None),
             Task::Split { path, owner } => {
                 (Op::Split { path, most_split_directories }, Some(*owner))
@@ -183,6 +189,7 @@ impl Operation {
     pub(super) fn on_task_result(&mut self, cache: &RouteCache, task: Task, result: &[u8]) {
         match (task, decode_reply(result)) {
             (Task::AskRoutes { path, .. }, Ok(reply)) => self.on_routes(cache, &path, reply),
+            (Task::FindLease(asked), _) => self.on_lease_parts(&asked, result),
             (Task::AskHolders(_), Ok(Reply::Ok(Answer::Holders(all)))) => self.add_holders(&all),
             // An exchange or a transaction may move files beside the directory that needs the split.
             (Task::Split { .. }, Ok(Reply::Ok(_) | Reply::Err(Error::NotADirectory))) => {}

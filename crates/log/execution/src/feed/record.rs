@@ -26,7 +26,8 @@ impl<S: StateMachine> Partition<S> {
             if !is_watched || recorder(topic, participants) != self.id {
                 continue;
             }
-            let change = change.get_or_insert_with(|| describe::<S>(command, sink.scratch));
+            let change =
+                change.get_or_insert_with(|| describe(&self.machine, command, sink.scratch));
             if !change.is_empty() {
                 let entry = Entry { position: arrival.at.commit, change };
                 self.ledger.changes.entry(topic).or_default().push(entry);
@@ -42,10 +43,10 @@ fn recorder(topic: PartitionId, participants: &[PartitionId]) -> PartitionId {
     if participants.contains(&topic) { topic } else { participants[0] }
 }
 
-fn describe<S: StateMachine>(command: &[u8], result: &[u8]) -> Vec<u8> {
+fn describe<S: StateMachine>(machine: &S, command: &[u8], result: &[u8]) -> Vec<u8> {
     /// Most changes are a little shorter than their commands, but an import's is far shorter.
     const MOST_RESERVED_BYTES: usize = 256;
     let mut change = Vec::with_capacity(command.len().min(MOST_RESERVED_BYTES));
-    (S::PARTS.feed.describe_change)(command, result, &mut change);
+    (S::PARTS.feed.describe_change)(machine, command, result, &mut change);
     change
 }

@@ -71,7 +71,7 @@ impl StateMachine for Filler {
 }
 
 impl ChangeFeed for Filler {
-    fn describe_change(_: &[u8], _: &[u8], change: &mut Vec<u8>) {
+    fn describe_change(&self, _: &[u8], _: &[u8], change: &mut Vec<u8>) {
         change.push(1);
     }
 

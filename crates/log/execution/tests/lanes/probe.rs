@@ -71,7 +71,7 @@ impl Transactions for Probe {
 }
 
 impl ChangeFeed for Probe {
-    fn describe_change(_: &[u8], result: &[u8], change: &mut Vec<u8>) {
+    fn describe_change(&self, _: &[u8], result: &[u8], change: &mut Vec<u8>) {
         change.extend_from_slice(result);
     }
 

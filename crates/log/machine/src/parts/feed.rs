@@ -6,9 +6,9 @@ use crate::{Participants, PartitionId, Position, StateMachine};
 /// Says what the [change feed](crate::feed) records and shows. The feed of a machine without this
 /// part is empty.
 pub trait ChangeFeed: StateMachine {
-    /// Appends what the change feed should say of a command that gave `result`, or nothing if it
+    /// Appends what the change feed should say of a command that has just given `result`, or nothing if it
     /// changed nothing. Called only while somebody watches one of its [topics](Self::topics).
-    fn describe_change(command: &[u8], result: &[u8], change: &mut Vec<u8>);
+    fn describe_change(&self, command: &[u8], result: &[u8], change: &mut Vec<u8>);
 
     /// The [topics](crate::feed) under which to record a command that has just run in this
     /// partition, `here`. Called for every command while anything is watched, so it must be quick.
@@ -34,7 +34,7 @@ pub trait ChangeFeed: StateMachine {
 /// The methods of [`ChangeFeed`], as the log calls them.
 #[allow(clippy::type_complexity, reason = "each field has the signature of its method")]
 pub struct FeedCalls<S> {
-    pub describe_change: fn(&[u8], &[u8], &mut Vec<u8>),
+    pub describe_change: fn(&S, &[u8], &[u8], &mut Vec<u8>),
     pub topics: fn(&S, PartitionId, &[u8]) -> Participants,
     pub spread_until: fn(&S, &[u8]) -> Position,
     pub show_change: fn(&[u8], &[u8], &mut Vec<u8>),
@@ -42,7 +42,7 @@ pub struct FeedCalls<S> {
 
 impl<S: StateMachine> FeedCalls<S> {
     pub(super) const ABSENT: Self = FeedCalls {
-        describe_change: |_, _, _| {},
+        describe_change: |_, _, _, _| {},
         topics: |_, here, _| [here].into(),
         spread_until: |_, _| Position(0),
         show_change: |_, _, _| {},

@@ -120,11 +120,22 @@ pub fn status(error: WatchError) -> Status {
 }
 
 impl From<Written> for pb::Written {
-    fn from(Written { group, mtime_ms, data, xattrs }: Written) -> pb::Written {
+    fn from(Written { group, mtime_ms, data, xattrs, aftermath }: Written) -> pb::Written {
         let removed = xattrs.iter().filter(|(_, value)| value.is_none());
         let remove_xattrs = removed.map(|(name, _)| name.clone()).collect();
         let xattrs = xattrs.into_iter().filter_map(|(name, value)| Some((name, value?))).collect();
-        pb::Written { group, mtime_ms, data, xattrs, remove_xattrs }
+        let [entry, exchanged] =
+            [aftermath.entry, aftermath.exchanged].map(|it| it.map(Into::into));
+        pb::Written {
+            group,
+            mtime_ms,
+            data,
+            xattrs,
+            remove_xattrs,
+            entry,
+            exchanged,
+            dropped_id: aftermath.dropped_id,
+        }
     }
 }
 

@@ -32,6 +32,10 @@ macro_rules! guard {
     };
 }
 
+fn following(id: Option<u64>, op: Op<'_>) -> Option<Op<'_>> {
+    if id.is_some() { op.following(id.filter(|&id| id != 0)) } else { Some(op) }
+}
+
 impl Write for pb::MkdirRequest {
     fn xattr_changes(&self) -> Xattrs {
         xattrs(&self.xattrs, &[])
@@ -75,7 +79,7 @@ impl Write for pb::SetAttrRequest {
 
     fn op<'a>(&'a self, xattrs: &'a Xattrs) -> Option<Op<'a>> {
         let fields = fields!(self, self.size, self.data.as_deref(), xattrs);
-        Some(Op::Update { path: &self.path, fields, guard: guard!(self) })
+        following(self.id, Op::Update { path: &self.path, fields, guard: guard!(self) })
     }
 }
 
@@ -111,14 +115,14 @@ impl Write for pb::LeaseAcquireRequest {
 impl Write for pb::LeaseRenewRequest {
     fn op<'a>(&'a self, _: &'a Xattrs) -> Option<Op<'a>> {
         let action = LeaseAction::Renew { token: self.token, ttl_ms: self.ttl_ms };
-        Some(Op::Lease { path: &self.path, if_id: self.if_id, action })
+        following(self.id, Op::Lease { path: &self.path, if_id: self.if_id, action })
     }
 }
 
 impl Write for pb::LeaseReleaseRequest {
     fn op<'a>(&'a self, _: &'a Xattrs) -> Option<Op<'a>> {
         let action = LeaseAction::Release { token: self.token };
-        Some(Op::Lease { path: &self.path, if_id: self.if_id, action })
+        following(self.id, Op::Lease { path: &self.path, if_id: self.if_id, action })
     }
 }
 

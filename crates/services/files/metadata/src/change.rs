@@ -8,8 +8,8 @@ use gridlog_machine::feed::Scope;
 use serde::{Deserialize, Serialize};
 
 use crate::api::{
-    Answer, Fields, Kind, LeaseAction, Op, Reply, decode_command, decode_reply, partition_of,
-    volume_of,
+    Answer, Attributes, Fields, Kind, LeaseAction, Op, Reply, decode_command, decode_reply,
+    partition_of, volume_of,
 };
 
 /// A write that succeeded. `P` is the type of its paths.
@@ -109,6 +109,18 @@ pub struct Written {
     pub data: Option<Vec<u8>>,
     /// `None` is for a name that was removed.
     pub xattrs: BTreeMap<String, Option<Vec<u8>>>,
+    pub aftermath: Aftermath,
+}
+
+/// What a write that makes, changes, moves or deletes an entry has left. A cache needs no `stat` for it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Aftermath {
+    /// The entry that is now at the write's path, or at a rename's `to`.
+    pub entry: Option<Attributes>,
+    /// The entry that is now at an exchange's `from`.
+    pub exchanged: Option<Attributes>,
+    /// The entry that was deleted or replaced.
+    pub dropped_id: Option<u64>,
 }
 
 /// Reads what the feed shows of a write. A [`Written`] follows the change, unless it is empty.
@@ -117,30 +129,42 @@ pub fn decode_change(mut bytes: &[u8]) -> Result<(Change, Written), Malformed> {
     Ok((change, if bytes.is_empty() { Written::default() } else { codec::decode(bytes)? }))
 }
 
+/// Gives the aftermath of a command's step, which has that index.
+type Aftermaths<'a> = &'a dyn Fn(usize, Op<'_>) -> Aftermath;
+
 /// Appends what a command did, given its result.
-pub(crate) fn describe(command: &[u8], result: &[u8], to: &mut Vec<u8>) {
+pub(crate) fn describe(
+    command: &[u8],
+    result: &[u8],
+    aftermaths: Aftermaths<'_>,
+    to: &mut Vec<u8>,
+) {
     let (Ok((op, _)), Ok(reply)) = (decode_command(command), decode_reply(result)) else { return };
     let answer = match reply.without_call() {
         Reply::Ok(answer) => answer,
         Reply::PartlyImported(imported, _) => Answer::Imported(imported),
         _ => return,
     };
-    let Some(change) = of(op, answer) else { return };
+    let Some(change) = of(op, answer, aftermaths) else { return };
     codec::append(&change, to);
-    let written = written_by(op);
+    let written = written_by(0, op, aftermaths);
     if written != Written::default() {
         codec::append(&written, to);
     }
 }
 
-fn written_by(op: Op<'_>) -> Written {
-    let (Op::Make { fields, .. } | Op::MakeAll { fields, .. } | Op::Update { fields, .. }) = op
-    else {
-        return Written::default();
+fn written_by(index: usize, op: Op<'_>, aftermaths: Aftermaths<'_>) -> Written {
+    let fields = match op.general() {
+        Op::Make { fields, .. } | Op::MakeAll { fields, .. } | Op::Update { fields, .. } => fields,
+        Op::Move { from, to, .. } | Op::Exchange { from, to, .. } if from != to => {
+            Fields::default()
+        }
+        Op::Remove { .. } | Op::RemoveAll { .. } | Op::Undelete { .. } => Fields::default(),
+        _ => return Written::default(),
     };
     let Fields { group, mtime_ms, data, xattrs, .. } = fields;
     let xattrs = xattrs.iter().map(|(name, it)| (name.into(), it.map(Vec::from))).collect();
-    Written { group, mtime_ms, data: data.map(Vec::from), xattrs }
+    Written { group, mtime_ms, data: data.map(Vec::from), xattrs, aftermath: aftermaths(index, op) }
 }
 
 /// Calls `each` with every path that an encoded change names. Only a watcher at, above or below one
@@ -162,7 +186,16 @@ pub(crate) fn show(filter: &[u8], mut described: &[u8], to: &mut Vec<u8>) {
         && let Some(seen) = change.seen_from(path)
     {
         codec::append(&seen, to);
-        to.extend_from_slice(described);
+        match seen {
+            // What it has replaced was in another volume.
+            Change::Rename { to: None, .. } => {
+                codec::decode(described).into_iter().for_each(|mut written: Written| {
+                    written.aftermath.dropped_id = None;
+                    codec::append(&written, to);
+                })
+            }
+            _ => to.extend_from_slice(described),
+        }
     }
 }
 
@@ -181,7 +214,7 @@ pub(crate) fn topics(command: &[u8]) -> Participants {
     }
 }
 
-fn of(op: Op<'_>, answer: Answer) -> Option<Change<&str>> {
+fn of<'a>(op: Op<'a>, answer: Answer, aftermaths: Aftermaths<'_>) -> Option<Change<&'a str>> {
     Some(match (op.general(), answer) {
         (Op::Make { path, kind, fields }, Answer::Created { id } | Answer::Made { id }) => {
             match kind {
@@ -212,9 +245,10 @@ fn of(op: Op<'_>, answer: Answer) -> Option<Change<&str>> {
             Change::Import { path, created: imported.created }
         }
         (Op::Txn { path, .. }, Answer::Txn(Ok(answers))) => {
-            let steps = op.steps().zip(answers);
-            let steps =
-                steps.filter_map(|(step, it)| Some((of(step, it.into())?, written_by(step))));
+            let steps = op.steps().zip(answers).enumerate();
+            let steps = steps.filter_map(|(index, (step, it))| {
+                Some((of(step, it.into(), aftermaths)?, written_by(index, step, aftermaths)))
+            });
             Change::Txn { path, steps: Some(Vec::from_iter(steps)).filter(|it| !it.is_empty())? }
         }
         (Op::Exchange { from, to, .. }, _) => Change::Exchange { from: Some(from), to: Some(to) },

@@ -19,6 +19,6 @@ mod tree;
 
 pub use access::{permits, stays_within};
 pub use batch::{ImportBatch, ImportItem, NewEntry};
-pub use change::{Change, Written, decode_change, paths_of_change, scope_of};
+pub use change::{Aftermath, Change, Written, decode_change, paths_of_change, scope_of};
 pub use namespace::{Namespace, check_invariants};
 pub use path::Path;

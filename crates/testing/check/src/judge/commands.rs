@@ -142,7 +142,7 @@ pub fn given_by_compound(op: Op<'_>, answer: &Answer) -> Vec<(u64, u64)> {
                 }
                 _ => None,
             };
-            (0..).zip(op.steps().zip(answers)).filter_map(given).collect()
+            (1..).zip(op.steps().zip(answers)).filter_map(given).collect()
         }
         _ => Vec::new(),
     }

@@ -49,7 +49,7 @@ impl World {
         let Some(outcome) = &command.outcome else {
             // Any step of a compound write may have been given a number that was seen.
             let steps = match command.op.get() {
-                Op::Txn { count, .. } => count,
+                Op::Txn { count, .. } => 1 + count,
                 op => op.width(),
             };
             let firsts =
@@ -100,10 +100,15 @@ impl World {
     fn run(mut self, command: &Command, number: u64) -> Option<(World, Outcome)> {
         let op = command.op.get();
         let at = Circumstances { number, log_ms: 0, wall_ms: 0, has_free_memory: true };
-        let lowers_version = op.steps().zip(number..).any(|(step, number)| {
-            let before = self.namespace.stat(step.path(), 0).map_or(0, |entry| entry.version);
-            matches!(step.general(), Op::Update { .. }) && before < FIRST_UNSEEN && number <= before
-        });
+        let lowers_version = op
+            .steps()
+            .zip(number + u64::from(matches!(op, Op::Txn { .. }))..)
+            .any(|(step, number)| {
+                let before = self.namespace.stat(step.path(), 0).map_or(0, |entry| entry.version);
+                matches!(step.general(), Op::Update { .. })
+                    && before < FIRST_UNSEEN
+                    && number <= before
+            });
         let outcome = self.namespace.execute(op, at);
         if lowers_version && !matches!(outcome, Err(_) | Ok(Answer::Txn(Err(_)))) {
             return None;

@@ -65,7 +65,7 @@ impl Namespace {
         }
         let (mut next, mut answers, mut last_to_grow) = (self.clone(), Vec::new(), 0);
         for (index, &step) in steps.iter().enumerate() {
-            let at = Circumstances { number: at.number + index as u64, ..at };
+            let at = Circumstances { number: at.number + 1 + index as u64, ..at };
             answers.push(StepAnswer::from(next.write(step, at).map_err(at_step(index))?));
             let grows = match step.general() {
                 Op::Make { .. } => true,

@@ -241,8 +241,8 @@ impl Transactions for Spy {
 
 #[deny(clippy::missing_trait_methods)]
 impl ChangeFeed for Spy {
-    fn describe_change(command: &[u8], result: &[u8], change: &mut Vec<u8>) {
-        Namespace::describe_change(split(command).1, result, change);
+    fn describe_change(&self, command: &[u8], result: &[u8], change: &mut Vec<u8>) {
+        self.1.describe_change(split(command).1, result, change);
     }
 
     fn topics(&self, here: PartitionId, command: &[u8]) -> Participants {

@@ -318,7 +318,7 @@ impl Transactions for Chain {
 
 impl ChangeFeed for Chain {
     /// A change is its command's ID. Some are padded, so that a few fill a block of the feed.
-    fn describe_change(command: &[u8], _result: &[u8], change: &mut Vec<u8>) {
+    fn describe_change(&self, command: &[u8], _result: &[u8], change: &mut Vec<u8>) {
         let Command { id, .. } = decode(command);
         if is_change(id) {
             let padding = [0; CHANGE_PADDING_BYTES];

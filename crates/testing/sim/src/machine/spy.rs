@@ -53,6 +53,8 @@ pub struct TreeExecution {
     pub at: Moment,
     pub command: Vec<u8>,
     pub result: Vec<u8>,
+    /// What the change feed would say of it.
+    pub change: Vec<u8>,
     pub participants: usize,
     pub votes: usize,
 }
@@ -96,9 +98,11 @@ impl Spy {
     fn on_ran(&mut self, at: Moment, command: &[u8], result: &[u8], of: Option<&Transaction<'_>>) {
         self.on_called(Some(at));
         let (participants, votes) = of.map_or((1, 0), |it| (it.participants.len(), it.votes.len()));
+        let mut change = Vec::new();
+        self.namespace.describe_change(command, result, &mut change);
         let (at, command, result) =
             (Moment { growth: Growth::Allowed, ..at }, command.into(), result.into());
-        let run = TreeExecution { at, command, result, participants, votes };
+        let run = TreeExecution { at, command, result, change, participants, votes };
         report(TreeEvent::Ran(self.partition, run));
     }
 }
@@ -255,8 +259,8 @@ impl Transactions for Spy {
 
 #[deny(clippy::missing_trait_methods)]
 impl ChangeFeed for Spy {
-    fn describe_change(command: &[u8], result: &[u8], change: &mut Vec<u8>) {
-        Namespace::describe_change(command, result, change);
+    fn describe_change(&self, command: &[u8], result: &[u8], change: &mut Vec<u8>) {
+        self.namespace.describe_change(command, result, change);
     }
 
     fn topics(&self, here: PartitionId, command: &[u8]) -> Participants {

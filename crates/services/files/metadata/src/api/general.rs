@@ -47,6 +47,18 @@ pub enum LeaseAction {
     },
 }
 
+/// The lease that a write follows. Without an `id`, any file with that token will do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct HeldLease {
+    pub token: u64,
+    pub id: Option<u64>,
+}
+
+impl HeldLease {
+    /// No lease has this token, so a write that follows it answers `lease_lost` without a search.
+    pub const LOST_TOKEN: u64 = 0;
+}
+
 impl Fields<'_> {
     #[inline]
     pub(crate) fn are_in_range(&self) -> bool {
@@ -104,7 +116,40 @@ impl<'a> Op<'a> {
             }
             Op::LeaseRelease { path, token } => lease(path, LeaseAction::Release { token }),
             Op::QuotaSet { path, names, bytes } => Op::Limit { path, if_id: None, names, bytes },
+            Op::UpdateHeld { path, fields, guard } => Op::Update { path, fields, guard },
+            Op::LeaseHeld { path, if_id, action } => Op::Lease { path, if_id, action },
             other => other,
+        }
+    }
+
+    /// Makes a `set_attr`, a renewal or a release reach the file `id` even if renames have taken that
+    /// elsewhere in its volume. `None` for any other write, and for one without a token or with another `if_id`.
+    pub fn following(self, id: Option<u64>) -> Option<Op<'a>> {
+        let agreed = |if_id: Option<u64>| (id.or(if_id) == if_id.or(id)).then_some(id.or(if_id));
+        let held = match self.general() {
+            Op::Update { path, fields, guard } => Op::UpdateHeld {
+                path,
+                fields,
+                guard: Guard { if_id: agreed(guard.if_id)?, ..guard },
+            },
+            Op::Lease { path, if_id, action } => {
+                Op::LeaseHeld { path, if_id: agreed(if_id)?, action }
+            }
+            _ => return None,
+        };
+        held.held_lease().and(Some(held))
+    }
+
+    /// The lease that it follows.
+    #[inline]
+    pub fn held_lease(&self) -> Option<HeldLease> {
+        use LeaseAction::{Release, Renew};
+        match *self {
+            Op::UpdateHeld { guard: Guard { token: Some(token), if_id: id, .. }, .. }
+            | Op::LeaseHeld {
+                action: Renew { token, .. } | Release { token }, if_id: id, ..
+            } => Some(HeldLease { token, id }),
+            _ => None,
         }
     }
 }

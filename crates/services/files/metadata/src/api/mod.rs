@@ -246,6 +246,17 @@ pub enum Op<'a> {
     NeedsReaping,
     /// A transaction of any one partition, which then frees what has expired in its trash.
     Reap,
+    /// An [`Op::Update`] that [follows](Op::following) its guard's lease.
+    UpdateHeld {
+        path: &'a str,
+        #[serde(borrow)]
+        fields: Fields<'a>,
+        guard: Guard,
+    },
+    /// A renewal or a release that [follows](Op::following) its lease.
+    LeaseHeld { path: &'a str, if_id: Option<u64>, action: LeaseAction },
+    /// Asks any partition where a leased file is in the volume at `path`. Answers [`Answer::Located`].
+    FindLease { path: &'a str, lease: HeldLease },
 }
 
 /// Checks a path's encoding several times faster than the standard library does.
@@ -312,6 +323,11 @@ pub enum Answer {
         created: u32,
     },
     Trash(TrashPage),
+    /// The path, if this partition has the file. The home partition names the volume's `holders` too.
+    Located {
+        path: Option<String>,
+        holders: Vec<PartitionId>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -401,6 +417,7 @@ impl<'a> Op<'a> {
                 | Op::ListFull { .. }
                 | Op::ListFullPart { .. }
                 | Op::TrashList { .. }
+                | Op::FindLease { .. }
                 | Op::NeedsReaping
         )
     }
@@ -438,6 +455,9 @@ impl<'a> Op<'a> {
             | Op::MakeAll { path, .. }
             | Op::TrashSet { path, .. }
             | Op::TrashList { path, .. }
+            | Op::UpdateHeld { path, .. }
+            | Op::LeaseHeld { path, .. }
+            | Op::FindLease { path, .. }
             | Op::Make { path, .. }
             | Op::Update { path, .. }
             | Op::Remove { path, .. }
@@ -502,8 +522,8 @@ impl<'a> Op<'a> {
         match *self {
             Op::Import { count, .. } => count.max(1),
             // Each step may be an exchange, which may give two versions.
-            Op::Txn { count, .. } => 2 * count.clamp(1, MAX_TXN_STEPS),
-            Op::Exchange { .. } => 2,
+            Op::Txn { count, .. } => 1 + 2 * count.clamp(1, MAX_TXN_STEPS),
+            Op::Exchange { .. } => 3,
             Op::MakeAll { path, .. } => path.matches('/').count().clamp(1, MAX_PATH_BYTES) as u32,
             _ => 1,
         }

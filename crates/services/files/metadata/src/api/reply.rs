@@ -196,6 +196,8 @@ pub enum Redirect {
     /// It would put an entry in the volume's trash. Send it with [`Options::may_trash`], as a
     /// transaction that includes the home partition of each of its paths.
     KeepsTrash,
+    /// The leased file that it follows is not at its path. Ask with [`Op::FindLease`].
+    Moved,
 }
 
 /// The entries of one range that follow a page's `after`.

@@ -45,6 +45,7 @@ pub fn write(namespace: Namespace, to: &mut dyn Write) -> io::Result<()> {
         spread_history,
         disputed,
         disposal,
+        last_write: _,
     } = namespace;
     let disposal = Some(disposal).filter(|it| **it != Disposal::default());
     if !layout.is_empty()
@@ -70,7 +71,17 @@ pub fn read(partition: PartitionId, from: &mut dyn BufRead) -> io::Result<Namesp
     let (Preamble { rows, pending, counts, spread_history, disputed }, disposal) =
         if has_preamble { read_preamble(from)? } else { Default::default() };
     let (layout, store) = (rows.into_iter().collect(), Store::restore(from)?);
-    Ok(Namespace { partition, store, layout, pending, counts, spread_history, disputed, disposal })
+    Ok(Namespace {
+        partition,
+        store,
+        layout,
+        pending,
+        counts,
+        spread_history,
+        disputed,
+        disposal,
+        last_write: Default::default(),
+    })
 }
 
 fn read_preamble(from: &mut dyn BufRead) -> io::Result<(Preamble, Checked<Disposal>)> {

@@ -14,7 +14,7 @@ use super::ownership::Found;
 use super::{Namespace, format_3};
 use crate::api::{
     Answer, DEFAULT_DIRECTORY_MODE, DEFAULT_FILE_MODE, DEFAULT_SYMLINK_MODE, Error, Fields, Guard,
-    Kind, LeaseAction, MAX_NUMBER, Op, Redirect,
+    HeldLease, Kind, LeaseAction, MAX_NUMBER, Op, Redirect,
 };
 use crate::path::Path;
 use crate::store::{DirectoryId, Grant, Place, Record, StoredDetails, Usage};
@@ -36,8 +36,22 @@ impl Namespace {
             return Err(Redirect::Misrouted.into());
         }
         let record = self.decide(at, op, &place)?;
+        self.last_write.was_own(at, place.record());
         self.store.set(&place, record.as_ref());
         Ok(answer(op, record.as_ref()))
+    }
+
+    /// The same for a write that follows a lease.
+    #[inline(never)]
+    pub(super) fn write_held(
+        &mut self,
+        at: Moment,
+        op: Op<'_>,
+        path: Path<'_>,
+    ) -> Result<Answer, Refusal> {
+        let lease = op.held_lease().filter(|_| !path.is_root()).ok_or(Error::Invalid)?;
+        check_is_held(lease, self.locate(path).map(|place| self.found(&place)))?;
+        self.write_entry(at, op, path)
     }
 
     /// Applies all the rules, and changes nothing. Returns what [`next_record`] does.
@@ -102,6 +116,23 @@ pub fn next_record(
             Ok(Some(Record { grant: next_grant(at, if_id, action, record)?, ..record.clone() }))
         }
         (_, Some(_)) => Err(Error::Invalid.into()),
+    }
+}
+
+/// Redirects a write that follows a lease, unless what its path has led to is the leased file.
+pub fn check_is_held(
+    lease: HeldLease,
+    found: Result<Option<Found>, Refusal>,
+) -> Result<(), Refusal> {
+    let is_held = |it: &Record| {
+        it.grant.is_some_and(|grant| grant.token == lease.token)
+            && lease.id.is_none_or(|id| id == it.id)
+    };
+    match found {
+        _ if lease.token == HeldLease::LOST_TOKEN => Err(Error::LeaseLost.into()),
+        Ok(Some(found)) if is_held(&found.record) => Ok(()),
+        Err(redirect @ Refusal::Redirect(_)) => Err(redirect),
+        _ => Err(Redirect::Moved.into()),
     }
 }
 

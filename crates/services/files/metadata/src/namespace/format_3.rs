@@ -25,6 +25,8 @@ pub fn check_is_known(op: Op<'_>, options: Options) -> Result<(), Error> {
         | Op::Lease { .. }
         | Op::Limit { .. }
         | Op::Check { .. }
+        | Op::UpdateHeld { .. }
+        | Op::LeaseHeld { .. }
         | Op::Reap => false,
         _ if is_compound(&op) || options.may_trash => false,
         Op::Import { .. } if options.is_atomic => false,

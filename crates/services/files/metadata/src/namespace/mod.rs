@@ -28,6 +28,7 @@ mod format_3;
 mod header;
 mod import;
 mod invariants;
+mod last_write;
 mod list;
 mod locks;
 mod memory;
@@ -62,6 +63,7 @@ use self::command::{Command, Refusal, is_compound};
 use self::header::OperationHeader;
 use self::import::Import;
 pub use self::invariants::check_invariants;
+use self::last_write::LastWrite;
 use self::quota::{Counts, Pending};
 use self::rename::Rename;
 use self::spread::SpreadHistory;
@@ -88,6 +90,7 @@ pub struct Namespace {
     /// The volumes about whose layout the partitions disagree. See [`uneven`].
     disputed: Checked<BTreeSet<String>>,
     disposal: Checked<Disposal>,
+    last_write: LastWrite,
 }
 
 impl StateMachine for Namespace {
@@ -102,9 +105,20 @@ impl StateMachine for Namespace {
         .with_release_0_1_replay();
 
     fn new(partition: PartitionId) -> Self {
-        let (layout, pending, counts, spread_history, disputed, disposal) = Default::default();
+        let (layout, pending, counts, spread_history, disputed, disposal, last_write) =
+            Default::default();
         let store = Store::new();
-        Namespace { partition, store, layout, pending, counts, spread_history, disputed, disposal }
+        Namespace {
+            partition,
+            store,
+            layout,
+            pending,
+            counts,
+            spread_history,
+            disputed,
+            disposal,
+            last_write,
+        }
     }
 
     fn apply(&mut self, at: Moment, command: &[u8], result: &mut Vec<u8>) {
@@ -214,8 +228,8 @@ impl Transactions for Namespace {
 }
 
 impl ChangeFeed for Namespace {
-    fn describe_change(command: &[u8], result: &[u8], change: &mut Vec<u8>) {
-        change::describe(command, result, change);
+    fn describe_change(&self, command: &[u8], result: &[u8], change: &mut Vec<u8>) {
+        change::describe(command, result, &|index, step| self.aftermath_of(index, step), change);
     }
 
     fn topics(&self, _here: PartitionId, command: &[u8]) -> Participants {
@@ -377,6 +391,7 @@ impl Namespace {
             Op::Split { .. } | Op::Transfer { .. } | Op::Merge { .. } | Op::Reap => {
                 Err(Redirect::NeedsHome.into())
             }
+            Op::UpdateHeld { .. } | Op::LeaseHeld { .. } => self.write_held(at, op, path),
             Op::Check { .. } => Err(Error::Invalid.into()),
             _ if op.is_read() => Err(Error::Invalid.into()),
             _ => self.write_entry(at, op, path),

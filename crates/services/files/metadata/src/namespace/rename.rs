@@ -178,6 +178,7 @@ impl Namespace {
         let source = self.found(&from);
         let version = source.as_ref().map_or(0, |found| found.record.version);
         let checked = rename.check(at.log_ms, at.format, source, self.found(&to))?;
+        self.last_write.was_own(at, to.record());
         let Some(moved) = checked else { return Ok(rename.answer(version)) };
         let common = self.common_ancestor(rename, &from, &to);
         self.check_room(to.parent, common, moved.growth)?;

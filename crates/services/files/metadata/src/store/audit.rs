@@ -38,6 +38,9 @@ impl Store {
                 return Err("a directory's usage is not the sum of its entries");
             }
         }
+        if digest == self.digest() && !self.are_leases_sound() {
+            return Err("its index of leases does not match its entries");
+        }
         if digest == self.digest() { Ok(()) } else { Err("its entries do not match their digest") }
     }
 

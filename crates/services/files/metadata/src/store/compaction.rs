@@ -51,6 +51,7 @@ impl Store {
                 self.directories[index].edit().parent = parent;
             }
         }
+        self.move_leases(kept, &new_places);
         new_places.into_iter().flatten().for_each(|id| self.point_entry_at(id));
     }
 

@@ -10,6 +10,7 @@ mod compaction;
 mod details;
 mod directory;
 mod hints;
+mod leases;
 mod prefetch;
 mod record;
 mod renumber;
@@ -27,6 +28,7 @@ pub use details::StoredDetails;
 pub use directory::Directory;
 use directory::DirectoryMut;
 use hints::{Hints, PathHash};
+use leases::LeaseIndex;
 pub use prefetch::{PrefetchRequest, Reach, prefetch};
 use record::PackBuffer;
 pub use record::{Grant, Packed, Record};
@@ -149,6 +151,7 @@ pub struct Store {
     free_count: usize,
     summary: Summary,
     hints: Hints,
+    leases: LeaseIndex,
 }
 
 impl Store {
@@ -159,6 +162,7 @@ impl Store {
             free_count: 0,
             summary: Summary::default(),
             hints: Hints::default(),
+            leases: LeaseIndex::default(),
         }
     }
 
@@ -169,7 +173,8 @@ impl Store {
     /// The packed contents, and a quarter more for what the allocator holds beside them and for the
     /// few free places that compaction leaves. It depends on the contents alone.
     pub fn size_bytes(&self) -> u64 {
-        self.summary.bytes + self.summary.bytes / 4
+        let bytes = self.summary.bytes + self.leases.bytes;
+        bytes + bytes / 4
     }
 
     #[inline]
@@ -338,6 +343,7 @@ impl Store {
 
     fn write(&mut self, place: &Place<'_>, entry: Option<(&Record, Option<DirectoryId>)>) {
         let name = place.name.as_bytes();
+        self.leases.change(place.parent, name, place.record(), entry.map(|(record, _)| record));
         let mut parent = self.directories[place.parent.0 as usize].edit();
         if let Some(old) = &place.occupant {
             self.summary.remove(old.summary);

@@ -418,7 +418,7 @@ impl<'a> Packed<'a> {
     }
 
     #[inline]
-    fn has_grant(self) -> bool {
+    pub(super) fn has_grant(self) -> bool {
         match self.flags().has(Flags::FORMAT_4) {
             true => self.flags().has(Flags::LEASE),
             false => self.logical().last() != Some(&0),

@@ -46,7 +46,10 @@ impl Store {
         skimmer.store.with_use_counted()
     }
 
-    fn attach(&mut self, Built { leaves, summary }: Built) -> io::Result<()> {
+    fn attach(&mut self, Built { leaves, summary, leased }: Built) -> io::Result<()> {
+        for (parent, name, record) in leased {
+            self.leases.change(parent, &name, None, Some(&record));
+        }
         self.summary.add(summary);
         leaves.into_iter().try_for_each(|(parent, leaf, used)| {
             let mut directory = self.directory_mut(parent);
@@ -106,6 +109,7 @@ struct Run {
 struct Built {
     leaves: Vec<(DirectoryId, Page, Usage)>,
     summary: Summary,
+    leased: Vec<(DirectoryId, Vec<u8>, Record)>,
 }
 
 impl Skimmer {
@@ -245,7 +249,7 @@ impl Sheaf {
     fn build(&self) -> io::Result<Built> {
         let (mut built, mut leaf) = (Built::default(), LeafBuilder::default());
         for run in &self.runs {
-            let used = run.build(&self.items[run.items.clone()], &mut leaf, &mut built.summary)?;
+            let used = run.build(&self.items[run.items.clone()], &mut leaf, &mut built)?;
             built.leaves.push((run.parent, leaf.finish(), used));
         }
         Ok(built)
@@ -257,7 +261,7 @@ impl Run {
         &self,
         mut items: &[u8],
         leaf: &mut LeafBuilder,
-        summary: &mut Summary,
+        Built { summary, leased, .. }: &mut Built,
     ) -> io::Result<Usage> {
         let (mut used, mut children) = (Usage::ZERO, (self.first_child.0..).map(DirectoryId));
         let mut buffer = PackBuffer::default();
@@ -281,6 +285,9 @@ impl Run {
             used = used + record.weight();
             summary.add(Summary::of_entry(self.parent_id, name, packed));
             leaf.push(name, packed.0).map_err(out_of_order)?;
+            if record.grant.is_some() {
+                leased.push((self.parent, name.to_vec(), record));
+            }
         }
         Ok(used)
     }

@@ -210,9 +210,11 @@ impl Tree {
         require!(DefiniteRefusal, operation.callers > 0, "{op:?} was refused, but ran");
         operation.has_run = true;
         if created_by(&reply) > 0 {
-            let mut change = Vec::new();
-            Namespace::describe_change(&execution.command, &execution.result, &mut change);
-            require!(Linearizability, !change.is_empty(), "{op:?} is missing from the feed");
+            require!(
+                Linearizability,
+                !execution.change.is_empty(),
+                "{op:?} is missing from the feed"
+            );
         }
         for part in parts.into_iter().filter(|part| part.outcome.is_ok()) {
             _ = self.sketch.execute(part.op.get(), circumstances(&part));
@@ -229,9 +231,8 @@ impl Tree {
     ) -> Vec<(Position, u64)> {
         let runs = self.runs.range(after..=through).filter(|(at, _)| **at > after);
         let shown = runs.filter_map(|(&at, Run { execution, .. })| {
-            let (mut change, mut shown) = (Vec::new(), Vec::new());
-            Namespace::describe_change(&execution.command, &execution.result, &mut change);
-            Namespace::show_change(path.as_bytes(), &change, &mut shown);
+            let mut shown = Vec::new();
+            Namespace::show_change(path.as_bytes(), &execution.change, &mut shown);
             (!shown.is_empty()).then(|| (at, xxh3_64(&shown)))
         });
         shown.collect()

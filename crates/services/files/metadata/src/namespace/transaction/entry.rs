@@ -11,7 +11,7 @@ use super::votes::{End, Evidence, Fact, Owned, Statement};
 use super::{Effect, Halt, Request};
 use crate::api::{Error, Imported, Op, ROOT_PARTITION, Redirect, Reply};
 use crate::namespace::Namespace;
-use crate::namespace::entry::{answer, check_space, growth, next_record};
+use crate::namespace::entry::{answer, check_is_held, check_space, growth, next_record};
 use crate::namespace::import::{FirstEntry, import_reply};
 use crate::path::Path;
 use crate::store::{DirectoryId, Record};
@@ -19,6 +19,7 @@ use crate::store::{DirectoryId, Record};
 pub struct EntryEffect<'a> {
     path: Path<'a>,
     owner: PartitionId,
+    pub old_id: Option<u64>,
     /// `None` deletes the entry.
     pub record: Option<Record>,
 }
@@ -47,6 +48,9 @@ pub fn judge<'a>(
     path: Path<'a>,
     evidence: &Evidence<'_>,
 ) -> Result<(Effect<'a>, Reply), Halt> {
+    if let Some(lease) = op.held_lease() {
+        check_is_held(lease, evidence.entry(End::Target).map(|owned| owned.found))?;
+    }
     let is_volume = path.depth() == 1;
     if is_volume && op.is_copied_to_catalogue() && !evidence.includes(ROOT_PARTITION) {
         return Err(Redirect::Misrouted.into());
@@ -95,7 +99,7 @@ fn check_limits<'a>(
         check_space(evidence.growth(ROOT_PARTITION), old, new)?;
     }
     check_space(evidence.growth(owner), old, new)?;
-    Ok(Effect::Entry(EntryEffect { path, owner, record }))
+    Ok(Effect::Entry(EntryEffect { path, owner, old_id: old.map(|old| old.id), record }))
 }
 
 impl Namespace {
@@ -104,7 +108,7 @@ impl Namespace {
         effect: &EntryEffect<'_>,
         actions: &mut Actions,
     ) -> Result<(), Error> {
-        let &EntryEffect { path, owner, ref record } = effect;
+        let &EntryEffect { path, owner, ref record, .. } = effect;
         let is_catalogue = self.partition == ROOT_PARTITION && path.depth() == 1;
         match self.layout.find(path) {
             Some(split) if record.is_none() => {

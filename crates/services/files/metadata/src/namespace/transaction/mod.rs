@@ -41,6 +41,7 @@ use super::quota::{Amounts, Room, Shortfall};
 use super::rename::Rename;
 use super::{Namespace, format_3};
 use crate::api::{Answer, Error, MAX_CARRIED_BYTES, Op, Redirect, Reply, partition_of};
+use crate::change::Aftermath;
 use crate::path::Path;
 use crate::store::Usage;
 
@@ -69,6 +70,16 @@ enum Effect<'a> {
     Split(split::SplitEffect<'a>),
     Merge(split::MergeEffect<'a>),
     Transfer(transfer::TransferEffect<'a>),
+}
+
+impl Effect<'_> {
+    fn aftermath(&self, log_ms: u64) -> Aftermath {
+        match self {
+            Effect::Entry(it) => Aftermath::of(log_ms, it.old_id, it.record.as_ref()),
+            Effect::Rename(it) => it.aftermath(log_ms),
+            _ => Aftermath::default(),
+        }
+    }
 }
 
 /// Why the votes so far do not let a write go ahead.
@@ -372,6 +383,7 @@ impl Namespace {
         self.apply_grant(request.target(), evidence);
         match judge(at, request, evidence) {
             Ok((effect, reply)) => {
+                self.last_write.had_steps(at, [effect.aftermath(at.log_ms)]);
                 self.apply_effect(at, effect, promised, actions).map_or_else(Reply::Err, |()| reply)
             }
             Err(Halt::Refused(refusal)) => refusal.into(),

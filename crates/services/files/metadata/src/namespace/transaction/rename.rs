@@ -18,6 +18,7 @@ use super::directory_wide::{self, SplitMove};
 use super::votes::{End, Evidence, Fact, Statement};
 use super::{Effect, Halt};
 use crate::api::{Error, Kind, MAX_CARRIED_BYTES, Redirect, Reply};
+use crate::change::Aftermath;
 use crate::namespace::Namespace;
 use crate::namespace::rename::{Move, Rename};
 use crate::store::{DirectoryId, Names, Place, Record, Subtrees, Usage};
@@ -40,6 +41,13 @@ pub struct RenameEffect<'a> {
     cargo: Cargo<'a>,
     /// See [`Move::renewed`].
     pub renewed: Option<Record>,
+}
+
+impl RenameEffect<'_> {
+    pub fn aftermath(&self, log_ms: u64) -> Aftermath {
+        let old_id = self.moved.replaced.as_ref().map(|old| old.record.id);
+        Aftermath::of(log_ms, old_id, self.renewed.as_ref().or(Some(&self.moved.source.record)))
+    }
 }
 
 /// What passes from the source to the target.

@@ -23,6 +23,7 @@ impl Store {
             let mut parent = self.directories[id.0 as usize].edit();
             for &(name, value) in entries {
                 self.summary.add(Summary::of_entry(parent.id().0, name, Packed(value)));
+                self.leases.add(id, name, Packed(value));
             }
             parent.entries.insert_sorted(entries, &mut builder);
         }

@@ -35,6 +35,7 @@ impl Store {
             }
             weight = weight + self.weight(&packed.unpack(), packed.contents());
             self.summary.remove(Summary::of_entry(parent_id, name, packed));
+            self.leases.remove(directory, name, packed);
             unlinked.extend(packed.contents());
             Removal::Remove
         });
@@ -53,6 +54,7 @@ impl Store {
             let entries = mem::replace(&mut self.directory_mut(id).entries, empty.clone());
             let Continue(()) = entries.drain::<Infallible>(&mut |name, value| {
                 self.summary.remove(Summary::of_entry(parent_id, name, Packed(value)));
+                self.leases.remove(id, name, Packed(value));
                 unlinked.extend(Packed(value).contents());
                 Continue(())
             });

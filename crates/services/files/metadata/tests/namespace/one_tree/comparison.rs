@@ -37,6 +37,21 @@ pub fn change_layout(chooser: &mut Chooser, service: &mut Service) {
 }
 
 /// The first `old_steps` run in format 3.
+fn assert_leases_are_found(service: &mut Service, path: &str) {
+    let Ok(Attributes { id, lease: Some(Lease { token, .. }), .. }) = service.stat(path) else {
+        return;
+    };
+    let find = Op::FindLease {
+        path: &format!("/{}", volume_of(path)),
+        lease: HeldLease { token, id: Some(id) },
+    };
+    let owner = service.owner(path);
+    let Reply::Ok(Answer::Located { path: found, .. }) = service.send_to(owner, find) else {
+        panic!()
+    };
+    assert_eq!(found.as_deref(), Some(path));
+}
+
 fn compare(seed: u64, old_steps: usize) {
     let (mut chooser, mut unsplit, mut spread) =
         (Chooser::new(seed), Service::new(), Service::new());
@@ -59,6 +74,15 @@ fn compare(seed: u64, old_steps: usize) {
             let actual = outcome(spread.follow(op, route));
             let expected = unsplit.repeat(op, &spread);
             assert_eq!(actual, expected, "seed {seed}: {op:?}");
+            // A partition that has been restored since does not remember its last write.
+            if !op.is_read() && actual.is_ok() && !spread.log.is_checked {
+                let owner = spread.owner(op.destination().unwrap_or(op.path()));
+                assert_eq!(
+                    spread.event(owner, op, &actual),
+                    unsplit.event(partition_of(op.path()), op, &actual),
+                    "seed {seed}: {op:?}"
+                );
+            }
             chooser.learn(&actual);
             if let (Ok(Answer::Stat(found)), true) = (actual, step >= old_steps) {
                 let first = *ids.entry((path.clone(), found.version)).or_insert(found.id);
@@ -67,6 +91,7 @@ fn compare(seed: u64, old_steps: usize) {
         }
         assert_eq!(spread.logical_digest(), unsplit.digest(), "seed {seed}: {write:?}");
         check_invariants(spread.partitions.values()).unwrap();
+        assert_leases_are_found(&mut spread, path);
     }
     spread.assert_idle();
 }

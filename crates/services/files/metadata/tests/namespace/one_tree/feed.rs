@@ -74,3 +74,20 @@ fn a_tenant_may_ask_any_lane_about_its_own_topic_and_about_no_other() {
     assert!(!may_ask(Scope::Spread(other), "/v", A) && !may_ask(Scope::Spread(other), "/w", A));
     assert!(!may_ask(Scope::One(home()), "/v", other) && !may_ask(Scope::All, "/v", home()));
 }
+
+#[test]
+fn an_event_says_what_is_there_now_and_what_has_gone() {
+    let mut service = spread(&["/v/a", "/v/b", "/v/y", "/v/z"]);
+    service.log.is_checked = false;
+    let [a, b, y, z] = ["/v/a", "/v/b", "/v/y", "/v/z"].map(|path| service.stat(path).ok());
+    let id = |entry: Option<Attributes>| entry.map(|it| it.id);
+    for (op, expected) in [
+        (rename("/v/a", "/v/z"), (a, None, id(z))),
+        (exchange("/v/b", "/v/y"), (b, y, None)),
+        (delete("/v/b"), (None, None, id(y))),
+    ] {
+        let outcome = service.run(op);
+        let left = service.event(A, op, &outcome).1.aftermath;
+        assert_eq!((left.entry, left.exchanged, left.dropped_id), expected, "{op:?}");
+    }
+}

@@ -19,9 +19,10 @@ mod trash;
 mod txn;
 mod uneven;
 
+use gridlog_machine::parts::ChangeFeed;
 use gridlog_machine::{PartitionId, Route, codec};
-use gridlog_metadata::Namespace;
 use gridlog_metadata::api::*;
+use gridlog_metadata::{Change, Namespace, Written, decode_change};
 
 use crate::service::*;
 
@@ -76,6 +77,17 @@ impl Service {
     fn send_to(&mut self, id: PartitionId, op: Op<'_>) -> Reply {
         self.at.width = op.width();
         self.send(Route::One(id), op.is_read(), &codec::encode(&op))
+    }
+
+    /// What the feed would record of the write in which this partition has just taken part.
+    fn event(&mut self, id: PartitionId, op: Op<'_>, outcome: &Outcome) -> (Change, Written) {
+        let mut change = Vec::new();
+        self.partition(id).describe_change(
+            &codec::encode(&op),
+            &codec::encode(outcome),
+            &mut change,
+        );
+        decode_change(&change).unwrap()
     }
 
     fn assert_idle(&mut self) {

@@ -78,7 +78,7 @@ fn a_transaction_that_a_write_has_overtaken_lowers_no_version_and_no_token() {
     let mut service = Service::with(&["/v/", "/v/f"]);
     let position = service.next_command().position;
     service.run(resize("/v/f", 1, None)).unwrap();
-    let waited = gridlog_machine::Moment { position, width: 2, ..service.next_command() };
+    let waited = gridlog_machine::Moment { position, width: 3, ..service.next_command() };
     let mut run = |step| {
         let (command, mut result) = (codec::encode(&Txn::from_iter([step]).op()), Vec::new());
         gridlog_machine::StateMachine::apply(
@@ -158,9 +158,10 @@ fn a_partition_without_memory_refuses_the_step_that_would_grow_it() {
 #[test]
 fn a_watcher_sees_only_its_own_steps() {
     let txn = Txn::from_iter([delete("/v/f"), delete_all("/v/d")]);
-    let result = codec::encode(&Service::with(&["/v/", "/v/d/", "/v/f"]).run(txn.op()));
+    let mut service = Service::with(&["/v/", "/v/d/", "/v/f"]);
+    let result = codec::encode(&service.run(txn.op()));
     let (mut change, mut paths) = (Vec::new(), Vec::new());
-    Namespace::describe_change(&codec::encode(&txn.op()), &result, &mut change);
+    service.partition(home()).describe_change(&codec::encode(&txn.op()), &result, &mut change);
     paths_of_change(&change, |path| paths.push(path.to_owned()));
     assert_eq!(paths, ["/v/f", "/v/d"]);
     let seen_from = |path: &str| {

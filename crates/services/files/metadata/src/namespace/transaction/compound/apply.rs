@@ -5,6 +5,7 @@ use gridlog_machine::{Actions, Moment, Position};
 use super::judge::{Plan, StepEffect};
 use super::{Compound, Step};
 use crate::api::{Error, Fields, Kind, ROOT_PARTITION, partition_of};
+use crate::change::Aftermath;
 use crate::hidden::ASIDE;
 use crate::namespace::Namespace;
 use crate::namespace::entry::new_record;
@@ -14,11 +15,33 @@ use crate::namespace::transaction::rename::RenameEffect;
 use crate::path::Path;
 use crate::store::{DirectoryId, Usage};
 
+impl StepEffect<'_> {
+    fn aftermath(&self, at @ Moment { log_ms, .. }: Moment) -> Aftermath {
+        match self {
+            StepEffect::Plain(effect) => effect.aftermath(log_ms),
+            StepEffect::Trash { dropped, replacement } => Aftermath {
+                dropped_id: Some(dropped.moved.source.record.id),
+                ..replacement.as_ref().map(|it| it.aftermath(log_ms)).unwrap_or_default()
+            },
+            StepEffect::Exchange([there, back]) => {
+                Aftermath { exchanged: back.aftermath(log_ms).entry, ..there.aftermath(log_ms) }
+            }
+            StepEffect::Undelete(effect, _) => effect.aftermath(log_ms),
+            StepEffect::Bury { id, .. } => Aftermath::of(log_ms, Some(*id), None),
+            StepEffect::MakeAll { id, fields, .. } => {
+                let at = Moment { position: Position(*id), ..at };
+                Aftermath::of(log_ms, None, Some(&new_record(at, Kind::Directory, fields)))
+            }
+            StepEffect::SetTrash { .. } => Aftermath::default(),
+        }
+    }
+}
+
 impl Namespace {
     pub(super) fn would_need_reaper(&self, compound: &Compound<'_>, plan: &Plan<'_>) -> bool {
         let trash = || self.store.resolve(Path::of_stored(&compound.trash));
         let freed = plan.effects.iter().map(|effect| match *effect {
-            StepEffect::Bury { entries } => entries,
+            StepEffect::Bury { entries, .. } => entries,
             StepEffect::SetTrash { keep_ms: 0 } => {
                 trash().map_or(0, |it| 1 + self.store.directory(it).used.names)
             }
@@ -35,6 +58,7 @@ impl Namespace {
         effects: Vec<StepEffect<'_>>,
         actions: &mut Actions,
     ) -> Result<(), Error> {
+        self.last_write.had_steps(at, effects.iter().map(|effect| effect.aftermath(at)));
         let size_at = |path| Some(self.store.locate(path).ok()?.record()?.size);
         let mut steps = Vec::from_iter(compound.steps.iter().zip(effects));
         steps.sort_by_cached_key(|(step, effect)| match effect {
@@ -75,7 +99,7 @@ impl Namespace {
                     self.bury(Path::of_stored(trash), actions);
                 }
             }
-            StepEffect::MakeAll { owner, existing_depth, fields } => {
+            StepEffect::MakeAll { owner, existing_depth, fields, .. } => {
                 let is_catalogue = self.partition == ROOT_PARTITION;
                 let depth = if owner == self.partition { usize::MAX } else { is_catalogue.into() };
                 self.make_directories(at, step.path, existing_depth..depth, &fields)?;

@@ -41,9 +41,11 @@ pub enum StepEffect<'a> {
     Exchange([Leg<'a>; 2]),
     Undelete(Leg<'a>, u64),
     Bury {
+        id: u64,
         entries: u64,
     },
     MakeAll {
+        id: u64,
         owner: PartitionId,
         existing_depth: usize,
         fields: Fields<'a>,
@@ -107,7 +109,9 @@ impl Compound<'_> {
         for (index, ((step, moves), legs)) in
             self.steps.iter().zip(moves).zip(legs.chunks(2)).enumerate()
         {
-            let position = Position(at.position.0 + index as u64);
+            // The first position may be the commit point, which old entries below a moved directory show.
+            let skipped = self.is_txn || matches!(step.op, Op::Exchange { .. });
+            let position = Position(at.position.0 + u64::from(skipped) + index as u64);
             let spare = Position(position.0 + self.steps.len() as u64);
             let case = Case { at: Moment { position, ..at }, spare, step, moves, legs, whole };
             let gains = growth.gains;
@@ -221,7 +225,7 @@ impl<'a> Case<'a> {
         growth.lose(path, weight);
         let effect = match self.to_trash(growth)? {
             Some(dropped) => StepEffect::Trash { dropped, replacement: None },
-            None => StepEffect::Bury { entries: weight.names },
+            None => StepEffect::Bury { id: found.record.id, entries: weight.names },
         };
         Ok((effect, Answer::Done))
     }
@@ -344,7 +348,7 @@ impl<'a> Case<'a> {
         growth.gain(highest, Usage { names: created.into(), bytes: 0 });
         let id = self.at.position.0 + u64::from(created - 1);
         Ok((
-            StepEffect::MakeAll { owner, existing_depth, fields },
+            StepEffect::MakeAll { id, owner, existing_depth, fields },
             Answer::MadeAll { id, version: id, created },
         ))
     }

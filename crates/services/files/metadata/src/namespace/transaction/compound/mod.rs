@@ -95,6 +95,7 @@ impl<'a> Step<'a> {
         );
         let is_inside = self.path.is_below(volume) && self.to.is_below(volume);
         (is_write && is_inside || self.is_check() && (is_inside || self.path == volume))
+            && self.op.held_lease().is_none()
             && !earlier.iter().any(|other| self.changes_for(other) || other.changes_for(self))
     }
 
