@@ -239,18 +239,4 @@ impl Namespace {
         }
         self.store.rename(&from, &self.store.place(from.parent, name), from.parent);
     }
-
-    /// Gives up each trash about whose layout, or whose volume's, the partitions of an uneven backup
-    /// disagree. Such a volume refuses transactions, and so could otherwise delete nothing.
-    pub(super) fn drop_disputed_trash(&mut self, disputed: &BTreeSet<String>) {
-        self.disposal.edit().next_step = None;
-        let is_disputed =
-            |it: &String| disputed.contains(it) || disputed.contains(&trash_of(it)[1..]);
-        self.disposal.edit().with_trash.retain(|volume| !is_disputed(volume));
-        for name in disputed {
-            let is_trash = crate::hidden::is_hidden(name.as_bytes());
-            let trash = if is_trash { format!("/{name}") } else { trash_of(name) };
-            self.bury(Path::of_stored(&trash), &mut Actions::default());
-        }
-    }
 }

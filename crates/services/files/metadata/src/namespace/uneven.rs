@@ -5,7 +5,7 @@
 //! - They may disagree about a volume's layout. A range then has two owners or none, and a
 //!   transaction would break an invariant and stop every replica. Such a volume is *disputed*, and
 //!   refuses all transactions. What it has can still be read and deleted, once its
-//!   [claims](super::claims) are settled.
+//!   [claims](super::claims) are settled. Its trash stays, so a delete away from its home must be permanent.
 //! - In any split volume, a holder may have escrow that the home partition does not know of, and a
 //!   count may wait for a report that was lost. So all escrow is dropped, and counted afresh.
 //! - A directory whose rename was half done may be at two paths, with all that is below it. The layout
@@ -18,6 +18,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::Namespace;
 use crate::api::{MAX_NUMBER, volume_of};
+use crate::hidden::trash_of;
 use crate::layout::{Ledger, Row, SplitDirectory};
 use crate::path::Path;
 use crate::store::{DirectoryId, EntryId, Usage};
@@ -47,7 +48,7 @@ impl Namespace {
     }
 
     pub(super) fn recover_from_uneven_backup(&mut self, disputed: &BTreeSet<String>) {
-        self.drop_disputed_trash(disputed);
+        self.disposal.edit().next_step = None;
         let is_here = |volume: &&String| self.store.get(DirectoryId::ROOT, volume).is_some();
         self.disputed.edit().extend(disputed.iter().filter(is_here).cloned());
         self.counts = Default::default();
@@ -85,7 +86,9 @@ impl Namespace {
     }
 
     pub(super) fn is_disputed(&self, path: Path<'_>) -> bool {
-        !self.disputed.is_empty() && self.disputed.contains(volume_of(path.as_str()))
+        let volume = volume_of(path.as_str());
+        let has = |name: &str| self.disputed.checked().contains(name);
+        !self.disputed.is_empty() && (has(volume) || has(&trash_of(volume)[1..]))
     }
 }
 
