@@ -24,7 +24,8 @@ use crate::{Feed, Namespace, WatchError};
 #[derive(Debug)]
 pub struct Watch {
     feed: Feed,
-    unread: VecDeque<Event>,
+    /// They stay encoded, since an event takes many times as much memory.
+    unread: VecDeque<(Position, Vec<u8>)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,7 +33,7 @@ pub struct Event {
     /// Rises from each event to the next, and is the same for every watcher.
     pub position: Position,
     pub change: Change,
-    /// The group, time, data and extended attributes that the write gave.
+    /// The group, time, data and extended attributes that the write gave, and what it has left.
     pub written: Written,
 }
 
@@ -60,19 +61,15 @@ impl Watch {
     /// [`position`](Self::position) may have moved on.
     pub async fn poll(&mut self) -> Result<Option<Event>, WatchError> {
         if self.unread.is_empty() {
-            let decode = |change: &[u8]| decode_change(change).ok();
-            let changes = self.feed.advance(decode).await?.into_iter();
-            self.unread.extend(changes.map(|(position, (change, written))| Event {
-                position,
-                change,
-                written,
-            }));
+            self.unread = self.feed.advance(|change| Some(change.to_vec())).await?.into();
         }
-        let event = self.unread.pop_front();
+        let Some(&(position, ref encoded)) = self.unread.front() else { return Ok(None) };
+        let (change, written) = decode_change(encoded).map_err(|_| WatchError::Unreadable)?;
+        self.unread.pop_front();
         if self.unread.is_empty() {
             self.unread.shrink_to_fit();
         }
-        Ok(event)
+        Ok(Some(Event { position, change, written }))
     }
 
     /// Bounds the changes that it fetches from now on and has yet to return. See
@@ -89,7 +86,7 @@ impl Watch {
     /// Where to resume so as to see exactly what this has not yet returned. It moves on even while
     /// nothing changes, so it stays good for longer than the last event's.
     pub fn position(&self) -> Position {
-        self.unread.front().map_or(self.feed.position(), |next| Position(next.position.0 - 1))
+        self.unread.front().map_or(self.feed.position(), |(next, _)| Position(next.0 - 1))
     }
 
     /// A stream that never ends. It goes on after an error, which will repeat unless it is

@@ -171,13 +171,15 @@ async fn the_command_prints_each_kind_of_change_and_resumes_from_a_position() {
     let mut lines: Vec<Value> = lines.collect();
     let positions = lines.iter_mut().map(|line| line.as_object_mut().unwrap().remove("position"));
     let positions: Vec<_> = positions.map(Option::unwrap).collect();
+    let (directory, file) =
+        (files.stat("/acme").await.unwrap(), files.stat("/acme2/a").await.unwrap());
     let expected = [
-        json!({"op": "mkdir", "path": "/acme", "id": volume}),
-        json!({"op": "create", "path": "/acme/a", "id": id, "size": 7}),
+        json!({"op": "mkdir", "path": "/acme", "id": volume, "entry": directory}),
+        json!({"op": "create", "path": "/acme/a", "id": id, "size": 7, "entry": file}),
         json!({"op": "lease_acquire", "path": "/acme/a", "token": token}),
         json!({"op": "lease_release", "path": "/acme/a", "token": token}),
         json!({"op": "quota_set", "path": "/acme", "names": 9}),
-        json!({"op": "rename", "from": "/acme/a"}),
+        json!({"op": "rename", "from": "/acme/a", "entry": file}),
     ];
     assert_eq!(lines, expected);
     assert_eq!(

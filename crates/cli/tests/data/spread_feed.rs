@@ -68,7 +68,7 @@ impl Reader for Counting<'_> {
 async fn created(feed: &mut Feed<Counting<'_>>, count: usize) -> Vec<String> {
     let mut paths = Vec::new();
     while paths.len() < count {
-        let changes = timeout(LONG, feed.advance(|change| codec::decode(change).ok())).await;
+        let changes = timeout(LONG, feed.advance(|mut it| codec::take(&mut it).ok())).await;
         paths.extend(changes.unwrap().unwrap().into_iter().map(|(_, change)| match change {
             Change::Create { path, .. } => path,
             other => panic!("nobody made {other:?}"),
