@@ -120,11 +120,22 @@ pub fn status(error: WatchError) -> Status {
 }
 
 impl From<Written> for pb::Written {
-    fn from(Written { group, mtime_ms, data, xattrs }: Written) -> pb::Written {
+    fn from(Written { group, mtime_ms, data, xattrs, aftermath }: Written) -> pb::Written {
         let removed = xattrs.iter().filter(|(_, value)| value.is_none());
         let remove_xattrs = removed.map(|(name, _)| name.clone()).collect();
         let xattrs = xattrs.into_iter().filter_map(|(name, value)| Some((name, value?))).collect();
-        pb::Written { group, mtime_ms, data, xattrs, remove_xattrs }
+        let [entry, exchanged] =
+            [aftermath.entry, aftermath.exchanged].map(|it| it.map(Into::into));
+        pb::Written {
+            group,
+            mtime_ms,
+            data,
+            xattrs,
+            remove_xattrs,
+            entry,
+            exchanged,
+            dropped_id: aftermath.dropped_id,
+        }
     }
 }
 
@@ -162,6 +173,20 @@ impl From<Event> for pb::Change {
             Change::QuotaSet { path, names, bytes } => {
                 pb::Change { names, bytes, ..of(Op::QuotaSet, path) }
             }
+            Change::Txn { path, steps } => {
+                let step = |(change, written)| Event { position, change, written }.into();
+                pb::Change { steps: steps.into_iter().map(step).collect(), ..of(Op::Txn, path) }
+            }
+            Change::Exchange { from, to } => pb::Change {
+                to: to.unwrap_or_default(),
+                ..of(Op::Exchange, from.unwrap_or_default())
+            },
+            Change::DeleteAll { path } => of(Op::DeleteAll, path),
+            Change::MkdirAll { path, id, parents } => {
+                pb::Change { id, parents, ..of(Op::MkdirAll, path) }
+            }
+            Change::TrashSet { path, keep_s } => pb::Change { keep_s, ..of(Op::TrashSet, path) },
+            Change::Undelete { path, id } => pb::Change { id, ..of(Op::Undelete, path) },
             Change::Import { path, created } => pb::Change { created, ..of(Op::Import, path) },
         }
     }
