@@ -245,7 +245,8 @@ async fn execute<T>(
 ) -> Result<Answer, Error> {
     let (caller, began) = (caller(request), Instant::now());
     let outcome = send(caller, request, identity, op).await;
-    caller.count(op.label(), outcome.as_ref().err().map(|it| it.name()), began.elapsed());
+    let error = outcome.as_ref().map_or_else(|it| Some(it.name()), Answer::error_label);
+    caller.count(op.label(), error, began.elapsed());
     outcome
 }
 

@@ -7,7 +7,7 @@ use gridlog_machine::parts::Labels;
 use strum::VariantNames;
 
 use crate::Namespace;
-use crate::api::{Error, Kind, Op, is_redirect};
+use crate::api::{Answer, Error, Kind, Op, is_redirect};
 
 /// For each variant of [`Op`], by its number.
 static OPERATIONS: LazyLock<Vec<Option<&str>>> =
@@ -17,10 +17,11 @@ static OPERATIONS: LazyLock<Vec<Option<&str>>> =
 fn label_of(variant: &'static str) -> Option<&'static str> {
     Some(match variant {
         "make" => return None,
-        "update" | "set_directory" => "set_attr",
-        "remove" => "delete",
-        "move" => "rename",
-        "lease_acquire" | "lease_renew" | "lease_release" => "lease",
+        "make_all" => "mkdir",
+        "update" | "update_held" | "set_directory" => "set_attr",
+        "remove" | "remove_all" => "delete",
+        "move" | "exchange" => "rename",
+        "lease_acquire" | "lease_renew" | "lease_release" | "lease_held" => "lease",
         "limit" => "quota_set",
         "stat_full" => "stat",
         "list_part" | "list_full" | "list_full_part" => "list",
@@ -46,6 +47,17 @@ impl Op<'_> {
     }
 }
 
+impl Answer {
+    /// The name of the error that has stopped a transaction or an import.
+    pub fn error_label(&self) -> Option<&'static str> {
+        match self {
+            Answer::Txn(Err(step)) => Some(step.error.into()),
+            Answer::Imported(imported) => imported.stopped.map(Into::into),
+            _ => None,
+        }
+    }
+}
+
 impl Labels for Namespace {
     #[inline]
     fn operation(request: &[u8]) -> Option<&'static str> {
@@ -60,7 +72,10 @@ impl Labels for Namespace {
     fn error(result: &[u8]) -> Option<&'static str> {
         const OK: u8 = 0;
         const ERR: u8 = 1;
+        const IMPORTED: u8 = 7;
+        const TXN: u8 = 17;
         match result {
+            [OK, IMPORTED | TXN, ..] => codec::decode::<Answer>(&result[1..]).ok()?.error_label(),
             [OK, ..] => None,
             [ERR, error @ ..] => codec::decode::<Error>(error).ok().map(Into::into),
             _ => is_redirect(result).then_some("redirect"),
@@ -71,7 +86,7 @@ impl Labels for Namespace {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::api::{Answer, Redirect, Reply};
+    use crate::api::{Imported, Redirect, Reply, StepError};
 
     #[test]
     fn encoded_requests_and_results_have_the_names_that_users_know() {
@@ -85,7 +100,13 @@ mod tests {
             assert_eq!((op.label(), Namespace::operation(&codec::encode(&op))), (name, Some(name)));
         }
         assert_eq!(Namespace::operation(&[u8::MAX]), None);
+        let stopped = Imported { stopped: Some(Error::NoSpace), ..Imported::default() };
         for (reply, name) in [
+            (
+                Reply::Ok(Answer::Txn(Err(StepError { index: 1, error: Error::Exists }))),
+                Some("exists"),
+            ),
+            (Reply::Ok(Answer::Imported(stopped)), Some("no_space")),
             (Reply::Ok(Answer::Done), None),
             (Reply::Err(Error::NotFound), Some("not_found")),
             (Reply::Redirect(Redirect::Busy), Some("redirect")),
