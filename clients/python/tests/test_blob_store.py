@@ -1,0 +1,93 @@
+"""The example store loses and leaks no blob, wherever its writers and collectors stop."""
+
+import itertools
+import multiprocessing
+import os
+import signal
+import sys
+from pathlib import Path
+
+from conftest import LONG, eventually
+
+import gridlog
+from gridlog import errors
+
+sys.path.append(str(Path(__file__).parents[3] / "examples/blob-store"))
+from blob_store import BlobStore
+
+LEASE_S = 2
+
+
+def stop_at(store, step, how):
+    """Sends this process a signal after one of the store's writes to the namespace."""
+    steps = itertools.count()
+
+    def counting(call):
+        def counted(*args, **options):
+            answer = call(*args, **options)
+            if next(steps) == step:
+                os.kill(os.getpid(), how)
+            return answer
+
+        return counted
+
+    for name in ("create", "lease", "set_attr", "rename", "undelete", "delete"):
+        setattr(store.files, name, counting(getattr(store.files, name)))
+
+
+def work(addresses, folder, step, how, path):
+    tls = gridlog.Tls(folder / "certs/ca.pem", folder / "certs/shop.pem")
+    with gridlog.Client(addresses, tls=tls, timeout=LONG) as files:
+        store = BlobStore(files, "/acme", folder / "contents", LEASE_S)
+        stop_at(store, step, how)
+        try:
+            store.write(path, b"late") if path else store.collect(0)
+        except (errors.NoEffect, errors.Unknown, FileNotFoundError):
+            sys.exit(3)
+
+
+def test_no_blob_is_lost_or_leaked_when_workers_are_killed_and_frozen(cluster, files):
+    cluster.run("trash", "set", "/acme", "--keep", "3000000000")
+    writer = BlobStore(files, "/acme", cluster.folder / "contents", LONG)
+    collector = BlobStore(files, "/acme", cluster.folder / "contents", 0)
+    cluster.run("split", "/acme", "--at", "a")
+    stops = list(itertools.product(range(4), (signal.SIGKILL, signal.SIGSTOP)))
+    paths = [f"/acme/f{number}" for number in range(len(stops))]
+    files.mkdir("/acme/d/e", parents=True)
+    for path in [*paths, *paths, "/acme/d/e/f"]:
+        writer.write(path, b"first")
+    files.delete("/acme/d", recursive=True)
+
+    def start(step, how, path=None):
+        arguments = (cluster.addresses, cluster.folder, step, how, path)
+        workers.append(multiprocessing.get_context("spawn").Process(target=work, args=arguments))
+        workers[-1].start()
+        return workers[-1]
+
+    def wait_until_stopped(worker):
+        os.waitid(os.P_PID, worker.pid, os.WEXITED | os.WSTOPPED | os.WNOWAIT)
+
+    def is_collected():
+        collector.collect(0)
+        return not [*files.list(collector.uploads), *files.trash("/acme")]
+
+    workers = []
+    try:
+        for stop, path in zip(stops, paths, strict=True):
+            wait_until_stopped(start(*stop, path))
+        for stop in stops[:4]:
+            wait_until_stopped(start(*stop))
+        eventually(is_collected)
+        contents = [writer.read(path) for path in paths]
+        for worker in multiprocessing.active_children():
+            os.kill(worker.pid, signal.SIGCONT)
+            worker.join()
+    finally:
+        for worker in workers:
+            worker.kill()
+    eventually(is_collected)
+
+    assert {worker.exitcode for worker in workers} <= {0, 3, -signal.SIGKILL}
+    assert [writer.read(path) for path in paths] == contents and set(contents[:6]) == {b"first"}
+    assert set(os.listdir(writer.blobs)) == {str(files.stat(path).id) for path in paths}
+    assert not os.listdir(writer.staged)
