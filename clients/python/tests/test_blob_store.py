@@ -36,6 +36,8 @@ def stop_at(store, step, how):
 
 
 def work(addresses, folder, step, how, path):
+    # A stopped process is hung up on if the shell that began its process group ends.
+    os.setpgrp()
     tls = gridlog.Tls(folder / "certs/ca.pem", folder / "certs/shop.pem")
     with gridlog.Client(addresses, tls=tls, timeout=LONG) as files:
         store = BlobStore(files, "/acme", folder / "contents", LEASE_S)
