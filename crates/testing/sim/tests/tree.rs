@@ -54,6 +54,12 @@ const REQUIRED: &[&str] = &[
     "votes_that_waited_for_a_count",
     "answers_from_a_count",
     "a refusal for quota that was right earlier",
+    // Compound writes.
+    "transaction txn Ok",
+    "transaction exchange Ok",
+    "transaction delete_all Ok",
+    "transaction mkdir_all Ok",
+    "transaction undelete Ok",
     // What goes on around them.
     "aborts",
     "writes_after_waiting",

@@ -13,7 +13,7 @@ use gridlog_protocol::{ClientId, Seq};
 use serde::{Deserialize, Serialize};
 
 pub use gaps::{Gap, Gaps};
-pub use owned_op::{OwnedOp, import_entries, verb_of};
+pub use owned_op::{OwnedOp, error_of, import_entries, may_move_a_directory, verb_of};
 
 /// One attempt at one operation.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

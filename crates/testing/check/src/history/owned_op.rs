@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use gridlog_metadata::ImportItem;
-use gridlog_metadata::api::{Kind, Op};
+use gridlog_metadata::api::{Answer, Error, Kind, Op, Outcome, StepError};
 use gridlog_protocol::codec;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
@@ -78,6 +78,21 @@ pub fn import_entries<'a>(mut directory: &'a str, items: &'a [u8]) -> Vec<OwnedO
         }
     }
     entries
+}
+
+/// Whether it can need splits, and so room in the routing table.
+pub fn may_move_a_directory(op: Op<'_>) -> bool {
+    op.steps().any(|step| {
+        step.destination().is_some() || matches!(step, Op::RemoveAll { .. } | Op::Undelete { .. })
+    })
+}
+
+/// Why an operation, or a step of it, was refused.
+pub fn error_of(outcome: &Outcome) -> Option<Error> {
+    match *outcome {
+        Err(error) | Ok(Answer::Txn(Err(StepError { error, .. }))) => Some(error),
+        Ok(_) => None,
+    }
 }
 
 /// What reports of coverage call an operation.

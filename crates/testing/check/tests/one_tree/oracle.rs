@@ -6,11 +6,11 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use gridlog_check::history::{OwnedOp, import_entries, verb_of};
+use gridlog_check::history::{OwnedOp, error_of, import_entries, verb_of};
 use gridlog_check::model::{Circumstances, Namespace as Model};
 use gridlog_client::Failure;
 use gridlog_metadata::api::{
-    Answer, Error, Imported, Op, Outcome, Reply, StepError, decode_command, decode_reply, volume_of,
+    Answer, Error, Imported, Op, Outcome, Reply, decode_command, decode_reply, volume_of,
 };
 use gridlog_protocol::{Moment, Position};
 
@@ -159,10 +159,7 @@ impl Oracle {
 
     /// Runs a write on the model, where it must have the real one's outcome.
     fn run(&mut self, id: OperationId, op: Op<'_>, at: Circumstances, real: &Outcome) {
-        let error = match *real {
-            Err(error) | Ok(Answer::Txn(Err(StepError { error, .. }))) => Some(error),
-            Ok(_) => None,
-        };
+        let error = error_of(real);
         // Which writes need memory depends on the layout, so only the lack of an effect is judged.
         if error == Some(Error::NoSpace) && IS_SHORT_OF_MEMORY.get() {
             return;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use gridlog_check::generator::{Informed, Shuffler};
-use gridlog_check::history::OwnedOp;
+use gridlog_check::history::{OwnedOp, may_move_a_directory};
 use gridlog_client::routing::{CallerNumber, Limits, Operation, RouteCache};
 use gridlog_client::{Failure, Identity};
 use gridlog_metadata::api::{Kind, MAX_CARRIED_BYTES, MAX_SPLIT_DIRECTORIES, Op};
@@ -263,11 +263,7 @@ impl World {
     fn on_finished(&mut self, finished: Finished) {
         let (id, op): (_, OwnedOp) = (finished.id, self.oracle.op(finished.id).clone());
         if let Err(failure) = finished.outcome {
-            let moves = |op: Op| {
-                op.destination().is_some()
-                    || matches!(op, Op::RemoveAll { .. } | Op::Undelete { .. })
-            };
-            let may_find_table_full = op.get().steps().any(moves)
+            let may_find_table_full = may_move_a_directory(op.get())
                 && self.conditions.limits.most_split_directories < MAX_SPLIT_DIRECTORIES
                 && matches!(failure, Failure::Overloaded | Failure::Unknown)
                 && !finished.is_late;

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use gridlog_check::history::OwnedOp;
+use gridlog_check::history::may_move_a_directory;
 use gridlog_client::core::OpenedSession;
 use gridlog_client::routing::{CallerNumber, Operation, RouteCache, Step};
 use gridlog_client::{Call, Failure, Identity, Reader};
@@ -180,7 +181,7 @@ impl Caller {
     /// another operation takes its place.
     async fn insist(&self, mut id: OperationId) -> Result<Option<Outcome>, Violation> {
         loop {
-            let may_fill_table = self.op(id).await.get().destination().is_some()
+            let may_fill_table = may_move_a_directory(self.op(id).await.get())
                 && self.library.tree.limits.most_split_directories < MAX_SPLIT_DIRECTORIES;
             match self.execute(id, None, FINALE_TIMEOUT).await? {
                 Ok(outcome) => return Ok(outcome),

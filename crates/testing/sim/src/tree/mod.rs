@@ -142,6 +142,11 @@ fn draw_scripts(mode: AutoSplit, rng: &mut SmallRng) -> Vec<ScriptKind> {
 }
 
 impl TreeScenario {
+    /// About a quarter of the runs send transactions and use the trash, which no tenant may set.
+    fn has_compounds(&self) -> bool {
+        !self.is_tenant && self.window == 2
+    }
+
     /// Those of the clients and the watchers.
     pub fn rights(&self) -> Rights {
         let names = self.group.volumes.iter().map(|path| path[1..].to_owned());

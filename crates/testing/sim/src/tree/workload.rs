@@ -21,7 +21,8 @@ pub struct Workload(Informed);
 impl Workload {
     pub fn new(env: &mut Env) -> Workload {
         let tree = env.tree();
-        Workload(Informed::new(tree.group.prefix, env.rng.random(), tree.sets_quotas))
+        let writes = Informed::new(tree.group.prefix, env.rng.random(), tree.sets_quotas);
+        Workload(if tree.has_compounds() { writes.with_compounds() } else { writes })
     }
 
     pub fn next(&mut self, env: &mut Env) -> OperationId {

@@ -12,7 +12,7 @@ use crate::api::{ROOT_PARTITION, partition_of};
 use crate::hidden::{DEAD, is_hidden, trash_of};
 use crate::layout::{Ledger, Row, SplitDirectory, Totals};
 use crate::path::Path;
-use crate::store::{DirectoryId, EntryId, Packed, Record, Usage, limits_digest};
+use crate::store::{DirectoryId, EntryId, Names, Packed, Record, Usage, limits_digest};
 
 type Partitions<'a> = BTreeMap<PartitionId, &'a Namespace>;
 type Checked = Result<(), String>;
@@ -64,8 +64,19 @@ fn check_catalogue(all: &Partitions<'_>) -> Checked {
 
 impl Namespace {
     /// A hash of the true entries and limits in this partition. Its wrapping sum over all partitions
-    /// does not depend on how the tree is split, and equals that of the digests if it is not.
+    /// does not depend on how the tree is split, and equals that of the digests if it is not,
+    /// and nothing is hidden.
     pub fn logical_digest(&self) -> u64 {
+        let mut names = self.entries(DirectoryId::ROOT).into_iter().map(|(name, ..)| name);
+        if let Some(hidden) = names.find(|name| is_hidden(name.as_bytes())) {
+            let mut without = self.clone();
+            self.layout
+                .children(EntryId::ROOT)
+                .get(&hidden)
+                .inspect(|&&id| without.layout.remove_tree(id));
+            without.store.remove_subtrees(DirectoryId::ROOT, Names::only(&hidden), |_| false);
+            return without.logical_digest();
+        }
         self.layout.below(EntryId::ROOT).fold(self.store.digest(), |digest, split| {
             let (id, path) = (split.row.id, self.layout.path_of(split.row.id));
             let entry = self.known_place(Path::of_stored(&path)).occupant.expect("it is known");

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use gridlog_machine::transact_without_log;
+use gridlog_metadata::api::{Options, ROOT_PARTITION, Redirect, redirect_in};
 use gridlog_metadata::{Namespace, check_invariants};
 use gridlog_protocol::{PartitionId, Position, Route, StateMachine};
 
@@ -46,12 +47,23 @@ impl Copies {
     }
 
     pub fn run_unsplit(&mut self, Part { op, at, .. }: &Part) {
-        match op.get().route() {
-            Route::One(id) => {
+        let (route, mut result) = (op.get().route(), Vec::new());
+        match &route {
+            &Route::One(id) => {
                 let partition = self.unsplit.entry(id).or_insert_with(|| Namespace::new(id));
-                partition.apply(*at, op.bytes(), &mut Vec::new());
+                partition.apply(*at, op.bytes(), &mut result);
             }
-            Route::Many(all) => _ = transact_without_log(&mut self.unsplit, *at, &all, op.bytes()),
+            Route::Many(all) => result.extend(
+                transact_without_log(&mut self.unsplit, *at, all, op.bytes()).unwrap_or_default(),
+            ),
+        }
+        // Even here a compound write may need the catalogue, or a transaction to start the reaper.
+        if let Some(why) = redirect_in(&result) {
+            let mut command = op.bytes().to_vec();
+            Options { may_trash: why == Redirect::KeepsTrash, ..Options::default() }
+                .append_to(&mut command);
+            let all = Route::many(route.partitions().iter().copied().chain([ROOT_PARTITION]));
+            transact_without_log(&mut self.unsplit, *at, all.partitions(), &command);
         }
     }
 

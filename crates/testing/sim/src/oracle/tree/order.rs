@@ -5,7 +5,7 @@
 //! called. An earlier point never makes a later answer harder to explain.
 
 use gridlog_check::model::{Circumstances, Namespace as Model};
-use gridlog_metadata::api::{Error, Op, Outcome, Reply};
+use gridlog_metadata::api::{Op, Outcome, Reply};
 use gridlog_protocol::Position;
 
 use super::timeline::{Ending, Endings, Point};
@@ -76,7 +76,7 @@ impl Tree {
         let op = &self.operations[id].op;
         require!(Linearizability, ending.point > horizon, "{op:?} ran at {at}, before {seen}");
         match &ending.early_refusal {
-            Some(op) => self.first_explaining(op.get(), &Err(Error::QuotaExceeded), horizon, at),
+            Some((op, refusal)) => self.first_explaining(op.get(), refusal, horizon, at),
             None => Ok(ending.point),
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use gridlog_check::history::{OwnedOp, import_entries, verb_of};
+use gridlog_check::history::{OwnedOp, error_of, import_entries, verb_of};
 use gridlog_check::model::Namespace as Model;
 use gridlog_metadata::api::{Answer, Error, Op, Outcome, Reply, volume_of};
 use gridlog_protocol::Generation;
@@ -39,7 +39,7 @@ pub struct Ending {
     pub point: usize,
     /// A part that was refused for quota though there was room at its commit point. Such a refusal
     /// rests on a count, and must have been right at some time since the write was called.
-    pub early_refusal: Option<OwnedOp>,
+    pub early_refusal: Option<(OwnedOp, Outcome)>,
 }
 
 pub type Endings = BTreeMap<OperationId, Ending>;
@@ -140,14 +140,16 @@ impl Tree {
         let parts = parts_of(op, at, &reply, |path| model.stat(path, 0).is_ok());
         for part in &parts {
             // Which writes need memory depends on the layout, so only the lack of an effect is judged.
-            if part.outcome == Err(Error::NoSpace) && self.out_of_memory.contains(&at.position) {
+            if error_of(&part.outcome) == Some(Error::NoSpace)
+                && self.out_of_memory.contains(&at.position)
+            {
                 continue;
             }
             let mut next = Model::clone(&model);
             let expected = next.execute(part.op.get(), circumstances(part));
-            if part.outcome == Err(Error::QuotaExceeded) && expected != part.outcome {
+            if error_of(&part.outcome) == Some(Error::QuotaExceeded) && expected != part.outcome {
                 self.reach("a refusal for quota that was right earlier");
-                early_refusal = Some(part.op.clone());
+                early_refusal = Some((part.op.clone(), part.outcome.clone()));
                 continue;
             }
             let (op, got) = (&part.op, &part.outcome);
