@@ -81,6 +81,16 @@ impl<'a> Op<'a> {
     }
 }
 
+/// How many steps a command has if it is a transaction, or else 0. No other command is decoded.
+#[inline]
+pub(crate) fn txn_steps_in(mut command: &[u8]) -> usize {
+    const TXN: u8 = 33;
+    match (command.first() == Some(&TXN)).then(|| codec::take(&mut command)) {
+        Some(Ok(Op::Txn { count, .. })) => count.min(MAX_TXN_STEPS) as usize,
+        _ => 0,
+    }
+}
+
 impl From<Answer> for StepAnswer {
     fn from(answer: Answer) -> StepAnswer {
         match answer {

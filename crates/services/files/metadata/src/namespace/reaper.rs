@@ -123,6 +123,20 @@ impl Namespace {
         true
     }
 
+    /// Each delete into a trash frees two small entries that have expired, so the reaper cannot fall
+    /// ever further behind a busy volume.
+    pub(super) fn expire_a_few(&mut self, trash: &str, log_ms: u64) {
+        for _ in 0..2 {
+            let Some(note) = self.first_expired(trash, log_ms) else { return };
+            let path = entry_path(trash, note.id);
+            let weight =
+                self.found(&self.known_place(Path::of_stored(&path))).and_then(|it| it.weight);
+            if weight.is_some_and(|weight| weight.names <= FREED_AT_ONCE) {
+                self.expire(trash, note.id, &mut Actions::default());
+            }
+        }
+    }
+
     fn reap(&mut self, at: Moment, actions: &mut Actions) {
         let mut left = STEP_ENTRIES;
         while left > 0 {

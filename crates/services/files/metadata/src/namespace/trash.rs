@@ -219,6 +219,7 @@ impl Namespace {
         let (queued, note) = (note(None), note(Some(path.as_str().as_bytes())));
         self.set_entry(Path::of_stored(&format!("{trash}/{}", note_name(id))), Some(&note));
         self.set_entry(Path::of_stored(&queue_path(trash, &note)), Some(&queued));
+        self.expire_a_few(trash, at.log_ms);
     }
 
     pub(super) fn remove_notes(&mut self, trash: &str, id: u64) {

@@ -289,7 +289,10 @@ pub fn extra_footprint(command: &[u8]) -> usize {
     /// What every participant counts for covers so many.
     const FREE_NAMES: usize = 16;
     let names = command.iter().filter(|&&byte| byte == b'/').count();
-    names.min(crate::api::MAX_SPLIT_DEPTH).saturating_sub(FREE_NAMES) * BYTES_PER_NAME
+    let for_names =
+        names.min(crate::api::MAX_SPLIT_DEPTH).saturating_sub(FREE_NAMES) * BYTES_PER_NAME;
+    // Each step of a `txn` states about as many records as a whole rename.
+    for_names + crate::api::txn_steps_in(command) * 2 * MAX_UNPACED_DETAILS_BYTES
 }
 
 pub fn extra_work(vote: &[u8]) -> usize {

@@ -133,3 +133,15 @@ fn a_volume_with_a_trash_is_deleted_whole_only_for_good() {
     service.run(Op::RemoveAll { path: "/v", guard: Guard::default(), is_permanent: true }).unwrap();
     assert_eq!((service.bytes(), service.digest()), (0, 0));
 }
+
+#[test]
+fn steady_deletes_keep_a_trash_from_growing_even_without_the_reaper() {
+    let (mut service, mut sizes) = (Service::with(&["/v/"]), Vec::new());
+    service.keep(1);
+    for _ in 0..200 {
+        service.at.log_ms += 100;
+        service.run(create("/v/a", 1)).and(service.run(delete("/v/a"))).unwrap();
+        sizes.push(service.bytes());
+    }
+    assert!(sizes[199] < 2 * sizes[10] && service.trash().len() == 10, "{sizes:?}");
+}

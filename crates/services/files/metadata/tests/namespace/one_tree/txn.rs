@@ -1,6 +1,6 @@
 //! Transactions. `gridlog-check` compares random ones with the reference model.
 
-use gridlog_machine::parts::ChangeFeed;
+use gridlog_machine::parts::{ChangeFeed, Costs};
 use gridlog_metadata::{Change, decode_change, paths_of_change};
 
 use super::*;
@@ -175,4 +175,30 @@ fn a_watcher_sees_only_its_own_steps() {
         [Change::DeleteAll { path: "/v/d".into() }]
     );
     assert_eq!(seen_from("/v/other"), None);
+}
+
+#[test]
+fn a_transaction_whose_records_fit_no_vote_is_refused_at_once() {
+    let mut service = spread(&[]);
+    service.log.is_checked = false;
+    let paths = Vec::from_iter((0..2 * MAX_TXN_STEPS).map(|number| format!("/v/{number}")));
+    let fields = Fields { data: Some(&[0; MAX_DATA_BYTES]), ..Fields::default() };
+    paths
+        .iter()
+        .for_each(|path| _ = service.run(Op::Make { path, kind: Kind::File, fields }).unwrap());
+    let txn = Txn::from_iter(paths.chunks(2).map(|pair| exchange(&pair[0], &pair[1])));
+    let command = codec::encode(&txn.op());
+    assert!(Namespace::extra_footprint(&command) >= 128 << 10);
+    let undecided = service.begin(&[A, B], txn.op());
+    assert_eq!(service.finish(undecided), redirect(Redirect::TooLarge));
+    assert!(matches!(service.send_to(A, txn.op()), Reply::Ok(Answer::Txn(Ok(_)))));
+}
+
+#[test]
+fn many_parents_are_made_by_a_transaction_so_that_the_log_paces_them() {
+    let mut service = Service::with(&["/v/"]);
+    let mut votes_for =
+        |path: &str| service.cost_of(Op::MakeAll { path, fields: Fields::default() }).0;
+    assert_eq!(votes_for(&format!("/v{}", "/a".repeat(20))), 0);
+    assert_eq!(votes_for(&format!("/v{}", "/b".repeat(21))), 2);
 }

@@ -3,6 +3,7 @@
 use gridlog_machine::{Actions, Moment, Position};
 
 use super::judge::{Plan, StepEffect};
+use super::report::directories_bytes;
 use super::{Compound, Step};
 use crate::api::{Error, Fields, Kind, ROOT_PARTITION, partition_of};
 use crate::change::Aftermath;
@@ -11,7 +12,7 @@ use crate::namespace::Namespace;
 use crate::namespace::entry::new_record;
 use crate::namespace::reaper::FREED_AT_ONCE;
 use crate::namespace::transaction::Effect;
-use crate::namespace::transaction::rename::RenameEffect;
+use crate::namespace::transaction::rename::{RenameEffect, is_paced};
 use crate::path::Path;
 use crate::store::{DirectoryId, Usage};
 
@@ -38,16 +39,24 @@ impl StepEffect<'_> {
 }
 
 impl Namespace {
-    pub(super) fn would_need_reaper(&self, compound: &Compound<'_>, plan: &Plan<'_>) -> bool {
+    /// Only a transaction can log the message that starts the reaper, or have its growth paced.
+    pub(super) fn needs_transaction(
+        &self,
+        at: Moment,
+        compound: &Compound<'_>,
+        plan: &Plan<'_>,
+    ) -> bool {
         let trash = || self.store.resolve(Path::of_stored(&compound.trash));
-        let freed = plan.effects.iter().map(|effect| match *effect {
-            StepEffect::Bury { entries, .. } => entries,
+        plan.effects.iter().any(|effect| match *effect {
+            StepEffect::Bury { entries, .. } => entries > FREED_AT_ONCE,
             StepEffect::SetTrash { keep_ms: 0 } => {
-                trash().map_or(0, |it| 1 + self.store.directory(it).used.names)
+                trash().is_ok_and(|it| self.store.directory(it).used.names + 2 > FREED_AT_ONCE)
             }
-            _ => 0,
-        });
-        freed.max() > Some(FREED_AT_ONCE)
+            StepEffect::MakeAll { existing_depth, .. } => {
+                is_paced(at, directories_bytes(compound.steps[0].path, existing_depth))
+            }
+            _ => false,
+        })
     }
 
     /// Files grow last, so that no volume holds more on the way than it may.

@@ -101,6 +101,9 @@ impl Compound<'_> {
         if whole.is_unusable || legs.iter().any(|leg| leg.is_unusable) {
             return Err(Reply::Err(Error::Invalid));
         }
+        if whole.reports.iter().any(|(_, report)| report.is_too_large) {
+            return Err(Reply::Redirect(Redirect::TooLarge));
+        }
         if whole.would_trash && !whole.keeps_trash[End::Target as usize] {
             whole.home(self.ends()[1])?;
         }

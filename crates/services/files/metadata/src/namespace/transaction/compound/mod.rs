@@ -201,8 +201,7 @@ impl Namespace {
             if let Err(refusal) = self.check_own_room(&plan.growth) {
                 return compound.refusal(plan.last_to_grow, refusal);
             }
-            // Only a transaction can log the message that starts the reaper.
-            if self.would_need_reaper(&compound, &plan) {
+            if self.needs_transaction(at, &compound, &plan) {
                 return Reply::Redirect(Redirect::NeedsHome);
             }
             self.apply_steps(at, &compound, plan.effects, &mut Actions::default())

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use gridlog_machine::{Moment, Transaction};
+use gridlog_machine::{MAX_VOTE_BYTES, Moment, Transaction};
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
 
@@ -11,7 +11,7 @@ use super::{Compound, Step};
 use crate::api::{MAX_CARRIED_BYTES, Op};
 use crate::namespace::Namespace;
 use crate::namespace::rename::Rename;
-use crate::namespace::transaction::rename::is_paced;
+use crate::namespace::transaction::rename::{ENTRY_BYTES, is_paced};
 use crate::namespace::transaction::votes::{End, Fact, Statement, extra_work, payload_of};
 use crate::path::Path;
 use crate::store::DirectoryId;
@@ -19,6 +19,8 @@ use crate::store::DirectoryId;
 /// The most encoded entries that the legs of one write carry in a first vote. That is about what the
 /// two largest records take, which any rename may state there. A larger directory is split instead.
 const CARRIED_BYTES: usize = 16 << 10;
+/// Leaves room in a vote for the directories above the legs.
+const MAX_LEG_BYTES: usize = MAX_VOTE_BYTES / 4 * 3;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Report<'a> {
@@ -32,6 +34,8 @@ pub struct Report<'a> {
     pub(super) expiry_ms: Option<u64>,
     /// From the home partition: a holder of the volume or its trash is needed, and takes no part.
     pub(super) lacks_holders: bool,
+    /// Its legs do not fit in a vote, and are left out.
+    pub(super) is_too_large: bool,
 }
 
 /// What all the legs of one vote have in common.
@@ -42,6 +46,11 @@ struct Voter<'a> {
     carried_bytes: usize,
     growth_bytes: u64,
     owns_everything: bool,
+}
+
+/// About the memory that a `mkdir` with parents adds, which can be a hundred times its command.
+pub fn directories_bytes(path: Path<'_>, existing_depth: usize) -> u64 {
+    ENTRY_BYTES * (path.depth() - existing_depth) as u64
 }
 
 impl Namespace {
@@ -68,6 +77,12 @@ impl Namespace {
         let legs = (0..).zip(legs.iter().map(|leg| Bytes::new(leg.bytes())));
         report.legs = legs.filter(|(_, leg)| !leg.is_empty()).collect();
         if !transaction.participants.is_empty() {
+            let leg_bytes: usize = report.legs.iter().map(|(_, leg)| leg.len()).sum();
+            if leg_bytes > MAX_LEG_BYTES {
+                return vote.say(Fact::Report(Report { is_too_large: true, ..Report::default() }));
+            }
+            voter.growth_bytes +=
+                report.existing_depth.map_or(0, |it| directories_bytes(compound.steps[0].path, it));
             report.above = self.state_above(transaction.position, compound, voter.owns_everything);
             let legs = || report.legs.iter().map(|(_, leg)| &leg[..]);
             vote.say(Fact::Work(legs().map(extra_work).sum()));
