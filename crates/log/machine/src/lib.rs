@@ -20,6 +20,7 @@ mod state_machine;
 pub mod transaction;
 pub mod uneven;
 mod without_log;
+pub mod work;
 
 pub use ids::{NodeId, PartitionId, Position};
 pub use locks::{KeyRange, Locks};

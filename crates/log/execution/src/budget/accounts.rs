@@ -15,10 +15,13 @@ const QUERY_COST: Cost = 200;
 /// The cost of each lookup that [`lookups`](gridlog_machine::parts::Costs::lookups) counts.
 const LOOKUP_COST: Cost = 30;
 
-/// What it costs to answer `query` from a state machine, apart from the bytes of the answer.
+/// What it has just cost to answer `query` from a state machine, apart from the bytes of the answer.
 #[inline]
 pub(crate) fn cost_of<S: StateMachine>(query: &[u8]) -> Cost {
-    QUERY_COST + LOOKUP_COST * (S::PARTS.costs.lookups)(query) as Cost + query.len() as Cost / 2
+    QUERY_COST
+        + LOOKUP_COST * (S::PARTS.costs.lookups)(query) as Cost
+        + query.len() as Cost / 2
+        + gridlog_machine::work::take()
 }
 
 /// The account of one [`Channel`]. It is valid until the next round begins.

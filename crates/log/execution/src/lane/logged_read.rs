@@ -50,9 +50,10 @@ impl<S: StateMachine> Lane<S> {
                 return sink.out.refuse_query(&query, Refusal::Invalid);
             }
             self.read_part(id, bytes, sink.scratch);
+            let reported = gridlog_machine::work::take();
             spent += work + sink.scratch.len() as Cost;
             let name = (self.global.log(), at, index);
-            sink.out.answer_part(reply_to, account, work, name, sink.scratch);
+            sink.out.answer_part(reply_to, account, work + reported, name, sink.scratch);
         }
     }
 

@@ -7,7 +7,7 @@
 
 use std::ops::ControlFlow::{Break, Continue};
 
-use gridlog_machine::codec;
+use gridlog_machine::{codec, work};
 
 use super::Namespace;
 use super::command::{Command, Refusal};
@@ -23,6 +23,17 @@ use crate::tree::{LONGEST_WITH_ONE_BYTE_OF_LENGTH, Page, Tree, split_cell};
 
 /// The encoded prefix of `Ok(Answer::Page { .. })`. Every test that decodes that answer checks it.
 const OK_PAGE: [u8; 2] = [0, 5];
+
+/// A page is checked whole when it is used, at about this many bytes a nanosecond.
+const CHECKED_BYTES_PER_NS: usize = 10;
+
+/// Charges for an entry's data and extended attributes, which a plain page passes over.
+#[inline]
+fn charge_for_details(packed: Packed<'_>) {
+    if packed.0.len() > 8 * CHECKED_BYTES_PER_NS {
+        work::report((packed.0.len() / CHECKED_BYTES_PER_NS) as u64);
+    }
+}
 
 fn page_limit(limit: Option<u32>) -> usize {
     limit.map_or(MAX_PAGE_ENTRIES, |limit| limit.min(MAX_PAGE_ENTRIES)) as usize
@@ -170,6 +181,7 @@ fn gather<'a, Entries: Default>(
                 return Break(());
             }
             if name != after.as_bytes() {
+                charge_for_details(Packed(value));
                 most = most.saturating_sub(add(&mut entries, name, Packed(value)));
             }
             Continue(())
@@ -234,6 +246,7 @@ fn append_entries(
             result.extend_from_slice(&cells[copied..start]);
             codec::append(serde_bytes::Bytes::new(name), result);
             view.append_attributes(Packed(value), result);
+            charge_for_details(Packed(value));
             copied = end;
         }
         start = end;

@@ -37,3 +37,21 @@ fn pages_are_the_same_however_the_directory_is_divided() {
         }
     }
 }
+
+#[test]
+fn a_plain_page_is_charged_for_the_data_that_it_passes_over() {
+    let mut service = Service::with(&["/v/", "/v/plain/", "/v/plain/f", "/v/large/"]);
+    let fields = Fields { data: Some(&[0; MAX_DATA_BYTES]), ..Fields::default() };
+    for number in 0..100 {
+        service
+            .run(Op::Make { path: &format!("/v/large/{number}"), kind: Kind::File, fields })
+            .unwrap();
+    }
+    let mut nanoseconds = |path| {
+        let query = codec::encode(&Op::List { path, after: None, limit: None });
+        gridlog_machine::StateMachine::read(service.partition(home()), 0, &query, &mut Vec::new());
+        gridlog_machine::work::take()
+    };
+    assert_eq!(nanoseconds("/v/plain"), 0);
+    assert!((35_000..50_000).contains(&nanoseconds("/v/large")));
+}
