@@ -6,6 +6,7 @@
 use std::ops::ControlFlow::{Break, Continue};
 
 use super::{DirectoryId, Packed, Record, Store};
+use crate::api::MAX_NAME_BYTES;
 use crate::tree::{ENTRY_OVERHEAD_BYTES, Tree};
 
 type Key = [u8; 16];
@@ -25,10 +26,6 @@ fn key(token: u64, id: u64) -> Key {
 
 fn key_of(record: &Record) -> Option<Key> {
     record.grant.map(|grant| key(grant.token, record.id))
-}
-
-fn place(DirectoryId(parent): DirectoryId, name: &[u8]) -> Vec<u8> {
-    [&parent.to_le_bytes(), name].concat()
 }
 
 fn split_place(place: &[u8]) -> (DirectoryId, &[u8]) {
@@ -69,17 +66,23 @@ impl LeaseIndex {
         }
     }
 
+    fn put(&mut self, key: &[u8], DirectoryId(parent): DirectoryId, name: &[u8]) {
+        let mut buffer = [0; size_of::<DirectoryId>() + MAX_NAME_BYTES];
+        let place = &mut buffer[..size_of::<DirectoryId>() + name.len()];
+        let (start, rest) = place.split_at_mut(size_of::<DirectoryId>());
+        start.copy_from_slice(&parent.to_le_bytes());
+        rest.copy_from_slice(name);
+        self.places.put(key, place);
+    }
+
     #[inline(never)]
     fn replace(&mut self, parent: DirectoryId, name: &[u8], old: Option<Key>, new: Option<Key>) {
         if let Some(key) = old.filter(|_| old != new) {
-            // An uneven backup can have one file at two paths, which then share an entry.
-            if self.places.get(&key).is_some() {
-                self.places.remove(&key);
-            }
+            self.places.remove(&key);
             self.bytes -= bytes_with(name);
         }
         if let Some(key) = new.filter(|_| old != new) {
-            self.places.put(&key, &place(parent, name));
+            self.put(&key, parent, name);
             self.bytes += bytes_with(name);
         }
     }
@@ -126,10 +129,10 @@ impl Store {
         _ = self.leases.places.scan_from::<()>(&[], |key, old| {
             let (parent, name) = split_place(old);
             let new = (parent.0 as usize).checked_sub(kept).and_then(|cut| new_places[cut]);
-            moved.extend(new.map(|new| (key.to_vec(), place(new, name))));
+            moved.extend(new.map(|new| (key.to_vec(), new, name.to_vec())));
             Continue(())
         });
-        moved.iter().for_each(|(key, place)| self.leases.places.put(key, place));
+        moved.iter().for_each(|(key, parent, name)| self.leases.put(key, *parent, name));
     }
 
     /// Whether each entry of the index leads to its record.
