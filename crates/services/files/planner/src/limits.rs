@@ -56,6 +56,8 @@ pub struct Limits {
     pub keep_own_boundary: Duration,
     /// How long any other boundary stays, since an operator or an import may have made it.
     pub keep_other_boundary: Duration,
+    /// How long a volume has to regain its load after a cut that many renames cross.
+    pub trial: Duration,
     /// Splits for load may move a volume twice over at once, and then once in each such period.
     pub move_allowance_period: Duration,
 
@@ -85,6 +87,7 @@ impl Limits {
         settle: Duration::from_secs(5),
         keep_own_boundary: MINUTE.saturating_mul(5),
         keep_other_boundary: MINUTE.saturating_mul(60),
+        trial: Duration::from_secs(10),
         move_allowance_period: MINUTE.saturating_mul(10),
         transfer_bytes: 384 << 10,
     };
@@ -105,6 +108,7 @@ impl Limits {
         settle: Duration::from_millis(200),
         keep_own_boundary: Duration::from_millis(300),
         keep_other_boundary: Duration::from_millis(500),
+        trial: Duration::from_millis(200),
         move_allowance_period: Duration::from_millis(100),
         transfer_bytes: 512,
         ..Limits::USUAL

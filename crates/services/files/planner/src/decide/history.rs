@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use gridlog_metadata::api::Range;
 use gridlog_protocol::PartitionId;
 
+use super::trial::Trials;
 use super::{Destination, Flow, Job, Piece, Reason, too_busy};
 use crate::Limits;
 use crate::interval::{ancestors, name_in};
@@ -73,6 +74,7 @@ struct VolumeHistory {
     rests_until: BTreeMap<Reason, Instant>,
     /// What it last gave to relieve a shard.
     last_relief: Option<Flow>,
+    trials: Trials,
 }
 
 /// Stands for a name in a directory, whose path may take 4 KiB. A collision can only make a merge
@@ -138,6 +140,11 @@ impl History {
         for (path, volume) in &view.volumes {
             let known = self.volumes.entry(path.clone()).or_default();
             known.observe(&volume.table, &mut room, limits, now);
+            known.trials.observe(
+                volume.parts.keys().map(|&id| view.load_of(id)).sum(),
+                limits,
+                now,
+            );
         }
         let forgiven = elapsed.div_duration_f32(limits.move_allowance_period);
         self.volumes.retain(|path, volume| {
@@ -147,6 +154,7 @@ impl History {
             may_be_split
                 || view.volumes.contains_key(path)
                 || volume.moved > 0.0
+                || !volume.trials.allow_moves(now)
                 || !volume.rests_until.is_empty()
         });
     }
@@ -174,7 +182,11 @@ impl History {
             }
         }
         volume.turns.insert(job.reason, now);
+        if let Some(load) = job.expected_load.filter(|_| moved > 0.0) {
+            volume.trials.begin(load, limits, now);
+        }
         match job.reason {
+            Reason::CutDidNotHelp if moved > 0.0 => volume.trials.on_undone(limits, now),
             Reason::SpareDirectories => {
                 let splits = job.merges.iter().map(|directory| key(directory, ""));
                 let known = splits.filter(|split| volume.kept_until.contains_key(split));
@@ -248,8 +260,14 @@ impl History {
         self.volumes.get(volume)?.last_relief
     }
 
-    pub fn may_move_for_load(&self, volume: &str) -> bool {
-        self.volumes.get(volume).is_none_or(|it| it.moved < MOVE_ALLOWANCE)
+    pub(super) fn trials(&self, volume: &str) -> Option<&Trials> {
+        Some(&self.volumes.get(volume)?.trials)
+    }
+
+    pub fn may_move_for_load(&self, volume: &str, now: Instant) -> bool {
+        self.volumes
+            .get(volume)
+            .is_none_or(|it| it.moved < MOVE_ALLOWANCE && it.trials.allow_moves(now))
     }
 
     pub fn peak_of(&self, partition: PartitionId) -> f32 {

@@ -242,13 +242,18 @@ pub fn ranges(Facts { limits, .. }: Facts<'_>, path: &str, volume: &Volume) -> O
 }
 
 /// `None` if either partition cannot take part in a move now.
-fn flow(facts: Facts<'_>, source: PartitionId, to: PartitionId, bytes: u64) -> Option<Flow> {
+pub(super) fn flow(
+    facts: Facts<'_>,
+    source: PartitionId,
+    to: PartitionId,
+    bytes: u64,
+) -> Option<Flow> {
     let (from, to) = (facts.view.shard_of(source)?.0, facts.view.shard_of(to)?.0);
     Some(Flow { source, from, to, bytes, load: 0.0 })
 }
 
 /// Whether what comes from other shards would leave the shard of `to` no fuller than `most_fill`.
-fn has_room(
+pub(super) fn has_room(
     facts: Facts<'_>,
     shards: &Shards,
     sources: &[(PartitionId, u64)],

@@ -3,6 +3,7 @@
 //! - [`split`] cuts partitions that are too large or too busy.
 //! - [`even`] moves pieces off a shard that has too much.
 //! - [`merge`] undoes splits that are no longer of use.
+//! - [`trial`] undoes a cut that has made a volume slower.
 //! - [`shards`] says where a piece can go, and counts what is on its way.
 //!
 //! A volume has at most one job at a time. Nothing waits for anything else to succeed or to cease:
@@ -16,6 +17,7 @@ mod shards;
 mod split;
 #[cfg(test)]
 mod tests;
+mod trial;
 
 use std::collections::BTreeSet;
 use std::time::Instant;
@@ -43,6 +45,8 @@ pub struct Job {
     /// Once the pieces have moved, the split directories at and below these are merged. For
     /// [`Reason::ManyRanges`], only the small ranges of these are.
     pub merges: Vec<String>,
+    /// For a cut that is [on trial](trial): the load that the volume should still carry afterwards.
+    pub expected_load: Option<f32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,6 +58,7 @@ pub enum Reason {
     SpareDirectories,
     SmallAndCold,
     ManyRanges,
+    CutDidNotHelp,
 }
 
 impl Reason {
@@ -64,8 +69,8 @@ impl Reason {
 
 impl Job {
     fn new(volume: &str, reason: Reason) -> Job {
-        let (pieces, flows, merges) = Default::default();
-        Job { volume: volume.into(), reason, pieces, flows, merges }
+        let (pieces, flows, merges, expected_load) = Default::default();
+        Job { volume: volume.into(), reason, pieces, flows, merges, expected_load }
     }
 
     /// A job that moves what the source of `flow` has of one interval.
@@ -125,7 +130,8 @@ pub fn jobs(facts: Facts<'_>, shards: Shards, running: Vec<Reason>) -> Vec<Job> 
         }
     }
     use Reason::*;
-    let reasons = [Busy, Large, UnevenShards, SpareDirectories, SmallAndCold, ManyRanges];
+    let reasons =
+        [Busy, Large, UnevenShards, SpareDirectories, SmallAndCold, ManyRanges, CutDidNotHelp];
     let volumes = |reason| facts.view.volumes.iter().map(move |(path, it)| (reason, path, it));
     let mut turns = Vec::from_iter(reasons.into_iter().flat_map(volumes));
     turns.sort_by_cached_key(|&(reason, path, _)| facts.history.last_turn(path, reason));
@@ -162,6 +168,7 @@ impl Plan<'_> {
             SpareDirectories => merge::directories(facts, path, volume, shards),
             SmallAndCold => merge::parts(facts, path, volume, shards),
             ManyRanges => merge::ranges(facts, path, volume),
+            CutDidNotHelp => trial::undo(facts, path, volume, shards),
             FullShard => unreachable!("it takes no turns"),
         });
     }

@@ -1,5 +1,8 @@
 //! Cuts partitions that are too busy or too large.
 
+use std::cell::Cell;
+
+use gridlog_metadata::api::partition_of;
 use gridlog_protocol::{PartitionId, ShardId};
 
 use super::shards::{CROWDED_FILL, Flow, Holders, MOST_FILL, Purpose, Shards};
@@ -7,6 +10,7 @@ use super::{Destination, Facts, Job, Piece, Reason};
 use crate::Limits;
 use crate::cuts::{Point, Profile};
 use crate::interval::Interval;
+use crate::table::Table;
 use crate::view::{Request, View, Volume};
 
 /// A whole volume is split only if it has this many times a lane's fair load, so that no placement
@@ -20,7 +24,11 @@ const PIECES_PER_LANE: f32 = 4.0;
 /// A split must bring the busiest piece down to this share of the present load.
 const WORTHWHILE: f32 = 0.8;
 /// What a rename between two partitions costs each of them, in local renames.
-const TRANSACTION_COST: f32 = 2.5;
+const TRANSACTION_COST: f32 = 3.5;
+/// A cut is *costly* if the renames that cross it would multiply the work by more than this. It then waits
+/// for this many times the usual load, since it makes those renames slower, and is put [on trial](super::trial).
+const COSTLY_WORK: f32 = 1.75;
+const COSTLY_CUTS_AT: f32 = 2.0;
 /// A partition that is too large is cut into pieces of at most this share of the limit.
 pub(super) const PIECE_SHARE: f64 = 0.6;
 /// If this share of a large partition's requests are beyond this share of its entries, names are
@@ -57,12 +65,20 @@ pub fn for_load(facts: Facts<'_>, path: &str, volume: &Volume, shards: &Shards) 
     };
     let has_rows = volume.table.directories.len() < limits.most_split_directories as usize;
     let busy = too_busy(view, limits).into_iter().filter(is_busy);
-    let busy = busy.filter(|_| has_rows && history.may_move_for_load(path));
+    let busy = busy.filter(|_| has_rows && history.may_move_for_load(path, facts.now));
+    let expected_load = Cell::new(None);
     let cut = |partition, spare: usize| {
-        (spare > 0)
-            .then(|| cut_by_load(facts, path, partition, limits.most_pieces.min(spare + 1)))?
+        let most = Some(limits.most_pieces.min(spare + 1)).filter(|_| spare > 0)?;
+        let (pieces, forecast) = cut_by_load(facts, path, partition, most)?;
+        if forecast.work > COSTLY_WORK && volume.parts.len() == 1 {
+            let load =
+                Some(view.load_of(partition)).filter(|&it| it > limits.busy * COSTLY_CUTS_AT)?;
+            expected_load.set(Some(load * forecast.samples));
+        }
+        Some(pieces)
     };
-    job(facts, path, Reason::Busy, busy, cut, shards.clone())
+    let job = job(facts, path, Reason::Busy, busy, cut, shards.clone())?;
+    Some(Job { expected_load: expected_load.get(), ..job })
 }
 
 pub fn for_size(facts: Facts<'_>, path: &str, volume: &Volume, shards: &Shards) -> Option<Job> {
@@ -162,7 +178,7 @@ fn cut_by_load(
     volume: &str,
     partition: PartitionId,
     most: usize,
-) -> Option<Vec<Interval>> {
+) -> Option<(Vec<Interval>, Forecast)> {
     let earlier = history.requests_before(partition, view.shard_of(partition)?.1.serial)?;
     let later = view.requests.get(&partition).filter(|later| !later.is_empty())?;
     let paths = earlier.iter().filter_map(|request| request.path_in(volume));
@@ -174,28 +190,58 @@ fn cut_by_load(
     // Renames that cross a cut can outweigh the gain of two pieces, and not that of eight.
     let more = |&count: &usize| Some(count * 2).filter(|&it| it <= most.min(view.lanes() as usize));
     let mut choices = std::iter::successors(Some(wanted), more).map(|count| profile.pieces(count));
-    choices.find(|pieces| share_after(pieces, later, view.lanes()) <= WORTHWHILE)
+    choices.find_map(|pieces| {
+        let forecast = Forecast::of(&pieces, later, &view.volumes[volume].table, partition);
+        let busiest_lane = forecast.busiest_piece.max(forecast.work / view.lanes() as f32);
+        (busiest_lane <= WORTHWHILE).then_some((pieces, forecast))
+    })
 }
 
-/// The load that the busiest piece's lane would have, as a share of the load of all `requests` now.
-fn share_after(pieces: &[Interval], requests: &[Request], lanes: u32) -> f32 {
-    // The piece that stays comes last.
-    let piece_of = |path: &Option<String>| {
-        let index =
-            pieces.iter().position(|it| path.as_ref().is_some_and(|path| it.contains(path)));
-        index.unwrap_or(pieces.len())
-    };
-    let mut loads = vec![0.0; pieces.len() + 1];
-    for Request { path, target } in requests {
-        let (source, other) = (piece_of(path), target.is_some().then(|| piece_of(target)));
-        match other.filter(|&other| other != source) {
-            Some(other) => [source, other].into_iter().for_each(|it| loads[it] += TRANSACTION_COST),
-            None => loads[source] += 1.0,
+/// What a partition's requests would come to after a cut, in proportion to what they come to now.
+struct Forecast {
+    busiest_piece: f32,
+    /// The work of all the pieces together.
+    work: f32,
+    /// Their load as replicas report it, which counts a transaction as a write at each participant.
+    samples: f32,
+}
+
+impl Forecast {
+    fn of(
+        pieces: &[Interval],
+        requests: &[Request],
+        table: &Table,
+        partition: PartitionId,
+    ) -> Self {
+        // The piece that stays comes last. A path that another partition owns is in none.
+        let piece_of = |path: &Option<String>| match path {
+            Some(path) if partition_of(path) != table.home => None,
+            Some(path) if table.owner_of(path) != partition => None,
+            Some(path) => {
+                Some(pieces.iter().position(|it| it.contains(path)).unwrap_or(pieces.len()))
+            }
+            None => Some(pieces.len()),
+        };
+        let (mut loads, mut before, mut samples) = (vec![0.0; pieces.len() + 1], 0.0, 0.0);
+        for Request { path, target } in requests {
+            let source = piece_of(path);
+            let ends = [source, if target.is_some() { piece_of(target) } else { source }];
+            let (cost, ends) = match ends[0] == ends[1] {
+                true => (1.0, [source.or(Some(pieces.len())), None]),
+                false => (TRANSACTION_COST, ends),
+            };
+            before += if ends.contains(&None) { cost } else { 1.0 };
+            for end in ends.into_iter().flatten() {
+                loads[end] += cost;
+                samples += 1.0;
+            }
+        }
+        Forecast {
+            work: loads.iter().sum::<f32>() / before,
+            busiest_piece: loads.into_iter().fold(0.0, f32::max) / before,
+            samples: samples / requests.len() as f32,
         }
     }
-    let (before, after) = (requests.len() as f32, loads.iter().sum::<f32>());
-    let busiest = loads.into_iter().fold(0.0, f32::max);
-    busiest.max(after / lanes as f32) / before
 }
 
 fn pieces_for_size(view: &View, limits: &Limits, partition: PartitionId) -> usize {

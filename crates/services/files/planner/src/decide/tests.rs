@@ -155,10 +155,69 @@ fn rising_names_and_a_single_hot_file_are_not_chased() {
     }
 }
 
+fn rename(number: u32) -> Request {
+    Request { target: Some(scattered(number * 7 + 3)), ..on(scattered(number)) }
+}
+
+/// Every other request is a rename, nearly always to another directory.
+fn renames_and_reads(number: u32) -> Request {
+    if number.is_multiple_of(2) { rename(number) } else { on(scattered(number)) }
+}
+
+#[test]
+fn a_cut_that_many_renames_would_cross_waits_until_half_a_thread_is_in_use() {
+    for (load, is_split) in [(0.4, false), (0.6, true)] {
+        let mut scene = Scene::new();
+        scene.load(home(), load);
+        assert_eq!(scene.after_sampling(renames_and_reads).is_some(), is_split);
+    }
+}
+
+/// Runs for four hours under a steady demand, and returns the reason of each job. The volume
+/// carries `whole` in one partition, and `spread` in many.
+fn jobs_under_steady_renames(whole: f32, spread: f32) -> Vec<Reason> {
+    let (mut scene, mut reasons) = (Scene::new(), Vec::new());
+    let (unsplit, others) = (scene.volume().clone(), || (1..16).map(beside_home));
+    scene.load(home(), whole);
+    for _ in 0..4 * 60 {
+        scene.sample(renames_and_reads);
+        let Some(job) = scene.after(MINUTE) else { continue };
+        scene.history.on_job_ended(&job, 0.9, &Limits::USUAL, scene.now);
+        let each = if job.reason == Reason::Busy { spread / 16.0 } else { 0.0 };
+        others().chain([home()]).for_each(|id| scene.load(id, each));
+        if job.reason == Reason::Busy {
+            others().for_each(|id| scene.hold(id, 0, &[]));
+        } else {
+            *scene.volume() = unsplit.clone();
+            scene.load(home(), whole);
+        }
+        reasons.push(job.reason);
+    }
+    reasons
+}
+
+#[test]
+fn a_cut_after_which_the_volume_carries_less_is_undone_and_tried_ever_more_rarely() {
+    assert_eq!(jobs_under_steady_renames(1.0, 1.6), [Reason::Busy]);
+    assert_eq!(
+        jobs_under_steady_renames(1.0, 0.8),
+        [Reason::Busy, Reason::CutDidNotHelp].repeat(5)
+    );
+}
+
+#[test]
+fn a_busy_piece_is_not_charged_again_for_the_renames_that_leave_it_already() {
+    let mut scene = Scene::new();
+    scene.split(VOLUME, &[("", home()), ("x", beside_home(1))]);
+    scene.hold(beside_home(1), MIB, &[VOLUME]);
+    scene.view.shards.values_mut().for_each(|shard| shard.lanes = 1);
+    scene.load(home(), 0.9);
+    let leaving = |number| Request { target: Some("/v/x/a".into()), ..on(scattered(number)) };
+    assert_eq!(scene.after_sampling(leaving).map(|job| job.reason), Some(Reason::Busy));
+}
+
 #[test]
 fn nothing_is_cut_if_the_renames_across_the_cuts_would_cost_more_than_is_gained() {
-    let rename =
-        |number| Request { target: Some(scattered(number * 7 + 3)), ..on(scattered(number)) };
     for (lanes, is_split) in [(1, false), (8, true)] {
         let mut scene = Scene::new();
         scene.view.shards.values_mut().for_each(|shard| shard.lanes = lanes);
