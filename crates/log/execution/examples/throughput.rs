@@ -2,13 +2,16 @@
 //!
 //! `cargo run --release -p gridlog-execution --example throughput`
 
-use std::collections::BTreeMap;
+mod common;
+
 use std::time::Instant;
 
-use gridlog_execution::{GlobalState, Lane, LaneConfig, Output};
+use gridlog_execution::{Lane, Output};
 use gridlog_kv::{Op, Store, partition_of};
 use gridlog_protocol::wire::value::*;
 use gridlog_protocol::*;
+
+use self::common::{ME, SHARD};
 
 const KEYS: u64 = 1_000_000;
 const CLIENTS: u64 = 64;
@@ -17,9 +20,6 @@ const COMMANDS_PER_SLOT: u64 = 1000;
 /// How many commands a client sends at once, and how many it has in flight.
 const BURST: u64 = 100;
 const WINDOW: u64 = 500;
-
-const ME: NodeId = NodeId(1);
-const SHARD: ShardId = ShardId(0);
 
 fn main() {
     let log: Vec<_> = (0..SLOTS).map(|index| (Slot(index + 1), value(index))).collect();
@@ -40,24 +40,7 @@ fn main() {
 }
 
 fn run(log: &[(Slot, Value)], index: usize, count: usize) -> Lane<Store> {
-    let membership = Membership {
-        format: LogFormat::LATEST,
-        log: None,
-        epoch: Epoch(0),
-        since: Slot(0),
-        nodes: BTreeMap::new(),
-        next_id: NodeId(2),
-        grid: Grid::new(Vec::new(), 1),
-        next_shard: ShardId(1),
-        placement: Placement::even(1),
-        plain: false,
-        settings: Default::default(),
-        former_names: Default::default(),
-        moved: Default::default(),
-    };
-    let config = LaneConfig { me: ME, shard: SHARD, index, count };
-    let (mut lane, mut out) =
-        (Lane::new(config, GlobalState::genesis(&membership)), Output::default());
+    let (mut lane, mut out) = (common::lane(index, count), Output::default());
     for round in log.chunks(1) {
         lane.apply(round, &mut out);
         std::hint::black_box(out.take_replies());
