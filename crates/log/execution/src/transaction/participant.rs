@@ -5,7 +5,7 @@ use gridlog_machine::checked::Checked;
 use gridlog_machine::{Actions, Locks, MAX_VOTE_BYTES, Participants, Tally, Voting};
 use gridlog_protocol::log_format::MAX_TRANSACTION_VOTE_BYTES;
 use gridlog_protocol::wire::frontend::{NO_FLOOR, Refusal};
-use gridlog_protocol::{Position, StateMachine};
+use gridlog_protocol::{LogFormat, Position, StateMachine};
 
 use super::lock_queue::LockQueue;
 use super::queued::{Kind, Queued, Stage};
@@ -55,7 +55,11 @@ impl<S: StateMachine> Partition<S> {
             (S::PARTS.transactions.locks)(command, false, &mut sink.out.locks);
             queue.conflicts_with_granted(&sink.out.locks)
         };
-        if !is_blocked {
+        let would_fail = || {
+            arrival.at.format >= LogFormat::V4
+                && (S::PARTS.transactions.would_fail)(&self.machine, arrival.at, command)
+        };
+        if !is_blocked || would_fail() {
             return self.run(arrival, command, sink);
         }
         let queued = Queued::new(*arrival, command.into(), Kind::Write, &[self.id].into(), self.id);

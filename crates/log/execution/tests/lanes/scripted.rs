@@ -19,6 +19,7 @@ pub struct Script {
     /// What some participants do instead of casting an empty vote.
     pub quirks: Vec<(u16, Quirk)>,
     pub is_not_stored: bool,
+    pub would_fail: bool,
     pub on_behalf_of: Option<u64>,
     pub padding: Vec<u8>,
 }
@@ -109,6 +110,10 @@ impl Transactions for Scripted {
         for (start, end) in script(command).locks {
             locks.add_range(&start.to_be_bytes(), &end.to_be_bytes());
         }
+    }
+
+    fn would_fail(&self, _: Moment, command: &[u8]) -> bool {
+        script(command).would_fail
     }
 
     fn vote(&mut self, at: Moment, transaction: &Transaction<'_>, actions: &mut Actions) -> Voting {

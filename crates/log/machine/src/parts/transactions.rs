@@ -16,6 +16,13 @@ pub trait Transactions: StateMachine {
         locks.add_all();
     }
 
+    /// Whether [`apply`](StateMachine::apply) would refuse this command now, and change nothing. It is
+    /// asked when a command for one partition meets a lock, and the command then runs without waiting.
+    /// That is safe because a transaction changes nothing before its commit point.
+    fn would_fail(&self, _at: Moment, _command: &[u8]) -> bool {
+        false
+    }
+
     /// States what the other participants need to know about this partition to decide a
     /// [transaction](crate::transaction). It may reserve things, but must change nothing that a
     /// query can see.
@@ -73,6 +80,7 @@ pub trait Transactions: StateMachine {
 #[allow(clippy::type_complexity, reason = "each field has the signature of its method")]
 pub struct TransactionCalls<S> {
     pub locks: fn(&[u8], bool, &mut Locks),
+    pub would_fail: fn(&S, Moment, &[u8]) -> bool,
     pub vote: fn(&mut S, Moment, &Transaction<'_>, &mut Actions) -> Voting,
     pub summarize: fn(&Transaction<'_>) -> Vec<u8>,
     pub tally: fn(Moment, &Transaction<'_>) -> Tally,
@@ -84,6 +92,7 @@ pub struct TransactionCalls<S> {
 impl<S: StateMachine> TransactionCalls<S> {
     pub(super) const ABSENT: Self = TransactionCalls {
         locks: |_, _, locks| locks.add_all(),
+        would_fail: |_, _, _| false,
         vote: |_, _, _, _| Voting::Cast(Vec::new()),
         summarize: |_| Vec::new(),
         tally: |_, _| Tally::Commit,
@@ -98,6 +107,7 @@ impl<S: Transactions> Parts<S> {
     pub const fn with_transactions(mut self) -> Self {
         self.transactions = TransactionCalls {
             locks: S::locks,
+            would_fail: S::would_fail,
             vote: S::vote,
             summarize: S::summarize,
             tally: S::tally,

@@ -190,6 +190,10 @@ impl Transactions for Spy {
         Namespace::locks(split(command).1, is_transaction, locks);
     }
 
+    fn would_fail(&self, at: Moment, command: &[u8]) -> bool {
+        self.1.would_fail(self.adjust(at), split(command).1)
+    }
+
     fn vote(&mut self, at: Moment, transaction: &Transaction<'_>, actions: &mut Actions) -> Voting {
         let voting = self.1.vote(self.adjust(at), &inner(transaction), actions);
         match voting {

@@ -189,6 +189,10 @@ impl Transactions for Spy {
         Namespace::locks(command, is_transaction, locks);
     }
 
+    fn would_fail(&self, at: Moment, command: &[u8]) -> bool {
+        self.namespace.would_fail(at, command)
+    }
+
     fn vote(&mut self, at: Moment, transaction: &Transaction<'_>, actions: &mut Actions) -> Voting {
         let (partition, is_later_vote) = (self.partition, !transaction.votes.is_empty());
         witness(Event::Asked { partition, transaction: transaction.position, is_later_vote });

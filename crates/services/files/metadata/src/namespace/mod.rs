@@ -167,6 +167,10 @@ impl Transactions for Namespace {
         locks::add(command, is_transaction, locks);
     }
 
+    fn would_fail(&self, at: Moment, command: &[u8]) -> bool {
+        matches!(self.rehearse(at, command), Err(Refusal::Error(_)))
+    }
+
     fn vote(&mut self, at: Moment, transaction: &Transaction<'_>, actions: &mut Actions) -> Voting {
         self.cast_vote(at, transaction, actions)
     }
@@ -328,6 +332,25 @@ impl Release01Replay for Namespace {
 }
 
 impl Namespace {
+    /// Makes the checks of [`write`](Self::write) that depend on the entries, and changes nothing.
+    /// What it refuses, that refuses too.
+    fn rehearse(&self, at: Moment, command: &[u8]) -> Result<(), Refusal> {
+        let Command { op, path, .. } = Command::parse(command)?;
+        match op.general() {
+            Op::Make { .. } | Op::Update { .. } | Op::Remove { .. } | Op::Lease { .. }
+                if path.depth() > 1 =>
+            {
+                self.decide(at, op, &self.locate(path)?).map(drop)
+            }
+            Op::Move { .. } => {
+                let rename = Rename::parse(op, path)?;
+                let (from, to) = (self.locate(rename.from)?, self.locate(rename.to)?);
+                rename.check(at.log_ms, at.format, self.found(&from), self.found(&to)).map(drop)
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Carries out a command that was sent to this partition alone.
     #[inline]
     fn write(&mut self, at: Moment, command: &[u8]) -> Result<Reply, Refusal> {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use gridlog_machine::parts::Transactions;
 use gridlog_machine::{Moment, PartitionId, Position, Reading, Route, StateMachine, codec};
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::*;
@@ -107,7 +108,10 @@ impl Service {
             Route::One(id) => {
                 assert!(!self.is_locked(&[id], bytes, false), "the write would wait for a lock");
                 let at = self.next_command();
+                let would_fail = self.partition(id).would_fail(at, bytes);
                 self.partition(id).apply(at, bytes, &mut result);
+                let has_failed = matches!(decode_reply(&result), Ok(Reply::Err(_)));
+                assert!(has_failed || !would_fail, "{bytes:?} would have passed a lock");
                 self.end_record();
             }
             Route::Many(participants) => {

@@ -1,5 +1,7 @@
 //! Renames between partitions.
 
+use gridlog_machine::parts::Transactions;
+
 use super::*;
 use gridlog_machine::parts::{Costs, Routing};
 
@@ -155,4 +157,15 @@ fn the_log_paces_a_rename_of_large_records_and_not_of_small_ones() {
     };
     assert_eq!(paced_bytes(&[7; 1000]), 0);
     assert!(paced_bytes(&[7; 4096]) >= 2 * 4096);
+}
+
+#[test]
+fn making_the_directory_that_a_rename_is_entering_is_known_to_fail() {
+    let mut service = spread(&["/v/a", "/v/q/"]);
+    service.begin(&[A, B], rename("/v/a", "/v/q/a"));
+    for (op, fails) in [(mkdir("/v/q"), true), (delete("/v/q/a"), true), (delete("/v/q"), false)] {
+        let (at, command) = (service.at, codec::encode(&op));
+        assert!(service.is_locked(&[B], &command, false));
+        assert_eq!(service.partition(B).would_fail(at, &command), fails, "{op:?}");
+    }
 }
