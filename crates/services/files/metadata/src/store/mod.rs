@@ -29,7 +29,7 @@ use hints::{Hints, PathHash};
 pub use prefetch::{PrefetchRequest, Reach, prefetch};
 use record::PackBuffer;
 pub use record::{Grant, Packed, Record};
-pub use subtrees::{Extent, Names, Subtrees};
+pub use subtrees::{ExportSize, Extent, Names, Subtrees};
 use table::Table;
 pub use usage::Usage;
 

@@ -24,7 +24,7 @@ use crate::table::Span;
 
 /// The steps that are under way may be worth this many full transfers, or one if the move can wait.
 /// Their entries wait in the home partition's lock queue, and must leave room there for clients.
-const WINDOW_TRANSFERS: u64 = 3;
+const WINDOW_TRANSFERS: u64 = 12;
 /// Any other step counts as this fraction of a full transfer. A survey reads as much as a transfer
 /// does, so a burst of them would stall the thread too.
 const STEPS_PER_TRANSFER: u64 = 8;

@@ -21,7 +21,7 @@ use crate::layout::SplitDirectory;
 use crate::namespace::Namespace;
 use crate::namespace::command::Refusal;
 use crate::path::Path;
-use crate::store::{Directory, DirectoryId, EntryId, Names, Subtrees, Usage};
+use crate::store::{Directory, DirectoryId, EntryId, ExportSize, Names, Subtrees, Usage};
 
 /// About what a file takes beside its encoding.
 const FILE_BYTES: u64 = 32;
@@ -50,14 +50,10 @@ impl Transfer<'_> {
     }
 
     /// About how much memory the destination gains, if it has no placeholder for the directory yet.
-    fn growth_bytes(&self, exported: &[u8]) -> u64 {
-        let arriving = Subtrees::parse(exported).map_or(0, |subtrees| {
-            let split_children = subtrees.split_children().iter().map(|&(name, _)| row_bytes(name));
-            FILE_BYTES * subtrees.weight().names
-                + ENTRY_BYTES * subtrees.directory_count()
-                + split_children.sum::<u64>()
-        });
-        exported.len() as u64 + arriving + self.directory.names().map(row_bytes).sum::<u64>()
+    fn growth_bytes(&self, size: &ExportSize) -> u64 {
+        let rows = size.split_children.iter().map(String::as_str).chain(self.directory.names());
+        let entries = FILE_BYTES * size.entries + ENTRY_BYTES * size.directories;
+        size.bytes as u64 + entries + rows.map(row_bytes).sum::<u64>()
     }
 }
 
@@ -73,11 +69,11 @@ impl Namespace {
         let Some(split) = self.layout.find(path) else { return };
         let Some(owner) = split.row.ranges.owner_of_all(start, end) else { return };
         let is_source = owner == self.partition && owner != to;
-        let mut exported = is_source.then(|| self.export_range(transfer)).flatten();
-        let growth_bytes = exported.as_ref().map_or(0, |it| transfer.growth_bytes(it));
-        if let Some(large) = exported.take_if(|_| is_paced(at, growth_bytes)) {
+        let mut size = is_source.then(|| self.measure_range(transfer)).flatten();
+        let growth_bytes = size.as_ref().map_or(0, |it| transfer.growth_bytes(it));
+        if let Some(large) = size.take_if(|_| is_paced(at, growth_bytes)) {
             vote.say(Fact::Claim { growth_bytes });
-            vote.say(Fact::Work(large.len()));
+            vote.say(Fact::Work(large.bytes));
         }
         if is_source && let moved_at @ 1.. = self.store.moved_at(self.known_directory(path)) {
             vote.say(Fact::MovedAt(moved_at));
@@ -86,7 +82,9 @@ impl Namespace {
             vote.say(Fact::RangeOwner(self.check_table(split, transfer).map(|()| owner)));
             self.state_ancestors(path, path, transaction, vote);
         }
-        exported.iter().for_each(|exported| vote.say(Fact::Subtrees(exported)));
+        if let Some(exported) = size.and_then(|_| self.export_range(transfer)) {
+            vote.say(Fact::Subtrees(&exported));
+        }
     }
 
     /// The vote that follows a claim. The lock has kept the range as it was.
@@ -104,6 +102,12 @@ impl Namespace {
         let directory = self.known_directory(transfer.directory);
         let is_split = |child: &Directory| self.layout.of(child).is_some();
         self.store.export_subtrees(directory, transfer.names(), MAX_TRANSFER_BYTES, is_split)
+    }
+
+    fn measure_range(&self, transfer: &Transfer<'_>) -> Option<ExportSize> {
+        let directory = self.known_directory(transfer.directory);
+        let is_split = |child: &Directory| self.layout.of(child).is_some();
+        self.store.measure_subtrees(directory, transfer.names(), MAX_TRANSFER_BYTES, is_split)
     }
 
     /// A full table still allows the transfers that do not make it larger. Transfers that are

@@ -25,6 +25,16 @@ pub struct Extent {
     pub first_is_too_large: bool,
 }
 
+#[derive(Default)]
+pub struct ExportSize {
+    pub bytes: usize,
+    pub entries: u64,
+    /// How many of the entries are directories whose contents come with them.
+    pub directories: u64,
+    /// The names of the directories whose contents stay.
+    pub split_children: Vec<String>,
+}
+
 impl Store {
     /// Exports the children of `directory` that have these names. Returns `None`, at a cost that
     /// `most_bytes` bounds, if they take more.
@@ -35,15 +45,20 @@ impl Store {
         most_bytes: usize,
         is_split: impl Fn(&Directory) -> bool,
     ) -> Option<Vec<u8>> {
-        let mut writer = Writer::new(self, most_bytes);
-        let written = self.scan_children(directory, names, |name, packed| {
-            let contents = packed.contents().filter(|&child| !is_split(self.directory(child)));
-            writer.entry(name, packed, contents)
-        });
-        written.continue_value()?;
-        writer.end_directory().continue_value()?;
-        writer.waiting_directories().continue_value()?;
-        Some(writer.bytes)
+        Some(Writer::new(self, most_bytes).range(directory, names, is_split)?.output)
+    }
+
+    /// Measures what [`export_subtrees`](Self::export_subtrees) would give, without copying anything.
+    pub fn measure_subtrees(
+        &self,
+        directory: DirectoryId,
+        names: Names<'_>,
+        most_bytes: usize,
+        is_split: impl Fn(&Directory) -> bool,
+    ) -> Option<ExportSize> {
+        let Writer { output: Length(bytes), size, .. } =
+            Writer::new(self, most_bytes).range(directory, names, is_split)?;
+        Some(ExportSize { bytes, ..size })
     }
 
     /// Finds where a range that begins as `names` does must end for its export to fit.
@@ -55,9 +70,9 @@ impl Store {
         is_split: impl Fn(&Directory) -> bool,
     ) -> Extent {
         // The same items are written as in an export, in another order.
-        let mut writer = Writer::new(self, most_bytes);
+        let mut writer = Writer::<Length>::new(self, most_bytes);
         _ = writer.end_directory();
-        let mut extent = Extent { bytes: writer.bytes.len() as u64, ..Extent::default() };
+        let mut extent = Extent { bytes: writer.output.len() as u64, ..Extent::default() };
         _ = self.scan_children(directory, names, |name, packed| {
             let contents = packed.contents().filter(|&child| !is_split(self.directory(child)));
             if writer.entry(name, packed, contents).is_break()
@@ -67,7 +82,7 @@ impl Store {
                     (Some(to_name(name)), extent.entries == 0);
                 return Break(TooLarge);
             }
-            (extent.bytes, extent.entries) = (writer.bytes.len() as u64, writer.entries);
+            (extent.bytes, extent.entries) = (writer.output.len() as u64, writer.size.entries);
             Continue(())
         });
         extent
@@ -94,18 +109,69 @@ impl Store {
 
 struct TooLarge;
 
-struct Writer<'a> {
+trait Output: Default {
+    fn add(&mut self, item: &impl Serialize);
+    fn len(&self) -> usize;
+}
+
+impl Output for Vec<u8> {
+    #[inline]
+    fn add(&mut self, item: &impl Serialize) {
+        codec::append(item, self);
+    }
+
+    fn len(&self) -> usize {
+        Vec::len(self)
+    }
+}
+
+/// An output that only counts its bytes.
+#[derive(Default)]
+struct Length(usize);
+
+impl Output for Length {
+    #[inline]
+    fn add(&mut self, item: &impl Serialize) {
+        let counted = postcard::serialize_with_flavor(item, postcard::ser_flavors::Size::default());
+        self.0 += counted.expect("any value can be counted");
+    }
+
+    fn len(&self) -> usize {
+        self.0
+    }
+}
+
+struct Writer<'a, O> {
     store: &'a Store,
     most_bytes: usize,
-    bytes: Vec<u8>,
-    entries: u64,
+    output: O,
+    /// All but the bytes, which `output` counts.
+    size: ExportSize,
     /// The directories that have been named, and whose entries have not been written.
     waiting: VecDeque<DirectoryId>,
 }
 
-impl<'a> Writer<'a> {
+impl<'a, O: Output> Writer<'a, O> {
     fn new(store: &'a Store, most_bytes: usize) -> Self {
-        Writer { store, most_bytes, bytes: Vec::new(), entries: 0, waiting: VecDeque::new() }
+        let (output, size, waiting) = Default::default();
+        Writer { store, most_bytes, output, size, waiting }
+    }
+
+    fn range(
+        mut self,
+        directory: DirectoryId,
+        names: Names<'_>,
+        is_split: impl Fn(&Directory) -> bool,
+    ) -> Option<Self> {
+        let store = self.store;
+        let written = store.scan_children(directory, names, |name, packed| {
+            let contents = packed.contents().filter(|&child| !is_split(store.directory(child)));
+            self.entry(name, packed, contents)
+        });
+        written.continue_value()?;
+        self.end_directory().continue_value()?;
+        self.waiting_directories().continue_value()?;
+        Some(self)
     }
 
     /// `contents` is given for a directory whose entries are to follow.
@@ -116,17 +182,19 @@ impl<'a> Writer<'a> {
         packed: Packed<'_>,
         contents: Option<DirectoryId>,
     ) -> ControlFlow<TooLarge> {
-        self.entries += 1;
-        codec::append(&(Bytes::new(name), Bytes::new(packed.logical())), &mut self.bytes);
+        self.size.entries += 1;
+        self.output.add(&(Bytes::new(name), Bytes::new(packed.logical())));
         if let Some(id) = contents {
             let directory = self.store.directory(id);
             if directory.used.names > self.most_bytes as u64 {
                 return Break(TooLarge);
             }
-            codec::append(&Contents::Follow(directory.limits().limits()), &mut self.bytes);
+            self.output.add(&Contents::Follow(directory.limits().limits()));
             self.waiting.push_back(id);
+            self.size.directories += 1;
         } else if packed.contents().is_some() {
-            codec::append(&Contents::Stay, &mut self.bytes);
+            self.output.add(&Contents::Stay);
+            self.size.split_children.push(to_name(name));
         }
         self.check_length()
     }
@@ -142,12 +210,12 @@ impl<'a> Writer<'a> {
     }
 
     fn end_directory(&mut self) -> ControlFlow<TooLarge> {
-        self.bytes.push(END);
+        self.output.add(&END);
         self.check_length()
     }
 
     #[inline]
     fn check_length(&self) -> ControlFlow<TooLarge> {
-        if self.bytes.len() > self.most_bytes { Break(TooLarge) } else { Continue(()) }
+        if self.output.len() > self.most_bytes { Break(TooLarge) } else { Continue(()) }
     }
 }

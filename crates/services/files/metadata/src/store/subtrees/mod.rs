@@ -29,7 +29,7 @@ use std::ops::Bound;
 use serde::{Deserialize, Serialize};
 
 use super::checkpoint::Limits;
-pub use export::Extent;
+pub use export::{ExportSize, Extent};
 pub use parse::Subtrees;
 
 /// Some neighbouring names in a directory, whether or not they exist.

@@ -57,11 +57,6 @@ impl<'a> Subtrees<'a> {
         self.directories[0].used + Usage { names: self.split_children.len() as u64, bytes: 0 }
     }
 
-    /// How many of the entries are directories whose contents come with them.
-    pub fn directory_count(&self) -> u64 {
-        self.directories.len() as u64 - 1
-    }
-
     /// The children that are split directories, which inserting leaves to the caller.
     pub fn split_children(&self) -> &[(&'a str, Record)] {
         &self.split_children
