@@ -62,6 +62,8 @@ pub enum SequenceStep {
     /// Stats the path that the file had before it was last renamed, moved or deleted.
     StatOld,
     Delete,
+    /// Chooses the directory for the next move, and tries to make it, though it exists.
+    EnsureDirectory,
 }
 
 /// Creates whose names are the time, so that each sorts last in its directory.
@@ -173,7 +175,7 @@ impl Sequence {
         let (mut exists, mut leased, mut has_old_path) = (false, false, false);
         for (number, &step) in (1..).zip(&self.steps) {
             let (possible, needs) = match step {
-                Lookup => (true, ""),
+                Lookup | EnsureDirectory => (true, ""),
                 Create => (!exists, "the earlier file to be deleted"),
                 Lease => (exists && !leased, "a created file that is not leased"),
                 Renew | Release => (leased, "a lease"),

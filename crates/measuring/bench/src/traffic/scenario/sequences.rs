@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use gridlog_metadata::api::{Answer, Error, Kind, Op, Outcome};
 
-use super::client::{Client, Stop, create, require, unexpected, wrong};
+use super::client::{Client, Stop, create, mkdir, require, unexpected, wrong};
 use super::{Scenario, Script};
 use crate::namespace::Folder;
 use crate::traffic::page::check_attributes;
@@ -31,8 +31,18 @@ async fn run(sequence: &Sequence, client: &Client) -> Result<(), Stop> {
     let folder = client.choose().popular_folder();
     let ttl_ms = client.choose().workload().leases.ttl_ms;
     let (path, old_path) = Default::default();
-    let mut file =
-        File { client, ttl_ms, folder, path, old_path, id: 0, size: 0, version: 0, lease: None };
+    let mut file = File {
+        client,
+        ttl_ms,
+        folder,
+        next_folder: None,
+        path,
+        old_path,
+        id: 0,
+        size: 0,
+        version: 0,
+        lease: None,
+    };
     for (number, &step) in sequence.steps.iter().enumerate() {
         if number > 0 {
             client.sleep_until(client.now() + sequence.pause_ms * MILLISECOND).await;
@@ -48,6 +58,7 @@ struct File<'a> {
     client: &'a Client,
     ttl_ms: u64,
     folder: Folder,
+    next_folder: Option<Folder>,
     path: String,
     old_path: String,
     id: u64,
@@ -73,12 +84,13 @@ impl File<'_> {
             SequenceStep::SetAttr => self.set_attr().await,
             SequenceStep::Rename => self.rename_into(self.folder).await,
             SequenceStep::Move => {
-                let folder = self.client.choose().other_folder(self.folder);
+                let folder = self.next_folder.take().unwrap_or_else(|| self.other_folder());
                 self.rename_into(folder).await
             }
             SequenceStep::Stat => self.stat().await,
             SequenceStep::StatOld => self.stat_old().await,
             SequenceStep::Delete => self.delete().await,
+            SequenceStep::EnsureDirectory => self.ensure_directory().await,
         }
     }
 
@@ -146,6 +158,18 @@ impl File<'_> {
         };
         self.version = self.write(op, raised).await?;
         Ok(())
+    }
+
+    fn other_folder(&self) -> Folder {
+        self.client.choose().other_folder(self.folder)
+    }
+
+    async fn ensure_directory(&mut self) -> Result<(), Stop> {
+        let folder = *self.next_folder.insert(self.other_folder());
+        let child = self.client.choose().fresh_path_in(folder);
+        let (path, _) = child.rsplit_once('/').expect("it is a path");
+        let outcome = self.client.call(mkdir(path)).await?;
+        require(outcome == Err(Error::Exists), path, "a loaded directory is missing", &outcome)
     }
 
     async fn rename_into(&mut self, folder: Folder) -> Result<(), Stop> {

@@ -12,9 +12,10 @@ use crate::traffic::{SECOND, Verb};
 use crate::workload::Workload;
 
 /// Each example, and something that must appear in its report.
-const EXAMPLES: [(&str, Option<&str>); 8] = [
+const EXAMPLES: [(&str, Option<&str>); 9] = [
     ("large-renames", Some("rename of 10,000 files")),
     ("publish", Some("scratch file")),
+    ("mkdir-and-rename", Some("commit output")),
     ("short-lived-clients", Some("short-lived client")),
     ("rising-names", None),
     ("moving-hot-set", None),
