@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::{Error, Redirect};
 use crate::layout::Ledger;
-use crate::namespace::Namespace;
 use crate::namespace::command::Refusal;
+use crate::namespace::{Namespace, format_3};
 use crate::store::{Directory, DirectoryId, EntryId, Usage};
 
 /// A reservation in advance takes this fraction of the free room, within these bounds. Hundreds
@@ -172,8 +172,15 @@ impl Namespace {
         if shortfalls.iter().any(exceeds) {
             return Some(Err(Error::QuotaExceeded.into()));
         }
+        // Earlier writes have been promised the room that the count found. They wait for nothing more,
+        // so this one keeps its place in line, where a retry would go to the back.
+        let is_being_granted = |it: &Shortfall| {
+            !format_3::governs(at) && self.pending.promised.total(it.directory) != Usage::ZERO
+        };
         match shortfalls.iter().find(|it| !it.lacking.fits(self.ungranted(it.directory))) {
-            Some(short) if count_of(short).is_some() => Some(Err(Redirect::Busy.into())),
+            Some(short) if count_of(short).is_some() && !is_being_granted(short) => {
+                Some(Err(Redirect::Busy.into()))
+            }
             Some(short) => {
                 self.await_recall(at, transaction, short.directory, actions);
                 None

@@ -120,3 +120,16 @@ fn an_import_stops_where_its_partition_ends_and_exactly_where_a_quota_does() {
     assert!(replies > 1);
     assert_eq!(service.audit("/v"), (5, 14));
 }
+
+#[test]
+fn writes_that_race_for_the_last_room_are_answered_in_order_without_a_retry() {
+    let mut service = spread(&["/v/z"]);
+    service.limit("/v", Some(1), None);
+    service.run(delete("/v/z")).unwrap();
+    let racing = ["/v/a", "/v/b", "/v/c"].map(|path| service.begin(&[home(), A], create(path, 0)));
+    racing.iter().for_each(|&it| assert_eq!(service.log_votes(it), None));
+    let [first, second, third] = racing.map(|it| service.finish(it));
+    assert!(matches!(first, Reply::Ok(_)));
+    assert_eq!([second, third], [const { Reply::Err(Error::QuotaExceeded) }; 2]);
+    service.assert_idle();
+}
