@@ -1,7 +1,7 @@
 //! Paths that are known to be well formed.
 
 use crate::api::{Error, MAX_NAME_BYTES, MAX_PATH_BYTES};
-use crate::search::{first_slash, last_slash};
+use crate::search::{count_slashes, first_slash, last_slash};
 
 /// A slash and a name, any number of times. So `/` is held as the empty string.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,7 +67,7 @@ impl<'a> Path<'a> {
     }
 
     pub fn depth(self) -> usize {
-        memchr::memchr_iter(b'/', self.0.as_bytes()).count()
+        count_slashes(self.0.as_bytes())
     }
 
     /// How many names at the start are the same in both.

@@ -17,6 +17,7 @@ use crate::namespace::command::Refusal;
 use crate::namespace::ownership::Found;
 use crate::namespace::quota::{Amounts, Room, Shortfall};
 use crate::path::Path;
+use crate::search::count_slashes;
 use crate::store::{EntryId, Place, Usage};
 
 /// Enough for the vote on a rename of a file.
@@ -269,7 +270,7 @@ pub fn extra_footprint(command: &[u8]) -> usize {
     const BYTES_PER_NAME: usize = 160;
     /// What every participant counts for covers so many.
     const FREE_NAMES: usize = 16;
-    let names = command.iter().filter(|&&byte| byte == b'/').count();
+    let names = count_slashes(command);
     names.min(crate::api::MAX_SPLIT_DEPTH).saturating_sub(FREE_NAMES) * BYTES_PER_NAME
 }
 
