@@ -8,7 +8,8 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 
 pub use scenarios::{
-    AbandonedLeases, HotSet, LargeDirectories, QuotaFills, RisingNames, Sequence, SequenceStep,
+    AbandonedLeases, HotSet, LargeDirectories, QuotaChurn, QuotaFills, RisingNames, Sequence,
+    SequenceStep,
 };
 pub use validate::Invalid;
 
@@ -32,6 +33,7 @@ pub struct Workload {
     pub sequences: Vec<Sequence>,
     pub rising_names: Option<RisingNames>,
     pub quota_fills: Option<QuotaFills>,
+    pub quota_churn: Option<QuotaChurn>,
     pub abandoned_leases: Option<AbandonedLeases>,
     /// Present for a load on the key-value machine, which ignores the sections about files.
     pub keys: Option<Keys>,

@@ -86,6 +86,15 @@ pub struct QuotaFills {
     pub writers: u32,
 }
 
+/// Creates and deletes under nested quotas that stay full.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct QuotaChurn {
+    pub share: f64,
+    /// How many files the quotas have room for.
+    pub files: u64,
+}
+
 /// Leases whose holders neither renew nor release them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -119,6 +128,7 @@ impl Workload {
             self.large_directories.as_ref().map(|section| section.share),
             self.rising_names.as_ref().map(|section| section.share),
             self.quota_fills.as_ref().map(|section| section.share),
+            self.quota_churn.as_ref().map(|section| section.share),
             self.abandoned_leases.as_ref().map(|section| section.share),
         ];
         single.into_iter().flatten().chain(self.sequences.iter().map(|sequence| sequence.share))
@@ -142,6 +152,9 @@ impl Workload {
             within("quota_fills.writers", fills.writers, 1..=1024)?;
             let most = u64::from(fills.writers) * MAX_FILES_PER_WRITER;
             within("with these writers, quota_fills.files", fills.files, 1..=most)?;
+        }
+        if let Some(churn) = &self.quota_churn {
+            within("quota_churn.files", churn.files, 1..=100_000_000)?;
         }
         if let Some(leases) = &self.abandoned_leases {
             within("abandoned_leases.ttl_ms", leases.ttl_ms, 10..=MAX_WAIT_MS)?;

@@ -9,6 +9,7 @@ mod abandoned_leases;
 mod choices;
 mod client;
 mod large_directories;
+mod quota_churn;
 mod quota_fills;
 mod rising_names;
 mod sequences;
@@ -98,6 +99,9 @@ fn scenarios(shared: &Shared, thread: ThreadInfo) -> Vec<(f64, Rc<dyn Scenario>)
     }
     if let Some(section) = &workload.quota_fills {
         all.push((section.share, Rc::new(section.clone())));
+    }
+    if let Some(section) = &workload.quota_churn {
+        all.push((section.share, Rc::new(quota_churn::Churn::new(section))));
     }
     if let Some(section) = &workload.abandoned_leases {
         all.push((section.share, Rc::new(section.clone())));

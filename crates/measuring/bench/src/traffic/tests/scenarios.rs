@@ -12,10 +12,9 @@ use crate::traffic::{SECOND, Verb};
 use crate::workload::Workload;
 
 /// Each example, and something that must appear in its report.
-const EXAMPLES: [(&str, Option<&str>); 9] = [
+const EXAMPLES: [(&str, Option<&str>); 8] = [
     ("large-renames", Some("rename of 10,000 files")),
     ("publish", Some("scratch file")),
-    ("mkdir-and-rename", Some("commit output")),
     ("short-lived-clients", Some("short-lived client")),
     ("rising-names", None),
     ("moving-hot-set", None),
@@ -182,4 +181,37 @@ fn filled_quotas_leave_nothing_behind() {
     let refusals = (64 + 1) * count(Verb::QuotaSet);
     assert_eq!(count(Verb::Create) + count(Verb::Mkdir) - refusals, count(Verb::Delete));
     assert!(refusals > 0);
+}
+
+#[test]
+fn churn_keeps_its_quotas_full_and_notices_one_that_is_exceeded() {
+    let mut workload = small(shipped("quota-churn"));
+    workload.quota_churn.as_mut().unwrap().files = 100;
+    for is_enforced in [true, false] {
+        let (service, mut refusals) = (&mut Service::loaded(&workload), 0);
+        let run = run(service, &workload, Conditions::CALM, &mut |service, op| {
+            let is_ignored =
+                !is_enforced && matches!(op, Op::QuotaSet { path, .. } if path.contains("-quota-"));
+            let outcome = if is_ignored { Ok(Answer::Done) } else { service.execute(op) };
+            refusals += u32::from(outcome == Err(Error::QuotaExceeded));
+            outcome
+        });
+        assert_eq!((run.wrong.is_empty(), refusals > 100), (is_enforced, is_enforced));
+    }
+}
+
+#[test]
+fn files_are_moved_into_the_directories_that_were_found_to_exist() {
+    let mut workload = small(shipped("mkdir-and-rename"));
+    workload.sequences[0].share = 100.0;
+    let (mut ensured, mut moves) = (std::collections::HashSet::new(), 0);
+    observed(&workload, |_, op| match op {
+        Op::Mkdir { path, .. } => drop(ensured.insert(path.to_owned())),
+        Op::Rename { to, .. } => {
+            assert!(ensured.contains(to.rsplit_once('/').unwrap().0), "{to}");
+            moves += 1;
+        }
+        _ => {}
+    });
+    assert!(moves > 1000, "{moves}");
 }
