@@ -64,6 +64,10 @@ pub struct Measurement {
     pub directory: EntryId,
     pub used: Usage,
     pub limits: Usage,
+    /// Whether a grant has committed since. A snapshot has this in [`Count::Overtaken`], and a result
+    /// is used within the record that gives it.
+    #[serde(skip)]
+    pub is_overtaken: bool,
 }
 
 /// The home partition's counts, and the transactions that wait for them.
@@ -82,6 +86,8 @@ pub struct Counts {
 enum Count {
     Sent(Purpose),
     Delivered(Sums),
+    /// It has been delivered, and a grant has committed since.
+    Overtaken(Sums),
 }
 
 /// What the reports so far add up to.
@@ -130,16 +136,18 @@ impl Counts {
 
     pub(super) fn is_recalling(&self, directory: EntryId) -> bool {
         self.running.get(&directory).is_some_and(|count| match count {
-            Count::Sent(purpose) | Count::Delivered(Sums { purpose, .. }) => {
-                *purpose == Purpose::Recall
-            }
+            Count::Sent(purpose)
+            | Count::Delivered(Sums { purpose, .. })
+            | Count::Overtaken(Sums { purpose, .. }) => *purpose == Purpose::Recall,
         })
     }
 
     /// A grant that commits after a count's position is in none of its reports.
     pub(super) fn add_grant(&mut self, directory: EntryId, amount: Usage) {
-        if let Some(Count::Delivered(sums)) = self.running.get_mut(&directory).as_deref_mut() {
-            sums.granted = sums.granted + amount;
+        if let Some(mut count) = self.running.get_mut(&directory)
+            && let Count::Delivered(sums) | Count::Overtaken(sums) = &*count
+        {
+            *count = Count::Overtaken(Sums { granted: sums.granted + amount, ..sums.clone() });
         }
     }
 
@@ -147,7 +155,7 @@ impl Counts {
     fn is_stalled(&self, directory: EntryId) -> bool {
         let oldest = self.waiters.values().next().filter(|_| self.waiters.len() >= MANY_WAITERS);
         match (oldest, self.running.get(&directory)) {
-            (Some(oldest), Some(Count::Delivered(sums))) => {
+            (Some(oldest), Some(Count::Delivered(sums) | Count::Overtaken(sums))) => {
                 oldest.directory == directory || sums.position < oldest.since
             }
             _ => false,
@@ -355,7 +363,8 @@ impl Namespace {
             let awaited: Vec<_> = self.layout[directory].totals.holders().collect();
             if awaited.iter().all(|holder| recipients.contains(holder)) {
                 let limits = self.ledger(directory).limits;
-                let measured = Measurement { directory, used: Usage::ZERO, limits };
+                let measured =
+                    Measurement { directory, used: Usage::ZERO, limits, is_overtaken: false };
                 let (position, granted) = (at.commit, Usage::ZERO);
                 let sums = Sums { position, purpose, awaited, measured, granted };
                 self.counts.running.insert(directory, Count::Delivered(sums));
@@ -371,12 +380,14 @@ impl Namespace {
         part: &Part,
     ) -> Option<(EntryId, Sums)> {
         let mut count = self.counts.running.get_mut(&part.directory)?;
-        let Count::Delivered(sums) = &mut *count else {
+        let is_overtaken = matches!(*count, Count::Overtaken(_));
+        let (Count::Delivered(sums) | Count::Overtaken(sums)) = &mut *count else {
             return None;
         };
         let index =
             sums.awaited.binary_search(&holder).ok().filter(|_| sums.position == position)?;
         sums.awaited.remove(index);
+        sums.measured.is_overtaken = is_overtaken;
         sums.measured.used = sums.measured.used + part.used;
         sums.granted = sums.granted + part.claim;
         let finished = sums.awaited.is_empty().then(|| sums.clone())?;

@@ -172,10 +172,11 @@ impl Namespace {
         if shortfalls.iter().any(exceeds) {
             return Some(Err(Error::QuotaExceeded.into()));
         }
-        // Earlier writes have been promised the room that the count found. They wait for nothing more,
+        // Earlier writes have been given the room that the count found. They wait for nothing more,
         // so this one keeps its place in line, where a retry would go to the back.
         let is_being_granted = |it: &Shortfall| {
-            !format_3::governs(at) && self.pending.promised.total(it.directory) != Usage::ZERO
+            let is_promised = self.pending.promised.total(it.directory) != Usage::ZERO;
+            !format_3::governs(at) && (is_promised || count.is_some_and(|it| it.is_overtaken))
         };
         match shortfalls.iter().find(|it| !it.lacking.fits(self.ungranted(it.directory))) {
             Some(short) if count_of(short).is_some() && !is_being_granted(short) => {
