@@ -93,6 +93,7 @@ pub fn join(result: &[u8], listing: Listing<'_>) -> Result<Joined, Malformed> {
             Reply::PageCounts(ranges) => counted.extend(ranges.into_iter().map(|it| (it, number))),
             Reply::Redirect(_)
             | Reply::PartlyImported(..)
+            | Reply::QuotaPart { .. }
             | Reply::Unfinished { .. }
             | Reply::NeedsParticipants { .. } => {}
         }

@@ -12,13 +12,14 @@ mod dead_shards;
 mod imports;
 mod redirects;
 mod tasks;
+mod usage;
 
 use std::collections::VecDeque;
 
 use gridlog_metadata::api::{
     self, MAX_CARRIED_BYTES, MAX_SPLIT_DIRECTORIES, Op, Outcome, Reply, decode_reply, partition_of,
 };
-use gridlog_protocol::{MAX_PARTICIPANTS, Route, Seq, Time, codec};
+use gridlog_protocol::{MAX_PARTICIPANTS, Participants, Route, Seq, Time, codec};
 
 use self::dead_shards::Rerouting;
 use self::tasks::Task;
@@ -101,6 +102,10 @@ enum Progress {
     Page(Page),
     /// An empty import has taken the place of one that is too wide. See [`imports`].
     Withdrawal,
+    /// A `quota_get` is sent to these partitions as a logged read. See [`usage`].
+    Usage(Participants),
+    /// That read gave no answer.
+    Count,
 }
 
 impl Default for Limits {
@@ -194,6 +199,9 @@ impl Operation {
 
     pub fn on_outcome(&mut self, cache: &RouteCache, outcome: Result<Vec<u8>, Failure>) {
         self.permit = None;
+        if let Progress::Usage(asked) = &self.progress {
+            return self.on_usage(cache, &asked.clone(), outcome.as_deref().ok());
+        }
         if outcome == Err(Failure::Unavailable) && self.is_tentative() {
             return self.on_dead_shard();
         }
@@ -244,6 +252,11 @@ impl Operation {
             let table = cache.table();
             self.needs.homes =
                 split_directory(&table, path).is_some_and(|it| it.hints.take_count());
+        }
+        self.consider_reading_usage(cache);
+        if let Progress::Usage(asked) = &self.progress {
+            let (partitions, query) = (asked.clone(), &self.command);
+            return self.kind_of_step()(Call::ReadMany { partitions, query });
         }
         if self.is_import() {
             self.mark_atomic();

@@ -126,7 +126,10 @@ impl Oracle {
             }
             Reply::Ok(_) => "Ok".into(),
             Reply::PartlyImported(..) | Reply::Unfinished { .. } => panic!("{op:?} ran in part"),
-            Reply::PagePart(_) | Reply::FullPagePart(_) | Reply::PageCounts(_) => unreachable!(),
+            Reply::PagePart(_)
+            | Reply::FullPagePart(_)
+            | Reply::PageCounts(_)
+            | Reply::QuotaPart { .. } => unreachable!(),
         };
         let place = if execution.is_transaction { "transaction" } else { "local" };
         self.reach(format!("{place} {verb} {how}"));

@@ -4,7 +4,7 @@ use gridlog_machine::Participants;
 use gridlog_machine::codec::{self, Malformed};
 use serde::{Deserialize, Serialize};
 
-use super::{Answer, Entry, Error, FullEntry, Imported, MAX_CARRIED_BYTES, Op, Outcome};
+use super::{Answer, Entry, Error, FullEntry, Imported, MAX_CARRIED_BYTES, Op, Outcome, Quota};
 
 /// What may follow the operation in a command. A command without options has the defaults.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -132,6 +132,12 @@ pub enum Reply {
     },
     /// The [`PagePart`](Reply::PagePart) for an [`Op::ListFull`].
     FullPagePart(Vec<ListedRange<Vec<FullEntry>>>),
+    /// One partition's part of a logged [`Op::QuotaGet`] of a split directory: the usage that it holds.
+    /// Only the home partition gives the limits, and the holders whose parts make up the whole.
+    QuotaPart {
+        quota: Quota,
+        holders: Participants,
+    },
 }
 
 impl Reply {

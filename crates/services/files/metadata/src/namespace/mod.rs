@@ -271,7 +271,11 @@ impl Routing for Namespace {
     }
 
     fn read_part(&self, log_ms: u64, query: &[u8], result: &mut Vec<u8>) {
-        match Command::parse(query).ok().and_then(|query| self.page_part(log_ms, query)) {
+        let part = |query: Command<'_>| match query.op {
+            Op::QuotaGet { .. } => self.quota_part(query.path),
+            _ => self.page_part(log_ms, query),
+        };
+        match Command::parse(query).ok().and_then(part) {
             Some(part) => codec::append(&part, result),
             None => self.read(log_ms, query, result),
         }

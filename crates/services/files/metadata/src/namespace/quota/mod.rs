@@ -25,7 +25,7 @@ mod counts;
 mod escrow;
 mod reservations;
 
-use gridlog_machine::{Growth, Moment};
+use gridlog_machine::{Growth, Moment, Participants};
 
 pub use self::counts::{Counts, Measurement};
 pub use self::escrow::{Amounts, Room, Shortfall, first_share};
@@ -33,7 +33,7 @@ pub use self::reservations::Pending;
 use super::Namespace;
 use super::command::Refusal;
 use super::entry::check_id;
-use crate::api::{Answer, Error, Quota, Redirect};
+use crate::api::{Answer, Error, Quota, Redirect, Reply};
 use crate::layout::Ledger;
 use crate::path::Path;
 use crate::store::{Directory, DirectoryId, Usage};
@@ -94,6 +94,17 @@ impl Namespace {
         Ok(quota_answer(ledger.ok_or(Redirect::NeedsHome)?.limits, directory.used))
     }
 
+    /// This partition's part of a logged `quota_get`, if it knows the directory to be split.
+    pub(super) fn quota_part(&self, path: Path<'_>) -> Option<Reply> {
+        let id = self.resolve_below_root(path).ok()?;
+        let split = self.split(id).filter(|_| !self.is_disputed(path))?;
+        let (limits, holders) = match split.row.ledger {
+            Some(ledger) => (ledger.limits, split.totals.holders().collect()),
+            None => (Usage::UNLIMITED, Participants::default()),
+        };
+        Some(Reply::QuotaPart { quota: quota_of(limits, self.store.directory(id).used), holders })
+    }
+
     /// Carries out a `quota_set` that needs no other partition.
     pub(super) fn set_quota(
         &mut self,
@@ -147,6 +158,10 @@ pub fn check_space_for_limits(
 }
 
 fn quota_answer(limits: Usage, used: Usage) -> Answer {
+    Answer::Quota(quota_of(limits, used))
+}
+
+fn quota_of(limits: Usage, used: Usage) -> Quota {
     let (names, bytes) = limits.limits();
-    Answer::Quota(Quota { names, bytes, used_names: used.names, used_bytes: used.bytes })
+    Quota { names, bytes, used_names: used.names, used_bytes: used.bytes }
 }
