@@ -62,6 +62,8 @@ pub enum SequenceStep {
     /// Stats the path that the file had before it was last renamed, moved or deleted.
     StatOld,
     Delete,
+    /// Chooses the directory for the next move, and tries to make it, though it exists.
+    EnsureDirectory,
 }
 
 /// Creates whose names are the time, so that each sorts last in its directory.
@@ -82,6 +84,15 @@ pub struct QuotaFills {
     /// How many files a quota has room for.
     pub files: u64,
     pub writers: u32,
+}
+
+/// Creates and deletes under nested quotas that stay full.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct QuotaChurn {
+    pub share: f64,
+    /// How many files the quotas have room for.
+    pub files: u64,
 }
 
 /// Leases whose holders neither renew nor release them.
@@ -117,6 +128,7 @@ impl Workload {
             self.large_directories.as_ref().map(|section| section.share),
             self.rising_names.as_ref().map(|section| section.share),
             self.quota_fills.as_ref().map(|section| section.share),
+            self.quota_churn.as_ref().map(|section| section.share),
             self.abandoned_leases.as_ref().map(|section| section.share),
         ];
         single.into_iter().flatten().chain(self.sequences.iter().map(|sequence| sequence.share))
@@ -140,6 +152,9 @@ impl Workload {
             within("quota_fills.writers", fills.writers, 1..=1024)?;
             let most = u64::from(fills.writers) * MAX_FILES_PER_WRITER;
             within("with these writers, quota_fills.files", fills.files, 1..=most)?;
+        }
+        if let Some(churn) = &self.quota_churn {
+            within("quota_churn.files", churn.files, 1..=100_000_000)?;
         }
         if let Some(leases) = &self.abandoned_leases {
             within("abandoned_leases.ttl_ms", leases.ttl_ms, 10..=MAX_WAIT_MS)?;
@@ -173,7 +188,7 @@ impl Sequence {
         let (mut exists, mut leased, mut has_old_path) = (false, false, false);
         for (number, &step) in (1..).zip(&self.steps) {
             let (possible, needs) = match step {
-                Lookup => (true, ""),
+                Lookup | EnsureDirectory => (true, ""),
                 Create => (!exists, "the earlier file to be deleted"),
                 Lease => (exists && !leased, "a created file that is not leased"),
                 Renew | Release => (leased, "a lease"),
