@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use gridlog_machine::cache::fetch_span;
-use gridlog_protocol::wire::addressed::Envelope;
+use gridlog_protocol::wire::addressed::{Addressed, Envelope};
 use gridlog_protocol::wire::record::{Entry, Location};
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{PartitionId, ShardId, Slot, StateMachine, codec};
@@ -149,7 +149,8 @@ impl SlotIndex {
 }
 
 fn is_for_every_lane(envelope: Envelope<'_>) -> bool {
-    envelope.is_transaction() || envelope.is_abort()
+    let record = envelope.open().map(|opened| opened.record);
+    matches!(record, Some(Addressed::Transaction { .. } | Addressed::Abort { .. }))
 }
 
 /// It leaves out other shards' records, which a replica may or may not have been sent.

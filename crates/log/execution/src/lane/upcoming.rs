@@ -7,16 +7,15 @@
 use std::collections::VecDeque;
 
 use gridlog_machine::cache::{fetch, fetch_line};
-use gridlog_protocol::wire::addressed::{Addressed, Envelope};
+use gridlog_protocol::wire::addressed::{Addressed, Envelope, Opened};
 use gridlog_protocol::wire::record::{CommandDecoder, Entry};
-use gridlog_protocol::wire::value::Placed;
-use gridlog_protocol::{ClientId, StateMachine};
+use gridlog_protocol::wire::value::{Command, Placed};
+use gridlog_protocol::{PartitionId, StateMachine};
 
 use super::Lane;
 use crate::bulk::BulkCommand;
 use crate::index::{RecordId, SlotIndex};
-use crate::partition::{PREFETCH_GROUP, Partition};
-use crate::transaction::votes::FEW_PARTICIPANTS;
+use crate::partition::PREFETCH_GROUP;
 
 /// One of a shard's records that concerns this lane.
 #[derive(Clone, Copy)]
@@ -27,40 +26,17 @@ pub(super) enum Step<'a> {
 }
 
 impl<'a> Step<'a> {
-    /// Visits each of the lane's partitions in which this step may run a command, with the command's
-    /// client and bytes. A vote may be the one that commits its transaction.
+    /// The client's command, if it is one, and the first of the lane's partitions that will run it.
     #[inline]
-    fn for_each_command<'b, S: StateMachine>(
-        self,
-        lane: &'b Lane<S>,
-        mut visit: impl FnMut(&'b Partition<S>, ClientId, &'b [u8]),
-    ) where
-        'a: 'b,
-    {
-        let envelope = match self {
-            Step::Addressed(envelope) => envelope,
-            Step::Command(Placed { partition, command, .. }) => {
-                let found = lane.partitions.get(&partition).into_iter();
-                return found.for_each(|it| visit(it, command.client, command.bytes));
-            }
-        };
-        for partition in
-            envelope.recipients().filter_map(|id| lane.partitions.get(&id)).take(FEW_PARTICIPANTS)
-        {
-            match envelope.open().map(|opened| opened.record) {
-                Some(Addressed::Transaction { command, .. }) => {
-                    visit(partition, command.client, command.bytes)
+    fn command<S: StateMachine>(self, lane: &Lane<S>) -> Option<(PartitionId, Command<'a>)> {
+        match self {
+            Step::Command(placed) => Some((placed.partition, placed.command)),
+            Step::Addressed(envelope) => match envelope.open()? {
+                Opened { record: Addressed::Transaction { command, .. }, .. } => {
+                    Some((envelope.recipients().find(|&id| lane.runs(id))?, command))
                 }
-                Some(Addressed::Vote { transaction, client, .. }) => {
-                    let queued = partition.ledger.queue.as_ref().and_then(|it| it.get(transaction));
-                    if let Some(queued) =
-                        queued.filter(|it| it.participants().len() <= FEW_PARTICIPANTS)
-                    {
-                        visit(partition, client, &queued.command);
-                    }
-                }
-                _ => {}
-            }
+                _ => None,
+            },
         }
     }
 }
@@ -119,12 +95,12 @@ impl<'a> Upcoming<'a> {
                     is_ours.then_some(Step::Addressed(envelope))
                 }
             };
-            if let Some(step) = step {
-                step.for_each_command(lane, |partition, client, command| {
-                    fetch_line(&partition.restored);
-                    fetch(&partition.ledger.results);
-                    commands.push((slot, partition, client, command));
-                });
+            if let Some((partition, command)) = step.and_then(|step| step.command(lane))
+                && let Some(partition) = lane.partitions.get(&partition)
+            {
+                fetch_line(&partition.restored);
+                fetch(&partition.ledger.results);
+                commands.push((slot, &**partition, command.client, command.bytes));
             }
             self.announced.extend(step.map(|step| (records.buffer_of(id), step)));
         }

@@ -53,7 +53,7 @@ struct Node {
 
 impl Interval {
     pub fn new(range: KeyRange<'_>) -> Interval {
-        let keys = range.start.iter().chain(range.end.unwrap_or_default()).copied().collect();
+        let keys = [range.start, range.end.unwrap_or_default()].concat().into();
         Interval { keys, start_len: range.start.len() }
     }
 

@@ -19,7 +19,7 @@ use smallvec::{SmallVec, smallvec};
 /// The position of a first vote that has yet to be logged. No record has it.
 const NOT_LOGGED: Position = Position(0);
 /// The votes of this many participants are neither combined in the log nor summarized.
-pub(crate) const FEW_PARTICIPANTS: usize = 2;
+pub(super) const FEW_PARTICIPANTS: usize = 2;
 
 /// One participant's view of the votes. It takes no memory until the first is logged.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

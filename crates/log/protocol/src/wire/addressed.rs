@@ -141,18 +141,6 @@ impl<'a> Envelope<'a> {
         self.recipients.chunks_exact(2).map(|it| PartitionId(u16::from_le_bytes([it[0], it[1]])))
     }
 
-    /// Whether it holds an [`Addressed::Transaction`], unless it is garbled.
-    #[inline]
-    pub fn is_transaction(&self) -> bool {
-        self.body.first() == Some(&0)
-    }
-
-    /// The same for an [`Addressed::Abort`].
-    #[inline]
-    pub fn is_abort(&self) -> bool {
-        self.body.first() == Some(&2)
-    }
-
     /// `None` if the record is garbled.
     pub fn open(&self) -> Option<Opened<'a>> {
         let Head { offset, epoch } = codec::decode(self.head).ok()?;

@@ -57,15 +57,6 @@ impl Layout {
         }
     }
 
-    /// Whether `path` is no split directory, and lies in a range that `partition` does not own.
-    pub fn is_foreign_to(&self, partition: PartitionId, path: Path<'_>) -> bool {
-        let next_names = path.names().skip(1).map(Some).chain([None]);
-        let Some((directory, Some(name))) = self.along(path).zip(next_names).last() else {
-            return false;
-        };
-        directory.row.ranges.containing(name).owner != Some(partition)
-    }
-
     /// The directory `id` and then each one above it. It is empty for the root.
     pub fn upwards(&self, id: EntryId) -> impl Iterator<Item = &SplitDirectory> {
         successors(self.get(id), |directory| self.get(directory.row.parent))

@@ -24,7 +24,6 @@ use crate::layout::{Row, SplitDirectory};
 use crate::namespace::Namespace;
 use crate::namespace::quota::{Room, Shortfall};
 use crate::namespace::rename::{Move, Rename};
-use crate::path::Path;
 use crate::store::{DirectoryId, EntryId, Usage};
 
 /// Leaves room in the old home's vote for whatever else it says.
@@ -86,8 +85,7 @@ impl Namespace {
         if is_limited && at.growth != Growth::Allowed && self.would_grow(rename) {
             vote.say(Fact::WouldGrow);
         }
-        let is_home = |path: &Path<'_>| partition_of(path.as_str()) == self.partition;
-        if self.layout.is_empty() || ![rename.from, rename.to].iter().any(is_home) {
+        if self.layout.is_empty() {
             return;
         }
         let source = self.layout.find(rename.from).filter(|split| split.row.ledger.is_some());

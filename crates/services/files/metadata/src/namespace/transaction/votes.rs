@@ -173,10 +173,6 @@ impl Namespace {
         transaction: &Transaction<'_>,
         vote: &mut Statement,
     ) -> Option<Place<'a>> {
-        // A miss in the store would read and check a page at every level.
-        if self.layout.is_foreign_to(self.partition, path) {
-            return None;
-        }
         let place = self.locate(path);
         let split = match &place {
             Ok(place) => {
