@@ -112,6 +112,21 @@ spread() {
   (($4 == 0)) || search "$1" "workloads/$1.toml" "${@:4}"
 }
 
+# spread_or_whole WORKLOAD SECONDS GUESS: the highest rate that holds with the planner paused, and the
+# same on a fresh cluster whose planner has had some seconds at that rate.
+spread_or_whole() {
+  local workload=workloads/$1.toml rate
+  start_for "$workload"
+  "$gridlog" split --pause &>/dev/null
+  search "$1 whole" "$workload" "$3"
+  rate=$(last '.offered | round')
+  stop_cluster
+  start_for "$workload"
+  trial "$workload" "$rate" "$2" --warmup 0
+  search "$1 spread" "$workload" "$rate"
+  planned
+}
+
 # grow RATE: one volume on one shard is offered more than that can carry, and then a shard is added
 # under the same load.
 grow() {
@@ -453,6 +468,6 @@ move() {
 
 case ${1:-} in
   number | hold | idle | leader | kills | connections | ablation | secure | shards | large | small_disk | rebuild) "$@" ;;
-  library | churn | restarts | catch_up | move | spread | grow | dead_shard | crossing | large_renames) "$@" ;;
+  library | churn | restarts | catch_up | move | spread | spread_or_whole | grow | dead_shard | crossing | large_renames) "$@" ;;
   *) sed -n '2,/^# shellcheck/{/shellcheck/d;s/^# \?//p}' "$0" >&2; exit 2 ;;
 esac
