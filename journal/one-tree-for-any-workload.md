@@ -18,6 +18,9 @@ The planner cut `rename-heavy` at a quarter of a thread. On 8 cores the volume t
 | Gather any volume whose load would fit in one thread | Rejected on paper: a volume that has collapsed looks light, and is cut again once it is whole |
 | Compare the load carried before and after, and pause twice as long after each failure | Chosen. In a test with four hours of steady demand, a useless cut is tried five times |
 
+With four lanes, offered 200,000 a second, the volume was cut and carried 76,000 before. It now stays whole and carries all of it. With eight lanes on the same four cores, offered 300,000, it was still cut,
+and carried about 62,000. The planner then gathered it, and it carried 172,000. The gathering took 30 s with one transfer in flight, so it now counts as urgent.
+
 The trial cannot tell a fall in demand from a fall in capacity. Nor does it notice a cut that passes, and then limits a demand that rises later.
 
 ## A write that will fail

@@ -166,7 +166,7 @@ impl Planner {
         };
         self.moving.insert(job.volume.clone(), running);
         let has_room = view.shards.values().all(|shard| shard.fill() <= decide::MOST_FILL);
-        let can_wait = reason != Reason::Busy && has_room;
+        let can_wait = !matches!(reason, Reason::Busy | Reason::CutDidNotHelp) && has_room;
         let full_shards =
             view.shards.iter().filter(|(_, it)| it.is_full).map(|(&id, _)| id).collect();
         Order {
