@@ -8,26 +8,47 @@ use std::collections::BinaryHeap;
 use gridlog_protocol::{ConnId, Principal};
 use mio::Token;
 
-use super::connection::{Key, Party};
+use super::connection::{Connection, Key, Party};
 use super::hangup::Hangup;
 use super::{Endpoint, Notice, socket};
+use crate::frame::HEADER_BYTES;
 use crate::handshake::Rejection;
 use crate::tls::{Grant, Holder, Kind};
 
 /// The event loop serves this many clients' sockets itself, which spares them two hand-overs.
 /// A few connections carry a high rate only in large packets, for which threads would not help.
 const UNDELEGATED_CLIENTS: usize = 32;
+/// A corked client's answers go at once when they come to this.
+const MOST_CORKED_BYTES: usize = 32 << 10;
+/// A corked client's buffer starts at this size, so that it seldom has to grow.
+const USUAL_CORKED_BYTES: usize = 8 << 10;
 
 impl Endpoint {
     /// Queues encoded responses until the next [`flush`](Self::flush), if the client is still there.
+    /// Under load they may [wait a little longer](super::corking).
     #[inline]
     pub fn answer(&mut self, conn: ConnId, responses: &[u8]) {
         let Some(&key) = self.clients.get(&conn) else { return };
-        let outbox = &mut self.connections[key].outbox;
+        let Connection { outbox, client, .. } = &mut self.connections[key];
         if outbox.len() >= self.limits.client_queue_bytes {
             return self.close(key, Hangup::Hoarding);
         }
+        if outbox.is_empty() {
+            self.corking.on_first(key, &mut client.cork, self.clients.len(), self.now);
+            let expected_bytes = if client.cork.is_held { USUAL_CORKED_BYTES } else { 0 };
+            outbox.raw().reserve(expected_bytes.max(HEADER_BYTES + responses.len()));
+        } else {
+            self.corking.on_joined(&mut client.cork);
+        }
         outbox.record(|bytes| bytes.extend_from_slice(responses));
+        if !client.cork.is_held || outbox.len() >= MOST_CORKED_BYTES {
+            self.uncork(key);
+        }
+    }
+
+    #[inline]
+    pub(super) fn uncork(&mut self, key: Key) {
+        self.connections[key].client.cork.is_held = false;
         self.mark_dirty(key);
     }
 

@@ -6,6 +6,7 @@ use gridlog_flow::{Bucket, Time};
 use gridlog_protocol::wire::frontend::MAX_REQUEST_FRAME_BYTES;
 use gridlog_protocol::{ConnId, NodeId, Principal};
 
+use super::corking::Cork;
 use super::outbox::Outbox;
 use super::stream::{LINK_TLS_BUFFER_BYTES, Stream};
 use super::unserved::Unserved;
@@ -80,6 +81,7 @@ pub struct Client {
     pub counted_bytes: usize,
     /// How many bytes of answers the last write left behind.
     pub overdue_bytes: usize,
+    pub cork: Cork,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

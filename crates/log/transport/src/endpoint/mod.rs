@@ -4,10 +4,12 @@ mod book;
 mod clients;
 mod coalescing;
 mod connection;
+mod corking;
 mod hangup;
 mod io_threads;
 mod limits;
 mod links;
+mod meter;
 mod outbox;
 mod poller;
 mod reading;
@@ -38,6 +40,7 @@ use slab::Slab;
 use self::book::AddressBook;
 use self::coalescing::Coalescing;
 use self::connection::{Connection, Key, LinkId, Party};
+use self::corking::Corking;
 use self::hangup::Hangup;
 use self::io_threads::IoThreads;
 pub use self::limits::Limits;
@@ -118,6 +121,7 @@ pub struct Endpoint {
     local_listener: Option<UnixListener>,
     io_threads: IoThreads,
     coalescing: Coalescing,
+    corking: Corking,
     book: AddressBook,
     /// When the round began.
     now: Instant,
@@ -176,6 +180,7 @@ impl Endpoint {
             local_listener: None,
             io_threads,
             coalescing: Coalescing::new(now),
+            corking: Corking::new(now),
             book,
             now,
             last_round: Duration::ZERO,
@@ -244,11 +249,12 @@ impl Endpoint {
         let is_idle = self.readable.is_empty() && self.notices.is_empty() && self.dirty.is_empty();
         let serve_at = (!self.tenants.waiting.is_empty()).then_some(self.serve_clients_at);
         let has_work = !is_idle || serve_at.is_some_and(|at| at <= self.now);
-        if !has_work {
-            thread::sleep(self.coalescing.pause(self.clients.len(), self.now, Instant::now()));
-        }
-        let own = [self.accept_at, self.sweep_at, serve_at];
+        let own = [self.accept_at, self.sweep_at, serve_at, self.corking.next_end()];
         let deadline = own.into_iter().chain([until, has_work.then_some(self.now)]).flatten().min();
+        let ended = self.now + self.last_round;
+        let pause = self.coalescing.pause(self.clients.len(), self.now, ended);
+        // A role that is woken late takes that for a shortage of processors.
+        thread::sleep(deadline.map_or(pause, |at| pause.min(at.saturating_duration_since(ended))));
         let mut events = std::mem::take(&mut self.events);
         events.extend(self.poller.wait(deadline)?);
         self.io_threads.collect(&mut events);

@@ -16,6 +16,11 @@ const OVERDUE_BYTES_PER_ROUND: usize = 256 << 10;
 
 impl Endpoint {
     pub(super) fn write_round(&mut self) {
+        while let Some(key) = self.corking.pop_ended(self.now) {
+            if self.connections.get(key).is_some_and(|it| it.client.cork.is_held) {
+                self.uncork(key);
+            }
+        }
         let mut overdue_budget = OVERDUE_BYTES_PER_ROUND;
         // Those that get none of the budget go first in the next round.
         let (mut passed_over, mut cut_short) = (Vec::new(), Vec::new());
