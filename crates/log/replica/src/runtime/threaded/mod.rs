@@ -43,6 +43,9 @@ const ANSWERS_SHARE_DIVISOR: u32 = 4;
 /// How often a lane that is waiting for a checkpoint looks whether it may go on.
 const MEMORY_POLL: Duration = Duration::from_millis(2);
 const BALANCE_INTERVAL: Duration = Duration::from_millis(500);
+/// The parts of a large round differ by chance. So a lane counts as late only once it has had this many
+/// times as long again as one that has finished, or this many times `reply_wait` if that is less.
+const UNEVENNESS: u32 = 2;
 /// A round this small runs on the calling thread, which is faster than waking the lanes.
 const SMALL_ROUND_BYTES: usize = 2 << 10;
 
@@ -88,7 +91,8 @@ enum Task {
 /// The task queue of each lane.
 type Queues = Arc<[Sender<Task>]>;
 
-/// The rounds that one lane has finished, and when. An entry expires once all lanes have finished.
+/// The rounds that one lane has finished, each with the time from which the other lanes count as late.
+/// An entry expires once all lanes have finished.
 type Ahead = VecDeque<(Instant, Weak<Running>)>;
 
 impl Helpers for Running {
@@ -269,7 +273,9 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
             match task {
                 Task::Run(running) => {
                     self.run_part(index, &running);
-                    ahead.push_back((Instant::now(), Arc::downgrade(&running)));
+                    let longest = self.journal_writer.tuning.reply_wait.saturating_mul(UNEVENNESS);
+                    let grace = (start.elapsed() * UNEVENNESS).min(longest);
+                    ahead.push_back((Instant::now() + grace, Arc::downgrade(&running)));
                 }
                 Task::Help(reads) => self.lanes.help(&reads, &mut output),
                 Task::ReleaseMemory(done) => {
@@ -297,7 +303,9 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
         loop {
             while ahead.pop_front_if(|(_, running)| running.strong_count() == 0).is_some() {}
             let Some((since, _)) = ahead.front() else { return tasks.recv().ok() };
-            match self.journal_writer.tuning.reply_wait.checked_sub(since.elapsed()) {
+            let (now, reply_wait) = (Instant::now(), self.journal_writer.tuning.reply_wait);
+            let wait = reply_wait.saturating_add(since.saturating_duration_since(now));
+            match wait.checked_sub(now.saturating_duration_since(*since)) {
                 Some(left) => match tasks.recv_timeout(left) {
                     Err(RecvTimeoutError::Timeout) => {}
                     received => return received.ok(),
