@@ -11,6 +11,9 @@
 //! ended. Every hop of a request then waits about as long, so the pause grows with it.
 //! Fewer, larger messages give CPU back, and the pause shrinks again once there is enough.
 //!
+//! Lateness shows only once the machine is full. So a sender of many bytes a second also
+//! [pauses for longer](Pace::spend_bytes), which leaves the processors to the requests themselves.
+//!
 //! A message to another machine costs both ends several times what a local one does. A batch that
 //! fans out over the network therefore [pauses for longer](Pace::spend_on_network). Under a light load
 //! a batch touches few shards, so a large cluster that is idle waits no longer than a small one.
@@ -28,6 +31,11 @@ const WAKING: Duration = Duration::from_micros(100);
 /// How many sends the lateness is averaged over.
 const MEMORY: u32 = 32;
 
+/// A sender of this many bytes a second takes the longest pause for its load.
+const HEAVY_BYTES_PER_SECOND: f32 = 8e6;
+/// A pause for load never gathers more than this. Larger batches save little, and delay those behind them.
+const ENOUGH_BYTES: f32 = (128 << 10) as f32;
+
 /// A message between machines costs as much as this many local ones.
 const NETWORK_COST: u64 = 5;
 
@@ -40,6 +48,9 @@ pub(crate) struct Pace {
     /// Whether something has been kept waiting for `next`.
     is_awaited: bool,
     lateness: Duration,
+    /// The means of the time between two sends, and of their sizes.
+    interval: Duration,
+    bytes: f32,
 }
 
 impl Pace {
@@ -71,6 +82,8 @@ impl Pace {
         let for_cpu = (self.lateness * PAUSE_IN_LATENESSES).min(longest);
         let for_network = round_trip.min(timeouts::longest_pause_for_round_trip(cx));
         let cost = Duration::from_secs(messages as u64) / cx.settings.messages_per_second.max(1);
+        let interval = cx.now.since(self.sent).min(longest * MEMORY);
+        self.interval = (self.interval * (MEMORY - 1) + interval) / MEMORY;
         (self.sent, self.paid) = (cx.now, cx.now + cost);
         self.next = cx.now + cost.max(for_network).max(for_cpu);
         self.is_awaited = false;
@@ -82,6 +95,15 @@ impl Pace {
         let cost = Duration::from_secs(messages as u64 * NETWORK_COST)
             / cx.settings.messages_per_second.max(1);
         self.pause_for(cost.min(timeouts::longest_pause_for_network(cx)), cx);
+    }
+
+    /// Lengthens the pause that [`Self::spend`] has begun, in proportion to the rate at which bytes are sent.
+    pub fn spend_bytes(&mut self, bytes: usize, cx: &Context) {
+        self.bytes += ((bytes as f32).min(ENOUGH_BYTES * 2.0) - self.bytes) / MEMORY as f32;
+        let rate = (self.bytes / self.interval.as_secs_f32().max(1e-6)).max(1.0);
+        let share = (rate / HEAVY_BYTES_PER_SECOND).min(1.0);
+        let pause = timeouts::longest_pause_for_load(cx).mul_f32(share);
+        self.pause_for(pause.min(Duration::from_secs_f32(ENOUGH_BYTES / rate)), cx);
     }
 
     /// Lengthens a long pause by a random part of up to an eighth. Two busy senders that began together

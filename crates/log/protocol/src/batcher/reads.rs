@@ -217,7 +217,8 @@ impl Reads {
 
     fn begin_round(&mut self, shards: &Shards, cx: &mut Context) {
         let (ticket, queries) = (cx.ticket(), self.waiting.take());
-        self.in_rounds_bytes += queries.iter().map(|it| it.1.len()).sum::<usize>();
+        let bytes = queries.iter().map(|it| it.1.len()).sum();
+        self.in_rounds_bytes += bytes;
         self.rounds_begun = self.rounds_begun.wrapping_add(1);
         if self.quickest.is_empty() || self.rounds_begun.is_multiple_of(ROUNDS_PER_RACE) {
             ask(cx.membership.clone().grid.acceptors(), ticket, cx);
@@ -226,6 +227,7 @@ impl Reads {
         }
         let messages = (2 * (self.quickest.len() + queries.len())).max(shards.fan_in);
         self.pace.spend(messages, self.last_round_took, cx);
+        self.pace.spend_bytes(bytes, cx);
         if shards.are_remote {
             self.pace.spend_on_network(2 * (self.quickest.len() + queries.len()), cx);
         }

@@ -78,3 +78,18 @@ fn two_busy_senders_with_long_pauses_fall_out_of_step() {
     });
     assert_ne!(one, other);
 }
+
+#[test]
+fn the_pause_grows_with_the_rate_of_bytes_until_batches_are_large_enough() {
+    let (mut pace, mut cx) = (Pace::default(), two_proxies());
+    let pause_at = |megabytes_per_second: usize| {
+        for _ in 0..1000 {
+            let waited = pace.pause();
+            cx.now = cx.now + waited;
+            pace.spend(MESSAGES, Duration::ZERO, &cx);
+            pace.spend_bytes(megabytes_per_second * waited.as_micros() as usize, &cx);
+        }
+        (pace.pause().as_secs_f32() * 1e4).round() / 10.0
+    };
+    assert_eq!([1, 4, 20, 130, 1].map(pause_at), [0.5, 1.0, 2.0, 1.0, 0.5]);
+}

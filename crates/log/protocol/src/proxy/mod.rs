@@ -587,6 +587,7 @@ impl Proxy {
         if self.asks.len() == MAX_OPEN_ASKS {
             self.asks.pop_front();
         }
+        let bytes = sent_ahead.iter().flat_map(|it| &it.batches).map(Batch::size_bytes).sum();
         self.asks.push_back((ticket, sent_ahead));
         self.has_transaction_votes = false;
         cx.every(self.ask_again.insert(cx.now), timeouts::request_resend(cx));
@@ -596,6 +597,7 @@ impl Proxy {
             self.columns.pool.round_trip(),
             cx,
         );
+        self.pace.spend_bytes(bytes, cx);
         self.pace.stagger(cx);
         // Every replica gets, and acknowledges, the slots of every active proxy.
         self.pace.spend_on_network(2 * self.activity.active_count(), cx);

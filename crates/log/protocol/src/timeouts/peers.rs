@@ -107,6 +107,11 @@ pub(crate) fn longest_pause_for_cpu(cx: &Context) -> Duration {
     cx.settings.patience / 32
 }
 
+/// The longest pause between batches on account of a heavy load.
+pub(crate) fn longest_pause_for_load(cx: &Context) -> Duration {
+    (cx.settings.patience / 50).min(Duration::from_millis(2))
+}
+
 /// The longest pause between batches on account of a long round trip.
 pub(crate) fn longest_pause_for_round_trip(cx: &Context) -> Duration {
     cx.patience() / 50
