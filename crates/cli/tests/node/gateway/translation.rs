@@ -41,8 +41,17 @@ async fn call(
         |id| if let Op::Make { .. } = op { Answer::Made { id } } else { Answer::Created { id } };
     Ok(match op.general() {
         Op::Make { kind: Kind::Directory, .. } => {
-            let request =
-                pb::MkdirRequest { identity, path, mode, owner, group, mtime_ms, data, xattrs };
+            let request = pb::MkdirRequest {
+                parents: false,
+                identity,
+                path,
+                mode,
+                owner,
+                group,
+                mtime_ms,
+                data,
+                xattrs,
+            };
             made(files.mkdir(request).await?.into_inner().id)
         }
         Op::Make { kind: Kind::File, .. } => {
@@ -69,6 +78,7 @@ async fn call(
             let remove_xattrs =
                 changes.iter().filter(|it| it.1.is_none()).map(|it| it.0.into()).collect();
             let request = pb::SetAttrRequest {
+                id: None,
                 identity,
                 path,
                 size,
@@ -86,13 +96,25 @@ async fn call(
             Answer::Changed { version: files.set_attr(request).await?.into_inner().version }
         }
         Op::Remove { guard: Guard { if_id, if_version, token }, .. } => {
-            call!(delete, DeleteRequest { identity, path, if_id, if_version, token });
+            call!(
+                delete,
+                DeleteRequest {
+                    recursive: false,
+                    permanent: false,
+                    identity,
+                    path,
+                    if_id,
+                    if_version,
+                    token
+                }
+            );
             Answer::Done
         }
         Op::Move { to, replace, guard: Guard { if_id, if_version, token }, to_guard, .. } => {
             let (to, Guard { if_id: to_if_id, if_version: to_if_version, token: to_token }) =
                 (to.into(), to_guard);
             let request = pb::RenameRequest {
+                exchange: false,
                 identity,
                 path,
                 to,
@@ -113,11 +135,14 @@ async fn call(
             Answer::Leased { token: leased.token }
         }
         Op::Lease { if_id, action: LeaseAction::Renew { token, ttl_ms }, .. } => {
-            call!(lease_renew, LeaseRenewRequest { identity, path, token, ttl_ms, if_id });
+            call!(
+                lease_renew,
+                LeaseRenewRequest { id: None, identity, path, token, ttl_ms, if_id }
+            );
             Answer::Leased { token }
         }
         Op::Lease { if_id, action: LeaseAction::Release { token }, .. } => {
-            call!(lease_release, LeaseReleaseRequest { identity, path, token, if_id });
+            call!(lease_release, LeaseReleaseRequest { id: None, identity, path, token, if_id });
             Answer::Done
         }
         Op::Limit { if_id, names, bytes, .. } => {

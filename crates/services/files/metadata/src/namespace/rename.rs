@@ -62,6 +62,11 @@ impl<'a> Rename<'a> {
         Ok(Rename { from, to, replace, guard, to_guard, is_general: matches!(op, Op::Move { .. }) })
     }
 
+    /// A leg of a compound write. Either path may be [hidden](crate::hidden).
+    pub fn to_free_name(from: Path<'a>, to: Path<'a>, guard: Guard) -> Self {
+        Rename { from, to, replace: false, guard, to_guard: Guard::default(), is_general: true }
+    }
+
     pub fn crosses_volumes(&self) -> bool {
         self.from.volume() != self.to.volume()
     }
@@ -173,6 +178,7 @@ impl Namespace {
         let source = self.found(&from);
         let version = source.as_ref().map_or(0, |found| found.record.version);
         let checked = rename.check(at.log_ms, at.format, source, self.found(&to))?;
+        self.last_write.was_own(at, to.record());
         let Some(moved) = checked else { return Ok(rename.answer(version)) };
         let common = self.common_ancestor(rename, &from, &to);
         self.check_room(to.parent, common, moved.growth)?;

@@ -8,9 +8,10 @@ use gridlog_machine::StateMachine;
 use super::Namespace;
 use super::command::Refusal;
 use crate::api::{
-    Answer, DirectoryRoutes, Error, Holding, MAX_EXTRA_ROUTE_BYTES, MAX_TRANSFER_BYTES,
-    ROOT_PARTITION, Range, Redirect, Survey, partition_of,
+    Answer, DirectoryRoutes, Error, HeldLease, Holding, MAX_EXTRA_ROUTE_BYTES, MAX_PATH_BYTES,
+    MAX_TRANSFER_BYTES, ROOT_PARTITION, Range, Redirect, Survey, partition_of,
 };
+use crate::hidden::trash_of;
 use crate::layout::SplitDirectory;
 use crate::path::Path;
 use crate::store::{DirectoryId, Extent, Names};
@@ -65,12 +66,31 @@ impl Namespace {
 
     pub(super) fn holders(&self, path: Path<'_>) -> Result<Answer, Refusal> {
         self.check_is_home(path)?;
-        let below = self.layout.find(path).into_iter().flat_map(|split| split.totals.holders());
+        let trash = if path.depth() == 1 { trash_of(path.name()) } else { String::new() };
+        let split = [path, Path::of_stored(&trash)].map(|path| self.layout.find(path));
+        let below = split.into_iter().flatten().flat_map(|split| split.totals.holders());
         let mut all: Vec<_> = below.chain(self.layout.owner(path)).collect();
         all.push(self.partition);
         all.sort_unstable();
         all.dedup();
         Ok(Answer::Holders(all))
+    }
+
+    pub(super) fn find_lease(
+        &self,
+        volume: Path<'_>,
+        HeldLease { token, id }: HeldLease,
+    ) -> Answer {
+        let split = self.layout.find(volume).filter(|split| split.row.ledger.is_some());
+        Answer::Located {
+            path: self.store.find_lease(
+                volume.volume().unwrap_or_default(),
+                token,
+                id,
+                MAX_PATH_BYTES,
+            ),
+            holders: split.into_iter().flat_map(|split| split.totals.holders()).collect(),
+        }
     }
 
     pub(super) fn table(&self, volume: Path<'_>, after: Option<&str>) -> Result<Answer, Refusal> {
@@ -163,9 +183,12 @@ impl Namespace {
     /// The path of the first volume here whose name is greater than `after`.
     fn next_volume(&self, after: &str) -> Option<String> {
         let volumes = &self.store.directory(DirectoryId::ROOT).entries;
-        let next = volumes.scan_from(after.as_bytes(), |name, _| match name == after.as_bytes() {
-            true => Continue(()),
-            false => Break(format!("/{}", String::from_utf8_lossy(name))),
+        // Hidden names begin with NUL.
+        let next = volumes.scan_from(after.max("\u{1}").as_bytes(), |name, _| {
+            match name == after.as_bytes() {
+                true => Continue(()),
+                false => Break(format!("/{}", String::from_utf8_lossy(name))),
+            }
         });
         next.break_value().filter(|_| self.partition != ROOT_PARTITION)
     }

@@ -18,6 +18,7 @@ use super::directory_wide::{self, SplitMove};
 use super::votes::{End, Evidence, Fact, Statement};
 use super::{Effect, Halt};
 use crate::api::{Error, Kind, MAX_CARRIED_BYTES, Redirect, Reply};
+use crate::change::Aftermath;
 use crate::namespace::Namespace;
 use crate::namespace::rename::{Move, Rename};
 use crate::store::{DirectoryId, Names, Place, Record, Subtrees, Usage};
@@ -39,7 +40,14 @@ pub struct RenameEffect<'a> {
     pub target_owner: PartitionId,
     cargo: Cargo<'a>,
     /// See [`Move::renewed`].
-    renewed: Option<Record>,
+    pub renewed: Option<Record>,
+}
+
+impl RenameEffect<'_> {
+    pub fn aftermath(&self, log_ms: u64) -> Aftermath {
+        let old_id = self.moved.replaced.as_ref().map(|old| old.record.id);
+        Aftermath::of(log_ms, old_id, self.renewed.as_ref().or(Some(&self.moved.source.record)))
+    }
 }
 
 /// What passes from the source to the target.
@@ -84,7 +92,11 @@ impl Namespace {
     }
 
     /// An unsplit directory with all that is in it, and about how much memory that takes.
-    fn export_small_directory(&self, place: &Place, most_bytes: usize) -> Option<(Vec<u8>, u64)> {
+    pub(super) fn export_small_directory(
+        &self,
+        place: &Place,
+        most_bytes: usize,
+    ) -> Option<(Vec<u8>, u64)> {
         let contents = place.contents().filter(|&it| self.split(it).is_none())?;
         let names = Names::only(place.name);
         let exported = self.store.export_subtrees(place.parent, names, most_bytes, |_| false)?;
