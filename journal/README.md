@@ -71,6 +71,8 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Streams](streams.md): the plain log
 - [A restore on more than one core](a-parallel-restore.md)
 - [One format number](one-format-number.md), and upgrading a cluster in place
+- [Rolling upgrades](rolling-upgrades.md), shown with two real builds
+- [Counting requests, and recording orders](seeing-requests-and-orders.md)
 - [Half a transaction in an uneven backup](half-a-transaction-in-an-uneven-backup.md)
 - [Generations](generations.md): why a restore cannot repeat a fencing token
 - [Regrouping the crates](regrouping.md), and three ways to split the client

@@ -56,19 +56,9 @@ The manual of `766c1b1c` says to upgrade one machine at a time. At first, a node
 Nothing was lost, but that node could not go back. Now a node with a folder of format 3 first asks the members in its configuration, and exits if one answers in the old wire version.
 That is only a courtesy, since a node that it cannot reach is not found, and nothing depends on it.
 
-## What a rolling upgrade to the next format still needs
+## Rolling upgrades
 
-This release has the parts that must be in the *older* of two releases: a range of formats in each greeting and status, and a refusal to decode a membership or a global state of an unknown format.
-It also has `gridlog upgrade finish`. The command checks that every member serves the new format, and the leader checks only itself. A leader does not hear from spares and sidecars, so a check
-there would need a new message, and a node that goes back unseen is only a crashed node.
-
-The release that adds format 5 must also:
-
-- raise a folder's identity only just before it first stores a byte of format 5, and not at its start, or nobody could go back;
-- greet with format 5 alone from then on;
-- lay out each message, and each snapshot that it writes, as the membership's format says.
-
-No two real builds have been rolled yet. The scripts play such a pair with formats 3 and 4.
+[Rolling upgrades](rolling-upgrades.md) to later formats use the same seam.
 
 ## Checks
 

@@ -23,5 +23,6 @@ endpoint take a minute to fail. Refusing a bad seed was simpler than a warning, 
 
 **Left as they are.** An empty `GRIDLOG_AS`, `GRIDLOG_CONFIG`, `GRIDLOG_INSECURE` or `GRIDLOG_INTERFACE` is an error. For the first, "unset" would mean the administrator's key. SIGHUP ends `gridlog up`,
 which belongs to a terminal. `certs renew` replaces a certificate that is a symbolic link by a file, since root should not write through a link that another user may have made.
+By reading: a gateway whose `--listen` is a name with several addresses listens on only the first that works, which its `ready` line shows.
 
 **Found sound.** Nodes started under `ulimit -n 32`, `-v 1000000` and `-f 100`, and with `/dev/shm` read-only. A read-only folder, a folder given as the configuration, and `S3://`, `s3a://`, `file://`, `~/b` and `$DIR/x` as places were refused by name.
