@@ -27,13 +27,13 @@ impl<'a> Command<'a> {
     #[inline(always)]
     pub fn parse(bytes: &'a [u8]) -> Result<Self, Error> {
         let (op, options) = decode_command(bytes).map_err(|_| Error::Invalid)?;
-        Ok(Command { path: Self::validate(&op)?, op, options })
+        Self::check_numbers(&op)?;
+        Ok(Command { op, path: Path::parse(op.path())?, options })
     }
 
-    /// Checks an operation's numbers, and returns its first path.
     #[inline(always)]
-    pub fn validate(op: &Op<'a>) -> Result<Path<'a>, Error> {
-        if is_in_range(op) { Path::parse(op.path()) } else { Err(Error::Invalid) }
+    pub fn check_numbers(op: &Op<'a>) -> Result<(), Error> {
+        if is_in_range(op) { Ok(()) } else { Err(Error::Invalid) }
     }
 }
 

@@ -21,7 +21,7 @@ use crate::store::{DirectoryId, Grant, Place, Record, StoredDetails, Usage};
 
 impl Namespace {
     /// Carries out a write that needs no other partition.
-    #[inline]
+    #[inline(always)]
     pub(super) fn write_entry(
         &mut self,
         at: Moment,
@@ -39,19 +39,6 @@ impl Namespace {
         self.last_write.was_own(at, place.record());
         self.store.set(&place, record.as_ref());
         Ok(answer(op, record.as_ref()))
-    }
-
-    /// The same for a write that follows a lease.
-    #[inline(never)]
-    pub(super) fn write_held(
-        &mut self,
-        at: Moment,
-        op: Op<'_>,
-        path: Path<'_>,
-    ) -> Result<Answer, Refusal> {
-        let lease = op.held_lease().filter(|_| !path.is_root()).ok_or(Error::Invalid)?;
-        check_is_held(lease, self.locate(path).map(|place| self.found(&place)))?;
-        self.write_entry(at, op, path)
     }
 
     /// Applies all the rules, and changes nothing. Returns what [`next_record`] does.

@@ -361,14 +361,11 @@ impl Namespace {
         if format_3::governs(at) {
             format_3::check_is_known(op, options)?;
         }
-        if is_compound(&op) {
-            return Ok(self.write_compound(at, op, path));
-        }
-        if self.would_trash(&op) {
-            return match self.write_compound(at, op, path) {
-                Reply::Redirect(Redirect::NeedsHome) => Err(Redirect::KeepsTrash.into()),
-                reply => Ok(reply),
-            };
+        let may_be_unusual = is_compound(&op)
+            || matches!(op, Op::UpdateHeld { .. } | Op::LeaseHeld { .. })
+            || !self.disposal.with_trash.is_empty();
+        if may_be_unusual && let Some(reply) = self.write_if_unusual(at, command)? {
+            return Ok(reply);
         }
         let answer = match op {
             Op::Import { count, items, .. } => {
@@ -391,11 +388,28 @@ impl Namespace {
             Op::Split { .. } | Op::Transfer { .. } | Op::Merge { .. } | Op::Reap => {
                 Err(Redirect::NeedsHome.into())
             }
-            Op::UpdateHeld { .. } | Op::LeaseHeld { .. } => self.write_held(at, op, path),
             Op::Check { .. } => Err(Error::Invalid.into()),
             _ if op.is_read() => Err(Error::Invalid.into()),
             _ => self.write_entry(at, op, path),
         };
         answer.map(Reply::Ok)
+    }
+
+    /// Deals with a write that is compound or drops an entry into a trash, and checks one that follows
+    /// a lease.
+    #[inline(never)]
+    fn write_if_unusual(&mut self, at: Moment, command: &[u8]) -> Result<Option<Reply>, Refusal> {
+        let Command { op, path, .. } = Command::parse(command)?;
+        if let Op::UpdateHeld { .. } | Op::LeaseHeld { .. } = op {
+            let lease = op.held_lease().filter(|_| !path.is_root()).ok_or(Error::Invalid)?;
+            entry::check_is_held(lease, self.locate(path).map(|place| self.found(&place)))?;
+        }
+        match (is_compound(&op) || self.would_trash(&op)).then(|| self.write_compound(at, op, path))
+        {
+            Some(Reply::Redirect(Redirect::NeedsHome)) if !is_compound(&op) => {
+                Err(Redirect::KeepsTrash.into())
+            }
+            reply => Ok(reply),
+        }
     }
 }

@@ -3,38 +3,41 @@
 //! The index is derived from the records, so no checkpoint or digest has it. It names a file's
 //! directory by its place in the table, and so the rename of a directory does not touch it.
 
-use std::ops::ControlFlow::{Break, Continue};
+use std::collections::BTreeMap;
+
+use triomphe::Arc;
 
 use super::{DirectoryId, Packed, Record, Store};
-use crate::api::MAX_NAME_BYTES;
-use crate::tree::{ENTRY_OVERHEAD_BYTES, Tree};
 
-type Key = [u8; 16];
+/// A chunk that grows to this is split.
+const CHUNK_ENTRIES: usize = 32;
 
-/// Maps a token and an ID to a directory and a name.
+/// A token and an ID.
+type Key = (u64, u64);
+
+#[derive(Clone)]
+struct Leased {
+    key: Key,
+    parent: DirectoryId,
+    name: Box<[u8]>,
+}
+
+/// Sorted chunks, each under the least key that it may hold. A clone takes constant time, and the first
+/// change after it copies the map but only one chunk.
 ///
 /// Invariant: it has one entry for each record that has a grant, even one that has run out.
 #[derive(Clone, Default)]
 pub struct LeaseIndex {
-    places: Tree,
+    chunks: Arc<BTreeMap<Key, Arc<Vec<Leased>>>>,
     pub bytes: u64,
 }
 
-fn key(token: u64, id: u64) -> Key {
-    (u128::from(token) << 64 | u128::from(id)).to_be_bytes()
-}
-
 fn key_of(record: &Record) -> Option<Key> {
-    record.grant.map(|grant| key(grant.token, record.id))
-}
-
-fn split_place(place: &[u8]) -> (DirectoryId, &[u8]) {
-    let (parent, name) = place.split_first_chunk().expect("a place begins with its directory");
-    (DirectoryId(u32::from_le_bytes(*parent)), name)
+    record.grant.map(|grant| (grant.token, record.id))
 }
 
 fn bytes_with(name: &[u8]) -> u64 {
-    (ENTRY_OVERHEAD_BYTES + size_of::<Key>() + size_of::<DirectoryId>() + name.len()) as u64
+    (size_of::<Leased>() + name.len()) as u64
 }
 
 impl LeaseIndex {
@@ -66,25 +69,57 @@ impl LeaseIndex {
         }
     }
 
-    fn put(&mut self, key: &[u8], DirectoryId(parent): DirectoryId, name: &[u8]) {
-        let mut buffer = [0; size_of::<DirectoryId>() + MAX_NAME_BYTES];
-        let place = &mut buffer[..size_of::<DirectoryId>() + name.len()];
-        let (start, rest) = place.split_at_mut(size_of::<DirectoryId>());
-        start.copy_from_slice(&parent.to_le_bytes());
-        rest.copy_from_slice(name);
-        self.places.put(key, place);
-    }
-
     #[inline(never)]
     fn replace(&mut self, parent: DirectoryId, name: &[u8], old: Option<Key>, new: Option<Key>) {
         if let Some(key) = old.filter(|_| old != new) {
-            self.places.remove(&key);
+            self.take(key);
             self.bytes -= bytes_with(name);
         }
         if let Some(key) = new.filter(|_| old != new) {
-            self.put(&key, parent, name);
+            self.put(Leased { key, parent, name: name.into() });
             self.bytes += bytes_with(name);
         }
+    }
+
+    fn put(&mut self, leased: Leased) {
+        let chunks = Arc::make_mut(&mut self.chunks);
+        let Some((_, chunk)) = chunks.range_mut(..=leased.key).next_back() else {
+            chunks.insert(Key::default(), Arc::new(vec![leased]));
+            return;
+        };
+        let chunk = Arc::make_mut(chunk);
+        match chunk.binary_search_by_key(&leased.key, |it| it.key) {
+            // An uneven backup can have one file at two paths, which then share an entry.
+            Ok(index) => chunk[index] = leased,
+            Err(index) => chunk.insert(index, leased),
+        }
+        if chunk.len() == CHUNK_ENTRIES {
+            let later = chunk.split_off(CHUNK_ENTRIES / 4 * 3);
+            chunks.insert(later[0].key, Arc::new(later));
+        }
+    }
+
+    fn take(&mut self, key: Key) {
+        let chunks = Arc::make_mut(&mut self.chunks);
+        let Some((&start, chunk)) = chunks.range_mut(..=key).next_back() else { return };
+        let chunk = Arc::make_mut(chunk);
+        if let Ok(index) = chunk.binary_search_by_key(&key, |it| it.key) {
+            chunk.remove(index);
+        }
+        // The first chunk stays, since most partitions have one lease at a time.
+        if chunk.is_empty() && start != Key::default() {
+            chunks.remove(&start);
+        } else if chunk.len() < chunk.capacity() / 4 {
+            chunk.shrink_to(chunk.len() + 1);
+        }
+    }
+
+    fn from(&self, first: Key) -> impl Iterator<Item = &Leased> {
+        let start = self.chunks.range(..=first).next_back().map_or(first, |(&start, _)| start);
+        self.chunks
+            .range(start..)
+            .flat_map(|(_, chunk)| chunk.iter())
+            .skip_while(move |it| it.key < first)
     }
 }
 
@@ -97,58 +132,77 @@ impl Store {
         id: Option<u64>,
         most_bytes: usize,
     ) -> Option<String> {
-        let (first, last) = (key(token, id.unwrap_or(0)), key(token, id.unwrap_or(u64::MAX)));
-        let found = self.leases.places.scan_from(&first, |key, place| {
-            if key > &last[..] {
-                return Break(None);
-            }
-            let (parent, name) = split_place(place);
-            let above = self.upwards(parent, DirectoryId::ROOT).map(|it| it.checked().name());
+        let (first, last) = ((token, id.unwrap_or(0)), (token, id.unwrap_or(u64::MAX)));
+        self.leases.from(first).take_while(|it| it.key <= last).find_map(|leased| {
+            let above =
+                self.upwards(leased.parent, DirectoryId::ROOT).map(|it| it.checked().name());
             let mut bytes = 0;
-            let names = Vec::from_iter([name].into_iter().chain(above).take_while(|name| {
-                bytes += 1 + name.len();
-                bytes <= most_bytes
-            }));
-            if bytes > most_bytes || names.last() != Some(&volume.as_bytes()) {
-                return Continue(());
-            }
-            Break(Some(
-                names
-                    .iter()
-                    .rev()
-                    .flat_map(|name| ["/".into(), String::from_utf8_lossy(name)])
-                    .collect(),
-            ))
-        });
-        found.break_value().flatten()
+            let names =
+                Vec::from_iter([&*leased.name].into_iter().chain(above).take_while(|name| {
+                    bytes += 1 + name.len();
+                    bytes <= most_bytes
+                }));
+            let parts =
+                names.iter().rev().flat_map(|name| ["/".into(), String::from_utf8_lossy(name)]);
+            (bytes <= most_bytes && names.last() == Some(&volume.as_bytes()))
+                .then(|| parts.collect())
+        })
     }
 
     /// Follows a compaction, which has moved the directories from the index `kept` on to `new_places`.
     pub(super) fn move_leases(&mut self, kept: usize, new_places: &[Option<DirectoryId>]) {
-        let mut moved = Vec::new();
-        _ = self.leases.places.scan_from::<()>(&[], |key, old| {
-            let (parent, name) = split_place(old);
-            let new = (parent.0 as usize).checked_sub(kept).and_then(|cut| new_places[cut]);
-            moved.extend(new.map(|new| (key.to_vec(), new, name.to_vec())));
-            Continue(())
-        });
-        moved.iter().for_each(|(key, parent, name)| self.leases.put(key, *parent, name));
+        let new_place = |it: &Leased| new_places[(it.parent.0 as usize).checked_sub(kept)?];
+        for chunk in Arc::make_mut(&mut self.leases.chunks).values_mut() {
+            if chunk.iter().any(|it| new_place(it).is_some()) {
+                Arc::make_mut(chunk)
+                    .iter_mut()
+                    .for_each(|it| it.parent = new_place(it).unwrap_or(it.parent));
+            }
+        }
     }
 
     /// Whether each entry of the index leads to its record.
     pub(super) fn are_leases_sound(&self) -> bool {
-        let scanned = self.leases.places.scan_from(&[], |key, place| {
-            let (parent, name) = split_place(place);
+        self.leases.from(Key::default()).all(|&Leased { key, parent, ref name }| {
             let directory =
                 ((parent.0 as usize) < self.directories.len()).then(|| self.directory(parent));
-            let record =
-                directory.and_then(|it| it.entries.get(name)).map(|it| Packed(it).unpack());
-            if record.as_ref().and_then(key_of).is_some_and(|it| it == key) {
-                Continue(())
-            } else {
-                Break(())
-            }
-        });
-        scanned.is_continue()
+            directory.and_then(|it| key_of(&Packed(it.entries.get(name)?).unpack())) == Some(key)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+    use crate::api::Kind;
+    use crate::path::Path;
+    use crate::store::{Grant, Names};
+
+    #[test]
+    fn every_lease_is_found_while_chunks_split_and_the_table_is_compacted() {
+        let (mut store, mut ids) = (Store::new(), Vec::from_iter(2..2000));
+        let mut set = |path: &str, record| {
+            store.set(&store.locate(Path::of_stored(path)).unwrap(), Some(&record))
+        };
+        set("/v", Record::blank(Kind::Directory, 1));
+        ids.shuffle(&mut StdRng::seed_from_u64(0));
+        for &id in &ids {
+            let grant = Some(Grant { token: id / 2, ends_ms: 1, term_ms: 1 });
+            set(&format!("/v/{id}"), Record::blank(Kind::Directory, 2000 + id));
+            set(&format!("/v/{id}/f"), Record { grant, ..Record::blank(Kind::File, id) });
+        }
+        let stays = |id: u64| id % 100 < 10;
+        for &id in ids.iter().filter(|&&id| !stays(id)) {
+            let volume = store.resolve(Path::of_stored("/v")).unwrap();
+            store.remove_subtrees(volume, Names::only(&id.to_string()), |_| false);
+        }
+        assert!(store.directories.len() < 1000 && store.audit().is_ok());
+        for id in ids {
+            let path = stays(id).then(|| format!("/v/{id}/f"));
+            assert_eq!(store.find_lease("v", id / 2, Some(id), 100), path);
+            assert_eq!(store.find_lease("w", id / 2, None, 100), None);
+        }
     }
 }

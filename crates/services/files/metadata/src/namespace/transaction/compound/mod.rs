@@ -61,7 +61,8 @@ type Moves<'a> = [Option<Rename<'a>>; 2];
 
 impl<'a> Step<'a> {
     fn parse(op: Op<'a>, trash: &str) -> Result<Step<'a>, Error> {
-        let path = Command::validate(&op)?;
+        Command::check_numbers(&op)?;
+        let path = Path::parse(op.path())?;
         let to = op.destination().map_or(Ok(path), Path::parse)?;
         if path.is_root() || to.is_root() {
             return Err(Error::Invalid);
