@@ -52,6 +52,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Memory during a load](memory-during-a-load.md): why a state transfer passed the bound, and what can add to the peak
 - [Out of memory](out-of-memory.md): reports that may be late, which volumes stop first, and what they refuse
 - [Records that a store can use](records.md), and versions that no two entries share
+- [Transactions, the trash, and leases that follow renames](compound-writes.md)
 - [How the namespace is stored](namespace-store.md), against RocksDB, and [how a directory is found](namespace-lookups.md)
 
 **Around the core**
