@@ -52,6 +52,9 @@ impl<S: StateMachine> Lane<S> {
             self.read_part(id, bytes, sink.scratch);
             let reported = gridlog_machine::work::take();
             spent += work + sink.scratch.len() as Cost;
+            if index == 0 {
+                sink.out.requests.count_read::<S>(principal, bytes, sink.scratch);
+            }
             let name = (self.global.log(), at, index);
             sink.out.answer_part(reply_to, account, work + reported, name, sink.scratch);
         }

@@ -100,6 +100,7 @@ impl StateMachine for Namespace {
         .with_transactions()
         .with_feed()
         .with_costs()
+        .with_labels()
         .with_routing()
         .with_uneven_repair()
         .with_release_0_1_replay();
@@ -184,6 +185,10 @@ impl StateMachine for Namespace {
 impl Transactions for Namespace {
     fn locks(command: &[u8], is_transaction: bool, locks: &mut Locks) {
         locks::add(command, is_transaction, locks);
+    }
+
+    fn would_fail(&self, at: Moment, command: &[u8]) -> bool {
+        matches!(self.rehearse(at, command), Err(Refusal::Error(_)))
     }
 
     fn vote(&mut self, at: Moment, transaction: &Transaction<'_>, actions: &mut Actions) -> Voting {
@@ -288,7 +293,11 @@ impl Routing for Namespace {
     }
 
     fn read_part(&self, log_ms: u64, query: &[u8], result: &mut Vec<u8>) {
-        match Command::parse(query).ok().and_then(|query| self.page_part(log_ms, query)) {
+        let part = |query: Command<'_>| match query.op {
+            Op::QuotaGet { .. } => self.quota_part(query.path),
+            _ => self.page_part(log_ms, query),
+        };
+        match Command::parse(query).ok().and_then(part) {
             Some(part) => codec::append(&part, result),
             None => self.read(log_ms, query, result),
         }
@@ -351,6 +360,25 @@ impl Release01Replay for Namespace {
 }
 
 impl Namespace {
+    /// Makes the checks of [`write`](Self::write) that depend on the entries, and changes nothing.
+    /// What it refuses, that refuses too.
+    fn rehearse(&self, at: Moment, command: &[u8]) -> Result<(), Refusal> {
+        let Command { op, path, .. } = Command::parse(command)?;
+        match op.general() {
+            Op::Make { .. } | Op::Update { .. } | Op::Remove { .. } | Op::Lease { .. }
+                if path.depth() > 1 =>
+            {
+                self.decide(at, op, &self.locate(path)?).map(drop)
+            }
+            Op::Move { .. } => {
+                let rename = Rename::parse(op, path)?;
+                let (from, to) = (self.locate(rename.from)?, self.locate(rename.to)?);
+                rename.check(at.log_ms, at.format, self.found(&from), self.found(&to)).map(drop)
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Carries out a command that was sent to this partition alone.
     #[inline]
     fn write(&mut self, at: Moment, command: &[u8]) -> Result<Reply, Refusal> {

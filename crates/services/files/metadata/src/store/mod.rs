@@ -32,7 +32,7 @@ use leases::LeaseIndex;
 pub use prefetch::{PrefetchRequest, Reach, prefetch};
 use record::PackBuffer;
 pub use record::{Grant, Packed, Record};
-pub use subtrees::{Extent, Names, Subtrees};
+pub use subtrees::{ExportSize, Extent, Names, Subtrees};
 use table::Table;
 pub use usage::Usage;
 
