@@ -42,10 +42,11 @@ A stopped volume must let sizes be lowered, so a record is charged in advance fo
 The first version split a leaf at 8 KiB of names and values. That also changed the leaves of plain files with long names. The test that fills a shard with such names then failed once, among other tests, and passed alone. Its message was not kept, so the cause is not known.
 Leaves now split by the bytes of their values alone, so a plain tree has the shape that it had.
 
-The price is that every use of a leaf checks all of it. A plain page of 100 entries with 4 KiB each took 35 to 39 µs, against 1.4 to 1.8 µs without data, and the read budget charges only for its answer.
+The price is that every use of a leaf checks all of it. A plain page of 100 entries with 4 KiB each took 35 to 39 µs, against 1.4 to 1.8 µs without data, and the read budget charged only for its answer. A list now reports the data that it passes over.
 
 Votes carry whole records too. We guessed that charging them by their bytes would be enough, and it was not. Sixteen tenants renamed files with 8 KiB each into a nearly full shard, and its replica took 437 MiB, where 384 are stated.
 A vote that states more than 1 KiB of details now counts them as growth, so the limiter that paces carried directories paces these too. In one run of the same load the replica then took 324 MiB.
+In 20 later runs it took 294 to 380 MiB, so little slack is left. With creates in place of renames it took 287 to 295 MiB.
 
 ## Commands
 
