@@ -1,0 +1,212 @@
+#!/usr/bin/env python3
+"""Times each interface that users call, with one call in flight and with many, on a local cluster.
+
+    cargo build --release --bin gridlog --example rate
+    tools/fault-suite/install
+    target/client-tools/bin/python scripts/interfaces.py [PATTERN] [-- FLAGS OF gridlog up]
+
+GRIDLOG names the program. TMPDIR must be on a real disk.
+"""
+
+import argparse
+import asyncio
+import contextlib
+import itertools
+import json
+import os
+import re
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import gridlog  # type: ignore[import-not-found]
+
+ROOT = Path(__file__).resolve().parents[1]
+PROGRAM = Path(os.environ.get("GRIDLOG", ROOT / "target/release/gridlog"))
+GO_PROGRAM = ROOT / "target/go-rate"
+# Each volume has this many directories, each with a file `f` whose size is the directory's number.
+DIRECTORIES = 1000
+NEW_NAMES = itertools.count()
+
+# It has at least `calls` and `seconds`.
+Report = dict[str, Any]
+
+
+def run(*command: object, text: str | None = None) -> str:
+    return subprocess.check_output([str(it) for it in command], input=text, text=True)
+
+
+@contextlib.contextmanager
+def serving(*args: str) -> Iterator[tuple[int, str]]:
+    """Gives the process ID, and what follows `ready` in its output."""
+    quiet = os.environ | {"RUST_LOG": "error"}
+    with subprocess.Popen([PROGRAM, *args], stdout=subprocess.PIPE, text=True, env=quiet) as process:
+        try:
+            assert process.stdout
+            yield process.pid, process.stdout.readline().removeprefix("ready").strip()
+        finally:
+            process.terminate()
+
+
+def make_volumes() -> None:
+    run(PROGRAM, "split", "--pause")
+    for volume in ["/whole", "/split"]:
+        lines: list[dict[str, object]] = [{"op": "mkdir", "path": volume}]
+        for number in range(DIRECTORIES):
+            lines.append({"op": "mkdir", "path": f"{volume}/{number:03}"})
+            lines.append({"op": "create", "path": f"{volume}/{number:03}/f", "size": number})
+        run(PROGRAM, "pipe", text="".join(json.dumps(it) + "\n" for it in lines))
+    for first in range(DIRECTORIES // 8, DIRECTORIES, DIRECTORIES // 8):
+        run(PROGRAM, "split", "/split", "--at", first)
+
+
+def path_for(op: str, number: int) -> str:
+    return f"/whole/{number % DIRECTORIES:03}/{'f' if op == 'stat' else next(NEW_NAMES)}"
+
+
+def check(op: str, number: int, answer: Any) -> None:
+    assert answer.size == number % DIRECTORIES if op == "stat" else answer > 0
+
+
+def timed(work: Callable[[], int]) -> Report:
+    began = time.monotonic()
+    return {"calls": work(), "seconds": time.monotonic() - began}
+
+
+def pipe(op: str, lines: int, *flags: str) -> Report:
+    text = "".join(f'{{"op":"{op}","path":"{path_for(op, n)}"}}\n' for n in range(lines))
+    began = time.monotonic()
+    output = run(PROGRAM, "pipe", *flags, text=text)
+    report = {"calls": lines, "seconds": time.monotonic() - began}
+    for number, line in zip(range(lines), output.splitlines(), strict=True):
+        answer = json.loads(line)
+        assert answer["size"] == number % DIRECTORIES if op == "stat" else answer["ok"]
+    return report
+
+
+class Interfaces:
+    def __init__(self, gateways: list[str], seconds: float):
+        self.gateways, self.seconds = gateways, seconds
+
+    def rust(self, op: str, volume: str, callers: int) -> Report:
+        program, config = PROGRAM.parent / "examples/rate", os.environ["GRIDLOG_CONFIG"]
+        return json.loads(run(program, config, op, volume, callers, self.seconds))
+
+    def go(self, op: str, volume: str, callers: int, *more: str) -> Report:
+        flags = [f"-op={op}", f"-volume={volume}", f"-callers={callers}", *more]
+        gateways = f"-gateways={','.join(self.gateways)}"
+        return json.loads(run(GO_PROGRAM, gateways, f"-seconds={self.seconds}", *flags))
+
+    def python_threads(self, op: str, threads: int) -> Report:
+        def work(_: int) -> int:
+            calls = 0
+            while time.monotonic() < end:
+                check(op, calls, getattr(files, op)(path_for(op, calls)))
+                calls += 1
+            return calls
+
+        end = time.monotonic() + self.seconds
+        with gridlog.Client(self.gateways[:1]) as files, ThreadPoolExecutor(threads) as pool:
+            return timed(lambda: sum(pool.map(work, range(threads))))
+
+    def python_batches(self, op: str, size: int) -> Report:
+        def work() -> int:
+            calls, end = 0, time.monotonic() + self.seconds
+            while time.monotonic() < end:
+                batch = files.batch()
+                for number in range(size):
+                    getattr(batch, op)(path_for(op, number))
+                for number, answer in enumerate(batch.run()):
+                    check(op, number, answer)
+                calls += size
+            return calls
+
+        with gridlog.Client(self.gateways[:1]) as files:
+            return timed(work)
+
+    def python_tasks(self, op: str, tasks: int) -> Report:
+        async def work(call: Any, end: float) -> int:
+            calls = 0
+            while time.monotonic() < end:
+                check(op, calls, await call(path_for(op, calls)))
+                calls += 1
+            return calls
+
+        async def all_tasks() -> int:
+            async with gridlog.AsyncClient(self.gateways[:1]) as files:
+                call, end = getattr(files, op), time.monotonic() + self.seconds
+                return sum(await asyncio.gather(*(work(call, end) for _ in range(tasks))))
+
+        return timed(lambda: asyncio.run(all_tasks()))
+
+    def trials(self) -> Iterator[tuple[str, Callable[[], Report]]]:
+        for op, volume in [("stat", "/whole"), ("create", "/whole"), ("create", "/split")]:
+            for callers in [1, 4096]:
+                yield f"rust {op} {volume} x{callers}", partial(self.rust, op, volume, callers)
+                yield f"go {op} {volume} x{callers}", partial(self.go, op, volume, callers)
+        for op in ["stat", "create"]:
+            for count in [1, 32]:
+                yield f"python {op}, {count} threads", partial(self.python_threads, op, count)
+            for count in [10, 20_000]:
+                yield f"python {op}, batches of {count}", partial(self.python_batches, op, count)
+            for count in [1, 1000]:
+                yield f"python {op}, {count} tasks", partial(self.python_tasks, op, count)
+            yield f"pipe {op}", partial(pipe, op, 1000)
+            yield f"pipe {op}, 1024 in flight", partial(pipe, op, 300_000, "--in-flight=1024")
+        for volume, watchers, rate in [
+            ("/whole", 1, 5),
+            ("/whole", 1000, 50_000),
+            ("/split", 1000, 50_000),
+            ("/split", 1000, 500_000),
+        ]:
+            flags = [f"-watchers={watchers}", f"-rate={rate}"]
+            name = f"watch {volume} x{watchers} at {rate}/s"
+            yield name, partial(self.go, "watch", volume, 4096, *flags)
+
+
+def cpu_seconds(pid: int) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def measure(trial: Callable[[], Report], gateway_pid: int) -> str:
+    before = cpu_seconds(gateway_pid)
+    report = trial()
+    calls, seconds = report.pop("calls"), report.pop("seconds")
+    micros = (cpu_seconds(gateway_pid) - before) / calls * 1e6
+    rest = " ".join(f"{name}={value}" for name, value in report.items())
+    return f"{calls / seconds:,.0f}/s, gateway {micros:.1f} us {rest}"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(usage=__doc__)
+    parser.add_argument("--seconds", type=float, default=2, help="the length of most trials")
+    parser.add_argument("pattern", nargs="?", default="", help="run only the trials that match")
+    parser.add_argument("layout", nargs="*")
+    args, failures = parser.parse_args(), 0
+    run("go", "build", "-C", ROOT / "clients/go", "-o", GO_PROGRAM, "./cmd/rate")
+    with contextlib.ExitStack() as stack:
+        folder = stack.enter_context(tempfile.TemporaryDirectory())
+        os.environ["GRIDLOG_CONFIG"] = f"{folder}/cluster.toml"
+        stack.enter_context(serving("up", "--dir", folder, *args.layout))
+        # The first is measured. The others carry the writes that watchers see.
+        listen = ["gateway", "--listen", "127.0.0.1:0"]
+        gateways = [stack.enter_context(serving(*listen)) for _ in range(3)]
+        make_volumes()
+        for name, trial in Interfaces([it[1] for it in gateways], args.seconds).trials():
+            if re.search(args.pattern, name):
+                try:
+                    print(f"{name}: {measure(trial, gateways[0][0])}", flush=True)
+                except Exception as error:  # noqa: BLE001 - the other trials still count.
+                    print(f"{name}: failed with {type(error).__name__}", flush=True)
+                    failures += 1
+    raise SystemExit(1 if failures else 0)
+
+
+if __name__ == "__main__":
+    main()
