@@ -50,6 +50,39 @@ fn every_operation_answers_with_the_documented_fields() {
 }
 
 #[test]
+fn lines_in_flight_are_answered_in_order_and_as_if_one_ran_after_another() {
+    let shell = Shell::with_cluster("--plain");
+    // Each line comes with a field of its answer, and that field's value.
+    let mut script = vec![(json!({"op": "mkdir", "path": "/v"}), "/ok", json!(true))];
+    for number in 0..40 {
+        let (old, new) = (format!("/v/old{number}"), format!("/v/new{number}"));
+        script.push((json!({"op": "mkdir", "path": old}), "/ok", json!(true)));
+        script.extend((0..50).map(|size| {
+            let create = json!({"op": "create", "path": format!("{old}/{size:02}"), "size": size});
+            (create, "/ok", json!(true))
+        }));
+        script.push((json!({"op": "list", "path": old}), "/entries/49/size", json!(49)));
+        script.push((json!({"op": "rename", "from": old, "to": new}), "/ok", json!(true)));
+        script.extend((0..50).map(|size| {
+            (json!({"op": "stat", "path": format!("{new}/{size:02}")}), "/size", json!(size))
+        }));
+        script.push((json!({"op": "stat", "path": old}), "/error", json!("not_found")));
+        script.push((json!("no request"), "/error", json!("invalid")));
+    }
+    shell.write("input", Vec::from_iter(script.iter().map(|it| it.0.to_string())).join("\n"));
+    let input = std::fs::File::open(shell.path("input")).unwrap();
+    let output = shell.command("pipe --in-flight 256").stdin(input).output().unwrap();
+    let answers = String::from_utf8(output.stdout).unwrap();
+    assert_eq!((output.status.success(), answers.lines().count()), (true, script.len()));
+    for ((request, field, expected), answer) in script.iter().zip(answers.lines()) {
+        let answer: serde_json::Value = answer.parse().unwrap();
+        assert_eq!(answer.pointer(field), Some(expected), "{request} got {answer}");
+    }
+    // A script that waits for each answer gets it.
+    shell.pipe("--in-flight 256").ok(json!({"op": "stat", "path": "/v"}));
+}
+
+#[test]
 fn a_bad_line_is_invalid_and_the_next_is_served() {
     let shell = Shell::with_cluster("--plain");
     let mut pipe = shell.pipe("");

@@ -1,9 +1,11 @@
 mod answer;
+mod overlap;
+mod path_locks;
 mod request;
 
 use std::io::{self, BufRead, Read};
 
-use gridlog_client::{Cluster, Error, Failure, Namespace};
+use gridlog_client::{Cluster, Error, Failure, Identity, Namespace};
 use gridlog_cluster::stock;
 use serde_json::Value;
 use tokio::runtime::Runtime;
@@ -14,13 +16,23 @@ use crate::errors;
 
 /// Far more than any request needs.
 const MAX_LINE_BYTES: usize = 1 << 20;
+/// With many lines in flight, these parse and answer as fast as one thread can start and print.
+const MOST_THREADS: usize = 4;
 
 /// Serve scripts: one JSON request a line in, one JSON answer a line out
 ///
-/// Each request is finished, and its answer flushed, before the next begins.
+/// Each request is finished, and its answer flushed, before the next begins, unless you give --in-flight.
 #[derive(clap::Args)]
 #[command(after_long_help = HELP)]
 pub struct Args {
+    /// Work on up to this many lines at once, at most 1024
+    ///
+    /// Answers still come in the order of the input. A line waits for an earlier one if either is a
+    /// write and the path of one is at or below that of the other. Other lines may take effect in
+    /// any order, which decides their IDs, and which of them a nearly full quota refuses.
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=Identity::REMEMBERED))]
+    in_flight: u64,
     #[command(flatten)]
     timeout: Timeout,
 }
@@ -58,25 +70,27 @@ the line that they answer."#;
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     let cluster: Cluster = config.cluster_of(stock::METADATA)?;
     // The client has a thread of its own, to keep its session alive while this one waits for input.
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let threads = cores.min(MOST_THREADS).min(args.in_flight as usize);
     let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let namespace = Namespace::from(runtime.block_on(async { args.timeout.client(&cluster) }));
-    let outcome = serve_input(&runtime, &namespace, &cluster);
+    let outcome = match args.in_flight as usize {
+        1 => serve_input(&runtime, &namespace, &cluster),
+        most => runtime.block_on(overlap::serve_input(most, namespace.clone(), cluster)),
+    };
     // Sessions from `open_session` stay open, since other processes may be using them.
     runtime.block_on(namespace.client().close());
     runtime.shutdown_background();
-    outcome
+    Ok(outcome?)
 }
 
-fn serve_input(runtime: &Runtime, namespace: &Namespace, cluster: &Cluster) -> anyhow::Result<()> {
+fn serve_input(runtime: &Runtime, namespace: &Namespace, cluster: &Cluster) -> io::Result<()> {
     let (mut input, mut line) = (io::stdin().lock(), Vec::new());
     while read_line(&mut input, &mut line)? {
-        let answer = match Line::parse(&line) {
-            _ if line.len() > MAX_LINE_BYTES => {
-                answer::error("invalid", "the line is over 1 MiB long")
-            }
+        let answer = match parse(&line) {
             Ok(line) => runtime.block_on(serve(&line, namespace, cluster)),
-            Err(fault) => answer::error("invalid", &fault),
+            Err(refusal) => refusal,
         };
         say!("{answer}")?;
     }
@@ -91,6 +105,14 @@ fn read_line(input: &mut impl BufRead, line: &mut Vec<u8>) -> io::Result<bool> {
         input.skip_until(b'\n')?;
     }
     Ok(!line.is_empty())
+}
+
+/// The error is the line's answer.
+fn parse(line: &[u8]) -> Result<Line, Value> {
+    if line.len() > MAX_LINE_BYTES {
+        return Err(answer::error("invalid", "the line is over 1 MiB long"));
+    }
+    Line::parse(line).map_err(|fault| answer::error("invalid", &fault))
 }
 
 async fn serve(line: &Line, namespace: &Namespace, cluster: &Cluster) -> Value {
