@@ -18,7 +18,7 @@ mod writes;
 
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use gridlog_flow::{Bucket, Shares};
 
 use self::admission::{Admission, Resource, Transit};
@@ -39,6 +39,8 @@ use crate::{ClientId, ConnId, Context, LogId, NodeId, Note, Principal, Role, Seq
 
 /// A busy session is renewed in the log this many times within the session TTL.
 const RENEWALS_PER_TTL: u32 = 100;
+/// A gateway's connection carries its callers' sessions. Any beyond these are renewed by each write.
+const MOST_RENEWED_SESSIONS: usize = 3000;
 /// A connection may leave this many sessions open at once, and as many more in each session TTL. So
 /// one that never closes any holds less than half of its tenant's share of a full-sized table.
 const UNCLOSED_SESSIONS: f64 = 65_536.0;
@@ -67,8 +69,8 @@ struct Client {
     is_routable: bool,
     /// Its connection to the unbatcher.
     conn: ConnId,
-    /// The session last renewed for it, and when that is next due.
-    renewed: (ClientId, Time),
+    /// The sessions that have been renewed for it, and when they are all due again.
+    renewed: (HashSet<ClientId>, Time),
     /// An open costs one, and a close earns one. The batcher cannot tell whether a close is of a real
     /// session.
     unclosed_sessions: Bucket,
@@ -109,9 +111,15 @@ impl Client {
 
     /// Logs that the session is alive, unless that was done a moment ago.
     fn renew(&mut self, client: ClientId, floor: Seq, writes: &mut Writes, cx: &Context) {
-        if self.renewed.0 != client || self.renewed.1 <= cx.now {
-            let period = cx.membership.settings.session_ttl() / RENEWALS_PER_TTL;
-            self.renewed = (client, cx.now + period);
+        let (renewed, due) = &mut self.renewed;
+        if *due <= cx.now {
+            renewed.clear();
+            *due = cx.now + cx.membership.settings.session_ttl() / RENEWALS_PER_TTL;
+        }
+        if !renewed.contains(&client) {
+            if renewed.len() < MOST_RENEWED_SESSIONS {
+                renewed.insert(client);
+            }
             writes.push_broadcast(&Broadcast::Renew { principal: self.principal, client, floor });
         }
     }

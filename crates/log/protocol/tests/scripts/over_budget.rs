@@ -92,6 +92,21 @@ fn the_report_of_a_replica_that_has_died_lapses() {
     c.commit("y");
 }
 
+/// Each renewal goes to every lane of every shard, and a gateway's connection has many sessions.
+#[test]
+fn sessions_that_take_turns_on_a_connection_are_each_renewed_once() {
+    let mut c = Cluster::new(MAJORITY);
+    let gateway = c.connect("b1", 0);
+    for turn in 0..30 {
+        c.request(gateway, |_| Request::Renew { client: ClientId(77 + turn % 3), floor: Seq(9) });
+    }
+    c.commit("y");
+    let batches = c.log("r1").iter().flat_map(|value| value.batches());
+    let records = batches.flat_map(|batch| codec::decode_each(&batch.broadcast));
+    let renewals = records.filter(|it| matches!(it, Ok(Broadcast::Renew { floor: Seq(9), .. })));
+    assert_eq!(renewals.count(), 3);
+}
+
 /// Otherwise a caller that retries would keep alive the very results for which it is refused.
 #[test]
 fn a_refused_write_renews_its_session_only_if_its_floor_gives_up_results() {
