@@ -10,8 +10,10 @@ use super::table::{Directory, Table};
 /// What an operation needs beside the owners of its paths. Redirects add to it.
 #[derive(Clone, Debug, Default)]
 pub struct Needs {
-    /// Every attempt goes to the home partition first, which stores the result.
+    /// Every attempt goes to the anchor first, which stores the result.
     pub is_anchored: bool,
+    /// The anchor, unless that is the home partition.
+    pub anchor: Option<PartitionId>,
     /// It is a transaction that includes the home partition of each of its paths.
     pub homes: bool,
     /// The further participants of a directory-wide transaction. For an import, all its
@@ -45,7 +47,8 @@ pub fn route(table: &Table, op: Op<'_>, needs: &Needs) -> Route {
         return Route::One(owner);
     }
     let home = (needs.is_anchored || changes_table).then(|| partition_of(op.path()));
-    let mut participants = Participants::distinct(home.into_iter().chain([owner, other]));
+    let mut participants =
+        Participants::distinct(needs.anchor.or(home).into_iter().chain([owner, other]));
     if needs.homes {
         let homes = paths_of(op).map(partition_of);
         homes.chain(needs.holders.iter().copied()).for_each(|it| participants.add(it));

@@ -9,6 +9,7 @@
 //! [`Namespace`](crate::Namespace) runs one `Operation` for each call. A [`Router`] runs many on
 //! one [`Session`](crate::core::Session), and makes one only when a first attempt is redirected.
 
+mod anchors;
 mod cache;
 mod counts;
 mod destination;
@@ -19,6 +20,7 @@ mod page;
 mod router;
 mod table;
 
+pub use self::anchors::AnchorRange;
 pub use self::cache::RouteCache;
 pub use self::counts::Counts;
 pub use self::import::{ImportGroups, halves_of};

@@ -61,6 +61,29 @@ impl Table {
         Walk { split_depth, owner, directory: last.map(|_| directory) }
     }
 
+    /// The [keys](super::AnchorRange::keys) around that of `path` whose entries have the same owner:
+    /// its range, as far as the nearest split directories. `path` must be below a volume.
+    pub fn keys_owned_with(&self, path: Path<'_>) -> std::ops::Range<String> {
+        let (mut directory, mut above, mut names) = (&self.root, String::new(), path.names());
+        let mut name = names.next().unwrap_or_default();
+        while let Some((child, next)) = directory.children.get(name).zip(names.next()) {
+            above.extend(["\0", name]);
+            (directory, name) = (child, next);
+        }
+        let below = |name: &str| format!("{above}\0{name}\0")..format!("{above}\0{name}\x01");
+        let index = directory.index_of(name);
+        let Some(range) = directory.ranges.get(index) else { return below(name) };
+        let start = format!("{above}\0{}", if index == 0 { "" } else { &range.start });
+        let end = match directory.ranges.get(index + 1) {
+            Some(next) => format!("{above}\0{}", next.start),
+            None => format!("{above}\x01"),
+        };
+        let split = || directory.children.keys().map(|it| &**it);
+        let earlier = split().filter(|&it| it < name).max().map(|it| below(it).end);
+        let later = split().filter(|&it| it >= name).min().map(|it| below(it).start);
+        earlier.into_iter().fold(start, Ord::max)..later.into_iter().fold(end, Ord::min)
+    }
+
     /// Takes in the home partition's answer to a question about `path`.
     pub fn patch<'a>(
         &mut self,

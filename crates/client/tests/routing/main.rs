@@ -1,5 +1,6 @@
 //! Operations against scripted partitions, step by step.
 
+mod anchors;
 mod imports;
 mod outcomes;
 mod pages;

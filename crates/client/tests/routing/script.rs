@@ -95,6 +95,10 @@ impl Script {
         Script { operation, cache: cache.clone(), now: Time(0) }
     }
 
+    pub fn anchored_at(self, anchor: u16) -> Script {
+        Script { operation: self.operation.anchored_at(Some(PartitionId(anchor))), ..self }
+    }
+
     pub fn rerouting(self) -> Script {
         Script { operation: self.operation.rerouting(true), ..self }
     }

@@ -2,8 +2,8 @@
 //!
 //! **At most once.** A partition stores a redirect as the result of the write's sequence number, so
 //! that number can never run, and the next attempt takes a new one. A write that its caller numbered
-//! is *anchored* instead: every attempt has the same number and goes to the home partition first,
-//! which stores only the true result.
+//! is *anchored* instead: every attempt has the same number and goes to the same
+//! [anchor](super::anchors) first, which stores only the true result.
 //!
 //! **Progress.** Once an operation has asked for routes, it goes by the answers that it got itself.
 //! So other operations cannot hold it back by evicting or overwriting the shared cache.
@@ -18,11 +18,12 @@ use std::collections::VecDeque;
 use gridlog_metadata::api::{
     self, MAX_CARRIED_BYTES, MAX_SPLIT_DIRECTORIES, Op, Outcome, Reply, decode_reply, partition_of,
 };
-use gridlog_protocol::{MAX_PARTICIPANTS, Route, Seq, Time, codec};
+use gridlog_protocol::{MAX_PARTICIPANTS, PartitionId, Route, Seq, Time, codec};
 
 use self::dead_shards::Rerouting;
 use self::tasks::Task;
 use super::RouteCache;
+use super::anchors::may_choose_anchor;
 use super::cache::Permit;
 use super::counts::{Counted, Event};
 use super::destination::{self, Needs, split_directory};
@@ -132,6 +133,14 @@ impl Operation {
         }
         let needs = Needs { is_anchored, ..Needs::default() };
         Operation { number, limits, needs, ..Operation::encoded(command, deadline) }
+    }
+
+    /// Anchors a numbered write at this partition, and not at its volume's home. Every repeat of the
+    /// write must be given the same, or it may run again.
+    pub fn anchored_at(mut self, anchor: Option<PartitionId>) -> Operation {
+        self.needs.anchor =
+            anchor.filter(|_| self.needs.is_anchored && may_choose_anchor(op_of(&self.command)));
+        self
     }
 
     /// `command` must be an encoded operation.

@@ -169,8 +169,8 @@ impl Operation {
 
     /// Keeps the former holders too while there is room, since ranges often move back to them.
     pub(super) fn add_holders(&mut self, holders: &[PartitionId]) {
-        /// Room for the owners and home partitions that a route has beside its holders.
-        const OTHER_PARTICIPANTS: usize = 4;
+        /// Room for the anchor, owners and home partitions that a route has beside its holders.
+        const OTHER_PARTICIPANTS: usize = 5;
         let list = match &mut self.progress {
             Progress::Page(page) => &mut page.owners,
             _ => &mut self.needs.holders,

@@ -10,7 +10,7 @@ use gridlog_client::{Failure, Identity};
 use gridlog_metadata::api::{Kind, MAX_CARRIED_BYTES, MAX_SPLIT_DIRECTORIES, Op};
 use gridlog_metadata::{Namespace, check_invariants};
 use gridlog_protocol::wire::frontend::{NO_FLOOR, Response};
-use gridlog_protocol::{ClientId, ConnId, Seq, Tag, codec};
+use gridlog_protocol::{ClientId, ConnId, PartitionId, Seq, Tag, codec};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -51,7 +51,7 @@ pub struct World {
     shuffler: Shuffler,
     /// The session that all clients share for anchored writes, and those writes by their numbers.
     shared_session: ClientId,
-    anchored: Vec<OperationId>,
+    anchored: Vec<(OperationId, Option<PartitionId>)>,
     /// The operations that were given little time, and may fail for that reason.
     hurried: BTreeSet<OperationId>,
 }
@@ -184,13 +184,24 @@ impl World {
             let age =
                 if self.rng.random() { 1 } else { self.rng.random_range(1..=self.anchored.len()) };
             let index = self.anchored.len() - age;
-            return self.start(client, self.anchored[index], Some(index), timeout);
+            return self.start(client, self.anchored[index].0, Some(index), timeout);
         }
         let op = self.workload.next(self.oracle.model());
         let is_anchored = !op.get().is_read() && self.rng.random_ratio(1, 4);
+        let anchor = self.next_anchor(client, op.get());
         let id = self.oracle.begin(op);
-        self.anchored.extend(is_anchored.then_some(id));
+        self.anchored.extend(is_anchored.then_some((id, anchor)));
         self.start(client, id, is_anchored.then(|| self.anchored.len() - 1), timeout);
+    }
+
+    /// In turn: the owner by the client's routes, the home, the owner of another path, and a stranger.
+    fn next_anchor(&self, client: usize, op: Op<'_>) -> Option<PartitionId> {
+        match self.anchored.len() % 4 {
+            0 => self.clients[client].cache.better_anchor(op, None)?.anchor,
+            1 => None,
+            2 => self.anchored[self.anchored.len() - 2].1,
+            _ => Some(PartitionId(self.anchored.len() as u16)),
+        }
     }
 
     fn start(
@@ -207,8 +218,9 @@ impl World {
         self.oracle.add_caller(id);
         self.hurried.extend((timeout < LONG_TIMEOUT).then_some(id));
         let (op, deadline) = (self.oracle.op(id).get(), self.log.now() + timeout);
-        self.clients[client]
-            .start(id, Operation::new(op, number, self.conditions.limits, deadline));
+        let anchor = anchored.and_then(|index| self.anchored[index].1);
+        let operation = Operation::new(op, number, self.conditions.limits, deadline);
+        self.clients[client].start(id, operation.anchored_at(anchor));
     }
 
     /// One slot, with the shuffler at work and perhaps an upset.
