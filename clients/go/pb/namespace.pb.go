@@ -150,7 +150,7 @@ func (x Change_Op) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Op.Descriptor instead.
 func (Change_Op) EnumDescriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{39, 0}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{40, 0}
 }
 
 // Names one write for good: it runs at most once, and a repeat gets the first answer. Never give
@@ -164,7 +164,14 @@ type Identity struct {
 	// The lowest seq for which the caller still wants an answer, so at most `seq`. Lower ones are
 	// forgotten, and never run from now on. It is no part of the write's name, and should be brought
 	// up to date for each attempt. Without it, the cluster keeps the newest `remembered` answers.
-	Floor         uint64 `protobuf:"varint,3,opt,name=floor,proto3" json:"floor,omitempty"`
+	Floor uint64 `protobuf:"varint,3,opt,name=floor,proto3" json:"floor,omitempty"`
+	// Where the answer is stored. It is PART OF THE WRITE'S NAME: a repeat with another anchor may run
+	// again. Any anchor is correct, and none is the same as 0, but in a split volume the right one saves
+	// a transaction. Give 0 at first, and the gateway sends an AnchorRange whenever it knows better.
+	Anchor *uint32 `protobuf:"varint,4,opt,name=anchor,proto3,oneof" json:"anchor,omitempty"`
+	// Raises the session's `remembered`, up to 8,192, for a caller that has more writes in flight. Give
+	// the same with every write of the session, and a floor.
+	Remembered    uint64 `protobuf:"varint,5,opt,name=remembered,proto3" json:"remembered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -220,6 +227,83 @@ func (x *Identity) GetFloor() uint64 {
 	return 0
 }
 
+func (x *Identity) GetAnchor() uint32 {
+	if x != nil && x.Anchor != nil {
+		return *x.Anchor
+	}
+	return 0
+}
+
+func (x *Identity) GetRemembered() uint64 {
+	if x != nil {
+		return x.Remembered
+	}
+	return 0
+}
+
+// The best anchor for new writes whose `path`, with a NUL in place of each `/`, is from `start` up to
+// but not including `end`. It replaces earlier advice for those paths. It comes with any later response
+// on the connection: in the header `gridlog-anchor-bin`, or on the stream of calls.proto.
+type AnchorRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         string                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           string                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	Anchor        uint32                 `protobuf:"varint,3,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnchorRange) Reset() {
+	*x = AnchorRange{}
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnchorRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnchorRange) ProtoMessage() {}
+
+func (x *AnchorRange) ProtoReflect() protoreflect.Message {
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnchorRange.ProtoReflect.Descriptor instead.
+func (*AnchorRange) Descriptor() ([]byte, []int) {
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *AnchorRange) GetStart() string {
+	if x != nil {
+		return x.Start
+	}
+	return ""
+}
+
+func (x *AnchorRange) GetEnd() string {
+	if x != nil {
+		return x.End
+	}
+	return ""
+}
+
+func (x *AnchorRange) GetAnchor() uint32 {
+	if x != nil {
+		return x.Anchor
+	}
+	return 0
+}
+
 type OpenSessionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -228,7 +312,7 @@ type OpenSessionRequest struct {
 
 func (x *OpenSessionRequest) Reset() {
 	*x = OpenSessionRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[1]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -240,7 +324,7 @@ func (x *OpenSessionRequest) String() string {
 func (*OpenSessionRequest) ProtoMessage() {}
 
 func (x *OpenSessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[1]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -253,7 +337,7 @@ func (x *OpenSessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSessionRequest.ProtoReflect.Descriptor instead.
 func (*OpenSessionRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{1}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{2}
 }
 
 type OpenSessionResponse struct {
@@ -269,7 +353,7 @@ type OpenSessionResponse struct {
 
 func (x *OpenSessionResponse) Reset() {
 	*x = OpenSessionResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[2]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +365,7 @@ func (x *OpenSessionResponse) String() string {
 func (*OpenSessionResponse) ProtoMessage() {}
 
 func (x *OpenSessionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[2]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +378,7 @@ func (x *OpenSessionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSessionResponse.ProtoReflect.Descriptor instead.
 func (*OpenSessionResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{2}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *OpenSessionResponse) GetClient() uint64 {
@@ -327,7 +411,7 @@ type CloseSessionRequest struct {
 
 func (x *CloseSessionRequest) Reset() {
 	*x = CloseSessionRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[3]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +423,7 @@ func (x *CloseSessionRequest) String() string {
 func (*CloseSessionRequest) ProtoMessage() {}
 
 func (x *CloseSessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[3]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +436,7 @@ func (x *CloseSessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSessionRequest.ProtoReflect.Descriptor instead.
 func (*CloseSessionRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{3}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CloseSessionRequest) GetClient() uint64 {
@@ -370,7 +454,7 @@ type CloseSessionResponse struct {
 
 func (x *CloseSessionResponse) Reset() {
 	*x = CloseSessionResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[4]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -382,7 +466,7 @@ func (x *CloseSessionResponse) String() string {
 func (*CloseSessionResponse) ProtoMessage() {}
 
 func (x *CloseSessionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[4]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -395,7 +479,7 @@ func (x *CloseSessionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSessionResponse.ProtoReflect.Descriptor instead.
 func (*CloseSessionResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{4}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{5}
 }
 
 type Attributes struct {
@@ -424,7 +508,7 @@ type Attributes struct {
 
 func (x *Attributes) Reset() {
 	*x = Attributes{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[5]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +520,7 @@ func (x *Attributes) String() string {
 func (*Attributes) ProtoMessage() {}
 
 func (x *Attributes) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[5]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +533,7 @@ func (x *Attributes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attributes.ProtoReflect.Descriptor instead.
 func (*Attributes) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{5}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Attributes) GetKind() Kind {
@@ -553,7 +637,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[6]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +649,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[6]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +662,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{6}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Lease) GetToken() uint64 {
@@ -614,7 +698,7 @@ type MkdirRequest struct {
 
 func (x *MkdirRequest) Reset() {
 	*x = MkdirRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[7]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +710,7 @@ func (x *MkdirRequest) String() string {
 func (*MkdirRequest) ProtoMessage() {}
 
 func (x *MkdirRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[7]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +723,7 @@ func (x *MkdirRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MkdirRequest.ProtoReflect.Descriptor instead.
 func (*MkdirRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{7}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MkdirRequest) GetIdentity() *Identity {
@@ -708,7 +792,7 @@ type MkdirResponse struct {
 
 func (x *MkdirResponse) Reset() {
 	*x = MkdirResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[8]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +804,7 @@ func (x *MkdirResponse) String() string {
 func (*MkdirResponse) ProtoMessage() {}
 
 func (x *MkdirResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[8]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +817,7 @@ func (x *MkdirResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MkdirResponse.ProtoReflect.Descriptor instead.
 func (*MkdirResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{8}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MkdirResponse) GetId() uint64 {
@@ -770,7 +854,7 @@ type CreateRequest struct {
 
 func (x *CreateRequest) Reset() {
 	*x = CreateRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[9]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +866,7 @@ func (x *CreateRequest) String() string {
 func (*CreateRequest) ProtoMessage() {}
 
 func (x *CreateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[9]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +879,7 @@ func (x *CreateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateRequest.ProtoReflect.Descriptor instead.
 func (*CreateRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{9}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CreateRequest) GetIdentity() *Identity {
@@ -871,7 +955,7 @@ type CreateResponse struct {
 
 func (x *CreateResponse) Reset() {
 	*x = CreateResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[10]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +967,7 @@ func (x *CreateResponse) String() string {
 func (*CreateResponse) ProtoMessage() {}
 
 func (x *CreateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[10]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +980,7 @@ func (x *CreateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateResponse.ProtoReflect.Descriptor instead.
 func (*CreateResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{10}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CreateResponse) GetId() uint64 {
@@ -931,7 +1015,7 @@ type SymlinkRequest struct {
 
 func (x *SymlinkRequest) Reset() {
 	*x = SymlinkRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[11]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1027,7 @@ func (x *SymlinkRequest) String() string {
 func (*SymlinkRequest) ProtoMessage() {}
 
 func (x *SymlinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[11]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1040,7 @@ func (x *SymlinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SymlinkRequest.ProtoReflect.Descriptor instead.
 func (*SymlinkRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{11}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SymlinkRequest) GetIdentity() *Identity {
@@ -1025,7 +1109,7 @@ type SymlinkResponse struct {
 
 func (x *SymlinkResponse) Reset() {
 	*x = SymlinkResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[12]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1121,7 @@ func (x *SymlinkResponse) String() string {
 func (*SymlinkResponse) ProtoMessage() {}
 
 func (x *SymlinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[12]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1134,7 @@ func (x *SymlinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SymlinkResponse.ProtoReflect.Descriptor instead.
 func (*SymlinkResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{12}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SymlinkResponse) GetId() uint64 {
@@ -1092,7 +1176,7 @@ type SetAttrRequest struct {
 
 func (x *SetAttrRequest) Reset() {
 	*x = SetAttrRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[13]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1188,7 @@ func (x *SetAttrRequest) String() string {
 func (*SetAttrRequest) ProtoMessage() {}
 
 func (x *SetAttrRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[13]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1201,7 @@ func (x *SetAttrRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttrRequest.ProtoReflect.Descriptor instead.
 func (*SetAttrRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{13}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetAttrRequest) GetIdentity() *Identity {
@@ -1220,7 +1304,7 @@ type SetAttrResponse struct {
 
 func (x *SetAttrResponse) Reset() {
 	*x = SetAttrResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[14]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1316,7 @@ func (x *SetAttrResponse) String() string {
 func (*SetAttrResponse) ProtoMessage() {}
 
 func (x *SetAttrResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[14]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1329,7 @@ func (x *SetAttrResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttrResponse.ProtoReflect.Descriptor instead.
 func (*SetAttrResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{14}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetAttrResponse) GetVersion() uint64 {
@@ -1268,7 +1352,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[15]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1364,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[15]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1377,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{15}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DeleteRequest) GetIdentity() *Identity {
@@ -1339,7 +1423,7 @@ type DeleteResponse struct {
 
 func (x *DeleteResponse) Reset() {
 	*x = DeleteResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[16]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1435,7 @@ func (x *DeleteResponse) String() string {
 func (*DeleteResponse) ProtoMessage() {}
 
 func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[16]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1448,7 @@ func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResponse.ProtoReflect.Descriptor instead.
 func (*DeleteResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{16}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{17}
 }
 
 type RenameRequest struct {
@@ -1388,7 +1472,7 @@ type RenameRequest struct {
 
 func (x *RenameRequest) Reset() {
 	*x = RenameRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[17]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1484,7 @@ func (x *RenameRequest) String() string {
 func (*RenameRequest) ProtoMessage() {}
 
 func (x *RenameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[17]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1497,7 @@ func (x *RenameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenameRequest.ProtoReflect.Descriptor instead.
 func (*RenameRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{17}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RenameRequest) GetIdentity() *Identity {
@@ -1496,7 +1580,7 @@ type RenameResponse struct {
 
 func (x *RenameResponse) Reset() {
 	*x = RenameResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[18]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1592,7 @@ func (x *RenameResponse) String() string {
 func (*RenameResponse) ProtoMessage() {}
 
 func (x *RenameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[18]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1605,7 @@ func (x *RenameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenameResponse.ProtoReflect.Descriptor instead.
 func (*RenameResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{18}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RenameResponse) GetVersion() uint64 {
@@ -1544,7 +1628,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[19]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1640,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[19]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +1653,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{19}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ImportRequest) GetIdentity() *Identity {
@@ -1613,7 +1697,7 @@ type NewEntry struct {
 
 func (x *NewEntry) Reset() {
 	*x = NewEntry{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[20]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1709,7 @@ func (x *NewEntry) String() string {
 func (*NewEntry) ProtoMessage() {}
 
 func (x *NewEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[20]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1722,7 @@ func (x *NewEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewEntry.ProtoReflect.Descriptor instead.
 func (*NewEntry) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{20}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NewEntry) GetDirectory() string {
@@ -1723,7 +1807,7 @@ type ImportResponse struct {
 
 func (x *ImportResponse) Reset() {
 	*x = ImportResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[21]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1735,7 +1819,7 @@ func (x *ImportResponse) String() string {
 func (*ImportResponse) ProtoMessage() {}
 
 func (x *ImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[21]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,7 +1832,7 @@ func (x *ImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResponse.ProtoReflect.Descriptor instead.
 func (*ImportResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{21}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ImportResponse) GetCreated() uint32 {
@@ -1783,7 +1867,7 @@ type StatRequest struct {
 
 func (x *StatRequest) Reset() {
 	*x = StatRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[22]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +1879,7 @@ func (x *StatRequest) String() string {
 func (*StatRequest) ProtoMessage() {}
 
 func (x *StatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[22]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +1892,7 @@ func (x *StatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatRequest.ProtoReflect.Descriptor instead.
 func (*StatRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{22}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StatRequest) GetPath() string {
@@ -1834,7 +1918,7 @@ type StatResponse struct {
 
 func (x *StatResponse) Reset() {
 	*x = StatResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[23]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +1930,7 @@ func (x *StatResponse) String() string {
 func (*StatResponse) ProtoMessage() {}
 
 func (x *StatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[23]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +1943,7 @@ func (x *StatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatResponse.ProtoReflect.Descriptor instead.
 func (*StatResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{23}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StatResponse) GetAttributes() *Attributes {
@@ -1884,7 +1968,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[24]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +1980,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[24]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +1993,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{24}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListRequest) GetPath() string {
@@ -1950,7 +2034,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[25]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1962,7 +2046,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[25]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1975,7 +2059,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{25}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListResponse) GetEntries() []*Entry {
@@ -2002,7 +2086,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[26]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2098,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[26]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2111,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{26}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Entry) GetName() string {
@@ -2056,7 +2140,7 @@ type LeaseAcquireRequest struct {
 
 func (x *LeaseAcquireRequest) Reset() {
 	*x = LeaseAcquireRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[27]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2152,7 @@ func (x *LeaseAcquireRequest) String() string {
 func (*LeaseAcquireRequest) ProtoMessage() {}
 
 func (x *LeaseAcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[27]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2165,7 @@ func (x *LeaseAcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseAcquireRequest.ProtoReflect.Descriptor instead.
 func (*LeaseAcquireRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{27}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LeaseAcquireRequest) GetIdentity() *Identity {
@@ -2122,7 +2206,7 @@ type LeaseAcquireResponse struct {
 
 func (x *LeaseAcquireResponse) Reset() {
 	*x = LeaseAcquireResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[28]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2218,7 @@ func (x *LeaseAcquireResponse) String() string {
 func (*LeaseAcquireResponse) ProtoMessage() {}
 
 func (x *LeaseAcquireResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[28]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2231,7 @@ func (x *LeaseAcquireResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseAcquireResponse.ProtoReflect.Descriptor instead.
 func (*LeaseAcquireResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{28}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LeaseAcquireResponse) GetToken() uint64 {
@@ -2171,7 +2255,7 @@ type LeaseRenewRequest struct {
 
 func (x *LeaseRenewRequest) Reset() {
 	*x = LeaseRenewRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[29]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2267,7 @@ func (x *LeaseRenewRequest) String() string {
 func (*LeaseRenewRequest) ProtoMessage() {}
 
 func (x *LeaseRenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[29]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2280,7 @@ func (x *LeaseRenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRenewRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRenewRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{29}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LeaseRenewRequest) GetIdentity() *Identity {
@@ -2242,7 +2326,7 @@ type LeaseRenewResponse struct {
 
 func (x *LeaseRenewResponse) Reset() {
 	*x = LeaseRenewResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[30]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2338,7 @@ func (x *LeaseRenewResponse) String() string {
 func (*LeaseRenewResponse) ProtoMessage() {}
 
 func (x *LeaseRenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[30]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2351,7 @@ func (x *LeaseRenewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRenewResponse.ProtoReflect.Descriptor instead.
 func (*LeaseRenewResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{30}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{31}
 }
 
 type LeaseReleaseRequest struct {
@@ -2282,7 +2366,7 @@ type LeaseReleaseRequest struct {
 
 func (x *LeaseReleaseRequest) Reset() {
 	*x = LeaseReleaseRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[31]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2378,7 @@ func (x *LeaseReleaseRequest) String() string {
 func (*LeaseReleaseRequest) ProtoMessage() {}
 
 func (x *LeaseReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[31]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +2391,7 @@ func (x *LeaseReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReleaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{31}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LeaseReleaseRequest) GetIdentity() *Identity {
@@ -2346,7 +2430,7 @@ type LeaseReleaseResponse struct {
 
 func (x *LeaseReleaseResponse) Reset() {
 	*x = LeaseReleaseResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[32]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2442,7 @@ func (x *LeaseReleaseResponse) String() string {
 func (*LeaseReleaseResponse) ProtoMessage() {}
 
 func (x *LeaseReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[32]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +2455,7 @@ func (x *LeaseReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReleaseResponse.ProtoReflect.Descriptor instead.
 func (*LeaseReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{32}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{33}
 }
 
 type QuotaSetRequest struct {
@@ -2387,7 +2471,7 @@ type QuotaSetRequest struct {
 
 func (x *QuotaSetRequest) Reset() {
 	*x = QuotaSetRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[33]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2399,7 +2483,7 @@ func (x *QuotaSetRequest) String() string {
 func (*QuotaSetRequest) ProtoMessage() {}
 
 func (x *QuotaSetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[33]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2412,7 +2496,7 @@ func (x *QuotaSetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaSetRequest.ProtoReflect.Descriptor instead.
 func (*QuotaSetRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{33}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *QuotaSetRequest) GetIdentity() *Identity {
@@ -2458,7 +2542,7 @@ type QuotaSetResponse struct {
 
 func (x *QuotaSetResponse) Reset() {
 	*x = QuotaSetResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[34]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2554,7 @@ func (x *QuotaSetResponse) String() string {
 func (*QuotaSetResponse) ProtoMessage() {}
 
 func (x *QuotaSetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[34]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2567,7 @@ func (x *QuotaSetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaSetResponse.ProtoReflect.Descriptor instead.
 func (*QuotaSetResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{34}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{35}
 }
 
 type QuotaGetRequest struct {
@@ -2495,7 +2579,7 @@ type QuotaGetRequest struct {
 
 func (x *QuotaGetRequest) Reset() {
 	*x = QuotaGetRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[35]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2507,7 +2591,7 @@ func (x *QuotaGetRequest) String() string {
 func (*QuotaGetRequest) ProtoMessage() {}
 
 func (x *QuotaGetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[35]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2520,7 +2604,7 @@ func (x *QuotaGetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaGetRequest.ProtoReflect.Descriptor instead.
 func (*QuotaGetRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{35}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *QuotaGetRequest) GetPath() string {
@@ -2542,7 +2626,7 @@ type QuotaGetResponse struct {
 
 func (x *QuotaGetResponse) Reset() {
 	*x = QuotaGetResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[36]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2638,7 @@ func (x *QuotaGetResponse) String() string {
 func (*QuotaGetResponse) ProtoMessage() {}
 
 func (x *QuotaGetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[36]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2651,7 @@ func (x *QuotaGetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaGetResponse.ProtoReflect.Descriptor instead.
 func (*QuotaGetResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{36}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *QuotaGetResponse) GetNames() uint64 {
@@ -2610,7 +2694,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[37]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2706,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[37]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2719,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{37}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *WatchRequest) GetPath() string {
@@ -2667,7 +2751,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[38]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2679,7 +2763,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[38]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2692,7 +2776,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{38}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *WatchResponse) GetChanges() []*Change {
@@ -2742,7 +2826,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[39]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2754,7 +2838,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[39]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2767,7 +2851,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{39}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Change) GetPosition() uint64 {
@@ -2882,7 +2966,7 @@ type Written struct {
 
 func (x *Written) Reset() {
 	*x = Written{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[40]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2894,7 +2978,7 @@ func (x *Written) String() string {
 func (*Written) ProtoMessage() {}
 
 func (x *Written) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[40]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2907,7 +2991,7 @@ func (x *Written) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Written.ProtoReflect.Descriptor instead.
 func (*Written) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{40}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Written) GetGroup() uint32 {
@@ -2950,11 +3034,20 @@ var File_gridlog_v1_namespace_proto protoreflect.FileDescriptor
 const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\n" +
 	"\x1agridlog/v1/namespace.proto\x12\n" +
-	"gridlog.v1\"J\n" +
+	"gridlog.v1\"\x92\x01\n" +
 	"\bIdentity\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x04R\x06client\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x14\n" +
-	"\x05floor\x18\x03 \x01(\x04R\x05floor\"\x14\n" +
+	"\x05floor\x18\x03 \x01(\x04R\x05floor\x12\x1b\n" +
+	"\x06anchor\x18\x04 \x01(\rH\x00R\x06anchor\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"remembered\x18\x05 \x01(\x04R\n" +
+	"rememberedB\t\n" +
+	"\a_anchor\"M\n" +
+	"\vAnchorRange\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\tR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\tR\x03end\x12\x16\n" +
+	"\x06anchor\x18\x03 \x01(\rR\x06anchor\"\x14\n" +
 	"\x12OpenSessionRequest\"f\n" +
 	"\x13OpenSessionResponse\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x04R\x06client\x12\x17\n" +
@@ -3298,122 +3391,123 @@ func file_gridlog_v1_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_gridlog_v1_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_gridlog_v1_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_gridlog_v1_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_gridlog_v1_namespace_proto_goTypes = []any{
 	(Kind)(0),                    // 0: gridlog.v1.Kind
 	(Change_Op)(0),               // 1: gridlog.v1.Change.Op
 	(*Identity)(nil),             // 2: gridlog.v1.Identity
-	(*OpenSessionRequest)(nil),   // 3: gridlog.v1.OpenSessionRequest
-	(*OpenSessionResponse)(nil),  // 4: gridlog.v1.OpenSessionResponse
-	(*CloseSessionRequest)(nil),  // 5: gridlog.v1.CloseSessionRequest
-	(*CloseSessionResponse)(nil), // 6: gridlog.v1.CloseSessionResponse
-	(*Attributes)(nil),           // 7: gridlog.v1.Attributes
-	(*Lease)(nil),                // 8: gridlog.v1.Lease
-	(*MkdirRequest)(nil),         // 9: gridlog.v1.MkdirRequest
-	(*MkdirResponse)(nil),        // 10: gridlog.v1.MkdirResponse
-	(*CreateRequest)(nil),        // 11: gridlog.v1.CreateRequest
-	(*CreateResponse)(nil),       // 12: gridlog.v1.CreateResponse
-	(*SymlinkRequest)(nil),       // 13: gridlog.v1.SymlinkRequest
-	(*SymlinkResponse)(nil),      // 14: gridlog.v1.SymlinkResponse
-	(*SetAttrRequest)(nil),       // 15: gridlog.v1.SetAttrRequest
-	(*SetAttrResponse)(nil),      // 16: gridlog.v1.SetAttrResponse
-	(*DeleteRequest)(nil),        // 17: gridlog.v1.DeleteRequest
-	(*DeleteResponse)(nil),       // 18: gridlog.v1.DeleteResponse
-	(*RenameRequest)(nil),        // 19: gridlog.v1.RenameRequest
-	(*RenameResponse)(nil),       // 20: gridlog.v1.RenameResponse
-	(*ImportRequest)(nil),        // 21: gridlog.v1.ImportRequest
-	(*NewEntry)(nil),             // 22: gridlog.v1.NewEntry
-	(*ImportResponse)(nil),       // 23: gridlog.v1.ImportResponse
-	(*StatRequest)(nil),          // 24: gridlog.v1.StatRequest
-	(*StatResponse)(nil),         // 25: gridlog.v1.StatResponse
-	(*ListRequest)(nil),          // 26: gridlog.v1.ListRequest
-	(*ListResponse)(nil),         // 27: gridlog.v1.ListResponse
-	(*Entry)(nil),                // 28: gridlog.v1.Entry
-	(*LeaseAcquireRequest)(nil),  // 29: gridlog.v1.LeaseAcquireRequest
-	(*LeaseAcquireResponse)(nil), // 30: gridlog.v1.LeaseAcquireResponse
-	(*LeaseRenewRequest)(nil),    // 31: gridlog.v1.LeaseRenewRequest
-	(*LeaseRenewResponse)(nil),   // 32: gridlog.v1.LeaseRenewResponse
-	(*LeaseReleaseRequest)(nil),  // 33: gridlog.v1.LeaseReleaseRequest
-	(*LeaseReleaseResponse)(nil), // 34: gridlog.v1.LeaseReleaseResponse
-	(*QuotaSetRequest)(nil),      // 35: gridlog.v1.QuotaSetRequest
-	(*QuotaSetResponse)(nil),     // 36: gridlog.v1.QuotaSetResponse
-	(*QuotaGetRequest)(nil),      // 37: gridlog.v1.QuotaGetRequest
-	(*QuotaGetResponse)(nil),     // 38: gridlog.v1.QuotaGetResponse
-	(*WatchRequest)(nil),         // 39: gridlog.v1.WatchRequest
-	(*WatchResponse)(nil),        // 40: gridlog.v1.WatchResponse
-	(*Change)(nil),               // 41: gridlog.v1.Change
-	(*Written)(nil),              // 42: gridlog.v1.Written
-	nil,                          // 43: gridlog.v1.Attributes.XattrsEntry
-	nil,                          // 44: gridlog.v1.MkdirRequest.XattrsEntry
-	nil,                          // 45: gridlog.v1.CreateRequest.XattrsEntry
-	nil,                          // 46: gridlog.v1.SymlinkRequest.XattrsEntry
-	nil,                          // 47: gridlog.v1.SetAttrRequest.XattrsEntry
-	nil,                          // 48: gridlog.v1.NewEntry.XattrsEntry
-	nil,                          // 49: gridlog.v1.Written.XattrsEntry
+	(*AnchorRange)(nil),          // 3: gridlog.v1.AnchorRange
+	(*OpenSessionRequest)(nil),   // 4: gridlog.v1.OpenSessionRequest
+	(*OpenSessionResponse)(nil),  // 5: gridlog.v1.OpenSessionResponse
+	(*CloseSessionRequest)(nil),  // 6: gridlog.v1.CloseSessionRequest
+	(*CloseSessionResponse)(nil), // 7: gridlog.v1.CloseSessionResponse
+	(*Attributes)(nil),           // 8: gridlog.v1.Attributes
+	(*Lease)(nil),                // 9: gridlog.v1.Lease
+	(*MkdirRequest)(nil),         // 10: gridlog.v1.MkdirRequest
+	(*MkdirResponse)(nil),        // 11: gridlog.v1.MkdirResponse
+	(*CreateRequest)(nil),        // 12: gridlog.v1.CreateRequest
+	(*CreateResponse)(nil),       // 13: gridlog.v1.CreateResponse
+	(*SymlinkRequest)(nil),       // 14: gridlog.v1.SymlinkRequest
+	(*SymlinkResponse)(nil),      // 15: gridlog.v1.SymlinkResponse
+	(*SetAttrRequest)(nil),       // 16: gridlog.v1.SetAttrRequest
+	(*SetAttrResponse)(nil),      // 17: gridlog.v1.SetAttrResponse
+	(*DeleteRequest)(nil),        // 18: gridlog.v1.DeleteRequest
+	(*DeleteResponse)(nil),       // 19: gridlog.v1.DeleteResponse
+	(*RenameRequest)(nil),        // 20: gridlog.v1.RenameRequest
+	(*RenameResponse)(nil),       // 21: gridlog.v1.RenameResponse
+	(*ImportRequest)(nil),        // 22: gridlog.v1.ImportRequest
+	(*NewEntry)(nil),             // 23: gridlog.v1.NewEntry
+	(*ImportResponse)(nil),       // 24: gridlog.v1.ImportResponse
+	(*StatRequest)(nil),          // 25: gridlog.v1.StatRequest
+	(*StatResponse)(nil),         // 26: gridlog.v1.StatResponse
+	(*ListRequest)(nil),          // 27: gridlog.v1.ListRequest
+	(*ListResponse)(nil),         // 28: gridlog.v1.ListResponse
+	(*Entry)(nil),                // 29: gridlog.v1.Entry
+	(*LeaseAcquireRequest)(nil),  // 30: gridlog.v1.LeaseAcquireRequest
+	(*LeaseAcquireResponse)(nil), // 31: gridlog.v1.LeaseAcquireResponse
+	(*LeaseRenewRequest)(nil),    // 32: gridlog.v1.LeaseRenewRequest
+	(*LeaseRenewResponse)(nil),   // 33: gridlog.v1.LeaseRenewResponse
+	(*LeaseReleaseRequest)(nil),  // 34: gridlog.v1.LeaseReleaseRequest
+	(*LeaseReleaseResponse)(nil), // 35: gridlog.v1.LeaseReleaseResponse
+	(*QuotaSetRequest)(nil),      // 36: gridlog.v1.QuotaSetRequest
+	(*QuotaSetResponse)(nil),     // 37: gridlog.v1.QuotaSetResponse
+	(*QuotaGetRequest)(nil),      // 38: gridlog.v1.QuotaGetRequest
+	(*QuotaGetResponse)(nil),     // 39: gridlog.v1.QuotaGetResponse
+	(*WatchRequest)(nil),         // 40: gridlog.v1.WatchRequest
+	(*WatchResponse)(nil),        // 41: gridlog.v1.WatchResponse
+	(*Change)(nil),               // 42: gridlog.v1.Change
+	(*Written)(nil),              // 43: gridlog.v1.Written
+	nil,                          // 44: gridlog.v1.Attributes.XattrsEntry
+	nil,                          // 45: gridlog.v1.MkdirRequest.XattrsEntry
+	nil,                          // 46: gridlog.v1.CreateRequest.XattrsEntry
+	nil,                          // 47: gridlog.v1.SymlinkRequest.XattrsEntry
+	nil,                          // 48: gridlog.v1.SetAttrRequest.XattrsEntry
+	nil,                          // 49: gridlog.v1.NewEntry.XattrsEntry
+	nil,                          // 50: gridlog.v1.Written.XattrsEntry
 }
 var file_gridlog_v1_namespace_proto_depIdxs = []int32{
 	0,  // 0: gridlog.v1.Attributes.kind:type_name -> gridlog.v1.Kind
-	8,  // 1: gridlog.v1.Attributes.lease:type_name -> gridlog.v1.Lease
-	43, // 2: gridlog.v1.Attributes.xattrs:type_name -> gridlog.v1.Attributes.XattrsEntry
+	9,  // 1: gridlog.v1.Attributes.lease:type_name -> gridlog.v1.Lease
+	44, // 2: gridlog.v1.Attributes.xattrs:type_name -> gridlog.v1.Attributes.XattrsEntry
 	2,  // 3: gridlog.v1.MkdirRequest.identity:type_name -> gridlog.v1.Identity
-	44, // 4: gridlog.v1.MkdirRequest.xattrs:type_name -> gridlog.v1.MkdirRequest.XattrsEntry
+	45, // 4: gridlog.v1.MkdirRequest.xattrs:type_name -> gridlog.v1.MkdirRequest.XattrsEntry
 	2,  // 5: gridlog.v1.CreateRequest.identity:type_name -> gridlog.v1.Identity
-	45, // 6: gridlog.v1.CreateRequest.xattrs:type_name -> gridlog.v1.CreateRequest.XattrsEntry
+	46, // 6: gridlog.v1.CreateRequest.xattrs:type_name -> gridlog.v1.CreateRequest.XattrsEntry
 	2,  // 7: gridlog.v1.SymlinkRequest.identity:type_name -> gridlog.v1.Identity
-	46, // 8: gridlog.v1.SymlinkRequest.xattrs:type_name -> gridlog.v1.SymlinkRequest.XattrsEntry
+	47, // 8: gridlog.v1.SymlinkRequest.xattrs:type_name -> gridlog.v1.SymlinkRequest.XattrsEntry
 	2,  // 9: gridlog.v1.SetAttrRequest.identity:type_name -> gridlog.v1.Identity
-	47, // 10: gridlog.v1.SetAttrRequest.xattrs:type_name -> gridlog.v1.SetAttrRequest.XattrsEntry
+	48, // 10: gridlog.v1.SetAttrRequest.xattrs:type_name -> gridlog.v1.SetAttrRequest.XattrsEntry
 	2,  // 11: gridlog.v1.DeleteRequest.identity:type_name -> gridlog.v1.Identity
 	2,  // 12: gridlog.v1.RenameRequest.identity:type_name -> gridlog.v1.Identity
 	2,  // 13: gridlog.v1.ImportRequest.identity:type_name -> gridlog.v1.Identity
-	22, // 14: gridlog.v1.ImportRequest.entries:type_name -> gridlog.v1.NewEntry
+	23, // 14: gridlog.v1.ImportRequest.entries:type_name -> gridlog.v1.NewEntry
 	0,  // 15: gridlog.v1.NewEntry.kind:type_name -> gridlog.v1.Kind
-	48, // 16: gridlog.v1.NewEntry.xattrs:type_name -> gridlog.v1.NewEntry.XattrsEntry
-	7,  // 17: gridlog.v1.StatResponse.attributes:type_name -> gridlog.v1.Attributes
-	28, // 18: gridlog.v1.ListResponse.entries:type_name -> gridlog.v1.Entry
-	7,  // 19: gridlog.v1.Entry.attributes:type_name -> gridlog.v1.Attributes
+	49, // 16: gridlog.v1.NewEntry.xattrs:type_name -> gridlog.v1.NewEntry.XattrsEntry
+	8,  // 17: gridlog.v1.StatResponse.attributes:type_name -> gridlog.v1.Attributes
+	29, // 18: gridlog.v1.ListResponse.entries:type_name -> gridlog.v1.Entry
+	8,  // 19: gridlog.v1.Entry.attributes:type_name -> gridlog.v1.Attributes
 	2,  // 20: gridlog.v1.LeaseAcquireRequest.identity:type_name -> gridlog.v1.Identity
 	2,  // 21: gridlog.v1.LeaseRenewRequest.identity:type_name -> gridlog.v1.Identity
 	2,  // 22: gridlog.v1.LeaseReleaseRequest.identity:type_name -> gridlog.v1.Identity
 	2,  // 23: gridlog.v1.QuotaSetRequest.identity:type_name -> gridlog.v1.Identity
-	41, // 24: gridlog.v1.WatchResponse.changes:type_name -> gridlog.v1.Change
+	42, // 24: gridlog.v1.WatchResponse.changes:type_name -> gridlog.v1.Change
 	1,  // 25: gridlog.v1.Change.op:type_name -> gridlog.v1.Change.Op
-	42, // 26: gridlog.v1.Change.written:type_name -> gridlog.v1.Written
-	49, // 27: gridlog.v1.Written.xattrs:type_name -> gridlog.v1.Written.XattrsEntry
-	3,  // 28: gridlog.v1.Namespace.OpenSession:input_type -> gridlog.v1.OpenSessionRequest
-	5,  // 29: gridlog.v1.Namespace.CloseSession:input_type -> gridlog.v1.CloseSessionRequest
-	9,  // 30: gridlog.v1.Namespace.Mkdir:input_type -> gridlog.v1.MkdirRequest
-	11, // 31: gridlog.v1.Namespace.Create:input_type -> gridlog.v1.CreateRequest
-	13, // 32: gridlog.v1.Namespace.Symlink:input_type -> gridlog.v1.SymlinkRequest
-	15, // 33: gridlog.v1.Namespace.SetAttr:input_type -> gridlog.v1.SetAttrRequest
-	17, // 34: gridlog.v1.Namespace.Delete:input_type -> gridlog.v1.DeleteRequest
-	19, // 35: gridlog.v1.Namespace.Rename:input_type -> gridlog.v1.RenameRequest
-	21, // 36: gridlog.v1.Namespace.Import:input_type -> gridlog.v1.ImportRequest
-	24, // 37: gridlog.v1.Namespace.Stat:input_type -> gridlog.v1.StatRequest
-	26, // 38: gridlog.v1.Namespace.List:input_type -> gridlog.v1.ListRequest
-	29, // 39: gridlog.v1.Namespace.LeaseAcquire:input_type -> gridlog.v1.LeaseAcquireRequest
-	31, // 40: gridlog.v1.Namespace.LeaseRenew:input_type -> gridlog.v1.LeaseRenewRequest
-	33, // 41: gridlog.v1.Namespace.LeaseRelease:input_type -> gridlog.v1.LeaseReleaseRequest
-	35, // 42: gridlog.v1.Namespace.QuotaSet:input_type -> gridlog.v1.QuotaSetRequest
-	37, // 43: gridlog.v1.Namespace.QuotaGet:input_type -> gridlog.v1.QuotaGetRequest
-	39, // 44: gridlog.v1.Namespace.Watch:input_type -> gridlog.v1.WatchRequest
-	4,  // 45: gridlog.v1.Namespace.OpenSession:output_type -> gridlog.v1.OpenSessionResponse
-	6,  // 46: gridlog.v1.Namespace.CloseSession:output_type -> gridlog.v1.CloseSessionResponse
-	10, // 47: gridlog.v1.Namespace.Mkdir:output_type -> gridlog.v1.MkdirResponse
-	12, // 48: gridlog.v1.Namespace.Create:output_type -> gridlog.v1.CreateResponse
-	14, // 49: gridlog.v1.Namespace.Symlink:output_type -> gridlog.v1.SymlinkResponse
-	16, // 50: gridlog.v1.Namespace.SetAttr:output_type -> gridlog.v1.SetAttrResponse
-	18, // 51: gridlog.v1.Namespace.Delete:output_type -> gridlog.v1.DeleteResponse
-	20, // 52: gridlog.v1.Namespace.Rename:output_type -> gridlog.v1.RenameResponse
-	23, // 53: gridlog.v1.Namespace.Import:output_type -> gridlog.v1.ImportResponse
-	25, // 54: gridlog.v1.Namespace.Stat:output_type -> gridlog.v1.StatResponse
-	27, // 55: gridlog.v1.Namespace.List:output_type -> gridlog.v1.ListResponse
-	30, // 56: gridlog.v1.Namespace.LeaseAcquire:output_type -> gridlog.v1.LeaseAcquireResponse
-	32, // 57: gridlog.v1.Namespace.LeaseRenew:output_type -> gridlog.v1.LeaseRenewResponse
-	34, // 58: gridlog.v1.Namespace.LeaseRelease:output_type -> gridlog.v1.LeaseReleaseResponse
-	36, // 59: gridlog.v1.Namespace.QuotaSet:output_type -> gridlog.v1.QuotaSetResponse
-	38, // 60: gridlog.v1.Namespace.QuotaGet:output_type -> gridlog.v1.QuotaGetResponse
-	40, // 61: gridlog.v1.Namespace.Watch:output_type -> gridlog.v1.WatchResponse
+	43, // 26: gridlog.v1.Change.written:type_name -> gridlog.v1.Written
+	50, // 27: gridlog.v1.Written.xattrs:type_name -> gridlog.v1.Written.XattrsEntry
+	4,  // 28: gridlog.v1.Namespace.OpenSession:input_type -> gridlog.v1.OpenSessionRequest
+	6,  // 29: gridlog.v1.Namespace.CloseSession:input_type -> gridlog.v1.CloseSessionRequest
+	10, // 30: gridlog.v1.Namespace.Mkdir:input_type -> gridlog.v1.MkdirRequest
+	12, // 31: gridlog.v1.Namespace.Create:input_type -> gridlog.v1.CreateRequest
+	14, // 32: gridlog.v1.Namespace.Symlink:input_type -> gridlog.v1.SymlinkRequest
+	16, // 33: gridlog.v1.Namespace.SetAttr:input_type -> gridlog.v1.SetAttrRequest
+	18, // 34: gridlog.v1.Namespace.Delete:input_type -> gridlog.v1.DeleteRequest
+	20, // 35: gridlog.v1.Namespace.Rename:input_type -> gridlog.v1.RenameRequest
+	22, // 36: gridlog.v1.Namespace.Import:input_type -> gridlog.v1.ImportRequest
+	25, // 37: gridlog.v1.Namespace.Stat:input_type -> gridlog.v1.StatRequest
+	27, // 38: gridlog.v1.Namespace.List:input_type -> gridlog.v1.ListRequest
+	30, // 39: gridlog.v1.Namespace.LeaseAcquire:input_type -> gridlog.v1.LeaseAcquireRequest
+	32, // 40: gridlog.v1.Namespace.LeaseRenew:input_type -> gridlog.v1.LeaseRenewRequest
+	34, // 41: gridlog.v1.Namespace.LeaseRelease:input_type -> gridlog.v1.LeaseReleaseRequest
+	36, // 42: gridlog.v1.Namespace.QuotaSet:input_type -> gridlog.v1.QuotaSetRequest
+	38, // 43: gridlog.v1.Namespace.QuotaGet:input_type -> gridlog.v1.QuotaGetRequest
+	40, // 44: gridlog.v1.Namespace.Watch:input_type -> gridlog.v1.WatchRequest
+	5,  // 45: gridlog.v1.Namespace.OpenSession:output_type -> gridlog.v1.OpenSessionResponse
+	7,  // 46: gridlog.v1.Namespace.CloseSession:output_type -> gridlog.v1.CloseSessionResponse
+	11, // 47: gridlog.v1.Namespace.Mkdir:output_type -> gridlog.v1.MkdirResponse
+	13, // 48: gridlog.v1.Namespace.Create:output_type -> gridlog.v1.CreateResponse
+	15, // 49: gridlog.v1.Namespace.Symlink:output_type -> gridlog.v1.SymlinkResponse
+	17, // 50: gridlog.v1.Namespace.SetAttr:output_type -> gridlog.v1.SetAttrResponse
+	19, // 51: gridlog.v1.Namespace.Delete:output_type -> gridlog.v1.DeleteResponse
+	21, // 52: gridlog.v1.Namespace.Rename:output_type -> gridlog.v1.RenameResponse
+	24, // 53: gridlog.v1.Namespace.Import:output_type -> gridlog.v1.ImportResponse
+	26, // 54: gridlog.v1.Namespace.Stat:output_type -> gridlog.v1.StatResponse
+	28, // 55: gridlog.v1.Namespace.List:output_type -> gridlog.v1.ListResponse
+	31, // 56: gridlog.v1.Namespace.LeaseAcquire:output_type -> gridlog.v1.LeaseAcquireResponse
+	33, // 57: gridlog.v1.Namespace.LeaseRenew:output_type -> gridlog.v1.LeaseRenewResponse
+	35, // 58: gridlog.v1.Namespace.LeaseRelease:output_type -> gridlog.v1.LeaseReleaseResponse
+	37, // 59: gridlog.v1.Namespace.QuotaSet:output_type -> gridlog.v1.QuotaSetResponse
+	39, // 60: gridlog.v1.Namespace.QuotaGet:output_type -> gridlog.v1.QuotaGetResponse
+	41, // 61: gridlog.v1.Namespace.Watch:output_type -> gridlog.v1.WatchResponse
 	45, // [45:62] is the sub-list for method output_type
 	28, // [28:45] is the sub-list for method input_type
 	28, // [28:28] is the sub-list for extension type_name
@@ -3426,29 +3520,30 @@ func file_gridlog_v1_namespace_proto_init() {
 	if File_gridlog_v1_namespace_proto != nil {
 		return
 	}
-	file_gridlog_v1_namespace_proto_msgTypes[7].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[9].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[11].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[13].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[15].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[17].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[20].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[24].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[27].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[29].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[31].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[33].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[36].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[0].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[8].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[10].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[12].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[14].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[16].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[18].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[21].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[25].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[28].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[30].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[32].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[34].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[37].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[39].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[38].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[40].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gridlog_v1_namespace_proto_rawDesc), len(file_gridlog_v1_namespace_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,14 +19,28 @@ KIND_DIRECTORY: Kind
 KIND_SYMLINK: Kind
 
 class Identity(_message.Message):
-    __slots__ = ("client", "seq", "floor")
+    __slots__ = ("client", "seq", "floor", "anchor", "remembered")
     CLIENT_FIELD_NUMBER: _ClassVar[int]
     SEQ_FIELD_NUMBER: _ClassVar[int]
     FLOOR_FIELD_NUMBER: _ClassVar[int]
+    ANCHOR_FIELD_NUMBER: _ClassVar[int]
+    REMEMBERED_FIELD_NUMBER: _ClassVar[int]
     client: int
     seq: int
     floor: int
-    def __init__(self, client: _Optional[int] = ..., seq: _Optional[int] = ..., floor: _Optional[int] = ...) -> None: ...
+    anchor: int
+    remembered: int
+    def __init__(self, client: _Optional[int] = ..., seq: _Optional[int] = ..., floor: _Optional[int] = ..., anchor: _Optional[int] = ..., remembered: _Optional[int] = ...) -> None: ...
+
+class AnchorRange(_message.Message):
+    __slots__ = ("start", "end", "anchor")
+    START_FIELD_NUMBER: _ClassVar[int]
+    END_FIELD_NUMBER: _ClassVar[int]
+    ANCHOR_FIELD_NUMBER: _ClassVar[int]
+    start: str
+    end: str
+    anchor: int
+    def __init__(self, start: _Optional[str] = ..., end: _Optional[str] = ..., anchor: _Optional[int] = ...) -> None: ...
 
 class OpenSessionRequest(_message.Message):
     __slots__ = ()

@@ -56,7 +56,7 @@ fn is_overloaded(headers: &HeaderMap) -> bool {
     headers.get(ERROR_TRAILER).is_some_and(|name| name == "overloaded")
 }
 
-async fn assert_others_are_served(site: &Site, gateway: &Gateway) {
+pub async fn assert_others_are_served(site: &Site, gateway: &Gateway) {
     let mut admin = gateway.files_as(site, Some("certs/admin"));
     admin.stat(request!(StatRequest, "/")).await.unwrap();
     let peak_bytes = peak_resident_bytes(gateway.process.id());

@@ -5,6 +5,7 @@ mod history;
 mod memory;
 mod security;
 mod serving;
+mod shared;
 mod translation;
 
 use std::fmt::Debug;
@@ -46,8 +47,12 @@ impl Gateway {
         Files::new(self.channel())
     }
 
-    /// `holder` is the path of a certificate, from the site's folder and without `.pem`.
     fn files_as(&self, site: &Site, holder: Option<&str>) -> Files {
+        Files::new(self.channel_as(site, holder))
+    }
+
+    /// `holder` is the path of a certificate, from the site's folder and without `.pem`.
+    fn channel_as(&self, site: &Site, holder: Option<&str>) -> Channel {
         let pem = |name| std::fs::read(site.dir.path().join(format!("{name}.pem"))).unwrap();
         let mut tls = ClientTlsConfig::new()
             .domain_name(GATEWAY_DNS_NAME)
@@ -56,7 +61,7 @@ impl Gateway {
             tls = tls.identity(Identity::from_pem(pem(holder), pem(holder)));
         }
         let endpoint = Endpoint::from_shared(format!("https://{}", self.address)).unwrap();
-        Files::new(endpoint.tls_config(tls).unwrap().connect_lazy())
+        endpoint.tls_config(tls).unwrap().connect_lazy()
     }
 }
 
@@ -87,5 +92,5 @@ fn error<T: Debug>(outcome: Result<T, Status>) -> String {
 
 async fn first_identity(files: &mut Files) -> pb::Identity {
     let session = files.open_session(pb::OpenSessionRequest {}).await.unwrap().into_inner();
-    pb::Identity { client: session.client, seq: 1, floor: 0 }
+    pb::Identity { client: session.client, seq: 1, ..Default::default() }
 }

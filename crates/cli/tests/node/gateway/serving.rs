@@ -99,7 +99,7 @@ async fn a_repeat_through_another_gateway_gets_the_first_answer() -> Outcome {
 
     let mut files = second.files();
     assert_eq!(files.mkdir(mkdir).await?.into_inner(), made);
-    let under = |client, seq| request!(MkdirRequest, "/v", identity: pb::Identity { client, seq, floor: 0 });
+    let under = |client, seq| request!(MkdirRequest, "/v", identity: pb::Identity { client, seq, ..Default::default() });
     assert_eq!(error(files.mkdir(under(identity.client, 2)).await), "exists");
     assert_eq!(error(files.mkdir(under(identity.client, 0)).await), "invalid");
     assert_eq!(error(files.mkdir(under(u64::MAX, 1)).await), "session_expired");
@@ -112,8 +112,7 @@ async fn a_floor_forgets_the_writes_below_it_and_closing_the_session_forgets_all
     let gateway = Gateway::start(&site);
     let mut files = gateway.files();
     let client = first_identity(&mut files).await.client;
-    let under =
-        |seq, floor| request!(MkdirRequest, "/v", identity: pb::Identity { client, seq, floor });
+    let under = |seq, floor| request!(MkdirRequest, "/v", identity: pb::Identity { client, seq, floor, ..Default::default() });
     files.mkdir(under(1, 1)).await?;
     assert_eq!(error(files.mkdir(under(2, 3)).await), "invalid");
     assert_eq!(error(files.mkdir(under(2, 2)).await), "exists");

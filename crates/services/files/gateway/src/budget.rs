@@ -82,6 +82,12 @@ impl Reservation {
         self.bytes
     }
 
+    /// Moves some of its bytes to a reservation of their own.
+    pub fn split_off(&mut self, bytes: usize) -> Reservation {
+        self.bytes = self.bytes.checked_sub(bytes).expect("they were reserved");
+        Reservation { budget: self.budget.clone(), bytes }
+    }
+
     pub fn grow(&mut self, bytes: usize) -> Result<(), Failure> {
         self.bytes += std::mem::take(&mut self.budget.reserve(bytes)?.bytes);
         Ok(())

@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
+use crate::anchors::Advice;
 use crate::budget::{Budget, Pool};
 
 /// One name's unfinished calls. More are refused, not queued.
@@ -48,6 +49,7 @@ pub struct Caller {
     upstream: Arc<Upstream>,
     /// Each [`Turn`] holds a clone, so the number of clones says how many calls are unfinished.
     turns: Arc<()>,
+    advice: Advice,
     _connection: OwnedSemaphorePermit,
 }
 
@@ -82,6 +84,7 @@ impl Callers {
             is_admin,
             upstream: upstream.clone(),
             turns: Arc::default(),
+            advice: Advice::default(),
             _connection: connection,
         })
     }
@@ -125,6 +128,7 @@ impl Caller {
             only,
             upstream,
             turns: Arc::default(),
+            advice: Advice::default(),
             _connection: connection,
         }
     }
@@ -152,6 +156,10 @@ impl Caller {
     /// The memory that all calls under this name share.
     pub fn memory(&self) -> &Budget {
         &self.upstream.memory
+    }
+
+    pub fn advice(&self) -> &Advice {
+        &self.advice
     }
 
     pub fn client(&self) -> &Client {

@@ -4,13 +4,25 @@ use std::collections::HashMap;
 
 use gridlog_client::{Failure, Identity};
 use gridlog_metadata::{ImportBatch, NewEntry, api};
+use gridlog_protocol::log_format::MAX_KEPT_RESULTS;
 use gridlog_protocol::{ClientId, Seq};
 
 use crate::pb;
 
+/// Well within the results that a partition keeps for one session.
+const MOST_REMEMBERED: u64 = MAX_KEPT_RESULTS as u64 / 2;
+
 impl From<pb::Identity> for Identity {
     fn from(pb::Identity { client, seq, .. }: pb::Identity) -> Identity {
         Identity { client: ClientId(client), seq: Seq(seq) }
+    }
+}
+
+impl pb::Identity {
+    /// Sessions may last for months, so one that gives no floor is taken to count 1, 2, 3.
+    pub(crate) fn floor_in_force(&self) -> Seq {
+        let remembered = self.remembered.clamp(Identity::REMEMBERED, MOST_REMEMBERED);
+        Seq(self.seq.saturating_sub(remembered).max(self.floor).max(1))
     }
 }
 

@@ -3,6 +3,7 @@
 //! It keeps nothing that an answer depends on. Sessions live in the replicas, so a caller may
 //! repeat a write through any gateway, and a gateway may be killed at any moment.
 
+mod anchors;
 mod budget;
 mod callers;
 mod cluster_id;
@@ -14,8 +15,10 @@ mod memory;
 mod refusal;
 mod server;
 mod service;
+mod shared;
 mod streams;
 
+pub use self::anchors::ANCHOR_HEADER;
 pub use self::cluster_id::{CLUSTER_HEADER, LOG_HEADER};
 pub use self::in_process::{Handlers, handlers};
 pub use self::refusal::ERROR_TRAILER;

@@ -25,12 +25,15 @@ use tokio::runtime::Handle;
 
 use crate::budget::{Budget, Reservation};
 use crate::callers::Caller;
+use crate::pb;
 use crate::refusal::status;
 
 /// A call's task, its headers, its two message buffers, and a small response.
 const CALL_BYTES: usize = 48 << 10;
 /// No write has a larger response. So `overloaded` never replaces the answer to one that happened.
-const SMALL_RESPONSE_BYTES: usize = 4 << 10;
+pub const SMALL_RESPONSE_BYTES: usize = 4 << 10;
+/// A call on a shared stream has no task, headers or buffers of its own.
+const SHARED_CALL_BYTES: usize = (4 << 10) + SMALL_RESPONSE_BYTES;
 /// A byte of a message is in a buffer that grows by doubling, and is also held decoded.
 const COPIES: usize = 4;
 /// An extended attribute's name, or a stream's record, may be two bytes, and decode to a few dozen.
@@ -52,15 +55,30 @@ pub async fn charge_call(request: Request, next: Next) -> Response {
         Ok(reserved) => Arc::new(Call { budget, reserved: Mutex::new(reserved) }),
         Err(failure) => return status(failure).into_http(),
     };
-    let copies = match request.uri().path().rsplit('/').next() {
-        Some("Import") => COPIES_OF_AN_IMPORT,
-        Some("Mkdir" | "Create" | "Symlink" | "SetAttr" | "Append") => COPIES_OF_XATTRS,
-        _ => COPIES,
+    let copies = match request.uri().path() {
+        // A shared stream lasts for many calls, so it reserves and frees for each of them itself.
+        "/gridlog.v1.Calls/Share" => return next.run(request).await,
+        path => copies_of_request(path.rsplit('/').next().unwrap_or_default()),
     };
     let request = request.map(|body| Body::new(RequestBody { body, call: call.clone(), copies }));
     let handler =
         async { next.run(request).await.map(|body| Body::new(ResponseBody { body, call })) };
     Uncancellable(Some(Box::pin(handler))).await
+}
+
+fn copies_of_request(method: &str) -> usize {
+    match method {
+        "Import" => COPIES_OF_AN_IMPORT,
+        "Mkdir" | "Create" | "Symlink" | "SetAttr" | "Append" => COPIES_OF_XATTRS,
+        _ => COPIES,
+    }
+}
+
+/// What a call on a shared stream reserves when it begins.
+pub fn bytes_of_shared_call(call: &pb::Call) -> usize {
+    // A list of streams has many reads in flight.
+    let fixed = if call.method == "ListStreams" { CALL_BYTES } else { SHARED_CALL_BYTES };
+    fixed + call.method.len() + call.request.len() * copies_of_request(&call.method)
 }
 
 /// A handler that moves to a task of its own if it is dropped before it has finished.

@@ -22,10 +22,11 @@ use tonic_health::server::HealthReporter;
 
 use crate::callers::{CALLS_ON_A_CONNECTION, Callers};
 use crate::door::{Connection, Door};
+use crate::pb::calls_server::CallsServer;
 use crate::pb::namespace_server::{NamespaceServer, SERVICE_NAME};
 use crate::pb::streams_server::{self, StreamsServer};
 use crate::service::{LONGEST_CALL, Service};
-use crate::{cluster_id, memory, pb, streams};
+use crate::{anchors, cluster_id, memory, pb, shared, streams};
 
 const STRANGERS: usize = 512;
 const CONNECTIONS: usize = 1 << 15;
@@ -116,14 +117,21 @@ impl Gateway {
         report(&health, ServingStatus::Serving).await;
         let (stopping, is_stopping) = watch::channel(false);
         let service = NamespaceServer::new(Service { is_stopping: is_stopping.clone() });
+        let served = cluster_id::Served::new(id, cluster.directory().clone());
+        let calls = CallsServer::new(shared::Service(Arc::new(shared::Handlers {
+            namespace: Service { is_stopping: is_stopping.clone() },
+            streams: streams::Service,
+            served: served.clone(),
+        })));
         let routes = reflection()
             .add_service(health_service)
+            .add_service(calls.max_decoding_message_size(shared::MAX_REQUESTS_BYTES))
             .add_service(
                 StreamsServer::new(streams::Service).max_decoding_message_size(REQUEST_BYTES),
             )
             .add_service(service.max_decoding_message_size(REQUEST_BYTES));
-        let served = cluster_id::Served::new(id, cluster.directory().clone());
         let router = (routes.into_axum_router())
+            .layer(from_fn(anchors::advise))
             .layer(from_fn(memory::charge_call))
             .layer(from_fn_with_state(served, cluster_id::check));
         let routes = Routes::from(router);

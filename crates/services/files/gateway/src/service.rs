@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use gridlog_client::{Error, Failure, Identity, Namespace};
 use gridlog_metadata::ImportBatch;
 use gridlog_metadata::api::{Answer, Fields, Guard, Kind, LeaseAction, Op};
-use gridlog_protocol::{ClientId, Position, Seq};
+use gridlog_protocol::{ClientId, Position};
 use tokio::sync::watch;
 use tonic::{Request, Response, Status};
 
@@ -14,8 +14,8 @@ use crate::callers::Caller;
 use crate::cluster_id::UncheckedLog;
 use crate::convert::xattrs;
 use crate::feed::{self, Feed};
-use crate::pb;
 use crate::refusal::status;
+use crate::{anchors, pb};
 
 /// No operation is retried for longer, whatever its caller's deadline.
 pub const LONGEST_CALL: Duration = Duration::from_secs(10);
@@ -258,11 +258,18 @@ async fn execute<T>(
     }
     let namespace = Namespace::from(caller.client_for_call(timeout));
     let Some(given) = identity else { return namespace.execute(op).await };
-    // Sessions may last for months, so one that gives no floor is taken to count 1, 2, 3.
-    let identity = Identity::from(given);
-    let floor = identity.floor_if_consecutive().max(Seq(given.floor));
-    namespace.execute_above(floor, Some(identity), op).await
+    let anchor = anchors::partition_of(given.anchor.unwrap_or_default())?;
+    let namespace = namespace.with_anchor(anchor);
+    let outcome = namespace.execute_above(given.floor_in_force(), Some(given.into()), op).await;
+    if given.anchor.is_some() {
+        caller.advice().review(&namespace, op, anchor);
+    }
+    outcome
 }
+
+/// Takes the place of the header `grpc-timeout` for a call on a shared stream.
+#[derive(Clone, Copy)]
+pub struct CallersTimeout(pub Duration);
 
 pub fn caller<T>(request: &Request<T>) -> &Arc<Caller> {
     request.extensions().get().expect("every connection came through the door")
@@ -270,8 +277,9 @@ pub fn caller<T>(request: &Request<T>) -> &Arc<Caller> {
 
 /// Less than the caller's deadline, so that it hears "nothing was done" while it still listens.
 pub fn patience<T>(request: &Request<T>) -> Duration {
-    let header = request.metadata().get("grpc-timeout").and_then(|it| it.to_str().ok());
-    header.and_then(parse_timeout).map_or(LONGEST_CALL, |it| LONGEST_CALL.min(it / 5 * 4))
+    let header = || parse_timeout(request.metadata().get("grpc-timeout")?.to_str().ok()?);
+    let timeout = request.extensions().get().map(|&CallersTimeout(it)| it).or_else(header);
+    timeout.map_or(LONGEST_CALL, |it| LONGEST_CALL.min(it / 5 * 4))
 }
 
 fn parse_timeout(text: &str) -> Option<Duration> {

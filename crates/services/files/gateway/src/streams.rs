@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use gridlog_protocol::{Seq, codec};
+use gridlog_protocol::codec;
 use gridlog_stream::{
-    Batch, Error, Failure, Identity, Info, ListCursor, Page, Rejection, Retention, Streams,
-    WhenFull,
+    Batch, Error, Failure, Info, ListCursor, Page, Rejection, Retention, Streams, WhenFull,
 };
 use tokio::time::{Instant, timeout};
 use tonic::{Code, Request, Response, Status};
@@ -122,9 +121,7 @@ async fn serve<Q, A, Work: Future<Output = Result<A, Error>>>(
     }
     let mut streams = connect()?;
     if let Some(given) = identity {
-        let identity = Identity::from(given);
-        let floor = identity.floor_if_consecutive().max(Seq(given.floor));
-        streams = streams.with_identity_above(floor, identity);
+        streams = streams.with_identity_above(given.floor_in_force(), given.into());
     }
     work(streams).await.map(Response::new).map_err(status)
 }

@@ -25,7 +25,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
 fn calls() -> Vec<Call> {
     // Every node starts with this session open.
     let client = Node::start().1.0;
-    let numbered = |seq| pb::Identity { client, seq, floor: 0 };
+    let numbered = |seq| pb::Identity { client, seq, ..Default::default() };
     vec![
         Call::OpenSession(pb::OpenSessionRequest {}),
         call!(Mkdir(MkdirRequest), "/a", mode: 0o700, owner: 3),

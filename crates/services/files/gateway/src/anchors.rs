@@ -1,0 +1,70 @@
+//! Tells callers which anchors make their numbered writes ordinary ones.
+//!
+//! The caller must choose a write's anchor, since every attempt needs the same one, through any
+//! gateway. After a write with a poor anchor, the gateway leaves advice on the caller's connection,
+//! and the next response there takes it along. Advice that is lost or stale costs only time.
+
+use std::sync::Arc;
+
+use axum::extract::Request;
+use axum::middleware::Next;
+use axum::response::Response;
+use gridlog_client::routing::AnchorRange;
+use gridlog_client::{Failure, Namespace};
+use gridlog_metadata::api::Op;
+use gridlog_protocol::PartitionId;
+use parking_lot::Mutex;
+use prost::Message;
+use tonic::metadata::{MetadataMap, MetadataValue};
+
+use crate::callers::Caller;
+use crate::pb;
+
+/// Holds one encoded `AnchorRange`.
+pub const ANCHOR_HEADER: &str = "gridlog-anchor-bin";
+/// Some gRPC libraries fail a call whose headers take over 8 KiB.
+const MOST_HEADER_BYTES: usize = 2 << 10;
+const MOST_UNSENT_RANGES: usize = 8;
+
+/// The advice that a connection has yet to be sent.
+#[derive(Default)]
+pub struct Advice(Mutex<Vec<pb::AnchorRange>>);
+
+impl Advice {
+    /// Call it after the write, whose redirects have brought the routes up to date.
+    pub fn review(&self, namespace: &Namespace, op: Op<'_>, anchor: Option<PartitionId>) {
+        let Some(AnchorRange { keys, anchor }) = namespace.routes().better_anchor(op, anchor)
+        else {
+            return;
+        };
+        let anchor = anchor.map_or(0, |partition| u32::from(partition.0) + 1);
+        let range = pb::AnchorRange { start: keys.start, end: keys.end, anchor };
+        let mut unsent = self.0.lock();
+        if unsent.len() < MOST_UNSENT_RANGES && !unsent.contains(&range) {
+            unsent.push(range);
+        }
+    }
+
+    pub fn take_all(&self) -> Vec<pb::AnchorRange> {
+        std::mem::take(&mut self.0.lock())
+    }
+}
+
+/// `None` is the volume's home partition.
+pub fn partition_of(anchor: u32) -> Result<Option<PartitionId>, Failure> {
+    let partition = |number: u32| number.try_into().map(PartitionId).or(Err(Failure::Invalid));
+    anchor.checked_sub(1).map(partition).transpose()
+}
+
+/// The middleware that gives advice to unary callers.
+pub async fn advise(request: Request, next: Next) -> Response {
+    let caller = request.extensions().get::<Arc<Caller>>().cloned();
+    let mut response = next.run(request).await;
+    let range = caller.and_then(|it| it.advice().0.lock().pop()).map(|it| it.encode_to_vec());
+    if let Some(range) = range.filter(|it| it.len() <= MOST_HEADER_BYTES) {
+        let mut header = MetadataMap::new();
+        header.insert_bin(ANCHOR_HEADER, MetadataValue::from_bytes(&range));
+        response.headers_mut().extend(header.into_headers());
+    }
+    response
+}
