@@ -35,6 +35,7 @@ type Config struct {
 	Timeout time.Duration
 	// DialOptions are added to the client's own. An interceptor must pass on the context that it is
 	// given, or one derived from it: that is how the client knows whether a write was sent.
+	// Interceptors see every call. A stats handler sees only the stream that a busy client's calls share.
 	DialOptions []grpc.DialOption
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -30,7 +31,7 @@ type gateway struct {
 	// A write to a dead gateway would be in doubt, so one that has failed is checked first.
 	answering atomic.Bool
 
-	mu      sync.Mutex
+	mu      sync.RWMutex
 	current *link
 	// watching takes new watches, which would otherwise leave no stream for other calls. It may be nil.
 	watching *link
@@ -42,30 +43,48 @@ type gateway struct {
 // A link is one connection to a gateway.
 type link struct {
 	*grpc.ClientConn
-	calls int
+	calls   atomic.Int64
+	sharing sharing
 }
 
-func dial(address string, options []grpc.DialOption, cluster *cluster) (*gateway, error) {
-	conn, err := grpc.NewClient(address, options...)
-	if err != nil {
+func dial(address string, options []grpc.DialOption, cluster *cluster) (g *gateway, err error) {
+	g = &gateway{address: address, options: options, cluster: cluster, links: map[*link]bool{}}
+	g.current, err = g.newLink()
+	return g, err
+}
+
+// newLink adds a link on which every call but a health check names the cluster.
+func (g *gateway) newLink() (l *link, err error) {
+	naming := func(
+		ctx context.Context, description *grpc.StreamDesc, conn *grpc.ClientConn,
+		method string, open grpc.Streamer, options ...grpc.CallOption,
+	) (grpc.ClientStream, error) {
+		return open(g.cluster.naming(ctx), description, conn, method, options...)
+	}
+	l = &link{sharing: sharing{cluster: g.cluster}}
+	innermost := []grpc.DialOption{grpc.WithChainUnaryInterceptor(l.intercept), grpc.WithChainStreamInterceptor(naming)}
+	if l.ClientConn, err = grpc.NewClient(g.address, slices.Concat(g.options, innermost)...); err != nil {
 		return nil, err
 	}
-	l := &link{ClientConn: conn}
-	return &gateway{address: address, options: options, cluster: cluster, current: l, links: map[*link]bool{l: true}}, nil
+	g.links[l] = true
+	return l, nil
 }
 
 // borrow returns the current link. Only closing the client closes it before it is given back.
 func (g *gateway) borrow() *link {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.current.calls++
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	g.current.calls.Add(1)
 	return g.current
 }
 
 func (g *gateway) giveBack(l *link) {
+	if l.calls.Add(-1) > 0 {
+		return
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if l.calls--; l.calls == 0 && l != g.current && l != g.watching {
+	if l.calls.Load() == 0 && l != g.current && l != g.watching {
 		delete(g.links, l)
 		l.Close()
 	}
@@ -78,15 +97,14 @@ func (g *gateway) borrowForWatch() (*link, error) {
 	if g.isClosed {
 		return nil, errClosed
 	}
-	if g.watching == nil || g.watching.calls >= watchesOnALink {
-		conn, err := grpc.NewClient(g.address, g.options...)
+	if g.watching == nil || g.watching.calls.Load() >= watchesOnALink {
+		l, err := g.newLink()
 		if err != nil {
 			return nil, err
 		}
-		g.watching = &link{ClientConn: conn}
-		g.links[g.watching] = true
+		g.watching = l
 	}
-	g.watching.calls++
+	g.watching.calls.Add(1)
 	return g.watching, nil
 }
 
@@ -107,9 +125,8 @@ func (g *gateway) replace(l *link) {
 		return
 	}
 	// The same address and options have been accepted before.
-	if conn, err := grpc.NewClient(g.address, g.options...); err == nil {
-		g.current = &link{ClientConn: conn}
-		g.links[g.current] = true
+	if next, err := g.newLink(); err == nil {
+		g.current = next
 	}
 }
 
@@ -134,7 +151,7 @@ func attempt[Q, A any](ctx context.Context, g *gateway, method rpc[Q, A], reques
 	}
 	l := g.borrow()
 	defer g.giveBack(l)
-	ctx, wasSent := trackSending(g.cluster.naming(ctx))
+	ctx, wasSent := trackSending(ctx)
 	var header, trailer metadata.MD
 	answer, err := method(stubsOf(l), ctx, request, grpc.Header(&header), grpc.Trailer(&trailer))
 	if why := g.examine(header, trailer, err); why != nil {
@@ -164,6 +181,7 @@ func (g *gateway) examine(header, trailer metadata.MD, err error) error {
 		return g.servesOther(id)
 	}
 	g.cluster.noteLog(header, trailer)
+	g.cluster.anchors.learnFrom(header)
 	return nil
 }
 

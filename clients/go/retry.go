@@ -1,6 +1,7 @@
 package gridlog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,9 +38,18 @@ func (c *Client) bounded(ctx context.Context) (context.Context, context.CancelFu
 	return context.WithTimeout(ctx, c.timeout)
 }
 
-// A policy says how a kind of request is retried. The zero value suits a read.
+// deadlineOf is that of bounded, without the cost of a context.
+func (c *Client) deadlineOf(ctx context.Context) time.Time {
+	if deadline, ok := ctx.Deadline(); ok {
+		return deadline
+	}
+	return time.Now().Add(c.timeout)
+}
+
+// A policy says how a request is retried. A read needs only the deadline.
 type policy struct {
-	isWrite bool
+	deadline time.Time
+	isWrite  bool
 	// A large import may wait for seconds at a batcher, so each attempt gets all the time that is left.
 	isImport bool
 	// afterRefusal, if set, is called before another attempt if all so far certainly had no effect.
@@ -51,7 +61,7 @@ func (c Code) isPassing() bool {
 	return c == ErrOverloaded || c == ErrUnavailable || c == ErrUnknown || c == ErrOtherCluster
 }
 
-// retry sends the same request until it has an answer or ctx ends.
+// retry sends the same request until it has an answer, the deadline passes or ctx ends.
 func retry[Q, A any](ctx context.Context, c *Client, method rpc[Q, A], request Q, p policy) (A, error) {
 	patience, inDoubt, refusals := firstPatience, false, c.cluster.refusals.Load()
 	// The latest failures at a gateway of another cluster, and at any other address.
@@ -59,7 +69,7 @@ func retry[Q, A any](ctx context.Context, c *Client, method rpc[Q, A], request Q
 	ownCode, ownWhy := ErrUnavailable, errors.New("no gateway of this cluster could serve")
 	for pause := shortestPause; ; pause = min(2*pause, longestPause) {
 		turn, began := c.turn.Load(), time.Now()
-		answer, code, why := attemptWithin(ctx, patience, c.gateway(turn), method, request, p)
+		answer, code, why := attemptWithin(ctx, min(patience, p.deadline.Sub(began)), c.gateway(turn), method, request, p)
 		switch {
 		case code == "":
 			return answer, nil
@@ -76,7 +86,7 @@ func retry[Q, A any](ctx context.Context, c *Client, method rpc[Q, A], request Q
 			if time.Since(began) > patience/2 {
 				patience = min(2*patience, time.Minute)
 			}
-			if sleep(ctx, pause/2+rand.N(pause/2)) {
+			if sleep(ctx, min(pause/2+rand.N(pause/2), time.Until(p.deadline))) && time.Now().Before(p.deadline) {
 				if p.afterRefusal != nil && !inDoubt {
 					if err := p.afterRefusal(); err != nil {
 						return answer, err
@@ -99,8 +109,8 @@ func retry[Q, A any](ctx context.Context, c *Client, method rpc[Q, A], request Q
 		} else if code == ErrUnknown {
 			code = ErrUnavailable
 		}
-		if ctx.Err() != nil {
-			return answer, fmt.Errorf("%w (%w)", code.because(why), ctx.Err())
+		if ctx.Err() != nil || !time.Now().Before(p.deadline) {
+			return answer, fmt.Errorf("%w (%w)", code.because(why), cmp.Or(ctx.Err(), context.DeadlineExceeded))
 		}
 		return answer, code.because(why)
 	}
@@ -117,6 +127,8 @@ func attemptWithin[Q, A any](ctx context.Context, patience time.Duration, g *gat
 	if code, why := g.check(limited); why != nil {
 		return none, code, why
 	}
+	ctx, cancel = context.WithDeadline(ctx, p.deadline)
+	defer cancel()
 	return attempt(ctx, g, method, request)
 }
 
@@ -134,9 +146,7 @@ func read[Q proto.Message, A any](ctx context.Context, c *Client, method rpc[Q, 
 	if err := checkSendable(ctx, request); err != nil {
 		return answer, err
 	}
-	ctx, cancel := c.bounded(ctx)
-	defer cancel()
-	return retry(ctx, c, method, request, policy{})
+	return retry(ctx, c, method, request, policy{deadline: c.deadlineOf(ctx)})
 }
 
 // write gives the request an identity, by way of its field, and keeps that while any attempt may
@@ -145,30 +155,28 @@ func write[Q proto.Message, A any](ctx context.Context, c *Client, method rpc[Q,
 	if err := checkSendable(ctx, request); err != nil {
 		return answer, err
 	}
-	ctx, cancel := c.bounded(ctx)
-	defer cancel()
-	s, seq, err := c.number(ctx)
+	p := policy{deadline: c.deadlineOf(ctx), isWrite: true}
+	s, seq, err := c.number(ctx, p.deadline)
 	if err != nil {
 		return answer, err
 	}
-	began := time.Now()
+	began, anchor := time.Now(), c.cluster.anchors.choose(request)
 	numbered := func(stub pb.NamespaceClient, ctx context.Context, request Q, options ...grpc.CallOption) (A, error) {
-		*field = c.sessions.identity(s, seq)
+		*field = s.identity(seq, anchor)
 		return method(stub, ctx, request, options...)
 	}
-	p := policy{isWrite: true}
 	if _, p.isImport = any(request).(*pb.ImportRequest); p.isImport {
 		// A refused import may have used up its number, if it was too wide.
 		p.afterRefusal = func() error {
-			next, nextSeq, err := c.number(ctx)
+			next, nextSeq, err := c.number(ctx, p.deadline)
 			if err == nil {
-				c.sessions.finish(s, seq, began, ErrUnavailable)
+				c.finish(s, seq, began, ErrUnavailable)
 				s, seq = next, nextSeq
 			}
 			return err
 		}
 	}
 	answer, err = retry(ctx, c, numbered, request, p)
-	c.sessions.finish(s, seq, began, err)
+	c.finish(s, seq, began, err)
 	return answer, err
 }

@@ -63,9 +63,13 @@ func trackSending(ctx context.Context) (context.Context, *atomic.Bool) {
 
 func (sendTracker) HandleRPC(ctx context.Context, event stats.RPCStats) {
 	if _, isRequest := event.(*stats.OutPayload); isRequest {
-		if wasSent, ok := ctx.Value(wasSentKey{}).(*atomic.Bool); ok {
-			wasSent.Store(true)
-		}
+		noteSent(ctx)
+	}
+}
+
+func noteSent(ctx context.Context) {
+	if wasSent, ok := ctx.Value(wasSentKey{}).(*atomic.Bool); ok {
+		wasSent.Store(true)
 	}
 }
 

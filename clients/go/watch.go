@@ -86,7 +86,7 @@ func (w *Watch) follow(
 	ctx context.Context, g *gateway, request *pb.WatchRequest, yield func(*pb.Change, error) bool,
 ) (wasAnswered bool, code Code, why error) {
 	callers := ctx
-	ctx, cancel := context.WithCancel(g.cluster.naming(ctx))
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	silence := time.AfterFunc(longestSilence, cancel)
 	defer silence.Stop()
