@@ -2,9 +2,11 @@
 
 from . import errors
 from ._tls import Tls
+from .aio import AsyncClient
+from .batch import Batch
 from .client import Client
 from .lease import Lease
 from .stream import Stream
 from .watch import Watch
 
-__all__ = ["Client", "Lease", "Stream", "Tls", "Watch", "errors"]
+__all__ = ["AsyncClient", "Batch", "Client", "Lease", "Stream", "Tls", "Watch", "errors"]

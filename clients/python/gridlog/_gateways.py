@@ -4,16 +4,23 @@ import itertools
 import math
 import random
 import re
+import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
-from typing import NamedTuple
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from typing import Any, NamedTuple
 
 import grpc
+from google.protobuf.message import Message
+from google.protobuf.message_factory import GetMessageClass
 from grpc_health.v1 import health_pb2, health_pb2_grpc
 
 from . import errors
+from ._anchors import ANCHOR_HEADER, Anchors
 from ._process import Process, this_process
+from ._shared import SharedCall, SharedStream
 from ._tls import GATEWAY_DNS_NAME, Roots, Tls, Trust
+from ._waiting import BLOCKING, Waiting, finish
+from .v1 import namespace_pb2, streams_pb2
 from .v1.namespace_pb2_grpc import NamespaceStub
 from .v1.streams_pb2_grpc import StreamsStub
 
@@ -33,6 +40,12 @@ LOG_HEADER = "gridlog-log"
 # Stands for the ID of a cluster whose gateways are too old to give one.
 UNNAMED = "unnamed"
 NEWLY_REVOKED = "a name has just been revoked, and may be this gateway's"
+RESPONSE_TYPES = {
+    method.name: GetMessageClass(method.output_type)
+    for module in [namespace_pb2, streams_pb2]
+    for service in module.DESCRIPTOR.services_by_name.values()
+    for method in service.methods
+}
 
 
 class Closed(errors.Unavailable):
@@ -47,6 +60,7 @@ class Cluster:
         self._header = {} if given is None else {CLUSTER_HEADER: given}
         # When a gateway of this cluster last said why it could not serve.
         self.refused_at = -math.inf
+        self.anchors = Anchors()
 
     def headers(self) -> list[tuple[str, str]]:
         return list(self._header.items())
@@ -54,6 +68,12 @@ class Cluster:
     def is_own(self, name: str) -> bool:
         """The first that it is asked about is its own for good, unless it was given one."""
         return self._header.setdefault(CLUSTER_HEADER, name) == name
+
+    def is_named_by(self, headers: Sequence[tuple[str, str]]) -> bool:
+        return self.is_own(dict(headers).get(CLUSTER_HEADER, UNNAMED))
+
+    def log(self) -> str:
+        return self._header.get(LOG_HEADER, "")
 
     def note_log(self, log: str | None) -> None:
         """Every later call names the first log that answers, so one that begins again refuses it."""
@@ -75,6 +95,9 @@ class Link(NamedTuple):
     channel: grpc.Channel
     stub: NamespaceStub
     roots: Roots | None
+    # Holds its newest shared stream, if it has had one.
+    shared: list[SharedStream]
+    opening: threading.Lock
 
 
 class WatchLink(NamedTuple):
@@ -98,6 +121,8 @@ class Gateway:
         # A forked process must neither use nor close a connection that it shares with its parent.
         self._links: dict[Process, Link] = {}
         self._watching: dict[Process, WatchLink] = {}
+        # An item for each thread that is making an attempt. A list needs no lock, unlike a count.
+        self._attempts: list[None] = []
         self._dial()
 
     def close(self) -> None:
@@ -146,11 +171,18 @@ class Gateway:
             channel = grpc.secure_channel(self.address, credentials, options)
         else:
             channel = grpc.insecure_channel(self.address, options)
-        return Link(channel, Stub(channel), roots)
+        return Link(channel, Stub(channel), roots, [], threading.Lock())
 
     def may_be_revoked(self, link: Link) -> bool:
         """Whether ca.pem revokes a name that `link` does not keep out."""
         return bool(link.roots) and link.roots.rules.revoked != self._trust.rules().revoked
+
+    def checked_link(self) -> Link | None:
+        """The link to call it on, unless a check is due."""
+        link = self._links.get(this_process()) if self.answering and not self.is_closed else None
+        return (
+            link if link and (not link.roots or link.roots.rules == self._trust.rules()) else None
+        )
 
     def check(self, deadline: float) -> Link:
         """Every gateway is checked before its first call, so that call can name the cluster.
@@ -159,9 +191,9 @@ class Gateway:
         """
         if self.is_closed:
             raise Closed("the client is closed")
-        link = self._link()
-        if self.answering and (not link.roots or link.roots.rules == self._trust.rules()):
+        if link := self.checked_link():
             return link
+        link = self._link()
         if self._trust:
             self._trust.examine_gateway(deadline)
             if link.roots != self._trust.roots:
@@ -226,13 +258,24 @@ class Gateway:
     def attempt(self, method: str, request, deadline: float):
         """One call, or a stream's first message. What it raises speaks for this attempt alone."""
         link = self.check(deadline)
+        self._attempts.append(None)
         try:
+            # A call that is alone is quicker without the stream's threads.
+            if len(self._attempts) > 1 and method != "Watch":
+                stream, done = self.stream_on(link), threading.Lock()
+                shared = SharedCall(method, request.SerializeToString(), deadline, _release, done)
+                done.acquire()
+                if stream.add(shared) and done.acquire() and shared.may_have_run:
+                    return self.conclude(link, stream, shared)
             if (timeout := deadline - time.monotonic()) <= 0:
                 raise errors.Unavailable("there was no time left to send it")
             answer, call = self._ask(link, method, request, timeout)
             self._disbelieve_if_revoked(link)
             self.refuse_stranger(call)
-            self._cluster.note_log(dict(call.initial_metadata()).get(LOG_HEADER))
+            headers = dict(call.initial_metadata())
+            self._cluster.note_log(headers.get(LOG_HEADER))
+            if advice := headers.get(ANCHOR_HEADER):
+                self._cluster.anchors.learn(namespace_pb2.AnchorRange.FromString(advice))
             return answer
         except grpc.RpcError as error:
             self._disbelieve_if_revoked(link)
@@ -242,6 +285,35 @@ class Gateway:
                 raise
             # Another thread closed the channel, and the request may have been sent by then.
             raise errors.Unknown("the client was closed during the call") from error
+        finally:
+            self._attempts.pop()
+
+    def stream_on(self, link: Link) -> SharedStream:
+        with link.opening:
+            if not link.shared or link.shared[0].obsolete_at <= time.monotonic():
+                try:
+                    link.shared[:] = [SharedStream(link.channel, self._cluster)]
+                except ValueError as error:
+                    raise Closed("the client is closed") from error
+            return link.shared[0]
+
+    def conclude(self, link: Link, stream: SharedStream, call: SharedCall) -> Any:
+        """As `attempt`, for a call that has been sent on a stream."""
+        self._disbelieve_if_revoked(link)
+        if (outcome := call.outcome) is None:
+            raise errors.Unknown(f"{self.address}: the stream broke, or no answer came in time")
+        if outcome.error:
+            raise self._refusal(outcome.error, outcome.message, stream.log)
+        self._cluster.note_log(stream.log)
+        return RESPONSE_TYPES[call.method].FromString(outcome.response)
+
+    def _refusal(self, name: str, details: str, log: str | None) -> errors.Error:
+        kind = errors.BY_NAME.get(name, errors.NoEffect)
+        if not issubclass(kind, PASSING):
+            self._cluster.note_log(log)
+        if kind is not errors.OtherCluster:
+            self._cluster.refused_at = time.monotonic()
+        return kind(details.removeprefix(f"{name}: "))
 
     def verdict(self, error: grpc.RpcError) -> errors.Error:
         trailers = dict(error.trailing_metadata() or ())
@@ -249,12 +321,7 @@ class Gateway:
             headers = dict(error.initial_metadata() or ()) | trailers
             if stranger := self._as_stranger(headers):
                 return stranger
-            kind = errors.BY_NAME.get(name, errors.NoEffect)
-            if not issubclass(kind, PASSING):
-                self._cluster.note_log(headers.get(LOG_HEADER))
-            if kind is not errors.OtherCluster:
-                self._cluster.refused_at = time.monotonic()
-            return kind(error.details().removeprefix(f"{name}: "))
+            return self._refusal(name, error.details(), headers.get(LOG_HEADER))
         # A gateway says this of a request that is too large to read, and nothing else does.
         if error.code() == grpc.StatusCode.OUT_OF_RANGE:
             return errors.Invalid(error.details())
@@ -263,6 +330,11 @@ class Gateway:
         ):
             return errors.Unavailable(f"{self.address}: {error.details()}")
         return errors.Unknown(f"{self.address}: {error.details()}")
+
+
+def _release(calls: list[SharedCall]) -> None:
+    for call in calls:
+        call.waiter.release()
 
 
 class Gateways:
@@ -274,6 +346,7 @@ class Gateways:
         self._cluster = Cluster(cluster and cluster.lower().zfill(16))
         self._all = [Gateway(address, tls, self._cluster) for address in addresses]
         self._current = 0
+        self.anchors = self._cluster.anchors
 
     def close(self) -> None:
         for gateway in self._all:
@@ -287,14 +360,19 @@ class Gateways:
         if gateway is self.current():
             self._current = (self._all.index(gateway) + 1) % len(self._all)
 
-    def call(
+    def call(self, method: str, request: Message, deadline: float) -> Any:
+        """Makes a read, and blocks meanwhile."""
+        return finish(self.call_with(BLOCKING, method, request, deadline))
+
+    async def call_with(
         self,
+        waiting: Waiting,
         method: str,
         request,
         deadline: float,
         *,
         is_write: bool = False,
-        prepare: Callable[[bool], None] = lambda _: None,
+        prepare: Callable[[bool], Awaitable[None]] | None = None,
     ):
         """Calls `prepare` and sends the request, until it has an answer or the deadline passes.
 
@@ -304,16 +382,17 @@ class Gateways:
         first_began, last, other_cluster = time.monotonic(), None, None
         own = errors.Unavailable("no gateway of this cluster could serve")
         while True:
-            prepare(last is not None and not in_doubt)
+            if prepare:
+                await prepare(last is not None and not in_doubt)
             gateway, began = self.current(), time.monotonic()
             limit = min(deadline, began + patience)
             try:
                 if method == "Import":
                     # A large import may wait for seconds at a batcher, so it gets all the time.
                     gateway.answering = False
-                    gateway.check(limit)
+                    await waiting.prepare(gateway.check, limit)
                     limit = deadline
-                return gateway.attempt(method, request, limit)
+                return await waiting.attempt(gateway, method, request, limit)
             except (errors.Denied, Closed) as error:
                 last, other_cluster = error, None
                 break
@@ -328,7 +407,7 @@ class Gateways:
             now = time.monotonic()
             if now - began > patience / 2:
                 patience *= 2
-            time.sleep(max(0, min(random.uniform(pause / 2, pause), deadline - now)))
+            await waiting.sleep(max(0, min(random.uniform(pause / 2, pause), deadline - now)))
             if time.monotonic() >= deadline:
                 break
             pause = min(2 * pause, LONGEST_PAUSE)

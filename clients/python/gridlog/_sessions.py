@@ -4,34 +4,37 @@ import contextlib
 import threading
 import time
 from dataclasses import dataclass, field
+from typing import Any
+
+from google.protobuf.message import Message
 
 from . import errors
-from ._gateways import Gateways
+from ._gateways import PASSING, Closed, Gateways
 from ._process import Process, this_process
+from ._waiting import BLOCKING, Waiting, finish
 from .v1 import namespace_pb2 as pb
 
 # Closing a session is a courtesy, since it would expire anyway. So nobody waits longer for it.
 CLOSE_TIMEOUT = 1.0
+# The client asks the cluster to remember a write until this many later ones have begun.
+REMEMBERED = 8192
 
 
 @dataclass
 class Session:
     client: int
-    remembered: int
     idle: float
     # No later than when the cluster last heard of it.
     touched: float
     last: int = 0
     unfinished: set[int] = field(default_factory=set)
-
-    def floor(self) -> int:
-        """The lowest unfinished write, of which there must be one. Lower answers may be forgotten."""
-        return min(self.unfinished.copy())
+    # The lowest unfinished write, or the next one. Lower answers may be forgotten.
+    floor: int = 1
 
     def takes_more(self) -> bool:
         """Not if it may soon expire, or if one more write would push out an unfinished one."""
         is_fresh = time.monotonic() - self.touched < self.idle / 2
-        return is_fresh and self.last + 1 - self.remembered not in self.unfinished
+        return is_fresh and self.last + 1 < self.floor + REMEMBERED
 
 
 @dataclass
@@ -40,6 +43,24 @@ class Numbering:
 
     current: Session | None = None
     lock: threading.Lock = field(default_factory=threading.Lock)
+    # This one is held while a session is opened, so a task must never wait for it.
+    opening: threading.Lock = field(default_factory=threading.Lock)
+
+    def begin(self) -> tuple[Session, int] | None:
+        """Numbers a write, unless that needs a new session."""
+        with self.lock:
+            session = self.current
+            if not (session and session.takes_more()):
+                return None
+            session.last += 1
+            session.unfinished.add(session.last)
+            return session, session.last
+
+    def end(self, session: Session, seq: int) -> None:
+        with self.lock:
+            session.unfinished.discard(seq)
+            while session.floor <= session.last and session.floor not in session.unfinished:
+                session.floor += 1
 
 
 class Sessions:
@@ -50,55 +71,75 @@ class Sessions:
         self._by_process: dict[Process, Numbering] = {}
 
     def write(self, method: str, request, deadline: float):
-        """Gives the request an identity, and keeps that while any attempt may have run."""
-        session, seq = self._number(deadline)
+        return finish(self.write_with(BLOCKING, method, request, deadline))
 
-        def identify(was_refused: bool):
+    async def write_with(
+        self, waiting: Waiting, method: str, request: Message, deadline: float
+    ) -> Any:
+        """Gives the request an identity, and keeps that while any attempt may have run."""
+        own, identity = self._own(), request.identity
+        session, seq = own.begin() or await self._number(waiting, deadline)
+        identity.anchor, identity.remembered = self._gateways.anchors.choose(request), REMEMBERED
+
+        async def identify(was_refused: bool) -> None:
             nonlocal session, seq
             # A refused import may have used up its number, if it was too wide.
             if was_refused and method == "Import":
-                session.unfinished.discard(seq)
-                session, seq = self._number(deadline)
-            request.identity.client, request.identity.seq = session.client, seq
-            request.identity.floor = session.floor()
+                own.end(session, seq)
+                session, seq = await self._number(waiting, deadline)
+            identity.client, identity.seq, identity.floor = session.client, seq, session.floor
 
         began = time.monotonic()
         # These updates race without the lock, but at worst a session is replaced early.
         try:
-            answer = self._gateways.call(method, request, deadline, is_write=True, prepare=identify)
+            answer = await self._gateways.call_with(
+                waiting, method, request, deadline, is_write=True, prepare=identify
+            )
         except errors.SessionExpired:
             session.idle = 0
             raise
         finally:
-            session.unfinished.discard(seq)
+            own.end(session, seq)
+            if session is not own.current and not session.unfinished:
+                threading.Thread(target=self._close, args=[session], daemon=True).start()
         session.touched = max(session.touched, began)
         return answer
 
     def close(self) -> None:
-        """Frees this process's present session, if there is one. It makes a single attempt."""
+        """Frees this process's present session, if there is one."""
         if session := self._own().current:
-            request = pb.CloseSessionRequest(client=session.client)
-            deadline = time.monotonic() + CLOSE_TIMEOUT
-            with contextlib.suppress(errors.Error):
-                self._gateways.current().attempt("CloseSession", request, deadline)
+            self._close(session)
+
+    def _close(self, session: Session) -> None:
+        """It makes a single attempt."""
+        request = pb.CloseSessionRequest(client=session.client)
+        deadline = time.monotonic() + CLOSE_TIMEOUT
+        with contextlib.suppress(errors.Error):
+            self._gateways.current().attempt("CloseSession", request, deadline)
 
     def _own(self) -> Numbering:
         process = this_process()
         return self._by_process.get(process) or self._by_process.setdefault(process, Numbering())
 
-    def _number(self, deadline: float) -> tuple[Session, int]:
+    async def _number(self, waiting: Waiting, deadline: float) -> tuple[Session, int]:
+        while not (numbered := self._own().begin()):
+            try:
+                await waiting.prepare(self._open, deadline)
+            except PASSING as error:
+                # Otherwise the time that has run out is another task's.
+                if isinstance(error, Closed) or time.monotonic() >= deadline:
+                    raise
+        return numbered
+
+    def _open(self, deadline: float) -> None:
         own = self._own()
-        if not own.lock.acquire(timeout=max(0, deadline - time.monotonic())):
+        if not own.opening.acquire(timeout=max(0, deadline - time.monotonic())):
             raise errors.Unavailable("no session was opened in time")
         try:
-            session = own.current
-            if not (session and session.takes_more()):
+            if not (own.current and own.current.takes_more()):
                 began = time.monotonic()
                 new = self._gateways.call("OpenSession", pb.OpenSessionRequest(), deadline)
-                session = Session(new.client, new.remembered, new.idle_ms / 1000, began)
-                own.current = session
-            session.last += 1
-            session.unfinished.add(session.last)
-            return session, session.last
+                with own.lock:
+                    own.current = Session(new.client, new.idle_ms / 1000, began)
         finally:
-            own.lock.release()
+            own.opening.release()

@@ -1,20 +1,38 @@
-"""The operations."""
+"""The client whose calls block."""
 
+import asyncio
+import functools
 import time
-from collections.abc import Iterable, Iterator, Sequence
-from typing import Self, Unpack
+from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
-from ._attributes import Attributes, known
+from google.protobuf.message import Message
+
 from ._gateways import Gateways
 from ._leased import LeasedByProcess
-from ._requests import build
+from ._operations import Operations
 from ._sessions import Sessions
 from ._tls import Tls
+from ._waiting import InLoop, finish
+from .batch import Batch
 from .lease import Lease
 from .stream import Stream, list_streams
 from .v1 import namespace_pb2 as pb
 from .v1.streams_pb2 import StreamInfo
 from .watch import Watch
+
+Arguments = ParamSpec("Arguments")
+Result = TypeVar("Result")
+
+
+def _blocking(
+    operation: Callable[Concatenate[Operations, Arguments], Coroutine[Any, Any, Result]],
+) -> Callable[Concatenate["Client", Arguments], Result]:
+    @functools.wraps(operation)
+    def method(self: "Client", /, *args: Arguments.args, **options: Arguments.kwargs) -> Result:
+        return finish(operation(self._operations, *args, **options))
+
+    return method
 
 
 class Client:
@@ -39,6 +57,7 @@ class Client:
         self._gateways = Gateways(gateways, tls, cluster)
         self._sessions = Sessions(self._gateways)
         self._leased = LeasedByProcess()
+        self._in_loop: InLoop | None = None
 
     def close(self) -> None:
         """Ends its session and its connections. Leases that have not been released run out."""
@@ -51,126 +70,24 @@ class Client:
     def __exit__(self, *_) -> None:
         self.close()
 
-    def mkdir(
-        self, path: str, *, data: bytes | None = None, **attributes: Unpack[Attributes]
-    ) -> int:
-        """Makes a directory, or at the top level a volume, and returns its ID."""
-        return self._write(
-            "Mkdir", build(pb.MkdirRequest, path=path, data=data, **known(attributes))
-        ).id
-
-    def create(
-        self,
-        path: str,
-        *,
-        size: int = 0,
-        data: bytes | None = None,
-        **attributes: Unpack[Attributes],
-    ) -> int:
-        """Makes a file, and returns its ID, which is also its first version."""
-        request = build(pb.CreateRequest, path=path, size=size, data=data, **known(attributes))
-        return self._write("Create", request).id
-
-    def symlink(self, path: str, target: str, **attributes: Unpack[Attributes]) -> int:
-        """Makes a symbolic link, which the service never follows, and returns its ID."""
-        request = build(pb.SymlinkRequest, path=path, target=target, **known(attributes))
-        return self._write("Symlink", request).id
-
-    def set_attr(
-        self,
-        path: str,
-        *,
-        size: int | None = None,
-        data: bytes | None = None,
-        if_id: int | None = None,
-        if_version: int | None = None,
-        token: int | None = None,
-        **attributes: Unpack[Attributes],
-    ) -> int:
-        """Raises the version, and returns it. Of `xattrs` it changes only the names that are given."""
-        xattrs = attributes.get("xattrs") or {}
-        request = build(
-            pb.SetAttrRequest,
-            path=path,
-            size=size,
-            data=data,
-            remove_xattrs=[name for name, value in xattrs.items() if value is None],
-            if_id=if_id,
-            if_version=if_version,
-            token=token,
-            **known(attributes),
-        )
-        return self._write("SetAttr", request).version
-
-    def delete(
-        self,
-        path: str,
-        *,
-        if_id: int | None = None,
-        if_version: int | None = None,
-        token: int | None = None,
-    ) -> None:
-        """Removes a file, a link or an empty directory."""
-        request = build(
-            pb.DeleteRequest, path=path, if_id=if_id, if_version=if_version, token=token
-        )
-        with self._leased.own().removing(request.token):
-            self._write("Delete", request)
-
-    def rename(
-        self,
-        path: str,
-        to: str,
-        *,
-        replace: bool = False,
-        if_id: int | None = None,
-        if_version: int | None = None,
-        token: int | None = None,
-        to_if_id: int | None = None,
-        to_if_version: int | None = None,
-        to_token: int | None = None,
-    ) -> int:
-        """Atomic. Files and directories may cross volumes. Returns the version of what has moved."""
-        request = build(
-            pb.RenameRequest,
-            path=path,
-            to=to,
-            replace=replace,
-            if_id=if_id,
-            if_version=if_version,
-            token=token,
-            to_if_id=to_if_id,
-            to_if_version=to_if_version,
-            to_token=to_token,
-        )
-        if request.path == request.to:
-            # That changes nothing, and the service does not look at its tokens.
-            return self._write("Rename", request).version
-        leased = self._leased.own()
-        with (
-            leased.moving(request.path, request.to, request.token),
-            leased.removing(request.to_token),
-        ):
-            return self._write("Rename", request).version
-
-    def import_entries(self, volume: str, entries: Iterable[pb.NewEntry]) -> pb.ImportResponse:
-        """Adds up to 256 KiB of entries, skipping those whose names are taken.
-
-        An entry that fails stops the import, and what came before it stays. So that raises nothing:
-        check that `stopped` is empty in the answer.
-        """
-        return self._write("Import", build(pb.ImportRequest, path=volume, entries=entries))
-
-    def stat(self, path: str, *, full: bool = False) -> pb.Attributes:
-        """With `full` it gives `data`, `xattrs` and a link's `target` too."""
-        return self._read("Stat", build(pb.StatRequest, path=path, full=full)).attributes
+    mkdir = _blocking(Operations.mkdir)
+    create = _blocking(Operations.create)
+    symlink = _blocking(Operations.symlink)
+    set_attr = _blocking(Operations.set_attr)
+    delete = _blocking(Operations.delete)
+    rename = _blocking(Operations.rename)
+    import_entries = _blocking(Operations.import_entries)
+    stat = _blocking(Operations.stat)
+    set_quota = _blocking(Operations.set_quota)
+    quota = _blocking(Operations.quota)
+    list_page = _blocking(Operations.list_page)
 
     def list(
         self, path: str, *, after: str | None = None, full: bool = False
     ) -> Iterator[pb.Entry]:
         """A directory's entries in byte order. Each page of up to 1,000 is a read of its own."""
         while True:
-            page = self._read("List", build(pb.ListRequest, path=path, after=after, full=full))
+            page = self.list_page(path, after=after, full=full)
             yield from page.entries
             if not page.more:
                 return
@@ -180,21 +97,9 @@ class Client:
         """Takes the lease on a file for `ttl` seconds at a time, or raises `LeaseHeld`."""
         return Lease(self._sessions, self._leased.own(), path, ttl, self.timeout, if_id)
 
-    def set_quota(
-        self,
-        path: str,
-        *,
-        names: int | None = None,
-        bytes: int | None = None,
-        if_id: int | None = None,
-    ) -> None:
-        """Replaces both limits on what is below a directory."""
-        self._write(
-            "QuotaSet", build(pb.QuotaSetRequest, path=path, names=names, bytes=bytes, if_id=if_id)
-        )
-
-    def quota(self, path: str) -> pb.QuotaGetResponse:
-        return self._read("QuotaGet", build(pb.QuotaGetRequest, path=path))
+    def batch(self) -> Batch:
+        """Collects calls, to make them all at once."""
+        return Batch(Operations(self._read_in_loop, self._write_in_loop, self._leased))
 
     def watch(self, path: str, *, after: int | None = None) -> Watch:
         """Follows the changes at or below `path`, after a position or else from now."""
@@ -213,3 +118,27 @@ class Client:
 
     def _write(self, method: str, request):
         return self._sessions.write(method, request, time.monotonic() + self.timeout)
+
+    @property
+    def _operations(self) -> Operations:
+        async def read(method: str, request: Message) -> Any:
+            return self._read(method, request)
+
+        async def write(method: str, request: Message) -> Any:
+            return self._write(method, request)
+
+        return Operations(read, write, self._leased)
+
+    def _read_in_loop(self, method: str, request: Message) -> Awaitable[Any]:
+        deadline = time.monotonic() + self.timeout
+        return self._gateways.call_with(self._waiting_in_loop(), method, request, deadline)
+
+    def _write_in_loop(self, method: str, request: Message) -> Awaitable[Any]:
+        deadline = time.monotonic() + self.timeout
+        return self._sessions.write_with(self._waiting_in_loop(), method, request, deadline)
+
+    def _waiting_in_loop(self) -> InLoop:
+        loop, waiting = asyncio.get_running_loop(), self._in_loop
+        if not waiting or waiting.loop is not loop:
+            waiting = self._in_loop = InLoop(loop)
+        return waiting

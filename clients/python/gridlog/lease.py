@@ -1,5 +1,6 @@
 """A lease that renews itself."""
 
+import asyncio
 import threading
 import time
 from typing import Self
@@ -93,6 +94,12 @@ class Lease:
 
     def __exit__(self, *_) -> None:
         self.release()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await asyncio.to_thread(self.release)
 
     def _write(self, method: str, kind: type, deadline: float) -> None:
         """Tries each path that the file may have, and starts again if a rename has come between."""

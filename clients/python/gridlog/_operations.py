@@ -1,0 +1,158 @@
+"""The operations that make one call each. `Client`, `AsyncClient` and `Batch` all have them."""
+
+from collections.abc import Awaitable, Callable, Iterable
+from typing import Any, Unpack
+
+from google.protobuf.message import Message
+
+from ._attributes import Attributes, known
+from ._leased import LeasedByProcess
+from ._requests import build
+from .v1 import namespace_pb2 as pb
+
+Send = Callable[[str, Message], Awaitable[Any]]
+
+
+class Operations:
+    def __init__(self, read: Send, write: Send, leased: LeasedByProcess):
+        self._read, self._write, self._leased = read, write, leased
+
+    async def mkdir(
+        self, path: str, *, data: bytes | None = None, **attributes: Unpack[Attributes]
+    ) -> int:
+        """Makes a directory, or at the top level a volume, and returns its ID."""
+        return (
+            await self._write(
+                "Mkdir", build(pb.MkdirRequest, path=path, data=data, **known(attributes))
+            )
+        ).id
+
+    async def create(
+        self,
+        path: str,
+        *,
+        size: int = 0,
+        data: bytes | None = None,
+        **attributes: Unpack[Attributes],
+    ) -> int:
+        """Makes a file, and returns its ID, which is also its first version."""
+        request = build(pb.CreateRequest, path=path, size=size, data=data, **known(attributes))
+        return (await self._write("Create", request)).id
+
+    async def symlink(self, path: str, target: str, **attributes: Unpack[Attributes]) -> int:
+        """Makes a symbolic link, which the service never follows, and returns its ID."""
+        request = build(pb.SymlinkRequest, path=path, target=target, **known(attributes))
+        return (await self._write("Symlink", request)).id
+
+    async def set_attr(
+        self,
+        path: str,
+        *,
+        size: int | None = None,
+        data: bytes | None = None,
+        if_id: int | None = None,
+        if_version: int | None = None,
+        token: int | None = None,
+        **attributes: Unpack[Attributes],
+    ) -> int:
+        """Raises the version, and returns it. Of `xattrs` it changes only the names that are given."""
+        xattrs = attributes.get("xattrs") or {}
+        request = build(
+            pb.SetAttrRequest,
+            path=path,
+            size=size,
+            data=data,
+            remove_xattrs=[name for name, value in xattrs.items() if value is None],
+            if_id=if_id,
+            if_version=if_version,
+            token=token,
+            **known(attributes),
+        )
+        return (await self._write("SetAttr", request)).version
+
+    async def delete(
+        self,
+        path: str,
+        *,
+        if_id: int | None = None,
+        if_version: int | None = None,
+        token: int | None = None,
+    ) -> None:
+        """Removes a file, a link or an empty directory."""
+        request = build(
+            pb.DeleteRequest, path=path, if_id=if_id, if_version=if_version, token=token
+        )
+        with self._leased.own().removing(request.token):
+            await self._write("Delete", request)
+
+    async def rename(
+        self,
+        path: str,
+        to: str,
+        *,
+        replace: bool = False,
+        if_id: int | None = None,
+        if_version: int | None = None,
+        token: int | None = None,
+        to_if_id: int | None = None,
+        to_if_version: int | None = None,
+        to_token: int | None = None,
+    ) -> int:
+        """Atomic. Files and directories may cross volumes. Returns the version of what has moved."""
+        request = build(
+            pb.RenameRequest,
+            path=path,
+            to=to,
+            replace=replace,
+            if_id=if_id,
+            if_version=if_version,
+            token=token,
+            to_if_id=to_if_id,
+            to_if_version=to_if_version,
+            to_token=to_token,
+        )
+        if request.path == request.to:
+            # That changes nothing, and the service does not look at its tokens.
+            return (await self._write("Rename", request)).version
+        leased = self._leased.own()
+        with (
+            leased.moving(request.path, request.to, request.token),
+            leased.removing(request.to_token),
+        ):
+            return (await self._write("Rename", request)).version
+
+    async def import_entries(
+        self, volume: str, entries: Iterable[pb.NewEntry]
+    ) -> pb.ImportResponse:
+        """Adds up to 256 KiB of entries, skipping those whose names are taken.
+
+        An entry that fails stops the import, and what came before it stays. So that raises nothing:
+        check that `stopped` is empty in the answer.
+        """
+        return await self._write("Import", build(pb.ImportRequest, path=volume, entries=entries))
+
+    async def stat(self, path: str, *, full: bool = False) -> pb.Attributes:
+        """With `full` it gives `data`, `xattrs` and a link's `target` too."""
+        return (await self._read("Stat", build(pb.StatRequest, path=path, full=full))).attributes
+
+    async def set_quota(
+        self,
+        path: str,
+        *,
+        names: int | None = None,
+        bytes: int | None = None,
+        if_id: int | None = None,
+    ) -> None:
+        """Replaces both limits on what is below a directory."""
+        await self._write(
+            "QuotaSet", build(pb.QuotaSetRequest, path=path, names=names, bytes=bytes, if_id=if_id)
+        )
+
+    async def quota(self, path: str) -> pb.QuotaGetResponse:
+        return await self._read("QuotaGet", build(pb.QuotaGetRequest, path=path))
+
+    async def list_page(
+        self, path: str, *, after: str | None = None, full: bool = False
+    ) -> pb.ListResponse:
+        """Up to 1,000 of a directory's `entries`, in byte order, and whether there are `more`."""
+        return await self._read("List", build(pb.ListRequest, path=path, after=after, full=full))

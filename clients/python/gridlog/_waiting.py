@@ -1,0 +1,99 @@
+"""The two ways to wait: by blocking a thread, or in asyncio.
+
+Operations and their retries are written once, as coroutines. With `BLOCKING` they never suspend, so
+`finish` runs one without an event loop.
+"""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Callable, Coroutine
+from typing import TYPE_CHECKING, Any, TypeVar
+
+from google.protobuf.message import Message
+
+from . import errors
+from ._shared import SharedCall
+
+if TYPE_CHECKING:
+    from ._gateways import Gateway
+
+Result = TypeVar("Result")
+# Blocks until it has succeeded, or until the deadline that it is given.
+Preparation = Callable[[float], object]
+
+
+def finish(coroutine: Coroutine[Any, Any, Result]) -> Result:
+    try:
+        coroutine.send(None)
+    except StopIteration as end:
+        return end.value
+    raise AssertionError("a blocking call has tried to suspend")
+
+
+class Blocking:
+    async def attempt(
+        self, gateway: "Gateway", method: str, request: Message, deadline: float
+    ) -> Any:
+        return gateway.attempt(method, request, deadline)
+
+    async def prepare(self, work: Preparation, deadline: float) -> None:
+        work(deadline)
+
+    async def sleep(self, seconds: float) -> None:
+        time.sleep(seconds)  # noqa: ASYNC251 - there is no loop to hold up.
+
+
+BLOCKING = Blocking()
+
+
+class InLoop:
+    """Calls share the gateway's stream. The rare steps that must block run on other threads."""
+
+    def __init__(self, loop: asyncio.AbstractEventLoop):
+        self.loop = loop
+        self._preparing: dict[Preparation, asyncio.Future[object]] = {}
+
+    async def attempt(
+        self, gateway: "Gateway", method: str, request: Message, deadline: float
+    ) -> Any:
+        while not (link := gateway.checked_link()):
+            await self.prepare(gateway.check, deadline)
+        done, stream = self.loop.create_future(), gateway.stream_on(link)
+        call = SharedCall(method, request.SerializeToString(), deadline, self._wake, done)
+        if stream.add(call):
+            await done
+            if call.may_have_run:
+                return gateway.conclude(link, stream, call)
+        return await asyncio.to_thread(gateway.attempt, method, request, deadline)
+
+    async def prepare(self, work: Preparation, deadline: float) -> None:
+        """Tasks that need the same work share one run of it, which has the first one's deadline."""
+        running = self._preparing.get(work)
+        if not running or running.done():
+            running = self._preparing[work] = self.loop.run_in_executor(None, work, deadline)
+            # Otherwise asyncio would log a failure for which no task has waited long enough.
+            running.add_done_callback(asyncio.Future.exception)
+        await asyncio.wait([running], timeout=deadline - time.monotonic())
+        if not running.done():
+            raise errors.Unavailable("no gateway was ready in time")
+        if isinstance(failure := running.exception(), errors.Error):
+            raise type(failure)(*failure.args) from failure
+        running.result()
+
+    async def sleep(self, seconds: float) -> None:
+        await asyncio.sleep(seconds)
+
+    def _wake(self, calls: list[SharedCall]) -> None:
+        # The loop may have been closed since.
+        with contextlib.suppress(RuntimeError):
+            self.loop.call_soon_threadsafe(_resume, calls)
+
+
+def _resume(calls: list[SharedCall]) -> None:
+    for call in calls:
+        if not call.waiter.cancelled():
+            call.waiter.set_result(None)
+
+
+Waiting = Blocking | InLoop

@@ -1,0 +1,65 @@
+"""The client for asyncio."""
+
+import asyncio
+from collections.abc import AsyncIterator, Sequence
+from typing import Self
+
+from ._operations import Operations
+from ._tls import Tls
+from .client import Client
+from .lease import Lease
+from .v1 import namespace_pb2 as pb
+
+
+class AsyncClient(Operations):
+    """As `Client`, but each operation is awaited. A write whose task is cancelled may happen, once.
+
+    `blocking` is a `Client` with the same session and connections. It has the watches and streams.
+    """
+
+    def __init__(
+        self,
+        gateways: Sequence[str],
+        *,
+        tls: Tls | None = None,
+        timeout: float = 10,
+        cluster: str | None = None,
+    ):
+        self.blocking = it = Client(gateways, tls=tls, timeout=timeout, cluster=cluster)
+        super().__init__(it._read_in_loop, it._write_in_loop, it._leased)
+
+    async def close(self) -> None:
+        await asyncio.to_thread(self.blocking.close)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def list(
+        self, path: str, *, after: str | None = None, full: bool = False
+    ) -> AsyncIterator[pb.Entry]:
+        """A directory's entries in byte order. Each page of up to 1,000 is a read of its own."""
+        while True:
+            page = await self.list_page(path, after=after, full=full)
+            for entry in page.entries:
+                yield entry
+            if not page.more:
+                return
+            after = page.entries[-1].name
+
+    async def lease(self, path: str, ttl: float, *, if_id: int | None = None) -> Lease:
+        """As `Client.lease`. To release it without blocking, use `async with await files.lease()`."""
+        taking = asyncio.create_task(asyncio.to_thread(self.blocking.lease, path, ttl, if_id=if_id))
+        try:
+            return await asyncio.shield(taking)
+        except asyncio.CancelledError:
+            taking.add_done_callback(_let_run_out)
+            raise
+
+
+def _let_run_out(taking: asyncio.Task[Lease]) -> None:
+    """A lease that nobody has been given must not be renewed for ever."""
+    if not taking.cancelled() and not taking.exception():
+        taking.result()._released.set()

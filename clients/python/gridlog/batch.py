@@ -1,0 +1,81 @@
+"""Many calls at once, from a program that has neither threads nor asyncio."""
+
+import asyncio
+import inspect
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+from . import errors
+from ._gateways import PASSING
+from ._operations import Operations
+
+CALLS_IN_FLIGHT = 1024
+
+Planned = tuple[Callable[..., Any], tuple[Any, ...], dict[str, Any]]
+
+
+class Batch:
+    """Made by `Client.batch`. It has the client's methods that make one call, such as `stat`.
+
+    Each only notes its call, and `run` makes them all. A batch is no transaction: its calls succeed
+    or fail one by one, and may take effect in any order.
+    """
+
+    def __init__(self, operations: Operations):
+        self._operations = operations
+        self._planned: list[Planned] = []
+
+    def __getattr__(self, name: str) -> Callable[..., None]:
+        operation = getattr(Operations, name, None)
+        if name.startswith("_") or not inspect.iscoroutinefunction(operation):
+            raise AttributeError(f"a batch has no operation {name!r}")
+
+        def plan(*args: Any, **options: Any) -> None:
+            self._planned.append((operation, args, options))
+
+        setattr(self, name, plan)
+        return plan
+
+    def run(self, *, return_errors: bool = False) -> list[Any]:
+        """Returns each call's answer, in the order in which they were noted, and empties the batch.
+
+        If any fail, it raises an `ExceptionGroup` once all have ended. With `return_errors`, each
+        exception takes its answer's place instead. Once a call has run out of time, those that have
+        not begun fail as `Unavailable`.
+        """
+        planned, self._planned = self._planned, []
+        answers: list[Any] = [None] * len(planned)
+
+        async def make_all() -> None:
+            calls, workers = enumerate(planned), range(min(len(planned), CALLS_IN_FLIGHT))
+            await asyncio.gather(*(self._make(calls, answers) for _ in workers))
+
+        _run_in_new_loop(make_all)
+        if not return_errors and (failed := [it for it in answers if isinstance(it, Exception)]):
+            raise ExceptionGroup(f"{len(failed)} of {len(answers)} calls have failed", failed)
+        return answers
+
+    async def _make(self, calls: Iterator[tuple[int, Planned]], answers: list[Any]) -> None:
+        for index, (operation, args, options) in calls:
+            try:
+                answers[index] = await operation(self._operations, *args, **options)
+            except Exception as error:  # noqa: BLE001 - the other calls' answers must not be lost.
+                error.add_note(f"in call {index} of the batch: {operation.__name__}")
+                answers[index] = error
+                if isinstance(error, PASSING):
+                    for later, _ in calls:
+                        answers[later] = errors.Unavailable(f"not sent, after: {error}")
+
+
+def _run_in_new_loop(main: Callable[[], Any]) -> None:
+    def run() -> None:
+        with asyncio.Runner(loop_factory=asyncio.new_event_loop) as runner:
+            runner.run(main())
+
+    # A thread can run only one loop, and a notebook's has one already.
+    if asyncio._get_running_loop():
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(run).result()
+    else:
+        run()
