@@ -35,7 +35,7 @@ pub const SMALL_RESPONSE_BYTES: usize = 4 << 10;
 /// A call on a shared stream has no task, headers or buffers of its own.
 const SHARED_CALL_BYTES: usize = (4 << 10) + SMALL_RESPONSE_BYTES;
 /// A byte of a message is in a buffer that grows by doubling, and is also held decoded.
-const COPIES: usize = 4;
+pub const COPIES: usize = 4;
 /// An extended attribute's name, or a stream's record, may be two bytes, and decode to a few dozen.
 const COPIES_OF_XATTRS: usize = 32;
 /// An import's entries may be two bytes each, and decode to about two hundred.

@@ -19,7 +19,7 @@ use tonic::{Code, Request, Response, Status, Streaming};
 use crate::budget::Reservation;
 use crate::callers::Caller;
 use crate::cluster_id::{Served, UncheckedLog};
-use crate::memory::{SMALL_RESPONSE_BYTES, bytes_of_shared_call};
+use crate::memory::{COPIES, SMALL_RESPONSE_BYTES, bytes_of_shared_call};
 use crate::refusal::{ERROR_TRAILER, named, status};
 use crate::service::{CallersTimeout, caller};
 use crate::{pb, service, streams};
@@ -61,7 +61,7 @@ impl pb::calls_server::Calls for Service {
         let requests = read_with_room(request.into_inner(), room.clone());
         let (handlers, in_flight) = (self.0.clone(), buffers.split_off(0));
         let task = tokio::spawn(async move {
-            let (handlers, caller) = (&*handlers, &caller);
+            let (handlers, caller) = (&handlers, &caller);
             let mut shared =
                 SharedStream { handlers, caller, buffers, in_flight, sender, end: None };
             // The buffers last until the caller has read everything.
@@ -97,7 +97,7 @@ fn read_with_room(
 }
 
 struct SharedStream<'a> {
-    handlers: &'a Handlers,
+    handlers: &'a Arc<Handlers>,
     caller: &'a Arc<Caller>,
     buffers: Reservation,
     /// The sum over the calls that have begun, until their outcomes go to `sender` with their parts.
@@ -193,8 +193,8 @@ impl<'a> SharedStream<'a> {
         if bytes <= SMALL_RESPONSE_BYTES {
             return Ok(());
         }
-        self.in_flight.grow(bytes)?;
-        call.reserved_bytes += bytes;
+        self.in_flight.grow(bytes * COPIES)?;
+        call.reserved_bytes += bytes * COPIES;
         let growth = (BUFFER_BYTES + 2 * bytes).saturating_sub(self.buffers.bytes());
         if growth > 0 && !self.caller.memory().has_spare(growth) {
             self.end.get_or_insert(Ok(()));
@@ -204,8 +204,20 @@ impl<'a> SharedStream<'a> {
 }
 
 impl Handlers {
-    async fn serve(&self, call: Call<'_>) -> Result<Vec<u8>, Status> {
-        let result = self.dispatch(&call).await.unwrap_or_else(|| {
+    /// A call for a page gets a task of its own. One task would convert pages more slowly than they
+    /// arrive, and they are not charged for until then.
+    async fn serve(self: &Arc<Self>, call: Call<'_>) -> Result<Vec<u8>, Status> {
+        if !(call.message.method.contains("List") || call.message.method == "Read") {
+            return self.run(&call).await;
+        }
+        let (handlers, caller, Call { message, log, .. }) =
+            (self.clone(), call.caller.clone(), call);
+        let task = async move { handlers.run(&Call { message, caller: &caller, log }).await };
+        tokio::spawn(task).await.unwrap_or_else(|_| Err(status(Failure::Unknown)))
+    }
+
+    async fn run(&self, call: &Call<'_>) -> Result<Vec<u8>, Status> {
+        let result = self.dispatch(call).await.unwrap_or_else(|| {
             Err(named("invalid", Code::Unimplemented, "there is no such unary method"))
         });
         // This call may be the one from which the gateway has learned its log.
