@@ -7,6 +7,7 @@ from .batch import Batch
 from .client import Client
 from .lease import Lease
 from .stream import Stream
+from .txn import Txn
 from .watch import Watch
 
-__all__ = ["AsyncClient", "Batch", "Client", "Lease", "Stream", "Tls", "Watch", "errors"]
+__all__ = ["AsyncClient", "Batch", "Client", "Lease", "Stream", "Tls", "Txn", "Watch", "errors"]

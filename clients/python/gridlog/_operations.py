@@ -1,13 +1,14 @@
 """The operations that make one call each. `Client`, `AsyncClient` and `Batch` all have them."""
 
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import Any, Unpack
 
 from google.protobuf.message import Message
 
-from ._attributes import Attributes, known
+from ._attributes import Attributes, known, removed_xattrs
 from ._leased import LeasedByProcess
 from ._requests import build
+from .txn import Txn, results_of
 from .v1 import namespace_pb2 as pb
 
 Send = Callable[[str, Message], Awaitable[Any]]
@@ -18,12 +19,21 @@ class Operations:
         self._read, self._write, self._leased = read, write, leased
 
     async def mkdir(
-        self, path: str, *, data: bytes | None = None, **attributes: Unpack[Attributes]
+        self,
+        path: str,
+        *,
+        parents: bool = False,
+        data: bytes | None = None,
+        **attributes: Unpack[Attributes],
     ) -> int:
-        """Makes a directory, or at the top level a volume, and returns its ID."""
+        """Makes a directory, or at the top level a volume, and returns its ID.
+
+        With `parents` it is `mkdir -p`, at one position, and may make the volume.
+        """
         return (
             await self._write(
-                "Mkdir", build(pb.MkdirRequest, path=path, data=data, **known(attributes))
+                "Mkdir",
+                build(pb.MkdirRequest, path=path, parents=parents, data=data, **known(attributes)),
             )
         ).id
 
@@ -56,13 +66,12 @@ class Operations:
         **attributes: Unpack[Attributes],
     ) -> int:
         """Raises the version, and returns it. Of `xattrs` it changes only the names that are given."""
-        xattrs = attributes.get("xattrs") or {}
         request = build(
             pb.SetAttrRequest,
             path=path,
             size=size,
             data=data,
-            remove_xattrs=[name for name, value in xattrs.items() if value is None],
+            remove_xattrs=removed_xattrs(attributes),
             if_id=if_id,
             if_version=if_version,
             token=token,
@@ -74,15 +83,26 @@ class Operations:
         self,
         path: str,
         *,
+        recursive: bool = False,
+        permanent: bool = False,
         if_id: int | None = None,
         if_version: int | None = None,
         token: int | None = None,
     ) -> None:
-        """Removes a file, a link or an empty directory."""
+        """Removes a file, a link or an empty directory.
+
+        With `recursive` it removes a whole subtree at once, and `permanent` keeps that out of the trash.
+        """
         request = build(
-            pb.DeleteRequest, path=path, if_id=if_id, if_version=if_version, token=token
+            pb.DeleteRequest,
+            path=path,
+            recursive=recursive,
+            permanent=permanent,
+            if_id=if_id,
+            if_version=if_version,
+            token=token,
         )
-        with self._leased.own().removing(request.token):
+        with self._leased.own().deleting(request):
             await self._write("Delete", request)
 
     async def rename(
@@ -91,6 +111,7 @@ class Operations:
         to: str,
         *,
         replace: bool = False,
+        exchange: bool = False,
         if_id: int | None = None,
         if_version: int | None = None,
         token: int | None = None,
@@ -104,6 +125,7 @@ class Operations:
             path=path,
             to=to,
             replace=replace,
+            exchange=exchange,
             if_id=if_id,
             if_version=if_version,
             token=token,
@@ -111,15 +133,17 @@ class Operations:
             to_if_version=to_if_version,
             to_token=to_token,
         )
-        if request.path == request.to:
-            # That changes nothing, and the service does not look at its tokens.
+        with self._leased.own().renaming(request):
             return (await self._write("Rename", request)).version
-        leased = self._leased.own()
-        with (
-            leased.moving(request.path, request.to, request.token),
-            leased.removing(request.to_token),
-        ):
-            return (await self._write("Rename", request)).version
+
+    async def commit(self, txn: Txn) -> Sequence[pb.TxnResult]:
+        """Carries out all the steps at one position, and returns the result of each.
+
+        If a step fails, none takes effect, and the error has that step's `index`.
+        """
+        request = build(pb.TxnRequest, ops=txn.ops)
+        with self._leased.own().committing(request):
+            return results_of(await self._write("Txn", request))
 
     async def import_entries(
         self, volume: str, entries: Iterable[pb.NewEntry]
@@ -150,6 +174,14 @@ class Operations:
 
     async def quota(self, path: str) -> pb.QuotaGetResponse:
         return await self._read("QuotaGet", build(pb.QuotaGetRequest, path=path))
+
+    async def set_trash(self, volume: str, keep_s: int) -> None:
+        """Makes a volume keep what is deleted or replaced for so long. 0 empties its trash."""
+        await self._write("TrashSet", build(pb.TrashSetRequest, path=volume, keep_s=keep_s))
+
+    async def undelete(self, id: int, to: str) -> None:
+        """Brings an entry back to a free path in its volume, with all that was below it."""
+        await self._write("Undelete", build(pb.UndeleteRequest, id=id, to=to))
 
     async def list_page(
         self, path: str, *, after: str | None = None, full: bool = False

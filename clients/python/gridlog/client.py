@@ -11,6 +11,7 @@ from google.protobuf.message import Message
 from ._gateways import Gateways
 from ._leased import LeasedByProcess
 from ._operations import Operations
+from ._requests import build
 from ._sessions import Sessions
 from ._tls import Tls
 from ._waiting import InLoop, finish
@@ -76,10 +77,13 @@ class Client:
     set_attr = _blocking(Operations.set_attr)
     delete = _blocking(Operations.delete)
     rename = _blocking(Operations.rename)
+    commit = _blocking(Operations.commit)
     import_entries = _blocking(Operations.import_entries)
     stat = _blocking(Operations.stat)
     set_quota = _blocking(Operations.set_quota)
     quota = _blocking(Operations.quota)
+    set_trash = _blocking(Operations.set_trash)
+    undelete = _blocking(Operations.undelete)
     list_page = _blocking(Operations.list_page)
 
     def list(
@@ -96,6 +100,15 @@ class Client:
     def lease(self, path: str, ttl: float, *, if_id: int | None = None) -> Lease:
         """Takes the lease on a file for `ttl` seconds at a time, or raises `LeaseHeld`."""
         return Lease(self._sessions, self._leased.own(), path, ttl, self.timeout, if_id)
+
+    def trash(self, volume: str, *, after: int | None = None) -> Iterator[pb.TrashEntry]:
+        """What can be brought back, in the order of the IDs."""
+        while True:
+            page = self._read("TrashList", build(pb.TrashListRequest, path=volume, after=after))
+            yield from page.entries
+            if not page.more:
+                return
+            after = page.entries[-1].id
 
     def batch(self) -> Batch:
         """Collects calls, to make them all at once."""

@@ -17,6 +17,7 @@ mod server;
 mod service;
 mod shared;
 mod streams;
+mod writes;
 
 pub use self::anchors::ANCHOR_HEADER;
 pub use self::cluster_id::{CLUSTER_HEADER, LOG_HEADER};

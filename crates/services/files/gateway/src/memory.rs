@@ -38,7 +38,7 @@ const SHARED_CALL_BYTES: usize = (4 << 10) + SMALL_RESPONSE_BYTES;
 pub const COPIES: usize = 4;
 /// An extended attribute's name, or a stream's record, may be two bytes, and decode to a few dozen.
 const COPIES_OF_XATTRS: usize = 32;
-/// An import's entries may be two bytes each, and decode to about two hundred.
+/// An import's entries, and a transaction's steps, may be two bytes each, and decode to about two hundred.
 const COPIES_OF_AN_IMPORT: usize = 112;
 
 /// What one call has reserved. It lasts until the last of the response has been written.
@@ -68,7 +68,7 @@ pub async fn charge_call(request: Request, next: Next) -> Response {
 
 fn copies_of_request(method: &str) -> usize {
     match method {
-        "Import" => COPIES_OF_AN_IMPORT,
+        "Import" | "Txn" => COPIES_OF_AN_IMPORT,
         "Mkdir" | "Create" | "Symlink" | "SetAttr" | "Append" => COPIES_OF_XATTRS,
         _ => COPIES,
     }
