@@ -35,7 +35,7 @@ pub use gridlog_metadata::api;
 
 pub use self::namespace::{Error, Namespace, TxnError};
 pub use self::namespace_pipeline::NamespacePipeline;
-pub use self::watch::{Change, Event, Watch, Written};
+pub use self::watch::{Change, Event, SharedFeeds, Watch, Written};
 
 /// Where a cluster is, and what has been learned about it and about its volumes' partitions.
 /// Make one for a process, and clone it.

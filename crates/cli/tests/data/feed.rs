@@ -5,7 +5,7 @@ use std::process::Stdio;
 
 use futures_util::future::try_join_all;
 use gridlog_client::admin::Survey;
-use gridlog_client::{Change, Cluster, Event, Failure, Namespace, Watch, WatchError};
+use gridlog_client::{Change, Cluster, Event, Failure, Namespace, SharedFeeds, Watch, WatchError};
 use gridlog_cluster::Layout;
 use gridlog_protocol::wire::feed::{Question, Scope};
 use gridlog_protocol::wire::status::ReplicaStatus;
@@ -59,6 +59,13 @@ pub async fn check_feed_through(site: &mut Site, faults: impl AsyncFnOnce(&mut S
         let watch = site.files.watch(path, None).await.unwrap();
         watchers.push(tokio::spawn(follow(site.files.clone(), path, watch, stint)));
     }
+    // These are enough to share a feed. One has so little memory that it keeps falling behind.
+    let (feeds, mut sharers) = (SharedFeeds::new(site.files.client().clone()), Vec::new());
+    for (number, path) in ["/v0", "/v0/d0"].repeat(5).into_iter().enumerate() {
+        let mut watch = site.files.watch(path, None).await.unwrap().sharing(&feeds);
+        watch.limit_memory(number << 10);
+        sharers.push((path, tokio::spawn(follow(site.files.clone(), path, watch, usize::MAX))));
+    }
     let sleeper = site.files.watch("/", None).await.unwrap();
     let writers = Writers::start(&site.files).await;
     writers.advance(20).await;
@@ -82,6 +89,43 @@ pub async fn check_feed_through(site: &mut Site, faults: impl AsyncFnOnce(&mut S
     assert!(resumed == all, "resuming made a difference");
     assert!(*volume == seen_in("/v0", all) && *directory == seen_in("/v0/d0", all));
     assert!(follow(site.files.clone(), "/", sleeper, usize::MAX).await == *all);
+    for (path, sharer) in sharers {
+        assert!(sharer.await.unwrap() == seen_in(path, all), "sharing made a difference");
+    }
+}
+
+#[tokio::test]
+async fn many_watchers_share_a_feed_and_the_last_goes_on_alone() {
+    let site = Site::new(&small()).await;
+    let (files, feeds) = (&site.files, SharedFeeds::new(site.files.client().clone()));
+    let paths = Vec::from_iter((0..20).map(|number| format!("/shared/old/{number}")));
+    let watch = async |path| files.watch(path, None).await.map(|it| it.sharing(&feeds));
+    let mut watches = try_join_all(paths.iter().map(|path| watch(path))).await.unwrap();
+    let until_sharing_is = async |watch: &mut Watch, wanted| {
+        let polling = async {
+            while watch.is_sharing() != wanted {
+                assert_eq!(watch.poll().await, Ok(None));
+            }
+        };
+        timeout(LONG, polling).await.unwrap();
+    };
+    for watch in &mut watches {
+        until_sharing_is(watch, true).await;
+    }
+    files.mkdir("/shared").await.unwrap();
+    files.mkdir("/shared/old").await.unwrap();
+    let ids = try_join_all(paths.iter().map(|path| files.mkdir(path))).await.unwrap();
+    files.rename("/shared/old", "/shared/new").await.unwrap();
+    let next = async |it: &mut Watch| timeout(LONG, it.next()).await.unwrap().unwrap().change;
+    for ((watch, path), id) in watches.iter_mut().zip(&paths).zip(ids) {
+        assert_eq!(next(watch).await, Change::Mkdir { path: path.clone(), id });
+        assert!(matches!(next(watch).await, Change::Rename { .. }) && watch.is_sharing());
+    }
+
+    watches.truncate(1);
+    until_sharing_is(&mut watches[0], false).await;
+    files.rename("/shared/new", "/shared/old").await.unwrap();
+    assert!(matches!(next(&mut watches[0]).await, Change::Rename { .. }));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

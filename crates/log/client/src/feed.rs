@@ -54,6 +54,8 @@ pub struct Feed<R = Client> {
     /// A round ends where its shortest page does, so far behind, the others ask for no more.
     until: Position,
     pause: Duration,
+    /// The shortest pause between rounds, and the longest.
+    pauses: (Duration, Duration),
     next_round: Instant,
     most_bytes: usize,
 }
@@ -107,14 +109,44 @@ impl<R: Reader> Feed<R> {
             }
         };
         let (lanes, pause, next_round) = (vec![first], SHORTEST_PAUSE, client.now());
-        let (until, most_bytes) = (UNBOUNDED, usize::MAX);
-        Ok(Feed { client, scope, filter, position, lanes, until, pause, next_round, most_bytes })
+        let (until, pauses, most_bytes) = (UNBOUNDED, (SHORTEST_PAUSE, LONGEST_PAUSE), usize::MAX);
+        Ok(Feed {
+            client,
+            scope,
+            filter,
+            position,
+            lanes,
+            until,
+            pause,
+            pauses,
+            next_round,
+            most_bytes,
+        })
     }
 
     /// From now on, a round keeps only its first changes that fit in this much memory, and at least
     /// one. Without a limit it may keep a page of every lane.
     pub fn limit_memory(&mut self, bytes: usize) {
         self.most_bytes = bytes;
+    }
+
+    pub fn memory_limit(&self) -> usize {
+        self.most_bytes
+    }
+
+    /// Sets the pause after a round that has changes, and the most to which it doubles without any.
+    pub fn set_pauses(&mut self, pauses: (Duration, Duration)) {
+        self.pauses = pauses;
+    }
+
+    pub fn filter(&self) -> &[u8] {
+        &self.filter
+    }
+
+    /// Moves on, for a watcher that has had the changes up to `position` in some other way.
+    pub fn skip_to(&mut self, position: Position) {
+        assert!(position >= self.position, "no change may be given twice");
+        (self.position, self.until) = (position, UNBOUNDED);
     }
 
     /// Every change up to here has been returned.
@@ -136,8 +168,8 @@ impl<R: Reader> Feed<R> {
 
         let stride = through.0 - self.position.0;
         self.until = if more && stride > 0 { Position(through.0 + 2 * stride) } else { UNBOUNDED };
-        self.pause =
-            if changes.is_empty() { LONGEST_PAUSE.min(self.pause * 2) } else { SHORTEST_PAUSE };
+        let (shortest, longest) = self.pauses;
+        self.pause = if changes.is_empty() { longest.min(self.pause * 2) } else { shortest };
         self.next_round = self.client.now() + if more { Duration::ZERO } else { self.pause };
         (self.position, self.scope, self.lanes) = (through, scope, lanes);
         Ok(changes)

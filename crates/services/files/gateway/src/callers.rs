@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use gridlog_client::{Client, Cluster, Failure, Options};
+use gridlog_client::{Client, Cluster, Failure, Options, SharedFeeds};
 use gridlog_metadata::api::Op;
 use gridlog_protocol::{Principal, codec};
 use gridlog_transport::tls::{Grant, Holder, Kind};
@@ -19,6 +19,7 @@ use tokio::time::Instant;
 
 use crate::anchors::Advice;
 use crate::budget::{Budget, Pool};
+use crate::followers::Followers;
 
 /// One name's unfinished calls. More are refused, not queued.
 const CALLS_AT_ONCE: usize = 8192;
@@ -39,6 +40,8 @@ struct Upstream {
     calls: Arc<Semaphore>,
     connections: Arc<Semaphore>,
     memory: Budget,
+    feeds: SharedFeeds,
+    followers: Followers,
 }
 
 /// The far end of one connection.
@@ -106,8 +109,11 @@ impl Callers {
 
     fn connect(&self, principal: Principal) -> Arc<Upstream> {
         let options = Options { window: CALLS_AT_ONCE, ..Options::default() };
+        let client = Client::new(&self.cluster.clone().acting_for(principal), options);
         Arc::new(Upstream {
-            client: Client::new(&self.cluster.clone().acting_for(principal), options),
+            feeds: SharedFeeds::new(client.clone()),
+            followers: Followers::default(),
+            client,
             calls: Arc::new(Semaphore::new(CALLS_AT_ONCE)),
             connections: Arc::new(Semaphore::new(self.connections_each)),
             memory: self.memory.budget_for_a_name(),
@@ -122,7 +128,8 @@ impl Caller {
         let [calls, connections] = [CALLS_AT_ONCE, 1].map(|limit| Arc::new(Semaphore::new(limit)));
         let connection = connections.clone().try_acquire_owned().expect("it is the first");
         let memory = Pool::default().budget_for_a_name();
-        let upstream = Arc::new(Upstream { client, calls, connections, memory });
+        let (feeds, followers) = (SharedFeeds::new(client.clone()), Followers::default());
+        let upstream = Arc::new(Upstream { client, calls, connections, memory, feeds, followers });
         Caller {
             is_admin: only.is_none(),
             only,
@@ -156,6 +163,14 @@ impl Caller {
     /// The memory that all calls under this name share.
     pub fn memory(&self) -> &Budget {
         &self.upstream.memory
+    }
+
+    pub fn feeds(&self) -> &SharedFeeds {
+        &self.upstream.feeds
+    }
+
+    pub fn followers(&self) -> &Followers {
+        &self.upstream.followers
     }
 
     pub fn advice(&self) -> &Advice {

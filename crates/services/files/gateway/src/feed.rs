@@ -22,6 +22,8 @@ const FULL_RESPONSE_BYTES: usize = 8 << 10;
 const SMALL_ROUND_BYTES: usize = 16 << 10;
 /// The changes that a busy watch may hold, while its name has memory to spare.
 const LARGE_ROUND_BYTES: usize = 2 << 20;
+/// The same for a watch that shares a feed, which holds the changes once for all its watches.
+const SHARED_ROUND_BYTES: usize = 64 << 10;
 
 type Response = Result<pb::WatchResponse, Status>;
 pub type Responses = BoxStream<'static, Response>;
@@ -98,7 +100,9 @@ impl Feed {
         if !self.watch.has_unread() {
             self.large_round = None;
             if self.is_busy {
-                self.large_round = self.memory.reserve_spare(LARGE_ROUND_BYTES);
+                let bytes =
+                    if self.watch.is_sharing() { SHARED_ROUND_BYTES } else { LARGE_ROUND_BYTES };
+                self.large_round = self.memory.reserve_spare(bytes);
             }
             let paid = self.large_round.as_ref().map(Reservation::bytes);
             self.watch.limit_memory(paid.unwrap_or(SMALL_ROUND_BYTES));

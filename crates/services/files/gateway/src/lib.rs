@@ -10,6 +10,7 @@ mod cluster_id;
 mod convert;
 mod door;
 mod feed;
+mod followers;
 mod in_process;
 mod memory;
 mod refusal;

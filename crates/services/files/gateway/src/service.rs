@@ -213,7 +213,7 @@ impl pb::namespace_server::Namespace for Service {
         let turn = caller.turn().map_err(status)?;
         let namespace = Namespace::from(caller.client().with_timeout(patience(&request)));
         let watch = namespace.watch(path, after.map(Position)).await.map_err(feed::status)?;
-        let feed = Feed::new(watch, caller.memory().clone(), turn);
+        let feed = Feed::new(watch.sharing(caller.feeds()), caller.memory().clone(), turn);
         Ok(Response::new(feed.into_stream(self.is_stopping.clone())))
     }
 }

@@ -6,10 +6,11 @@ use gridlog_protocol::codec;
 use gridlog_stream::{
     Batch, Error, Failure, Info, ListCursor, Page, Rejection, Retention, Streams, WhenFull,
 };
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 use tonic::{Code, Request, Response, Status};
 
 use crate::cluster_id::UncheckedLog;
+use crate::followers::Followers;
 use crate::service::{caller, patience};
 use crate::{pb, refusal};
 
@@ -35,10 +36,11 @@ impl pb::streams_server::Streams for Service {
 
     async fn read(&self, request: Request<pb::ReadRequest>) -> Reply<pb::ReadResponse> {
         let pb::ReadRequest { ref stream, position, wait } = *request.get_ref();
+        let followers = caller(&request).followers();
         let work = |streams: Streams| async move {
             match wait {
-                true => read_or_wait(&streams, stream, position).await,
-                false => streams.read(stream, position).await.map(Into::into),
+                true => read_or_wait(followers, &streams, stream, position).await,
+                false => streams.read(stream, position).await.map(|page| (&page).into()),
             }
         };
         serve(&request, stream, None, work).await
@@ -127,22 +129,26 @@ async fn serve<Q, A, Work: Future<Output = Result<A, Error>>>(
 }
 
 async fn read_or_wait(
+    followers: &Followers,
     streams: &Streams,
     stream: &str,
     position: Option<u64>,
 ) -> Result<pb::ReadResponse, Error> {
+    let until = Instant::now() + LONGEST_WAIT.min(streams.client().timeout() / 2);
     let mut follower = streams.follow(stream, position);
-    if let Ok(page) =
-        timeout(LONGEST_WAIT.min(streams.client().timeout() / 2), follower.next()).await
-    {
-        return page.map(Into::into);
+    if let Some(page) = follower.poll().await?.filter(|page| !page.positions.is_empty()) {
+        return Ok((&page).into());
     }
-    let (page, end) = (follower.poll().await?, follower.position().unwrap_or_default());
-    Ok(page.map_or(pb::ReadResponse { first: end, records: Vec::new(), end }, Into::into))
+    let end = follower.position().expect("it has had an answer");
+    match timeout_at(until, followers.next_page(streams, stream, end)).await {
+        Ok(Ok(page)) => Ok((&*page).into()),
+        // If a failure lasts, the caller's next read meets it.
+        Ok(Err(_)) | Err(_) => Ok(pb::ReadResponse { first: end, records: Vec::new(), end }),
+    }
 }
 
-impl From<Page> for pb::ReadResponse {
-    fn from(page: Page) -> pb::ReadResponse {
+impl From<&Page> for pb::ReadResponse {
+    fn from(page: &Page) -> pb::ReadResponse {
         let records = page.records().take(MOST_RECORDS_IN_A_PAGE).map(|(_, it)| it.to_vec());
         pb::ReadResponse { first: page.positions.start, records: records.collect(), end: page.end }
     }

@@ -1,12 +1,19 @@
 //! The change feed: committed changes in log order.
 
+mod path_index;
+mod recent;
+mod shared;
+
 use std::collections::VecDeque;
 
 use futures_util::Stream;
+use gridlog_machine::parts::ChangeFeed;
 pub use gridlog_metadata::{Change, Written};
 use gridlog_metadata::{Path, decode_change, scope_of};
 use gridlog_protocol::Position;
 
+use self::shared::Member;
+pub use self::shared::SharedFeeds;
 use crate::{Feed, Namespace, WatchError};
 
 /// The changes at or below one path. The cluster keeps nothing for it, so it may be read as slowly
@@ -25,6 +32,7 @@ use crate::{Feed, Namespace, WatchError};
 pub struct Watch {
     feed: Feed,
     unread: VecDeque<Event>,
+    member: Option<Member>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,11 +50,23 @@ impl Namespace {
     pub async fn watch(&self, path: &str, after: Option<Position>) -> Result<Watch, WatchError> {
         Path::parse(path).map_err(|_| WatchError::InvalidPath)?;
         let feed = Feed::open(self.client().clone(), scope_of(path), path.into(), after).await?;
-        Ok(Watch { feed, unread: VecDeque::new() })
+        Ok(Watch { feed, unread: VecDeque::new(), member: None })
     }
 }
 
 impl Watch {
+    /// Lets it share its reads with the other watches of its volume in `feeds`. It gives the same
+    /// changes, and many watches then cost the cluster about as much as one.
+    pub fn sharing(self, feeds: &SharedFeeds) -> Watch {
+        let path = str::from_utf8(self.feed.filter()).expect("its filter is its path");
+        Watch { member: Some(feeds.join(path)), ..self }
+    }
+
+    /// Whether it is taking its changes from a shared feed at present.
+    pub fn is_sharing(&self) -> bool {
+        self.member.as_ref().is_some_and(Member::is_served)
+    }
+
     /// Waits for the next change. Nothing is lost if it fails or is cancelled.
     pub async fn next(&mut self) -> Result<Event, WatchError> {
         loop {
@@ -60,8 +80,7 @@ impl Watch {
     /// [`position`](Self::position) may have moved on.
     pub async fn poll(&mut self) -> Result<Option<Event>, WatchError> {
         if self.unread.is_empty() {
-            let decode = |change: &[u8]| decode_change(change).ok();
-            let changes = self.feed.advance(decode).await?.into_iter();
+            let changes = self.advance().await?.into_iter();
             self.unread.extend(changes.map(|(position, (change, written))| Event {
                 position,
                 change,
@@ -73,6 +92,25 @@ impl Watch {
             self.unread.shrink_to_fit();
         }
         Ok(event)
+    }
+
+    /// The next changes, which may be none. It moves on only if it succeeds.
+    async fn advance(&mut self) -> Result<Vec<(Position, (Change, Written))>, WatchError> {
+        let (decode, feed) = (|change: &[u8]| decode_change(change).ok(), &mut self.feed);
+        let Some(member) = &mut self.member else { return feed.advance(decode).await };
+        let Some(candidates) = member.next(feed.position(), feed.memory_limit()).await else {
+            return feed.advance(decode).await.inspect(|_| member.start_feed());
+        };
+        let (mut changes, mut shown) = (Vec::new(), Vec::new());
+        for (position, change) in candidates.changes {
+            shown.clear();
+            gridlog_metadata::Namespace::show_change(feed.filter(), &change, &mut shown);
+            if !shown.is_empty() {
+                changes.push((position, decode(&shown).ok_or(WatchError::Unreadable)?));
+            }
+        }
+        feed.skip_to(candidates.through);
+        Ok(changes)
     }
 
     /// Bounds the changes that it fetches from now on and has yet to return. See
