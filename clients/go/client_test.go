@@ -180,7 +180,8 @@ func TestAWriteWhoseAnswersAreLostRunsOnceHoweverManyOthersPassIt(t *testing.T) 
 	firstRun := must(files.Stat(ctx, file))(t).Version
 	equal(t, firstRun > id, true)
 	var others sync.WaitGroup
-	for range 50 {
+	// They are more than a session remembers.
+	for range 300 {
 		others.Go(func() {
 			for range 30 {
 				if _, err := files.SetAttr(ctx, "/acme", none, always); err != nil {
