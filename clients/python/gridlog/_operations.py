@@ -63,9 +63,13 @@ class Operations:
         if_id: int | None = None,
         if_version: int | None = None,
         token: int | None = None,
+        id: int | None = None,
         **attributes: Unpack[Attributes],
     ) -> int:
-        """Raises the version, and returns it. Of `xattrs` it changes only the names that are given."""
+        """Raises the version, and returns it. Of `xattrs` it changes only the names that are given.
+
+        With `id` and `token` it reaches that leased file even after renames within its volume.
+        """
         request = build(
             pb.SetAttrRequest,
             path=path,
@@ -75,6 +79,7 @@ class Operations:
             if_id=if_id,
             if_version=if_version,
             token=token,
+            id=id,
             **known(attributes),
         )
         return (await self._write("SetAttr", request)).version

@@ -31,7 +31,8 @@ use crate::{Feed, Namespace, WatchError};
 #[derive(Debug)]
 pub struct Watch {
     feed: Feed,
-    unread: VecDeque<Event>,
+    /// They stay encoded, since an event takes many times as much memory.
+    unread: VecDeque<(Position, Vec<u8>)>,
     member: Option<Member>,
 }
 
@@ -40,7 +41,7 @@ pub struct Event {
     /// Rises from each event to the next, and is the same for every watcher.
     pub position: Position,
     pub change: Change,
-    /// The group, time, data and extended attributes that the write gave.
+    /// The group, time, data and extended attributes that the write gave, and what it has left.
     pub written: Written,
 }
 
@@ -80,33 +81,30 @@ impl Watch {
     /// [`position`](Self::position) may have moved on.
     pub async fn poll(&mut self) -> Result<Option<Event>, WatchError> {
         if self.unread.is_empty() {
-            let changes = self.advance().await?.into_iter();
-            self.unread.extend(changes.map(|(position, (change, written))| Event {
-                position,
-                change,
-                written,
-            }));
+            self.unread = self.advance().await?.into();
         }
-        let event = self.unread.pop_front();
+        let Some(&(position, ref encoded)) = self.unread.front() else { return Ok(None) };
+        let (change, written) = decode_change(encoded).map_err(|_| WatchError::Unreadable)?;
+        self.unread.pop_front();
         if self.unread.is_empty() {
             self.unread.shrink_to_fit();
         }
-        Ok(event)
+        Ok(Some(Event { position, change, written }))
     }
 
     /// The next changes, which may be none. It moves on only if it succeeds.
-    async fn advance(&mut self) -> Result<Vec<(Position, (Change, Written))>, WatchError> {
-        let (decode, feed) = (|change: &[u8]| decode_change(change).ok(), &mut self.feed);
-        let Some(member) = &mut self.member else { return feed.advance(decode).await };
+    async fn advance(&mut self) -> Result<Vec<(Position, Vec<u8>)>, WatchError> {
+        let (copy, feed) = (|change: &[u8]| Some(change.to_vec()), &mut self.feed);
+        let Some(member) = &mut self.member else { return feed.advance(copy).await };
         let Some(candidates) = member.next(feed.position(), feed.memory_limit()).await else {
-            return feed.advance(decode).await.inspect(|_| member.start_feed());
+            return feed.advance(copy).await.inspect(|_| member.start_feed());
         };
-        let (mut changes, mut shown) = (Vec::new(), Vec::new());
+        let mut changes = Vec::new();
         for (position, change) in candidates.changes {
-            shown.clear();
+            let mut shown = Vec::with_capacity(change.len());
             gridlog_metadata::Namespace::show_change(feed.filter(), &change, &mut shown);
             if !shown.is_empty() {
-                changes.push((position, decode(&shown).ok_or(WatchError::Unreadable)?));
+                changes.push((position, shown));
             }
         }
         feed.skip_to(candidates.through);
@@ -127,7 +125,7 @@ impl Watch {
     /// Where to resume so as to see exactly what this has not yet returned. It moves on even while
     /// nothing changes, so it stays good for longer than the last event's.
     pub fn position(&self) -> Position {
-        self.unread.front().map_or(self.feed.position(), |next| Position(next.position.0 - 1))
+        self.unread.front().map_or(self.feed.position(), |(next, _)| Position(next.0 - 1))
     }
 
     /// A stream that never ends. It goes on after an error, which will repeat unless it is
