@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -180,11 +181,12 @@ func TestAWriteWhoseAnswersAreLostRunsOnceHoweverManyOthersPassIt(t *testing.T) 
 	firstRun := must(files.Stat(ctx, file))(t).Version
 	equal(t, firstRun > id, true)
 	var others sync.WaitGroup
-	// They are more than a session remembers.
-	for range 300 {
+	// They are more than a session remembers. Those to the volume are transactions, which run one by one.
+	must(files.Create(ctx, "/acme/other", none))(t)
+	for _, path := range append(slices.Repeat([]string{"/acme"}, 50), slices.Repeat([]string{"/acme/other"}, 250)...) {
 		others.Go(func() {
 			for range 30 {
-				if _, err := files.SetAttr(ctx, "/acme", none, always); err != nil {
+				if _, err := files.SetAttr(ctx, path, none, always); err != nil {
 					t.Error(err)
 				}
 			}

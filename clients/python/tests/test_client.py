@@ -121,8 +121,9 @@ def test_a_write_whose_answers_are_lost_runs_once_however_many_others_pass_it(fi
         stuck = pool.submit(files.set_attr, FILE)
         eventually(lambda: files.stat(FILE).version != made)
         first_run = files.stat(FILE).version
-        # They are more than a session remembers.
-        list(pool.map(files.set_attr, ["/acme"] * 9000))
+        # They are more than a session remembers. Those to the volume are slow transactions.
+        files.create("/acme/other")
+        list(pool.map(files.set_attr, ["/acme"] * 1500 + ["/acme/other"] * 7500))
         # The session's floor follows its writes about once a second. This one would have raised it.
         time.sleep(1)
         files.set_attr("/acme")
