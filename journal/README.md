@@ -69,6 +69,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Addressed records and logged reads](addressed-records.md), and [the change feed of a spread volume](feed-of-a-spread-volume.md)
 - [The change feed](change-feed.md), [backups](backups.md) and [the gateway](gateway.md)
 - [Streams](streams.md): the plain log
+- [Fast clients](shared-streams.md) in Go, Python and `pipe`, and [a thousand watchers](many-watchers.md)
 - [A restore on more than one core](a-parallel-restore.md)
 - [One format number](one-format-number.md), and upgrading a cluster in place
 - [Half a transaction in an uneven backup](half-a-transaction-in-an-uneven-backup.md)

@@ -71,3 +71,16 @@ that read waits as long as an append does. Reading several pages at once is the 
 Under faults, two streams of 256 MiB each took 400,000 records a second for 45 s, while eight nodes of all six roles were killed 5 s apart and
 started again. All 18 million records were followed once, in order, at their acknowledged positions, and the replicas agreed. The longest wait
 was 418 ms. A replica's folder grew to 1.3 GB, or two and a half times the state.
+
+## Three million a second
+
+On 32 cores of a busy host, `stream bench --rate 3000000 --seconds 3` gave these, in millions a second, with the p99 until acknowledged:
+
+| Data on | 6 writers | 24 writers |
+| --- | --- | --- |
+| The one virtual disk | 2.4 (810 ms), 2.3 (893), 2.4 (801) | failed, 2.7 (41), 2.7 (44) |
+| A memory file system | 2.8 (136), 3.0 (35), 2.3 (693) | 2.8 (29), 3.0 (19), failed |
+
+So six writers were the first limit: each has 255 KiB in flight. With 24 the appends keep their schedule, and the follower is the next limit.
+It reads 1 MiB for each round trip, finishes late, and in two runs fell behind by all 128 MiB that the stream kept. No thread is the limit:
+on four cores the busiest took 0.18 µs a record. Reading several pages at once is still the thing to try.

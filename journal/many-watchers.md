@@ -1,0 +1,33 @@
+# A thousand watchers
+
+## The problem
+
+Each watcher polled, and a replica scanned all of the volume's changes for each. A thousand fell over a second behind at 25,000 changes a second.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Replicas keep subscriptions and push | Nodes would hold state for each watcher, and need their own failover, flow control and merging of lanes. Not built |
+| One question with many filters | A question may take 5 KiB, and a replica would build an index for each. Not built |
+| **One feed for the volume in the client library, matched there** | Chosen. Nodes do not change, and the gateway and Rust programs share the code |
+
+Sharing only moves a watcher's own cursor. A watcher that is too far behind, or whose shared feed has failed, polls as before. So no new
+error or way of resuming was needed. Under eight watchers do not share, since a replica then sends only what concerns them.
+
+Followers of a stream at a gateway share one follower's polling. Each still makes one read of its own for each page, which keeps its read linearizable.
+
+## Figures
+
+The runs are those of [fast clients](shared-streams.md). A thousand Go watchers each had a directory of a volume in eight ranges. The lag runs
+from the start of the write, so it includes the write's latency, in a Go process that also ran 4,096 writers. Every change was delivered.
+
+| Offered a second | | Written a second, in thousands | Median lag, ms | p99, ms |
+| --- | --- | --- | --- | --- |
+| 50,000 | Before | 27, 25, 25 | 1,220, 1,075, 1,002 | 1,747, 1,592, 1,507 |
+| | After | 49, 50, 50 | 26, 18, 17 | 147, 127, 76 |
+| 500,000 | Before | 29, 29, 35 | 1,242, 1,378, 1,385 | 1,767, 1,958, 1,930 |
+| | After | 116, 132, 156 | 45, 43, 35 | 175, 111, 123 |
+
+The writers also gained from the shared stream, so this is not the feed's gain alone. **The aim of 20 ms at 500,000 is not shown:** the writers
+could not offer that. With 4,096 in flight, their own latency accounts for 26 to 35 ms of the last row. A load from Rust would separate the two.
