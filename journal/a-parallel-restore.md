@@ -43,3 +43,6 @@ was about 150, so the CPU times are the better guide:
 One partition is encoded, and its journal replayed, by one thread, so a backup of one unsplit volume gains only from the single encoding.
 Old shards are restored one after another, to bound memory. Replay uses at most eight lanes, and waits for all of them after each part
 of the journal. Nothing was measured on more than four cores.
+
+A later check restored 4 million files in 1,000 volumes (224 MiB) to a virtual disk, on four cores of a machine with a load average over 100.
+It took 4.4 and 4.2 s, with 6.3 and 6.2 CPU-seconds. So a restore uses about 1.5 cores there, and not all four.
