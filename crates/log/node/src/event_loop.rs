@@ -57,6 +57,7 @@ pub struct EventLoop {
     pub edge: Edge,
     pub next_tick: Instant,
     pub recent_requests: RecentRequests,
+    pub auditor: crate::audit_file::Auditor,
     pub endpoint: Endpoint,
     pub tls: Option<Tls>,
     pub inbox: Receiver<News>,
@@ -123,6 +124,7 @@ impl EventLoop {
             self.tls.as_ref().map(|tls| since_1970(tls.expiry()).as_secs());
         cx.process.authority_expiry_s =
             self.tls.as_ref().and_then(|tls| Some(since_1970(tls.authority_expiry()?).as_secs()));
+        cx.requests.sweep(cx.now);
         cx.process.revoked =
             self.tls.as_ref().map(|tls| tls.revoked().in_file()).unwrap_or_default();
     }
@@ -180,6 +182,7 @@ impl EventLoop {
     }
 
     fn carry_out_effects(&mut self, now: Instant) -> Result<(), NodeError> {
+        self.follow_format()?;
         let mut effects = std::mem::take(&mut self.edge.host.cx.effects);
         for effect in effects.drain(..) {
             match effect {
@@ -200,7 +203,18 @@ impl EventLoop {
         self.edge.host.cx.effects = effects;
         self.votes.iter_mut().for_each(VoteWriter::flush);
         self.save_new_places();
+        self.auditor.save(&mut self.edge.host.cx, self.tls.as_ref(), &self.cache);
         Ok(())
+    }
+
+    /// Ends a node that an upgrade has left behind, and readies the folder of one that goes along.
+    fn follow_format(&mut self) -> Result<(), NodeError> {
+        let host = &self.edge.host;
+        match host.unserved_format {
+            Some(format) => Err(NodeError::Outdated(format)),
+            None if self.votes.is_none() && self.executor.is_none() => Ok(()),
+            None => self.cache.raise_format(&host.cx).map_err(NodeError::Unmarked),
+        }
     }
 
     fn keep_resume_record(&self, record: Option<ResumeRecord>) -> Result<(), NodeError> {
@@ -258,6 +272,8 @@ impl EventLoop {
             member: self.member.clone(),
             status,
             traffic: self.endpoint.traffic(),
+            requests: host.cx.requests.clone(),
+            tls: self.tls.clone(),
             state_limit_bytes: Some(host.cx.settings.state_limit_bytes).filter(|&it| it < u64::MAX),
         }
     }

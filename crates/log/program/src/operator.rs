@@ -27,7 +27,7 @@ use crate::table::some_of;
 
 pub const POLL: Duration = Duration::from_millis(100);
 /// After a change, a new leader takes a moment to learn who is up, and refuses more until it has.
-const SETTLING: Duration = Duration::from_secs(3);
+pub const SETTLING: Duration = Duration::from_secs(3);
 const LEADERLESS: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
@@ -107,6 +107,7 @@ impl Operator {
                 }
                 survey => survey?,
             };
+            admin::check_format(survey.membership.format)?;
             if let Some(leader) = survey.leader().filter(|_| survey.is_leader_confirmed()) {
                 self.initial.get_or_init(|| survey.membership.clone());
                 return Ok((survey, leader));

@@ -13,13 +13,14 @@ mod imports;
 mod leases;
 mod redirects;
 mod tasks;
+mod usage;
 
 use std::collections::VecDeque;
 
 use gridlog_metadata::api::{
     self, MAX_CARRIED_BYTES, MAX_SPLIT_DIRECTORIES, Op, Outcome, Reply, decode_reply, partition_of,
 };
-use gridlog_protocol::{MAX_PARTICIPANTS, PartitionId, Route, Seq, Time, codec};
+use gridlog_protocol::{MAX_PARTICIPANTS, Participants, PartitionId, Route, Seq, Time, codec};
 
 use self::dead_shards::Rerouting;
 use self::tasks::Task;
@@ -103,6 +104,10 @@ enum Progress {
     Page(Page),
     /// An empty import has taken the place of one that is too wide. See [`imports`].
     Withdrawal,
+    /// A `quota_get` is sent to these partitions as a logged read. See [`usage`].
+    Usage(Participants),
+    /// That read gave no answer.
+    Count,
 }
 
 impl Default for Limits {
@@ -204,6 +209,9 @@ impl Operation {
 
     pub fn on_outcome(&mut self, cache: &RouteCache, outcome: Result<Vec<u8>, Failure>) {
         self.permit = None;
+        if let Progress::Usage(asked) = &self.progress {
+            return self.on_usage(cache, &asked.clone(), outcome.as_deref().ok());
+        }
         if outcome == Err(Failure::Unavailable) && self.is_tentative() {
             return self.on_dead_shard();
         }
@@ -254,6 +262,11 @@ impl Operation {
             let table = cache.table();
             self.needs.homes =
                 split_directory(&table, path).is_some_and(|it| it.hints.take_count());
+        }
+        self.consider_reading_usage(cache);
+        if let Progress::Usage(asked) = &self.progress {
+            let (partitions, query) = (asked.clone(), &self.command);
+            return self.kind_of_step()(Call::ReadMany { partitions, query });
         }
         if self.is_import() {
             self.mark_atomic();

@@ -20,6 +20,7 @@ use tokio::time::Instant;
 use crate::anchors::Advice;
 use crate::budget::{Budget, Pool};
 use crate::followers::Followers;
+use crate::metrics::Metrics;
 
 /// One name's unfinished calls. More are refused, not queued.
 const CALLS_AT_ONCE: usize = 8192;
@@ -29,6 +30,7 @@ pub const CALLS_ON_A_CONNECTION: u32 = 1024;
 const LINGER: Duration = Duration::from_secs(60);
 
 pub struct Callers {
+    pub metrics: Arc<Metrics>,
     cluster: Cluster,
     connections_each: usize,
     memory: Pool,
@@ -36,6 +38,8 @@ pub struct Callers {
 }
 
 struct Upstream {
+    tenant: Principal,
+    metrics: Arc<Metrics>,
     client: Client,
     calls: Arc<Semaphore>,
     connections: Arc<Semaphore>,
@@ -64,7 +68,13 @@ pub struct Turn {
 
 impl Callers {
     pub fn new(cluster: Cluster, connections_each: usize) -> Callers {
-        Callers { cluster, connections_each, memory: Pool::default(), upstreams: Mutex::default() }
+        Callers {
+            metrics: Arc::default(),
+            cluster,
+            connections_each,
+            memory: Pool::default(),
+            upstreams: Mutex::default(),
+        }
     }
 
     /// There is no holder without TLS. Returns `None` if it has all the connections that it may,
@@ -111,6 +121,8 @@ impl Callers {
         let options = Options { window: CALLS_AT_ONCE, ..Options::default() };
         let client = Client::new(&self.cluster.clone().acting_for(principal), options);
         Arc::new(Upstream {
+            tenant: principal,
+            metrics: self.metrics.clone(),
             feeds: SharedFeeds::new(client.clone()),
             followers: Followers::default(),
             client,
@@ -129,7 +141,17 @@ impl Caller {
         let connection = connections.clone().try_acquire_owned().expect("it is the first");
         let memory = Pool::default().budget_for_a_name();
         let (feeds, followers) = (SharedFeeds::new(client.clone()), Followers::default());
-        let upstream = Arc::new(Upstream { client, calls, connections, memory, feeds, followers });
+        let (tenant, metrics) = Default::default();
+        let upstream = Arc::new(Upstream {
+            tenant,
+            metrics,
+            client,
+            calls,
+            connections,
+            memory,
+            feeds,
+            followers,
+        });
         Caller {
             is_admin: only.is_none(),
             only,
@@ -158,6 +180,11 @@ impl Caller {
             _of_name: permit.map_err(|_| Failure::Overloaded)?,
             _of_connection: self.turns.clone(),
         })
+    }
+
+    /// Counts a call that has ended, perhaps with an `error`.
+    pub fn count(&self, operation: &'static str, error: Option<&'static str>, took: Duration) {
+        self.upstream.metrics.count(self.upstream.tenant, operation, error.unwrap_or("ok"), took);
     }
 
     /// The memory that all calls under this name share.

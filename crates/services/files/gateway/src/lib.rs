@@ -13,6 +13,7 @@ mod feed;
 mod followers;
 mod in_process;
 mod memory;
+mod metrics;
 mod refusal;
 mod server;
 mod service;

@@ -18,6 +18,7 @@ use crate::namespace::command::Refusal;
 use crate::namespace::ownership::Found;
 use crate::namespace::quota::{Amounts, Room, Shortfall};
 use crate::path::Path;
+use crate::search::count_slashes;
 use crate::store::{EntryId, Place, Usage};
 
 /// Enough for the vote on a rename of a file.
@@ -288,8 +289,11 @@ pub fn extra_footprint(command: &[u8]) -> usize {
     const BYTES_PER_NAME: usize = 160;
     /// What every participant counts for covers so many.
     const FREE_NAMES: usize = 16;
-    let names = command.iter().filter(|&&byte| byte == b'/').count();
-    names.min(crate::api::MAX_SPLIT_DEPTH).saturating_sub(FREE_NAMES) * BYTES_PER_NAME
+    let names = count_slashes(command);
+    let for_names =
+        names.min(crate::api::MAX_SPLIT_DEPTH).saturating_sub(FREE_NAMES) * BYTES_PER_NAME;
+    // Each step of a `txn` states about as many records as a whole rename.
+    for_names + crate::api::txn_steps_in(command) * 2 * MAX_UNPACED_DETAILS_BYTES
 }
 
 pub fn extra_work(vote: &[u8]) -> usize {
