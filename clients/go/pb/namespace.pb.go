@@ -173,7 +173,7 @@ func (x Change_Op) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Op.Descriptor instead.
 func (Change_Op) EnumDescriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{52, 0}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{53, 0}
 }
 
 // Names one write for good: it runs at most once, and a repeat gets the first answer. Never give
@@ -187,7 +187,14 @@ type Identity struct {
 	// The lowest seq for which the caller still wants an answer, so at most `seq`. Lower ones are
 	// forgotten, and never run from now on. It is no part of the write's name, and should be brought
 	// up to date for each attempt. Without it, the cluster keeps the newest `remembered` answers.
-	Floor         uint64 `protobuf:"varint,3,opt,name=floor,proto3" json:"floor,omitempty"`
+	Floor uint64 `protobuf:"varint,3,opt,name=floor,proto3" json:"floor,omitempty"`
+	// Where the answer is stored. It is PART OF THE WRITE'S NAME: a repeat with another anchor may run
+	// again. Any anchor is correct, and none is the same as 0, but in a split volume the right one saves
+	// a transaction. Give 0 at first, and the gateway sends an AnchorRange whenever it knows better.
+	Anchor *uint32 `protobuf:"varint,4,opt,name=anchor,proto3,oneof" json:"anchor,omitempty"`
+	// Raises the session's `remembered`, up to 8,192, for a caller that has more writes in flight. Give
+	// the same with every write of the session, and a floor.
+	Remembered    uint64 `protobuf:"varint,5,opt,name=remembered,proto3" json:"remembered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -243,6 +250,83 @@ func (x *Identity) GetFloor() uint64 {
 	return 0
 }
 
+func (x *Identity) GetAnchor() uint32 {
+	if x != nil && x.Anchor != nil {
+		return *x.Anchor
+	}
+	return 0
+}
+
+func (x *Identity) GetRemembered() uint64 {
+	if x != nil {
+		return x.Remembered
+	}
+	return 0
+}
+
+// The best anchor for new writes whose `path`, with a NUL in place of each `/`, is from `start` up to
+// but not including `end`. It replaces earlier advice for those paths. It comes with any later response
+// on the connection: in the header `gridlog-anchor-bin`, or on the stream of calls.proto.
+type AnchorRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         string                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           string                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	Anchor        uint32                 `protobuf:"varint,3,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnchorRange) Reset() {
+	*x = AnchorRange{}
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnchorRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnchorRange) ProtoMessage() {}
+
+func (x *AnchorRange) ProtoReflect() protoreflect.Message {
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnchorRange.ProtoReflect.Descriptor instead.
+func (*AnchorRange) Descriptor() ([]byte, []int) {
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *AnchorRange) GetStart() string {
+	if x != nil {
+		return x.Start
+	}
+	return ""
+}
+
+func (x *AnchorRange) GetEnd() string {
+	if x != nil {
+		return x.End
+	}
+	return ""
+}
+
+func (x *AnchorRange) GetAnchor() uint32 {
+	if x != nil {
+		return x.Anchor
+	}
+	return 0
+}
+
 type OpenSessionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -251,7 +335,7 @@ type OpenSessionRequest struct {
 
 func (x *OpenSessionRequest) Reset() {
 	*x = OpenSessionRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[1]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -263,7 +347,7 @@ func (x *OpenSessionRequest) String() string {
 func (*OpenSessionRequest) ProtoMessage() {}
 
 func (x *OpenSessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[1]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -276,7 +360,7 @@ func (x *OpenSessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSessionRequest.ProtoReflect.Descriptor instead.
 func (*OpenSessionRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{1}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{2}
 }
 
 type OpenSessionResponse struct {
@@ -292,7 +376,7 @@ type OpenSessionResponse struct {
 
 func (x *OpenSessionResponse) Reset() {
 	*x = OpenSessionResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[2]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -304,7 +388,7 @@ func (x *OpenSessionResponse) String() string {
 func (*OpenSessionResponse) ProtoMessage() {}
 
 func (x *OpenSessionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[2]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -317,7 +401,7 @@ func (x *OpenSessionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSessionResponse.ProtoReflect.Descriptor instead.
 func (*OpenSessionResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{2}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *OpenSessionResponse) GetClient() uint64 {
@@ -350,7 +434,7 @@ type CloseSessionRequest struct {
 
 func (x *CloseSessionRequest) Reset() {
 	*x = CloseSessionRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[3]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -362,7 +446,7 @@ func (x *CloseSessionRequest) String() string {
 func (*CloseSessionRequest) ProtoMessage() {}
 
 func (x *CloseSessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[3]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -375,7 +459,7 @@ func (x *CloseSessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSessionRequest.ProtoReflect.Descriptor instead.
 func (*CloseSessionRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{3}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CloseSessionRequest) GetClient() uint64 {
@@ -393,7 +477,7 @@ type CloseSessionResponse struct {
 
 func (x *CloseSessionResponse) Reset() {
 	*x = CloseSessionResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[4]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +489,7 @@ func (x *CloseSessionResponse) String() string {
 func (*CloseSessionResponse) ProtoMessage() {}
 
 func (x *CloseSessionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[4]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +502,7 @@ func (x *CloseSessionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSessionResponse.ProtoReflect.Descriptor instead.
 func (*CloseSessionResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{4}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{5}
 }
 
 type Attributes struct {
@@ -447,7 +531,7 @@ type Attributes struct {
 
 func (x *Attributes) Reset() {
 	*x = Attributes{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[5]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +543,7 @@ func (x *Attributes) String() string {
 func (*Attributes) ProtoMessage() {}
 
 func (x *Attributes) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[5]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +556,7 @@ func (x *Attributes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attributes.ProtoReflect.Descriptor instead.
 func (*Attributes) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{5}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Attributes) GetKind() Kind {
@@ -576,7 +660,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[6]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +672,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[6]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +685,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{6}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Lease) GetToken() uint64 {
@@ -639,7 +723,7 @@ type MkdirRequest struct {
 
 func (x *MkdirRequest) Reset() {
 	*x = MkdirRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[7]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +735,7 @@ func (x *MkdirRequest) String() string {
 func (*MkdirRequest) ProtoMessage() {}
 
 func (x *MkdirRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[7]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +748,7 @@ func (x *MkdirRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MkdirRequest.ProtoReflect.Descriptor instead.
 func (*MkdirRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{7}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MkdirRequest) GetIdentity() *Identity {
@@ -740,7 +824,7 @@ type MkdirResponse struct {
 
 func (x *MkdirResponse) Reset() {
 	*x = MkdirResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[8]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +836,7 @@ func (x *MkdirResponse) String() string {
 func (*MkdirResponse) ProtoMessage() {}
 
 func (x *MkdirResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[8]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +849,7 @@ func (x *MkdirResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MkdirResponse.ProtoReflect.Descriptor instead.
 func (*MkdirResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{8}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MkdirResponse) GetId() uint64 {
@@ -802,7 +886,7 @@ type CreateRequest struct {
 
 func (x *CreateRequest) Reset() {
 	*x = CreateRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[9]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +898,7 @@ func (x *CreateRequest) String() string {
 func (*CreateRequest) ProtoMessage() {}
 
 func (x *CreateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[9]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +911,7 @@ func (x *CreateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateRequest.ProtoReflect.Descriptor instead.
 func (*CreateRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{9}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CreateRequest) GetIdentity() *Identity {
@@ -903,7 +987,7 @@ type CreateResponse struct {
 
 func (x *CreateResponse) Reset() {
 	*x = CreateResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[10]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +999,7 @@ func (x *CreateResponse) String() string {
 func (*CreateResponse) ProtoMessage() {}
 
 func (x *CreateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[10]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1012,7 @@ func (x *CreateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateResponse.ProtoReflect.Descriptor instead.
 func (*CreateResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{10}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CreateResponse) GetId() uint64 {
@@ -963,7 +1047,7 @@ type SymlinkRequest struct {
 
 func (x *SymlinkRequest) Reset() {
 	*x = SymlinkRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[11]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1059,7 @@ func (x *SymlinkRequest) String() string {
 func (*SymlinkRequest) ProtoMessage() {}
 
 func (x *SymlinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[11]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1072,7 @@ func (x *SymlinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SymlinkRequest.ProtoReflect.Descriptor instead.
 func (*SymlinkRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{11}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SymlinkRequest) GetIdentity() *Identity {
@@ -1057,7 +1141,7 @@ type SymlinkResponse struct {
 
 func (x *SymlinkResponse) Reset() {
 	*x = SymlinkResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[12]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1153,7 @@ func (x *SymlinkResponse) String() string {
 func (*SymlinkResponse) ProtoMessage() {}
 
 func (x *SymlinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[12]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1166,7 @@ func (x *SymlinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SymlinkResponse.ProtoReflect.Descriptor instead.
 func (*SymlinkResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{12}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SymlinkResponse) GetId() uint64 {
@@ -1127,7 +1211,7 @@ type SetAttrRequest struct {
 
 func (x *SetAttrRequest) Reset() {
 	*x = SetAttrRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[13]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1223,7 @@ func (x *SetAttrRequest) String() string {
 func (*SetAttrRequest) ProtoMessage() {}
 
 func (x *SetAttrRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[13]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1236,7 @@ func (x *SetAttrRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttrRequest.ProtoReflect.Descriptor instead.
 func (*SetAttrRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{13}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetAttrRequest) GetIdentity() *Identity {
@@ -1262,7 +1346,7 @@ type SetAttrResponse struct {
 
 func (x *SetAttrResponse) Reset() {
 	*x = SetAttrResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[14]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1358,7 @@ func (x *SetAttrResponse) String() string {
 func (*SetAttrResponse) ProtoMessage() {}
 
 func (x *SetAttrResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[14]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1371,7 @@ func (x *SetAttrResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttrResponse.ProtoReflect.Descriptor instead.
 func (*SetAttrResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{14}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetAttrResponse) GetVersion() uint64 {
@@ -1314,7 +1398,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[15]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1410,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[15]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1423,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{15}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DeleteRequest) GetIdentity() *Identity {
@@ -1399,7 +1483,7 @@ type DeleteResponse struct {
 
 func (x *DeleteResponse) Reset() {
 	*x = DeleteResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[16]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1495,7 @@ func (x *DeleteResponse) String() string {
 func (*DeleteResponse) ProtoMessage() {}
 
 func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[16]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1508,7 @@ func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResponse.ProtoReflect.Descriptor instead.
 func (*DeleteResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{16}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{17}
 }
 
 type RenameRequest struct {
@@ -1450,7 +1534,7 @@ type RenameRequest struct {
 
 func (x *RenameRequest) Reset() {
 	*x = RenameRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[17]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1546,7 @@ func (x *RenameRequest) String() string {
 func (*RenameRequest) ProtoMessage() {}
 
 func (x *RenameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[17]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1559,7 @@ func (x *RenameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenameRequest.ProtoReflect.Descriptor instead.
 func (*RenameRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{17}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RenameRequest) GetIdentity() *Identity {
@@ -1565,7 +1649,7 @@ type RenameResponse struct {
 
 func (x *RenameResponse) Reset() {
 	*x = RenameResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[18]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1661,7 @@ func (x *RenameResponse) String() string {
 func (*RenameResponse) ProtoMessage() {}
 
 func (x *RenameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[18]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1674,7 @@ func (x *RenameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenameResponse.ProtoReflect.Descriptor instead.
 func (*RenameResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{18}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RenameResponse) GetVersion() uint64 {
@@ -1612,7 +1696,7 @@ type TxnRequest struct {
 
 func (x *TxnRequest) Reset() {
 	*x = TxnRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[19]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +1708,7 @@ func (x *TxnRequest) String() string {
 func (*TxnRequest) ProtoMessage() {}
 
 func (x *TxnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[19]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1637,7 +1721,7 @@ func (x *TxnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnRequest.ProtoReflect.Descriptor instead.
 func (*TxnRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{19}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TxnRequest) GetIdentity() *Identity {
@@ -1677,7 +1761,7 @@ type TxnOp struct {
 
 func (x *TxnOp) Reset() {
 	*x = TxnOp{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[20]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1773,7 @@ func (x *TxnOp) String() string {
 func (*TxnOp) ProtoMessage() {}
 
 func (x *TxnOp) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[20]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1786,7 @@ func (x *TxnOp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnOp.ProtoReflect.Descriptor instead.
 func (*TxnOp) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{20}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TxnOp) GetOp() isTxnOp_Op {
@@ -1896,7 +1980,7 @@ type Check struct {
 
 func (x *Check) Reset() {
 	*x = Check{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[21]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +1992,7 @@ func (x *Check) String() string {
 func (*Check) ProtoMessage() {}
 
 func (x *Check) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[21]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2005,7 @@ func (x *Check) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Check.ProtoReflect.Descriptor instead.
 func (*Check) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{21}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Check) GetPath() string {
@@ -1971,7 +2055,7 @@ type TxnResponse struct {
 
 func (x *TxnResponse) Reset() {
 	*x = TxnResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[22]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2067,7 @@ func (x *TxnResponse) String() string {
 func (*TxnResponse) ProtoMessage() {}
 
 func (x *TxnResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[22]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2080,7 @@ func (x *TxnResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnResponse.ProtoReflect.Descriptor instead.
 func (*TxnResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{22}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TxnResponse) GetResults() []*TxnResult {
@@ -2025,7 +2109,7 @@ type TxnResult struct {
 
 func (x *TxnResult) Reset() {
 	*x = TxnResult{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[23]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2121,7 @@ func (x *TxnResult) String() string {
 func (*TxnResult) ProtoMessage() {}
 
 func (x *TxnResult) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[23]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2134,7 @@ func (x *TxnResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnResult.ProtoReflect.Descriptor instead.
 func (*TxnResult) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{23}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TxnResult) GetId() uint64 {
@@ -2087,7 +2171,7 @@ type TxnFailure struct {
 
 func (x *TxnFailure) Reset() {
 	*x = TxnFailure{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[24]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2099,7 +2183,7 @@ func (x *TxnFailure) String() string {
 func (*TxnFailure) ProtoMessage() {}
 
 func (x *TxnFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[24]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2112,7 +2196,7 @@ func (x *TxnFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnFailure.ProtoReflect.Descriptor instead.
 func (*TxnFailure) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{24}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TxnFailure) GetIndex() uint32 {
@@ -2149,7 +2233,7 @@ type TrashSetRequest struct {
 
 func (x *TrashSetRequest) Reset() {
 	*x = TrashSetRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[25]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2245,7 @@ func (x *TrashSetRequest) String() string {
 func (*TrashSetRequest) ProtoMessage() {}
 
 func (x *TrashSetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[25]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2258,7 @@ func (x *TrashSetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashSetRequest.ProtoReflect.Descriptor instead.
 func (*TrashSetRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{25}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TrashSetRequest) GetIdentity() *Identity {
@@ -2206,7 +2290,7 @@ type TrashSetResponse struct {
 
 func (x *TrashSetResponse) Reset() {
 	*x = TrashSetResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[26]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2218,7 +2302,7 @@ func (x *TrashSetResponse) String() string {
 func (*TrashSetResponse) ProtoMessage() {}
 
 func (x *TrashSetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[26]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2231,7 +2315,7 @@ func (x *TrashSetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashSetResponse.ProtoReflect.Descriptor instead.
 func (*TrashSetResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{26}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{27}
 }
 
 type TrashListRequest struct {
@@ -2247,7 +2331,7 @@ type TrashListRequest struct {
 
 func (x *TrashListRequest) Reset() {
 	*x = TrashListRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[27]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2343,7 @@ func (x *TrashListRequest) String() string {
 func (*TrashListRequest) ProtoMessage() {}
 
 func (x *TrashListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[27]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2356,7 @@ func (x *TrashListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashListRequest.ProtoReflect.Descriptor instead.
 func (*TrashListRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{27}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TrashListRequest) GetPath() string {
@@ -2307,7 +2391,7 @@ type TrashListResponse struct {
 
 func (x *TrashListResponse) Reset() {
 	*x = TrashListResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[28]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2403,7 @@ func (x *TrashListResponse) String() string {
 func (*TrashListResponse) ProtoMessage() {}
 
 func (x *TrashListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[28]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2416,7 @@ func (x *TrashListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashListResponse.ProtoReflect.Descriptor instead.
 func (*TrashListResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{28}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TrashListResponse) GetEntries() []*TrashEntry {
@@ -2370,7 +2454,7 @@ type TrashEntry struct {
 
 func (x *TrashEntry) Reset() {
 	*x = TrashEntry{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[29]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2382,7 +2466,7 @@ func (x *TrashEntry) String() string {
 func (*TrashEntry) ProtoMessage() {}
 
 func (x *TrashEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[29]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2395,7 +2479,7 @@ func (x *TrashEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashEntry.ProtoReflect.Descriptor instead.
 func (*TrashEntry) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{29}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TrashEntry) GetId() uint64 {
@@ -2445,7 +2529,7 @@ type UndeleteRequest struct {
 
 func (x *UndeleteRequest) Reset() {
 	*x = UndeleteRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[30]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2457,7 +2541,7 @@ func (x *UndeleteRequest) String() string {
 func (*UndeleteRequest) ProtoMessage() {}
 
 func (x *UndeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[30]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2470,7 +2554,7 @@ func (x *UndeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeleteRequest.ProtoReflect.Descriptor instead.
 func (*UndeleteRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{30}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *UndeleteRequest) GetIdentity() *Identity {
@@ -2503,7 +2587,7 @@ type UndeleteResponse struct {
 
 func (x *UndeleteResponse) Reset() {
 	*x = UndeleteResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[31]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2515,7 +2599,7 @@ func (x *UndeleteResponse) String() string {
 func (*UndeleteResponse) ProtoMessage() {}
 
 func (x *UndeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[31]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2528,7 +2612,7 @@ func (x *UndeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeleteResponse.ProtoReflect.Descriptor instead.
 func (*UndeleteResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{31}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *UndeleteResponse) GetVersion() uint64 {
@@ -2551,7 +2635,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[32]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2563,7 +2647,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[32]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2576,7 +2660,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{32}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ImportRequest) GetIdentity() *Identity {
@@ -2620,7 +2704,7 @@ type NewEntry struct {
 
 func (x *NewEntry) Reset() {
 	*x = NewEntry{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[33]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2632,7 +2716,7 @@ func (x *NewEntry) String() string {
 func (*NewEntry) ProtoMessage() {}
 
 func (x *NewEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[33]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2645,7 +2729,7 @@ func (x *NewEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewEntry.ProtoReflect.Descriptor instead.
 func (*NewEntry) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{33}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *NewEntry) GetDirectory() string {
@@ -2730,7 +2814,7 @@ type ImportResponse struct {
 
 func (x *ImportResponse) Reset() {
 	*x = ImportResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[34]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +2826,7 @@ func (x *ImportResponse) String() string {
 func (*ImportResponse) ProtoMessage() {}
 
 func (x *ImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[34]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +2839,7 @@ func (x *ImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResponse.ProtoReflect.Descriptor instead.
 func (*ImportResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{34}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ImportResponse) GetCreated() uint32 {
@@ -2790,7 +2874,7 @@ type StatRequest struct {
 
 func (x *StatRequest) Reset() {
 	*x = StatRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[35]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2802,7 +2886,7 @@ func (x *StatRequest) String() string {
 func (*StatRequest) ProtoMessage() {}
 
 func (x *StatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[35]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2815,7 +2899,7 @@ func (x *StatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatRequest.ProtoReflect.Descriptor instead.
 func (*StatRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{35}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StatRequest) GetPath() string {
@@ -2841,7 +2925,7 @@ type StatResponse struct {
 
 func (x *StatResponse) Reset() {
 	*x = StatResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[36]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2853,7 +2937,7 @@ func (x *StatResponse) String() string {
 func (*StatResponse) ProtoMessage() {}
 
 func (x *StatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[36]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2866,7 +2950,7 @@ func (x *StatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatResponse.ProtoReflect.Descriptor instead.
 func (*StatResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{36}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StatResponse) GetAttributes() *Attributes {
@@ -2891,7 +2975,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[37]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2903,7 +2987,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[37]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2916,7 +3000,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{37}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListRequest) GetPath() string {
@@ -2957,7 +3041,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[38]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2969,7 +3053,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[38]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2982,7 +3066,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{38}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListResponse) GetEntries() []*Entry {
@@ -3009,7 +3093,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[39]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3021,7 +3105,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[39]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3034,7 +3118,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{39}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Entry) GetName() string {
@@ -3063,7 +3147,7 @@ type LeaseAcquireRequest struct {
 
 func (x *LeaseAcquireRequest) Reset() {
 	*x = LeaseAcquireRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[40]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3075,7 +3159,7 @@ func (x *LeaseAcquireRequest) String() string {
 func (*LeaseAcquireRequest) ProtoMessage() {}
 
 func (x *LeaseAcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[40]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3088,7 +3172,7 @@ func (x *LeaseAcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseAcquireRequest.ProtoReflect.Descriptor instead.
 func (*LeaseAcquireRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{40}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *LeaseAcquireRequest) GetIdentity() *Identity {
@@ -3129,7 +3213,7 @@ type LeaseAcquireResponse struct {
 
 func (x *LeaseAcquireResponse) Reset() {
 	*x = LeaseAcquireResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[41]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3141,7 +3225,7 @@ func (x *LeaseAcquireResponse) String() string {
 func (*LeaseAcquireResponse) ProtoMessage() {}
 
 func (x *LeaseAcquireResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[41]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3154,7 +3238,7 @@ func (x *LeaseAcquireResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseAcquireResponse.ProtoReflect.Descriptor instead.
 func (*LeaseAcquireResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{41}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *LeaseAcquireResponse) GetToken() uint64 {
@@ -3180,7 +3264,7 @@ type LeaseRenewRequest struct {
 
 func (x *LeaseRenewRequest) Reset() {
 	*x = LeaseRenewRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[42]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3192,7 +3276,7 @@ func (x *LeaseRenewRequest) String() string {
 func (*LeaseRenewRequest) ProtoMessage() {}
 
 func (x *LeaseRenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[42]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3205,7 +3289,7 @@ func (x *LeaseRenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRenewRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRenewRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{42}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *LeaseRenewRequest) GetIdentity() *Identity {
@@ -3258,7 +3342,7 @@ type LeaseRenewResponse struct {
 
 func (x *LeaseRenewResponse) Reset() {
 	*x = LeaseRenewResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[43]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3270,7 +3354,7 @@ func (x *LeaseRenewResponse) String() string {
 func (*LeaseRenewResponse) ProtoMessage() {}
 
 func (x *LeaseRenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[43]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3283,7 +3367,7 @@ func (x *LeaseRenewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRenewResponse.ProtoReflect.Descriptor instead.
 func (*LeaseRenewResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{43}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{44}
 }
 
 type LeaseReleaseRequest struct {
@@ -3300,7 +3384,7 @@ type LeaseReleaseRequest struct {
 
 func (x *LeaseReleaseRequest) Reset() {
 	*x = LeaseReleaseRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[44]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3312,7 +3396,7 @@ func (x *LeaseReleaseRequest) String() string {
 func (*LeaseReleaseRequest) ProtoMessage() {}
 
 func (x *LeaseReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[44]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3325,7 +3409,7 @@ func (x *LeaseReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReleaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{44}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LeaseReleaseRequest) GetIdentity() *Identity {
@@ -3371,7 +3455,7 @@ type LeaseReleaseResponse struct {
 
 func (x *LeaseReleaseResponse) Reset() {
 	*x = LeaseReleaseResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[45]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3383,7 +3467,7 @@ func (x *LeaseReleaseResponse) String() string {
 func (*LeaseReleaseResponse) ProtoMessage() {}
 
 func (x *LeaseReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[45]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3396,7 +3480,7 @@ func (x *LeaseReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReleaseResponse.ProtoReflect.Descriptor instead.
 func (*LeaseReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{45}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{46}
 }
 
 type QuotaSetRequest struct {
@@ -3412,7 +3496,7 @@ type QuotaSetRequest struct {
 
 func (x *QuotaSetRequest) Reset() {
 	*x = QuotaSetRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[46]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3424,7 +3508,7 @@ func (x *QuotaSetRequest) String() string {
 func (*QuotaSetRequest) ProtoMessage() {}
 
 func (x *QuotaSetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[46]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3437,7 +3521,7 @@ func (x *QuotaSetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaSetRequest.ProtoReflect.Descriptor instead.
 func (*QuotaSetRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{46}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *QuotaSetRequest) GetIdentity() *Identity {
@@ -3483,7 +3567,7 @@ type QuotaSetResponse struct {
 
 func (x *QuotaSetResponse) Reset() {
 	*x = QuotaSetResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[47]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3495,7 +3579,7 @@ func (x *QuotaSetResponse) String() string {
 func (*QuotaSetResponse) ProtoMessage() {}
 
 func (x *QuotaSetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[47]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3508,7 +3592,7 @@ func (x *QuotaSetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaSetResponse.ProtoReflect.Descriptor instead.
 func (*QuotaSetResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{47}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{48}
 }
 
 type QuotaGetRequest struct {
@@ -3520,7 +3604,7 @@ type QuotaGetRequest struct {
 
 func (x *QuotaGetRequest) Reset() {
 	*x = QuotaGetRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[48]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3532,7 +3616,7 @@ func (x *QuotaGetRequest) String() string {
 func (*QuotaGetRequest) ProtoMessage() {}
 
 func (x *QuotaGetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[48]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3545,7 +3629,7 @@ func (x *QuotaGetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaGetRequest.ProtoReflect.Descriptor instead.
 func (*QuotaGetRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{48}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *QuotaGetRequest) GetPath() string {
@@ -3567,7 +3651,7 @@ type QuotaGetResponse struct {
 
 func (x *QuotaGetResponse) Reset() {
 	*x = QuotaGetResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[49]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3579,7 +3663,7 @@ func (x *QuotaGetResponse) String() string {
 func (*QuotaGetResponse) ProtoMessage() {}
 
 func (x *QuotaGetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[49]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3592,7 +3676,7 @@ func (x *QuotaGetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaGetResponse.ProtoReflect.Descriptor instead.
 func (*QuotaGetResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{49}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *QuotaGetResponse) GetNames() uint64 {
@@ -3635,7 +3719,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[50]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3647,7 +3731,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[50]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3660,7 +3744,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{50}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *WatchRequest) GetPath() string {
@@ -3692,7 +3776,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[51]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3704,7 +3788,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[51]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3717,7 +3801,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{51}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *WatchResponse) GetChanges() []*Change {
@@ -3771,7 +3855,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[52]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3783,7 +3867,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[52]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3796,7 +3880,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{52}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Change) GetPosition() uint64 {
@@ -3938,7 +4022,7 @@ type Written struct {
 
 func (x *Written) Reset() {
 	*x = Written{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[53]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3950,7 +4034,7 @@ func (x *Written) String() string {
 func (*Written) ProtoMessage() {}
 
 func (x *Written) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[53]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3963,7 +4047,7 @@ func (x *Written) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Written.ProtoReflect.Descriptor instead.
 func (*Written) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{53}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Written) GetGroup() uint32 {
@@ -4027,11 +4111,20 @@ var File_gridlog_v1_namespace_proto protoreflect.FileDescriptor
 const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\n" +
 	"\x1agridlog/v1/namespace.proto\x12\n" +
-	"gridlog.v1\"J\n" +
+	"gridlog.v1\"\x92\x01\n" +
 	"\bIdentity\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x04R\x06client\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x14\n" +
-	"\x05floor\x18\x03 \x01(\x04R\x05floor\"\x14\n" +
+	"\x05floor\x18\x03 \x01(\x04R\x05floor\x12\x1b\n" +
+	"\x06anchor\x18\x04 \x01(\rH\x00R\x06anchor\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"remembered\x18\x05 \x01(\x04R\n" +
+	"rememberedB\t\n" +
+	"\a_anchor\"M\n" +
+	"\vAnchorRange\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\tR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\tR\x03end\x12\x16\n" +
+	"\x06anchor\x18\x03 \x01(\rR\x06anchor\"\x14\n" +
 	"\x12OpenSessionRequest\"f\n" +
 	"\x13OpenSessionResponse\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x04R\x06client\x12\x17\n" +
@@ -4474,165 +4567,166 @@ func file_gridlog_v1_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_gridlog_v1_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_gridlog_v1_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
+var file_gridlog_v1_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_gridlog_v1_namespace_proto_goTypes = []any{
 	(Kind)(0),                    // 0: gridlog.v1.Kind
 	(Change_Op)(0),               // 1: gridlog.v1.Change.Op
 	(*Identity)(nil),             // 2: gridlog.v1.Identity
-	(*OpenSessionRequest)(nil),   // 3: gridlog.v1.OpenSessionRequest
-	(*OpenSessionResponse)(nil),  // 4: gridlog.v1.OpenSessionResponse
-	(*CloseSessionRequest)(nil),  // 5: gridlog.v1.CloseSessionRequest
-	(*CloseSessionResponse)(nil), // 6: gridlog.v1.CloseSessionResponse
-	(*Attributes)(nil),           // 7: gridlog.v1.Attributes
-	(*Lease)(nil),                // 8: gridlog.v1.Lease
-	(*MkdirRequest)(nil),         // 9: gridlog.v1.MkdirRequest
-	(*MkdirResponse)(nil),        // 10: gridlog.v1.MkdirResponse
-	(*CreateRequest)(nil),        // 11: gridlog.v1.CreateRequest
-	(*CreateResponse)(nil),       // 12: gridlog.v1.CreateResponse
-	(*SymlinkRequest)(nil),       // 13: gridlog.v1.SymlinkRequest
-	(*SymlinkResponse)(nil),      // 14: gridlog.v1.SymlinkResponse
-	(*SetAttrRequest)(nil),       // 15: gridlog.v1.SetAttrRequest
-	(*SetAttrResponse)(nil),      // 16: gridlog.v1.SetAttrResponse
-	(*DeleteRequest)(nil),        // 17: gridlog.v1.DeleteRequest
-	(*DeleteResponse)(nil),       // 18: gridlog.v1.DeleteResponse
-	(*RenameRequest)(nil),        // 19: gridlog.v1.RenameRequest
-	(*RenameResponse)(nil),       // 20: gridlog.v1.RenameResponse
-	(*TxnRequest)(nil),           // 21: gridlog.v1.TxnRequest
-	(*TxnOp)(nil),                // 22: gridlog.v1.TxnOp
-	(*Check)(nil),                // 23: gridlog.v1.Check
-	(*TxnResponse)(nil),          // 24: gridlog.v1.TxnResponse
-	(*TxnResult)(nil),            // 25: gridlog.v1.TxnResult
-	(*TxnFailure)(nil),           // 26: gridlog.v1.TxnFailure
-	(*TrashSetRequest)(nil),      // 27: gridlog.v1.TrashSetRequest
-	(*TrashSetResponse)(nil),     // 28: gridlog.v1.TrashSetResponse
-	(*TrashListRequest)(nil),     // 29: gridlog.v1.TrashListRequest
-	(*TrashListResponse)(nil),    // 30: gridlog.v1.TrashListResponse
-	(*TrashEntry)(nil),           // 31: gridlog.v1.TrashEntry
-	(*UndeleteRequest)(nil),      // 32: gridlog.v1.UndeleteRequest
-	(*UndeleteResponse)(nil),     // 33: gridlog.v1.UndeleteResponse
-	(*ImportRequest)(nil),        // 34: gridlog.v1.ImportRequest
-	(*NewEntry)(nil),             // 35: gridlog.v1.NewEntry
-	(*ImportResponse)(nil),       // 36: gridlog.v1.ImportResponse
-	(*StatRequest)(nil),          // 37: gridlog.v1.StatRequest
-	(*StatResponse)(nil),         // 38: gridlog.v1.StatResponse
-	(*ListRequest)(nil),          // 39: gridlog.v1.ListRequest
-	(*ListResponse)(nil),         // 40: gridlog.v1.ListResponse
-	(*Entry)(nil),                // 41: gridlog.v1.Entry
-	(*LeaseAcquireRequest)(nil),  // 42: gridlog.v1.LeaseAcquireRequest
-	(*LeaseAcquireResponse)(nil), // 43: gridlog.v1.LeaseAcquireResponse
-	(*LeaseRenewRequest)(nil),    // 44: gridlog.v1.LeaseRenewRequest
-	(*LeaseRenewResponse)(nil),   // 45: gridlog.v1.LeaseRenewResponse
-	(*LeaseReleaseRequest)(nil),  // 46: gridlog.v1.LeaseReleaseRequest
-	(*LeaseReleaseResponse)(nil), // 47: gridlog.v1.LeaseReleaseResponse
-	(*QuotaSetRequest)(nil),      // 48: gridlog.v1.QuotaSetRequest
-	(*QuotaSetResponse)(nil),     // 49: gridlog.v1.QuotaSetResponse
-	(*QuotaGetRequest)(nil),      // 50: gridlog.v1.QuotaGetRequest
-	(*QuotaGetResponse)(nil),     // 51: gridlog.v1.QuotaGetResponse
-	(*WatchRequest)(nil),         // 52: gridlog.v1.WatchRequest
-	(*WatchResponse)(nil),        // 53: gridlog.v1.WatchResponse
-	(*Change)(nil),               // 54: gridlog.v1.Change
-	(*Written)(nil),              // 55: gridlog.v1.Written
-	nil,                          // 56: gridlog.v1.Attributes.XattrsEntry
-	nil,                          // 57: gridlog.v1.MkdirRequest.XattrsEntry
-	nil,                          // 58: gridlog.v1.CreateRequest.XattrsEntry
-	nil,                          // 59: gridlog.v1.SymlinkRequest.XattrsEntry
-	nil,                          // 60: gridlog.v1.SetAttrRequest.XattrsEntry
-	nil,                          // 61: gridlog.v1.NewEntry.XattrsEntry
-	nil,                          // 62: gridlog.v1.Written.XattrsEntry
+	(*AnchorRange)(nil),          // 3: gridlog.v1.AnchorRange
+	(*OpenSessionRequest)(nil),   // 4: gridlog.v1.OpenSessionRequest
+	(*OpenSessionResponse)(nil),  // 5: gridlog.v1.OpenSessionResponse
+	(*CloseSessionRequest)(nil),  // 6: gridlog.v1.CloseSessionRequest
+	(*CloseSessionResponse)(nil), // 7: gridlog.v1.CloseSessionResponse
+	(*Attributes)(nil),           // 8: gridlog.v1.Attributes
+	(*Lease)(nil),                // 9: gridlog.v1.Lease
+	(*MkdirRequest)(nil),         // 10: gridlog.v1.MkdirRequest
+	(*MkdirResponse)(nil),        // 11: gridlog.v1.MkdirResponse
+	(*CreateRequest)(nil),        // 12: gridlog.v1.CreateRequest
+	(*CreateResponse)(nil),       // 13: gridlog.v1.CreateResponse
+	(*SymlinkRequest)(nil),       // 14: gridlog.v1.SymlinkRequest
+	(*SymlinkResponse)(nil),      // 15: gridlog.v1.SymlinkResponse
+	(*SetAttrRequest)(nil),       // 16: gridlog.v1.SetAttrRequest
+	(*SetAttrResponse)(nil),      // 17: gridlog.v1.SetAttrResponse
+	(*DeleteRequest)(nil),        // 18: gridlog.v1.DeleteRequest
+	(*DeleteResponse)(nil),       // 19: gridlog.v1.DeleteResponse
+	(*RenameRequest)(nil),        // 20: gridlog.v1.RenameRequest
+	(*RenameResponse)(nil),       // 21: gridlog.v1.RenameResponse
+	(*TxnRequest)(nil),           // 22: gridlog.v1.TxnRequest
+	(*TxnOp)(nil),                // 23: gridlog.v1.TxnOp
+	(*Check)(nil),                // 24: gridlog.v1.Check
+	(*TxnResponse)(nil),          // 25: gridlog.v1.TxnResponse
+	(*TxnResult)(nil),            // 26: gridlog.v1.TxnResult
+	(*TxnFailure)(nil),           // 27: gridlog.v1.TxnFailure
+	(*TrashSetRequest)(nil),      // 28: gridlog.v1.TrashSetRequest
+	(*TrashSetResponse)(nil),     // 29: gridlog.v1.TrashSetResponse
+	(*TrashListRequest)(nil),     // 30: gridlog.v1.TrashListRequest
+	(*TrashListResponse)(nil),    // 31: gridlog.v1.TrashListResponse
+	(*TrashEntry)(nil),           // 32: gridlog.v1.TrashEntry
+	(*UndeleteRequest)(nil),      // 33: gridlog.v1.UndeleteRequest
+	(*UndeleteResponse)(nil),     // 34: gridlog.v1.UndeleteResponse
+	(*ImportRequest)(nil),        // 35: gridlog.v1.ImportRequest
+	(*NewEntry)(nil),             // 36: gridlog.v1.NewEntry
+	(*ImportResponse)(nil),       // 37: gridlog.v1.ImportResponse
+	(*StatRequest)(nil),          // 38: gridlog.v1.StatRequest
+	(*StatResponse)(nil),         // 39: gridlog.v1.StatResponse
+	(*ListRequest)(nil),          // 40: gridlog.v1.ListRequest
+	(*ListResponse)(nil),         // 41: gridlog.v1.ListResponse
+	(*Entry)(nil),                // 42: gridlog.v1.Entry
+	(*LeaseAcquireRequest)(nil),  // 43: gridlog.v1.LeaseAcquireRequest
+	(*LeaseAcquireResponse)(nil), // 44: gridlog.v1.LeaseAcquireResponse
+	(*LeaseRenewRequest)(nil),    // 45: gridlog.v1.LeaseRenewRequest
+	(*LeaseRenewResponse)(nil),   // 46: gridlog.v1.LeaseRenewResponse
+	(*LeaseReleaseRequest)(nil),  // 47: gridlog.v1.LeaseReleaseRequest
+	(*LeaseReleaseResponse)(nil), // 48: gridlog.v1.LeaseReleaseResponse
+	(*QuotaSetRequest)(nil),      // 49: gridlog.v1.QuotaSetRequest
+	(*QuotaSetResponse)(nil),     // 50: gridlog.v1.QuotaSetResponse
+	(*QuotaGetRequest)(nil),      // 51: gridlog.v1.QuotaGetRequest
+	(*QuotaGetResponse)(nil),     // 52: gridlog.v1.QuotaGetResponse
+	(*WatchRequest)(nil),         // 53: gridlog.v1.WatchRequest
+	(*WatchResponse)(nil),        // 54: gridlog.v1.WatchResponse
+	(*Change)(nil),               // 55: gridlog.v1.Change
+	(*Written)(nil),              // 56: gridlog.v1.Written
+	nil,                          // 57: gridlog.v1.Attributes.XattrsEntry
+	nil,                          // 58: gridlog.v1.MkdirRequest.XattrsEntry
+	nil,                          // 59: gridlog.v1.CreateRequest.XattrsEntry
+	nil,                          // 60: gridlog.v1.SymlinkRequest.XattrsEntry
+	nil,                          // 61: gridlog.v1.SetAttrRequest.XattrsEntry
+	nil,                          // 62: gridlog.v1.NewEntry.XattrsEntry
+	nil,                          // 63: gridlog.v1.Written.XattrsEntry
 }
 var file_gridlog_v1_namespace_proto_depIdxs = []int32{
 	0,  // 0: gridlog.v1.Attributes.kind:type_name -> gridlog.v1.Kind
-	8,  // 1: gridlog.v1.Attributes.lease:type_name -> gridlog.v1.Lease
-	56, // 2: gridlog.v1.Attributes.xattrs:type_name -> gridlog.v1.Attributes.XattrsEntry
+	9,  // 1: gridlog.v1.Attributes.lease:type_name -> gridlog.v1.Lease
+	57, // 2: gridlog.v1.Attributes.xattrs:type_name -> gridlog.v1.Attributes.XattrsEntry
 	2,  // 3: gridlog.v1.MkdirRequest.identity:type_name -> gridlog.v1.Identity
-	57, // 4: gridlog.v1.MkdirRequest.xattrs:type_name -> gridlog.v1.MkdirRequest.XattrsEntry
+	58, // 4: gridlog.v1.MkdirRequest.xattrs:type_name -> gridlog.v1.MkdirRequest.XattrsEntry
 	2,  // 5: gridlog.v1.CreateRequest.identity:type_name -> gridlog.v1.Identity
-	58, // 6: gridlog.v1.CreateRequest.xattrs:type_name -> gridlog.v1.CreateRequest.XattrsEntry
+	59, // 6: gridlog.v1.CreateRequest.xattrs:type_name -> gridlog.v1.CreateRequest.XattrsEntry
 	2,  // 7: gridlog.v1.SymlinkRequest.identity:type_name -> gridlog.v1.Identity
-	59, // 8: gridlog.v1.SymlinkRequest.xattrs:type_name -> gridlog.v1.SymlinkRequest.XattrsEntry
+	60, // 8: gridlog.v1.SymlinkRequest.xattrs:type_name -> gridlog.v1.SymlinkRequest.XattrsEntry
 	2,  // 9: gridlog.v1.SetAttrRequest.identity:type_name -> gridlog.v1.Identity
-	60, // 10: gridlog.v1.SetAttrRequest.xattrs:type_name -> gridlog.v1.SetAttrRequest.XattrsEntry
+	61, // 10: gridlog.v1.SetAttrRequest.xattrs:type_name -> gridlog.v1.SetAttrRequest.XattrsEntry
 	2,  // 11: gridlog.v1.DeleteRequest.identity:type_name -> gridlog.v1.Identity
 	2,  // 12: gridlog.v1.RenameRequest.identity:type_name -> gridlog.v1.Identity
 	2,  // 13: gridlog.v1.TxnRequest.identity:type_name -> gridlog.v1.Identity
-	22, // 14: gridlog.v1.TxnRequest.ops:type_name -> gridlog.v1.TxnOp
-	23, // 15: gridlog.v1.TxnOp.check:type_name -> gridlog.v1.Check
-	9,  // 16: gridlog.v1.TxnOp.mkdir:type_name -> gridlog.v1.MkdirRequest
-	11, // 17: gridlog.v1.TxnOp.create:type_name -> gridlog.v1.CreateRequest
-	13, // 18: gridlog.v1.TxnOp.symlink:type_name -> gridlog.v1.SymlinkRequest
-	15, // 19: gridlog.v1.TxnOp.set_attr:type_name -> gridlog.v1.SetAttrRequest
-	17, // 20: gridlog.v1.TxnOp.delete:type_name -> gridlog.v1.DeleteRequest
-	19, // 21: gridlog.v1.TxnOp.rename:type_name -> gridlog.v1.RenameRequest
-	42, // 22: gridlog.v1.TxnOp.lease_acquire:type_name -> gridlog.v1.LeaseAcquireRequest
-	44, // 23: gridlog.v1.TxnOp.lease_renew:type_name -> gridlog.v1.LeaseRenewRequest
-	46, // 24: gridlog.v1.TxnOp.lease_release:type_name -> gridlog.v1.LeaseReleaseRequest
-	48, // 25: gridlog.v1.TxnOp.quota_set:type_name -> gridlog.v1.QuotaSetRequest
-	25, // 26: gridlog.v1.TxnResponse.results:type_name -> gridlog.v1.TxnResult
-	26, // 27: gridlog.v1.TxnResponse.failure:type_name -> gridlog.v1.TxnFailure
+	23, // 14: gridlog.v1.TxnRequest.ops:type_name -> gridlog.v1.TxnOp
+	24, // 15: gridlog.v1.TxnOp.check:type_name -> gridlog.v1.Check
+	10, // 16: gridlog.v1.TxnOp.mkdir:type_name -> gridlog.v1.MkdirRequest
+	12, // 17: gridlog.v1.TxnOp.create:type_name -> gridlog.v1.CreateRequest
+	14, // 18: gridlog.v1.TxnOp.symlink:type_name -> gridlog.v1.SymlinkRequest
+	16, // 19: gridlog.v1.TxnOp.set_attr:type_name -> gridlog.v1.SetAttrRequest
+	18, // 20: gridlog.v1.TxnOp.delete:type_name -> gridlog.v1.DeleteRequest
+	20, // 21: gridlog.v1.TxnOp.rename:type_name -> gridlog.v1.RenameRequest
+	43, // 22: gridlog.v1.TxnOp.lease_acquire:type_name -> gridlog.v1.LeaseAcquireRequest
+	45, // 23: gridlog.v1.TxnOp.lease_renew:type_name -> gridlog.v1.LeaseRenewRequest
+	47, // 24: gridlog.v1.TxnOp.lease_release:type_name -> gridlog.v1.LeaseReleaseRequest
+	49, // 25: gridlog.v1.TxnOp.quota_set:type_name -> gridlog.v1.QuotaSetRequest
+	26, // 26: gridlog.v1.TxnResponse.results:type_name -> gridlog.v1.TxnResult
+	27, // 27: gridlog.v1.TxnResponse.failure:type_name -> gridlog.v1.TxnFailure
 	2,  // 28: gridlog.v1.TrashSetRequest.identity:type_name -> gridlog.v1.Identity
-	31, // 29: gridlog.v1.TrashListResponse.entries:type_name -> gridlog.v1.TrashEntry
+	32, // 29: gridlog.v1.TrashListResponse.entries:type_name -> gridlog.v1.TrashEntry
 	0,  // 30: gridlog.v1.TrashEntry.kind:type_name -> gridlog.v1.Kind
 	2,  // 31: gridlog.v1.UndeleteRequest.identity:type_name -> gridlog.v1.Identity
 	2,  // 32: gridlog.v1.ImportRequest.identity:type_name -> gridlog.v1.Identity
-	35, // 33: gridlog.v1.ImportRequest.entries:type_name -> gridlog.v1.NewEntry
+	36, // 33: gridlog.v1.ImportRequest.entries:type_name -> gridlog.v1.NewEntry
 	0,  // 34: gridlog.v1.NewEntry.kind:type_name -> gridlog.v1.Kind
-	61, // 35: gridlog.v1.NewEntry.xattrs:type_name -> gridlog.v1.NewEntry.XattrsEntry
-	7,  // 36: gridlog.v1.StatResponse.attributes:type_name -> gridlog.v1.Attributes
-	41, // 37: gridlog.v1.ListResponse.entries:type_name -> gridlog.v1.Entry
-	7,  // 38: gridlog.v1.Entry.attributes:type_name -> gridlog.v1.Attributes
+	62, // 35: gridlog.v1.NewEntry.xattrs:type_name -> gridlog.v1.NewEntry.XattrsEntry
+	8,  // 36: gridlog.v1.StatResponse.attributes:type_name -> gridlog.v1.Attributes
+	42, // 37: gridlog.v1.ListResponse.entries:type_name -> gridlog.v1.Entry
+	8,  // 38: gridlog.v1.Entry.attributes:type_name -> gridlog.v1.Attributes
 	2,  // 39: gridlog.v1.LeaseAcquireRequest.identity:type_name -> gridlog.v1.Identity
 	2,  // 40: gridlog.v1.LeaseRenewRequest.identity:type_name -> gridlog.v1.Identity
 	2,  // 41: gridlog.v1.LeaseReleaseRequest.identity:type_name -> gridlog.v1.Identity
 	2,  // 42: gridlog.v1.QuotaSetRequest.identity:type_name -> gridlog.v1.Identity
-	54, // 43: gridlog.v1.WatchResponse.changes:type_name -> gridlog.v1.Change
+	55, // 43: gridlog.v1.WatchResponse.changes:type_name -> gridlog.v1.Change
 	1,  // 44: gridlog.v1.Change.op:type_name -> gridlog.v1.Change.Op
-	55, // 45: gridlog.v1.Change.written:type_name -> gridlog.v1.Written
-	54, // 46: gridlog.v1.Change.steps:type_name -> gridlog.v1.Change
-	62, // 47: gridlog.v1.Written.xattrs:type_name -> gridlog.v1.Written.XattrsEntry
-	7,  // 48: gridlog.v1.Written.entry:type_name -> gridlog.v1.Attributes
-	7,  // 49: gridlog.v1.Written.exchanged:type_name -> gridlog.v1.Attributes
-	3,  // 50: gridlog.v1.Namespace.OpenSession:input_type -> gridlog.v1.OpenSessionRequest
-	5,  // 51: gridlog.v1.Namespace.CloseSession:input_type -> gridlog.v1.CloseSessionRequest
-	9,  // 52: gridlog.v1.Namespace.Mkdir:input_type -> gridlog.v1.MkdirRequest
-	11, // 53: gridlog.v1.Namespace.Create:input_type -> gridlog.v1.CreateRequest
-	13, // 54: gridlog.v1.Namespace.Symlink:input_type -> gridlog.v1.SymlinkRequest
-	15, // 55: gridlog.v1.Namespace.SetAttr:input_type -> gridlog.v1.SetAttrRequest
-	17, // 56: gridlog.v1.Namespace.Delete:input_type -> gridlog.v1.DeleteRequest
-	19, // 57: gridlog.v1.Namespace.Rename:input_type -> gridlog.v1.RenameRequest
-	21, // 58: gridlog.v1.Namespace.Txn:input_type -> gridlog.v1.TxnRequest
-	34, // 59: gridlog.v1.Namespace.Import:input_type -> gridlog.v1.ImportRequest
-	37, // 60: gridlog.v1.Namespace.Stat:input_type -> gridlog.v1.StatRequest
-	39, // 61: gridlog.v1.Namespace.List:input_type -> gridlog.v1.ListRequest
-	42, // 62: gridlog.v1.Namespace.LeaseAcquire:input_type -> gridlog.v1.LeaseAcquireRequest
-	44, // 63: gridlog.v1.Namespace.LeaseRenew:input_type -> gridlog.v1.LeaseRenewRequest
-	46, // 64: gridlog.v1.Namespace.LeaseRelease:input_type -> gridlog.v1.LeaseReleaseRequest
-	48, // 65: gridlog.v1.Namespace.QuotaSet:input_type -> gridlog.v1.QuotaSetRequest
-	50, // 66: gridlog.v1.Namespace.QuotaGet:input_type -> gridlog.v1.QuotaGetRequest
-	27, // 67: gridlog.v1.Namespace.TrashSet:input_type -> gridlog.v1.TrashSetRequest
-	29, // 68: gridlog.v1.Namespace.TrashList:input_type -> gridlog.v1.TrashListRequest
-	32, // 69: gridlog.v1.Namespace.Undelete:input_type -> gridlog.v1.UndeleteRequest
-	52, // 70: gridlog.v1.Namespace.Watch:input_type -> gridlog.v1.WatchRequest
-	4,  // 71: gridlog.v1.Namespace.OpenSession:output_type -> gridlog.v1.OpenSessionResponse
-	6,  // 72: gridlog.v1.Namespace.CloseSession:output_type -> gridlog.v1.CloseSessionResponse
-	10, // 73: gridlog.v1.Namespace.Mkdir:output_type -> gridlog.v1.MkdirResponse
-	12, // 74: gridlog.v1.Namespace.Create:output_type -> gridlog.v1.CreateResponse
-	14, // 75: gridlog.v1.Namespace.Symlink:output_type -> gridlog.v1.SymlinkResponse
-	16, // 76: gridlog.v1.Namespace.SetAttr:output_type -> gridlog.v1.SetAttrResponse
-	18, // 77: gridlog.v1.Namespace.Delete:output_type -> gridlog.v1.DeleteResponse
-	20, // 78: gridlog.v1.Namespace.Rename:output_type -> gridlog.v1.RenameResponse
-	24, // 79: gridlog.v1.Namespace.Txn:output_type -> gridlog.v1.TxnResponse
-	36, // 80: gridlog.v1.Namespace.Import:output_type -> gridlog.v1.ImportResponse
-	38, // 81: gridlog.v1.Namespace.Stat:output_type -> gridlog.v1.StatResponse
-	40, // 82: gridlog.v1.Namespace.List:output_type -> gridlog.v1.ListResponse
-	43, // 83: gridlog.v1.Namespace.LeaseAcquire:output_type -> gridlog.v1.LeaseAcquireResponse
-	45, // 84: gridlog.v1.Namespace.LeaseRenew:output_type -> gridlog.v1.LeaseRenewResponse
-	47, // 85: gridlog.v1.Namespace.LeaseRelease:output_type -> gridlog.v1.LeaseReleaseResponse
-	49, // 86: gridlog.v1.Namespace.QuotaSet:output_type -> gridlog.v1.QuotaSetResponse
-	51, // 87: gridlog.v1.Namespace.QuotaGet:output_type -> gridlog.v1.QuotaGetResponse
-	28, // 88: gridlog.v1.Namespace.TrashSet:output_type -> gridlog.v1.TrashSetResponse
-	30, // 89: gridlog.v1.Namespace.TrashList:output_type -> gridlog.v1.TrashListResponse
-	33, // 90: gridlog.v1.Namespace.Undelete:output_type -> gridlog.v1.UndeleteResponse
-	53, // 91: gridlog.v1.Namespace.Watch:output_type -> gridlog.v1.WatchResponse
+	56, // 45: gridlog.v1.Change.written:type_name -> gridlog.v1.Written
+	55, // 46: gridlog.v1.Change.steps:type_name -> gridlog.v1.Change
+	63, // 47: gridlog.v1.Written.xattrs:type_name -> gridlog.v1.Written.XattrsEntry
+	8,  // 48: gridlog.v1.Written.entry:type_name -> gridlog.v1.Attributes
+	8,  // 49: gridlog.v1.Written.exchanged:type_name -> gridlog.v1.Attributes
+	4,  // 50: gridlog.v1.Namespace.OpenSession:input_type -> gridlog.v1.OpenSessionRequest
+	6,  // 51: gridlog.v1.Namespace.CloseSession:input_type -> gridlog.v1.CloseSessionRequest
+	10, // 52: gridlog.v1.Namespace.Mkdir:input_type -> gridlog.v1.MkdirRequest
+	12, // 53: gridlog.v1.Namespace.Create:input_type -> gridlog.v1.CreateRequest
+	14, // 54: gridlog.v1.Namespace.Symlink:input_type -> gridlog.v1.SymlinkRequest
+	16, // 55: gridlog.v1.Namespace.SetAttr:input_type -> gridlog.v1.SetAttrRequest
+	18, // 56: gridlog.v1.Namespace.Delete:input_type -> gridlog.v1.DeleteRequest
+	20, // 57: gridlog.v1.Namespace.Rename:input_type -> gridlog.v1.RenameRequest
+	22, // 58: gridlog.v1.Namespace.Txn:input_type -> gridlog.v1.TxnRequest
+	35, // 59: gridlog.v1.Namespace.Import:input_type -> gridlog.v1.ImportRequest
+	38, // 60: gridlog.v1.Namespace.Stat:input_type -> gridlog.v1.StatRequest
+	40, // 61: gridlog.v1.Namespace.List:input_type -> gridlog.v1.ListRequest
+	43, // 62: gridlog.v1.Namespace.LeaseAcquire:input_type -> gridlog.v1.LeaseAcquireRequest
+	45, // 63: gridlog.v1.Namespace.LeaseRenew:input_type -> gridlog.v1.LeaseRenewRequest
+	47, // 64: gridlog.v1.Namespace.LeaseRelease:input_type -> gridlog.v1.LeaseReleaseRequest
+	49, // 65: gridlog.v1.Namespace.QuotaSet:input_type -> gridlog.v1.QuotaSetRequest
+	51, // 66: gridlog.v1.Namespace.QuotaGet:input_type -> gridlog.v1.QuotaGetRequest
+	28, // 67: gridlog.v1.Namespace.TrashSet:input_type -> gridlog.v1.TrashSetRequest
+	30, // 68: gridlog.v1.Namespace.TrashList:input_type -> gridlog.v1.TrashListRequest
+	33, // 69: gridlog.v1.Namespace.Undelete:input_type -> gridlog.v1.UndeleteRequest
+	53, // 70: gridlog.v1.Namespace.Watch:input_type -> gridlog.v1.WatchRequest
+	5,  // 71: gridlog.v1.Namespace.OpenSession:output_type -> gridlog.v1.OpenSessionResponse
+	7,  // 72: gridlog.v1.Namespace.CloseSession:output_type -> gridlog.v1.CloseSessionResponse
+	11, // 73: gridlog.v1.Namespace.Mkdir:output_type -> gridlog.v1.MkdirResponse
+	13, // 74: gridlog.v1.Namespace.Create:output_type -> gridlog.v1.CreateResponse
+	15, // 75: gridlog.v1.Namespace.Symlink:output_type -> gridlog.v1.SymlinkResponse
+	17, // 76: gridlog.v1.Namespace.SetAttr:output_type -> gridlog.v1.SetAttrResponse
+	19, // 77: gridlog.v1.Namespace.Delete:output_type -> gridlog.v1.DeleteResponse
+	21, // 78: gridlog.v1.Namespace.Rename:output_type -> gridlog.v1.RenameResponse
+	25, // 79: gridlog.v1.Namespace.Txn:output_type -> gridlog.v1.TxnResponse
+	37, // 80: gridlog.v1.Namespace.Import:output_type -> gridlog.v1.ImportResponse
+	39, // 81: gridlog.v1.Namespace.Stat:output_type -> gridlog.v1.StatResponse
+	41, // 82: gridlog.v1.Namespace.List:output_type -> gridlog.v1.ListResponse
+	44, // 83: gridlog.v1.Namespace.LeaseAcquire:output_type -> gridlog.v1.LeaseAcquireResponse
+	46, // 84: gridlog.v1.Namespace.LeaseRenew:output_type -> gridlog.v1.LeaseRenewResponse
+	48, // 85: gridlog.v1.Namespace.LeaseRelease:output_type -> gridlog.v1.LeaseReleaseResponse
+	50, // 86: gridlog.v1.Namespace.QuotaSet:output_type -> gridlog.v1.QuotaSetResponse
+	52, // 87: gridlog.v1.Namespace.QuotaGet:output_type -> gridlog.v1.QuotaGetResponse
+	29, // 88: gridlog.v1.Namespace.TrashSet:output_type -> gridlog.v1.TrashSetResponse
+	31, // 89: gridlog.v1.Namespace.TrashList:output_type -> gridlog.v1.TrashListResponse
+	34, // 90: gridlog.v1.Namespace.Undelete:output_type -> gridlog.v1.UndeleteResponse
+	54, // 91: gridlog.v1.Namespace.Watch:output_type -> gridlog.v1.WatchResponse
 	71, // [71:92] is the sub-list for method output_type
 	50, // [50:71] is the sub-list for method input_type
 	50, // [50:50] is the sub-list for extension type_name
@@ -4645,13 +4739,14 @@ func file_gridlog_v1_namespace_proto_init() {
 	if File_gridlog_v1_namespace_proto != nil {
 		return
 	}
-	file_gridlog_v1_namespace_proto_msgTypes[7].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[9].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[11].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[13].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[15].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[17].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[20].OneofWrappers = []any{
+	file_gridlog_v1_namespace_proto_msgTypes[0].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[8].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[10].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[12].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[14].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[16].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[18].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[21].OneofWrappers = []any{
 		(*TxnOp_Check)(nil),
 		(*TxnOp_Mkdir)(nil),
 		(*TxnOp_Create)(nil),
@@ -4664,25 +4759,25 @@ func file_gridlog_v1_namespace_proto_init() {
 		(*TxnOp_LeaseRelease)(nil),
 		(*TxnOp_QuotaSet)(nil),
 	}
-	file_gridlog_v1_namespace_proto_msgTypes[21].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[27].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[33].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[37].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[40].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[42].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[44].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[46].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[49].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[22].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[28].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[34].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[38].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[41].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[43].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[45].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[47].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[50].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[52].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[51].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[53].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[54].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gridlog_v1_namespace_proto_rawDesc), len(file_gridlog_v1_namespace_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   61,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

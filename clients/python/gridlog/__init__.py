@@ -2,10 +2,12 @@
 
 from . import errors
 from ._tls import Tls
+from .aio import AsyncClient
+from .batch import Batch
 from .client import Client
 from .lease import Lease
 from .stream import Stream
 from .txn import Txn
 from .watch import Watch
 
-__all__ = ["Client", "Lease", "Stream", "Tls", "Txn", "Watch", "errors"]
+__all__ = ["AsyncClient", "Batch", "Client", "Lease", "Stream", "Tls", "Txn", "Watch", "errors"]

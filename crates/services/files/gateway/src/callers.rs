@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use gridlog_client::{Client, Cluster, Failure, Options};
+use gridlog_client::{Client, Cluster, Failure, Options, SharedFeeds};
 use gridlog_metadata::api::Op;
 use gridlog_protocol::{Principal, codec};
 use gridlog_transport::tls::{Grant, Holder, Kind};
@@ -17,7 +17,9 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
+use crate::anchors::Advice;
 use crate::budget::{Budget, Pool};
+use crate::followers::Followers;
 use crate::metrics::Metrics;
 
 /// One name's unfinished calls. More are refused, not queued.
@@ -42,6 +44,8 @@ struct Upstream {
     calls: Arc<Semaphore>,
     connections: Arc<Semaphore>,
     memory: Budget,
+    feeds: SharedFeeds,
+    followers: Followers,
 }
 
 /// The far end of one connection.
@@ -52,6 +56,7 @@ pub struct Caller {
     upstream: Arc<Upstream>,
     /// Each [`Turn`] holds a clone, so the number of clones says how many calls are unfinished.
     turns: Arc<()>,
+    advice: Advice,
     _connection: OwnedSemaphorePermit,
 }
 
@@ -92,6 +97,7 @@ impl Callers {
             is_admin,
             upstream: upstream.clone(),
             turns: Arc::default(),
+            advice: Advice::default(),
             _connection: connection,
         })
     }
@@ -113,10 +119,13 @@ impl Callers {
 
     fn connect(&self, principal: Principal) -> Arc<Upstream> {
         let options = Options { window: CALLS_AT_ONCE, ..Options::default() };
+        let client = Client::new(&self.cluster.clone().acting_for(principal), options);
         Arc::new(Upstream {
             tenant: principal,
             metrics: self.metrics.clone(),
-            client: Client::new(&self.cluster.clone().acting_for(principal), options),
+            feeds: SharedFeeds::new(client.clone()),
+            followers: Followers::default(),
+            client,
             calls: Arc::new(Semaphore::new(CALLS_AT_ONCE)),
             connections: Arc::new(Semaphore::new(self.connections_each)),
             memory: self.memory.budget_for_a_name(),
@@ -131,13 +140,24 @@ impl Caller {
         let [calls, connections] = [CALLS_AT_ONCE, 1].map(|limit| Arc::new(Semaphore::new(limit)));
         let connection = connections.clone().try_acquire_owned().expect("it is the first");
         let memory = Pool::default().budget_for_a_name();
+        let (feeds, followers) = (SharedFeeds::new(client.clone()), Followers::default());
         let (tenant, metrics) = Default::default();
-        let upstream = Arc::new(Upstream { tenant, metrics, client, calls, connections, memory });
+        let upstream = Arc::new(Upstream {
+            tenant,
+            metrics,
+            client,
+            calls,
+            connections,
+            memory,
+            feeds,
+            followers,
+        });
         Caller {
             is_admin: only.is_none(),
             only,
             upstream,
             turns: Arc::default(),
+            advice: Advice::default(),
             _connection: connection,
         }
     }
@@ -170,6 +190,18 @@ impl Caller {
     /// The memory that all calls under this name share.
     pub fn memory(&self) -> &Budget {
         &self.upstream.memory
+    }
+
+    pub fn feeds(&self) -> &SharedFeeds {
+        &self.upstream.feeds
+    }
+
+    pub fn followers(&self) -> &Followers {
+        &self.upstream.followers
+    }
+
+    pub fn advice(&self) -> &Advice {
+        &self.advice
     }
 
     pub fn client(&self) -> &Client {

@@ -3,21 +3,25 @@
 //! It keeps nothing that an answer depends on. Sessions live in the replicas, so a caller may
 //! repeat a write through any gateway, and a gateway may be killed at any moment.
 
+mod anchors;
 mod budget;
 mod callers;
 mod cluster_id;
 mod convert;
 mod door;
 mod feed;
+mod followers;
 mod in_process;
 mod memory;
 mod metrics;
 mod refusal;
 mod server;
 mod service;
+mod shared;
 mod streams;
 mod writes;
 
+pub use self::anchors::ANCHOR_HEADER;
 pub use self::cluster_id::{CLUSTER_HEADER, LOG_HEADER};
 pub use self::in_process::{Handlers, handlers};
 pub use self::refusal::ERROR_TRAILER;

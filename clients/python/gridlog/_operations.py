@@ -1,0 +1,195 @@
+"""The operations that make one call each. `Client`, `AsyncClient` and `Batch` all have them."""
+
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from typing import Any, Unpack
+
+from google.protobuf.message import Message
+
+from ._attributes import Attributes, known, removed_xattrs
+from ._leased import LeasedByProcess
+from ._requests import build
+from .txn import Txn, results_of
+from .v1 import namespace_pb2 as pb
+
+Send = Callable[[str, Message], Awaitable[Any]]
+
+
+class Operations:
+    def __init__(self, read: Send, write: Send, leased: LeasedByProcess):
+        self._read, self._write, self._leased = read, write, leased
+
+    async def mkdir(
+        self,
+        path: str,
+        *,
+        parents: bool = False,
+        data: bytes | None = None,
+        **attributes: Unpack[Attributes],
+    ) -> int:
+        """Makes a directory, or at the top level a volume, and returns its ID.
+
+        With `parents` it is `mkdir -p`, at one position, and may make the volume.
+        """
+        return (
+            await self._write(
+                "Mkdir",
+                build(pb.MkdirRequest, path=path, parents=parents, data=data, **known(attributes)),
+            )
+        ).id
+
+    async def create(
+        self,
+        path: str,
+        *,
+        size: int = 0,
+        data: bytes | None = None,
+        **attributes: Unpack[Attributes],
+    ) -> int:
+        """Makes a file, and returns its ID, which is also its first version."""
+        request = build(pb.CreateRequest, path=path, size=size, data=data, **known(attributes))
+        return (await self._write("Create", request)).id
+
+    async def symlink(self, path: str, target: str, **attributes: Unpack[Attributes]) -> int:
+        """Makes a symbolic link, which the service never follows, and returns its ID."""
+        request = build(pb.SymlinkRequest, path=path, target=target, **known(attributes))
+        return (await self._write("Symlink", request)).id
+
+    async def set_attr(
+        self,
+        path: str,
+        *,
+        size: int | None = None,
+        data: bytes | None = None,
+        if_id: int | None = None,
+        if_version: int | None = None,
+        token: int | None = None,
+        id: int | None = None,
+        **attributes: Unpack[Attributes],
+    ) -> int:
+        """Raises the version, and returns it. Of `xattrs` it changes only the names that are given.
+
+        With `id` and `token` it reaches that leased file even after renames within its volume.
+        """
+        request = build(
+            pb.SetAttrRequest,
+            path=path,
+            size=size,
+            data=data,
+            remove_xattrs=removed_xattrs(attributes),
+            if_id=if_id,
+            if_version=if_version,
+            token=token,
+            id=id,
+            **known(attributes),
+        )
+        return (await self._write("SetAttr", request)).version
+
+    async def delete(
+        self,
+        path: str,
+        *,
+        recursive: bool = False,
+        permanent: bool = False,
+        if_id: int | None = None,
+        if_version: int | None = None,
+        token: int | None = None,
+    ) -> None:
+        """Removes a file, a link or an empty directory.
+
+        With `recursive` it removes a whole subtree at once, and `permanent` keeps that out of the trash.
+        """
+        request = build(
+            pb.DeleteRequest,
+            path=path,
+            recursive=recursive,
+            permanent=permanent,
+            if_id=if_id,
+            if_version=if_version,
+            token=token,
+        )
+        with self._leased.own().deleting(request):
+            await self._write("Delete", request)
+
+    async def rename(
+        self,
+        path: str,
+        to: str,
+        *,
+        replace: bool = False,
+        exchange: bool = False,
+        if_id: int | None = None,
+        if_version: int | None = None,
+        token: int | None = None,
+        to_if_id: int | None = None,
+        to_if_version: int | None = None,
+        to_token: int | None = None,
+    ) -> int:
+        """Atomic. Files and directories may cross volumes. Returns the version of what has moved."""
+        request = build(
+            pb.RenameRequest,
+            path=path,
+            to=to,
+            replace=replace,
+            exchange=exchange,
+            if_id=if_id,
+            if_version=if_version,
+            token=token,
+            to_if_id=to_if_id,
+            to_if_version=to_if_version,
+            to_token=to_token,
+        )
+        with self._leased.own().renaming(request):
+            return (await self._write("Rename", request)).version
+
+    async def commit(self, txn: Txn) -> Sequence[pb.TxnResult]:
+        """Carries out all the steps at one position, and returns the result of each.
+
+        If a step fails, none takes effect, and the error has that step's `index`.
+        """
+        request = build(pb.TxnRequest, ops=txn.ops)
+        with self._leased.own().committing(request):
+            return results_of(await self._write("Txn", request))
+
+    async def import_entries(
+        self, volume: str, entries: Iterable[pb.NewEntry]
+    ) -> pb.ImportResponse:
+        """Adds up to 256 KiB of entries, skipping those whose names are taken.
+
+        An entry that fails stops the import, and what came before it stays. So that raises nothing:
+        check that `stopped` is empty in the answer.
+        """
+        return await self._write("Import", build(pb.ImportRequest, path=volume, entries=entries))
+
+    async def stat(self, path: str, *, full: bool = False) -> pb.Attributes:
+        """With `full` it gives `data`, `xattrs` and a link's `target` too."""
+        return (await self._read("Stat", build(pb.StatRequest, path=path, full=full))).attributes
+
+    async def set_quota(
+        self,
+        path: str,
+        *,
+        names: int | None = None,
+        bytes: int | None = None,
+        if_id: int | None = None,
+    ) -> None:
+        """Replaces both limits on what is below a directory."""
+        await self._write(
+            "QuotaSet", build(pb.QuotaSetRequest, path=path, names=names, bytes=bytes, if_id=if_id)
+        )
+
+    async def quota(self, path: str) -> pb.QuotaGetResponse:
+        return await self._read("QuotaGet", build(pb.QuotaGetRequest, path=path))
+
+    async def set_trash(self, volume: str, keep_s: int) -> None:
+        """Makes a volume keep what is deleted or replaced for so long. 0 empties its trash."""
+        await self._write("TrashSet", build(pb.TrashSetRequest, path=volume, keep_s=keep_s))
+
+    async def undelete(self, id: int, to: str) -> None:
+        """Brings an entry back to a free path in its volume, with all that was below it."""
+        await self._write("Undelete", build(pb.UndeleteRequest, id=id, to=to))
+
+    async def list_page(
+        self, path: str, *, after: str | None = None, full: bool = False
+    ) -> pb.ListResponse:
+        """Up to 1,000 of a directory's `entries`, in byte order, and whether there are `more`."""
+        return await self._read("List", build(pb.ListRequest, path=path, after=after, full=full))
