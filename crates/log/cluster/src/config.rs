@@ -59,6 +59,7 @@ pub struct Tuning {
     pub patience_ms: u64,
     pub messages_per_second: u32,
     pub short_path: bool,
+    pub fan_out: usize,
     pub quantum_us: u64,
     /// Ignored. Earlier builds wrote it to every file.
     pub shared_queue_delay_us: Option<u64>,
@@ -194,6 +195,7 @@ impl Config {
             patience: Duration::from_millis(self.tuning.patience_ms),
             messages_per_second: self.tuning.messages_per_second,
             short_path: self.tuning.short_path,
+            fan_out: self.tuning.fan_out,
             quantum: Cost::from_micros(self.tuning.quantum_us.max(1)),
             trim_slack: Duration::from_secs(self.tuning.trim_slack_s),
             trust_disks: self.tuning.trust_disks,
@@ -230,6 +232,7 @@ impl Default for Tuning {
             patience_ms: settings.patience.as_millis() as u64,
             messages_per_second: settings.messages_per_second,
             short_path: settings.short_path,
+            fan_out: settings.fan_out,
             quantum_us: settings.quantum.as_nanos() / 1000,
             shared_queue_delay_us: None,
             session_ttl_s: None,

@@ -10,6 +10,7 @@ use rand::{Rng, SeedableRng};
 use strum::{EnumCount, VariantArray};
 
 use crate::disk::{DiskJob, ResumeRecord};
+use crate::fan_out::{OwnRelay, Routes};
 use crate::latency::{Histogram, STALL, Stage, Stalls};
 use crate::marks::Marks;
 use crate::wire::frontend::Response;
@@ -84,6 +85,8 @@ pub struct Context {
     /// A moving average.
     pub(crate) round_trip: Duration,
     pub(crate) marks: Marks,
+    pub(crate) routes: Routes,
+    pub(crate) own_relay: OwnRelay,
     wake: Time,
     tickets: u64,
     counts: [u64; Note::COUNT],
@@ -121,6 +124,8 @@ impl Context {
             answered_bytes: 0,
             round_trip: Duration::ZERO,
             marks: Marks::default(),
+            routes: Routes::default(),
+            own_relay: OwnRelay::default(),
             wake: Time::NEVER,
             counts: [0; Note::COUNT],
             latencies: Default::default(),

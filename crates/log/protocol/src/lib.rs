@@ -16,7 +16,7 @@
 
 mod acceptor;
 mod batcher;
-
+mod fan_out;
 mod host;
 mod leader;
 mod learner;

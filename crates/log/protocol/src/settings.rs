@@ -18,6 +18,9 @@ pub struct Settings {
     /// Whether a proxy leader sends a payload out while it asks for the slot. That saves a write two
     /// crossings of the network, and costs the acceptors a message to every replica.
     pub short_path: bool,
+    /// How many replicas or batchers a node deals with directly. A cluster with more passes the log
+    /// through relays.
+    pub fan_out: usize,
     /// How much of one tenant's reads a lane answers before the others have their turns. A larger
     /// one is more efficient, and a smaller one makes a flood delay other tenants less.
     pub quantum: Cost,
@@ -80,6 +83,7 @@ impl Default for Settings {
             patience: Duration::from_millis(100),
             messages_per_second: 20_000,
             short_path: true,
+            fan_out: 32,
             quantum: Cost::from_micros(1000),
             trim_slack: Duration::from_secs(20),
             trust_disks: false,

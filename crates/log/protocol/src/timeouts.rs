@@ -51,6 +51,9 @@ pub const MIGRATION_REQUEST: Renewal = Renewal::new(2.0, 20, Duration::from_secs
 /// A replica that cannot hear enough acceptors asks proxies to confirm what they have chosen.
 pub const CONFIRMATION_REQUEST: Renewal = Renewal::new(1.0, 10, Duration::from_secs(1));
 
+/// A relay tells the senders which replicas it cannot reach, and they send to those directly.
+pub const UNREACHABLE_REPORT: Renewal = Renewal::new(1.0, 10, Duration::from_secs(1));
+
 impl Renewal {
     const fn new(period: f64, lifetime: u32, least_lifetime: Duration) -> Renewal {
         Renewal { period_in_patiences: period, lifetime_in_patiences: lifetime, least_lifetime }
@@ -145,6 +148,22 @@ pub(crate) fn rendezvous_lifetime(cx: &Context) -> Duration {
 /// so a short gap is no sign of trouble.
 pub(crate) fn gap_grace(cx: &Context) -> Duration {
     cx.patience() / 5
+}
+
+/// How long a relay may hold news that no request waits for. It is well within [`gap_grace`], so that
+/// no replica fetches what its relay holds. A request makes the relay hurry for as long.
+pub(crate) fn relay_hold(cx: &Context) -> Duration {
+    cx.settings.patience / 10
+}
+
+/// A sender turns to another relay if a mark has had no receipt for this long.
+pub(crate) fn relay_silence(cx: &Context) -> Duration {
+    cx.patience()
+}
+
+/// How long a link to or from a relay is not used after a late mark, by how many were late before.
+pub(crate) fn relay_avoidance(earlier: u32, cx: &Context) -> Duration {
+    cx.settings.patience * 10 * ((1 << earlier) - 1)
 }
 
 /// How often a replica asks the leaders what is committed, until it has heard.

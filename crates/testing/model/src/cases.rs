@@ -142,6 +142,7 @@ pub fn weakened() -> Vec<(Defence, Scenario)> {
         (FencingAtTheVote, grid(3, 1, 2).short_path()),
         (AnnounceAfterSync, grid(3, 1, 2).short_path()),
         (ReplicaCountsOneBallot, grid(3, 1, 2).short_path()),
+        (RelayKeepsOrigin, grid(3, 1, 2).short_path()),
         (ReplicaCountsOneColumn, grid(2, 2, 2).short_path()),
         (ReplicaCountsOneEpoch, grid(3, 1, 2).short_path().then(&[&[0]], 1, 1)),
     ]

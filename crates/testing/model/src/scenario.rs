@@ -97,6 +97,8 @@ pub enum Defence {
     ReplicaCountsOneColumn,
     /// A replica counts votes on the grid of their own epoch.
     ReplicaCountsOneEpoch,
+    /// A replica counts a vote that a relay has passed on as its acceptor's, and not as the relay's.
+    RelayKeepsOrigin,
 }
 
 impl Scenario {

@@ -3,7 +3,8 @@
 //!
 //! A payload is sent before its slot is asked for, so in a model with no network it is on offer to
 //! everyone from the start. What is new is an assignment that waits at an acceptor for its payload,
-//! and a replica that decides from whichever votes it happens to have heard.
+//! and a replica that decides from whichever votes it happens to have heard. A relay can only lose,
+//! delay or repeat those votes, which that already covers.
 
 use gridlog_protocol::grid::Standing;
 
@@ -60,7 +61,11 @@ impl Scenario {
         let counted = self
             .all_ballots()
             .filter(|&other| other == ballot || !self.has(Defence::ReplicaCountsOneBallot));
-        let heard = Set(counted.fold(0, |all, it| all | self.announced(state, it, slot).0));
+        let mut heard = Set(counted.fold(0, |all, it| all | self.announced(state, it, slot).0));
+        if !self.has(Defence::RelayKeepsOrigin) {
+            // The relay shares its node with the first acceptor, and a vote has also come directly.
+            heard.insert(0);
+        }
         let grid = self.grid_of(epoch);
         only_if(match self.has(Defence::ReplicaCountsOneColumn) {
             true => grid.is_write_quorum(|node| heard.has_node(node)),

@@ -27,7 +27,7 @@ use crate::faults::{Fault, damage_in_place};
 use crate::network::{Cut, CutEffect, Topic};
 use crate::node::{Ending, Node, REPLICA, folder_of};
 use crate::oracle::{Oracle, Verdict, Violation, require};
-use crate::scenario::{Scenario, pick};
+use crate::scenario::{Draw, Scenario, pick};
 use crate::world::{Run, World};
 
 /// Long enough for the earlier log to be trimmed, and to be far ahead of a new one.
@@ -45,14 +45,14 @@ const RECONFIGURED_SHARE: f64 = 0.3;
 /// The share of the surviving replicas whose disks are harmed.
 const SPOILED_SHARE: f64 = 0.3;
 
-pub fn simulate(seed: u64, trace: bool) -> Result<Run, Violation> {
-    simulate_with(seed, trace, |_| {})
+pub fn simulate(draw: Draw, seed: u64, trace: bool) -> Result<Run, Violation> {
+    simulate_with(draw, seed, trace, |_| {})
 }
 
 /// The new log's first election is held back until long after the calm, and the replicas hear of
 /// it later still.
 pub fn simulate_late_new_log(seed: u64) -> Result<Run, Violation> {
-    simulate_with(seed, false, |World { env, nodes, .. }| {
+    simulate_with(Scenario::draw, seed, false, |World { env, nodes, .. }| {
         let (everyone, late) =
             (Vec::from_iter(nodes.keys().copied()), env.scenario.calm_at + TAKING_STOCK);
         let replicas = env.scenario.first.with_role(Role::Replica);
@@ -70,9 +70,14 @@ pub fn simulate_late_new_log(seed: u64) -> Result<Run, Violation> {
 }
 
 /// `interfere` is called when the log has just begun again.
-fn simulate_with(seed: u64, trace: bool, interfere: fn(&mut World)) -> Result<Run, Violation> {
+fn simulate_with(
+    draw: Draw,
+    seed: u64,
+    trace: bool,
+    interfere: fn(&mut World),
+) -> Result<Run, Violation> {
     let mut rng = SmallRng::seed_from_u64(!seed);
-    let mut world = World::new(Env::new(scenario(&mut rng), rng, trace));
+    let mut world = World::new(Env::new(scenario(draw, &mut rng), rng, trace));
     world.run_until(Time::default() + EARLIER_LOG)?;
     if world.env.oracle.log.id().is_none() {
         return Ok(end_early(world, "earlier_logs_not_begun"));
@@ -103,7 +108,7 @@ fn wait_for_news_of_the_log(world: &mut World) -> Verdict {
 }
 
 /// Any layout and weather. No fault of the storm harms a disk, and no change of membership moves a node.
-fn scenario(rng: &mut SmallRng) -> Scenario {
+fn scenario(draw: Draw, rng: &mut SmallRng) -> Scenario {
     use Fault::*;
     let mut faults = vec![(Kill, 1), (Pause, 1), (Partition, 1), (Censor, 3), (Weather, 1)];
     faults.extend(rng.random_bool(RECONFIGURED_SHARE).then_some((ChangeSetting, 4)));
@@ -115,7 +120,7 @@ fn scenario(rng: &mut SmallRng) -> Scenario {
         calm_at: Time::default() + EARLIER_LOG + STORM,
         clients: 2,
         scripts: Vec::new(),
-        ..Scenario::draw(rng)
+        ..draw(rng)
     };
     scenario.settings.trim_slack = Duration::ZERO;
     scenario

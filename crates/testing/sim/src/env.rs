@@ -164,6 +164,9 @@ impl Env {
         if let Some(traffic) = &mut self.traffic {
             traffic.on_message(from, to, envelope.message.is_bulky(), bytes.len());
         }
+        if let Some(what) = crate::large::counted_as(&envelope.message) {
+            self.count(what, 1);
+        }
         if is_delicate(&envelope.message) {
             self.consider_ambush(sender, 1.0);
         }

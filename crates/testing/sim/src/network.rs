@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use gridlog_protocol::wire::fan_out::FanOut;
 use gridlog_protocol::wire::message::{Message, ToAcceptor, ToLeader, ToProxy, ToReplica};
 use gridlog_protocol::{NodeId, Time};
 use rand::Rng;
@@ -82,6 +83,9 @@ impl Topic {
             | Message::Replica(ToReplica::Payload { .. }) => Topic::Payload,
             Message::Acceptor(ToAcceptor::Assign { .. }) => Topic::Assign,
             Message::Replica(ToReplica::Voted { .. }) => Topic::Announcement,
+            Message::FanOut(FanOut::Forward { news, .. }) => {
+                return Topic::of(&Message::Replica(news.for_shards(|_| false)));
+            }
             _ => return None,
         })
     }

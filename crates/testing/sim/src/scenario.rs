@@ -37,6 +37,8 @@ const LAST_EPOCH: Epoch = Epoch(500);
 /// The share of the seeds in which each script runs.
 const SCRIPT_SHARE: f64 = 0.25;
 
+pub type Draw = fn(&mut SmallRng) -> Scenario;
+
 #[derive(Debug)]
 pub struct Scenario {
     pub first: Arc<Membership>,

@@ -32,6 +32,8 @@ pub fn draw_settings(env: &mut Env) -> Settings {
         patience: draw_patience(rng),
         messages_per_second: pick(rng, [500, 2_000, 20_000]),
         short_path: rng.random_bool(0.8) && usual.short_path,
+        // Only the worlds that play a large cluster have too many nodes for any value.
+        fan_out: if usual.fan_out == 0 { pick(rng, [0, 0, 0, usize::MAX]) } else { usual.fan_out },
         // With the smallest, grants are so low that a simulated client's few requests are held.
         quantum: Cost::from_nanos(pick(rng, [1_000, 100_000, 1_000_000])),
         trim_slack: pick(rng, [usual.trim_slack, usual.trim_slack, Duration::ZERO, PATIENCE * 200]),

@@ -17,7 +17,7 @@ use crate::faults::{Nemesis, Nodes};
 use crate::network::Weather;
 use crate::node::{Node, node_at_old_address};
 use crate::oracle::{Verdict, Violation, require};
-use crate::scenario::Scenario;
+use crate::scenario::{Draw, Scenario};
 use crate::scripts::check_restore;
 use crate::upkeep::Upkeep;
 use crate::{beginning_again, machine};
@@ -45,14 +45,18 @@ pub struct Run {
 
 /// Runs the world that `seed` stands for. With `trace`, it prints every event.
 pub fn simulate(seed: u64, trace: bool) -> Result<Run, Violation> {
+    simulate_drawn(Scenario::draw, seed, trace)
+}
+
+pub fn simulate_drawn(draw: Draw, seed: u64, trace: bool) -> Result<Run, Violation> {
     // A run that panicked on this thread may have left some.
     machine::take_witnessed();
     let mut rng = SmallRng::seed_from_u64(seed);
     let strands_votes = seed % STRANDING_PERIOD == STRANDING_PERIOD - 1;
-    let scenario = Scenario { strands_votes, ..Scenario::draw(&mut rng) };
+    let scenario = Scenario { strands_votes, ..draw(&mut rng) };
     let mut run = World::with_upkeep(Env::new(scenario, rng, trace)).run_to_end()?;
     if seed.is_multiple_of(BEGINNING_AGAIN_PERIOD) {
-        let second = beginning_again::simulate(seed, trace)?;
+        let second = beginning_again::simulate(draw, seed, trace)?;
         run.fingerprint ^= second.fingerprint;
         second.counts.into_iter().for_each(|(what, n)| *run.counts.entry(what).or_default() += n);
     }

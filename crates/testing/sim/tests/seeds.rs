@@ -74,6 +74,16 @@ fn thousands_of_seeds_keep_every_promise_and_reach_every_recovery_path() {
 }
 
 #[test]
+fn the_ways_of_a_large_cluster_keep_every_promise() {
+    let threads = thread::available_parallelism().map_or(1, usize::from);
+    let campaign = run_seeds(gridlog_sim::simulate_large, 0..200, threads, |_| {});
+    assert!(campaign.failed.is_empty(), "{campaign}");
+    for what in ["news_forwarded", "relays_bypassed", "relays_hurried"] {
+        assert!(campaign.reach[what].seeds > 100, "{what}: {campaign}");
+    }
+}
+
+#[test]
 fn an_upgrade_in_the_middle_of_a_storm_keeps_every_promise() {
     let threads = thread::available_parallelism().map_or(1, usize::from);
     let campaign = run_seeds(simulate_upgrade, 0..200, threads, |_| {});

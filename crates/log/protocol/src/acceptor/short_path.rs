@@ -4,11 +4,11 @@
 use std::time::Duration;
 
 use super::Acceptor;
+use crate::Context;
 use crate::wire::assignment::{Assignment, PayloadId};
 use crate::wire::message::{Message, ToProxy, ToReplica};
 use crate::wire::value::Batch;
 use crate::wire::vote::Vote;
-use crate::{Context, Role};
 
 /// For payloads that wait for their slots. A proxy has one of them, unless its asks go unanswered.
 const MAX_WAITING_BYTES: usize = 16 << 20;
@@ -37,21 +37,15 @@ impl Acceptor {
     }
 
     /// Tells every replica of the votes that have reached the disk. It then pauses in proportion to
-    /// their number, so that under load the votes share messages and the rate of those is bounded.
+    /// its messages, so that under load the votes share messages and the rate of those is bounded.
     pub(super) fn announce_votes(&mut self, cx: &mut Context) {
         if !self.ledger.has_announcements() || !cx.due(self.next_announcement) {
             return;
         }
-        let (votes, membership) = (self.ledger.take_announcements(), cx.membership.clone());
+        let votes = self.ledger.take_announcements();
         let committed = self.ledger.progress().committed;
+        let messages = cx.tell_replicas(&ToReplica::Voted { votes, committed });
         let message_cost = Duration::from_secs(1) / cx.settings.messages_per_second.max(1);
-        self.next_announcement = cx.now;
-        for replica in membership.with_role(Role::Replica) {
-            cx.send(
-                replica,
-                Message::Replica(ToReplica::Voted { votes: votes.clone(), committed }),
-            );
-            self.next_announcement = self.next_announcement + message_cost;
-        }
+        self.next_announcement = cx.now + message_cost * messages as u32;
     }
 }

@@ -204,6 +204,7 @@ impl<R: ReplicaRole> Host<R> {
         self.leader.iter_mut().for_each(|leader| leader.on_log_changed(cx));
         self.proxy.iter_mut().for_each(|proxy| proxy.on_log_changed(cx));
         self.acceptor.iter_mut().for_each(|acceptor| acceptor.on_log_changed(cx));
+        self.relay.on_log_changed();
         cx.begun = None;
         self.announce_log();
         for (from, envelope) in early.into_iter().filter(|(_, envelope)| envelope.log == log) {

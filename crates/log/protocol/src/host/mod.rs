@@ -1,6 +1,7 @@
 //! The roles of one node, behind one door.
 
 mod clients;
+mod fan_out;
 mod gossip;
 mod log_identity;
 mod replica;
@@ -18,6 +19,7 @@ use crate::acceptor::Acceptor;
 use crate::access::{Credentials, Gate, NO_VOLUMES};
 use crate::batcher::Batcher;
 use crate::disk::{DiskEvent, Recovered};
+use crate::fan_out::Relay;
 use crate::leader::Leader;
 use crate::proxy::Proxy;
 
@@ -60,6 +62,7 @@ pub struct Host<R: ReplicaRole> {
     /// The tenants whose names have been revoked. They could still come through a gateway.
     revoked: BTreeSet<Principal>,
 
+    relay: Relay,
     gossip: Gossip,
     discovery: LogDiscovery,
     draining_since: Option<Time>,
@@ -100,6 +103,7 @@ impl<R: ReplicaRole> Host<R> {
             read_wait: Duration::ZERO,
             gate: NO_VOLUMES,
             revoked: BTreeSet::new(),
+            relay: Relay::default(),
             gossip: Gossip::default(),
             discovery: LogDiscovery::default(),
             draining_since: None,
@@ -123,6 +127,11 @@ impl<R: ReplicaRole> Host<R> {
 
     pub fn on_message(&mut self, from: NodeId, envelope: Envelope) {
         self.cx.note(Note::MessagesReceived);
+        self.take_message(from, envelope);
+    }
+
+    /// The same checks apply whether the message has come directly or through a relay.
+    fn take_message(&mut self, from: NodeId, envelope: Envelope) {
         let Some(envelope) = self.authorize_message(from, envelope) else {
             return self.cx.note(Note::MessagesDenied);
         };
@@ -192,7 +201,7 @@ impl<R: ReplicaRole> Host<R> {
                 return;
             }
         }
-        self.dispatch(from, message);
+        self.dispatch(from, epoch, message);
         if self.cx.begun.is_some() {
             self.move_to_log(self.cx.begun);
         }
@@ -201,7 +210,7 @@ impl<R: ReplicaRole> Host<R> {
         }
     }
 
-    fn dispatch(&mut self, from: NodeId, message: Message) -> Option<()> {
+    fn dispatch(&mut self, from: NodeId, epoch: Epoch, message: Message) -> Option<()> {
         let cx = &mut self.cx;
         match message {
             Message::Batcher(ToBatcher::Logged { ticket }) => {
@@ -230,6 +239,7 @@ impl<R: ReplicaRole> Host<R> {
             Message::Found(asker, found) => self.on_found(from, asker, found)?,
             Message::Membership(_) | Message::Hello | Message::Log(_) => {}
             Message::Fingerprint(_) => {}
+            Message::FanOut(message) => self.on_fan_out(from, epoch, message),
         }
         Some(())
     }
@@ -258,6 +268,7 @@ impl<R: ReplicaRole> Host<R> {
         cx.marks.on_membership(&membership);
         cx.take_membership(membership);
         self.gossip.on_membership();
+        self.relay.on_membership(cx);
         self.duplicates = Duplicates::new(cx);
         self.batcher.iter_mut().for_each(|batcher| batcher.on_membership(cx));
         self.leader.iter_mut().for_each(|leader| leader.on_membership(cx));
@@ -271,6 +282,8 @@ impl<R: ReplicaRole> Host<R> {
     /// A connection was reset or refused. Only a hint, which makes failover quicker.
     pub fn on_link_down(&mut self, peer: NodeId) {
         let cx = &mut self.cx;
+        cx.routes.on_link_down(peer);
+        self.relay.on_link_down(peer);
         self.batcher.iter_mut().for_each(|batcher| batcher.on_link_down(peer));
         self.leader.iter_mut().for_each(|leader| leader.on_link_down(peer, cx));
         self.proxy.iter_mut().for_each(|proxy| proxy.on_link_down(peer));
@@ -323,6 +336,7 @@ impl<R: ReplicaRole> Host<R> {
             self.acceptor.iter_mut().for_each(|acceptor| acceptor.poll(cx));
             self.replica.iter_mut().for_each(|replica| replica.call(cx, |it, cx| it.poll(cx)));
             self.unbatcher.iter_mut().for_each(|unbatcher| unbatcher.poll(cx));
+            self.relay.poll(cx);
 
             if cx.to_self.is_empty() {
                 self.gossip.push(cx);

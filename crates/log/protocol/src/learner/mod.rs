@@ -13,7 +13,7 @@ mod tally;
 use std::collections::{BTreeMap, BTreeSet};
 
 use self::repair::{Repair, SLOTS_PER_SURVEY};
-use self::tally::Tally;
+pub(crate) use self::tally::Tally;
 use crate::leader::WINDOW_SLOTS;
 use crate::rendezvous::Rendezvous;
 use crate::timeouts::{CONFIRMATION_REQUEST, commit_inquiry_period, gap_grace};
@@ -274,6 +274,9 @@ impl Learner {
         if self.has_next() || next > self.known().max(self.wanted) {
             self.stall = None;
             return;
+        }
+        if self.wanted >= next {
+            cx.hurry_relay();
         }
         let grace = gap_grace(cx);
         let deadline = self.stall.filter(|&(slot, _)| slot == next).map(|(_, at)| at);

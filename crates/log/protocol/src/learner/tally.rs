@@ -11,7 +11,7 @@ use crate::{Ballot, Context, NodeId, Slot};
 const MAX_OPEN_COUNTS: usize = 4096;
 
 #[derive(Default)]
-pub(super) struct Tally {
+pub(crate) struct Tally {
     voters: BTreeMap<(Slot, Ballot, PayloadId), SmallVec<[NodeId; 4]>>,
 }
 

@@ -81,6 +81,8 @@ pub(crate) struct Proxy {
     confirmations: Confirmations,
     activity: Activity,
     shards: BTreeMap<ShardId, Vec<NodeId>>,
+    /// How many messages it last took to tell all replicas.
+    fan_out: usize,
     progress: Progress,
     draining: bool,
 }
@@ -130,6 +132,7 @@ impl Proxy {
             confirmations: Confirmations::default(),
             activity: Activity::default(),
             shards: cx.membership.replicas_by_shard(),
+            fan_out: cx.membership.with_role(Role::Replica).count().min(cx.settings.fan_out),
             progress: Progress::default(),
             draining: false,
         }
@@ -352,14 +355,11 @@ impl Proxy {
         true
     }
 
-    fn tell_replicas(&self, vote: &Vote, cx: &mut Context) {
+    fn tell_replicas(&mut self, vote: &Vote, cx: &mut Context) {
         cx.note(Note::SlotsRelayed);
         let (epoch, slot, committed) = (vote.ballot.epoch, vote.slot, self.progress.committed);
-        for (&shard, replicas) in &self.shards {
-            let value = vote.value.for_shard(shard);
-            let chosen = ToReplica::Chosen { epoch, slot, value, committed };
-            replicas.iter().for_each(|&replica| cx.send(replica, Message::Replica(chosen.clone())));
-        }
+        let value = vote.value.clone();
+        self.fan_out = cx.tell_replicas(&ToReplica::Chosen { epoch, slot, value, committed });
     }
 
     /// A ballot has been promised or won, so the ones below it are finished.
@@ -590,9 +590,8 @@ impl Proxy {
         self.asks.push_back((ticket, sent_ahead));
         self.has_transaction_votes = false;
         cx.every(self.ask_again.insert(cx.now), timeouts::request_resend(cx));
-        let replicas: usize = self.shards.values().map(Vec::len).sum();
         self.pace.spend(
-            2 + 2 * cx.membership.grid.rows() + replicas,
+            2 + 2 * cx.membership.grid.rows() + self.fan_out,
             self.columns.pool.round_trip(),
             cx,
         );

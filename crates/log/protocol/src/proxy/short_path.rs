@@ -95,15 +95,11 @@ impl Proxy {
         Some(SentAhead { batches, orders, route: Some((column, path)) })
     }
 
-    fn send_payload(&self, ticket: Ticket, batches: &[Batch], column: usize, cx: &mut Context) {
+    fn send_payload(&mut self, ticket: Ticket, batches: &[Batch], column: usize, cx: &mut Context) {
         for &acceptor in &cx.membership.clone().grid.columns[column] {
             let batches = batches.to_vec();
             cx.send(acceptor, Message::Acceptor(ToAcceptor::Payload { ticket, batches }));
         }
-        for (&shard, replicas) in &self.shards {
-            let batches = batches.iter().map(|batch| batch.for_shard(shard)).collect();
-            let payload = Message::Replica(ToReplica::Payload { ticket, batches });
-            replicas.iter().for_each(|&replica| cx.send(replica, payload.clone()));
-        }
+        self.fan_out = cx.tell_replicas(&ToReplica::Payload { ticket, batches: batches.to_vec() });
     }
 }

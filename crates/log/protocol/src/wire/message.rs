@@ -9,6 +9,7 @@ use strum::EnumDiscriminants;
 
 use super::assignment::Assignment;
 use super::catch_up::{Answer, Question};
+use super::fan_out::FanOut;
 use super::grant::{Grant, Unfinished, Usage};
 use super::migration::Migration;
 use super::receipt::Receipt;
@@ -70,6 +71,7 @@ pub enum Message {
     Relay(Relay),
     /// That of the sender's membership. It is all that a node takes from one that it does not believe.
     Fingerprint(Fingerprint),
+    FanOut(FanOut),
 }
 
 /// A message between two leader nodes whose own link is down. Other servers pass it on.
@@ -159,6 +161,8 @@ impl Message {
             Message::Leader(_) | Message::Membership(_) | Message::Hello => false,
             Message::AskEcho { .. } | Message::Log(_) | Message::Relay(_) => false,
             Message::Fingerprint(_) => false,
+            // A relay thus needs only one connection to each of its group.
+            Message::FanOut(_) => true,
         }
     }
 }

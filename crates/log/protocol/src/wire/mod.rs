@@ -8,6 +8,7 @@ pub mod addressed;
 pub mod assignment;
 pub mod builder;
 pub mod catch_up;
+pub mod fan_out;
 pub mod feed;
 pub mod frontend;
 pub mod grant;

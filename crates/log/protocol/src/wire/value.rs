@@ -254,7 +254,11 @@ impl Value {
 
     /// The same value without the other shards' slices.
     pub fn for_shard(&self, shard: ShardId) -> Value {
-        let narrow = |batch: &Batch| batch.for_shard(shard);
+        self.for_shards(|it| it == shard)
+    }
+
+    pub fn for_shards(&self, is_wanted: impl Fn(ShardId) -> bool) -> Value {
+        let narrow = |batch: &Batch| batch.for_shards(&is_wanted);
         let body = match &self.body {
             Body::Batches(batches) => Body::Batches(batches.iter().map(narrow).collect()),
             reconfigure => reconfigure.clone(),
@@ -285,7 +289,11 @@ impl Value {
 impl Batch {
     /// The same batch without the other shards' records.
     pub fn for_shard(&self, shard: ShardId) -> Batch {
-        let by_shard = self.records_for(shard).cloned().collect();
+        self.for_shards(|it| it == shard)
+    }
+
+    pub fn for_shards(&self, is_wanted: impl Fn(ShardId) -> bool) -> Batch {
+        let by_shard = self.by_shard.iter().filter(|it| is_wanted(it.shard)).cloned().collect();
         Batch { broadcast: self.broadcast.clone(), by_shard, ..*self }
     }
 

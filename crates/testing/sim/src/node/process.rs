@@ -9,6 +9,7 @@ use gridlog_metadata::stays_within;
 use gridlog_protocol::access::{Credentials, Gate};
 use gridlog_protocol::disk::{DiskEvent, DiskJob};
 
+use gridlog_protocol::wire::fan_out::FanOut;
 use gridlog_protocol::wire::frontend::{Admin, MAX_REQUEST_FRAME_BYTES, Request, Response};
 use gridlog_protocol::wire::message::{Envelope, Message, ToLeader};
 use gridlog_protocol::{
@@ -29,7 +30,7 @@ use crate::agenda::{Event, Packet, RunNumber};
 use crate::connections::CLUSTER;
 use crate::env::{Env, PATIENCE};
 use crate::machine;
-use crate::oracle::{Violation, require};
+use crate::oracle::{Verdict, Violation, require};
 use crate::settings::draw_settings;
 
 /// The operator's orders skip the network.
@@ -443,11 +444,7 @@ impl Process {
         match effect {
             Effect::Send(to, mut envelope) => {
                 env.service.iter().for_each(|it| it.tamper_with(&mut envelope.message));
-                disk.audit.on_send(&envelope, &env.oracle.log)?;
-                disk.replica_audit.on_send(&envelope.message);
-                let oracle = env.oracle_of(envelope.log);
-                oracle.log.on_envelope(to, &envelope)?;
-                oracle.payloads.on_send(self.me(), to, &envelope.message, &oracle.log)?;
+                self.audit_sent(to, &envelope, disk, env)?;
                 env.send(self.address, to, &envelope);
             }
             Effect::Answer(conn, payload) => self.answer(conn, &payload, env),
@@ -479,6 +476,35 @@ impl Process {
             }
         }
         Ok(())
+    }
+
+    /// What is sent to a relay is judged as if its first recipient had been sent its part. What a
+    /// relay passes on must be true of the log that it names.
+    fn audit_sent(
+        &self,
+        to: NodeId,
+        envelope: &Envelope,
+        disk: &mut Disk,
+        env: &mut Env,
+    ) -> Verdict {
+        match &envelope.message {
+            Message::FanOut(FanOut::Forward { to: recipients, news }) => {
+                let to = recipients[0];
+                let shard = env.oracle_of(envelope.log).log.shard_of(to);
+                let message = Message::Replica(news.for_shards(|it| it == shard));
+                self.audit_sent(to, &Envelope { message, ..*envelope }, disk, env)
+            }
+            Message::FanOut(FanOut::Forwarded(all)) => all.iter().try_for_each(|it| {
+                env.oracle_of(it.log).log.on_envelope(to, &it.clone().into_envelope())
+            }),
+            message => {
+                disk.audit.on_send(envelope, &env.oracle.log)?;
+                disk.replica_audit.on_send(message);
+                let oracle = env.oracle_of(envelope.log);
+                oracle.log.on_envelope(to, envelope)?;
+                oracle.payloads.on_send(self.me(), to, message, &oracle.log)
+            }
+        }
     }
 
     fn answer(&self, conn: ConnId, payload: &[u8], env: &mut Env) {

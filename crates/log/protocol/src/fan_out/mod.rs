@@ -1,0 +1,109 @@
+//! How a proxy leader or an acceptor tells every replica of a payload, a vote or a chosen value.
+//!
+//! Up to [`Settings::fan_out`](crate::Settings::fan_out) replicas are each sent their own message. More
+//! are divided into [`groups`], and one member of each, its [`relay`], passes the messages on.
+//!
+//! A relay keeps each message's origin, log and epoch, and a replica takes the message as if it had come
+//! directly. So a relay can only lose, delay or repeat messages, as any link may. Two relays of one group
+//! are harmless, and each sender chooses by itself: it uses the first member to which its
+//! [`deliveries`] get through. It sends directly to any member that the relay says it cannot reach.
+
+mod deliveries;
+mod groups;
+mod relay;
+
+use std::collections::BTreeMap;
+
+use self::deliveries::Deliveries;
+use self::groups::Group;
+pub(crate) use self::relay::Relay;
+use crate::timeouts::{self, UNREACHABLE_REPORT};
+use crate::wire::fan_out::FanOut;
+use crate::wire::message::{Message, ToReplica};
+use crate::{Context, Epoch, NodeId, Time};
+
+/// A node's routes to the replicas, which its proxy leader and its acceptor share.
+#[derive(Default)]
+pub(crate) struct Routes {
+    groups: Vec<Group>,
+    /// The epoch that `groups` are for.
+    epoch: Option<Epoch>,
+    deliveries: Deliveries,
+    /// Until when each replica that its relay cannot reach is sent its own messages.
+    bypassed: BTreeMap<NodeId, Time>,
+}
+
+/// What a replica knows of the relay that serves it.
+#[derive(Default)]
+pub(crate) struct OwnRelay {
+    /// The last that has forwarded anything since the replica last asked one to hurry.
+    heard: Option<NodeId>,
+    next_hurry: Time,
+}
+
+impl Routes {
+    pub fn on_link_down(&mut self, peer: NodeId) {
+        self.deliveries.on_link_down(peer);
+    }
+
+    fn send(&mut self, news: &ToReplica, cx: &mut Context) -> usize {
+        if self.epoch.replace(cx.membership.epoch) != Some(cx.membership.epoch) {
+            self.groups = groups::divide(&cx.membership, cx.settings.fan_out);
+            self.deliveries.keep_members_of(&cx.membership);
+        }
+        self.bypassed.retain(|_, until| cx.now < *until);
+        let mut messages = 0;
+        for group in &self.groups {
+            let timeout = timeouts::relay_silence(cx);
+            let mut candidates = group.iter().map(|&(node, _)| node).filter(|_| group.len() > 1);
+            let relay = candidates.find(|&node| self.deliveries.get_through(node, timeout, cx));
+            let (mut to, mut shards) = (Vec::new(), Vec::new());
+            for &(replica, shard) in group {
+                if relay.is_some() && !self.bypassed.contains_key(&replica) {
+                    to.push(replica);
+                    shards.push(shard);
+                } else {
+                    cx.send(replica, Message::Replica(news.for_shards(|it| it == shard)));
+                    messages += usize::from(!self.deliveries.is_link_down(replica));
+                }
+            }
+            if let Some(relay) = relay.filter(|_| !to.is_empty()) {
+                let news = news.for_shards(|it| shards.contains(&it));
+                cx.send(relay, Message::FanOut(FanOut::Forward { to, news }));
+                messages += 1;
+            }
+        }
+        messages
+    }
+}
+
+impl Context {
+    /// Sends each replica its shard's part of the `news`. Returns how many messages that took, not
+    /// counting those for a group whose connections are all down.
+    pub(crate) fn tell_replicas(&mut self, news: &ToReplica) -> usize {
+        let mut routes = std::mem::take(&mut self.routes);
+        let messages = routes.send(news, self);
+        self.routes = routes;
+        messages
+    }
+
+    pub(crate) fn bypass_relay_for(&mut self, replicas: Vec<NodeId>) {
+        let until = self.now + UNREACHABLE_REPORT.lifetime(self.settings.patience);
+        self.routes.bypassed.extend(replicas.into_iter().map(|replica| (replica, until)));
+    }
+
+    pub(crate) fn on_forwarded_by(&mut self, relay: NodeId) {
+        self.own_relay.heard = Some(relay);
+    }
+
+    /// Asks this replica's relay, if it has one, to hold nothing back for a while.
+    pub(crate) fn hurry_relay(&mut self) {
+        if self.own_relay.heard.is_some()
+            && self.due(self.own_relay.next_hurry)
+            && let Some(relay) = self.own_relay.heard.take()
+        {
+            self.own_relay.next_hurry = self.now + timeouts::relay_hold(self);
+            self.send(relay, Message::FanOut(FanOut::Hurry));
+        }
+    }
+}
