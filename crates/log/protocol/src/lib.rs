@@ -17,6 +17,7 @@
 mod acceptor;
 mod batcher;
 mod fan_out;
+mod gatherer;
 mod host;
 mod leader;
 mod learner;

@@ -138,6 +138,7 @@ pub fn weakened() -> Vec<(Defence, Scenario)> {
         (HeirIsNamed, replace().faults(1, &[OldDisk])),
         (KeeperIsNamed, grid(2, 1, 2).then(&[&[0, 2]], 2, 1).faults(1, &[OldDisk]).reads()),
         (ReadNamesItsEpoch, grid(3, 1, 2).ballots(1).then(&[&[0, 3, 4]], 2, 1).reads()),
+        (GathererSharesEpoch, grid(3, 1, 2).ballots(1).then(&[&[0, 3, 4]], 2, 1).reads()),
         (NameHasOneContent, grid(3, 1, 2).short_path()),
         (FencingAtTheVote, grid(3, 1, 2).short_path()),
         (AnnounceAfterSync, grid(3, 1, 2).short_path()),

@@ -1,4 +1,7 @@
 //! Asking a read quorum: for a watermark, and for the value of a slot that is known to be chosen.
+//!
+//! The asker is a batcher, or a proxy that gathers a watermark for batchers. The read then began before
+//! the proxy's round, and is owed no more than the round is. But its batcher may be in another epoch.
 
 use gridlog_protocol::NodeId;
 use gridlog_protocol::grid::Standing;
@@ -47,8 +50,11 @@ impl Scenario {
         let end = state.ending(read.epoch).map(|(slot, _)| slot);
         let voted = read.highest.iter().rposition(Option::is_some);
         let watermark = voted.max(state.start(read.epoch)?.checked_sub(1));
+        let is_later_epoch_known = state.acceptors.iter().any(|it| it.disk.epoch > read.epoch);
         // A replica that reaches such a watermark has seen the epoch end.
-        let sent_back = end.is_some() && watermark >= end && self.has(Defence::ReadNamesItsEpoch);
+        let names_epoch = self.has(Defence::ReadNamesItsEpoch)
+            && (self.has(Defence::GathererSharesEpoch) || !is_later_epoch_known);
+        let sent_back = end.is_some() && watermark >= end && names_epoch;
         if !sent_back && watermark < read.owed.iter().rposition(Option::is_some) {
             return Some(Promise::ReadsSeeEarlierWrites);
         }

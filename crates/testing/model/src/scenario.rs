@@ -63,7 +63,7 @@ pub enum Defence {
     HoleNeedsNewBallot,
     /// A read hears from every column.
     ReadInEveryColumn,
-    /// A read never joins a round that is under way.
+    /// A read never joins a round that is under way, at a batcher or at a proxy.
     ReadAsksAfresh,
     /// An acceptor gives no watermark until it is a voter.
     WitnessAnswersNoRead,
@@ -99,6 +99,8 @@ pub enum Defence {
     ReplicaCountsOneEpoch,
     /// A replica counts a vote that a relay has passed on as its acceptor's, and not as the relay's.
     RelayKeepsOrigin,
+    /// A batcher takes a gathered watermark only from a proxy of its own epoch.
+    GathererSharesEpoch,
 }
 
 impl Scenario {

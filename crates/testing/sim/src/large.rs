@@ -1,7 +1,7 @@
 //! Worlds whose few nodes behave as those of a large cluster do, because their `fan_out` is zero.
 
 use gridlog_protocol::wire::fan_out::FanOut;
-use gridlog_protocol::wire::message::Message;
+use gridlog_protocol::wire::message::{Message, ToBatcher};
 use rand::rngs::SmallRng;
 
 use crate::oracle::Violation;
@@ -27,6 +27,7 @@ pub fn counted_as(message: &Message) -> Option<&'static str> {
         Message::FanOut(FanOut::Forwarded(_)) => Some("news_forwarded"),
         Message::FanOut(FanOut::Unreachable(_)) => Some("relays_bypassed"),
         Message::FanOut(FanOut::Hurry) => Some("relays_hurried"),
+        Message::Batcher(ToBatcher::Gathered { .. }) => Some("watermarks_gathered"),
         _ => None,
     }
 }

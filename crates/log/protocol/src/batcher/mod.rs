@@ -1,7 +1,7 @@
 //! The batcher turns many clients' requests into few batches, and is where load is refused.
 
 mod admission;
-
+mod fan_in;
 mod hedges;
 mod outbox;
 mod over_budget;
@@ -31,6 +31,7 @@ use self::watches::Watches;
 use self::wide_transactions::WideTransactions;
 use self::writes::Writes;
 
+use crate::gatherer::Answer;
 use crate::wire::frontend::{Refusal, Request};
 use crate::wire::message::ToBatcher;
 use crate::wire::status::Status;
@@ -174,13 +175,16 @@ impl Batcher {
             }
             ToBatcher::ActiveProxies(active) => self.writes.on_active_proxies(active, cx),
             ToBatcher::Watermark { ticket, ballot, slot } => {
-                self.reads.on_watermark(
-                    ticket,
-                    reads::Answer { from, ballot, slot },
-                    &mut self.shards,
-                    &mut self.admission,
-                    cx,
-                );
+                if let Some(ready) =
+                    self.reads.on_watermark(ticket, Answer { from, ballot, slot }, cx)
+                {
+                    self.reads.send(ready, &mut self.shards, &mut self.admission, cx);
+                }
+            }
+            ToBatcher::Gathered { ticket, watermark } => {
+                if let Some(ready) = self.reads.on_gathered(from, ticket, watermark, cx) {
+                    self.reads.send(ready, &mut self.shards, &mut self.admission, cx);
+                }
             }
             ToBatcher::Echo { sent } => {
                 self.reads.acceptors.on_pong(from, sent, Duration::ZERO, cx)
@@ -263,7 +267,7 @@ impl Batcher {
         self.release_held(cx);
         self.shards.poll(&mut self.admission, cx);
         self.writes.poll(&mut self.shards, &mut self.admission, cx);
-        self.reads.poll(&self.shards, cx);
+        self.reads.poll(&self.shards, &mut self.writes.proxies, cx);
         self.reads.hedges.poll(&mut self.shards, cx);
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use gridlog_flow::Shares;
 
 use super::admission::{Admission, Resource, Transit};
+use super::fan_in::FanIn;
 use crate::peers::{DOWN, OUT_OF_REACH, Pool};
 
 use crate::wire::builder::MAX_COPIES_BYTES;
@@ -25,8 +26,7 @@ pub(super) struct Shards {
     /// Indexed by shard.
     shards: Vec<Option<Shard>>,
     next_review: Time,
-    /// If every batcher sends one batch, the busiest node behind them gets this many messages.
-    pub fan_in: usize,
+    pub fan_in: FanIn,
     /// Whether any replica is on another host.
     pub are_remote: bool,
 }
@@ -98,7 +98,7 @@ impl Shards {
         let homes = Box::new([None; CACHED_PARTITIONS]);
         let with_replicas = cx.membership.with_role(Role::Replica).chain([cx.me]);
         let are_remote = !cx.membership.plain && cx.membership.spans_hosts(with_replicas);
-        Shards { homes, shards, next_review: cx.now, fan_in: fan_in(cx), are_remote }
+        Shards { homes, shards, next_review: cx.now, fan_in: FanIn::new(cx), are_remote }
     }
 
     #[inline]
@@ -274,13 +274,4 @@ impl Shards {
     fn get(&mut self, id: ShardId) -> Option<&mut Shard> {
         self.shards.get_mut(usize::from(id.0))?.as_mut()
     }
-}
-
-/// A batch goes to one of the proxies, one replica of each shard, or a read quorum.
-fn fan_in(cx: &Context) -> usize {
-    let (membership, grid) = (&cx.membership, &cx.membership.grid);
-    let batchers = membership.with_role(Role::Batcher).count();
-    let copies = membership.replicas_by_shard().values().map(Vec::len).min().unwrap_or(1);
-    let at_proxy_or_replica = batchers / copies.min(membership.with_role(Role::Proxy).count());
-    at_proxy_or_replica.max(batchers * grid.read_quorum_size() / grid.acceptors().count())
 }

@@ -179,7 +179,8 @@ impl Writes {
         let batch = self.open.seal(|shard| shards.pick(shard, cx).unwrap_or(cx.me));
         let (ticket, proxy) = (cx.ticket(), self.pick_proxy(cx));
         cx.send(proxy, Message::Proxy(ToProxy::Submit { ticket, batch: batch.clone() }));
-        let messages = (2 + 2 * batch.by_shard.len()).max(shards.fan_in);
+        let messages =
+            (2 + 2 * batch.by_shard.len()).max(shards.fan_in.of_batch(batch.by_shard.len()));
         self.pace.spend(messages, self.proxies.round_trip(), cx);
         if shards.are_remote {
             self.pace.spend_on_network(2 + 2 * batch.by_shard.len(), cx);

@@ -20,6 +20,7 @@ use crate::access::{Credentials, Gate, NO_VOLUMES};
 use crate::batcher::Batcher;
 use crate::disk::{DiskEvent, Recovered};
 use crate::fan_out::Relay;
+use crate::gatherer::Answer;
 use crate::leader::Leader;
 use crate::proxy::Proxy;
 
@@ -219,6 +220,12 @@ impl<R: ReplicaRole> Host<R> {
                     .iter_mut()
                     .for_each(|it| it.deliver(cx, |it, cx| it.on_logged(ticket, cx)));
                 self.batcher.as_mut()?.on_message(from, ToBatcher::Logged { ticket }, cx)
+            }
+            Message::Batcher(message @ ToBatcher::Watermark { ticket, ballot, slot }) => {
+                // Likewise both of these gather watermarks.
+                let answer = Answer { from, ballot, slot };
+                self.proxy.iter_mut().for_each(|it| it.watermarks.on_answer(ticket, answer, cx));
+                self.batcher.as_mut()?.on_message(from, message, cx)
             }
             Message::Batcher(message) => self.batcher.as_mut()?.on_message(from, message, cx),
             Message::Leader(message) => self.leader.as_mut()?.on_message(from, message, cx),

@@ -17,7 +17,7 @@ use crate::{Context, NodeId, Note, Role, Time};
 /// What one proxy is asked to send, to acceptors and replicas together.
 const BYTES_PER_SECOND_EACH: u64 = 100_000_000;
 /// Each batcher pings its proxies and sends them batches, however light its load.
-const BATCHERS_EACH: usize = 32;
+pub(crate) const BATCHERS_PER_PROXY: usize = 32;
 /// A spare replaces an active proxy that is usually later by a quarter, and by this much more. Load
 /// alone makes a proxy a little later than a spare, which must not make them take turns.
 const SWAP_MARGIN: Duration = Duration::from_micros(300);
@@ -64,7 +64,7 @@ impl ActiveProxies {
     /// Takes the usual delay of each proxy that is up.
     fn choose(&self, mut candidates: Vec<(Duration, NodeId)>, cx: &Context) -> Vec<NodeId> {
         let load = candidates.iter().filter_map(|(_, id)| self.bytes_per_second.get(id)).sum();
-        let for_links = cx.membership.with_role(Role::Batcher).count().div_ceil(BATCHERS_EACH);
+        let for_links = cx.membership.with_role(Role::Batcher).count().div_ceil(BATCHERS_PER_PROXY);
         let needed = |load: u64| for_links.max(load.div_ceil(BYTES_PER_SECOND_EACH) as usize);
         // A proxy is kept until the others would have a fifth of their capacity left without it.
         let count = self.active.len().clamp(needed(load), needed(load + load / 4));

@@ -21,6 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::active_proxies::ActiveProxies;
+pub(crate) use self::active_proxies::BATCHERS_PER_PROXY;
 use self::change::{Change, Copied, Step};
 use self::holes::SlowBallots;
 use self::office::{Election, Motive};

@@ -430,7 +430,13 @@ impl Pool {
         self.pick_preferring(&[], cx)
     }
 
-    /// The same, but only from the `preferred` for as long as any of them keeps up.
+    /// The next in turn of all peers, for when the pings do not show which has failed.
+    pub(crate) fn next_in_turn(&mut self) -> NodeId {
+        self.turn += 1;
+        self.peers[self.turn % self.peers.len()].id
+    }
+
+    /// As [`pick`](Self::pick), but only from the `preferred` for as long as any of them keeps up.
     pub fn pick_preferring(&mut self, preferred: &[NodeId], cx: &Context) -> NodeId {
         self.touch(cx);
         if self.peers.iter().any(|peer| peer.id == cx.me) && self.keeps_up(cx.me, cx) {

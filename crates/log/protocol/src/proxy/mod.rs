@@ -13,6 +13,7 @@ mod links;
 mod recoveries;
 mod round;
 mod short_path;
+mod watermarks;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -26,6 +27,7 @@ use self::links::Links;
 use self::recoveries::Recovery;
 use self::round::Round;
 use self::short_path::{Confirmations, SentAhead};
+use self::watermarks::Watermarks;
 
 use crate::pace::Pace;
 use crate::peers::DOWN;
@@ -79,6 +81,7 @@ pub(crate) struct Proxy {
     columns: Columns,
     links: Links,
     confirmations: Confirmations,
+    pub watermarks: Watermarks,
     activity: Activity,
     shards: BTreeMap<ShardId, Vec<NodeId>>,
     /// How many messages it last took to tell all replicas.
@@ -130,6 +133,7 @@ impl Proxy {
             columns: Columns::new(cx),
             links: Links::new(cx),
             confirmations: Confirmations::default(),
+            watermarks: Watermarks::new(cx),
             activity: Activity::default(),
             shards: cx.membership.replicas_by_shard(),
             fan_out: cx.membership.with_role(Role::Replica).count().min(cx.settings.fan_out),
@@ -159,6 +163,7 @@ impl Proxy {
             ToProxy::Accepted { ballot, slot } => self.on_accepted(from, ballot, slot, cx),
             ToProxy::Voted(assignment) => self.on_voted(from, assignment, cx),
             ToProxy::Confirm { after } => self.confirmations.on_request(from, after, cx),
+            ToProxy::Gather { ticket } => self.watermarks.on_gather(from, ticket),
             ToProxy::Ballot(ballot) => self.on_ballot(from, ballot, cx),
             ToProxy::LeaderPing { sent, distances } => {
                 distances.iter().for_each(|it| self.links.on_leaders_ping(it, cx));
@@ -229,6 +234,7 @@ impl Proxy {
 
     /// Forgets everything, as a restart would, unless it is this proxy that has begun the log.
     pub fn on_log_changed(&mut self, cx: &Context) {
+        self.watermarks = Watermarks::new(cx);
         if cx.begun.is_none() {
             *self = Proxy { draining: self.draining, ..Proxy::new(cx) };
         }
@@ -478,7 +484,7 @@ impl Proxy {
 
     pub fn on_membership(&mut self, cx: &mut Context) {
         self.abandon_below(Ballot::opening(cx.membership.epoch), cx);
-        self.columns = Columns::new(cx);
+        (self.columns, self.watermarks) = (Columns::new(cx), Watermarks::new(cx));
         self.links.on_membership(cx);
         self.shards = cx.membership.replicas_by_shard();
         self.asks.iter_mut().flat_map(|(_, sent)| sent).for_each(|sent| sent.route = None);
@@ -488,6 +494,7 @@ impl Proxy {
     pub fn poll(&mut self, cx: &mut Context) {
         self.columns.pool.poll(cx, |sent| Message::Acceptor(ToAcceptor::Ping { sent }));
         self.links.poll(cx);
+        self.watermarks.poll(cx);
         for round in self.rounds.values_mut() {
             round.poll(&mut self.columns, self.progress, cx);
         }

@@ -111,7 +111,7 @@ impl Message {
             self,
             Message::Acceptor(_)
                 | Message::Found(..)
-                | Message::Batcher(ToBatcher::Watermark { .. })
+                | Message::Batcher(ToBatcher::Watermark { .. } | ToBatcher::Gathered { .. })
                 | Message::Proxy(ToProxy::Accepted { .. } | ToProxy::Voted(_))
                 | Message::Replica(ToReplica::Voted { .. })
                 | Message::Leader(
@@ -125,8 +125,11 @@ impl Message {
     pub fn may_come_from_sidecar(&self) -> bool {
         matches!(
             self,
-            Message::Proxy(ToProxy::Submit { .. } | ToProxy::Ping { asker: Role::Batcher, .. })
-                | Message::Acceptor(ToAcceptor::Watermark { .. })
+            Message::Proxy(
+                ToProxy::Submit { .. }
+                    | ToProxy::Gather { .. }
+                    | ToProxy::Ping { asker: Role::Batcher, .. }
+            ) | Message::Acceptor(ToAcceptor::Watermark { .. })
                 | Message::Replica(
                     ToReplica::Read { .. } | ToReplica::Ping { .. } | ToReplica::Receipt(_)
                 )
@@ -215,6 +218,8 @@ pub enum ToBatcher {
     },
     /// From a replica, with each pong near the end of the generation: it has only this many positions.
     PositionsLeft(u32),
+    /// From a proxy that was sent [`ToProxy::Gather`], and has since asked a read quorum of its epoch.
+    Gathered { ticket: Ticket, watermark: Slot },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -382,6 +387,8 @@ pub enum ToProxy {
     Confirm { after: Slot },
     /// From a replica that has submitted large votes: what they cost each tenant.
     Surcharges(Vec<(Principal, Cost)>),
+    /// From a batcher of a large cluster: get a watermark.
+    Gather { ticket: Ticket },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, EnumDiscriminants)]

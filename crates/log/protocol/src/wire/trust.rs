@@ -88,6 +88,7 @@ fn is_sidecars_kind(mut bytes: &[u8]) -> Result<bool, Malformed> {
     let list_items = match kind {
         MessageKind::Proxy => match codec::take(bytes)? {
             ToProxyKind::Submit => codec::take::<(Ticket, u32, u32, &[u8], usize)>(bytes)?.4,
+            ToProxyKind::Gather => 0,
             ToProxyKind::Ping => codec::take::<(Role, Time, usize)>(bytes)?.2,
             _ => return Ok(false),
         },

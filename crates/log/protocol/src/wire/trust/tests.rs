@@ -44,6 +44,7 @@ fn a_sidecars_messages_are_decoded() {
     let (ticket, queries, hedging) = (Ticket(1), vec![1; 9].into(), Hedging::None);
     let others = [
         Message::Acceptor(ToAcceptor::Watermark { ticket }),
+        Message::Proxy(ToProxy::Gather { ticket }),
         Message::Replica(ToReplica::Read { epoch: Epoch(3), watermark: Slot(1), queries, hedging }),
         Message::Replica(ToReplica::Receipt(Receipt { principal: Principal(1), through_bytes: 1 })),
         Message::AskEcho { asker: Role::Batcher, sent: Time(1) },
