@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gridlog_protocol::wire::status::SILENT_SECONDS;
-use gridlog_protocol::{Member, Membership, NodeId, Time};
+use gridlog_protocol::{Context, Member, Membership, NodeId, Role, Time};
 
 use crate::gauges::uptime_ms;
 
@@ -29,6 +29,18 @@ struct Peer {
     heard_at: Option<Time>,
 }
 
+/// Whether the link to a peer is watched. In a large cluster, those between sidecars and replicas are
+/// too many. A sidecar finds out about one when it uses it.
+pub fn watched_peers(cx: &Context) -> impl Fn(NodeId) -> bool {
+    let (membership, me, is_large) = (&cx.membership, cx.me, cx.has_home_replicas());
+    let joins = |sidecar, replica| {
+        membership.has_role(sidecar, Role::Sidecar) && membership.has_role(replica, Role::Replica)
+    };
+    move |peer| {
+        membership.nodes.contains_key(&peer) && !(is_large && (joins(me, peer) || joins(peer, me)))
+    }
+}
+
 impl Heartbeats {
     pub fn on_sent(&mut self, to: NodeId) {
         self.peers.entry(to).or_default().was_sent_to = true;
@@ -40,8 +52,8 @@ impl Heartbeats {
     }
 
     /// Returns the peers that must be sent a heartbeat.
-    pub fn tick(&mut self, is_member: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
-        self.peers.retain(|&id, _| is_member(id));
+    pub fn tick(&mut self, is_watched: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
+        self.peers.retain(|&id, _| is_watched(id));
         let mut due = Vec::new();
         for (&id, peer) in &mut self.peers {
             peer.silent_ticks = peer.silent_ticks.saturating_add(1);

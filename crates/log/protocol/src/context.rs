@@ -176,6 +176,13 @@ impl Context {
         self.membership.nodes.get(&self.me).is_none_or(Member::is_trusted)
     }
 
+    /// Whether the batchers and the replicas are both so many that each batcher uses one replica of
+    /// each shard, and leaves the links that it does not use silent.
+    pub fn has_home_replicas(&self) -> bool {
+        let are_many = |role| self.membership.with_role(role).count() > self.settings.fan_out;
+        are_many(Role::Batcher) && are_many(Role::Replica) && !self.membership.plain
+    }
+
     /// Sends the membership to a node that lacks it. A sidecar would not be believed, so it only
     /// shows its epoch, and the other node then asks the servers.
     pub(crate) fn send_membership(&mut self, to: NodeId) {

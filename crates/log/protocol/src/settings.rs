@@ -19,7 +19,7 @@ pub struct Settings {
     /// crossings of the network, and costs the acceptors a message to every replica.
     pub short_path: bool,
     /// How many replicas or batchers a node deals with directly. A cluster with more passes the log
-    /// through relays, and has its proxies gather watermarks.
+    /// through relays, has its proxies gather watermarks, and gives each batcher home replicas.
     pub fan_out: usize,
     /// How much of one tenant's reads a lane answers before the others have their turns. A larger
     /// one is more efficient, and a smaller one makes a flood delay other tenants less.

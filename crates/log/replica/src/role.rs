@@ -223,7 +223,12 @@ impl ReplicaRole for Replica {
                 active.into_iter().for_each(|active| self.links.active = active);
             }
             ToReplica::Echo { sent } => self.links.on_echo(from, sent, cx),
-            ToReplica::Ping { sent, usage } => self.on_ping(from, sent, &usage, cx),
+            ToReplica::Ping { sent, usage } => {
+                self.on_ping(from, sent, &usage, Message::Batcher, cx)
+            }
+            ToReplica::Report { sent, usage } => {
+                self.on_ping(from, sent, &usage, Message::BulkyPong, cx)
+            }
             ToReplica::StateHashes(state_hashes) if is_peer => {
                 self.state_hashes.on_theirs(from, state_hashes, self.shard, cx)
             }

@@ -78,7 +78,13 @@ fn the_ways_of_a_large_cluster_keep_every_promise() {
     let threads = thread::available_parallelism().map_or(1, usize::from);
     let campaign = run_seeds(gridlog_sim::simulate_large, 0..200, threads, |_| {});
     assert!(campaign.failed.is_empty(), "{campaign}");
-    for what in ["news_forwarded", "relays_bypassed", "relays_hurried", "watermarks_gathered"] {
+    for what in [
+        "news_forwarded",
+        "relays_bypassed",
+        "relays_hurried",
+        "watermarks_gathered",
+        "reports_to_homes",
+    ] {
         assert!(campaign.reach[what].seeds > 100, "{what}: {campaign}");
     }
 }

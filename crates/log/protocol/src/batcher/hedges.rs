@@ -34,6 +34,8 @@ struct Unconfirmed {
     batches: VecDeque<Sent>,
     /// Of the time from sending a batch to its confirmation.
     median: Duration,
+    /// Where a copy needs a link of its own, it is sent only for a longer delay.
+    least_delay: Duration,
     /// In batches.
     budget: RetryBudget,
 }
@@ -65,6 +67,7 @@ impl Hedges {
         let ticket = cx.ticket();
         send(replica, watermark, queries.clone(), Hedging::Original(ticket), cx);
         let waiting = self.shards.entry(shard).or_insert_with(|| Unconfirmed::new(cx));
+        waiting.least_delay = timeouts::early_hedge(cx) * shards.has_sole_home(shard).into();
         waiting.budget.on_first_attempt(1);
         waiting.batches.push_back(Sent { ticket, replica, at: cx.now, watermark, queries });
         self.next_check = self.next_check.min(cx.now + waiting.delay());
@@ -88,7 +91,7 @@ impl Hedges {
         for (&shard, waiting) in &mut self.shards {
             while let Some(late) = waiting.pop_late(cx) {
                 if shards.may_hedge(shard)
-                    && let Some(other) = shards.pick_but(shard, &[late.replica], cx)
+                    && let Some(other) = shards.pick_for_copy(shard, late.replica, cx)
                     && waiting.budget.try_spend(1, cx.now)
                 {
                     cx.note(Note::ReadsHedged);
@@ -104,11 +107,16 @@ impl Hedges {
 impl Unconfirmed {
     fn new(cx: &Context) -> Unconfirmed {
         let budget = RetryBudget::new(COPIES_AT_ONCE);
-        Unconfirmed { batches: VecDeque::new(), median: timeouts::early_hedge(cx), budget }
+        Unconfirmed {
+            batches: VecDeque::new(),
+            median: timeouts::early_hedge(cx),
+            least_delay: Duration::ZERO,
+            budget,
+        }
     }
 
     fn delay(&self) -> Duration {
-        self.median * 3 / 2
+        self.least_delay.max(self.median * 3 / 2)
     }
 
     fn deadline(&self) -> Option<Time> {

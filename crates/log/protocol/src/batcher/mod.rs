@@ -3,6 +3,7 @@
 mod admission;
 mod fan_in;
 mod hedges;
+mod home;
 mod outbox;
 mod over_budget;
 
@@ -269,6 +270,7 @@ impl Batcher {
         self.writes.poll(&mut self.shards, &mut self.admission, cx);
         self.reads.poll(&self.shards, &mut self.writes.proxies, cx);
         self.reads.hedges.poll(&mut self.shards, cx);
+        self.shards.end_round(&mut self.admission, cx);
     }
 
     pub fn status(&self, status: &mut Status, cx: &Context) {

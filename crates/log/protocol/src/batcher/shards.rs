@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gridlog_flow::Shares;
+use gridlog_flow::{Cost, Shares};
 
 use super::admission::{Admission, Resource, Transit};
 use super::fan_in::FanIn;
+use super::home::{Home, Rank};
 use crate::peers::{DOWN, OUT_OF_REACH, Pool};
 
 use crate::wire::builder::MAX_COPIES_BYTES;
@@ -26,6 +27,14 @@ pub(super) struct Shards {
     /// Indexed by shard.
     shards: Vec<Option<Shard>>,
     next_review: Time,
+    /// False while every shard has a home replica that nothing is asked of, so that an idle batcher sleeps.
+    needs_review: bool,
+    /// The shards whose home replicas have been given work in this round.
+    picked: Vec<ShardId>,
+    /// The share of a new tenant's window that is always open at a home replica that keeps up. Each
+    /// of many batchers has so little in flight that its own part of a window would often be too small.
+    /// Together these are no more than the first windows of a few batchers.
+    least_window_share: f64,
     pub fan_in: FanIn,
     /// Whether any replica is on another host.
     pub are_remote: bool,
@@ -33,6 +42,9 @@ pub(super) struct Shards {
 
 struct Shard {
     replicas: Pool,
+    home: Option<Home>,
+    /// When the home replica was last sent a report.
+    reported: Option<Time>,
     /// What each replica has last reported.
     distances: BTreeMap<NodeId, Distances>,
     /// Since when all its replicas have been down.
@@ -69,12 +81,74 @@ impl Distances {
 }
 
 impl Shard {
-    fn new(replicas: Pool) -> Shard {
-        let (distances, down_since) = Default::default();
-        Shard { replicas, distances, down_since, is_up: true, asked_for: false, is_pressed: false }
+    fn new(replicas: Pool, home: Option<Home>) -> Shard {
+        let (reported, distances, down_since, asked_for, is_pressed) = Default::default();
+        Shard {
+            replicas,
+            home,
+            reported,
+            distances,
+            down_since,
+            is_up: true,
+            asked_for,
+            is_pressed,
+        }
+    }
+
+    /// The home replica, if it is the only one in use.
+    fn sole_home(&self) -> Option<&Home> {
+        self.home.as_ref().filter(|home| !home.is_doubted())
+    }
+
+    /// Whether nothing is known of it, because it has never been used.
+    fn is_untried(&self) -> bool {
+        self.sole_home().is_some() && self.reported.is_none()
+    }
+
+    /// Sends the home replica a report, if one is due.
+    fn report(&mut self, id: ShardId, admission: &mut Admission, cx: &mut Context) {
+        let Some(home) = self.sole_home().filter(|_| !self.replicas.awaits_pong()) else { return };
+        let period = match self.is_pressed {
+            true => self.replicas.hurried_period(cx),
+            false => home.report_period(&self.replicas, cx),
+        };
+        let due = self.reported.map_or(cx.now, |last| last + period);
+        if cx.now >= due || self.is_pressed && cx.due(due) {
+            // No pong will say what became of the reads that went to the others while it was doubted.
+            home.others().iter().for_each(|&other| admission.forget_reads(id, other));
+            let sent = *self.reported.insert(self.replicas.on_pinged(cx));
+            let usage = admission.report(Resource::Shard(id), sent);
+            self.replicas.send(Message::Replica(ToReplica::Report { sent, usage }), cx);
+        }
+    }
+
+    /// A home replica is sent a report even without work, if requests for it have been held or refused.
+    fn ping(&mut self, id: ShardId, admission: &mut Admission, cx: &mut Context) {
+        let is_asked_for = std::mem::take(&mut self.asked_for);
+        if is_asked_for {
+            self.replicas.touch(cx);
+        }
+        if self.sole_home().is_some() {
+            // If this ends in doubt, the others are pinged at once.
+            self.review(cx);
+        }
+        if self.sole_home().is_none() {
+            if self.is_pressed {
+                self.replicas.hurry(cx);
+            }
+            self.replicas.poll(cx, |sent| {
+                let usage = admission.report(Resource::Shard(id), sent);
+                Message::Replica(ToReplica::Ping { sent, usage })
+            });
+        } else if is_asked_for || self.is_pressed {
+            self.report(id, admission, cx);
+        }
     }
 
     fn review(&mut self, cx: &Context) {
+        if let Some(home) = &mut self.home {
+            home.review(&mut self.replicas, cx);
+        }
         // The outage began with the silence that showed it. If that is any longer, this node has
         // paused, and the answers may be waiting for it.
         let began = || cx.now.before(self.replicas.silence(cx).min(timeouts::peer_silence(cx)));
@@ -86,19 +160,34 @@ impl Shard {
 impl Shards {
     pub fn new(cx: &Context) -> Shards {
         let count = |role| cx.membership.with_role(role).count();
-        let links = count(Role::Replica).max(count(Role::Batcher));
+        let batchers = count(Role::Batcher);
+        let links = count(Role::Replica).max(batchers);
         let mut shards = Vec::new();
         let mut in_use = cx.membership.replicas_by_shard();
         in_use.retain(|&id, _| cx.membership.placement.map.shards().any(|shard| shard == id));
+        let rank = cx.has_home_replicas().then(|| Rank::new(cx));
         for (id, replicas) in in_use {
-            let replicas = Pool::new(replicas, links, cx);
+            let home = rank.as_ref().map(|rank| Home::new(id, replicas.clone(), rank, links, cx));
+            let replicas = match &home {
+                Some(home) => home.pool(cx),
+                None => Pool::new(replicas, links, cx),
+            };
             shards.resize_with(usize::from(id.0), || None);
-            shards.push(Some(Shard::new(replicas)));
+            shards.push(Some(Shard::new(replicas, home)));
         }
         let homes = Box::new([None; CACHED_PARTITIONS]);
         let with_replicas = cx.membership.with_role(Role::Replica).chain([cx.me]);
         let are_remote = !cx.membership.plain && cx.membership.spans_hosts(with_replicas);
-        Shards { homes, shards, next_review: cx.now, fan_in: FanIn::new(cx), are_remote }
+        Shards {
+            homes,
+            shards,
+            next_review: cx.now,
+            needs_review: true,
+            picked: Vec::new(),
+            least_window_share: cx.settings.fan_out.min(batchers) as f64 / batchers as f64,
+            fan_in: FanIn::new(cx),
+            are_remote,
+        }
     }
 
     #[inline]
@@ -115,6 +204,7 @@ impl Shards {
 
     #[inline]
     pub fn is_up(&mut self, id: ShardId) -> bool {
+        self.needs_review = true;
         self.get(id).is_some_and(|shard| {
             shard.asked_for = true;
             shard.is_up
@@ -145,26 +235,58 @@ impl Shards {
 
     /// `None` if the shard no longer holds anything.
     pub fn pick(&mut self, id: ShardId, cx: &Context) -> Option<NodeId> {
-        self.get(id).map(|shard| shard.replicas.pick(cx))
+        let shard = self.get(id)?;
+        let replica = shard.replicas.pick(cx);
+        if shard.sole_home().is_some() {
+            shard.asked_for = false;
+            self.picked.push(id);
+        }
+        Some(replica)
     }
 
     /// Whether a second replica of the shard may be given the same reads. A busy shard has no time to spare for that.
     pub fn may_hedge(&mut self, id: ShardId) -> bool {
-        self.get(id).is_some_and(|it| it.replicas.spans_hosts() && !it.is_pressed)
+        self.get(id).is_some_and(|it| {
+            it.home.as_ref().map_or(it.replicas.spans_hosts(), |home| home.spans_hosts)
+                && !it.is_pressed
+        })
+    }
+
+    /// Whether only the shard's home replica is in use.
+    pub fn has_sole_home(&mut self, id: ShardId) -> bool {
+        self.get(id).is_some_and(|shard| shard.sole_home().is_some())
+    }
+
+    /// The replica for a copy of the reads that `late` has not answered.
+    pub fn pick_for_copy(&mut self, id: ShardId, late: NodeId, cx: &Context) -> Option<NodeId> {
+        let shard = self.get(id)?;
+        match shard.sole_home() {
+            Some(home) => home.others().first().copied(),
+            None => shard.replicas.best_but(&[late], cx),
+        }
     }
 
     /// A live replica of the shard that is not among `these`.
     pub fn pick_but(&mut self, id: ShardId, these: &[NodeId], cx: &Context) -> Option<NodeId> {
-        self.get(id)?.replicas.best_but(these, cx)
+        self.needs_review = true;
+        let Shard { replicas, home, .. } = self.get(id)?;
+        home.iter_mut().for_each(|home| home.doubt(replicas, cx));
+        replicas.best_but(these, cx)
     }
 
     /// A replica of the quickest shard that [is up](Self::is_up). Its replicas may all seem down, as
     /// they do from their restart until they have answered a ping.
     pub fn any_replica(&mut self, cx: &Context) -> Option<NodeId> {
-        let shards = self.shards.iter_mut().flatten();
-        let quickest = shards.min_by_key(|shard| (!shard.is_up, shard.replicas.best(cx).1))?;
-        let replica = quickest.replicas.pick(cx);
-        quickest.is_up.then_some(replica)
+        let all = (0..).map(ShardId).zip(&self.shards);
+        let ranked = all.filter_map(|(id, it)| {
+            it.as_ref().map(|it| (!it.is_up, it.is_untried(), it.replicas.best(cx).1, id))
+        });
+        // Batchers that have tried none begin at different shards.
+        let first = ShardId((cx.me.0 as usize % self.shards.len()) as u16);
+        let (is_down, .., id) = ranked.min_by_key(|&(is_down, is_untried, delay, id)| {
+            (is_down, delay >= DOWN, is_untried, delay, is_untried && id < first)
+        })?;
+        self.pick(id, cx).filter(|_| !is_down)
     }
 
     pub fn lateness(&self, cx: &Context) -> impl Iterator<Item = (NodeId, Duration)> {
@@ -220,16 +342,20 @@ impl Shards {
     pub fn on_pong(
         &mut self,
         from: NodeId,
-        Pong { sent, backlog, unfinished, grant }: Pong,
+        Pong { sent, backlog, unfinished, mut grant }: Pong,
         before: Transit,
         admission: &mut Admission,
         cx: &mut Context,
     ) {
         let Some(id) = cx.membership.nodes.get(&from).and_then(|it| it.shard) else { return };
+        let least_window = Cost::from_secs(grant.others.as_secs() * self.least_window_share);
         let Some(shard) = self.get(id) else { return };
         shard.replicas.on_pong(from, sent, backlog, cx);
         shard.replicas.on_finished(from, sent.before(unfinished.common));
         shard.review(cx);
+        if shard.sole_home().is_some() {
+            grant.windows.iter_mut().for_each(|(_, size)| *size = least_window.max(*size));
+        }
         let replicas = &shard.replicas;
         admission.on_grant(Resource::Shard(id), from, grant);
         admission.on_reads_done(id, from, sent, &unfinished);
@@ -240,26 +366,25 @@ impl Shards {
     }
 
     pub fn on_link_down(&mut self, peer: NodeId) {
-        self.shards.iter_mut().flatten().for_each(|shard| shard.replicas.on_link_down(peer));
+        for shard in self.shards.iter_mut().flatten() {
+            shard.replicas.on_link_down(peer);
+            if shard.sole_home().is_some() && shard.replicas.is_link_down(peer) {
+                (self.needs_review, self.next_review) = (true, Time::default());
+            }
+        }
     }
 
     pub fn poll(&mut self, admission: &mut Admission, cx: &mut Context) {
         let is_review = cx.every(&mut self.next_review, timeouts::shard_review_period(cx));
+        self.needs_review &= !is_review;
         for (id, shard) in (0..).map(ShardId).zip(&mut self.shards) {
             let (resource, is_pressed) =
                 (Resource::Shard(id), admission.is_pressed(Resource::Shard(id)));
             let Some(shard) = shard.as_mut().filter(|_| is_review || is_pressed) else { continue };
-            if std::mem::take(&mut shard.asked_for) {
-                shard.replicas.touch(cx);
-            }
             shard.is_pressed = is_pressed;
-            if is_pressed {
-                shard.replicas.hurry(cx);
-            }
-            shard.replicas.poll(cx, |sent| {
-                Message::Replica(ToReplica::Ping { sent, usage: admission.report(resource, sent) })
-            });
+            shard.ping(id, admission, cx);
             shard.review(cx);
+            self.needs_review |= shard.sole_home().is_none() || shard.replicas.awaits_pong();
             // Reads that are stuck at one replica must not keep their tenants from using the others.
             shard.replicas.stuck(cx).for_each(|it| admission.forget_reads(id, it));
             if !shard.is_up {
@@ -267,6 +392,22 @@ impl Shards {
                 admission.on_writes_done(id, Time::NEVER);
                 admission.obey(resource, [].into_iter(), Transit::default());
             }
+        }
+    }
+
+    /// Sends the reports that are due behind this round's work, so that they share its packets, and
+    /// sets the time of the next review.
+    pub fn end_round(&mut self, admission: &mut Admission, cx: &mut Context) {
+        for id in self.picked.drain(..) {
+            let shard = self.shards[usize::from(id.0)].as_mut().expect("it was picked");
+            shard.report(id, admission, cx);
+            self.needs_review = true;
+        }
+        if self.needs_review {
+            self.next_review = self.next_review.min(cx.now + timeouts::shard_review_period(cx));
+            cx.due(self.next_review);
+        } else {
+            self.next_review = Time::NEVER;
         }
     }
 

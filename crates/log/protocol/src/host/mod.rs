@@ -227,7 +227,9 @@ impl<R: ReplicaRole> Host<R> {
                 self.proxy.iter_mut().for_each(|it| it.watermarks.on_answer(ticket, answer, cx));
                 self.batcher.as_mut()?.on_message(from, message, cx)
             }
-            Message::Batcher(message) => self.batcher.as_mut()?.on_message(from, message, cx),
+            Message::Batcher(message) | Message::BulkyPong(message) => {
+                self.batcher.as_mut()?.on_message(from, message, cx)
+            }
             Message::Leader(message) => self.leader.as_mut()?.on_message(from, message, cx),
             Message::Proxy(message) => self.proxy.as_mut()?.on_message(from, message, cx),
             Message::Acceptor(message) => self.acceptor.as_mut()?.on_message(from, message, cx),

@@ -134,7 +134,7 @@ impl Pool {
     pub fn take_ping(&mut self, cx: &mut Context) -> Option<Time> {
         let in_use =
             self.last_used.is_some_and(|at| cx.now.since(at) < timeouts::pool_use_memory(cx));
-        let often = timeouts::ping_period(cx) * self.period;
+        let often = self.period_in_use(cx);
         // One lost ping must not be enough to give a peer up.
         let awaited =
             self.peers.iter().any(|peer| peer.silent_since.is_some() && peer.delay(cx) < DOWN);
@@ -148,14 +148,30 @@ impl Pool {
             self.next_ping = cx.now;
         }
         self.next_ping = self.next_ping.min(self.last_ping + period);
-        cx.every(&mut self.next_ping, period).then(|| {
-            self.last_ping = cx.now;
-            for peer in &mut self.peers {
-                peer.silent_since.get_or_insert(cx.now);
-                peer.has_answered = false;
-            }
-            cx.now
-        })
+        cx.every(&mut self.next_ping, period).then(|| self.on_pinged(cx))
+    }
+
+    /// For a caller that chooses the times of its pings itself. Returns the time to put in this one.
+    pub(crate) fn on_pinged(&mut self, cx: &Context) -> Time {
+        self.last_ping = cx.now;
+        for peer in &mut self.peers {
+            peer.silent_since.get_or_insert(cx.now);
+            peer.has_answered = false;
+        }
+        cx.now
+    }
+
+    pub(crate) fn period_in_use(&self, cx: &Context) -> Duration {
+        timeouts::ping_period(cx) * self.period
+    }
+
+    /// Whether some peer has yet to answer the last ping.
+    pub(crate) fn awaits_pong(&self) -> bool {
+        self.peers.iter().any(|peer| peer.silent_since.is_some())
+    }
+
+    pub(crate) fn ping_soon(&mut self, cx: &Context) {
+        self.next_ping = cx.now;
     }
 
     /// Brings the next ping forward, once the last one has been answered.
@@ -254,6 +270,12 @@ impl Pool {
 
     pub fn delay(&self, node: NodeId, cx: &Context) -> Duration {
         self.peers.iter().find(|peer| peer.id == node).map_or(DOWN, |peer| peer.delay(cx))
+    }
+
+    /// The delay that the last two pongs of `node` show, however long it has been silent since.
+    pub(crate) fn last_delay(&self, node: NodeId) -> Duration {
+        let peer = self.peers.iter().find(|peer| peer.id == node);
+        peer.map_or(DOWN, |peer| peer.samples[0].min(peer.samples[1]))
     }
 
     /// How long `node` last said that work waits there. Zero for a peer that refuses all work.
@@ -416,7 +438,7 @@ impl Pool {
     pub fn inherit(&mut self, earlier: Pool) {
         for known in earlier.peers {
             if let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == known.id) {
-                *peer = known;
+                *peer = Peer { gets_bulk: peer.gets_bulk, ..known };
             }
         }
         (self.last_used, self.own_lateness) = (earlier.last_used, earlier.own_lateness);

@@ -37,6 +37,12 @@ pub(crate) fn shard_review_period(cx: &Context) -> Duration {
     cx.patience() / 4
 }
 
+/// A batcher uses only its home replica again once that has been well for this long. A link that loses
+/// large messages is found to lag within that time.
+pub(crate) fn home_doubt(cx: &Context) -> Duration {
+    cx.patience() * 20
+}
+
 /// A proxy leader counts as being in use if it logged a batch this shortly before the batcher's last.
 pub(crate) fn proxy_use_memory(cx: &Context) -> Duration {
     cx.patience()

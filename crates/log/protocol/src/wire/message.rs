@@ -72,6 +72,8 @@ pub enum Message {
     /// That of the sender's membership. It is all that a node takes from one that it does not believe.
     Fingerprint(Fingerprint),
     FanOut(FanOut),
+    /// A replica's answer to [`ToReplica::Report`]. It differs only in the connection that it takes.
+    BulkyPong(ToBatcher),
 }
 
 /// A message between two leader nodes whose own link is down. Other servers pass it on.
@@ -131,7 +133,10 @@ impl Message {
                     | ToProxy::Ping { asker: Role::Batcher, .. }
             ) | Message::Acceptor(ToAcceptor::Watermark { .. })
                 | Message::Replica(
-                    ToReplica::Read { .. } | ToReplica::Ping { .. } | ToReplica::Receipt(_)
+                    ToReplica::Read { .. }
+                        | ToReplica::Ping { .. }
+                        | ToReplica::Report { .. }
+                        | ToReplica::Receipt(_)
                 )
                 | Message::AskEcho { asker: Role::Batcher, .. }
                 | Message::Log(LogInquiry::Ask { .. })
@@ -164,8 +169,8 @@ impl Message {
             Message::Leader(_) | Message::Membership(_) | Message::Hello => false,
             Message::AskEcho { .. } | Message::Log(_) | Message::Relay(_) => false,
             Message::Fingerprint(_) => false,
-            // A relay thus needs only one connection to each of its group.
-            Message::FanOut(_) => true,
+            // Most links of a large cluster thus need only one connection.
+            Message::FanOut(_) | Message::BulkyPong(_) => true,
         }
     }
 }
@@ -489,6 +494,8 @@ pub enum ToReplica {
     Voted { votes: Vec<Assignment>, committed: Slot },
     /// From a proxy that was sent [`ToProxy::Confirm`]: it has counted a write quorum for each.
     Confirmed(Vec<Assignment>),
+    /// From a batcher to its home replica: a ping that travels with the reads.
+    Report { sent: Time, usage: Vec<Usage> },
 }
 
 /// Whether a batch of reads may be sent to a second replica.

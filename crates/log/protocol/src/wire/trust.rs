@@ -93,7 +93,7 @@ fn is_sidecars_kind(mut bytes: &[u8]) -> Result<bool, Malformed> {
             _ => return Ok(false),
         },
         MessageKind::Replica => match codec::take(bytes)? {
-            ToReplicaKind::Ping => codec::take::<(Time, usize)>(bytes)?.1,
+            ToReplicaKind::Ping | ToReplicaKind::Report => codec::take::<(Time, usize)>(bytes)?.1,
             ToReplicaKind::Read | ToReplicaKind::Receipt => 0,
             _ => return Ok(false),
         },

@@ -11,6 +11,7 @@ mod full_disks;
 mod grants;
 mod harness;
 mod holes;
+mod large_clusters;
 mod log_identity;
 mod membership;
 mod missed_epochs;

@@ -89,6 +89,7 @@ impl Replica {
         batcher: NodeId,
         sent: Time,
         usage: &[Usage],
+        answer: fn(ToBatcher) -> Message,
         cx: &mut Context,
     ) {
         if self.is_serving(cx) {
@@ -111,9 +112,9 @@ impl Replica {
                 grant,
                 room_bytes: Some(room_bytes / batchers),
             };
-            cx.send(batcher, Message::Batcher(pong));
+            cx.send(batcher, answer(pong));
             if let Some(left) = self.positions_left.and_then(|left| left.try_into().ok()) {
-                cx.send(batcher, Message::Batcher(ToBatcher::PositionsLeft(left)));
+                cx.send(batcher, answer(ToBatcher::PositionsLeft(left)));
             }
         }
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_protocol::wire::frontend::Admin;
-use gridlog_protocol::{Epoch, Membership, NodeId, Role, ShardId};
+use gridlog_protocol::{Epoch, Membership, NodeId, Note, Role, ShardId};
 
 use super::costs::Costs;
 use super::frontends::{Frontend, Pace};
@@ -75,6 +75,8 @@ pub struct Growth {
     pub census: Census,
     pub writes: Summary,
     pub reads: Summary,
+    /// The share of all requests that flow control has held back, since the load began at its full rate.
+    pub held: f64,
 }
 
 /// The same size and conditions always give the same figures.
@@ -108,9 +110,11 @@ pub fn measure_growth(size: Size, conditions: Conditions) -> Result<Growth, Viol
     if conditions != Conditions::Idle {
         world.run_until(span.end + LAST_ANSWERS)?;
     }
+    let admitted = world.total(Note::ReadsAdmitted) + world.total(Note::WritesAdmitted);
+    let held = world.total(Note::RequestsHeld) as f64 / admitted as f64;
     let meter = &world.env.service().meter;
     let [writes, reads] = [false, true].map(|is_read| meter.summary_of(is_read, span.clone()));
-    Ok(Growth { census, writes, reads })
+    Ok(Growth { census, writes, reads, held })
 }
 
 fn add_sidecar(env: &mut Env) -> NodeId {
@@ -166,6 +170,6 @@ impl fmt::Display for Growth {
                 writeln!(f, "{kind}: {latency}; {failed} of {due} failed")?;
             }
         }
-        Ok(())
+        writeln!(f, "held back: {:.3}% of requests", self.held * 100.0)
     }
 }

@@ -60,7 +60,8 @@ pub struct Service {
 
 impl Service {
     pub fn tamper_with(&self, message: &mut Message) {
-        if let Message::Batcher(ToBatcher::Pong { grant, .. }) = message
+        if let Message::Batcher(ToBatcher::Pong { grant, .. })
+        | Message::BulkyPong(ToBatcher::Pong { grant, .. }) = message
             && self.has_no_windows
         {
             (grant.windows, grant.others) = (Vec::new(), Cost::from_secs(1000.0));

@@ -10,7 +10,7 @@ fn envelope(message: Message) -> Envelope {
 }
 
 /// Every message of a sidecar that has a list, with so many items in it.
-fn with_lists(items: usize) -> [Message; 3] {
+fn with_lists(items: usize) -> [Message; 4] {
     let (sent, none) = (Time(1), Cost::ZERO);
     let usage = vec![
         Usage {
@@ -35,6 +35,7 @@ fn with_lists(items: usize) -> [Message; 3] {
             usage: usage.clone(),
             is_in_touch: true,
         }),
+        Message::Replica(ToReplica::Report { sent, usage: usage.clone() }),
         Message::Replica(ToReplica::Ping { sent, usage }),
     ]
 }

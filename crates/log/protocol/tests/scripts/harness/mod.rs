@@ -141,7 +141,11 @@ impl Cluster {
     pub fn formatted(shape: Shape) -> Cluster {
         let mut cluster = Cluster {
             first: Arc::new(shape.membership()),
-            settings: Settings { short_path: shape.short_path, ..Settings::default() },
+            settings: Settings {
+                short_path: shape.short_path,
+                fan_out: if shape.plays_large { 0 } else { Settings::default().fan_out },
+                ..Settings::default()
+            },
             formats: Formats::SERVED,
             listed: BTreeMap::new(),
             limit_ms: 10_000,

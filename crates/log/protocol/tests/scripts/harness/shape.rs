@@ -24,6 +24,8 @@ pub struct Shape {
     pub short_path: bool,
     /// Whether `b2` is a sidecar.
     pub has_sidecar: bool,
+    /// Whether the nodes behave as those of a large cluster do.
+    pub plays_large: bool,
 }
 
 pub const MAJORITY: Shape = Shape {
@@ -38,6 +40,7 @@ pub const MAJORITY: Shape = Shape {
     replicas: 2,
     short_path: false,
     has_sidecar: false,
+    plays_large: false,
 };
 
 /// The paper's grid: `a1` and `a2` write, or `a3` and `a4` do.

@@ -46,7 +46,8 @@ impl Sent {
 
 fn kind(message: &Message) -> String {
     let described = match message {
-        Message::Batcher(inner) => variant(inner),
+        Message::FanOut(inner) => variant(inner),
+        Message::Batcher(inner) | Message::BulkyPong(inner) => variant(inner),
         Message::Leader(inner) => variant(inner),
         Message::Proxy(inner) => variant(inner),
         Message::Acceptor(inner) => variant(inner),
