@@ -217,3 +217,38 @@ async fn a_process_that_takes_the_sidecars_socket_gets_no_request_even_with_a_no
     }
     assert_eq!(impostor.join().unwrap(), b"");
 }
+
+#[tokio::test]
+async fn hundreds_of_sidecars_are_added_and_removed_in_one_change_each() {
+    let site = Site::serving(&layout(0, false)).await;
+    let sidecars = async || {
+        let now = admin::status(&site.cluster()).await.unwrap().membership;
+        let names = now.nodes.values().map(|it| it.name.clone());
+        (now.epoch.0, Vec::from_iter(names.filter(|name| name.starts_with("sidecar"))))
+    };
+    // The sidecars never start. While this holds their port, nothing answers in their place.
+    let held = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (port, file) = (held.local_addr().unwrap().port(), tempfile::NamedTempFile::new().unwrap());
+    let flags = format!("--hosts {} --base-port {port} --no-wait", file.path().display());
+    let list = |count, role| {
+        let lines = (1..=count).map(|number| format!("127.9.0.{number} {role}\n"));
+        std::fs::write(&file, String::from_iter(lines)).unwrap();
+    };
+
+    list(3, "replica");
+    site.refuses(&format!("member add sidecar {flags}"), "marks no host for a sidecar");
+    site.refuses(&format!("member add replica {flags}"), "adds only sidecars");
+    for (count, epoch) in [(150, 1), (150, 1), (200, 2)] {
+        list(count, "sidecar");
+        site.run(&format!("member add sidecar {flags}"));
+        let (now, names) = sidecars().await;
+        assert_eq!((now, names.len()), (epoch, count));
+    }
+    site.run("mkdir /acme");
+
+    let names = sidecars().await.1.join(" ");
+    site.refuses(&format!("member remove {names} nobody"), "no node is named");
+    site.run(&format!("member remove {names}"));
+    assert_eq!(sidecars().await, (3, Vec::new()));
+    site.run("stat /acme");
+}

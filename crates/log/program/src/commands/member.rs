@@ -1,7 +1,8 @@
 use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 
 use anstream::eprintln;
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use gridlog_cluster::edit::{self, Purpose, Stale};
 use gridlog_cluster::hosts;
 use gridlog_protocol::{Member, Membership, NodeId, Role, ShardId};
@@ -30,8 +31,11 @@ pub struct Args {
 enum Order {
     /// Add a node, and print its name. An acceptor joins as a spare, without a seat in the grid
     Add(Add),
-    /// Remove a node. An acceptor must first lose its seat, by `member replace` or `grid reshape`
-    Remove { name: String },
+    /// Remove nodes, in one change. An acceptor must first lose its seat, by `member replace` or `grid reshape`
+    Remove {
+        #[arg(value_name = "NAME", required = true)]
+        names: Vec<String>,
+    },
     /// Put a new node in the place of one that is running or dead, and print its name
     ///
     /// Adds the new node, waits until it has started and caught up, gives it the old one's seat if
@@ -57,6 +61,13 @@ struct Add {
     /// Return once it is a member, without waiting for it to start
     #[arg(long)]
     no_wait: bool,
+    /// Add many sidecars in one change: one on each host that this hosts file marks `sidecar`, and
+    /// that has none yet
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["name", "address", "http", "zone"])]
+    hosts: Option<PathBuf>,
+    /// The port of each of those. It serves metrics on the next
+    #[arg(long, value_name = "P", requires = "hosts", default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..65535))]
+    base_port: u16,
     #[command(flatten)]
     newcomer: Newcomer,
 }
@@ -103,9 +114,7 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     block_on(async {
         match args.order {
             Order::Add(order) => add(&mut operator, order).await?,
-            Order::Remove { name } => {
-                remove(&operator, id_of(&*operator.membership().await?, &name)?).await?
-            }
+            Order::Remove { names } => remove(&operator, &names).await?,
             Order::Replace(order) => replace(&mut operator, order).await?,
             Order::Move { name, place } => relocate(&operator, &name, place).await?,
         }
@@ -123,16 +132,47 @@ async fn add(operator: &mut Operator, order: Add) -> anyhow::Result<()> {
     let is_replica = roles.contains(&Role::Replica);
     ensure!(is_replica || order.shard.is_none(), "only a replica has a shard; leave out --shard");
     let shard = is_replica.then(|| choose_shard(&membership, order.shard)).transpose()?;
-    let member = order.newcomer.complete(
-        Operator::draft(&membership, roles, shard),
-        &membership,
-        operator,
-    )?;
-    let node = operator.add(std::slice::from_ref(&member), Purpose::Grow).await?[0];
-    if !order.no_wait {
-        operator.wait_for(node).await?;
+    let draft = Operator::draft(&membership, roles, shard);
+    let members = match &order.hosts {
+        Some(file) => missing_sidecars(&draft, file, order.base_port, &membership)?,
+        None => vec![order.newcomer.complete(draft, &membership, operator)?],
+    };
+    let nodes = operator.add(&members, Purpose::Grow).await?;
+    for (node, member) in nodes.into_iter().zip(members) {
+        if !order.no_wait {
+            operator.wait_for(node).await?;
+        }
+        say!("{}", member.name)?;
     }
-    Ok(say!("{}", member.name)?)
+    Ok(())
+}
+
+/// A sidecar like `draft` for each host that the hosts `file` marks for one, and that has none.
+fn missing_sidecars(
+    draft: &Member,
+    file: &Path,
+    port: u16,
+    present: &Membership,
+) -> anyhow::Result<Vec<Member>> {
+    ensure!(draft.roles.contains(&Role::Sidecar), "--hosts adds only sidecars; use --address");
+    let path = file.display();
+    let text = gridlog_text::read(file).with_context(|| format!("cannot read {path}"))?;
+    let mut listed = hosts::parse(&text).map_err(|fault| anyhow!("{path}: {fault}"))?;
+    listed.retain(|host| host.roles.contains(&Role::Sidecar));
+    ensure!(!listed.is_empty(), "{path} marks no host for a sidecar; write `HOST [ZONE] sidecar`");
+    let host_of = |node| hosts::host_key(present.nodes[&node].host());
+    let served: BTreeSet<_> = present.with_role(Role::Sidecar).map(host_of).collect();
+    listed.retain(|host| !served.contains(&hosts::host_key(&host.name)));
+
+    let mut next = present.clone();
+    let sidecar_on = |host: hosts::Host| {
+        let (address, http) =
+            (format!("{}:{port}", host.name), format!("{}:{}", host.name, port + 1));
+        let unplaced = Operator::draft(&next, draft.roles.clone(), None);
+        next.next_id.0 += 1;
+        Member { address, http, zone: host.zone, ..unplaced }
+    };
+    Ok(listed.into_iter().map(sidecar_on).collect())
 }
 
 fn choose_shard(membership: &Membership, asked: Option<u16>) -> anyhow::Result<ShardId> {
@@ -143,19 +183,23 @@ fn choose_shard(membership: &Membership, asked: Option<u16>) -> anyhow::Result<S
     shard.with_context(|| format!("say which shard it is for, with --shard from 0 to {last}"))
 }
 
-async fn remove(operator: &Operator, node: NodeId) -> anyhow::Result<()> {
+async fn remove(operator: &Operator, names: &[String]) -> anyhow::Result<()> {
     let before = operator.membership().await?;
-    let name = before.name_of(node);
-    ensure!(
-        before.grid.column_of(node).is_none(),
-        "{name} has a seat in the grid; use `gridlog member replace {name}`, or `gridlog grid reshape` first"
-    );
+    let nodes: BTreeSet<_> =
+        names.iter().map(|name| id_of(&before, name)).collect::<Result<_, _>>()?;
+    for &node in &nodes {
+        let name = before.name_of(node);
+        ensure!(
+            before.grid.column_of(node).is_none(),
+            "{name} has a seat in the grid; use `gridlog member replace {name}`, or `gridlog grid reshape` first"
+        );
+    }
     let remove = |next: &mut Membership| {
-        next.nodes.remove(&node);
+        next.nodes.retain(|node, _| !nodes.contains(node));
         Ok(())
     };
     operator.change(remove).await?;
-    operator.explain_removal(name);
+    nodes.iter().for_each(|&node| operator.explain_removal(before.name_of(node)));
     Ok(())
 }
 
