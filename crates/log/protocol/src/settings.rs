@@ -83,7 +83,7 @@ impl Default for Settings {
             patience: Duration::from_millis(100),
             messages_per_second: 20_000,
             short_path: true,
-            fan_out: 32,
+            fan_out: 64,
             quantum: Cost::from_micros(1000),
             trim_slack: Duration::from_secs(20),
             trust_disks: false,

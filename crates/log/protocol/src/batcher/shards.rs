@@ -184,7 +184,7 @@ impl Shards {
             next_review: cx.now,
             needs_review: true,
             picked: Vec::new(),
-            least_window_share: cx.settings.fan_out.min(batchers) as f64 / batchers as f64,
+            least_window_share: cx.settings.fan_out as f64 / 2.0 / batchers as f64,
             fan_in: FanIn::new(cx),
             are_remote,
         }

@@ -22,6 +22,10 @@ use crate::wire::fan_out::FanOut;
 use crate::wire::message::{Message, ToReplica};
 use crate::{Context, Epoch, NodeId, Time};
 
+/// A send to or from relays [pauses](crate::pace) as for at least this many messages. Small groups would
+/// otherwise have such short pauses that their relays, which are also replicas, were twice as busy as the rest.
+const LEAST_COUNTED_MESSAGES: usize = 20;
+
 /// A node's routes to the replicas, which its proxy leader and its acceptor share.
 #[derive(Default)]
 pub(crate) struct Routes {
@@ -52,7 +56,7 @@ impl Routes {
             self.deliveries.keep_members_of(&cx.membership);
         }
         self.bypassed.retain(|_, until| cx.now < *until);
-        let mut messages = 0;
+        let (mut messages, mut least) = (0, 0);
         for group in &self.groups {
             let timeout = timeouts::relay_silence(cx);
             let mut candidates = group.iter().map(|&(node, _)| node).filter(|_| group.len() > 1);
@@ -70,16 +74,16 @@ impl Routes {
             if let Some(relay) = relay.filter(|_| !to.is_empty()) {
                 let news = news.for_shards(|it| shards.contains(&it));
                 cx.send(relay, Message::FanOut(FanOut::Forward { to, news }));
-                messages += 1;
+                (messages, least) = (messages + 1, LEAST_COUNTED_MESSAGES);
             }
         }
-        messages
+        messages.max(least.min(cx.settings.fan_out))
     }
 }
 
 impl Context {
-    /// Sends each replica its shard's part of the `news`. Returns how many messages that took, not
-    /// counting those for a group whose connections are all down.
+    /// Sends each replica its shard's part of the `news`. Returns how many messages to pause for. Those
+    /// for a group whose connections are all down do not count.
     pub(crate) fn tell_replicas(&mut self, news: &ToReplica) -> usize {
         let mut routes = std::mem::take(&mut self.routes);
         let messages = routes.send(news, self);

@@ -10,6 +10,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::LEAST_COUNTED_MESSAGES;
 use super::deliveries::Deliveries;
 use crate::learner::Tally;
 use crate::pace::Pace;
@@ -118,7 +119,8 @@ impl Relay {
                 messages += 1;
             }
         }
-        self.pace.spend(messages, Duration::ZERO, cx);
+        let least = LEAST_COUNTED_MESSAGES.min(cx.settings.fan_out);
+        self.pace.spend(least.max(messages), Duration::ZERO, cx);
     }
 }
 
