@@ -39,7 +39,8 @@ impl FanIn {
     /// For a batch that goes to so many shards.
     pub fn of_batch(&self, shards: usize) -> usize {
         match self.are_watermarks_gathered {
-            true => (self.at_replica * shards / self.shards).max(2 * self.at_proxy.max(self.at_active_proxy)),
+            true => (self.at_replica * shards / self.shards)
+                .max(2 * self.at_proxy.max(self.at_active_proxy)),
             false => self.at_replica.max(self.at_proxy).max(self.at_acceptor),
         }
     }
