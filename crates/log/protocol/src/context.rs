@@ -197,11 +197,21 @@ impl Context {
         }
     }
 
-    /// Tells every node of the epoch that is ending about the next one, this node first.
+    /// Whether the members are so many that no node should send the membership to each, or be sent it
+    /// by each. Its size grows with their number too.
+    pub(crate) fn has_many_members(&self) -> bool {
+        self.membership.nodes.len() / 2 > self.settings.fan_out
+    }
+
+    /// Tells every node of the epoch that is ending about the next one, this node first. Among many
+    /// members, the replicas that stay learn it from the log, and the sidecars from their proxies.
     pub(crate) fn announce(&mut self, next: Arc<Membership>) {
         let next = self.readdressing.carry_over(&self.membership, next);
-        for &node in self.membership.clone().nodes.keys() {
-            self.send(node, Message::Membership(next.clone()));
+        for (&node, member) in &self.membership.clone().nodes {
+            let is_only_replica = member.roles.len() == 1 && next.has_role(node, Role::Replica);
+            if !self.has_many_members() || member.is_trusted() && !is_only_replica {
+                self.send(node, Message::Membership(next.clone()));
+            }
         }
         self.announced = Some(next);
     }

@@ -138,7 +138,10 @@ impl Queue {
             self.send(replica, cx);
         }
         let latest = cx.now + timeouts::relay_hold(cx);
-        if batches.iter().any(|batch| !batch.by_shard.is_empty()) {
+        // No vote of the next epoch counts at a replica until it has the change of membership.
+        let is_change =
+            matches!(&part.news, ToReplica::Chosen { value, .. } if value.membership().is_some());
+        if is_change || batches.iter().any(|batch| !batch.by_shard.is_empty()) {
             self.hurried_until = latest;
         }
         self.waiting.push(part);

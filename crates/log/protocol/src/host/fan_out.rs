@@ -15,6 +15,10 @@ impl<R: ReplicaRole> Host<R> {
             FanOut::Forwarded(all) => {
                 cx.on_forwarded_by(from);
                 for forwarded in all.into_iter().filter(|it| it.news.is_news()) {
+                    if forwarded.epoch != self.cx.membership.epoch {
+                        // The relay compares epochs with both ends, so the origin need not hear from all.
+                        self.gossip.pass_over(forwarded.origin, &self.cx);
+                    }
                     self.take_message(forwarded.origin, forwarded.into_envelope());
                 }
             }

@@ -100,7 +100,15 @@ impl Gossip {
     /// Takes note of a message that `peer` sent in `epoch`.
     pub fn on_message(&mut self, peer: NodeId, epoch: Epoch, cx: &mut Context) {
         if epoch == cx.membership.epoch {
-            self.peers.insert(peer, Peer::NeedsNothing);
+            let is_first = self.peers.insert(peer, Peer::NeedsNothing).is_none();
+            // Each replica would otherwise send its membership to each leader, which answers none.
+            if is_first
+                && epoch > Epoch::default()
+                && cx.has_many_members()
+                && cx.membership.has_role(cx.me, Role::Leader)
+            {
+                cx.send(peer, Message::Hello);
+            }
             return;
         }
         let next = self.next_answer.entry(peer).or_default();
@@ -109,6 +117,12 @@ impl Gossip {
             let is_behind = epoch < cx.membership.epoch;
             if is_behind { cx.send_membership(peer) } else { cx.send(peer, Message::Hello) }
         }
+    }
+
+    /// Answers no message of `peer` in this round, whatever its epoch.
+    pub fn pass_over(&mut self, peer: NodeId, cx: &Context) {
+        let next = self.next_answer.entry(peer).or_default();
+        *next = Time(cx.now.0 + 1).max(*next);
     }
 
     /// Acknowledges a membership, so that `peer` stops sending it. A standby leader or a spare

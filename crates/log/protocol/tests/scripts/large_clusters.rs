@@ -150,6 +150,19 @@ fn a_relay_holds_slots_that_no_request_waits_for_until_a_read_does() {
 }
 
 #[test]
+fn replicas_and_sidecars_learn_of_a_change_without_the_leaders() {
+    let mut c = Cluster::new(Shape { has_sidecar: true, ..LARGE });
+    c.reconfigure(|_| {}).unwrap();
+    c.commit("x");
+    assert_eq!(read_within_ms(&mut c, 3), "x");
+    c.run_ms(2000);
+    for node in ["r1", "r2", "r3", "r4", "b2"] {
+        assert_eq!(c.host(node).cx.membership.epoch, Epoch(1));
+    }
+    assert!(c.sent("l > r,b2 Membership").is_empty() && c.sent("r > l,a Membership").is_empty());
+}
+
+#[test]
 fn batchers_that_ask_together_share_one_round_of_questions() {
     let mut c = Cluster::new(Shape { proxies: 1, ..LARGE });
     let reads = ["b1", "b2"].map(|batcher| {

@@ -86,6 +86,7 @@ pub fn measure_growth(size: Size, conditions: Conditions) -> Result<Growth, Viol
     env.service().spread_files = files_on_every_shard(&env.scenario.first.placement).into();
     let mut world = World::new(env);
     start(&mut world)?;
+    let held_before = world.total(Note::RequestsHeld);
 
     let World { env, actors, .. } = &mut world;
     let sidecars: Vec<NodeId> = env.scenario.first.with_role(Role::Sidecar).collect();
@@ -111,7 +112,7 @@ pub fn measure_growth(size: Size, conditions: Conditions) -> Result<Growth, Viol
         world.run_until(span.end + LAST_ANSWERS)?;
     }
     let admitted = world.total(Note::ReadsAdmitted) + world.total(Note::WritesAdmitted);
-    let held = world.total(Note::RequestsHeld) as f64 / admitted as f64;
+    let held = (world.total(Note::RequestsHeld) - held_before) as f64 / admitted as f64;
     let meter = &world.env.service().meter;
     let [writes, reads] = [false, true].map(|is_read| meter.summary_of(is_read, span.clone()));
     Ok(Growth { census, writes, reads, held })
@@ -170,6 +171,9 @@ impl fmt::Display for Growth {
                 writeln!(f, "{kind}: {latency}; {failed} of {due} failed")?;
             }
         }
-        writeln!(f, "held back: {:.3}% of requests", self.held * 100.0)
+        if self.reads.due > 0 {
+            writeln!(f, "held back: {:.3}% of requests", self.held * 100.0)?;
+        }
+        Ok(())
     }
 }
