@@ -94,6 +94,7 @@ LAYOUTS = {
     "spread": Layout("--lanes 2 --shards 3", TREE_FAULTS, length=2, auto_split="stress", counters=STRESS_COUNTERS),
     "sidecars": Layout("--lanes 2 --shards 2 --proxies 3 --sidecars 2 --tls", TREE_FAULTS + HOST_FAULTS, length=2, auto_split="stress",
                        own_hosts=True, counters=[*STRESS_COUNTERS, "reads_hedged", "duplicate_results_dropped"]),
+    "relays": Layout("--lanes 1 --shards 3 --proxies 3 --sidecars 2", HOST_FAULTS, settings={"fan_out": [0]}, own_hosts=True),
     "one-tree": Layout("--lanes 3 --shards 3 --tls", [*TREE_FAULTS, "flood"], files=1_000_000, weight=12, length=2,
                        auto_split="on", counters=["transfers"]),
     "aimed-3x1": aimed("--lanes 2 --shards 2", ["raise_quorum"]),
