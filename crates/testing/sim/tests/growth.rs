@@ -1,9 +1,10 @@
-//! The measurement of growth counts what it says it does.
+//! The measurement of growth counts what it says it does, and nothing grows faster than designed.
 
 use gridlog_protocol::Role;
-use gridlog_sim::{Conditions, Growth, Size, measure_growth};
+use gridlog_sim::{Census, Conditions, Growth, Size, measure_growth};
 
-const SMALL: Size = Size { sidecars: 4, shards: 2, proxies: 2, columns: 1, rate: 2000 };
+const SMALL: Size =
+    Size { sidecars: 4, shards: 2, proxies: 2, columns: 1, rate: 2000, fan_out: 64 };
 
 fn measure(conditions: Conditions) -> Growth {
     measure_growth(SMALL, conditions).expect("no promise is broken")
@@ -35,4 +36,49 @@ fn a_sidecar_joins_under_load() {
     let joined = measure(Conditions::Join);
     assert_eq!(joined.census.roles[&Role::Sidecar].nodes, 5);
     assert_eq!(joined.reads.failed + joined.writes.failed, 0, "{joined}");
+}
+
+/// What grows by more than it is designed to, when the sidecars, the shards and the load all grow
+/// fourfold. The proxies, acceptors and leaders stay as many, so their work may grow with the load.
+fn excess_growth(conditions: Conditions, fan_out: usize) -> Vec<String> {
+    let [small, large] = [1, 4].map(|times| {
+        let (sidecars, shards, rate) = (12 * times, 4 * times, 1200 * u32::from(times));
+        let size = Size { sidecars, shards, rate, fan_out, ..SMALL };
+        measure_growth(size, conditions).expect("no promise is broken").census
+    });
+    let is_idle = conditions == Conditions::Idle;
+    // The busiest replica is a relay, whose group grows with the square root.
+    let (of_relay, linear) = if is_idle { (2.0, 4.0) } else { (3.0, 5.5) };
+    let mut excess = Vec::new();
+    let mut check = |what: &str, most: f64, figure: &dyn Fn(&Census) -> u64| {
+        let (before, after) = (figure(&small), figure(&large));
+        if after as f64 > before as f64 * most {
+            excess.push(format!("{what}: from {before} to {after}"));
+        }
+    };
+    let servers = [Role::Proxy, Role::Acceptor, Role::Leader].map(|role| (role, linear));
+    for (role, most) in [(Role::Sidecar, 1.5), (Role::Replica, of_relay)].into_iter().chain(servers)
+    {
+        check(&format!("{role}'s messages"), most, &|it| it.roles[&role].messages_per_second);
+    }
+    check("all messages", linear, &|it| it.messages_per_second);
+    check("leader's bytes", linear, &|it| it.roles[&Role::Leader].bytes_per_second);
+    if is_idle {
+        check("links", linear, &|it| it.links as u64);
+    }
+    excess
+}
+
+#[test]
+fn no_role_of_a_large_cluster_grows_faster_than_designed() {
+    for conditions in [Conditions::Idle, Conditions::Fair, Conditions::Join] {
+        let excess = excess_growth(conditions, 0);
+        assert!(excess.is_empty(), "{conditions:?}: {excess:?}");
+    }
+}
+
+#[test]
+fn an_idle_cluster_grows_too_fast_if_every_node_deals_with_all_directly() {
+    let excess = excess_growth(Conditions::Idle, usize::MAX).join(", ");
+    assert!(["sidecar", "all messages", "links"].iter().all(|it| excess.contains(it)), "{excess}");
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_protocol::wire::frontend::Admin;
-use gridlog_protocol::{Epoch, Membership, NodeId, Note, Role, ShardId};
+use gridlog_protocol::{Epoch, Membership, NodeId, Note, Role, Settings, ShardId};
 
 use super::costs::Costs;
 use super::frontends::{Frontend, Pace};
@@ -51,6 +51,9 @@ pub struct Size {
     /// Requests a second, from all frontends together
     #[arg(long, default_value_t = 39_000)]
     pub rate: u32,
+    /// Every node's setting of that name
+    #[arg(long, default_value_t = Settings::default().fan_out)]
+    pub fan_out: usize,
 }
 
 /// What a cluster is measured under.
@@ -81,7 +84,9 @@ pub struct Growth {
 
 /// The same size and conditions always give the same figures.
 pub fn measure_growth(size: Size, conditions: Conditions) -> Result<Growth, Violation> {
-    let mut env = Env::new(world_of(size.layout()), rng_for(0, 4), false);
+    let mut scenario = world_of(size.layout());
+    scenario.settings.fan_out = size.fan_out;
+    let mut env = Env::new(scenario, rng_for(0, 4), false);
     env.traffic = Some(Traffic::default());
     env.service().spread_files = files_on_every_shard(&env.scenario.first.placement).into();
     let mut world = World::new(env);
