@@ -163,3 +163,52 @@ fn a_request_that_cannot_be_sent_is_invalid_without_asking_the_cluster() {
     pipe.refused(json!({"op": "create", "path": "/a/b", "mode": 1u64 << 32}), "invalid");
     assert_eq!(pipe.ask_raw(br#"{"op":"create","path":"/a/\udcff"}"#)["error"], "invalid");
 }
+
+#[test]
+fn a_transaction_gives_all_its_results_or_its_first_error() {
+    let shell = Shell::with_cluster("--plain");
+    let mut pipe = shell.pipe("");
+    let new = pipe.ok(json!({"op": "mkdir", "path": "/v/a/new", "parents": true}));
+    assert_eq!(pipe.ok(json!({"op": "mkdir", "path": "/v/a/new", "parents": true})), new);
+    pipe.ok(json!({"op": "mkdir", "path": "/v/z/old", "parents": true}));
+    shell.run("split /v --at m");
+    let txn = json!({"op": "txn", "ops": [
+        {"op": "rename", "from": "/v/a", "to": "/v/z", "exchange": true},
+        {"op": "check", "path": "/v/lock", "absent": true},
+        {"op": "create", "path": "/v/done", "xattrs": {"by": "bWU="}},
+    ]});
+    let results = &pipe.ok(txn.clone())["results"];
+    assert_eq!(results[2]["id"], pipe.ok(json!({"op": "stat", "path": "/v/done"}))["id"]);
+    let again = pipe.ask(txn);
+    assert!(again["ok"] == false && again["error"] == "exists" && again["index"] == 2, "{again}");
+    assert_eq!(pipe.ok(json!({"op": "stat", "path": "/v/z/new"}))["id"], new["id"]);
+    for ops in [json!([]), json!([{"op": "delete", "path": "/v/done", "if_verison": 1}]), json!(7)]
+    {
+        pipe.refused(json!({"op": "txn", "ops": ops}), "invalid");
+    }
+}
+
+#[test]
+fn a_holder_reaches_its_file_after_renames_between_partitions() {
+    let shell = Shell::with_cluster("--plain");
+    let mut pipe = shell.pipe("");
+    shell.run("mkdir -p /v/a");
+    shell.run("split /v --at m");
+    let id = &pipe.ok(json!({"op": "create", "path": "/v/a/f"}))["id"];
+    let token =
+        &pipe.ok(json!({"op": "lease_acquire", "path": "/v/a/f", "ttl_ms": 600_000}))["token"];
+    for line in ["mv /v/a /v/z", "mkdir /v/a", "create /v/a/f"] {
+        shell.run(line);
+    }
+    let held = |op| json!({"op": op, "path": "/v/a/f", "id": id, "token": token});
+    let mut numbered = held("set_attr");
+    numbered["client"] = pipe.ok(json!({"op": "open_session"}))["client"].take();
+    numbered["seq"] = json!(1);
+    let changed = pipe.ok(numbered.clone());
+    assert_eq!(pipe.ok(json!({"op": "stat", "path": "/v/z/f"}))["version"], changed["version"]);
+    pipe.ok(held("lease_renew"));
+    shell.run(&format!("lease release /v/gone --id {id} --token {token}"));
+    pipe.refused(held("lease_renew"), "lease_lost");
+    assert_eq!(pipe.ok(numbered), changed);
+    pipe.refused(json!({"op": "set_attr", "path": "/v/a/f", "id": id}), "invalid");
+}

@@ -15,6 +15,7 @@ use super::checkpoint::{FORMAT, Limits, MAX_BLOCK_BYTES};
 use super::record::PackBuffer;
 use super::{Directory, DirectoryId, Packed, Record, Store, Summary, Usage};
 use crate::api::{Kind, MAX_NUMBER};
+use crate::hidden::is_hidden;
 use crate::path::is_encoded_name;
 use crate::tree::{FILLED_VALUE_BYTES, LeafBuilder, OutOfOrder, Page};
 
@@ -45,7 +46,10 @@ impl Store {
         skimmer.store.with_use_counted()
     }
 
-    fn attach(&mut self, Built { leaves, summary }: Built) -> io::Result<()> {
+    fn attach(&mut self, Built { leaves, summary, leased }: Built) -> io::Result<()> {
+        for (parent, name, record) in leased {
+            self.leases.change(parent, &name, None, Some(&record));
+        }
         self.summary.add(summary);
         leaves.into_iter().try_for_each(|(parent, leaf, used)| {
             let mut directory = self.directory_mut(parent);
@@ -105,6 +109,7 @@ struct Run {
 struct Built {
     leaves: Vec<(DirectoryId, Page, Usage)>,
     summary: Summary,
+    leased: Vec<(DirectoryId, Vec<u8>, Record)>,
 }
 
 impl Skimmer {
@@ -220,7 +225,7 @@ impl Skimmer {
         if record.kind != Kind::Directory {
             return Err(garbled());
         }
-        if !is_encoded_name(name.as_bytes()) {
+        if !is_encoded_name(name.as_bytes()) && !is_hidden(name.as_bytes()) {
             return Err(damaged("an entry is impossible"));
         }
         if names.max(bytes) > Some(MAX_NUMBER) {
@@ -244,7 +249,7 @@ impl Sheaf {
     fn build(&self) -> io::Result<Built> {
         let (mut built, mut leaf) = (Built::default(), LeafBuilder::default());
         for run in &self.runs {
-            let used = run.build(&self.items[run.items.clone()], &mut leaf, &mut built.summary)?;
+            let used = run.build(&self.items[run.items.clone()], &mut leaf, &mut built)?;
             built.leaves.push((run.parent, leaf.finish(), used));
         }
         Ok(built)
@@ -256,7 +261,7 @@ impl Run {
         &self,
         mut items: &[u8],
         leaf: &mut LeafBuilder,
-        summary: &mut Summary,
+        Built { summary, leased, .. }: &mut Built,
     ) -> io::Result<Usage> {
         let (mut used, mut children) = (Usage::ZERO, (self.first_child.0..).map(DirectoryId));
         let mut buffer = PackBuffer::default();
@@ -265,7 +270,9 @@ impl Run {
             let (encoded, record) = (items, take::<Record>(&mut items)?);
             let encoded = &encoded[..encoded.len() - items.len()];
             let is_stray_file = !record.is_directory() && self.parent == DirectoryId::ROOT;
-            if !is_encoded_name(name) || !record.is_sound() || is_stray_file {
+            let is_name =
+                is_encoded_name(name) || self.parent == DirectoryId::ROOT && is_hidden(name);
+            if !is_name || !record.is_sound() || is_stray_file {
                 return Err(damaged("an entry is impossible"));
             }
             let packed = match record.kind {
@@ -278,6 +285,9 @@ impl Run {
             used = used + record.weight();
             summary.add(Summary::of_entry(self.parent_id, name, packed));
             leaf.push(name, packed.0).map_err(out_of_order)?;
+            if record.grant.is_some() {
+                leased.push((self.parent, name.to_vec(), record));
+            }
         }
         Ok(used)
     }
