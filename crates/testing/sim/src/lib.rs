@@ -25,6 +25,7 @@ mod machine;
 mod network;
 mod node;
 mod oracle;
+mod rolling;
 mod scenario;
 mod scripts;
 mod service;
@@ -50,6 +51,7 @@ pub use faults::{simulate_restore_after_a_word, simulate_word_for_a_replaced_mac
 pub use large::simulate_large;
 pub use lasting::{simulate_lasting, simulate_small_disks};
 pub use oracle::{Promise, Violation};
+pub use rolling::simulate_rolling_upgrade;
 pub use service::{
     Conditions, Growth, Size, Summary, measure_growth, simulate_absent_replica, simulate_collapse,
     simulate_drill, simulate_service,

@@ -32,7 +32,8 @@ impl FanIn {
             at_replica: batchers / copies,
             shards: membership.placement.shards().len(),
             at_acceptor,
-            are_watermarks_gathered: at_acceptor > 2 * at_proxy.max(fan_out) || fan_out == 0,
+            are_watermarks_gathered: at_acceptor > at_proxy.max(fan_out).saturating_mul(2)
+                || fan_out == 0,
         }
     }
 

@@ -107,6 +107,7 @@ impl<R: ReplicaRole> Host<R> {
             && let Some(tag) = Request::tag_of_order(requests)
         {
             *requests = &[];
+            self.cx.requests.count_refusal(self.tenant_of(conn), "order", Refusal::Denied);
             self.cx.note(Note::RequestsDenied);
             self.cx.answer(conn, &Response::Refused { tag, why: Refusal::Denied });
             return Ok(None);
@@ -151,6 +152,7 @@ impl<R: ReplicaRole> Host<R> {
 
     fn refuse(&mut self, conn: ConnId, request: &Request<'_>, why: Refusal) {
         if let Some(tag) = request.tag() {
+            self.cx.requests.count_refusal(self.tenant_of(conn), request.kind(), why);
             self.cx.answer(conn, &Response::Refused { tag, why });
         }
     }
@@ -184,6 +186,7 @@ impl<R: ReplicaRole> Host<R> {
     }
 
     fn on_admin(&mut self, conn: ConnId, tag: Tag, order: Admin) {
+        self.cx.audit_order((conn, tag), self.tenant_of(conn), &order);
         let outcome = match (order, &mut self.leader, &mut self.acceptor) {
             (Admin::Status, ..) => {
                 let mut status = Box::new(self.status());
@@ -218,6 +221,11 @@ impl<R: ReplicaRole> Host<R> {
                 let places = self.saved_places.clone();
                 return self.cx.answer(conn, &Response::BackupPlaces { tag, places });
             }
+            (Admin::AuditTrail, ..) => {
+                let records = self.cx.audit_trail.recent.clone().into();
+                return self.cx.answer(conn, &Response::AuditTrail { tag, records });
+            }
+            (Admin::BackupFinished(_), ..) => Ok(()),
             (Admin::Greet(mut peers), ..) => {
                 peers.retain(|peer| self.cx.membership.nodes.contains_key(peer));
                 peers.into_iter().for_each(|peer| self.cx.send(peer, Message::Hello));

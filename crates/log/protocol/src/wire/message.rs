@@ -71,6 +71,8 @@ pub enum Message {
     Relay(Relay),
     /// That of the sender's membership. It is all that a node takes from one that it does not believe.
     Fingerprint(Fingerprint),
+    /// All that this release can read of a [`Message::Membership`] of a later format. No node sends it.
+    LaterFormat(crate::LogFormat),
     FanOut(FanOut),
     /// A replica's answer to [`ToReplica::Report`]. It differs only in the connection that it takes.
     BulkyPong(ToBatcher),
@@ -168,7 +170,7 @@ impl Message {
             Message::Mark { .. } | Message::MarkReceipt { .. } => true,
             Message::Leader(_) | Message::Membership(_) | Message::Hello => false,
             Message::AskEcho { .. } | Message::Log(_) | Message::Relay(_) => false,
-            Message::Fingerprint(_) => false,
+            Message::Fingerprint(_) | Message::LaterFormat(_) => false,
             // Most links of a large cluster thus need only one connection.
             Message::FanOut(_) | Message::BulkyPong(_) => true,
         }

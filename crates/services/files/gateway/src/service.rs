@@ -243,7 +243,19 @@ async fn execute<T>(
     identity: Option<pb::Identity>,
     op: Op<'_>,
 ) -> Result<Answer, Error> {
-    let caller = caller(request);
+    let (caller, began) = (caller(request), Instant::now());
+    let outcome = send(caller, request, identity, op).await;
+    let error = outcome.as_ref().map_or_else(|it| Some(it.name()), Answer::error_label);
+    caller.count(op.label(), error, began.elapsed());
+    outcome
+}
+
+async fn send<T>(
+    caller: &Caller,
+    request: &Request<T>,
+    identity: Option<pb::Identity>,
+    op: Op<'_>,
+) -> Result<Answer, Error> {
     caller.check(op)?;
     let _turn = caller.turn()?;
     let mut timeout = patience(request);
