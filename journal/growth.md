@@ -97,8 +97,4 @@ It passed the protocol's scripts, with two new ones, and 2,000 seeds. One of the
 But it changes flow control and about half of all seeds, and had not been through the fault suite, so `3654e658` takes it back.
 Apply it again once that has run. The pools of proxies and acceptors could be kept in the same way.
 
-## Still to do
-
-- Relays for payloads and votes, and watermarks gathered at proxies. Prototypes of both brought the median write on 994 perfect machines from 22 ms to 6.
-- Dialling only the replicas that a batcher uses, and flow control that rides on reads and answers.
-- The same measurement with real processes, and a test that bounds each role's messages at three sizes. Today only the census has such a test.
+The steps after these are in [Large clusters](large-clusters.md).

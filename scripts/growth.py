@@ -204,7 +204,9 @@ def load(cluster: Cluster, column: Column) -> None:
         count(cluster, "Load", column)
         report = json.loads(running.result())
     for kind in "writes", "reads":
-        column[f"Load: {kind}' p50/p99, ms"] = "{p50_ms:.1f}/{p99_ms:.1f}".format(**report[kind])
+        times = report[kind]["p50_ms"], report[kind]["p99_ms"]
+        shown = ("none" if it is None else f"{it:.1f}" for it in times)
+        column[f"Load: {kind}' p50/p99, ms"] = "/".join(shown)
     column["Load: refused; wrong"] = "{refused}; {wrong}".format(**report)
 
 

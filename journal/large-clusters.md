@@ -1,0 +1,72 @@
+# Large clusters
+
+With 512 sidecars and 150 shards, a write took 31 ms at 1% of the peak, though no node was short of CPU. [The baseline](growth.md) shows why: each role
+pauses in proportion to its messages, and those grew with the cluster. A thousand real processes never served.
+[The manual](../docs/architecture.md#large-clusters) describes the three mechanisms that were built. This page has their figures and the choices.
+
+## What each step gains
+
+Each cell is one deterministic run of `gridlog-sim growth` at 39,000 requests a second: writes' p50/p99 in ms; the same for reads; messages a second; links.
+Each row adds to the one above.
+
+| | 124 sidecars × 37 shards | 512 × 150 |
+| --- | --- | --- |
+| Before | 8.6/14; 4.0/8.2; 1.13 million; 32,237 | 31/55; 18/35; 2.12 million; 352,063 |
+| Relays | 3.9/7.0; 2.1/5.1; 1.18 million; 31,495 | 6.8/22; 7.4/19; 2.13 million; 325,664 |
+| Gathered watermarks | 3.9/6.1; 2.7/5.3; 1.13 million; 31,495 | 6.0/9.1; 3.3/5.4; 2.09 million; 325,749 |
+| Home replicas | 4.0/6.1; 2.7/5.4; 0.63 million; 13,159 | 6.0/9.1; 3.4/5.3; 1.34 million; 81,195 |
+| The final thresholds and pauses | not run | 6.1/9.3; 3.6/6.0; 1.25 million; 81,067 |
+
+At the peak of 3.9 million a second, 512 × 150 gave writes 8.5/13.3 and reads 6.5/10.4, with 11.3 million messages a second. Flow control held back 0.001% of
+the requests after a step from nothing, and the busiest node took 0.69 cores. That run was made before the last row's change, and takes over 12 minutes.
+Idle, that cluster went from 275,600 messages a second and 267,357 links to 64,775 and 25,915. On 60 nodes all figures stayed the same, to the last message.
+
+## Real processes
+
+These are three alternating runs of `scripts/growth.py 250 1000 --rate 5000 --seconds 3` on a quiet virtual machine with 32 cores. "Direct" is the same program with `--set fan_out=9999`.
+
+| | 250, direct | 250 | 1,000 |
+| --- | --- | --- | --- |
+| Start, s | 1.2 to 1.7 | 1.0 to 1.2 | 7.6 to 11.3 |
+| Idle: connections | 18,404 to 18,807 | 3,537 to 4,580 | 35,465 to 37,931 |
+| Messages a second | 75,493 to 77,293 | 19,408 to 20,379 | 84,345 to 85,632 |
+| Cores | 4.6 to 6.0 | 1.8 to 2.0 | 7.6 to 9.0 |
+| At 5,000 a second: messages a request | 83 to 94 | 35 to 37 | 96 and 106 |
+| Cores | 18 to 23 | 13 to 16 | 29 and 30 |
+| Writes, best and worst run | 88/274; 624/1,523 | 3.9/8.5; 5.5/11.3 | collapsed |
+| Longest write as one sidecar joins; as 200 do | | 32 to 65; 30 to 53 | not reached |
+| Election, ms | | 117 to 120 | not reached |
+
+**A thousand processes now start and stay calm, but collapse under that load.** In one run, loading the files did not end within 53 s. In the other two, the load generator had no percentile to report.
+The connections rose to 215,000 and 245,000, so nearly every home was doubted, and each leader node had 30,000 messages a second.
+We think that the machine ran out of CPU first, and that the remedies then kept it there: doubted homes, replicas that ask for overdue slots, and senders that pass over relays.
+That has not been shown, and no lower rate was tried. The next step would be to bound how many homes a batcher may doubt at once, by comparing each home with its other homes.
+
+## Choices
+
+**The thresholds were first half as high, and that was wrong.** The census test failed: with 39 replicas a relay had 39,819 messages a second, where a replica of 21 had 22,716.
+With 70 batchers, gathering raised the busiest node from 58,152 to 75,104. So a batcher that gathers now pauses for twice what its proxy gets, and senders and relays pause for at least 20 messages.
+With those pauses, gathering gave 124 sidecars reads of 3.5/6.7, against 2.1/5.1 with relays alone, so the thresholds were doubled too.
+That gives up a small gain: at 45 × 13, relays and homes had writes of 4.1/5.4 against 4.5/6.3 and 40% fewer messages, though the busiest replica had 36% more.
+The census test now stays below the thresholds. `no_role_of_a_large_cluster_grows_faster_than_designed` covers the sizes above them.
+
+**Marks, and not pools, judge relays.** The first plan gave each sender a pool of three candidates for each group. That means three times the pings, on a second connection that says nothing of large messages.
+**The relay, and not the replica, asks for direct delivery.** A replica that hears nothing cannot tell a cut link from an election, so every election would have made all replicas ask at once. Neither alternative was built.
+
+**A relay holds what nobody waits for.** Otherwise every slot costs a message at every replica. Its gain was not measured alone.
+It costs a read two crossings if its replica must ask the relay to hurry, and a broadcast record, such as the opening of a session, up to 10 ms.
+
+**Reports are messages of their own,** sent in the same round and on the same connection as the reads. So is the confirmation of reads. Putting them inside the reads and answers would lower the count of messages, but saves no packet.
+Answers do not free a window either. A least window at a home that keeps up was enough to stop the holding.
+
+**No batcher probes unused shards.** Connections are never closed, so even a slow probe would open all 76,800 in the end.
+
+**A change of membership** made the leader of 994 nodes send and receive 61 MB a second for half a second, a proxy 24 and an acceptor 12. Those are now 4.8, 5.4 and 3.6.
+In the simulator, some joins still hold writes for about 60 ms, at any size. We guess that a probe overtakes the membership and waits for its resend.
+
+## Not done
+
+- Ten times the peak, three zones, and delay or loss at 994 nodes were not simulated, nor twice the highest rate.
+- Payloads over 256 KiB still leave the short path.
+- The planner still asks every replica for its status each second.
+- Every replica still gets the header of every batch, so its work grows with the batchers.
