@@ -96,6 +96,8 @@ impl Membership {
             format: _,
             former_names: _,
             moved: _,
+            copies: _,
+            healing: _,
         } = present.clone();
         let gridlog_protocol::Grid { columns, write_quorum, seated, known_runs, roster: _ } = grid;
         let grid = Grid { columns, write_quorum, seated, known_runs };
@@ -128,6 +130,8 @@ impl Membership {
             settings: self.settings,
             former_names: Default::default(),
             moved: Default::default(),
+            copies: None,
+            healing: Default::default(),
         }
     }
 }

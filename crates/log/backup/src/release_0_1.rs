@@ -128,6 +128,8 @@ impl Membership {
             settings,
             former_names: Default::default(),
             moved: Default::default(),
+            copies: None,
+            healing: Default::default(),
         }
     }
 }

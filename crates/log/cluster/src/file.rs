@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
+use gridlog_protocol::membership::{Healing, HealingDelays};
 use gridlog_protocol::{
     ClusterId, ClusterSettings, Epoch, Grid, LogFormat, MachineId, Member, Membership, NodeId,
     PartitionId, Placement, Role, ShardId, Slot,
@@ -40,6 +41,7 @@ pub struct File {
     #[serde(default)]
     plain: bool,
     shards: u16,
+    copies: Option<usize>,
     /// The shards that partitions are dealt to in turn, if that is not each shard once.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     spread: Vec<ShardId>,
@@ -53,6 +55,8 @@ pub struct File {
     /// The logged settings at the start of the log. A restored cluster has those of its backup.
     #[serde(default, skip_serializing_if = "is_initial")]
     first_settings: ClusterSettings,
+    /// As at the start of the log. `gridlog healing` changes it.
+    first_healing: Option<HealingDelays>,
     tls: Option<Tls>,
     restored: Option<Restored>,
     grid: NamedGrid,
@@ -169,6 +173,8 @@ impl File {
                 .collect(),
             settings: config.tuning.clone(),
             first_settings: first.settings,
+            copies: first.copies,
+            first_healing: first.healing.delays,
             tls: config.tls.clone(),
             restored: config.restored.clone(),
             grid: NamedGrid {
@@ -213,6 +219,8 @@ impl File {
             settings: self.first_settings,
             former_names: Default::default(),
             moved: Default::default(),
+            copies: self.copies,
+            healing: Healing { delays: self.first_healing, ..Healing::default() },
             nodes,
         };
         first.check().map_err(|unsound| unsound.to_string())?;

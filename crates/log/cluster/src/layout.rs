@@ -44,6 +44,9 @@ pub struct Layout {
     /// Replicas of each shard [default: Q + 1]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     pub replicas: Option<u16>,
+    /// Replicas of each shard that must save a slot before it is trimmed [default: Q, or as many as outlast a zone]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(2..))]
+    pub copies: Option<u16>,
     /// Volumes that you expect, to deal evenly over the shards: FILES TRAFFIC NAME a line
     #[arg(long, value_name = "FILE")]
     pub volumes: Option<PathBuf>,
@@ -65,6 +68,12 @@ pub struct Layout {
     /// Use mutual TLS, with new certificates in a folder `certs` beside the configuration
     #[arg(long)]
     pub tls: bool,
+    /// Spare hosts in each zone. Only `init` and `up` have a flag for it.
+    #[arg(skip)]
+    pub spares: Option<u16>,
+    /// The zones of a cluster on this machine. Only `up` has a flag for it.
+    #[arg(skip)]
+    pub zones: Option<u8>,
 }
 
 /// The rows and columns of a grid, written `RxC`.
@@ -86,6 +95,8 @@ pub enum LayoutError {
     NoHost(String),
     #[error("cannot use the volumes in {0}: {1}")]
     Volumes(PathBuf, String),
+    #[error("zone {0:?} has too few hosts to keep {1} as spares; add hosts that name no role")]
+    TooFewForSpares(String, u16),
 }
 
 impl Layout {
@@ -137,6 +148,8 @@ impl Layout {
             settings: Default::default(),
             former_names: Default::default(),
             moved: Default::default(),
+            copies: self.copies.map(usize::from),
+            healing: Default::default(),
         };
         membership.check()?;
         Ok(membership)
@@ -186,11 +199,14 @@ impl Layout {
     pub fn describes(&self, config: &Config) -> bool {
         let outline = |membership: &Membership| {
             let names: Vec<_> = membership.nodes.values().map(|node| node.name.clone()).collect();
-            (names, membership.grid.clone())
+            (names, membership.grid.clone(), membership.copies)
         };
         let counts = Layout { machine: None, lanes: None, tls: false, ..self.clone() };
-        let same_nodes =
-            self.membership().is_ok_and(|asked| outline(&asked) == outline(&config.first));
+        let asked = match self.zones {
+            Some(zones) => self.config_on(&self.loopback_hosts(zones), 1).map(|it| it.first),
+            None => self.membership().map(Into::into),
+        };
+        let same_nodes = asked.is_ok_and(|asked| outline(&asked) == outline(&config.first));
         let same_placement =
             || self.with_volumes().is_ok_and(|asked| asked.placement == config.first.placement);
         (counts == Layout::default() || same_nodes)

@@ -22,6 +22,7 @@ mod spelling;
 pub mod stock;
 mod tolerance;
 pub mod volumes;
+mod zones;
 
 pub use config::{Config, ConfigError, Restored, Tls, Tuning};
 pub use control_groups::memory_in_force;
@@ -29,4 +30,4 @@ pub use layout::{Layout, LayoutError, Shape};
 pub use local::{CONFIG_FILE, Changes, LocalCluster, LocalError, is_local};
 pub use ports::{FIRST_EPHEMERAL_PORT, Ports};
 pub use process::{Process, exit_with_launcher, open_log, raise_file_limit, terminate};
-pub use tolerance::{Concentration, Copies, Domain, Loss, Tolerance, Weakening, copies_to_trim};
+pub use tolerance::{Concentration, Copies, Domain, Loss, Tolerance, Weakening};

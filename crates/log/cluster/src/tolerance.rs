@@ -215,22 +215,16 @@ impl Loss {
             return Loss::Service(format!("every {role}"));
         }
         let is_short = |&shard: &ShardId| {
-            membership.replicas_of(shard).filter(|&it| up(it)).count()
-                < copies_to_trim(membership, shard)
+            !membership.saved_by_enough(&Vec::from_iter(membership.replicas_of(shard)), up)
         };
         match shards_of(membership, down).find(is_short) {
             Some(shard) => Loss::Trimming(format!(
                 "one of the {} replicas of shard {shard} that trimming needs",
-                copies_to_trim(membership, shard)
+                membership.copies_to_trim(shard)
             )),
             None => Loss::Nothing,
         }
     }
-}
-
-/// How many replicas of the shard must have saved a slot before the log is trimmed below it.
-pub fn copies_to_trim(membership: &Membership, shard: ShardId) -> usize {
-    membership.grid.write_quorum.min(membership.replicas_of(shard).count())
 }
 
 fn shards_of(membership: &Membership, nodes: &BTreeSet<NodeId>) -> impl Iterator<Item = ShardId> {

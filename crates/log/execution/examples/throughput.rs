@@ -54,6 +54,8 @@ fn run(log: &[(Slot, Value)], index: usize, count: usize) -> Lane<Store> {
         settings: Default::default(),
         former_names: Default::default(),
         moved: Default::default(),
+        copies: None,
+        healing: Default::default(),
     };
     let config = LaneConfig { me: ME, shard: SHARD, index, count };
     let (mut lane, mut out) =

@@ -77,8 +77,12 @@ pub enum NodeError {
     )]
     MixedLogs { votes: LogId, membership: LogId },
     /// The program should start afresh. Its acceptor then reads all its votes, and catches up.
-    #[error("the vote for slot {0} is damaged on disk, so the node must start again")]
+    #[error(
+        "the vote for slot {0} is damaged on disk, so the node must start again; check the disk"
+    )]
     MustRestart(Slot),
+    #[error("this spare has been made a replica, so it must start again")]
+    GivenAShard,
     #[error(transparent)]
     Votes(#[from] VoteLogError),
     #[error("the replica's files failed: {0}; mend the disk, or start with an empty folder")]

@@ -226,6 +226,9 @@ impl EventLoop {
             Some(member) if member.address != self.member.address && !self.is_pinned => {
                 return Err(NodeError::Moved(member.address.clone()));
             }
+            Some(member) if member.shard != self.member.shard => {
+                return Err(NodeError::GivenAShard);
+            }
             Some(_) => {}
             None => {
                 tracing::warn!("{}", NodeError::Removed(self.member.name.clone()));

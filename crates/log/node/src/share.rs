@@ -27,7 +27,7 @@ impl Share {
     pub fn of(me: NodeId, membership: &Membership) -> Share {
         let mine = host(&membership.nodes[&me]);
         let here: Vec<_> = membership.nodes.values().filter(|it| host(it) == mine).collect();
-        let replicas = here.iter().filter(|member| member.shard.is_some()).count().max(1);
+        let replicas = here.iter().filter(|it| it.shard.is_some() || it.is_blank()).count().max(1);
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let lanes = if here.len() == 1 { cores } else { cores / 2 / replicas };
         let is_sidecar = |member: &Member| member.roles.contains(&Role::Sidecar);

@@ -106,8 +106,7 @@ impl Operator {
             for shard in membership.placement.followers() {
                 let up = replicas(&survey, shard).count();
                 let ready = replicas(&survey, shard).filter(|it| it.durable >= membership.since);
-                let (ready, all) = (ready.count(), membership.replicas_of(shard).count());
-                let needed = membership.grid.write_quorum.min(all);
+                let (ready, needed) = (ready.count(), membership.copies_to_trim(shard));
                 lacking = lacking.or((ready < needed).then_some((shard, ready, needed)));
                 are_all_ready &= ready == up;
             }

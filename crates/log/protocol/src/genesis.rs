@@ -37,7 +37,7 @@ impl GenesisHash {
         let all = (nodes, grid, &placement.map, plain, settings, restored_at);
         GenesisHash(xxh3_64(&match first.format {
             LogFormat::V3 => codec::encode(&all),
-            format => codec::encode(&(all, format)),
+            format => codec::encode(&(all, format, first.copies, &first.healing)),
         }))
     }
 }

@@ -1,12 +1,15 @@
 //! Who is in the cluster, where the data is placed, and the settings that all must share.
 
+mod copies;
 mod encoding;
+mod healing;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub use self::healing::{Healing, HealingDelays, Repair};
 use crate::{
     ClusterSettings, Epoch, Fingerprint, Grid, LogFormat, LogId, NodeId, Placement, Setting,
     ShardId, Slot, codec,
@@ -59,7 +62,8 @@ pub struct Member {
     /// `HOST:PORT` of its metrics and status page.
     pub http: String,
     pub zone: String,
-    /// Fixed for the member's life. An acceptor outside the grid is a spare.
+    /// Fixed for the member's life, except that a [blank](Self::is_blank) one may become a replica. An
+    /// acceptor outside the grid is a spare.
     pub roles: BTreeSet<Role>,
     /// Set exactly for replicas.
     pub shard: Option<ShardId>,
@@ -97,6 +101,19 @@ pub struct Membership {
     /// The members to which this change gives other addresses. It only repeats those of the rest, which
     /// may have been [corrected](crate::Readdressing) since it was proposed. Filled in by the leader.
     pub moved: BTreeSet<NodeId>,
+    /// How many replicas of each shard trimming waits for, if that is fewer than the write quorum.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(
+        serialize_with = "encoding::to_text_only",
+        deserialize_with = "encoding::in_text_only"
+    )]
+    pub copies: Option<usize>,
+    #[serde(default, skip_serializing_if = "Healing::is_unset")]
+    #[serde(
+        serialize_with = "encoding::to_text_only",
+        deserialize_with = "encoding::in_text_only"
+    )]
+    pub healing: Healing,
 }
 
 /// Why a membership could not work.
@@ -122,6 +139,12 @@ pub enum Unsound {
     OutOfRange(Setting),
     #[error("sidecar {0:?} must be a batcher and an unbatcher, and no leader, acceptor or replica")]
     BadSidecar(String),
+    #[error("trimming must wait for at least 2 copies")]
+    TooFewCopies,
+    #[error("the delays of healing must be from 0.1 s to a day")]
+    HealingDelays,
+    #[error("`copies` and `healing` cannot be set in format 3")]
+    NeedsFormat4,
 }
 
 impl Member {
@@ -224,9 +247,22 @@ impl Membership {
         if let Some(setting) = self.settings.out_of_range() {
             return Err(Unsound::OutOfRange(setting));
         }
+        self.check_healing()?;
         self.check_nodes()?;
         self.check_grid()?;
         self.check_placement()
+    }
+
+    fn check_healing(&self) -> Result<(), Unsound> {
+        if self.format == LogFormat::V3 && (self.copies.is_some() || !self.healing.is_unset()) {
+            return Err(Unsound::NeedsFormat4);
+        }
+        if self.copies.is_some_and(|copies| copies < 2) {
+            return Err(Unsound::TooFewCopies);
+        }
+        let mut delays = self.healing.delays.iter().flat_map(|it| [it.absence_ms, it.rebuild_ms]);
+        let are_allowed = delays.all(|ms| HealingDelays::ALLOWED_MS.contains(&ms));
+        are_allowed.then_some(()).ok_or(Unsound::HealingDelays)
     }
 
     fn check_nodes(&self) -> Result<(), Unsound> {

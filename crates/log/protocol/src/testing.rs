@@ -31,6 +31,8 @@ pub fn proxies(count: u32) -> Context {
         settings: Default::default(),
         former_names: Default::default(),
         moved: Default::default(),
+        copies: None,
+        healing: Default::default(),
     };
     Context::new(NodeId(count + 1), Arc::new(membership), Settings::default(), 1)
 }

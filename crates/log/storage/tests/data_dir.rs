@@ -177,6 +177,8 @@ fn a_cached_membership_comes_back_unless_it_is_damaged() {
         settings: Default::default(),
         former_names: Default::default(),
         moved: Default::default(),
+        copies: None,
+        healing: Default::default(),
     };
     dir.cache_membership(&membership).unwrap();
     assert_eq!(dir.cached_membership().unwrap(), Some(membership));

@@ -51,6 +51,8 @@ pub fn membership() -> Arc<Membership> {
         settings: Default::default(),
         former_names: Default::default(),
         moved: Default::default(),
+        copies: None,
+        healing: Default::default(),
     })
 }
 

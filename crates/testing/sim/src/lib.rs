@@ -19,6 +19,7 @@ mod driver;
 mod env;
 mod episodes;
 mod faults;
+mod healing;
 mod lasting;
 mod machine;
 mod network;
@@ -46,6 +47,7 @@ pub use episodes::{
     simulate_runaway_changes, simulate_transaction_overload,
 };
 pub use faults::{simulate_restore_after_a_word, simulate_word_for_a_replaced_machine};
+pub use healing::{simulate_healing, simulate_outage};
 pub use lasting::{simulate_lasting, simulate_small_disks};
 pub use oracle::{Promise, Violation};
 pub use service::{

@@ -7,8 +7,8 @@ use std::{panic, thread};
 use clap::{Parser, Subcommand, ValueEnum};
 use gridlog_sim::{
     Campaign, Conditions, Simulation, Size, census, current_seed, measure_growth, run_seeds,
-    simulate, simulate_collapse, simulate_lasting, simulate_replacements, simulate_service,
-    simulate_small_disks, simulate_tree, simulate_upgrade,
+    simulate, simulate_collapse, simulate_healing, simulate_lasting, simulate_outage,
+    simulate_replacements, simulate_service, simulate_small_disks, simulate_tree, simulate_upgrade,
 };
 
 #[global_allocator]
@@ -42,6 +42,12 @@ struct Args {
     /// Begin in the previous release's format, and upgrade during the storm
     #[arg(long, conflicts_with_all = ["tree", "service", "replacements", "lasting"])]
     upgrade: bool,
+    /// Run in three zones with spares, and with a healer that often suspects falsely
+    #[arg(long, conflicts_with_all = ["tree", "service", "replacements", "lasting", "upgrade"])]
+    healing: bool,
+    /// With --healing, lose a zone and a node in place of the storm, and require service meanwhile
+    #[arg(long, requires = "healing")]
+    outages: bool,
     /// With --lasting, only let the log fill disks that hold little more than is in flight
     #[arg(long, requires = "lasting")]
     small_disks: bool,
@@ -84,6 +90,8 @@ impl Args {
             _ if self.small_disks => (simulate_small_disks, "--lasting --small-disks "),
             _ if self.lasting => (simulate_lasting, "--lasting "),
             _ if self.upgrade => (simulate_upgrade, "--upgrade "),
+            _ if self.outages => (simulate_outage, "--healing --outages "),
+            _ if self.healing => (simulate_healing, "--healing "),
             _ => (simulate, ""),
         }
     }

@@ -266,6 +266,8 @@ pub fn unstaffed(shards: u16, write_quorum: usize, plain: bool) -> Membership {
         settings: Default::default(),
         former_names: Default::default(),
         moved: Default::default(),
+        copies: None,
+        healing: Default::default(),
     }
 }
 

@@ -16,7 +16,7 @@ use crate::env::{Env, PATIENCE};
 use crate::faults::{Nemesis, Nodes};
 use crate::network::Weather;
 use crate::node::{Node, node_at_old_address};
-use crate::oracle::{Verdict, Violation, require};
+use crate::oracle::{Verdict, Violation, kind_of_repair, require};
 use crate::scenario::Scenario;
 use crate::scripts::check_restore;
 use crate::upkeep::Upkeep;
@@ -106,6 +106,8 @@ pub struct World {
     is_over: bool,
     /// How long after the calm begins everything must have come right.
     pub time_to_settle: Duration,
+    /// Whether that includes a grid with all its rows, and shards with no replica left to replace.
+    pub must_heal: bool,
 }
 
 impl World {
@@ -133,6 +135,7 @@ impl World {
             upkeep: Upkeep::Done,
             is_over: false,
             time_to_settle: PATIENCE * CALM_PATIENCES,
+            must_heal: false,
         }
     }
 
@@ -201,6 +204,9 @@ impl World {
         let changed = env.oracle.log.memberships().windows(2);
         let changed = changed.filter(|pair| pair[0].settings != pair[1].settings).count();
         env.count("settings_changed", changed as u64);
+        for pair in env.oracle.log.memberships().to_vec().windows(2) {
+            kind_of_repair(&pair[0], &pair[1]).into_iter().for_each(|kind| env.count(kind, 1));
+        }
         env.count("moves_finished", moves);
         Ok(Run { counts: env.counts, fingerprint: env.fingerprint })
     }
@@ -284,8 +290,9 @@ impl World {
             && self.env.oracle.unfinished().is_none()
         {
             let slot = *self.final_slot.get_or_insert(self.env.oracle.log.end());
-            let mut members = self.env.oracle.log.membership().nodes.keys();
-            if members.all(|&node| self.is_mended(node, slot)) {
+            let now = self.env.oracle.log.membership();
+            let is_healing = self.must_heal && (now.is_shrunk() || now.replacements().count() > 0);
+            if !is_healing && now.nodes.keys().all(|&node| self.is_mended(node, slot)) {
                 self.upkeep.advance(slot, &self.nodes, &mut self.env)?;
                 self.is_over = matches!(self.upkeep, Upkeep::Done);
             }

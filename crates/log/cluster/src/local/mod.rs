@@ -106,7 +106,14 @@ impl LocalCluster {
     /// The configuration of a new cluster on this machine, and the claim on its ports.
     pub fn plan(layout: &Layout, base_port: Option<u16>) -> Result<(Config, Ports), LocalError> {
         let mut ports = Ports::default();
-        let config = layout.config(|first| assign_ports(first, &mut ports, base_port))?;
+        let config = match layout.zones {
+            None => layout.config(|first| assign_ports(first, &mut ports, base_port))?,
+            Some(zones) => {
+                let mut config = layout.config_on(&layout.loopback_hosts(zones), 1)?;
+                assign_ports(Arc::make_mut(&mut config.first), &mut ports, base_port)?;
+                config
+            }
+        };
         Ok((Config { base_port, ..config }, ports))
     }
 
@@ -126,8 +133,9 @@ impl LocalCluster {
             // A file that cannot be used is reported as such, and not as another layout.
             layout.with_volumes()?;
         }
-        let first = self.config.first.nodes.values().next().map(|member| &member.address);
-        let same_ports = base_port.is_none_or(|port| first == Some(&loopback(port)));
+        let first =
+            self.config.first.nodes.values().next().and_then(|it| split_address(&it.address));
+        let same_ports = base_port.is_none_or(|port| first.is_some_and(|(_, it)| it == port));
         if !(same_ports && layout.describes(&self.config)) {
             return Err(LocalError::OtherLayout(self.folder.path.clone()));
         }
@@ -356,6 +364,7 @@ pub fn is_local(member: &Member) -> bool {
         || member.address.starts_with("localhost:")
 }
 
+/// A member that has a zone keeps its host. No two share a port, so claims need not name hosts.
 fn assign_ports(
     membership: &mut Membership,
     ports: &mut Ports,
@@ -363,6 +372,7 @@ fn assign_ports(
 ) -> Result<(), LocalError> {
     let mut fixed = base_port.map(|base| base..=u16::MAX);
     for member in membership.nodes.values_mut() {
+        let host = (!member.zone.is_empty()).then(|| member.host().to_owned());
         for address in [&mut member.address, &mut member.http] {
             *address = match &mut fixed {
                 Some(range) => loopback(range.next().ok_or(LayoutError::PortsExhausted)?),
@@ -372,6 +382,9 @@ fn assign_ports(
                     cause,
                 })?,
             };
+            if let Some((host, (_, port))) = host.as_ref().zip(split_address(address)) {
+                *address = format!("{host}:{port}");
+            }
         }
     }
     Ok(())

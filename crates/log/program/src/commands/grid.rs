@@ -52,6 +52,7 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
             let is_as_planned = [&from, &columns].contains(&&next.grid.columns);
             ensure!(is_as_planned, "the grid has changed meanwhile; retry");
             (next.grid.columns, next.grid.write_quorum) = (columns.clone(), write_quorum.into());
+            next.healing.unseated.clear();
             Ok(())
         };
         describe(&*operator.change(reshape).await?)?;
@@ -113,7 +114,7 @@ fn describe(membership: &Membership) -> anyhow::Result<()> {
     if !spares.is_empty() {
         eprintln!("spare, to keep or to `gridlog member remove`: {}", some_of(&spares));
     }
-    let quorum = membership.grid.write_quorum;
+    let quorum = membership.most_copies_to_trim();
     for (shard, replicas) in membership.replicas_by_shard() {
         if replicas.len() < quorum {
             eprintln!(

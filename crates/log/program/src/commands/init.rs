@@ -27,6 +27,9 @@ pub struct Args {
     /// Size the layout for this many files
     #[arg(long, value_name = "N", conflicts_with = "plain")]
     files: Option<u64>,
+    /// Keep each zone's last N hosts as spares, on which the cluster replaces dead acceptors and replicas
+    #[arg(long, value_name = "N", conflicts_with = "plain")]
+    spares: Option<u16>,
     /// Where to write the configuration
     #[arg(long, short, value_name = "FILE", default_value = CONFIG_FILE)]
     output: PathBuf,
@@ -67,7 +70,8 @@ pub fn run(mut args: Args, machines: &Machines) -> anyhow::Result<()> {
         "{output} exists, and may be a cluster's only configuration; move it, or choose another --output"
     );
     let plan = |layout: &Layout| {
-        let mut config = layout.config(|first| hosts::spread(first, &hosts, args.base_port))?;
+        let mut config =
+            Layout { spares: args.spares, ..layout.clone() }.config_on(&hosts, args.base_port)?;
         choose_certificates(&mut config, &args).map(|()| config)
     };
     match &args.restore {
@@ -168,6 +172,7 @@ fn explain(
         grid.write_quorum,
         grid.read_quorum()
     )?;
+    say!("{}", super::healing::summary(first))?;
     say!("{}", Tolerance::of(first))?;
     if let Some(place) = backup {
         say!("Copy {output} to every host, and there run these, the first only once:")?;

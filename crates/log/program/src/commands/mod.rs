@@ -4,6 +4,7 @@ mod backup;
 mod certs;
 mod completions;
 mod grid;
+mod healing;
 mod health;
 mod host;
 mod init;
@@ -38,6 +39,7 @@ pub enum Command<C: Commands> {
     Grid(grid::Args),
     Shard(shard::Args),
     Settings(settings::Args),
+    Healing(healing::Args),
     Upgrade(upgrade::Args),
     Vouch(vouch::Args),
     #[command(flatten)]
@@ -69,6 +71,7 @@ impl<C: Commands> Command<C> {
             Command::Grid(args) => grid::run(args, config),
             Command::Shard(args) => shard::run(args, config),
             Command::Settings(args) => settings::run(args, config),
+            Command::Healing(args) => healing::run(args, config),
             Command::Upgrade(args) => upgrade::run(args, config),
             Command::Vouch(args) => vouch::run(args, config),
             Command::Own(command) => command.run(config),

@@ -39,11 +39,18 @@ pub struct Args {
     /// Start a node again when it dies
     #[arg(long)]
     restart: bool,
+    /// Lay the cluster out as `init` would over so many zones, each host on a loopback address of its own
+    #[arg(long, value_name = "N", conflicts_with_all = ["plain", "sidecars"], value_parser = clap::value_parser!(u8).range(3..=9))]
+    zones: Option<u8>,
+    /// Spare hosts in each zone, on which the cluster replaces dead acceptors and replicas [default: 1]
+    #[arg(long, value_name = "N", requires = "zones", value_parser = clap::value_parser!(u16).range(..=16))]
+    spares: Option<u16>,
     #[command(flatten)]
     layout: Layout,
 }
 
-pub fn run(args: Args, machines: &Machines) -> anyhow::Result<()> {
+pub fn run(mut args: Args, machines: &Machines) -> anyhow::Result<()> {
+    (args.layout.zones, args.layout.spares) = (args.zones, args.spares.or(args.zones.map(|_| 1)));
     let machine = machines.find(args.layout.machine.unwrap_or(machines.default_id()))?.id();
     if args.base_port.is_some_and(|port| port >= FIRST_EPHEMERAL_PORT) {
         remark!(

@@ -22,6 +22,7 @@ use crate::leader::Leader;
 use crate::proxy::Proxy;
 
 use crate::unbatcher::{self, Duplicates, Unbatcher};
+use crate::wire::healing::Presence;
 use crate::wire::message::{Envelope, Found, Message, ToBatcher, ToLeader, ToProxy, ToReplica};
 use crate::wire::status::Status;
 use crate::wire::trust::Trust;
@@ -230,8 +231,28 @@ impl<R: ReplicaRole> Host<R> {
             Message::Found(asker, found) => self.on_found(from, asker, found)?,
             Message::Membership(_) | Message::Hello | Message::Log(_) => {}
             Message::Fingerprint(_) => {}
+            Message::RollCall => self.answer_roll_call(from),
         }
         Some(())
+    }
+
+    fn answer_roll_call(&mut self, leader: NodeId) {
+        let mut status = Status::default();
+        self.replica.iter().for_each(|replica| replica.role.status(&self.cx, &mut status));
+        let replica = status.replica.unwrap_or_default();
+        let presence = Presence {
+            is_voter: self.voter_in().is_some(),
+            is_serving: replica.serving,
+            has_diverged: replica.diverged,
+            state_limit_bytes: self.cx.settings.state_limit_bytes,
+            hears: self
+                .leader
+                .iter()
+                .filter(|_| leader != self.cx.me)
+                .flat_map(Leader::heard)
+                .collect(),
+        };
+        self.cx.send(leader, Message::Leader(ToLeader::Present(presence)));
     }
 
     fn on_found(&mut self, from: NodeId, asker: Role, found: Found) -> Option<()> {

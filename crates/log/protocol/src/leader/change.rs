@@ -23,6 +23,7 @@ use super::term::Term;
 use super::trim::Checkpoints;
 use super::vet::Copies;
 use crate::grid::Standing;
+use crate::membership::Repair;
 use crate::wire::frontend::Response;
 use crate::wire::message::{Message, ToAcceptor, ToReplica};
 use crate::{
@@ -37,8 +38,7 @@ pub(super) struct Change {
     pub next: Arc<Membership>,
     /// The next epoch begins with an election, so the change waits until one could be won.
     pub probe: Probe,
-    /// Who asked for it, unless it is an [upgrade](Self::upgrade).
-    operator: Option<(ConnId, Tag)>,
+    asker: Asker,
     ticket: Ticket,
     heirs: BTreeMap<NodeId, Heir>,
     copies: Copies,
@@ -54,6 +54,12 @@ pub(super) struct Change {
     advanced: Time,
     /// Since when the next grid has lacked an election quorum.
     unelectable_since: Option<Time>,
+}
+
+pub(super) enum Asker {
+    Operator((ConnId, Tag)),
+    Upgrade,
+    Healer(Repair),
 }
 
 #[derive(Clone, Copy)]
@@ -92,12 +98,7 @@ pub(super) enum Step {
 }
 
 impl Change {
-    pub fn new(
-        next: Arc<Membership>,
-        copies: Copies,
-        operator: Option<(ConnId, Tag)>,
-        cx: &mut Context,
-    ) -> Change {
+    pub fn new(next: Arc<Membership>, copies: Copies, asker: Asker, cx: &mut Context) -> Change {
         let (old, new) = (&cx.membership.grid, &next.grid);
         let heirs = new.acceptors().filter_map(|node| {
             let columns = old.inheritance(new, node);
@@ -109,7 +110,7 @@ impl Change {
         Change {
             next,
             probe: Probe::new(cx),
-            operator,
+            asker,
             ticket,
             heirs,
             copies,
@@ -131,7 +132,28 @@ impl Change {
         let (format, epoch) = (cx.formats.oldest, Epoch(cx.membership.epoch.0 + 1));
         tracing::info!(from = %cx.membership.format, to = %format, "raising the log's format");
         let next = Membership { format, epoch, ..Membership::clone(&cx.membership) };
-        Change::new(Arc::new(next), Copies::new(), None, cx)
+        Change::new(Arc::new(next), Copies::new(), Asker::Upgrade, cx)
+    }
+
+    /// A repair gets one pause of the log, which is the first pause with so many `doublings`.
+    pub fn of_healer(
+        next: Arc<Membership>,
+        copies: Copies,
+        repair: Repair,
+        doublings: u32,
+        cx: &mut Context,
+    ) -> Change {
+        let change = Change::new(next, copies, Asker::Healer(repair), cx);
+        Change { pause: change.pause * (1 << doublings), ..change }
+    }
+
+    pub fn repair(&self) -> Option<&Repair> {
+        if let Asker::Healer(repair) = &self.asker { Some(repair) } else { None }
+    }
+
+    /// Whether another change may take its place: it is a repair, and has not yet paused the log.
+    pub fn gives_way(&self) -> bool {
+        self.repair().is_some() && matches!(self.phase, Phase::Copying { .. })
     }
 
     pub fn pauses_log(&self) -> bool {
@@ -213,6 +235,9 @@ impl Change {
         if !cx.due(saved_by.max(since + self.pause)) {
             self.phase = Phase::Paused { since, copied };
             return Step::Wait;
+        }
+        if self.repair().is_some() {
+            return Step::Fail("the last slots took too long to reach the disks".into());
         }
         self.phase = Phase::Timing { since, last };
         self.poll_timing(since, last, term, checkpoints, cx)
@@ -370,17 +395,25 @@ impl Change {
 
     /// The leader cannot know the outcome. Another leader may find the entry and have it chosen.
     pub fn abandon(self, cx: &mut Context) {
-        if let Some((conn, tag)) = self.operator {
+        if let Asker::Operator((conn, tag)) = self.asker {
             cx.answer(conn, &Response::InDoubt { tag });
         }
     }
 
     /// An error promises that the change has not been made and never will be.
     pub fn finish(self, outcome: Result<(), String>, cx: &mut Context) {
-        match (self.operator, outcome) {
-            (Some((conn, tag)), outcome) => cx.answer(conn, &Response::Done { tag, outcome }),
-            (None, Ok(())) => tracing::info!(to = %self.next.format, "raised the log's format"),
-            (None, Err(why)) => tracing::warn!("the log's format was not raised this time: {why}"),
+        match (self.asker, outcome) {
+            (Asker::Operator((conn, tag)), outcome) => {
+                cx.answer(conn, &Response::Done { tag, outcome })
+            }
+            (Asker::Healer(_), Ok(())) => {}
+            (Asker::Healer(_), Err(why)) => tracing::warn!("healing: the attempt failed: {why}"),
+            (Asker::Upgrade, Ok(())) => {
+                tracing::info!(to = %self.next.format, "raised the log's format")
+            }
+            (Asker::Upgrade, Err(why)) => {
+                tracing::warn!("the log's format was not raised this time: {why}")
+            }
         }
     }
 }

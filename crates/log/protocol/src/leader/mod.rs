@@ -7,6 +7,7 @@ mod active_proxies;
 mod change;
 mod election;
 mod full_log;
+mod healer;
 mod holes;
 mod office;
 mod reach;
@@ -21,7 +22,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::active_proxies::ActiveProxies;
-use self::change::{Change, Copied, Step};
+use self::change::{Asker, Change, Copied, Step};
+use self::healer::Healer;
 use self::holes::SlowBallots;
 use self::office::{Election, Motive};
 use self::reach::Reaches;
@@ -78,6 +80,7 @@ pub(crate) struct Leader {
     /// When to tell the acceptors of the progress, while the log is full.
     next_heartbeat: Time,
     change: Option<Change>,
+    healer: Healer,
     draining: bool,
 }
 
@@ -109,6 +112,7 @@ impl Leader {
             next_trim: cx.now,
             next_heartbeat: cx.now,
             change: None,
+            healer: Healer::default(),
             draining: false,
         }
     }
@@ -164,6 +168,7 @@ impl Leader {
                     campaign.on_believed(from, ballot, cx);
                 }
             }
+            ToLeader::Present(word) => self.healer.roll.on_answer(from, word),
             ToLeader::Enrolled { ballot } => {
                 self.term.iter_mut().for_each(|term| term.on_enrolled(from, ballot, cx));
             }
@@ -215,7 +220,9 @@ impl Leader {
         cx: &mut Context,
     ) {
         match self.vet(&next, cx) {
-            Ok(copies) => self.change = Some(Change::new(next, copies, Some(operator), cx)),
+            Ok(copies) => {
+                self.change = Some(Change::new(next, copies, Asker::Operator(operator), cx))
+            }
             Err(why) => {
                 cx.answer(operator.0, &Response::Done { tag: operator.1, outcome: Err(why) })
             }
@@ -226,7 +233,8 @@ impl Leader {
         if !self.is_in_office() {
             return Err("this node is not leading".into());
         }
-        if self.change.is_some() || cx.awaits_upgrade() {
+        let is_busy = self.change.as_ref().is_some_and(|it| !it.gives_way());
+        if is_busy || cx.awaits_upgrade() {
             return Err("another change is under way; wait for it, and retry".into());
         }
         if next.format > cx.formats.newest {
@@ -261,6 +269,7 @@ impl Leader {
         if let Some(change) = self.change.take() {
             change.on_membership(cx);
         }
+        self.healer.on_membership(&cx.membership);
         let was_in_office = self.is_in_office();
         (self.term, self.election, self.proxies) = (None, None, all_proxies(cx));
         self.chosen.clear();
@@ -286,7 +295,8 @@ impl Leader {
         self.poll_office(cx);
 
         if self.term.is_some() && cx.every(&mut self.next_trim, timeouts::trim_period(cx)) {
-            let point = self.checkpoints.trim_point(cx).min(self.progress.committed);
+            let point =
+                self.checkpoints.trim_point(self.progress.trimmed, cx).min(self.progress.committed);
             let has_moved = point > self.progress.trimmed;
             self.progress.trimmed = self.progress.trimmed.max(point);
             self.announce_trim_without_slots(has_moved, cx);
@@ -295,6 +305,7 @@ impl Leader {
             self.lead_full_log(cx);
             self.active_proxies.poll(&self.proxies, &self.reaches, cx);
         }
+        self.heal(cx);
         self.poll_change(cx);
         self.give_out_slots(cx);
         self.show_life_without_ticks(cx);
@@ -310,7 +321,12 @@ impl Leader {
         match change.poll(term, &self.checkpoints, cx) {
             Step::Wait => {}
             Step::Propose(next) => term.end(*next, self.proxies.best(cx).0, self.progress, cx),
-            Step::Fail(why) => self.change.take().expect("just polled").finish(Err(why), cx),
+            Step::Fail(why) => {
+                if let Some(repair) = change.repair() {
+                    self.healer.on_failure(repair.clone(), why.clone());
+                }
+                self.change.take().expect("just polled").finish(Err(why), cx);
+            }
         }
     }
 
@@ -375,6 +391,8 @@ impl Leader {
         let is_change_undecided = self.term.as_ref().is_some_and(Term::is_ending);
         let (ballot, progress) = (self.ballot, self.progress);
         status.leader = Some(LeaderStatus { leading, is_change_undecided, ballot, progress });
+        status.healer =
+            (leading && cx.membership.healing.delays.is_some()).then(|| self.healer_status());
         status.waiting.extend(self.obstacle.clone());
     }
 }

@@ -83,7 +83,7 @@ impl Checkpoints {
         let membership = &cx.membership;
         let reports = |replicas: &Vec<NodeId>| {
             let heard = replicas.iter().filter(|&&node| self.recent(node, cx).is_some()).count();
-            heard >= replicas.len().min(membership.grid.write_quorum)
+            heard >= membership.copies_among(replicas)
         };
         shards_in_use(membership).filter(reports).count()
     }
@@ -92,10 +92,11 @@ impl Checkpoints {
     ///
     /// It trails what is safe while any replica still needs the slots, for a limited time, since
     /// catching up from the log is far cheaper than being rebuilt.
-    pub fn trim_point(&mut self, cx: &Context) -> Slot {
+    pub fn trim_point(&mut self, trimmed: Slot, cx: &Context) -> Slot {
         let membership = &cx.membership;
-        let safe = shards_in_use(membership).map(|shard| self.safe(membership, &shard, cx)).min();
-        let safe = safe.unwrap_or_default();
+        let durable = |node| self.durable(node, cx).unwrap_or_default();
+        let saved = shards_in_use(membership).map(|all| membership.saved_by_enough(&all, durable));
+        let safe = saved.min().unwrap_or_default();
         self.history.push_back((cx.now, safe));
         let mut overdue = Slot::default();
         let expired = |(at, _): &mut (Time, Slot)| cx.now.since(*at) >= cx.settings.trim_slack;
@@ -107,16 +108,14 @@ impl Checkpoints {
             return safe;
         }
         let last_word = |node| self.reports.get(&node).map_or(Slot::default(), |it| it.durable);
-        let slowest = membership.with_role(Role::Replica).map(last_word).min();
+        // The acceptors can no longer help a silent replica that the trim point has passed.
+        let is_lost = |node| {
+            self.recent(node, cx).is_none()
+                && self.reports.get(&node).is_some_and(|it| it.durable < trimmed)
+        };
+        let slowest =
+            membership.with_role(Role::Replica).filter(|&it| !is_lost(it)).map(last_word).min();
         slowest.unwrap_or_default().max(overdue).min(safe)
-    }
-
-    /// The slot that is on as many of the shard's disks as a vote is on acceptors'.
-    fn safe(&self, membership: &Membership, replicas: &[NodeId], cx: &Context) -> Slot {
-        let durable = |&node| self.durable(node, cx).unwrap_or_default();
-        let mut slots: Vec<_> = replicas.iter().map(durable).collect();
-        slots.sort_unstable();
-        slots[slots.len().saturating_sub(membership.grid.write_quorum)]
     }
 }
 

@@ -46,6 +46,10 @@ fn identities(now: &Membership, next: &Membership) -> Result<(), String> {
         let name = &member.name;
         match now.nodes.get(id) {
             Some(old)
+                if old.is_blank()
+                    && old.name == *name
+                    && member.roles == [Role::Replica].into() => {}
+            Some(old)
                 if (&old.name, &old.roles, old.shard) != (name, &member.roles, member.shard) =>
             {
                 return Err(format!("{name} cannot change name, role or shard; replace it"));
@@ -85,7 +89,7 @@ fn seats(now: &Membership, next: &Membership) -> Result<(), String> {
 }
 
 /// A move may be begun or dropped at any time. It may be finished once the partitions are on as
-/// many disks of their new shards as a vote is on acceptors'.
+/// many disks of their new shards as trimming needs.
 fn placement(now: &Membership, next: &Membership, health: &Health) -> Result<(), String> {
     let (before, after) = (&now.placement, &next.placement);
     if before != after && (&now.nodes, &now.grid) != (&next.nodes, &next.grid) {
@@ -102,7 +106,7 @@ fn placement(now: &Membership, next: &Membership, health: &Health) -> Result<(),
         return Err("partitions cannot change shard without their data".into());
     }
     for shard in before.followers() {
-        let needed = now.grid.write_quorum.min(now.replicas_of(shard).count());
+        let needed = now.copies_to_trim(shard);
         let settled = now.replicas_of(shard).filter(|&node| (health.is_settled)(node)).count();
         if settled < needed {
             return Err(format!(
@@ -115,13 +119,13 @@ fn placement(now: &Membership, next: &Membership, health: &Health) -> Result<(),
 
 fn copies(now: &Membership, next: &Membership, health: &Health) -> Result<Copies, String> {
     let mut copies = Copies::new();
-    let is_raised = next.grid.write_quorum > now.grid.write_quorum;
+    let is_raised = next.most_copies_to_trim() > now.most_copies_to_trim();
     for shard in next.placement.shards() {
         let loses_one = now.replicas_of(shard).any(|node| !next.nodes.contains_key(&node));
         // While a dispute lasts no other replica can be brought up, and ending it loses no copy.
         let needed = match next.replicas_of(shard).any(health.wins_dispute) && !is_raised {
             true => 1,
-            false => next.grid.write_quorum.min(next.replicas_of(shard).count()),
+            false => next.copies_to_trim(shard),
         };
         let left = next.replicas_of(shard).filter(|&node| (health.holds_shard)(node)).count();
         // A silent replica may yet have a sound disk, and the log may be trimmed on its strength.
@@ -132,7 +136,7 @@ fn copies(now: &Membership, next: &Membership, health: &Health) -> Result<Copies
             ));
         }
         // The log has been trimmed with no regard for a vacant shard, and with regard for only as
-        // many copies as the present write quorum.
+        // many copies as the present membership asks for.
         let needs_more = is_raised || now.placement.is_vacant(shard);
         if needs_more && left < needed {
             return Err(format!(

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! format 3:        log | the other fields
-//! later:  format | log | the other fields
+//! later:  format | log | the other fields | copies | healing
 //! ```
 //!
 //! Format 3 had no number, and state hashes cover its memberships' bytes, so those must stay as they
@@ -20,7 +20,13 @@ use crate::{LogFormat, Membership};
 
 impl Serialize for Membership {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        Membership::serialize(self, to)
+        #[derive(Serialize)]
+        struct Earlier<'a>(#[serde(with = "Membership")] &'a Membership);
+
+        match to.is_human_readable() || self.format == LogFormat::V3 {
+            true => Membership::serialize(self, to),
+            false => (Earlier(self), self.copies, &self.healing).serialize(to),
+        }
     }
 }
 
@@ -28,18 +34,26 @@ impl<'de> Deserialize<'de> for Membership {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         match from.is_human_readable() {
             true => Membership::deserialize(from),
-            false => from.deserialize_tuple(3, Fields),
+            false => from.deserialize_tuple(4, Fields),
         }
     }
 }
 
-/// Reads `format` or `log` from JSON, where fields have names. In bytes, [`Fields`] has read both.
+/// Reads a field from JSON, where fields have names. In bytes, [`Fields`] reads it.
 pub(super) fn in_text_only<'de, T, D>(from: D) -> Result<T, D::Error>
 where
     T: Deserialize<'de> + Default,
     D: Deserializer<'de>,
 {
     if from.is_human_readable() { T::deserialize(from) } else { Ok(T::default()) }
+}
+
+/// Writes a field to JSON. In bytes, it follows the others if the format has it.
+pub(super) fn to_text_only<S: Serializer>(
+    field: &impl Serialize,
+    to: S,
+) -> Result<S::Ok, S::Error> {
+    if to.is_human_readable() { field.serialize(to) } else { to.serialize_unit() }
 }
 
 #[derive(Deserialize)]
@@ -64,7 +78,9 @@ impl<'de> Visitor<'de> for Fields {
             format => return Err(A::Error::custom(format!("format {format} is unknown"))),
         };
         let OtherFields(others) = next(&mut fields)?;
-        Ok(Membership { format, log, ..others })
+        let (copies, healing) =
+            if format == LogFormat::V3 { Default::default() } else { next(&mut fields)? };
+        Ok(Membership { format, log, copies, healing, ..others })
     }
 }
 
@@ -94,7 +110,10 @@ mod tests {
                 (&it.grid, &it.placement, it.plain, it.settings, &it.former_names, &it.moved);
             let old = codec::encode(&(first, rest));
             assert_eq!(codec::encode(&it), old);
-            assert_eq!(codec::encode(&membership(LogFormat::V4, log)), [&[4], &old[..]].concat());
+            assert_eq!(
+                codec::encode(&membership(LogFormat::V4, log)),
+                [&[4], &old[..], &[0; 4]].concat()
+            );
         }
     }
 
@@ -116,5 +135,12 @@ mod tests {
     fn logs_that_begin_in_different_formats_have_different_genesis_hashes() {
         let hash = |format| GenesisHash::of(&membership(format, None), Slot(0));
         assert_ne!(hash(LogFormat::V3), hash(LogFormat::V4));
+    }
+
+    #[test]
+    fn format_4_keeps_the_copies_and_the_healing() {
+        let mut it = Membership { copies: Some(2), ..membership(LogFormat::V4, None) };
+        it.healing.delays = Some(crate::membership::HealingDelays::DEFAULT);
+        assert_eq!(codec::decode(&codec::encode(&(&it, 7u8))), Ok((it, 7u8)));
     }
 }

@@ -10,6 +10,7 @@ use strum::EnumDiscriminants;
 use super::assignment::Assignment;
 use super::catch_up::{Answer, Question};
 use super::grant::{Grant, Unfinished, Usage};
+use super::healing::Presence;
 use super::migration::Migration;
 use super::receipt::Receipt;
 use super::status::StateHash;
@@ -70,6 +71,8 @@ pub enum Message {
     Relay(Relay),
     /// That of the sender's membership. It is all that a node takes from one that it does not believe.
     Fingerprint(Fingerprint),
+    /// From a leader node, if healing is on: send [`ToLeader::Present`].
+    RollCall,
 }
 
 /// A message between two leader nodes whose own link is down. Other servers pass it on.
@@ -158,7 +161,7 @@ impl Message {
             Message::Mark { .. } | Message::MarkReceipt { .. } => true,
             Message::Leader(_) | Message::Membership(_) | Message::Hello => false,
             Message::AskEcho { .. } | Message::Log(_) | Message::Relay(_) => false,
-            Message::Fingerprint(_) => false,
+            Message::Fingerprint(_) | Message::RollCall => false,
         }
     }
 }
@@ -266,6 +269,8 @@ pub enum ToLeader {
     Enrolled { ballot: Ballot },
     /// From an acceptor, in answer to [`ToAcceptor::Believe`].
     Believed { ballot: Ballot },
+    /// From any node that was sent [`Message::RollCall`].
+    Present(Presence),
 }
 
 /// Which of the nodes that it needs a proxy is in touch with. More is better, field by field.

@@ -11,6 +11,7 @@ pub mod catch_up;
 pub mod feed;
 pub mod frontend;
 pub mod grant;
+pub mod healing;
 pub mod load;
 pub mod message;
 pub mod migration;

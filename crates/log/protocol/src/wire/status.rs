@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::healing::HealerStatus;
 use super::load::Loads;
 use super::message::Progress;
 use super::planner::PlannerStatus;
@@ -29,6 +30,8 @@ pub struct Status {
     pub replica: Option<ReplicaStatus>,
     /// Present on the node that runs the service's planner.
     pub planner: Option<PlannerStatus>,
+    /// Present on the leader, if healing is on.
+    pub healer: Option<HealerStatus>,
     /// How often each [`Note`](crate::Note) has been taken since the process started.
     pub counts: BTreeMap<String, u64>,
     /// How long each [`Stage`](crate::Stage) has taken since the process started.

@@ -35,6 +35,47 @@ fn one_dead_replica_of_three_delays_trimming_but_does_not_stop_it() {
 }
 
 #[test]
+fn five_rows_trim_without_one_replica_of_three_only_if_two_copies_are_enough() {
+    let mut c = Cluster::new(Shape { rows: 5, write_quorum: 3, replicas: 3, ..MAJORITY });
+    c.crash("r3");
+    let durable = c.checkpoint("r1").min(c.checkpoint("r2"));
+    c.run_ms(PAST_THE_SLACK_MS);
+    assert_eq!(c.acceptor("a1").trimmed, Slot(0));
+    c.reconfigure(|next| next.copies = Some(2)).unwrap();
+    c.run_ms(PAST_THE_SLACK_MS);
+    assert_eq!(c.acceptor("a1").trimmed, durable);
+    assert!(c.reconfigure(|next| next.copies = None).unwrap_err().contains("needs 3"));
+}
+
+#[test]
+fn two_copies_in_one_of_three_zones_are_not_enough() {
+    let mut c = Cluster::new(Shape { replicas: 4, ..MAJORITY });
+    let zones = [("r1", "x"), ("r2", "x"), ("r3", "y"), ("r4", "z")].map(|it| (c.id(it.0), it.1));
+    c.reconfigure(|next| {
+        zones.iter().for_each(|&(id, zone)| next.nodes.get_mut(&id).unwrap().zone = zone.into());
+    })
+    .unwrap();
+    let durable = c.checkpoint("r1").min(c.checkpoint("r2"));
+    c.run_ms(PAST_THE_SLACK_MS);
+    assert_eq!(c.acceptor("a1").trimmed, Slot(0));
+    c.checkpoint("r3");
+    c.run_ms(PAST_THE_SLACK_MS);
+    assert!(c.acceptor("a1").trimmed >= durable);
+}
+
+#[test]
+fn a_dead_replica_no_longer_delays_trimming_once_it_has_been_passed() {
+    let mut c = Cluster::new(Shape { replicas: 3, ..MAJORITY });
+    c.run_ms(2000);
+    c.crash("r3");
+    for wait_ms in [PAST_THE_SLACK_MS, 2000] {
+        let durable = c.checkpoint("r1").min(c.checkpoint("r2"));
+        c.run_ms(wait_ms);
+        assert_eq!(c.acceptor("a1").trimmed, durable);
+    }
+}
+
+#[test]
 fn a_new_leader_never_fills_a_slot_that_was_trimmed_while_it_campaigned() {
     let mut c = Cluster::new(MAJORITY);
     c.lose("l > l");

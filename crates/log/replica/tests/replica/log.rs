@@ -47,6 +47,8 @@ pub fn membership(replicas: u32) -> Membership {
         settings: ClusterSettings { session_ttl_ms: 24 * 3_600_000, ..ClusterSettings::INITIAL },
         former_names: Default::default(),
         moved: Default::default(),
+        copies: None,
+        healing: Default::default(),
     }
 }
 

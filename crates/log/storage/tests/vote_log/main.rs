@@ -63,6 +63,8 @@ fn membership(since: u64) -> Record {
         settings: Default::default(),
         former_names: Default::default(),
         moved: Default::default(),
+        copies: None,
+        healing: Default::default(),
     };
     Record::Membership(membership.into())
 }

@@ -169,6 +169,8 @@ pub fn membership_of(peer: NodeId, address: impl ToString) -> Membership {
         settings: Default::default(),
         former_names: Default::default(),
         moved: Default::default(),
+        copies: None,
+        healing: Default::default(),
     }
 }
 

@@ -33,7 +33,7 @@ impl Budget {
         });
         let shard_allows = member.shard.is_none_or(|shard| {
             let copies: Vec<_> = membership.replicas_of(shard).collect();
-            !is_changing && spoiled_with_it(&copies) < grid.write_quorum.min(copies.len())
+            !is_changing && spoiled_with_it(&copies) < membership.copies_to_trim(shard)
         });
         // Enough old disks of a retired column could carry on its epoch as if it had never ended.
         let earlier = self.columns.iter().chain(&self.former_columns);

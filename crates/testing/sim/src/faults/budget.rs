@@ -127,7 +127,11 @@ impl Budget {
             && !self.once_replaced.contains_key(&node.id);
         self.acceptors.retain(|&id, run| id != node.id || *run == node.run || !is_voter);
         self.reformatted.take_if(|node| !self.acceptors.contains_key(node));
-        let durable = status.replica.map_or(Slot::MAX, |it| it.durable);
+        // A replica that was made from a spare starts blank again if its disk is old or empty.
+        let is_replica = log.membership().has_role(node.id, Role::Replica);
+        let durable = status
+            .replica
+            .map_or(if is_replica { Slot::default() } else { Slot::MAX }, |it| it.durable);
         // Until a process finds its damaged file, it reports further slots as durable.
         let had = |run, slot: Slot| node.log_ends.get(&run).map_or(slot, |&end| end.max(slot));
         self.replicas.retain(|&id, &mut (run, slot)| {
@@ -140,11 +144,13 @@ impl Budget {
         self.proposed.iter().filter(move |next| next.epoch > epoch)
     }
 
-    /// At most `Q - 1` in each column.
+    /// At most `Q - 1` in each column. A healer may put any acceptors in one column.
     fn grid_survives(&self, membership: &Membership, also: Option<NodeId>) -> bool {
         let is_bad = |&&node: &&NodeId| Some(node) == also || self.has_bad_votes(node);
         let grid = &membership.grid;
-        grid.columns.iter().all(|column| column.iter().filter(is_bad).count() < grid.write_quorum)
+        let all = [Vec::from_iter(membership.with_role(Role::Acceptor))];
+        let columns = if membership.healing.delays.is_some() { &all[..] } else { &grid.columns };
+        columns.iter().all(|column| column.iter().filter(is_bad).count() < grid.write_quorum)
     }
 
     /// Fewer than the copies that any membership has trimmed the log on the strength of.
@@ -155,7 +161,7 @@ impl Budget {
         next: Option<&Arc<Membership>>,
         log: &Log,
     ) -> bool {
-        let copies = |it: &Arc<Membership>| it.grid.write_quorum.min(it.replicas_of(shard).count());
+        let copies = |it: &Arc<Membership>| it.copies_to_trim(shard);
         let all = log.memberships().iter().chain(self.pending(log)).chain(next);
         let is_bad = |&node: &NodeId| Some(node) == also || self.replicas.contains_key(&node);
         Some(log.membership().replicas_of(shard).filter(is_bad).count())

@@ -91,6 +91,11 @@ impl Lasting {
         }
     }
 
+    /// For a world that has sound hardware, and only judges its requests' times.
+    pub fn timing_requests(until: Time) -> Lasting {
+        Lasting { client_options: Some(CLIENT_OPTIONS), ..Lasting::new(until, LARGE_SEGMENTS, 0) }
+    }
+
     /// Adds to the next write what it carries besides its command. Large writes grow the state.
     pub fn pad(&mut self, plan: &mut Plan) {
         let Some(left) = self.large_writes.checked_sub(1) else {

@@ -57,6 +57,8 @@ pub struct Node {
     pub doom: Option<Ending>,
     /// It has learned that it was removed.
     pub is_retired: bool,
+    /// The machine has no power before this time.
+    pub off_until: Time,
     /// What it is configured with, and falls back on when its disk is empty.
     pub configured: Arc<Membership>,
     /// The machine that this one has replaced, for as long as its process may live.
@@ -116,6 +118,7 @@ impl Node {
             log_ends: BTreeMap::new(),
             doom: None,
             is_retired: false,
+            off_until: Time::default(),
             configured,
             old: None,
             process: None,
@@ -161,7 +164,7 @@ impl Node {
     }
 
     pub fn start(&mut self, env: &mut Env) -> Verdict {
-        if self.is_up() || self.is_retired {
+        if self.is_up() || self.is_retired || env.now < self.off_until {
             return Ok(());
         }
         self.run += 1;
@@ -281,6 +284,7 @@ impl Node {
         match exit {
             Exit::Violation(violation) => return Err(violation),
             Exit::Removed => self.is_retired = true,
+            Exit::GivenAShard => {}
             Exit::Refused(folder) => {
                 env.trace(format_args!("{} refuses its folder {folder}", self.id));
                 env.count("misplaced_files_refused", 1);

@@ -49,6 +49,8 @@ pub enum Exit {
     Refused(&'static str),
     #[error("it has been removed")]
     Removed,
+    #[error("it has been made a replica")]
+    GivenAShard,
 }
 
 impl From<io::Error> for Exit {
@@ -305,7 +307,13 @@ impl Process {
         self.poll_at(wake, env);
         self.flush(disk, env)?;
         self.hearing.end_round(env.now);
-        if disk.membership.nodes.contains_key(&self.me()) { Ok(()) } else { Err(Exit::Removed) }
+        match disk.membership.nodes.get(&self.me()) {
+            None => Err(Exit::Removed),
+            Some(member) if member.shard.is_some() && self.executor.is_none() => {
+                Err(Exit::GivenAShard)
+            }
+            Some(_) => Ok(()),
+        }
     }
 
     /// Ends a round, and returns when the next is due.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use gridlog_protocol::{LogFormat, Membership, Tag};
 
-use super::{Log, Verdict, require};
+use super::{Log, Verdict, kind_of_repair, require};
 
 /// Every change that an operator has asked for, indexed by the tag of the request.
 #[derive(Default)]
@@ -27,12 +27,13 @@ impl Changes {
     }
 
     /// The same change may be asked for twice. So each one in the log needs some request that was
-    /// not refused, unless it raises the format and changes nothing else.
+    /// not refused, unless it only raises the format, or is within the healer's limits.
     pub fn check(&self, log: &Log) -> Verdict {
         for (before, made) in log.memberships().iter().zip(&log.memberships()[1..]) {
             let (format, epoch) = (LogFormat::LATEST, made.epoch);
             let upgrade = Membership { format, epoch, ..Membership::clone(before) };
             let is_allowed = match made.format == before.format {
+                true if kind_of_repair(before, made).is_some() => true,
                 true => self.0.iter().any(|it| !it.is_refused && asks_for(&it.next, made)),
                 false => asks_for(&upgrade, made),
             };

@@ -6,6 +6,7 @@
 mod acceptor;
 mod changes;
 mod feed;
+mod healing;
 mod history;
 mod log;
 mod payloads;
@@ -22,6 +23,7 @@ pub use self::acceptor::AcceptorAudit;
 pub use self::changes::Changes;
 pub use self::feed::Subject;
 use self::feed::Watched;
+pub use self::healing::kind_of_repair;
 pub use self::history::{History, Request};
 pub use self::log::Log;
 pub use self::payloads::Payloads;

@@ -164,14 +164,15 @@ impl Trial {
     /// Of how many shards the cuts let the leader hear as many replicas as a trim needs.
     pub fn shards_heard_by_leader(&self) -> Option<usize> {
         let (leader, membership) = (self.leader()?, self.membership());
-        let is_heard = |&&replica: &&NodeId| {
+        let is_heard = |&replica: &NodeId| {
             self.world.nodes[&replica].is_up()
                 && !self.world.env.network.drops_all(replica, leader, self.now())
         };
-        let is_enough = |all: &Vec<NodeId>| {
-            all.iter().filter(is_heard).count() >= all.len().min(membership.grid.write_quorum)
+        let is_enough = |&shard: &_| {
+            membership.replicas_of(shard).filter(is_heard).count()
+                >= membership.copies_to_trim(shard)
         };
-        Some(membership.replicas_by_shard().into_values().filter(is_enough).count())
+        Some(membership.shards().into_iter().filter(is_enough).count())
     }
 
     pub fn crash(&mut self, node: NodeId) {

@@ -57,6 +57,8 @@ pub enum Kind {
     LinkCut,
     NodeWaiting,
     ReplicaLagging,
+    Healing,
+    HealingBlocked,
     RedundancyLost,
     MoveUnfinished,
     ShardNearlyFull,
@@ -82,6 +84,7 @@ impl Kind {
             }
             ZoneDown | DiskStalled | MoveUnfinished | RevocationMissing | StraySeed
             | CopiesInOnePlace => Severity::Warning,
+            Healing | HealingBlocked => Severity::Warning,
             AuthorityExpiring => Severity::Warning,
         }
     }
@@ -110,6 +113,13 @@ impl Kind {
                 "Bring back the zone's power or network, and its nodes catch up by themselves. Until \
                  then, ask `gridlog health --may-stop` before you stop any other node. If the zone is \
                  gone for good, follow 'If a zone is lost' in docs/operating.md."
+            }
+            Kind::Healing => {
+                "Nothing need be done. Afterwards, replace any spare that has been used."
+            }
+            Kind::HealingBlocked => {
+                "Bring back the absent nodes, or add a spare with `gridlog member add acceptor` or \
+                 `gridlog member add-spare`. See docs/healing.md."
             }
             Kind::NoQuorum => {
                 "Start the acceptors that are down, and make room on any disk that is full. Never \

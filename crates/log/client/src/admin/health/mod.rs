@@ -3,6 +3,7 @@
 //! `gridlog health`, `gridlog status`, the status page and the alerts all show this list, and add no
 //! rule of their own. Nodes report only facts. Every threshold is in this module.
 
+mod healing;
 mod kind;
 mod nodes;
 mod outage;
@@ -67,7 +68,7 @@ impl Health {
             None => no_answer(survey),
             Some(_) => {
                 let all = redundancy::findings(survey).chain(service::findings(survey));
-                all.chain(nodes::findings(survey, now)).collect()
+                all.chain(nodes::findings(survey, now)).chain(healing::findings(survey)).collect()
             }
         };
         let troubles = group(findings);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use gridlog_cluster::{Concentration, Copies, Domain, copies_to_trim};
+use gridlog_cluster::{Concentration, Copies, Domain};
 use gridlog_protocol::grid::Standing;
 use gridlog_protocol::wire::status::{AcceptorStatus, Status};
 use gridlog_protocol::{Grid, NodeId, Role};
@@ -181,12 +181,12 @@ fn shards(survey: &Survey) -> impl Iterator<Item = Finding> {
             (_, 1, _) => (Kind::RedundancyLost, "only one replica is serving"),
             (.., 0) => (Kind::RedundancyLost, "no replica is saving"),
             (.., 1) => (Kind::RedundancyLost, "only one replica is saving"),
-            _ if saving < copies_to_trim(&survey.membership, shard) => {
+            _ if saving < survey.membership.copies_to_trim(shard) => {
                 (Kind::RedundancyLost, "too few replicas are saving")
             }
             _ => return None,
         };
-        let consequence = match saving < copies_to_trim(&survey.membership, shard) {
+        let consequence = match saving < survey.membership.copies_to_trim(shard) {
             true => ", so the log is not trimmed, and writes stop once it is full",
             false => "",
         };

@@ -23,6 +23,8 @@ pub fn of(survey: &Survey, health: &Health, config: &Config) -> Value {
         "format": membership.format,
         "plain": membership.plain,
         "settings": membership.settings,
+        "copies": membership.most_copies_to_trim(),
+        "healing": membership.healing.delays,
         "shards": membership.shards().len(),
         "grid": { "write_quorum": membership.grid.write_quorum, "columns": columns },
         "leader": survey.leader_name(),

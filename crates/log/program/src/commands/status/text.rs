@@ -11,7 +11,7 @@ use gridlog_protocol::{NodeId, Role};
 use indicatif::HumanBytes;
 
 use super::{busiest, planner, roles_of};
-use crate::commands::{health, settings};
+use crate::commands::{healing, health, settings};
 use crate::common::say;
 use crate::table;
 
@@ -42,6 +42,9 @@ fn headline(survey: &Survey, config: &Config) -> io::Result<()> {
     say!("settings: {}", settings::summary(&membership.settings))?;
     say!("log format {}, {}", membership.format, versions(survey))?;
     say!("leader: {}", survey.leader_name().unwrap_or("none"))?;
+    if membership.healing.delays.is_some() {
+        say!("{}", healing::summary(membership))?;
+    }
     slow_hosts(survey)?;
     let Some((member, status)) = busiest(survey) else { return Ok(()) };
     say!(
@@ -96,6 +99,9 @@ fn by_node(survey: &Survey) -> io::Result<()> {
 }
 
 fn doing(survey: &Survey, id: NodeId, status: &Status) -> String {
+    if survey.membership.nodes[&id].is_blank() {
+        return "spare".into();
+    }
     let has = |role| survey.membership.has_role(id, role);
     let clients = (has(Role::Batcher) || has(Role::Unbatcher))
         .then(|| format!("connections: {}", status.process.clients));

@@ -83,6 +83,8 @@ impl Shape {
             settings: Default::default(),
             former_names: Default::default(),
             moved: Default::default(),
+            copies: None,
+            healing: Default::default(),
         }
     }
 }

@@ -1,0 +1,80 @@
+//! Finds out which nodes are absent. Every leader node does so, so a new leader need not start over.
+//!
+//! Silence is counted in roll calls, and only in those that a read quorum has answered. So a leader
+//! node that was paused or cut off does not blame the others when it returns.
+
+use std::collections::BTreeMap;
+
+use crate::wire::healing::Presence;
+use crate::{Membership, NodeId, Role};
+
+/// A node is absent once it has missed this many roll calls.
+pub const CALLS_PER_ABSENCE: u64 = 10;
+/// A node is relied on once it has answered this many in a row.
+const STEADY_CALLS: u64 = 2;
+
+#[derive(Default)]
+pub struct RollCall(BTreeMap<NodeId, Record>);
+
+#[derive(Default)]
+struct Record {
+    last_word: Option<Presence>,
+    has_answered: bool,
+    /// Another leader node has said, during this call, that it hears the node.
+    is_heard_elsewhere: bool,
+    answered_in_a_row: u64,
+    missed: u64,
+}
+
+impl RollCall {
+    pub fn on_answer(&mut self, from: NodeId, mut word: Presence) {
+        for node in std::mem::take(&mut word.hears) {
+            self.0.entry(node).and_modify(|record| record.is_heard_elsewhere = true);
+        }
+        self.0.entry(from).and_modify(|it| (it.last_word, it.has_answered) = (Some(word), true));
+    }
+
+    /// Ends one call, and returns the nodes to ask in the next.
+    pub fn next_call(&mut self, membership: &Membership) -> Vec<NodeId> {
+        let is_watched = |role| matches!(role, Role::Leader | Role::Acceptor | Role::Replica);
+        self.0.retain(|id, _| membership.nodes.contains_key(id));
+        let has_answered = |node| self.0.get(&node).is_some_and(|it| it.has_answered);
+        let counts = membership.grid.is_read_quorum(has_answered);
+        for it in self.0.values_mut() {
+            it.answered_in_a_row = if it.has_answered { it.answered_in_a_row + 1 } else { 0 };
+            let is_heard = it.has_answered || it.is_heard_elsewhere;
+            it.missed = if is_heard { 0 } else { it.missed + u64::from(counts) };
+            (it.has_answered, it.is_heard_elsewhere) = (false, false);
+        }
+        for (&id, member) in &membership.nodes {
+            if member.is_blank() || member.roles.iter().copied().any(is_watched) {
+                self.0.entry(id).or_default();
+            }
+        }
+        self.0.keys().copied().collect()
+    }
+
+    /// The nodes that answered this node's own last call. Hearsay is left out, or two leader nodes
+    /// would keep a dead node alive between them.
+    pub fn heard(&self) -> Vec<NodeId> {
+        self.0.iter().filter(|(_, it)| it.answered_in_a_row > 0).map(|(&id, _)| id).collect()
+    }
+
+    /// How many calls in a row no leader node has heard the node answer.
+    pub fn missed(&self, node: NodeId) -> u64 {
+        self.0.get(&node).map_or(0, |it| it.missed)
+    }
+
+    pub fn is_called(&self, node: NodeId) -> bool {
+        self.0.contains_key(&node)
+    }
+
+    pub fn is_absent(&self, node: NodeId) -> bool {
+        self.missed(node) >= CALLS_PER_ABSENCE
+    }
+
+    /// What the node says of itself, if it has been answering steadily.
+    pub fn word(&self, node: NodeId) -> Option<&Presence> {
+        self.0.get(&node).filter(|it| it.answered_in_a_row >= STEADY_CALLS)?.last_word.as_ref()
+    }
+}

@@ -1,0 +1,25 @@
+//! The healer, in simulated clusters of three zones.
+
+use std::thread;
+
+use gridlog_sim::{Simulation, run_seeds, simulate_healing, simulate_outage};
+
+const REPAIRS: [&str; 5] =
+    ["healer_passed_a_seat", "healer_shrank", "healer_grew", "healer_rebuilt", "healer_removed"];
+
+fn assert_passes_with_every_repair(simulation: Simulation, seeds: u64) {
+    let threads = thread::available_parallelism().map_or(1, usize::from);
+    let campaign = run_seeds(simulation, 0..seeds, threads, |_| {});
+    assert!(campaign.failed.is_empty(), "{campaign}");
+    assert!(REPAIRS.iter().all(|it| campaign.reach.contains_key(it)), "{campaign}");
+}
+
+#[test]
+fn a_healer_that_suspects_falsely_in_a_storm_breaks_no_promise() {
+    assert_passes_with_every_repair(simulate_healing, 200);
+}
+
+#[test]
+fn a_cluster_gets_through_outages_unaided_and_with_few_changes() {
+    assert_passes_with_every_repair(simulate_outage, 64);
+}
