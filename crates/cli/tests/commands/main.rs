@@ -17,3 +17,4 @@ mod splits;
 mod streams;
 mod typed_files;
 mod up;
+mod zones;

@@ -373,3 +373,21 @@ fn only_a_risk_that_is_new_counts_as_weakening() {
     assert_eq!(between(&one_leader, &Layout { proxies: Some(1), ..one_leader.clone() }), None);
     assert!(matches!(between(&one_leader, &grid("1x1")), Some(Weakening::DataAtRisk { .. })));
 }
+
+#[test]
+fn a_layout_over_three_zones_heals_and_trims_without_any_one_of_them() {
+    let lines = (0..9).map(|host| format!("host-{host} zone-{}\n", host % 3));
+    let hosts = gridlog_cluster::hosts::parse(&String::from_iter(lines)).unwrap();
+    for (grid, copies) in [(None, None), (Some("5x1"), Some(2)), (Some("6x2"), Some(2))] {
+        let grid = grid.map(|it| it.parse().unwrap());
+        let layout = Layout { grid, replicas: Some(3), spares: Some(1), ..Layout::default() };
+        let config = layout.config_on(&hosts, 7400).unwrap();
+        let first = &config.first;
+        assert_eq!((first.copies, Tolerance::of(first).zone.unwrap().0), (copies, Loss::Nothing));
+        assert!(first.healing.delays.is_some());
+        let blanks = first.nodes.values().filter(|it| it.is_blank()).map(|it| it.host());
+        assert_eq!(Vec::from_iter(blanks), ["host-6", "host-7", "host-8"]);
+        assert_eq!(Config::from_toml(&config.to_toml()).unwrap().first, *first);
+    }
+    assert!(Layout { spares: Some(3), ..Layout::default() }.config_on(&hosts, 7400).is_err());
+}

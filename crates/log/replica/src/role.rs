@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use crate::catch_up::presence::PeerPresence;
 use gridlog_protocol::timeouts::DURABILITY_REPORT;
 use gridlog_protocol::wire::assignment::PayloadId;
 use gridlog_protocol::wire::catch_up::{Answer, Question};
@@ -101,6 +102,7 @@ pub struct Replica {
     /// How often a source has stalled since then.
     pub(crate) source_stalls: u32,
     pub(crate) sources_tried: usize,
+    pub(crate) presence: PeerPresence,
     /// It has diverged, and the only help that a peer could offer was to replace its files.
     pub(crate) has_declined_transfer: bool,
     pub(crate) next_catch_up: Time,
@@ -172,6 +174,7 @@ impl ReplicaRole for Replica {
             full_disk_transfers: 0,
             source_stalls: 0,
             sources_tried: 0,
+            presence: PeerPresence::new(cx.now),
             has_declined_transfer: false,
             next_catch_up: cx.now,
             next_shortcut: cx.now,
@@ -237,6 +240,7 @@ impl ReplicaRole for Replica {
                 cx.send(from, Message::Replica(ToReplica::Answer { ticket, answer }));
             }
             ToReplica::Durable(Some(slot)) if is_peer => {
+                self.presence.on_report(from, cx);
                 self.catch_up_source.on_peer_durable(from, slot, cx)
             }
             ToReplica::Durable(None) if may_be_source => {

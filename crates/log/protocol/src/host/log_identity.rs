@@ -75,6 +75,8 @@ impl Inquiry {
             Some(match answer.standing {
                 _ if is_second_format => Standing::Lost,
                 Standing::Voter if is_replaced => Standing::Restarted,
+                // An old process may have resumed from before the log began.
+                Standing::Vouched if is_replaced && log.is_none() => Standing::Restarted,
                 reported => reported,
             })
         };

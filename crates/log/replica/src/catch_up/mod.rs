@@ -17,6 +17,7 @@ mod asker;
 mod download;
 mod log;
 pub(crate) mod pace;
+pub(crate) mod presence;
 pub(crate) mod source;
 
 use std::time::Duration;
@@ -156,6 +157,9 @@ impl Replica {
         let next_shortcut = cx.now + slow_catch_up(self.transfers, cx);
         match stage {
             Stage::Asking if !is_behind => return self.catch_up = None,
+            Stage::Asking if self.presence.has_better_than(asker.peer, cx) => {
+                return self.give_up_on_source(cx);
+            }
             Stage::Asking if asker.is_waiting() => {}
             Stage::Asking => {
                 self.next_shortcut = next_shortcut;

@@ -284,7 +284,7 @@ impl Node {
         match exit {
             Exit::Violation(violation) => return Err(violation),
             Exit::Removed => self.is_retired = true,
-            Exit::GivenAShard => {}
+            Exit::GivenAShard => env.agenda.add(env.now + PATIENCE, Event::Start(self.id)),
             Exit::Refused(folder) => {
                 env.trace(format_args!("{} refuses its folder {folder}", self.id));
                 env.count("misplaced_files_refused", 1);
