@@ -240,13 +240,16 @@ impl ReplicaRole for Replica {
                 cx.send(from, Message::Replica(ToReplica::Answer { ticket, answer }));
             }
             ToReplica::Durable(Some(slot)) if is_peer => {
-                self.presence.on_report(from, cx);
+                self.presence.on_heard(from, cx);
                 self.catch_up_source.on_peer_durable(from, slot, cx)
             }
             ToReplica::Durable(None) if may_be_source => {
                 self.catch_up_source.hold(Hold::Journal, cx)
             }
-            ToReplica::Answer { ticket, answer } => self.on_answer(ticket, answer, cx),
+            ToReplica::Answer { ticket, answer } => {
+                self.presence.on_heard(from, cx);
+                self.on_answer(ticket, answer, cx)
+            }
             ToReplica::Migration(migration) => self.on_migration(from, migration, cx),
             ToReplica::Receipt(receipt) => self.budgets.windows.on_receipt(from, receipt),
             ToReplica::StateHashes(_) | ToReplica::Durable(_) => {}

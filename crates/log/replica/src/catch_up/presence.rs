@@ -10,7 +10,7 @@ const FIRST_REPORT_PERIODS: u32 = 3;
 
 pub(crate) struct PeerPresence {
     started: Time,
-    /// When each peer last reported what it has saved.
+    /// When each peer last sent a report, or an answer, behind which its reports may wait.
     heard: BTreeMap<NodeId, Time>,
 }
 
@@ -19,7 +19,7 @@ impl PeerPresence {
         PeerPresence { started, heard: BTreeMap::new() }
     }
 
-    pub fn on_report(&mut self, peer: NodeId, cx: &Context) {
+    pub fn on_heard(&mut self, peer: NodeId, cx: &Context) {
         self.heard.insert(peer, cx.now);
     }
 
