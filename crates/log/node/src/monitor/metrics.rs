@@ -139,6 +139,11 @@ impl Page<'_> {
         let counters = [
             ("network_received_bytes", "Bytes from nodes and clients.", traffic.bytes_in),
             ("network_sent_bytes", "Bytes to nodes and clients.", traffic.bytes_out),
+            (
+                "network_cross_zone_bytes",
+                "Bytes to nodes in other zones.",
+                traffic.bytes_to_other_zones,
+            ),
             ("network_reads", "Reads of sockets.", traffic.reads),
             ("network_writes", "Writes to sockets.", traffic.writes),
             ("network_received_messages", "Messages from other nodes.", traffic.messages_in),

@@ -145,7 +145,7 @@ impl Shards {
 
     /// `None` if the shard no longer holds anything.
     pub fn pick(&mut self, id: ShardId, cx: &Context) -> Option<NodeId> {
-        self.get(id).map(|shard| shard.replicas.pick(cx))
+        self.get(id).map(|shard| shard.replicas.pick_in_own_zone(cx))
     }
 
     /// Whether a second replica of the shard may be given the same reads. A busy shard has no time to spare for that.

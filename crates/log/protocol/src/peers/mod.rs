@@ -49,6 +49,7 @@ pub struct Pool {
     turn: usize,
     sets_patience: bool,
     spans_hosts: bool,
+    in_own_zone: SmallVec<[NodeId; 2]>,
     /// How long after their time this node's own pings go out.
     own_lateness: Average,
 }
@@ -89,7 +90,11 @@ impl Pool {
     /// `links` is how many such pairs the busier end of a ping is part of.
     pub fn new(peers: impl IntoIterator<Item = NodeId>, links: usize, cx: &Context) -> Pool {
         let peers: Vec<_> = peers.into_iter().map(Peer::new).collect();
+        let zone =
+            |node| cx.membership.nodes.get(&node).map(|it| &it.zone).filter(|it| !it.is_empty());
+        let ids = peers.iter().map(|peer| peer.id);
         Pool {
+            in_own_zone: ids.filter(|&id| zone(id).is_some() && zone(id) == zone(cx.me)).collect(),
             spans_hosts: cx.membership.spans_hosts(peers.iter().map(|peer| peer.id)),
             own_lateness: Average::default(),
             peers,
@@ -428,6 +433,12 @@ impl Pool {
     /// some of its turns. A peer in this very process needs no turn.
     pub fn pick(&mut self, cx: &Context) -> NodeId {
         self.pick_preferring(&[], cx)
+    }
+
+    /// The same, but only from this node's own zone for as long as any peer there keeps up.
+    pub fn pick_in_own_zone(&mut self, cx: &Context) -> NodeId {
+        let local = self.in_own_zone.clone();
+        self.pick_preferring(&local, cx)
     }
 
     /// The same, but only from the `preferred` for as long as any of them keeps up.

@@ -216,3 +216,20 @@ fn a_watchers_question_goes_to_a_replica_that_lacks_its_changes_only_if_no_other
     c.run_ms(1000);
     assert_eq!(ask(&mut c), "r1");
 }
+
+#[test]
+fn reads_stay_in_the_batchers_zone_while_its_replica_keeps_up() {
+    let mut c = Cluster::new(MAJORITY);
+    let local = ["b1", "b2", "r2"].map(|name| c.id(name));
+    c.reconfigure(|next| {
+        local.iter().for_each(|id| next.nodes.get_mut(id).unwrap().zone = "x".into())
+    })
+    .unwrap();
+    c.commit("x");
+    c.run_ms(1000);
+    c.forget_sent();
+    (0..10).for_each(|_| assert_eq!(c.contents(), "x"));
+    assert_eq!((c.sent("b > r1 Read").len(), c.sent("b > r2 Read").len()), (0, 10));
+    c.isolate("r2");
+    assert_eq!(c.contents(), "x");
+}

@@ -26,6 +26,7 @@ pub struct AddressBook {
 struct Entry {
     name: String,
     address: String,
+    is_in_another_zone: bool,
 }
 
 /// Tells the endpoint that a pending lookup has ended.
@@ -47,17 +48,29 @@ impl AddressBook {
         AddressBook { entries: HashMap::default(), answers }
     }
 
-    pub fn update(&mut self, membership: &Membership) {
+    pub fn update(&mut self, me: NodeId, membership: &Membership) {
+        let own_zone = membership.nodes.get(&me).map(|member| &member.zone);
         let entries = membership.nodes.iter().map(|(&id, member)| {
             // A peer that is first dialled in a failover may find the name service down as well.
             Names::system().prefetch(&member.address);
-            (id, Entry { name: member.name.clone(), address: member.address.clone() })
+            (
+                id,
+                Entry {
+                    name: member.name.clone(),
+                    address: member.address.clone(),
+                    is_in_another_zone: own_zone.is_some_and(|own| *own != member.zone),
+                },
+            )
         });
         self.entries = entries.collect();
     }
 
     pub fn name(&self, node: NodeId) -> Option<&str> {
         self.entries.get(&node).map(|entry| entry.name.as_str())
+    }
+
+    pub fn is_in_another_zone(&self, node: NodeId) -> bool {
+        self.entries.get(&node).is_some_and(|entry| entry.is_in_another_zone)
     }
 
     /// Never blocks. A host with several addresses has them tried in turn, by `attempt`.

@@ -70,6 +70,9 @@ impl Endpoint {
         let (is_first, added) = (waiting == 0, outbox.len() - waiting);
         self.queued_bytes[class as usize].iter_mut().for_each(|queued| *queued += added);
         self.traffic.messages_out += 1;
+        if self.book.is_in_another_zone(to) {
+            self.traffic.bytes_to_other_zones += added as u64;
+        }
         match key {
             Some(key) => self.mark_dirty(key),
             None if is_first => {

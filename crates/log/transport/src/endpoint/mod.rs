@@ -82,6 +82,8 @@ pub trait Handler {
 pub struct Traffic {
     pub bytes_in: u64,
     pub bytes_out: u64,
+    /// Queued for nodes in other zones.
+    pub bytes_to_other_zones: u64,
     pub reads: u64,
     pub writes: u64,
     pub messages_in: u64,
@@ -234,7 +236,7 @@ impl Endpoint {
     /// Says where nodes are to be called. Open connections stay, so that a node which has been
     /// removed can still be told so.
     pub fn set_membership(&mut self, membership: &Membership) {
-        self.book.update(membership);
+        self.book.update(self.me.node, membership);
         self.close_impostors();
     }
 
