@@ -34,6 +34,10 @@ use crate::{NodeError, Options, backup_places, joining, monitor, planning, seeds
 const FILES_RESERVED: u64 = 192;
 /// The same for a node with data, which holds a file open for each segment.
 const FILES_RESERVED_WITH_DATA: u64 = 2048;
+/// With healing, the log must outlast a rebuild. Its index may then take one part in this many of the
+/// machine's memory, and at most enough for about 15 minutes of a busy log.
+const LOG_INDEX_PARTS: u64 = 16;
+const MOST_LOG_INDEX_BYTES: u64 = 1 << 30;
 
 pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<EventLoop, NodeError> {
     let started = Instant::now();
@@ -96,7 +100,10 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
 
     let (votes, resume, recovered) = if member.roles.contains(&Role::Acceptor) {
         let owner = VoteLogOwner { cluster: config.cluster, node: me };
-        let (log, mut recovered) = votes::open(dir.fs(), owner)?;
+        let (mut log, mut recovered) = votes::open(dir.fs(), owner)?;
+        if membership.healing.delays.is_some() {
+            log.allow_memory(MOST_LOG_INDEX_BYTES.min(memory_in_force() / LOG_INDEX_PARTS));
+        }
         check_same_log(recovered.log, &membership)?;
         let (resume, record) = ResumeFile::claim(owner);
         recovered.resume = record;

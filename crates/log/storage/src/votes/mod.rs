@@ -113,6 +113,7 @@ pub struct VoteLog<F: Fs> {
     written_since_tending: bool,
     /// See [`leave_room_for_file`](Self::leave_room_for_file).
     neighbours_file_bytes: u64,
+    most_slots: usize,
     reported_full: bool,
     reported_exhausted: bool,
 }
@@ -190,6 +191,7 @@ impl<F: Fs> VoteLog<F> {
             staged: None,
             written_since_tending: false,
             neighbours_file_bytes: 0,
+            most_slots: space::MAX_UNTRIMMED_SLOTS,
             reported_full: false,
             reported_exhausted: false,
         };

@@ -13,8 +13,10 @@ use super::VoteLog;
 use super::segment::Segment;
 use crate::Fs;
 
-/// Each untrimmed slot takes about 200 bytes of an acceptor's memory, however small its value is.
-const MAX_UNTRIMMED_SLOTS: usize = 300_000;
+/// About how much of an acceptor's memory an untrimmed slot takes, however small its value is.
+const SLOT_MEMORY_BYTES: u64 = 200;
+/// The limit unless the log is [given more memory](VoteLog::allow_memory).
+pub(super) const MAX_UNTRIMMED_SLOTS: usize = 300_000;
 /// A full log stays so until about one part in this many has been trimmed.
 const RELIEF_PARTS: u8 = 16;
 /// A log is short while it would fill no more than this fraction of the largest segment.
@@ -48,6 +50,11 @@ impl<F: Fs> VoteLog<F> {
         Ok(())
     }
 
+    /// Raises the limit on untrimmed slots to as many as fit in this much memory.
+    pub fn allow_memory(&mut self, bytes: u64) {
+        self.most_slots = MAX_UNTRIMMED_SLOTS.max((bytes / SLOT_MEMORY_BYTES) as usize);
+    }
+
     pub(super) fn is_full(&self) -> io::Result<bool> {
         Ok(self.fullness(self.fs.free_bytes()?).0)
     }
@@ -62,8 +69,7 @@ impl<F: Fs> VoteLog<F> {
             || !self.spares.has_reserve()
             || !self.backlog.is_empty();
 
-        let (mut wanted_bytes, mut most_slots) =
-            (self.options.low_space_bytes, MAX_UNTRIMMED_SLOTS);
+        let (mut wanted_bytes, mut most_slots) = (self.options.low_space_bytes, self.most_slots);
         if self.reported_full {
             // Trimming a byte frees it, and the two that were left for it.
             wanted_bytes += 3 * untrimmed_bytes / u64::from(RELIEF_PARTS);

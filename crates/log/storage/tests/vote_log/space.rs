@@ -82,6 +82,17 @@ fn the_log_is_full_at_300_000_slots_however_large_the_disk_is() {
 }
 
 #[test]
+fn a_log_that_is_allowed_more_memory_holds_more_slots() {
+    let fs = MemFs::new();
+    VoteLog::format(&fs, VoteLogOptions::default()).unwrap();
+    let (mut log, _) = VoteLog::open(&fs, OWNER, VoteLogOptions::default(), 0).unwrap();
+    log.allow_memory(200 * 301_000);
+    let votes: Vec<_> = (1..=301_000).map(|slot| vote(slot, 1, 0)).collect();
+    assert!(!says_full(&write(&mut log, &votes), true));
+    assert!(says_full(&write(&mut log, &[vote(301_001, 1, 0)]), true));
+}
+
+#[test]
 fn the_log_leaves_room_for_a_replicas_file_that_is_larger_than_itself() {
     let fill = |file_bytes| {
         let fs = formatted();

@@ -102,7 +102,7 @@ impl Kind {
             Kind::AcceptorDiskFull => {
                 "Make room on its disk, but never delete its files. Mend any shard that is down, \
                  since acceptors keep the votes that it has not saved. Those may take only a third \
-                 of the free disk, and 300,000 slots."
+                 of the free disk, and without healing 300,000 slots."
             }
             Kind::DiskInDoubt => {
                 "Bring back the acceptors that are down. If that must wait, and this one's disk was \
