@@ -43,14 +43,17 @@ pub fn fresh_name(
     roles: &BTreeSet<Role>,
     shard: Option<ShardId>,
 ) -> String {
-    let number = membership.next_id;
+    format!("{}-{}", name_stem(roles, shard), membership.next_id)
+}
+
+/// How the names of such nodes begin.
+pub fn name_stem(roles: &BTreeSet<Role>, shard: Option<ShardId>) -> String {
     match (roles.first(), shard) {
-        (Some(Role::Replica), Some(shard)) if roles.len() == 1 => {
-            format!("replica-{shard}-{number}")
-        }
-        _ if roles.contains(&Role::Sidecar) => format!("sidecar-{number}"),
-        (Some(role), None) => format!("{role}-{number}"),
-        _ => format!("node-{number}"),
+        (Some(Role::Replica), Some(shard)) if roles.len() == 1 => format!("replica-{shard}"),
+        _ if roles.contains(&Role::Sidecar) => "sidecar".into(),
+        (Some(role), None) => role.to_string(),
+        (None, _) => "spare".into(),
+        _ => "node".into(),
     }
 }
 

@@ -2,9 +2,10 @@
 //!
 //! `docs/sizing.md` has the measurements.
 
+use crate::zones::LEAST_ZONES;
 use crate::{Layout, Shape};
 
-const WRITE_SHARE: f64 = 0.23;
+pub(crate) const WRITE_SHARE: f64 = 0.23;
 /// Frontends send each request in a packet of its own, and packets run out before CPU does.
 const REQUESTS_PER_BATCHER: f64 = 50_000.0;
 /// The batchers have room for the clients of this many hosts whose sidecars are down.
@@ -20,6 +21,31 @@ const WRITES_PER_SHARD: f64 = 100_000.0;
 const FILES_PER_SHARD: f64 = 200e6;
 
 impl Layout {
+    /// As [`size_for`](Self::size_for), but any two zones of three have enough batchers and proxy
+    /// leaders. Every acceptor of a column, and every replica of a shard, takes all its writes in any case.
+    pub fn size_for_zones(&mut self, operations_per_second: u64, files: u64) -> Vec<String> {
+        let mut two_zones = self.clone();
+        two_zones.size_for(operations_per_second, files);
+        let mut reasons = Vec::new();
+        for (count, enough, role) in [
+            (&mut self.batchers, two_zones.batchers, "batchers"),
+            (&mut self.proxies, two_zones.proxies, "proxy leaders"),
+        ] {
+            if let (None, Some(enough)) = (*count, enough) {
+                let all = count.insert(enough.div_ceil(LEAST_ZONES - 1) * LEAST_ZONES);
+                reasons.push(format!(
+                    "{all} {role}: any two zones have the {enough} that the rate needs"
+                ));
+            }
+        }
+        if self.grid.is_none() && two_zones.grid.is_some_and(|grid| grid.columns == 1) {
+            self.grid = Some(Shape { rows: 3, columns: 2 });
+            reasons.push("2 columns of 3 acceptors: to survive a zone and then an acceptor".into());
+        }
+        reasons.extend(self.size_for(operations_per_second, files));
+        reasons
+    }
+
     /// Fills in the counts that were left open, and returns the reason for each.
     pub fn size_for(&mut self, operations_per_second: u64, files: u64) -> Vec<String> {
         let (rate, files) = (operations_per_second as f64, files as f64);

@@ -18,7 +18,7 @@ impl Layout {
     pub fn config_on(&self, hosts: &[Host], base_port: u16) -> Result<Config, LayoutError> {
         let (working, spare) = set_aside(hosts, self.spares.unwrap_or(0))?;
         let zones = by_zone(&working);
-        let is_zoned = zones.len() >= LEAST_ZONES.into() && !zones.contains_key("") && !self.plain;
+        let is_zoned = are_in_three_zones(&working) && !self.plain;
         let has_room = zones.values().all(|hosts| hosts.len() >= SHAPE.columns.into());
         let layout = if is_zoned && has_room { self.with_zone_defaults() } else { self.clone() };
         layout.config(|first| {
@@ -35,7 +35,7 @@ impl Layout {
     }
 
     /// Fills in the counts with which the cluster survives a zone, and then one more node.
-    fn with_zone_defaults(&self) -> Layout {
+    pub(crate) fn with_zone_defaults(&self) -> Layout {
         let one_each = |count: Option<u16>| count.or(Some(LEAST_ZONES));
         Layout {
             batchers: one_each(self.batchers),
@@ -58,6 +58,12 @@ impl Layout {
         };
         (1..=zones).flat_map(|zone| (0..count).map(move |index| host(zone, index))).collect()
     }
+}
+
+/// Whether every server names its zone, and there are three zones or more.
+pub fn are_in_three_zones(hosts: &[Host]) -> bool {
+    let zones = by_zone(hosts);
+    zones.len() >= LEAST_ZONES.into() && !zones.contains_key("")
 }
 
 fn by_zone(hosts: &[Host]) -> BTreeMap<&str, Vec<&Host>> {

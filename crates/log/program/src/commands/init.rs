@@ -2,25 +2,28 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::{Context, anyhow, ensure};
-use gridlog_cluster::{CONFIG_FILE, Config, Layout, Tls, Tolerance, certificates, hosts};
+use gridlog_cluster::{
+    CONFIG_FILE, Config, Layout, Lot, Tls, Tolerance, are_in_three_zones, certificates, hosts,
+};
 use gridlog_protocol::{Membership, Role};
 
 use super::restore::{Backup, Overrides, announce};
 use crate::common::{block_on, say};
 use crate::machines::Machines;
-use crate::naming;
+use crate::{naming, table};
 
 /// Write the configuration of a cluster on real machines
 ///
 /// Spreads each column of acceptors, each shard's replicas and each other role over the hosts and
-/// zones, and says which failures the result tolerates.
+/// zones, and says which failures the result tolerates. With --rate or --files and no --hosts, it
+/// writes nothing, and lists the machines to buy for three zones.
 #[derive(clap::Args)]
 #[command(mut_group("Overrides", |group| group.requires("restore")))]
 pub struct Args {
     /// A line for each machine: HOST [ZONE] [ROLE,ROLE...]. Roles keep the host for those alone.
     /// The role `sidecar` marks a frontend's host, which gets a batcher for its own clients
-    #[arg(long, value_name = "FILE")]
-    hosts: PathBuf,
+    #[arg(long, value_name = "FILE", required_unless_present_any = ["rate", "files"])]
+    hosts: Option<PathBuf>,
     /// Size the layout for this many operations a second, of which about a quarter are writes
     #[arg(long, value_name = "OPS", conflicts_with = "plain")]
     rate: Option<u64>,
@@ -42,7 +45,7 @@ pub struct Args {
     base_port: u16,
     /// The cluster will begin from this backup, with its layout and TLS unless flags say otherwise:
     /// a folder, or s3://BUCKET/PREFIX
-    #[arg(long, value_name = "PLACE")]
+    #[arg(long, value_name = "PLACE", requires = "hosts")]
     restore: Option<String>,
     #[command(flatten)]
     overrides: Overrides,
@@ -54,8 +57,9 @@ pub fn run(mut args: Args, machines: &Machines) -> anyhow::Result<()> {
     if args.restore.is_none() {
         args.layout.machine.get_or_insert(machines.default_id());
     }
-    let (listing, output) = (args.hosts.display(), args.output.display());
-    let text = gridlog_text::read(&args.hosts).with_context(|| format!("cannot read {listing}"))?;
+    let Some(hosts_path) = args.hosts.clone() else { return list_purchase(args) };
+    let (listing, output) = (hosts_path.display(), args.output.display());
+    let text = gridlog_text::read(&hosts_path).with_context(|| format!("cannot read {listing}"))?;
     let hosts = hosts::parse(&text).map_err(|fault| anyhow!("{listing}: {fault}"))?;
     let frontends = hosts.iter().filter(|host| host.roles.contains(&Role::Sidecar)).count();
     if frontends > 0 {
@@ -63,6 +67,9 @@ pub fn run(mut args: Args, machines: &Machines) -> anyhow::Result<()> {
     }
     let sizing = match (args.rate, args.files) {
         (None, None) => Vec::new(),
+        (rate, files) if are_in_three_zones(&hosts) => {
+            args.layout.size_for_zones(rate.unwrap_or(0), files.unwrap_or(0))
+        }
         (rate, files) => args.layout.size_for(rate.unwrap_or(0), files.unwrap_or(0)),
     };
     ensure!(
@@ -93,6 +100,29 @@ pub fn run(mut args: Args, machines: &Machines) -> anyhow::Result<()> {
     let program = machines.find(config.machine).map_or("YOUR-PROGRAM".into(), |_| naming::name());
     explain(&config.first, &args.output, args.restore.as_deref(), &program)?;
     secure(&config)
+}
+
+fn list_purchase(args: Args) -> anyhow::Result<()> {
+    let (rate, files) = (args.rate.unwrap_or(0), args.files.unwrap_or(0));
+    let mut layout = Layout { spares: args.spares, ..args.layout };
+    layout.size_for_zones(rate, files).iter().try_for_each(|reason| say!("{reason}"))?;
+    let lots = layout.purchase(rate, files)?;
+    let row = |&Lot { role, count, cores, memory_gib, disk_gib }: &Lot| {
+        let [memory, disk] = [memory_gib, disk_gib].map(|gib| format!("{gib} GiB"));
+        [role.into(), count.to_string(), cores.to_string(), memory, disk]
+    };
+    say!()?;
+    table::print(["ROLE", "MACHINES", "CORES", "MEMORY", "SSD"], lots.iter().map(row))?;
+    let machines: usize = lots.iter().map(|lot| lot.count).sum();
+    let cores: u64 = lots.iter().map(|lot| lot.count as u64 * lot.cores).sum();
+    say!(
+        "\nThat is {machines} machines with {cores} cores, to be spread evenly over three zones."
+    )?;
+    say!("Sidecars and gateways run on your frontends' machines, and are not counted.")?;
+    Ok(say!(
+        "List each as `HOST ZONE ROLE`, and the spares without a role. Then add --hosts FILE --spares {}.",
+        args.spares.unwrap_or(1)
+    )?)
 }
 
 /// Refuses a folder with keys in it, unless they are just an authority that the operator has named.
