@@ -45,7 +45,7 @@ fn kill_and_see_it_return(shell: &Shell, name: &str) {
     running_pid(shell, name);
 }
 
-fn metrics(address: &str) -> String {
+pub fn metrics(address: &str) -> String {
     let (mut socket, mut page) = (TcpStream::connect(address).unwrap(), String::new());
     socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
     socket.read_to_string(&mut page).unwrap();
@@ -121,4 +121,17 @@ fn a_link_to_a_disk_that_is_not_mounted_is_named() {
 fn the_service_outlasts_a_node_that_is_killed_for_its_memory() {
     let unit = include_str!("../../../../deploy/systemd/gridlog.service");
     assert!(unit.lines().any(|line| line == "OOMPolicy=continue"));
+}
+
+#[test]
+fn a_host_runs_the_nodes_that_are_added_to_it_and_so_does_a_new_machine() {
+    let (shell, mut ports) = configured(|_| ());
+    let _first = start_host(&shell, "", Stdio::null);
+    shell.run("member add proxy --name late");
+
+    let [own, http] = [(); 2].map(|()| ports.take().unwrap().replace("127.0.0.1", "127.0.0.2"));
+    shell.run(&format!("member add proxy --name far --address {own} --http {http} --no-wait"));
+    let mut second = shell.command("host --host 127.0.0.2 --data data-2");
+    let _second = Process(second.stdout(Stdio::null()).spawn().unwrap());
+    running_pid(&shell, "far");
 }

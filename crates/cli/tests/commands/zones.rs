@@ -4,6 +4,7 @@ use rustix::process::{Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::harness::{Shell, eventually, pid_of};
+use crate::hosts::metrics;
 
 const LAYOUT: &str = "--zones 3 --unbatchers 0 --lanes 1";
 
@@ -26,6 +27,10 @@ fn a_zone_and_then_an_acceptor_and_a_replica_are_lost_and_no_operator_is_needed(
     let mut shell = Shell::with_cluster(LAYOUT);
     let mut pipe = shell.pipe("--timeout 60");
     pipe.ok(json!({"op": "mkdir", "path": "/v"}));
+    let page = metrics(shell.node("leader-0")["http"].as_str().unwrap());
+    let crossed =
+        page.lines().find_map(|it| it.strip_prefix("gridlog_network_cross_zone_bytes_total"));
+    assert!(crossed.is_some_and(|count| !count.ends_with(" 0")), "{page}");
     kill(&shell, |node| node["zone"] == "z1");
     shell.run("healing on --absence 2");
     eventually("the grid has shrunk", || rows(&shell) == 2);
@@ -42,4 +47,40 @@ fn a_zone_and_then_an_acceptor_and_a_replica_are_lost_and_no_operator_is_needed(
     eventually("the grid has grown", || rows(&shell) == 3);
     assert_eq!(pipe.ok(json!({"op": "quota_get", "path": "/v"}))["used_names"], 2);
     shell.run("verify");
+}
+
+fn host_of(node: &Value) -> String {
+    node["address"].as_str().unwrap().split(':').next().unwrap().into()
+}
+
+#[test]
+fn one_command_drains_a_machine_and_one_replaces_a_dead_one() {
+    let shell = Shell::with_cluster(&format!("{LAYOUT} --spares 0 --tls"));
+    shell.run("mkdir /v");
+    let count_on = |host: &str| shell.nodes().iter().filter(|it| host_of(it) == host).count();
+    let drained = host_of(&shell.node("replica-0-0"));
+    shell.fail(&format!("member drain --host {drained}"), "no running spare");
+    assert_eq!(shell.status()["epoch"], 0);
+    shell.fail("member add-spare --host 127.0.1.9", "--zone");
+    shell.run("member add-spare --host 127.0.1.9 --zone z1");
+    shell.run(&format!("member drain --host {drained}"));
+    assert_eq!(count_on(&drained), 0);
+
+    let dead = host_of(&shell.node("replica-0-1"));
+    let count = count_on(&dead);
+    kill(&shell, |node| host_of(node) == dead);
+    shell.run(&format!("member replace --host {dead} --with 127.0.2.9"));
+    assert_eq!((count_on(&dead), count_on("127.0.2.9")), (0, count));
+    eventually("the grid is whole", || rows(&shell) == 3);
+    shell.run("stat /v");
+    shell.run("verify");
+}
+
+#[test]
+fn a_purchase_is_sized_without_a_hosts_file() {
+    let shell = Shell::new();
+    let said = shell.run("init --rate 3900000 --files 2000000000 --sidecars 24");
+    assert!(said.contains("66 machines with 387 cores"), "{said}");
+    assert!(!shell.path("cluster.toml").exists());
+    shell.fail("init", "--hosts");
 }

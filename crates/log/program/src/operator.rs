@@ -310,8 +310,10 @@ impl Operator {
             _ = admin::membership(&self.cluster).await;
             let membership = self.cluster.directory().membership().context("no node answers")?;
             let name = &membership.nodes.get(&node).ok_or(Stale::NodeRemoved)?.name;
+            // A blank node may not have heard yet that it is a replica.
+            let is_replica = membership.has_role(node, Role::Replica);
             let stage = match admin::node_status(&self.cluster, &membership, node).await {
-                Ok(status) if status.replica.as_ref().is_none_or(|replica| replica.serving) => {
+                Ok(status) if status.replica.as_ref().map_or(!is_replica, |it| it.serving) => {
                     return Ok(());
                 }
                 Ok(_) => "catch up",

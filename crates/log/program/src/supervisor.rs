@@ -3,6 +3,7 @@
 //! The nodes end with this process. So once they have started, only SIGINT or SIGTERM may end it:
 //! not its output, which may fail or block, and not a node that cannot be started.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::io::{self, Write};
 use std::os::fd::AsFd;
@@ -14,7 +15,7 @@ use std::thread;
 use std::time::Duration;
 
 use gridlog_cluster::{Process, open_log, terminate};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
 
 use crate::common::{EXIT_REMOVED, ignore_hangups, interrupted, remark};
@@ -54,13 +55,20 @@ impl Supervisor {
         Ok(Supervisor { program: std::env::current_exe()?, data, node_args, lines, written })
     }
 
-    /// Returns after a signal to stop, or once every node has been removed from the cluster.
-    pub async fn keep_running(self, names: impl Iterator<Item = &str>) -> anyhow::Result<()> {
+    /// Runs each node that appears in `names`. Returns after a signal to stop, or once
+    /// every node has been removed from the cluster.
+    pub async fn keep_running(self, names: watch::Receiver<Vec<String>>) -> anyhow::Result<()> {
         let mut interrupted = pin!(interrupted()?);
         ignore_hangups()?;
-        let mut nodes: Vec<_> = names.map(|name| (name, self.start(name))).collect();
+        let mut known = BTreeSet::new();
+        let mut start_new = || {
+            let new = names.borrow().clone().into_iter().filter(|name| known.insert(name.clone()));
+            Vec::from_iter(new.map(|name| (name.clone(), self.start(&name))))
+        };
+        let mut nodes = start_new();
         while !nodes.is_empty() && timeout(POLL, &mut interrupted).await.is_err() {
             nodes.retain_mut(|(name, process)| self.tend(name, process));
+            nodes.extend(start_new());
         }
         terminate(nodes.into_iter().filter_map(|(_, process)| process).collect());
         drop(self.lines);

@@ -2,13 +2,17 @@ use std::ffi::OsString;
 use std::fs::{self, File};
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use gridlog_cluster::Config;
-use gridlog_cluster::hosts::split_address;
+use gridlog_cluster::hosts::{check_name, split_address};
+use gridlog_cluster::{Config, Tls};
+use gridlog_log_client::{Cluster, admin};
 use gridlog_node::{NodeError, Options};
 use gridlog_protocol::{Member, Role};
 use gridlog_storage::make_folder;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
 use crate::common::{ConfigPath, block_on, remark};
 use crate::machines::Machines;
@@ -17,8 +21,10 @@ use crate::supervisor::Supervisor;
 /// This file is in the machine's folder from when `--format` begins until the nodes first start.
 /// While it is, the command may be repeated, and formats the acceptors that are left.
 const UNFINISHED_FORMAT: &str = "format-unfinished";
+/// How often the cluster is asked for nodes that have been added, and how long it has to answer.
+const MEMBERSHIP_POLL: Duration = Duration::from_secs(3);
 
-/// Run every node that the configuration places on one machine
+/// Run every node that the membership places on one machine, also those that are added later
 ///
 /// Each is its own process, with its data in DIR/NAME and its log in DIR/NAME.log. One that dies or
 /// is stopped is started again, unless it has been removed. SIGINT or SIGTERM to this command stops
@@ -48,11 +54,20 @@ pub struct Args {
 pub fn run(args: Args, path: &ConfigPath, machines: &Machines) -> anyhow::Result<()> {
     let config = path.load()?;
     machines.find(config.machine)?;
-    let members = members_on(&config, args.host.as_deref())?;
+    let host = host_name(args.host.as_deref());
+    let (members, names) = match members_on(&config, Some(&host)) {
+        Ok(first) => (first.clone(), first.iter().map(|member| member.name.clone()).collect()),
+        Err(none) => (
+            Vec::new(),
+            block_on(async {
+                present_names(&config, &host).await.filter(|it| !it.is_empty()).ok_or(none)
+            })?,
+        ),
+    };
     let names_a_port =
         |arg: &String| matches!(arg.split('=').next(), Some("--listen" | "--http-listen"));
     ensure!(
-        members.len() == 1 || !args.node_args.iter().any(names_a_port),
+        names.len() == 1 || !args.node_args.iter().any(names_a_port),
         "--listen and --http-listen would give every node the same port; use --interface"
     );
     make_folder(&args.data).with_context(|| format!("cannot make {}", args.data.display()))?;
@@ -65,7 +80,49 @@ pub fn run(args: Args, path: &ConfigPath, machines: &Machines) -> anyhow::Result
     node_args.extend(args.interface.map(|ip| format!("--interface={ip}").into()));
     node_args.extend(args.node_args.into_iter().map(OsString::from));
     let supervisor = Supervisor::new(args.data, node_args)?;
-    block_on(supervisor.keep_running(members.iter().map(|member| member.name.as_str())))
+    let (latest, names) = watch::channel(names);
+    let follow = async {
+        loop {
+            sleep(MEMBERSHIP_POLL).await;
+            if let Some(names) = present_names(&config, &host).await {
+                latest.send_replace(names);
+            }
+        }
+    };
+    block_on(async {
+        tokio::select! {
+            outcome = supervisor.keep_running(names) => outcome,
+            never = follow => never,
+        }
+    })
+}
+
+/// The nodes that the cluster now has on `host`, if it answers. A machine has no client's certificate,
+/// so with TLS this tries those of its nodes.
+async fn present_names(config: &Config, host: &str) -> Option<Vec<String>> {
+    let Some(tls) = &config.tls else { return ask_for_names(config, host).await };
+    for file in fs::read_dir(&tls.dir).ok()?.flatten() {
+        let file = file.file_name().to_string_lossy().into_owned();
+        let Some(holder) = file.strip_suffix(".pem") else { continue };
+        let tls = Some(Tls { client: Some(holder.into()), ..tls.clone() });
+        if let Some(names) = ask_for_names(&Config { tls, ..config.clone() }, host).await {
+            return Some(names);
+        }
+    }
+    None
+}
+
+async fn ask_for_names(config: &Config, host: &str) -> Option<Vec<String>> {
+    let cluster = Cluster::new(config).ok()?;
+    let membership = timeout(MEMBERSHIP_POLL, admin::membership(&cluster)).await.ok()?.ok()?;
+    let here = membership.nodes.values().filter(|member| member.host() == host);
+    // A name becomes a path.
+    Some(here.map(|member| member.name.clone()).filter(|name| check_name(name).is_ok()).collect())
+}
+
+fn host_name(given: Option<&str>) -> String {
+    let own_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
+    given.map_or_else(own_name, String::from)
 }
 
 fn format_acceptors(config: &Config, members: &[&Member], data: &Path) -> anyhow::Result<()> {
@@ -115,8 +172,7 @@ fn end_formatting(data: &Path) -> anyhow::Result<()> {
 
 /// The first members that are on `host`, or else on this machine.
 pub fn members_on<'a>(config: &'a Config, host: Option<&str>) -> anyhow::Result<Vec<&'a Member>> {
-    let own_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
-    let host = host.map_or_else(own_name, String::from);
+    let host = host_name(host);
     let is_here =
         |member: &&Member| split_address(&member.address).is_some_and(|(at, _)| at == host);
     let members: Vec<_> = config.first.nodes.values().filter(is_here).collect();

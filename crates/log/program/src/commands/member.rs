@@ -6,6 +6,7 @@ use gridlog_cluster::edit::{self, Purpose, Stale};
 use gridlog_cluster::hosts;
 use gridlog_protocol::{Member, Membership, NodeId, Role, ShardId};
 
+use super::machine;
 use crate::common::{ConfigPath, block_on, say};
 use crate::operator::{Force, Operator, Patience, id_of, report};
 
@@ -38,6 +39,14 @@ enum Order {
     /// that has one, and removes the old one. A machine that has only lost its disk needs none of
     /// this: start its node again with an empty folder.
     Replace(Replace),
+    /// Add a spare machine for healing: an acceptor without a seat, and a node that may become a replica
+    AddSpare(machine::AddSpare),
+    /// Empty a machine that is running or dead: give its seats and replicas to spares, and remove its nodes
+    Drain {
+        /// The machine, as its nodes' addresses name it
+        #[arg(long)]
+        host: String,
+    },
     /// Change a node's addresses or zone. It keeps its name and its disk
     Move {
         name: String,
@@ -63,8 +72,11 @@ struct Add {
 
 #[derive(clap::Args)]
 struct Replace {
-    #[arg(value_name = "OLD")]
-    old: String,
+    #[arg(value_name = "OLD", required_unless_present = "host")]
+    old: Option<String>,
+    /// Replace every node of this machine by one on the machine that --with names, in the same zone
+    #[arg(long, value_name = "OLD", conflicts_with = "old", requires = "with")]
+    host: Option<String>,
     /// Use this member instead of adding one: a spare, or the new node of a replace that was cut short
     #[arg(long, value_name = "NAME", conflicts_with_all = ["name", "address", "http", "zone"])]
     with: Option<String>,
@@ -105,6 +117,13 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
             Order::Add(order) => add(&mut operator, order).await?,
             Order::Remove { name } => {
                 remove(&operator, id_of(&*operator.membership().await?, &name)?).await?
+            }
+            Order::AddSpare(order) => {
+                machine::add_spare(&mut operator, order, &config.load()?).await?
+            }
+            Order::Drain { host } => machine::drain(&operator, &host).await?,
+            Order::Replace(Replace { host: Some(old), with: Some(new), .. }) => {
+                machine::replace(&mut operator, &old, &new, &config.load()?).await?
             }
             Order::Replace(order) => replace(&mut operator, order).await?,
             Order::Move { name, place } => relocate(&operator, &name, place).await?,
@@ -161,7 +180,8 @@ async fn remove(operator: &Operator, node: NodeId) -> anyhow::Result<()> {
 
 async fn replace(operator: &mut Operator, order: Replace) -> anyhow::Result<()> {
     let membership = operator.membership().await?;
-    let old = id_of(&membership, &order.old)?;
+    let old_name = order.old.context("name the node to replace")?;
+    let old = id_of(&membership, &old_name)?;
     let Member { roles, shard, zone, .. } = membership.nodes[&old].clone();
     let heir = match &order.with {
         Some(name) => check_heir(&membership, old, id_of(&membership, name)?)?,
@@ -178,10 +198,9 @@ async fn replace(operator: &mut Operator, order: Replace) -> anyhow::Result<()> 
         }
     };
     let name = operator.membership().await?.name_of(heir).to_owned();
-    let advice =
-        || format!("to carry on, run `gridlog member replace {} --with {name}`", order.old);
+    let advice = || format!("to carry on, run `gridlog member replace {} --with {name}`", old_name);
     match hand_over(operator, old, heir).await {
-        Ok(()) => operator.explain_removal(&order.old),
+        Ok(()) => operator.explain_removal(&old_name),
         Err(error) if error.is::<Stale>() => return Err(error),
         Err(error) => bail!("{error:#}; {}", advice()),
     }

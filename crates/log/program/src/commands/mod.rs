@@ -8,6 +8,7 @@ mod healing;
 mod health;
 mod host;
 mod init;
+mod machine;
 mod member;
 mod node;
 mod restore;

@@ -1,0 +1,216 @@
+//! The orders of `gridlog member` that concern a whole machine.
+
+use anstream::eprintln;
+use anyhow::{Context, ensure};
+use gridlog_cluster::edit::{self, Purpose, Stale};
+use gridlog_cluster::hosts::{self, host_key, split_address};
+use gridlog_cluster::{Config, certificates, is_local};
+use gridlog_protocol::membership::Repair;
+use gridlog_protocol::{Member, Membership, NodeId, Role};
+
+use crate::common::say;
+use crate::operator::Operator;
+
+#[derive(clap::Args)]
+pub struct AddSpare {
+    /// The machine, as a hosts file would name it
+    #[arg(long, value_parser = host)]
+    host: String,
+    /// Its zone
+    #[arg(long, value_parser = |zone: &str| hosts::check_zone(zone).map(|()| zone.to_owned()))]
+    zone: Option<String>,
+}
+
+pub fn host(text: &str) -> Result<String, String> {
+    hosts::check_new_address(&format!("{text}:1")).map(|()| text.to_owned())
+}
+
+pub async fn add_spare(
+    operator: &mut Operator,
+    order: AddSpare,
+    config: &Config,
+) -> anyhow::Result<()> {
+    let membership = operator.membership().await?;
+    let has_zones = membership.nodes.values().any(|member| !member.zone.is_empty());
+    ensure!(order.zone.is_some() || !has_zones, "say which zone the machine is in, with --zone");
+    let drafts =
+        [("acceptor-spare", Some(Role::Acceptor)), ("spare", None)].map(|(stem, role)| Member {
+            name: format!("{stem}-{}", membership.next_id),
+            zone: order.zone.clone().unwrap_or_default(),
+            ..Operator::draft(&membership, role.into_iter().collect(), None)
+        });
+    add_on(operator, &order.host, drafts.into(), config).await
+}
+
+/// Gives each node of `old` a twin on `new`, and then drains `old`. It may be repeated if it is cut short.
+pub async fn replace(
+    operator: &mut Operator,
+    old: &str,
+    new: &str,
+    config: &Config,
+) -> anyhow::Result<()> {
+    let new = host(new).map_err(anyhow::Error::msg)?;
+    ensure!(
+        host_key(old) != host_key(&new),
+        "a machine that keeps its name needs only to be started"
+    );
+    let membership = operator.membership().await?;
+    let nodes = nodes_on(&membership, old)?;
+    let lacking = nodes.iter().filter(|&&node| twin_of(&membership, node).is_none());
+    let twin =
+        |&node| Member { name: twin_name(&membership, node), ..membership.nodes[&node].clone() };
+    add_on(operator, &new, lacking.map(twin).collect(), config).await?;
+    let with_twins = operator.membership().await?;
+    for node in nodes {
+        operator
+            .wait_for(with_twins.id_of(&twin_name(&membership, node)).context(Stale::NodeRemoved)?)
+            .await?;
+    }
+    drain(operator, old).await
+}
+
+/// Hands the host's seats and replicas to spares, and removes all its nodes.
+pub async fn drain(operator: &Operator, host: &str) -> anyhow::Result<()> {
+    let (survey, _) = operator.survey().await?;
+    let (present, mut outcome) = (&survey.membership, Membership::clone(&survey.membership));
+    let nodes = nodes_on(present, host)?;
+    let is_usable = |node| !nodes.contains(&node) && survey.nodes[&node].status.is_ok();
+    // All is planned first, so that a lack of spares changes nothing.
+    let mut steps = Vec::new();
+    for &node in &nodes {
+        let repairs = plan_handover(&outcome, node, is_usable)?;
+        repairs.iter().for_each(|repair| repair.apply(&mut outcome));
+        steps.push((node, repairs, successor_of(&outcome, node)));
+        Repair::Remove(node).apply(&mut outcome);
+    }
+    outcome.check()?;
+    operator.check_redundancy(present, &outcome)?;
+    for (node, repairs, successor) in steps {
+        for repair in repairs {
+            eprintln!("{}", repair.describe(present));
+            operator.change(|next| apply(&repair, next)).await?;
+        }
+        if let Some(successor) = successor {
+            operator.wait_for(successor).await?;
+        }
+        operator.change(|next| apply(&Repair::Remove(node), next)).await?;
+        operator.explain_removal(present.name_of(node));
+    }
+    Ok(())
+}
+
+fn plan_handover(
+    now: &Membership,
+    old: NodeId,
+    is_usable: impl Fn(NodeId) -> bool,
+) -> anyhow::Result<Vec<Repair>> {
+    let choose = |spares: Vec<NodeId>, group: &[NodeId]| {
+        let fit = spares.into_iter().filter(|&it| is_usable(it) && now.may_replace(it, old, group));
+        fit.min_by_key(|&it| (Some(it) != twin_of(now, old), !now.fails_with(it, &[old]))).with_context(|| {
+            format!(
+                "no running spare can take the place of {}; add one in its zone with `gridlog member \
+                 add-spare`, or use `gridlog member replace --host`",
+                now.name_of(old)
+            )
+        })
+    };
+    let mut repairs = Vec::new();
+    if let Some(column) = now.grid.column_of(old) {
+        let spare = choose(edit::spares(now).collect(), &now.grid.columns[column])?;
+        repairs.push(Repair::PassSeat { old, spare });
+    }
+    if let Some(shard) = now.nodes[&old].shard.filter(|_| successor_of(now, old).is_none()) {
+        let blanks = now.nodes.iter().filter(|(_, it)| it.is_blank()).map(|(&id, _)| id);
+        let spare = choose(blanks.collect(), &Vec::from_iter(now.replicas_of(shard)))?;
+        repairs.push(Repair::Rebuild { old, spare });
+    }
+    Ok(repairs)
+}
+
+/// The healer may have used the spare since the repair was planned.
+fn apply(repair: &Repair, next: &mut Membership) -> anyhow::Result<()> {
+    if let Repair::Rebuild { old, spare } = repair {
+        let (old, spare) =
+            next.nodes.get(old).zip(next.nodes.get(spare)).context(Stale::NodeRemoved)?;
+        ensure!(
+            spare.is_blank() || spare.shard == old.shard,
+            "{} has been used meanwhile; retry",
+            spare.name
+        );
+    }
+    repair.apply(next);
+    Ok(())
+}
+
+fn successor_of(now: &Membership, node: NodeId) -> Option<NodeId> {
+    twin_of(now, node).or(now.replacements().find_map(|(old, new)| (old == node).then_some(new)))
+}
+
+fn twin_of(now: &Membership, node: NodeId) -> Option<NodeId> {
+    now.id_of(&twin_name(now, node))
+}
+
+/// It has the old node's ID, so that a repeat of the command finds the twin.
+fn twin_name(now: &Membership, node: NodeId) -> String {
+    let Member { roles, shard, .. } = &now.nodes[&node];
+    format!("{}-for-{node}", edit::name_stem(roles, *shard))
+}
+
+fn nodes_on(membership: &Membership, host: &str) -> anyhow::Result<Vec<NodeId>> {
+    let here = membership.nodes.iter().filter(|(_, it)| host_key(it.host()) == host_key(host));
+    let nodes = Vec::from_iter(here.map(|(&id, _)| id));
+    ensure!(
+        !nodes.is_empty(),
+        "no node is on {host}; `gridlog status --all` lists their addresses"
+    );
+    Ok(nodes)
+}
+
+/// Adds `members` at free ports of `host`, and makes their certificates if the authority's key is here.
+async fn add_on(
+    operator: &mut Operator,
+    host: &str,
+    mut members: Vec<Member>,
+    config: &Config,
+) -> anyhow::Result<()> {
+    let mut sketch = Membership::clone(&*operator.membership().await?);
+    for member in &mut members {
+        let ports = match sketch.nodes.values().all(is_local) {
+            true => operator.house_locally(member, &sketch).map(|()| ports_of(member).collect())?,
+            false => unused_ports(&sketch, host),
+        };
+        let [own, http] = ports[..] else { anyhow::bail!("{host} has no free ports") };
+        (member.address, member.http) = (format!("{host}:{own}"), format!("{host}:{http}"));
+        edit::add(&mut sketch, member.clone());
+    }
+    let names = Vec::from_iter(members.iter().map(|member| &member.name));
+    match &config.tls {
+        Some(tls) if tls.dir.join("ca.key").exists() => {
+            certificates::issue_missing(
+                &tls.dir,
+                names.iter().copied(),
+                certificates::days(certificates::DEFAULT_DAYS),
+            )?;
+            eprintln!(
+                "{host} needs ca.pem and each new node's NAME.pem, from {}",
+                tls.dir.display()
+            );
+        }
+        Some(_) => eprintln!("make each new node's certificate with `gridlog certs node NAME`"),
+        None => {}
+    }
+    operator.add(&members, Purpose::Grow).await?;
+    Ok(names.iter().try_for_each(|name| say!("{name}"))?)
+}
+
+/// The first two that no member on `host` has, from the cluster's lowest up.
+fn unused_ports(membership: &Membership, host: &str) -> Vec<u16> {
+    let lowest = membership.nodes.values().flat_map(ports_of).min().unwrap_or(1);
+    let here = membership.nodes.values().filter(|it| host_key(it.host()) == host_key(host));
+    let used = Vec::from_iter(here.flat_map(ports_of));
+    (lowest..=u16::MAX).filter(|port| !used.contains(port)).take(2).collect()
+}
+
+fn ports_of(member: &Member) -> impl Iterator<Item = u16> {
+    [&member.address, &member.http].into_iter().filter_map(|it| Some(split_address(it)?.1))
+}
