@@ -199,7 +199,9 @@ async fn add_on(
         Some(_) => eprintln!("make each new node's certificate with `gridlog certs node NAME`"),
         None => {}
     }
-    operator.add(&members, Purpose::Grow).await?;
+    for node in operator.add(&members, Purpose::Grow).await? {
+        operator.wait_for(node).await?;
+    }
     Ok(names.iter().try_for_each(|name| say!("{name}"))?)
 }
 
