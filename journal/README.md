@@ -29,7 +29,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Nothing outside the log may change a result](settings-in-the-log.md): the audit of every setting and constant
 - [An operator's change is made at most once](changes-at-most-once.md)
 - [Failover, overload and full disks](failover-and-overload.md)
-- [Healing across three zones](healing.md): the design, and shrinking and growing in the model checker
+- [Healing across three zones](healing.md): the design, the model checker, the simulator and lost service
 
 **Execution and storage**
 

@@ -1,7 +1,7 @@
 # Healing across three zones
 
-With one zone down, a reboot of a second acceptor's machine stops all service until somebody runs `gridlog vouch`, and a dead replica stays
-missing. This page has the design that is to end that, what the model checker says of it, and what is left. **The healer is not built.**
+With one zone down, a reboot of a second acceptor's machine stopped all service until somebody ran `gridlog vouch`, and a dead replica stayed
+missing. This page has the design that ends that, what the model checker and the simulator say of it, and what is left. [The manual](../docs/healing.md) has the present rules.
 
 ## The design
 
@@ -26,7 +26,7 @@ that the simulator can run it. It takes the first step that applies:
 3. Shrink, if an acceptor is absent and every column has two voters.
 4. Grow, once every column has a spare.
 5. Rebuild a replica that has been absent for 5 minutes.
-6. Drain the members that are leaving, and remove those whose successors serve.
+6. Remove the replicas whose successors serve. As built, this comes before step 5.
 
 It never changes Q, vouches, formats or reuses a name. Absence counts only while the leader hears a read quorum, and repeated changes back off.
 
@@ -98,11 +98,45 @@ Two older cases lost under 1% of their states (replace-2x1q2 and merge-1x2q1). A
 reboot, which loses the record. A stop that only halts trimming exits 1, and not 0, since at the peak the log fills within a minute.
 A zone is down only if none of its nodes answers. Counting a zone with most nodes down would hide which ones to start.
 
-## What remains, in order
+## Choices made in building it
 
-1. The membership's new fields, behind the format number: `copies` for trimming apart from Q, `wanted_rows`, `replaces` and `is_leaving`. A limit on the log that is derived from memory.
-2. Three repairs without which each change costs service: pools that outlive an epoch, a trim that an absent replica does not hold back, and several fetches in flight for an heir.
-3. `gridlog up --zones 3`, with which to measure `lost_service_s` for a zone. Port claims and added members know only 127.0.0.1 today.
-4. Steps 2 to 4 of the healer, under the simulator's storms with false suspicions, and a planted bug for each limit.
-5. Blank nodes and rebuilding (steps 1 and 5), catching up at the peak, and reads within a zone.
-6. Draining, sizing a purchase, and zones and the healer on the status page.
+| Question | Chosen | Other way, and why not |
+| --- | --- | --- |
+| How absence is measured | Each leader node calls the roll, and counts missed calls | The reports that nodes already send would miss a node that can send but not receive, and spares send none. Counting time, and not calls, would make a paused leader blame everybody |
+| Copies for trimming | A number in the membership, set only where a zone's loss needs it | A first version derived it: a majority of the replicas, at most Q. That needs no field. But it would have silently lowered existing shards of three replicas under five rows from two bad disks to one, which the fault case `raised-quorum-ignores-replicas` relies on |
+| Where the delays are kept | In the membership, behind format 4 | As logged settings they would be in the global state and its stored bytes, though no replica needs them |
+| Draining | The command makes the repairs as an operator | A mark `is_leaving` would let the healer do it, and outlast the command. It needs one more field, and the command can be repeated instead |
+| A repair that fails | That repair waits, and the next one in the list is tried | One wait for all would need a special rule for shrinking after a seat could not be passed |
+| Where healing is on | New layouts in three named zones, or with spares | Any layout on several hosts: on three hosts without a spare, a shrink has its price and little gain |
+
+Of the three repairs that the design expected each change to need, one was made: an absent replica no longer holds back the trim once it has been passed.
+Pools still forget who is down at a new epoch, and an heir still has one fetch in flight. Neither showed in the runs below.
+
+## What the simulator showed
+
+    cargo run --release -p gridlog-sim -- --healing --seeds 1000
+    cargo run --release -p gridlog-sim -- --healing --outages --seeds 1000
+
+The storm has all the usual faults but a second format, and also cuts, freezes and powers off zones. An absence is 0.2 or 0.5 s, so about one seed in six shrinks its grid, one in nine passes a seat and
+one in eight rebuilds a replica. An oracle that shares no code with the plan checks each unasked change against the limits. The storm allows only Q - 1 bad acceptor disks in the whole grid, and not in each
+column, since the healer may move an acceptor between columns. The outages lose a zone and then a node, flap an acceptor, or lose two zones, and require service, trimming and few changes.
+
+They found two older bugs, and none in the healer: [a new replica waited for each dead peer](bugs/new-replica-waits-for-dead-peers.md), and
+[resumed old processes drew a leader out of the log](bugs/resumed-process-draws-a-leader-out-of-the-log.md). Since then 2,000 seeds of the storm and 160 of the outages have passed.
+
+The 17 planted bugs under "Healing" in `tools/mutants/bugs/protocol.toml` were each run against the healer's unit tests, or the script for trimming. All were caught.
+
+## Lost service
+
+`scripts/lose-a-zone.sh` kills or freezes the leader's zone of a local cluster for 20 s, with the default settings. In each run the grid shrank and grew, and `verify` passed.
+
+| Machine | Operations a second | Killed | Frozen |
+| --- | --- | --- | --- |
+| 4 cores of a busy one, one run each | 10,000 | 0.02 s | 0.07 s |
+
+## What remains
+
+1. Catching up at the peak (`catching-up-delays-recovery`), and the time to rebuild a shard of 200 million files, which has not been measured.
+2. Lost service on many machines, at 60% of the highest rate. A change that must copy minutes of untrimmed log, and a restart with millions of untrimmed slots, have not been tried.
+3. Clients without a sidecar do not prefer their zone's batchers. The status page shows a node's zone only in its details. `init` does not size gateways.
+4. A model that joins the healer's changes with old processes. Only the simulator has both.
