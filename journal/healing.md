@@ -138,5 +138,5 @@ The 17 planted bugs under "Healing" in `tools/mutants/bugs/protocol.toml` were e
 
 1. Catching up at the peak (`catching-up-delays-recovery`), and the time to rebuild a shard of 200 million files, which has not been measured.
 2. Lost service on many machines, at 60% of the highest rate. A change that must copy minutes of untrimmed log, and a restart with millions of untrimmed slots, have not been tried.
-3. Clients without a sidecar do not prefer their zone's batchers. The status page shows a node's zone only in its details. `init` does not size gateways.
+3. Clients without a sidecar do not prefer their zone's batchers. `init` does not size gateways.
 4. A model that joins the healer's changes with old processes. Only the simulator has both.

@@ -168,7 +168,8 @@ impl Layout {
         }
         let count = |count: usize| u16::try_from(count).unwrap_or(u16::MAX);
         let Grid { columns, write_quorum, .. } = &original.grid;
-        let rows = count(columns.iter().map(Vec::len).max().unwrap_or(0));
+        // The original may have been in the middle of healing.
+        let rows = count(original.grid.rows() + usize::from(original.is_shrunk()));
         let shape = *layout.grid.get_or_insert(Shape { rows, columns: count(columns.len()) });
         // The write quorum goes with the rows, and the number of replicas with the write quorum.
         if shape.rows == rows {
@@ -177,7 +178,10 @@ impl Layout {
         if plain {
             return layout;
         }
-        let by_shard = original.replicas_by_shard();
+        let mut by_shard = original.replicas_by_shard();
+        for (_, successor) in original.replacements() {
+            by_shard.values_mut().for_each(|all| all.retain(|&it| it != successor));
+        }
         let copies = count(by_shard.values().map(Vec::len).max().unwrap_or(1));
         let needs_no_more = layout.write_quorum() <= count(*write_quorum);
         let servers = |role| original.servers_with_role(role);

@@ -391,3 +391,16 @@ fn a_layout_over_three_zones_heals_and_trims_without_any_one_of_them() {
     }
     assert!(Layout { spares: Some(3), ..Layout::default() }.config_on(&hosts, 7400).is_err());
 }
+
+#[test]
+fn a_backup_that_was_taken_during_healing_is_restored_with_the_whole_layout() {
+    use gridlog_protocol::membership::Repair;
+
+    let layout = Layout { zones: Some(3), spares: Some(1), ..Layout::default() };
+    let (config, _ports) = gridlog_cluster::LocalCluster::plan(&layout, None).unwrap();
+    let id = |name| config.first.id_of(name).unwrap();
+    let shrunk = Repair::Shrink(vec![id("acceptor-0-0"), id("acceptor-1-0")]).after(&config.first);
+    let healing = Repair::Rebuild { old: id("replica-0-1"), spare: id("spare-1") }.after(&shrunk);
+    let restored = Layout::default().or_as_in(&healing);
+    assert_eq!((restored.grid, restored.replicas), ("3x2".parse().ok(), Some(3)));
+}

@@ -33,6 +33,10 @@ export function drawHeader(reading) {
   const progress = reading.leader?.status.leader.progress;
   const facts = [counted(reading.nodes.length, "node"), `epoch ${reading.survey.epoch}`];
   if (progress) facts.push(`chosen to slot ${whole(progress.committed)}`, `trimmed to ${whole(progress.trimmed)}`);
+  for (const zone of new Set(reading.nodes.map((node) => node.zone).filter(Boolean).sort())) {
+    const nodes = reading.nodes.filter((node) => node.zone === zone);
+    facts.push(`zone ${zone}: ${nodes.filter((node) => node.status).length} of ${nodes.length} up`);
+  }
   put("facts", facts.join(" · "));
 }
 

@@ -280,7 +280,10 @@ impl Operator {
     pub fn explain_start(&self, member: &Member, data: &str) {
         if !self.is_launched(member) {
             let (config, name) = (self.config_path.display(), &member.name);
-            eprintln!("start it there, where DIR is {data}:");
+            if self.cluster.is_secured() {
+                eprintln!("its machine needs {name}.pem, which `gridlog certs node {name}` makes");
+            }
+            eprintln!("unless `host` runs on that machine, start it there, where DIR is {data}:");
             eprintln!(
                 "  {} node --config {config} --name {name} --data DIR",
                 crate::naming::name()
