@@ -122,7 +122,7 @@ one in eight rebuilds a replica. An oracle that shares no code with the plan che
 column, since the healer may move an acceptor between columns. The outages lose a zone and then a node, flap an acceptor, or lose two zones, and require service, trimming and few changes.
 
 They found two older bugs, and none in the healer: [a new replica waited for each dead peer](bugs/new-replica-waits-for-dead-peers.md), and
-[resumed old processes drew a leader out of the log](bugs/resumed-process-draws-a-leader-out-of-the-log.md). Since then 2,000 seeds of the storm and 160 of the outages have passed.
+[resumed old processes drew a leader out of the log](bugs/resumed-process-draws-a-leader-out-of-the-log.md). Since then 3,500 seeds of the storm and 760 of the outages have passed.
 
 The 17 planted bugs under "Healing" in `tools/mutants/bugs/protocol.toml` were each run against the healer's unit tests, or the script for trimming. All were caught.
 
@@ -133,6 +133,9 @@ The 17 planted bugs under "Healing" in `tools/mutants/bugs/protocol.toml` were e
 | Machine | Operations a second | Killed | Frozen |
 | --- | --- | --- | --- |
 | 4 cores of a busy one, one run each | 10,000 | 0.02 s | 0.07 s |
+| The same | 100,000 | 0.01 s | 0.06 s |
+
+With no fault, the second lost none. The measure counts only requests that are refused or take over 100 ms, so most of a short failover is not in it.
 
 ## What remains
 
