@@ -9,11 +9,13 @@
 //! The loop never blocks but to sleep. Whatever might runs on another thread, and reports back
 //! through one inbox.
 
+mod audit_file;
 mod backup_places;
 mod cache;
 mod edge;
 mod error;
 mod event_loop;
+pub mod exposition;
 mod first_start;
 mod gauges;
 mod heartbeats;
@@ -127,6 +129,7 @@ pub fn format_with(
     };
     let dir = DataDir::format(&options.data, &options.identity(config))?;
     dir.pin_genesis(config.genesis())?;
+    dir.raise_format(first.format).map_err(NodeError::Unmarked)?;
     if !places.is_empty() && BackupPlaces::keepers(&first).any(|keeper| keeper == me) {
         dir.save_backup_places(places)?;
     }

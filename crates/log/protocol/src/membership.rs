@@ -1,7 +1,7 @@
 //! Who is in the cluster, where the data is placed, and the settings that all must share.
 
 mod copies;
-mod encoding;
+pub(crate) mod encoding;
 mod healing;
 
 use std::collections::{BTreeMap, BTreeSet};

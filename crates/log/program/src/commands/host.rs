@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use gridlog_cluster::hosts::{check_name, split_address};
+use gridlog_cluster::hosts::{check_name, host_key, split_address};
 use gridlog_cluster::{Config, Tls};
 use gridlog_log_client::{Cluster, admin};
 use gridlog_node::{NodeError, Options};
@@ -115,7 +115,7 @@ async fn present_names(config: &Config, host: &str) -> Option<Vec<String>> {
 async fn ask_for_names(config: &Config, host: &str) -> Option<Vec<String>> {
     let cluster = Cluster::new(config).ok()?;
     let membership = timeout(MEMBERSHIP_POLL, admin::membership(&cluster)).await.ok()?.ok()?;
-    let here = membership.nodes.values().filter(|member| member.host() == host);
+    let here = membership.nodes.values().filter(|member| host_key(member.host()) == host_key(host));
     // A name becomes a path.
     Some(here.map(|member| member.name.clone()).filter(|name| check_name(name).is_ok()).collect())
 }
@@ -173,8 +173,9 @@ fn end_formatting(data: &Path) -> anyhow::Result<()> {
 /// The first members that are on `host`, or else on this machine.
 pub fn members_on<'a>(config: &'a Config, host: Option<&str>) -> anyhow::Result<Vec<&'a Member>> {
     let host = host_name(host);
-    let is_here =
-        |member: &&Member| split_address(&member.address).is_some_and(|(at, _)| at == host);
+    let is_here = |member: &&Member| {
+        split_address(&member.address).is_some_and(|(at, _)| host_key(at) == host_key(&host))
+    };
     let members: Vec<_> = config.first.nodes.values().filter(is_here).collect();
     ensure!(
         !members.is_empty(),

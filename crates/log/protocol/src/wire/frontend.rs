@@ -179,6 +179,10 @@ pub enum Admin {
     Audit,
     /// As `Vouch`, and no process has run in your seat on another disk since yours last caught up.
     VouchNeverReplaced,
+    /// To an acceptor or a replica: record that this backup is complete.
+    BackupFinished(String),
+    /// Show your latest audit records.
+    AuditTrail,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -205,6 +209,7 @@ pub enum Response<'a> {
     },
     Membership {
         tag: Tag,
+        #[serde(deserialize_with = "crate::membership::encoding::of_any_format")]
         membership: Arc<Membership>,
     },
     Status {
@@ -247,6 +252,10 @@ pub enum Response<'a> {
         tag: Tag,
         audit: Audit,
     },
+    AuditTrail {
+        tag: Tag,
+        records: Vec<crate::audit_trail::AuditRecord>,
+    },
 }
 
 /// What came of [`Admin::Audit`].
@@ -284,7 +293,8 @@ pub struct Welcome {
     pub read_wait: Duration,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum Refusal {
     /// There is too much load. This attempt went no further.
     Overloaded,

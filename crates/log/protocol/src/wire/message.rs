@@ -71,6 +71,8 @@ pub enum Message {
     Relay(Relay),
     /// That of the sender's membership. It is all that a node takes from one that it does not believe.
     Fingerprint(Fingerprint),
+    /// All that this release can read of a [`Message::Membership`] of a later format. No node sends it.
+    LaterFormat(crate::LogFormat),
     /// From a leader node, if healing is on: send [`ToLeader::Present`].
     RollCall,
 }
@@ -161,7 +163,7 @@ impl Message {
             Message::Mark { .. } | Message::MarkReceipt { .. } => true,
             Message::Leader(_) | Message::Membership(_) | Message::Hello => false,
             Message::AskEcho { .. } | Message::Log(_) | Message::Relay(_) => false,
-            Message::Fingerprint(_) | Message::RollCall => false,
+            Message::Fingerprint(_) | Message::LaterFormat(_) | Message::RollCall => false,
         }
     }
 }

@@ -9,6 +9,7 @@ pub mod api;
 mod batch;
 mod change;
 mod hidden;
+mod labels;
 mod layout;
 mod namespace;
 mod parity;

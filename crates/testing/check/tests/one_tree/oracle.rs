@@ -6,11 +6,11 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use gridlog_check::history::{OwnedOp, import_entries, verb_of};
+use gridlog_check::history::{OwnedOp, error_of, import_entries, verb_of};
 use gridlog_check::model::{Circumstances, Namespace as Model};
 use gridlog_client::Failure;
 use gridlog_metadata::api::{
-    Answer, Error, Imported, Op, Outcome, Reply, StepError, decode_command, decode_reply, volume_of,
+    Answer, Error, Imported, Op, Outcome, Reply, decode_command, decode_reply, volume_of,
 };
 use gridlog_protocol::{Moment, Position};
 
@@ -127,7 +127,10 @@ impl Oracle {
             Reply::Ok(Answer::Txn(Err(step))) => format!("{:?}", step.error),
             Reply::Ok(_) => "Ok".into(),
             Reply::PartlyImported(..) | Reply::Unfinished { .. } => panic!("{op:?} ran in part"),
-            Reply::PagePart(_) | Reply::FullPagePart(_) | Reply::PageCounts(_) => unreachable!(),
+            Reply::PagePart(_)
+            | Reply::FullPagePart(_)
+            | Reply::PageCounts(_)
+            | Reply::QuotaPart { .. } => unreachable!(),
         };
         let place = if execution.is_transaction { "transaction" } else { "local" };
         self.reach(format!("{place} {verb} {how}"));
@@ -159,10 +162,7 @@ impl Oracle {
 
     /// Runs a write on the model, where it must have the real one's outcome.
     fn run(&mut self, id: OperationId, op: Op<'_>, at: Circumstances, real: &Outcome) {
-        let error = match *real {
-            Err(error) | Ok(Answer::Txn(Err(StepError { error, .. }))) => Some(error),
-            Ok(_) => None,
-        };
+        let error = error_of(real);
         // Which writes need memory depends on the layout, so only the lack of an effect is judged.
         if error == Some(Error::NoSpace) && IS_SHORT_OF_MEMORY.get() {
             return;
