@@ -105,7 +105,8 @@ pub fn describe_change(now: &Membership, next: &Membership) -> String {
         parts.extend((value != now.settings.get(setting)).then(describe));
     }
     for (id, member) in next.nodes.iter().filter(|&(id, it)| now.nodes.get(id) != Some(it)) {
-        let verb = if now.nodes.contains_key(id) { "move" } else { "add" };
+        let is_same = now.nodes.get(id).is_some_and(|was| was.roles == member.roles);
+        let verb = if is_same { "move" } else { "add" };
         let place = format!("{} {}", member.address, member.zone);
         parts.push(format!("{verb} {} at {}", member.name, place.trim_end()));
     }
@@ -124,6 +125,11 @@ pub fn describe_change(now: &Membership, next: &Membership) -> String {
             None => "finish",
         };
         parts.push(format!("{step} a move between shards"));
+    }
+    if next.healing.delays != now.healing.delays {
+        parts.push(next.healing.delays.map_or("healing off".into(), |it| {
+            format!("healing after {} and {} ms", it.absence_ms, it.rebuild_ms)
+        }));
     }
     if parts.is_empty() {
         parts.push("another change".into());

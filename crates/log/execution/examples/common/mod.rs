@@ -29,6 +29,8 @@ pub fn lane<S: StateMachine>(index: usize, count: usize) -> Lane<S> {
         settings: Default::default(),
         former_names: Default::default(),
         moved: Default::default(),
+        copies: None,
+        healing: Default::default(),
     };
     let config = LaneConfig { me: ME, shard: SHARD, index, count };
     Lane::new(config, GlobalState::genesis(&membership))

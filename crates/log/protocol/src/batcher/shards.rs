@@ -236,7 +236,7 @@ impl Shards {
     /// `None` if the shard no longer holds anything.
     pub fn pick(&mut self, id: ShardId, cx: &Context) -> Option<NodeId> {
         let shard = self.get(id)?;
-        let replica = shard.replicas.pick(cx);
+        let replica = shard.replicas.pick_in_own_zone(cx);
         if shard.sole_home().is_some() {
             shard.asked_for = false;
             self.picked.push(id);

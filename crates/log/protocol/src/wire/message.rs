@@ -11,6 +11,7 @@ use super::assignment::Assignment;
 use super::catch_up::{Answer, Question};
 use super::fan_out::FanOut;
 use super::grant::{Grant, Unfinished, Usage};
+use super::healing::Presence;
 use super::migration::Migration;
 use super::receipt::Receipt;
 use super::status::StateHash;
@@ -73,6 +74,8 @@ pub enum Message {
     Fingerprint(Fingerprint),
     /// All that this release can read of a [`Message::Membership`] of a later format. No node sends it.
     LaterFormat(crate::LogFormat),
+    /// From a leader node, if healing is on: send [`ToLeader::Present`].
+    RollCall,
     FanOut(FanOut),
     /// A replica's answer to [`ToReplica::Report`]. It differs only in the connection that it takes.
     BulkyPong(ToBatcher),
@@ -170,7 +173,7 @@ impl Message {
             Message::Mark { .. } | Message::MarkReceipt { .. } => true,
             Message::Leader(_) | Message::Membership(_) | Message::Hello => false,
             Message::AskEcho { .. } | Message::Log(_) | Message::Relay(_) => false,
-            Message::Fingerprint(_) | Message::LaterFormat(_) => false,
+            Message::Fingerprint(_) | Message::LaterFormat(_) | Message::RollCall => false,
             // Most links of a large cluster thus need only one connection.
             Message::FanOut(_) | Message::BulkyPong(_) => true,
         }
@@ -282,6 +285,8 @@ pub enum ToLeader {
     Enrolled { ballot: Ballot },
     /// From an acceptor, in answer to [`ToAcceptor::Believe`].
     Believed { ballot: Ballot },
+    /// From any node that was sent [`Message::RollCall`].
+    Present(Presence),
 }
 
 /// Which of the nodes that it needs a proxy is in touch with. More is better, field by field.

@@ -12,6 +12,7 @@ pub mod fan_out;
 pub mod feed;
 pub mod frontend;
 pub mod grant;
+pub mod healing;
 pub mod load;
 pub mod message;
 pub mod migration;
