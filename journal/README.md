@@ -38,7 +38,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Commands for two partitions](partitions-and-halves.md), and [sharing them between tenants](sharing-transactions.md)
 - [Spreading one directory tree over many partitions](one-tree.md): the overall design
 - [How a partition holds a part of a tree](split-directories.md), and [exact quotas over many partitions](escrow-and-counts.md)
-- [Deciding where to cut a volume](planner.md), [a planner that cannot stick](a-planner-that-cannot-stick.md), and [making one tree fast](one-tree-rates.md)
+- [Deciding where to cut a volume](planner.md), [a planner that cannot stick](a-planner-that-cannot-stick.md), [making one tree fast](one-tree-rates.md), and [one tree for any workload](one-tree-for-any-workload.md)
 - [The shard of the home partition as a bottleneck](home-shard.md)
 - [One volume at the peak](one-tree-at-the-peak.md), and a congestion collapse of repeated votes
 - [Regrouping the replica](regrouping-the-replica.md), with a table of the old words that earlier entries use
@@ -72,6 +72,8 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Streams](streams.md): the plain log
 - [A restore on more than one core](a-parallel-restore.md)
 - [One format number](one-format-number.md), and upgrading a cluster in place
+- [Rolling upgrades](rolling-upgrades.md), shown with two real builds
+- [Counting requests, and recording orders](seeing-requests-and-orders.md)
 - [Half a transaction in an uneven backup](half-a-transaction-in-an-uneven-backup.md)
 - [Generations](generations.md): why a restore cannot repeat a fencing token
 - [Regrouping the crates](regrouping.md), and three ways to split the client

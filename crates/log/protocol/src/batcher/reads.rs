@@ -169,7 +169,8 @@ impl Reads {
 
     fn begin_round(&mut self, shards: &Shards, proxies: &mut Pool, cx: &mut Context) {
         let (queries, fan_in) = (self.waiting.take(), &shards.fan_in);
-        self.in_rounds_bytes += queries.iter().map(|it| it.1.len()).sum::<usize>();
+        let bytes = queries.iter().map(|it| it.1.len()).sum();
+        self.in_rounds_bytes += bytes;
         let (mut peers, mut at_busiest) = (queries.len(), fan_in.of_batch(queries.len()));
         let ticket = self.gatherer.begin(queries, cx);
         if fan_in.are_watermarks_gathered {
@@ -185,6 +186,7 @@ impl Reads {
             at_busiest = at_busiest.max(fan_in.at_acceptor);
         }
         self.pace.spend(at_busiest.max(2 * peers), self.gatherer.last_round_took(), cx);
+        self.pace.spend_bytes(bytes, cx);
         if shards.are_remote {
             self.pace.spend_on_network(2 * peers, cx);
         }
