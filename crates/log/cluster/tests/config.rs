@@ -373,3 +373,34 @@ fn only_a_risk_that_is_new_counts_as_weakening() {
     assert_eq!(between(&one_leader, &Layout { proxies: Some(1), ..one_leader.clone() }), None);
     assert!(matches!(between(&one_leader, &grid("1x1")), Some(Weakening::DataAtRisk { .. })));
 }
+
+#[test]
+fn a_layout_over_three_zones_heals_and_trims_without_any_one_of_them() {
+    let lines = (0..9).map(|host| format!("host-{host} zone-{}\n", host % 3));
+    let hosts = gridlog_cluster::hosts::parse(&String::from_iter(lines)).unwrap();
+    for (grid, copies) in [(None, None), (Some("5x1"), Some(2)), (Some("6x2"), Some(2))] {
+        let grid = grid.map(|it| it.parse().unwrap());
+        let layout = Layout { grid, replicas: Some(3), spares: Some(1), ..Layout::default() };
+        let config = layout.config_on(&hosts, 7400).unwrap();
+        let first = &config.first;
+        assert_eq!((first.copies, Tolerance::of(first).zone.unwrap().0), (copies, Loss::Nothing));
+        assert!(first.healing.delays.is_some());
+        let blanks = first.nodes.values().filter(|it| it.is_blank()).map(|it| it.host());
+        assert_eq!(Vec::from_iter(blanks), ["host-6", "host-7", "host-8"]);
+        assert_eq!(Config::from_toml(&config.to_toml()).unwrap().first, *first);
+    }
+    assert!(Layout { spares: Some(3), ..Layout::default() }.config_on(&hosts, 7400).is_err());
+}
+
+#[test]
+fn a_backup_that_was_taken_during_healing_is_restored_with_the_whole_layout() {
+    use gridlog_protocol::membership::Repair;
+
+    let layout = Layout { zones: Some(3), spares: Some(1), ..Layout::default() };
+    let (config, _ports) = gridlog_cluster::LocalCluster::plan(&layout, None).unwrap();
+    let id = |name| config.first.id_of(name).unwrap();
+    let shrunk = Repair::Shrink(vec![id("acceptor-0-0"), id("acceptor-1-0")]).after(&config.first);
+    let healing = Repair::Rebuild { old: id("replica-0-1"), spare: id("spare-1") }.after(&shrunk);
+    let restored = Layout::default().or_as_in(&healing);
+    assert_eq!((restored.grid, restored.replicas), ("3x2".parse().ok(), Some(3)));
+}

@@ -19,7 +19,7 @@ use crate::NodeError;
 use crate::cache::Cache;
 use crate::edge::Edge;
 use crate::gauges::uptime_ms;
-use crate::heartbeats::TICK;
+use crate::heartbeats::{TICK, watched_peers};
 use crate::inbox::News;
 use crate::recent::RecentRequests;
 use crate::resume::ResumeFile;
@@ -115,7 +115,7 @@ impl EventLoop {
         }
         self.next_tick = now + TICK;
         let (cx, heartbeats) = (&mut self.edge.host.cx, &mut self.edge.heartbeats);
-        for peer in heartbeats.tick(|id| cx.membership.nodes.contains_key(&id)) {
+        for peer in heartbeats.tick(watched_peers(cx)) {
             cx.send(peer, Message::Hello);
         }
         cx.process.silent_peers = heartbeats.silent_peers();
@@ -239,6 +239,9 @@ impl EventLoop {
         match membership.nodes.get(&cx.me) {
             Some(member) if member.address != self.member.address && !self.is_pinned => {
                 return Err(NodeError::Moved(member.address.clone()));
+            }
+            Some(member) if member.shard != self.member.shard => {
+                return Err(NodeError::GivenAShard);
             }
             Some(_) => {}
             None => {

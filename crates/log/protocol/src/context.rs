@@ -10,6 +10,7 @@ use rand::{Rng, SeedableRng};
 use strum::{EnumCount, VariantArray};
 
 use crate::disk::{DiskJob, ResumeRecord};
+use crate::fan_out::{OwnRelay, Routes};
 use crate::latency::{Histogram, STALL, Stage, Stalls};
 use crate::marks::Marks;
 use crate::wire::frontend::Response;
@@ -86,6 +87,8 @@ pub struct Context {
     /// A moving average.
     pub(crate) round_trip: Duration,
     pub(crate) marks: Marks,
+    pub(crate) routes: Routes,
+    pub(crate) own_relay: OwnRelay,
     wake: Time,
     tickets: u64,
     counts: [u64; Note::COUNT],
@@ -125,6 +128,8 @@ impl Context {
             answered_bytes: 0,
             round_trip: Duration::ZERO,
             marks: Marks::default(),
+            routes: Routes::default(),
+            own_relay: OwnRelay::default(),
             wake: Time::NEVER,
             counts: [0; Note::COUNT],
             latencies: Default::default(),
@@ -175,6 +180,13 @@ impl Context {
         self.membership.nodes.get(&self.me).is_none_or(Member::is_trusted)
     }
 
+    /// Whether the batchers and the replicas are both so many that each batcher uses one replica of
+    /// each shard, and leaves the links that it does not use silent.
+    pub fn has_home_replicas(&self) -> bool {
+        let are_many = |role| self.membership.with_role(role).count() > self.settings.fan_out;
+        are_many(Role::Batcher) && are_many(Role::Replica) && !self.membership.plain
+    }
+
     /// Sends the membership to a node that lacks it. A sidecar would not be believed, so it only
     /// shows its epoch, and the other node then asks the servers.
     pub(crate) fn send_membership(&mut self, to: NodeId) {
@@ -189,11 +201,21 @@ impl Context {
         }
     }
 
-    /// Tells every node of the epoch that is ending about the next one, this node first.
+    /// Whether the members are so many that no node should send the membership to each, or be sent it
+    /// by each. Its size grows with their number too.
+    pub(crate) fn has_many_members(&self) -> bool {
+        self.membership.nodes.len() / 2 > self.settings.fan_out
+    }
+
+    /// Tells every node of the epoch that is ending about the next one, this node first. Among many
+    /// members, the replicas that stay learn it from the log, and the sidecars from their proxies.
     pub(crate) fn announce(&mut self, next: Arc<Membership>) {
         let next = self.readdressing.carry_over(&self.membership, next);
-        for &node in self.membership.clone().nodes.keys() {
-            self.send(node, Message::Membership(next.clone()));
+        for (&node, member) in &self.membership.clone().nodes {
+            let is_only_replica = member.roles.len() == 1 && next.has_role(node, Role::Replica);
+            if !self.has_many_members() || member.is_trusted() && !is_only_replica {
+                self.send(node, Message::Membership(next.clone()));
+            }
         }
         self.announced = Some(next);
     }

@@ -16,7 +16,8 @@
 
 mod acceptor;
 mod batcher;
-
+mod fan_out;
+mod gatherer;
 mod host;
 mod leader;
 mod learner;

@@ -7,8 +7,9 @@ use std::{panic, thread};
 use clap::{Parser, Subcommand, ValueEnum};
 use gridlog_sim::{
     Campaign, Conditions, Simulation, Size, census, current_seed, measure_growth, run_seeds,
-    simulate, simulate_collapse, simulate_lasting, simulate_replacements, simulate_rolling_upgrade,
-    simulate_service, simulate_small_disks, simulate_tree, simulate_upgrade,
+    simulate, simulate_collapse, simulate_healing, simulate_large, simulate_lasting,
+    simulate_outage, simulate_replacements, simulate_rolling_upgrade, simulate_service,
+    simulate_small_disks, simulate_tree, simulate_upgrade,
 };
 
 #[global_allocator]
@@ -45,6 +46,15 @@ struct Args {
     /// Move the nodes back and forth between two releases, and finish the upgrade during the storm
     #[arg(long)]
     rolling: bool,
+    /// Run in three zones with spares, and with a healer that often suspects falsely
+    #[arg(long, conflicts_with_all = ["tree", "service", "replacements", "lasting", "upgrade"])]
+    healing: bool,
+    /// With --healing, lose a zone and a node in place of the storm, and require service meanwhile
+    #[arg(long, requires = "healing")]
+    outages: bool,
+    /// Make the nodes behave as those of a large cluster do
+    #[arg(long, conflicts_with_all = ["tree", "service", "replacements", "lasting", "upgrade"])]
+    large: bool,
     /// With --lasting, only let the log fill disks that hold little more than is in flight
     #[arg(long, requires = "lasting")]
     small_disks: bool,
@@ -88,6 +98,9 @@ impl Args {
             _ if self.lasting => (simulate_lasting, "--lasting "),
             _ if self.rolling => (simulate_rolling_upgrade, "--rolling "),
             _ if self.upgrade => (simulate_upgrade, "--upgrade "),
+            _ if self.outages => (simulate_outage, "--healing --outages "),
+            _ if self.healing => (simulate_healing, "--healing "),
+            _ if self.large => (simulate_large, "--large "),
             _ => (simulate, ""),
         }
     }

@@ -37,6 +37,8 @@ const LAST_EPOCH: Epoch = Epoch(500);
 /// The share of the seeds in which each script runs.
 const SCRIPT_SHARE: f64 = 0.25;
 
+pub type Draw = fn(&mut SmallRng) -> Scenario;
+
 #[derive(Debug)]
 pub struct Scenario {
     pub first: Arc<Membership>,
@@ -266,6 +268,8 @@ pub fn unstaffed(shards: u16, write_quorum: usize, plain: bool) -> Membership {
         settings: Default::default(),
         former_names: Default::default(),
         moved: Default::default(),
+        copies: None,
+        healing: Default::default(),
     }
 }
 

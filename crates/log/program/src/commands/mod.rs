@@ -5,9 +5,11 @@ mod backup;
 mod certs;
 mod completions;
 mod grid;
+mod healing;
 mod health;
 mod host;
 mod init;
+mod machine;
 mod member;
 mod node;
 mod restore;
@@ -40,6 +42,7 @@ pub enum Command<C: Commands> {
     Grid(grid::Args),
     Shard(shard::Args),
     Settings(settings::Args),
+    Healing(healing::Args),
     Upgrade(upgrade::Args),
     Vouch(vouch::Args),
     #[command(flatten)]
@@ -72,6 +75,7 @@ impl<C: Commands> Command<C> {
             Command::Grid(args) => grid::run(args, config),
             Command::Shard(args) => shard::run(args, config),
             Command::Settings(args) => settings::run(args, config),
+            Command::Healing(args) => healing::run(args, config),
             Command::Upgrade(args) => upgrade::run(args, config),
             Command::Vouch(args) => vouch::run(args, config),
             Command::Own(command) => command.run(config),

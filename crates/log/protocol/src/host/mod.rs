@@ -1,6 +1,7 @@
 //! The roles of one node, behind one door.
 
 mod clients;
+mod fan_out;
 mod gossip;
 mod log_identity;
 mod replica;
@@ -18,10 +19,13 @@ use crate::acceptor::Acceptor;
 use crate::access::{Credentials, Gate, NO_VOLUMES};
 use crate::batcher::Batcher;
 use crate::disk::{DiskEvent, Recovered};
+use crate::fan_out::Relay;
+use crate::gatherer::Answer;
 use crate::leader::Leader;
 use crate::proxy::Proxy;
 
 use crate::unbatcher::{self, Duplicates, Unbatcher};
+use crate::wire::healing::Presence;
 use crate::wire::message::{Envelope, Found, Message, ToBatcher, ToLeader, ToProxy, ToReplica};
 use crate::wire::status::Status;
 use crate::wire::trust::Trust;
@@ -63,6 +67,7 @@ pub struct Host<R: ReplicaRole> {
     /// The tenants whose names have been revoked. They could still come through a gateway.
     revoked: BTreeSet<Principal>,
 
+    relay: Relay,
     gossip: Gossip,
     discovery: LogDiscovery,
     draining_since: Option<Time>,
@@ -103,6 +108,7 @@ impl<R: ReplicaRole> Host<R> {
             read_wait: Duration::ZERO,
             gate: NO_VOLUMES,
             revoked: BTreeSet::new(),
+            relay: Relay::default(),
             gossip: Gossip::default(),
             discovery: LogDiscovery::default(),
             draining_since: None,
@@ -127,6 +133,11 @@ impl<R: ReplicaRole> Host<R> {
 
     pub fn on_message(&mut self, from: NodeId, envelope: Envelope) {
         self.cx.note(Note::MessagesReceived);
+        self.take_message(from, envelope);
+    }
+
+    /// The same checks apply whether the message has come directly or through a relay.
+    fn take_message(&mut self, from: NodeId, envelope: Envelope) {
         let Some(envelope) = self.authorize_message(from, envelope) else {
             return self.cx.note(Note::MessagesDenied);
         };
@@ -196,7 +207,7 @@ impl<R: ReplicaRole> Host<R> {
                 return;
             }
         }
-        self.dispatch(from, message);
+        self.dispatch(from, epoch, message);
         if self.cx.begun.is_some() {
             self.move_to_log(self.cx.begun);
         }
@@ -205,7 +216,7 @@ impl<R: ReplicaRole> Host<R> {
         }
     }
 
-    fn dispatch(&mut self, from: NodeId, message: Message) -> Option<()> {
+    fn dispatch(&mut self, from: NodeId, epoch: Epoch, message: Message) -> Option<()> {
         let cx = &mut self.cx;
         match message {
             Message::Batcher(ToBatcher::Logged { ticket }) => {
@@ -215,7 +226,15 @@ impl<R: ReplicaRole> Host<R> {
                     .for_each(|it| it.deliver(cx, |it, cx| it.on_logged(ticket, cx)));
                 self.batcher.as_mut()?.on_message(from, ToBatcher::Logged { ticket }, cx)
             }
-            Message::Batcher(message) => self.batcher.as_mut()?.on_message(from, message, cx),
+            Message::Batcher(message @ ToBatcher::Watermark { ticket, ballot, slot }) => {
+                // Likewise both of these gather watermarks.
+                let answer = Answer { from, ballot, slot };
+                self.proxy.iter_mut().for_each(|it| it.watermarks.on_answer(ticket, answer, cx));
+                self.batcher.as_mut()?.on_message(from, message, cx)
+            }
+            Message::Batcher(message) | Message::BulkyPong(message) => {
+                self.batcher.as_mut()?.on_message(from, message, cx)
+            }
             Message::Leader(message) => self.leader.as_mut()?.on_message(from, message, cx),
             Message::Proxy(message) => self.proxy.as_mut()?.on_message(from, message, cx),
             Message::Acceptor(message) => self.acceptor.as_mut()?.on_message(from, message, cx),
@@ -235,8 +254,29 @@ impl<R: ReplicaRole> Host<R> {
             Message::Membership(_) | Message::Hello | Message::Log(_) => {}
             Message::Fingerprint(_) => {}
             Message::LaterFormat(format) => self.unserved_format = Some(format),
+            Message::RollCall => self.answer_roll_call(from),
+            Message::FanOut(message) => self.on_fan_out(from, epoch, message),
         }
         Some(())
+    }
+
+    fn answer_roll_call(&mut self, leader: NodeId) {
+        let mut status = Status::default();
+        self.replica.iter().for_each(|replica| replica.role.status(&self.cx, &mut status));
+        let replica = status.replica.unwrap_or_default();
+        let presence = Presence {
+            is_voter: self.voter_in().is_some(),
+            is_serving: replica.serving,
+            has_diverged: replica.diverged,
+            state_limit_bytes: self.cx.settings.state_limit_bytes,
+            hears: self
+                .leader
+                .iter()
+                .filter(|_| leader != self.cx.me)
+                .flat_map(Leader::heard)
+                .collect(),
+        };
+        self.cx.send(leader, Message::Leader(ToLeader::Present(presence)));
     }
 
     fn on_found(&mut self, from: NodeId, asker: Role, found: Found) -> Option<()> {
@@ -267,6 +307,7 @@ impl<R: ReplicaRole> Host<R> {
         cx.marks.on_membership(&membership);
         cx.take_membership(membership);
         self.gossip.on_membership();
+        self.relay.on_membership(cx);
         self.duplicates = Duplicates::new(cx);
         self.batcher.iter_mut().for_each(|batcher| batcher.on_membership(cx));
         self.leader.iter_mut().for_each(|leader| leader.on_membership(cx));
@@ -280,6 +321,8 @@ impl<R: ReplicaRole> Host<R> {
     /// A connection was reset or refused. Only a hint, which makes failover quicker.
     pub fn on_link_down(&mut self, peer: NodeId) {
         let cx = &mut self.cx;
+        cx.routes.on_link_down(peer);
+        self.relay.on_link_down(peer);
         self.batcher.iter_mut().for_each(|batcher| batcher.on_link_down(peer));
         self.leader.iter_mut().for_each(|leader| leader.on_link_down(peer, cx));
         self.proxy.iter_mut().for_each(|proxy| proxy.on_link_down(peer));
@@ -332,6 +375,7 @@ impl<R: ReplicaRole> Host<R> {
             self.acceptor.iter_mut().for_each(|acceptor| acceptor.poll(cx));
             self.replica.iter_mut().for_each(|replica| replica.call(cx, |it, cx| it.poll(cx)));
             self.unbatcher.iter_mut().for_each(|unbatcher| unbatcher.poll(cx));
+            self.relay.poll(cx);
 
             if cx.to_self.is_empty() {
                 self.gossip.push(cx);

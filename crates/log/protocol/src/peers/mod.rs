@@ -49,6 +49,7 @@ pub struct Pool {
     turn: usize,
     sets_patience: bool,
     spans_hosts: bool,
+    in_own_zone: SmallVec<[NodeId; 2]>,
     /// How long after their time this node's own pings go out.
     own_lateness: Average,
 }
@@ -89,7 +90,11 @@ impl Pool {
     /// `links` is how many such pairs the busier end of a ping is part of.
     pub fn new(peers: impl IntoIterator<Item = NodeId>, links: usize, cx: &Context) -> Pool {
         let peers: Vec<_> = peers.into_iter().map(Peer::new).collect();
+        let zone =
+            |node| cx.membership.nodes.get(&node).map(|it| &it.zone).filter(|it| !it.is_empty());
+        let ids = peers.iter().map(|peer| peer.id);
         Pool {
+            in_own_zone: ids.filter(|&id| zone(id).is_some() && zone(id) == zone(cx.me)).collect(),
             spans_hosts: cx.membership.spans_hosts(peers.iter().map(|peer| peer.id)),
             own_lateness: Average::default(),
             peers,
@@ -134,7 +139,7 @@ impl Pool {
     pub fn take_ping(&mut self, cx: &mut Context) -> Option<Time> {
         let in_use =
             self.last_used.is_some_and(|at| cx.now.since(at) < timeouts::pool_use_memory(cx));
-        let often = timeouts::ping_period(cx) * self.period;
+        let often = self.period_in_use(cx);
         // One lost ping must not be enough to give a peer up.
         let awaited =
             self.peers.iter().any(|peer| peer.silent_since.is_some() && peer.delay(cx) < DOWN);
@@ -148,14 +153,30 @@ impl Pool {
             self.next_ping = cx.now;
         }
         self.next_ping = self.next_ping.min(self.last_ping + period);
-        cx.every(&mut self.next_ping, period).then(|| {
-            self.last_ping = cx.now;
-            for peer in &mut self.peers {
-                peer.silent_since.get_or_insert(cx.now);
-                peer.has_answered = false;
-            }
-            cx.now
-        })
+        cx.every(&mut self.next_ping, period).then(|| self.on_pinged(cx))
+    }
+
+    /// For a caller that chooses the times of its pings itself. Returns the time to put in this one.
+    pub(crate) fn on_pinged(&mut self, cx: &Context) -> Time {
+        self.last_ping = cx.now;
+        for peer in &mut self.peers {
+            peer.silent_since.get_or_insert(cx.now);
+            peer.has_answered = false;
+        }
+        cx.now
+    }
+
+    pub(crate) fn period_in_use(&self, cx: &Context) -> Duration {
+        timeouts::ping_period(cx) * self.period
+    }
+
+    /// Whether some peer has yet to answer the last ping.
+    pub(crate) fn awaits_pong(&self) -> bool {
+        self.peers.iter().any(|peer| peer.silent_since.is_some())
+    }
+
+    pub(crate) fn ping_soon(&mut self, cx: &Context) {
+        self.next_ping = cx.now;
     }
 
     /// Brings the next ping forward, once the last one has been answered.
@@ -254,6 +275,12 @@ impl Pool {
 
     pub fn delay(&self, node: NodeId, cx: &Context) -> Duration {
         self.peers.iter().find(|peer| peer.id == node).map_or(DOWN, |peer| peer.delay(cx))
+    }
+
+    /// The delay that the last two pongs of `node` show, however long it has been silent since.
+    pub(crate) fn last_delay(&self, node: NodeId) -> Duration {
+        let peer = self.peers.iter().find(|peer| peer.id == node);
+        peer.map_or(DOWN, |peer| peer.samples[0].min(peer.samples[1]))
     }
 
     /// How long `node` last said that work waits there. Zero for a peer that refuses all work.
@@ -416,7 +443,7 @@ impl Pool {
     pub fn inherit(&mut self, earlier: Pool) {
         for known in earlier.peers {
             if let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == known.id) {
-                *peer = known;
+                *peer = Peer { gets_bulk: peer.gets_bulk, ..known };
             }
         }
         (self.last_used, self.own_lateness) = (earlier.last_used, earlier.own_lateness);
@@ -430,7 +457,19 @@ impl Pool {
         self.pick_preferring(&[], cx)
     }
 
-    /// The same, but only from the `preferred` for as long as any of them keeps up.
+    /// The same, but only from this node's own zone for as long as any peer there keeps up.
+    pub fn pick_in_own_zone(&mut self, cx: &Context) -> NodeId {
+        let local = self.in_own_zone.clone();
+        self.pick_preferring(&local, cx)
+    }
+
+    /// The next in turn of all peers, for when the pings do not show which has failed.
+    pub(crate) fn next_in_turn(&mut self) -> NodeId {
+        self.turn += 1;
+        self.peers[self.turn % self.peers.len()].id
+    }
+
+    /// As [`pick`](Self::pick), but only from the `preferred` for as long as any of them keeps up.
     pub fn pick_preferring(&mut self, preferred: &[NodeId], cx: &Context) -> NodeId {
         self.touch(cx);
         if self.peers.iter().any(|peer| peer.id == cx.me) && self.keeps_up(cx.me, cx) {

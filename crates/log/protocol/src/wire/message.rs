@@ -9,7 +9,9 @@ use strum::EnumDiscriminants;
 
 use super::assignment::Assignment;
 use super::catch_up::{Answer, Question};
+use super::fan_out::FanOut;
 use super::grant::{Grant, Unfinished, Usage};
+use super::healing::Presence;
 use super::migration::Migration;
 use super::receipt::Receipt;
 use super::status::StateHash;
@@ -72,6 +74,11 @@ pub enum Message {
     Fingerprint(Fingerprint),
     /// All that this release can read of a [`Message::Membership`] of a later format. No node sends it.
     LaterFormat(crate::LogFormat),
+    /// From a leader node, if healing is on: send [`ToLeader::Present`].
+    RollCall,
+    FanOut(FanOut),
+    /// A replica's answer to [`ToReplica::Report`]. It differs only in the connection that it takes.
+    BulkyPong(ToBatcher),
 }
 
 /// A message between two leader nodes whose own link is down. Other servers pass it on.
@@ -111,7 +118,7 @@ impl Message {
             self,
             Message::Acceptor(_)
                 | Message::Found(..)
-                | Message::Batcher(ToBatcher::Watermark { .. })
+                | Message::Batcher(ToBatcher::Watermark { .. } | ToBatcher::Gathered { .. })
                 | Message::Proxy(ToProxy::Accepted { .. } | ToProxy::Voted(_))
                 | Message::Replica(ToReplica::Voted { .. })
                 | Message::Leader(
@@ -125,10 +132,16 @@ impl Message {
     pub fn may_come_from_sidecar(&self) -> bool {
         matches!(
             self,
-            Message::Proxy(ToProxy::Submit { .. } | ToProxy::Ping { asker: Role::Batcher, .. })
-                | Message::Acceptor(ToAcceptor::Watermark { .. })
+            Message::Proxy(
+                ToProxy::Submit { .. }
+                    | ToProxy::Gather { .. }
+                    | ToProxy::Ping { asker: Role::Batcher, .. }
+            ) | Message::Acceptor(ToAcceptor::Watermark { .. })
                 | Message::Replica(
-                    ToReplica::Read { .. } | ToReplica::Ping { .. } | ToReplica::Receipt(_)
+                    ToReplica::Read { .. }
+                        | ToReplica::Ping { .. }
+                        | ToReplica::Report { .. }
+                        | ToReplica::Receipt(_)
                 )
                 | Message::AskEcho { asker: Role::Batcher, .. }
                 | Message::Log(LogInquiry::Ask { .. })
@@ -160,7 +173,9 @@ impl Message {
             Message::Mark { .. } | Message::MarkReceipt { .. } => true,
             Message::Leader(_) | Message::Membership(_) | Message::Hello => false,
             Message::AskEcho { .. } | Message::Log(_) | Message::Relay(_) => false,
-            Message::Fingerprint(_) | Message::LaterFormat(_) => false,
+            Message::Fingerprint(_) | Message::LaterFormat(_) | Message::RollCall => false,
+            // Most links of a large cluster thus need only one connection.
+            Message::FanOut(_) | Message::BulkyPong(_) => true,
         }
     }
 }
@@ -213,6 +228,8 @@ pub enum ToBatcher {
     },
     /// From a replica, with each pong near the end of the generation: it has only this many positions.
     PositionsLeft(u32),
+    /// From a proxy that was sent [`ToProxy::Gather`], and has since asked a read quorum of its epoch.
+    Gathered { ticket: Ticket, watermark: Slot },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -268,6 +285,8 @@ pub enum ToLeader {
     Enrolled { ballot: Ballot },
     /// From an acceptor, in answer to [`ToAcceptor::Believe`].
     Believed { ballot: Ballot },
+    /// From any node that was sent [`Message::RollCall`].
+    Present(Presence),
 }
 
 /// Which of the nodes that it needs a proxy is in touch with. More is better, field by field.
@@ -380,6 +399,8 @@ pub enum ToProxy {
     Confirm { after: Slot },
     /// From a replica that has submitted large votes: what they cost each tenant.
     Surcharges(Vec<(Principal, Cost)>),
+    /// From a batcher of a large cluster: get a watermark.
+    Gather { ticket: Ticket },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, EnumDiscriminants)]
@@ -480,6 +501,8 @@ pub enum ToReplica {
     Voted { votes: Vec<Assignment>, committed: Slot },
     /// From a proxy that was sent [`ToProxy::Confirm`]: it has counted a write quorum for each.
     Confirmed(Vec<Assignment>),
+    /// From a batcher to its home replica: a ping that travels with the reads.
+    Report { sent: Time, usage: Vec<Usage> },
 }
 
 /// Whether a batch of reads may be sent to a second replica.

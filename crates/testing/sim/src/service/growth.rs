@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_protocol::wire::frontend::Admin;
-use gridlog_protocol::{Epoch, Membership, NodeId, Role, ShardId};
+use gridlog_protocol::{Epoch, Membership, NodeId, Note, Role, Settings, ShardId};
 
 use super::costs::Costs;
 use super::frontends::{Frontend, Pace};
@@ -51,6 +51,9 @@ pub struct Size {
     /// Requests a second, from all frontends together
     #[arg(long, default_value_t = 39_000)]
     pub rate: u32,
+    /// Every node's setting of that name
+    #[arg(long, default_value_t = Settings::default().fan_out)]
+    pub fan_out: usize,
 }
 
 /// What a cluster is measured under.
@@ -75,15 +78,20 @@ pub struct Growth {
     pub census: Census,
     pub writes: Summary,
     pub reads: Summary,
+    /// The share of all requests that flow control has held back, since the load began at its full rate.
+    pub held: f64,
 }
 
 /// The same size and conditions always give the same figures.
 pub fn measure_growth(size: Size, conditions: Conditions) -> Result<Growth, Violation> {
-    let mut env = Env::new(world_of(size.layout()), rng_for(0, 4), false);
+    let mut scenario = world_of(size.layout());
+    scenario.settings.fan_out = size.fan_out;
+    let mut env = Env::new(scenario, rng_for(0, 4), false);
     env.traffic = Some(Traffic::default());
     env.service().spread_files = files_on_every_shard(&env.scenario.first.placement).into();
     let mut world = World::new(env);
     start(&mut world)?;
+    let held_before = world.total(Note::RequestsHeld);
 
     let World { env, actors, .. } = &mut world;
     let sidecars: Vec<NodeId> = env.scenario.first.with_role(Role::Sidecar).collect();
@@ -108,9 +116,11 @@ pub fn measure_growth(size: Size, conditions: Conditions) -> Result<Growth, Viol
     if conditions != Conditions::Idle {
         world.run_until(span.end + LAST_ANSWERS)?;
     }
+    let admitted = world.total(Note::ReadsAdmitted) + world.total(Note::WritesAdmitted);
+    let held = (world.total(Note::RequestsHeld) - held_before) as f64 / admitted as f64;
     let meter = &world.env.service().meter;
     let [writes, reads] = [false, true].map(|is_read| meter.summary_of(is_read, span.clone()));
-    Ok(Growth { census, writes, reads })
+    Ok(Growth { census, writes, reads, held })
 }
 
 fn add_sidecar(env: &mut Env) -> NodeId {
@@ -165,6 +175,9 @@ impl fmt::Display for Growth {
                 let latency = format!("p50 {p50:.1?}, p99 {p99:.1?}, longest {longest:.1?}");
                 writeln!(f, "{kind}: {latency}; {failed} of {due} failed")?;
             }
+        }
+        if self.reads.due > 0 {
+            writeln!(f, "held back: {:.3}% of requests", self.held * 100.0)?;
         }
         Ok(())
     }

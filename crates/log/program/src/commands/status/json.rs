@@ -24,6 +24,8 @@ pub fn of(survey: &Survey, health: &Health, config: &Config) -> Value {
         "last_backup_s": super::last_backup_s(survey),
         "plain": membership.plain,
         "settings": membership.settings,
+        "copies": membership.most_copies_to_trim(),
+        "healing": membership.healing.delays,
         "shards": membership.shards().len(),
         "grid": { "write_quorum": membership.grid.write_quorum, "columns": columns },
         "leader": survey.leader_name(),

@@ -11,7 +11,7 @@ use gridlog_protocol::{NodeId, Role};
 use indicatif::HumanBytes;
 
 use super::{busiest, planner, roles_of};
-use crate::commands::{health, settings};
+use crate::commands::{healing, health, settings};
 use crate::common::say;
 use crate::table;
 
@@ -44,6 +44,9 @@ fn headline(survey: &Survey, config: &Config) -> io::Result<()> {
     let backup = super::last_backup_s(survey).map(|it| crate::commands::audit::time(it * 1000));
     say!("last backup: {}", backup.as_deref().unwrap_or("none known"))?;
     say!("leader: {}", survey.leader_name().unwrap_or("none"))?;
+    if membership.healing.delays.is_some() {
+        say!("{}", healing::summary(membership))?;
+    }
     slow_hosts(survey)?;
     let Some((member, status)) = busiest(survey) else { return Ok(()) };
     say!(
@@ -98,6 +101,9 @@ fn by_node(survey: &Survey) -> io::Result<()> {
 }
 
 fn doing(survey: &Survey, id: NodeId, status: &Status) -> String {
+    if survey.membership.nodes[&id].is_blank() {
+        return "spare".into();
+    }
     let has = |role| survey.membership.has_role(id, role);
     let clients = (has(Role::Batcher) || has(Role::Unbatcher))
         .then(|| format!("connections: {}", status.process.clients));

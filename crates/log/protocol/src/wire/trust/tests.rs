@@ -10,7 +10,7 @@ fn envelope(message: Message) -> Envelope {
 }
 
 /// Every message of a sidecar that has a list, with so many items in it.
-fn with_lists(items: usize) -> [Message; 3] {
+fn with_lists(items: usize) -> [Message; 4] {
     let (sent, none) = (Time(1), Cost::ZERO);
     let usage = vec![
         Usage {
@@ -35,6 +35,7 @@ fn with_lists(items: usize) -> [Message; 3] {
             usage: usage.clone(),
             is_in_touch: true,
         }),
+        Message::Replica(ToReplica::Report { sent, usage: usage.clone() }),
         Message::Replica(ToReplica::Ping { sent, usage }),
     ]
 }
@@ -44,6 +45,7 @@ fn a_sidecars_messages_are_decoded() {
     let (ticket, queries, hedging) = (Ticket(1), vec![1; 9].into(), Hedging::None);
     let others = [
         Message::Acceptor(ToAcceptor::Watermark { ticket }),
+        Message::Proxy(ToProxy::Gather { ticket }),
         Message::Replica(ToReplica::Read { epoch: Epoch(3), watermark: Slot(1), queries, hedging }),
         Message::Replica(ToReplica::Receipt(Receipt { principal: Principal(1), through_bytes: 1 })),
         Message::AskEcho { asker: Role::Batcher, sent: Time(1) },
