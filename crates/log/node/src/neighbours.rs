@@ -11,8 +11,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
-use gridlog_storage::RealFs;
 use gridlog_storage::checkpoint::room_to_checkpoint;
+use gridlog_storage::{Fs, RealFs};
 
 use crate::REPLICA_FOLDER;
 
@@ -21,6 +21,8 @@ const PERIOD: Duration = Duration::from_millis(200);
 const LONGEST_PERIOD: Duration = Duration::from_secs(2);
 /// The rest after a look is this many times as long as the look, for folders of many files.
 const REST_FACTOR: u32 = 50;
+/// No disk fills this much within the longest period. While as much is spare, a late look does no harm.
+const AMPLE_BYTES: u64 = 32 << 30;
 
 /// The replicas in a node's data folder, and in the folders beside it. A thread of its own looks at them
 /// until this is dropped, so that no vote waits for that.
@@ -33,9 +35,11 @@ impl Neighbours {
         thread::Builder::new().name("neighbours".into()).spawn(move || {
             while let Some(needed) = weak.upgrade() {
                 let began = Instant::now();
-                needed.store(most_needed(&data), Relaxed);
+                let needed_bytes = most_needed(&data);
+                needed.store(needed_bytes, Relaxed);
                 drop(needed);
-                thread::sleep((began.elapsed() * REST_FACTOR).clamp(PERIOD, LONGEST_PERIOD));
+                let free_bytes = RealFs::existing(&data).free_bytes().unwrap_or(0);
+                thread::sleep(rest_after(began.elapsed(), needed_bytes, free_bytes));
             }
         })?;
         Ok(Neighbours(needed))
@@ -45,6 +49,12 @@ impl Neighbours {
     pub fn needed_bytes(&self) -> u64 {
         self.0.load(Relaxed)
     }
+}
+
+/// How long to wait after a look that took this long. It allows for the need to double meanwhile.
+fn rest_after(look: Duration, needed_bytes: u64, free_bytes: u64) -> Duration {
+    let is_ample = free_bytes.saturating_sub(needed_bytes.saturating_mul(2)) >= AMPLE_BYTES;
+    if is_ample { LONGEST_PERIOD } else { (look * REST_FACTOR).clamp(PERIOD, LONGEST_PERIOD) }
 }
 
 /// A folder that cannot be read needs nothing.
@@ -61,6 +71,12 @@ fn most_needed(data: &Path) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn looks_are_rare_only_while_the_disk_has_ample_room_beyond_the_need() {
+        let rest = |needed: u64, free: u64| rest_after(Duration::ZERO, needed << 30, free << 30);
+        assert_eq!([rest(1, 100), rest(1, 20), rest(40, 100)], [LONGEST_PERIOD, PERIOD, PERIOD]);
+    }
 
     #[test]
     fn the_largest_file_beside_an_acceptor_counts_less_what_its_rewrite_has_taken() {
