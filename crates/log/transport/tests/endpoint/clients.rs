@@ -33,6 +33,30 @@ fn answers_larger_than_the_socket_arrive_whole_and_in_order() {
     assert!(caller.received == answers);
 }
 
+/// On all but a very slow machine, this is enough traffic for the answers to be corked.
+#[test]
+fn many_pieces_for_many_clients_all_arrive_in_order_while_others_come_and_go() {
+    let mut node = Node::new(1);
+    let mut clients: Vec<_> = (0..40).map(|_| (node.admit(), Vec::new())).collect();
+    for round in 0..400usize {
+        for ((_, conn), sent) in &mut clients {
+            for piece in [[round as u8; 20], [(round / 7) as u8; 20]] {
+                node.endpoint.answer(*conn, &piece);
+                sent.extend(piece);
+            }
+        }
+        if round % 50 == 49 {
+            clients.swap_remove(round % clients.len());
+            clients.push((node.admit(), Vec::new()));
+        }
+        node.turn();
+    }
+    for ((caller, _), sent) in &mut clients {
+        node.until(|_| caller.listen().received.len() >= sent.len());
+        assert!(caller.received == *sent);
+    }
+}
+
 #[test]
 fn a_bad_frame_closes_that_connection_only() {
     let mut node = Node::new(1);
