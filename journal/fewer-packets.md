@@ -1,0 +1,69 @@
+# Fewer packets and wake-ups
+
+**The problem.** The kernel took 40% of all CPU, and [switching and waking a sixth](winning-back-the-tail.md). We expected busy threads that nap, and longer pauses between batches, to win most of that back.
+**They did not.** Near the peak they save a few percent, because the pauses had already grown there. They save more at a middling load.
+
+## What limits the production settings
+
+One volume, TLS and three replicas, with 6 million files, on 32 quiet AMD EPYC cores. This is the calmest of six trials at 1.1 million a second, from the nodes' own metrics and `/proc`.
+
+| | |
+| --- | --- |
+| Lanes; replicas' event loops; checkpoints and audits; journals | About 8, 2, 1.8 and 0.3 cores |
+| The generator; batchers; unbatchers; acceptors; proxy leaders | 4.7, 1.8, 1.7, 1.4 and 1.1 cores |
+| Slots | About 800 a second, so the log's pauses were near their longest |
+| Packets from clients; all writes to sockets | 17,000 and 150,000 a second |
+
+- **The lanes are the limit.** At 1.6 million the busiest replica thread was over 90% busy in every trial, while the mean lane took little over half a core.
+- **Renames between partitions are about 40% of the lanes' time,** though they are 1.8% of the operations. That is scaled from a profile with one replica, on a busy machine, where each took about 46 µs. Looking up the locks of plain writes is another 8%.
+- **Most writes to sockets were answers.** A packet of requests came back in about seven: for each shard its reads, its writes and its transactions, and more whenever a lane answered early.
+
+## The sweep
+
+`205f1bff` and its parents let a file set each pause in a running cluster. Each figure is one trial of 3 s of the mix, with 4 million files, at 2.6 million a second.
+The first cluster slowed as it aged, from 8.9 to 9.6 µs an operation with nothing changed, so only differences in one role mean much.
+
+| Change, alone | Result |
+| --- | --- |
+| Event loops of the log and the replicas nap for 300 µs | Nothing |
+| Batchers nap for 500 µs | Nothing |
+| Unbatchers nap for 1 ms; for 2 ms | 0.1 core; 0.4 cores in the unbatchers, and as much in the generator |
+| A lane waits 5 ms for the others, not 1 | 0.3 cores in the unbatchers, and as much in the generator |
+| Fixed pauses of 1, 2 or 4 ms between batches | At most 0.3 cores, in the acceptors |
+| Journals sync every 20 ms | Nothing |
+| Shorter scheduler slices, an idle priority for checkpoints, or a higher one for all else | Nothing beyond the noise |
+| Most of those together, on fresh clusters, twice | 8.5 µs against 8.8 |
+
+Setting TCP's congestion control from BBR to CUBIC was not permitted on that machine, so it is untested.
+
+## What was kept
+
+- **Corking.** A busy endpoint holds a pipelining client's answers for up to 2 ms. Unlike a nap, that delays no link and no client that awaits each answer, so it also suits a node that is batcher and unbatcher.
+- **Lanes wait longer for each other after a large round:** up to 3 ms, and still 1 ms after a small one.
+- **Pauses follow the load.** Rounds of reads and slots pause for up to 2 ms, in proportion to their bytes a second. This costs latency at a middling load.
+- **A sidecar's gap between rounds grows** from 200 to 800 µs with its traffic.
+- **An acceptor looks at its neighbours every 2 s,** not five times a second, while the disk has 32 GiB to spare. Those threads took 0.2 to 0.3% of all CPU here.
+
+The first four were measured together, and the sweep above is the only evidence for each alone. These are single pairs on four cores of a very busy machine, whose tails mean nothing:
+
+| µs of CPU an operation | Before | After |
+| --- | --- | --- |
+| The mix at 200,000 a second | 16.5 | 12.3 |
+| Frontends through a sidecar, at 60,000 a second | 46.6 | 39.1 |
+
+The median write rose from 3.2 to 5.4 ms in the first pair. Other work took more of the machine during both later runs, which also makes batches larger.
+
+## What was not built
+
+Each share is of all samples in a profile with TLS and one spread volume, so it bounds the gain.
+
+| Idea | Share | Why not |
+| --- | --- | --- |
+| Requests stay raw bytes at the batcher | About 2% decodes and encodes them | The batcher must still read each head |
+| Payloads shared between links | 0.8% | With TLS each link encrypts its own copy anyway |
+| Messages that borrow their frame | 1% | A small message would keep a large buffer alive, outside the memory limit |
+| Direct I/O for votes | About 1.3% | The mark would need a second wait for the disk in each commit |
+| The node collects each lane's part at once | | It would split answers into more packets, which is the opposite of what helped |
+| Batches at 1,000 creates a second | | A create wakes about 25 threads, and the servers take 1.2 cores. Half a core needs pauses of about 3 ms, which would slow a few clients that each await an answer |
+
+`rustls` copies each byte three times, which is 1.8%. Its unbuffered interface might save one of those.
