@@ -1,7 +1,7 @@
 # Fewer packets and wake-ups
 
 **The problem.** The kernel took 40% of all CPU, and [switching and waking a sixth](winning-back-the-tail.md). We expected busy threads that nap, and longer pauses between batches, to win most of that back.
-**They did not.** Near the peak they save a few percent, because the pauses had already grown there. They save more at a middling load.
+**They did not.** Near the peak they save a few percent, because the pauses had already grown there. They save more at a middling load, where they cost latency.
 
 ## What limits the production settings
 
@@ -52,6 +52,20 @@ The first four were measured together, and the sweep above is the only evidence 
 | Frontends through a sidecar, at 60,000 a second | 46.6 | 39.1 |
 
 The median write rose from 3.2 to 5.4 ms in the first pair. Other work took more of the machine during both later runs, which also makes batches larger.
+
+`42c5e3b4` and `205f1bff` then alternated three times on 32 cores, in trials of 2 or 3 s. **The host disturbed most runs.** The old build's processors waited 34, 0.4 and 286 s
+for it, and the new build's 62, 337 and 9 s, in runs that were about twice as long. So compare the old build's second figure with the new build's third.
+
+| | Old: µs an operation | New | Old: writes' median and p99, ms | New |
+| --- | --- | --- | --- | --- |
+| The mix at 0.8 million | 21.8, **22.8**, 14.2 | 18.8, 17.8, **16.9** | 5.5/13, **3.0/7.0**, 34/67 | 8.1/15, 8.3/60, **5.9/11** |
+| At 2.6 million | 8.5, **8.5**, 8.5 | 8.0, 8.5, **8.2** | 25/47, **8.3/19**, refusals | 31/53, 16/29, **15/27** |
+| At 3.2 million | 7.7, **7.5**, 9.4 | 8.2, 7.7, **7.0** | 145/268, **19/78**, refusals | refusals, 28/92, **16/44** |
+| Frontends at 0.5 million | 45.4, **45.2**, 30.3 | 43.9, 30.9, **43.7** | 20/50, **11/39**, 139/375 | 12/42, 124/324, **8.9/27** |
+
+**A higher peak is not shown.** At a quarter of the peak, a quarter of the CPU is saved and the median doubles. Corking alone took the unbatchers from 1.6 cores to 1.2 at 3.2 million, and the median from 16 to 18 ms, in one pair.
+At that rate the event loops and the lanes each waited 2 to 3 s a second for a processor, while 7 to 9 cores were idle. Yet giving each replica four cores of its own, and the generator eight, overloaded the cluster in both trials.
+So did keeping idle cores from halting, in one. The generator's ten threads may have been the limit in the first. The trials of a gap between replicas' rounds were lost to the host.
 
 ## What was not built
 
