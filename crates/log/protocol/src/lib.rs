@@ -82,3 +82,20 @@ pub use note::Note;
 pub use placement::{PartitionSet, Placement, ShardMap};
 pub use readdressing::Readdressing;
 pub use settings::Settings;
+
+/// For an experiment: a number from the file that `KNOBS` names, which is read again and again.
+pub fn knob(index: usize) -> Option<std::time::Duration> {
+    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+    static KNOBS: [AtomicU64; 16] = [const { AtomicU64::new(0) }; 16];
+    static START: std::sync::Once = std::sync::Once::new();
+    START.call_once(|| {
+        let Ok(path) = std::env::var("KNOBS") else { return };
+        std::thread::spawn(move || loop {
+            let text = std::fs::read_to_string(&path).unwrap_or_default();
+            let mut numbers = text.trim().split(',').map(|it| it.parse().unwrap_or(0));
+            KNOBS.iter().for_each(|it| it.store(numbers.next().unwrap_or(0), Relaxed));
+            std::thread::sleep(std::time::Duration::from_millis(300));
+        });
+    });
+    Some(KNOBS[index].load(Relaxed)).filter(|&it| it > 0).map(|it| std::time::Duration::from_micros(100 * it))
+}

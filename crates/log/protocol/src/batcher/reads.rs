@@ -226,6 +226,7 @@ impl Reads {
         }
         let messages = (2 * (self.quickest.len() + queries.len())).max(shards.fan_in);
         self.pace.spend(messages, self.last_round_took, cx);
+        self.pace.fix(0, cx);
         if shards.are_remote {
             self.pace.spend_on_network(2 * (self.quickest.len() + queries.len()), cx);
         }

@@ -181,6 +181,7 @@ impl Writes {
         cx.send(proxy, Message::Proxy(ToProxy::Submit { ticket, batch: batch.clone() }));
         let messages = (2 + 2 * batch.by_shard.len()).max(shards.fan_in);
         self.pace.spend(messages, self.proxies.round_trip(), cx);
+        self.pace.fix(1, cx);
         if shards.are_remote {
             self.pace.spend_on_network(2 + 2 * batch.by_shard.len(), cx);
         }

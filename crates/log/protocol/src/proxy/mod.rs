@@ -596,6 +596,7 @@ impl Proxy {
             self.columns.pool.round_trip(),
             cx,
         );
+        self.pace.fix(2, cx);
         self.pace.stagger(cx);
         // Every replica gets, and acknowledges, the slots of every active proxy.
         self.pace.spend_on_network(2 * self.activity.active_count(), cx);

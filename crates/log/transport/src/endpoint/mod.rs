@@ -244,7 +244,11 @@ impl Endpoint {
         let is_idle = self.readable.is_empty() && self.notices.is_empty() && self.dirty.is_empty();
         let serve_at = (!self.tenants.waiting.is_empty()).then_some(self.serve_clients_at);
         let has_work = !is_idle || serve_at.is_some_and(|at| at <= self.now);
-        if !has_work {
+        let gap = gridlog_protocol::knob(if self.clients.len() < 40 { 3 } else if self.traffic.messages_out * 4 < self.traffic.messages_in { 5 } else { 4 });
+        if let Some(gap) = gap.filter(|_| !has_work && self.traffic.bytes_in > 50_000_000) {
+            let end = until.map_or(self.now + gap, |it| it.min(self.now + gap));
+            thread::sleep(end.saturating_duration_since(Instant::now() + Duration::from_micros(50)));
+        } else if !has_work {
             thread::sleep(self.coalescing.pause(self.clients.len(), self.now, Instant::now()));
         }
         let own = [self.accept_at, self.sweep_at, serve_at];

@@ -297,7 +297,7 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
         loop {
             while ahead.pop_front_if(|(_, running)| running.strong_count() == 0).is_some() {}
             let Some((since, _)) = ahead.front() else { return tasks.recv().ok() };
-            match self.journal_writer.tuning.reply_wait.checked_sub(since.elapsed()) {
+            match gridlog_protocol::knob(6).unwrap_or(self.journal_writer.tuning.reply_wait).checked_sub(since.elapsed()) {
                 Some(left) => match tasks.recv_timeout(left) {
                     Err(RecvTimeoutError::Timeout) => {}
                     received => return received.ok(),
@@ -365,7 +365,7 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
         let rate = (self.board.journal_bytes_per_second.load(Relaxed) * 3 + latest as u64) / 4;
         self.board.journal_bytes_per_second.store(rate, Relaxed);
         Duration::from_secs_f64(SAVE_BYTES / rate.max(1) as f64)
-            .clamp(SHORTEST_SAVE_INTERVAL, LONGEST_SAVE_INTERVAL)
+            .clamp(gridlog_protocol::knob(7).unwrap_or(SHORTEST_SAVE_INTERVAL), LONGEST_SAVE_INTERVAL)
     }
 
     fn emit(&self, event: Event) {
