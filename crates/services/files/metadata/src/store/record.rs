@@ -43,8 +43,8 @@ pub struct Record {
     pub grant: Option<Grant>,
     pub details: StoredDetails,
     /// Whether it is packed as format 3 packed it, which keeps that format's digests. Its version is
-    /// then a count of its changes, which other entries share. It has no group, no details, and no
-    /// `ctime_ms` apart from its `mtime_ms`.
+    /// then a count of its changes or the position of a rename, which other entries share. It has no
+    /// group, no details, and no `ctime_ms` apart from its `mtime_ms`.
     pub is_format_3: bool,
 }
 
@@ -311,6 +311,13 @@ impl<'a> Packed<'a> {
             codec::take::<&[u8]>(&mut rest).ok()?;
         }
         Some(rest)
+    }
+
+    /// The [`Record::weight`] of an entry that is not a directory. `None` if its size cannot be read.
+    #[inline]
+    pub fn weight_of_file(self) -> Option<Usage> {
+        let bytes = codec::take(&mut &self.0[end_of_numbers(1, self.0)?..]).ok()?;
+        Some(Usage { names: 1, bytes })
     }
 
     /// Where a directory's entries are. `None` for a file.
