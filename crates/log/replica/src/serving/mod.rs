@@ -146,6 +146,9 @@ impl Replica {
         self.progress.observe(self.learner.committed(), cx.now);
 
         while self.progress.has_room() {
+            if gridlog_protocol::knob(3).is_some_and(|gap| !cx.due(self.progress.started + gap)) {
+                return;
+            }
             let mut round = Round::default();
             let slot_bytes = self.take_slots(&mut round, cx);
             let to_confirm = self.take_reads(&mut round, cx);

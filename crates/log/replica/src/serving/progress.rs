@@ -20,6 +20,7 @@ pub(crate) struct Progress {
     rounds: VecDeque<Running>,
     /// When the lanes last went from idle to busy.
     busy_since: Time,
+    pub started: Time,
     /// A sample of the committed slots that are not yet applied, each with when it was seen
     /// committed.
     samples: VecDeque<(Slot, Time)>,
@@ -56,6 +57,7 @@ impl Progress {
         if self.is_idle() {
             self.busy_since = now;
         }
+        self.started = now;
         let through = self.dispatched;
         self.rounds.push_back(Running { through, since: now, repeats_votes, to_confirm });
     }
