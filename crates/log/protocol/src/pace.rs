@@ -106,6 +106,12 @@ impl Pace {
         self.pause_for(pause.min(Duration::from_secs_f32(ENOUGH_BYTES / rate)), cx);
     }
 
+    pub fn fix(&mut self, knob: usize, cx: &Context) {
+        if let Some(pause) = crate::knob(knob) {
+            self.next = cx.now + pause;
+        }
+    }
+
     /// Lengthens a long pause by a random part of up to an eighth. Two busy senders that began together
     /// would otherwise stay in step, and whatever has just missed one would have missed both. The
     /// machine's own noise does the same for a short pause.
