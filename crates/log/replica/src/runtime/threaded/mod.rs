@@ -229,7 +229,7 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
     fn start(&self, round: Arc<Round>, lanes: &Queues, next_balance: &Cell<Instant>) {
         let alone = self.board.unfinished_rounds.fetch_add(1, AcqRel) == 0;
         let has_hidden_work = round.repeat_through.is_some() || round.has_deferred_reads;
-        let is_small = !has_hidden_work && round.size_bytes() <= SMALL_ROUND_BYTES;
+        let is_small = !has_hidden_work && round.size_bytes() <= gridlog_protocol::knob(5).map_or(SMALL_ROUND_BYTES, |it| it.as_micros() as usize);
         // While the copy guard is armed a round may have to wait, which the calling thread must
         // not.
         if alone && is_small && !self.journal_writer.copy_guard.is_armed() {
