@@ -165,6 +165,7 @@ impl Layout {
         let index = self.index();
         for id in below {
             let removed = index.directories.remove(&id).expect("it has just been listed");
+            index.ids.remove(&id);
             index.digest = index.digest.wrapping_sub(removed.row.digest());
             index.bytes -= removed.row.size_bytes();
         }

@@ -186,6 +186,7 @@ impl Service {
     }
 
     pub fn end_record(&mut self) {
+        assert_eq!(gridlog_machine::alteration::take(), None, "every replica would reload");
         if self.log.is_checked {
             check_invariants(self.partitions.values()).unwrap();
             self.partitions = round_trip(self).partitions;

@@ -145,3 +145,28 @@ fn steady_deletes_keep_a_trash_from_growing_even_without_the_reaper() {
     }
     assert!(sizes[199] < 2 * sizes[10] && service.trash().len() == 10, "{sizes:?}");
 }
+
+#[test]
+fn a_count_may_outlive_a_split_directory_that_is_deleted_with_its_parent() {
+    let mut service = spread(&["/v/d/", "/v/d/e/", "/v/d/e/a", "/v/d/e/z"]);
+    service.split("/v/d");
+    service.split("/v/d/e");
+    service.transfer("/v/d/e", "n", None, C);
+    // Restoring after each record would build the layout's indexes anew.
+    service.log.is_checked = false;
+    let counting = service.begin(&[home()], Op::QuotaGet { path: "/v/d/e" });
+    let count = service.log.messages.pop_front().unwrap();
+    service.run(delete_all("/v/d")).unwrap();
+    service.deliver(&count);
+    assert_eq!(service.finish(counting), redirect(Redirect::Misrouted));
+    service.assert_idle();
+}
+
+#[test]
+fn a_deleted_tree_of_split_directories_leaves_what_a_restore_would() {
+    let mut service = spread(&["/v/d/", "/v/d/z"]);
+    service.split("/v/d");
+    service.transfer("/v/d", "n", None, C);
+    service.run(delete_all("/v")).unwrap();
+    assert_eq!((service.bytes(), service.digest()), (0, 0));
+}
