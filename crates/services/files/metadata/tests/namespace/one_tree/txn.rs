@@ -202,3 +202,13 @@ fn many_parents_are_made_by_a_transaction_so_that_the_log_paces_them() {
     assert_eq!(votes_for(&format!("/v{}", "/a".repeat(20))), 0);
     assert_eq!(votes_for(&format!("/v{}", "/b".repeat(21))), 2);
 }
+
+/// Two would have the same token, so a write that follows one could reach the other's file.
+#[test]
+fn a_transaction_acquires_at_most_one_lease() {
+    let mut service = spread(&["/v/a", "/v/b", "/v/z"]);
+    let acquire = |path| Op::LeaseAcquire { path, ttl_ms: 100 };
+    assert_eq!(service.txn(&[acquire("/v/a"), acquire("/v/z")]), refused(1, Error::Invalid));
+    let token = service.acquire("/v/b", 100).unwrap();
+    service.committed(&[Op::LeaseRelease { path: "/v/b", token }, acquire("/v/z")]);
+}

@@ -29,7 +29,8 @@ pub use self::report::Report;
 use super::Halt;
 use super::votes::{Evidence, Fact, Statement};
 use crate::api::{
-    Answer, Error, Guard, MAX_TXN_BYTES, MAX_TXN_STEPS, Op, Redirect, Reply, StepError, volume_of,
+    Answer, Error, Guard, LeaseAction, MAX_TXN_BYTES, MAX_TXN_STEPS, Op, Redirect, Reply,
+    StepError, volume_of,
 };
 use crate::hidden::{ASIDE, trash_of};
 use crate::namespace::Namespace;
@@ -80,6 +81,11 @@ impl<'a> Step<'a> {
         matches!(self.op, Op::Check { .. })
     }
 
+    /// A token is its write's commit point, and must name one lease. So only one step may acquire.
+    fn acquires(&self) -> bool {
+        matches!(self.op.general(), Op::Lease { action: LeaseAction::Acquire { .. }, .. })
+    }
+
     /// Whether a `txn` in `volume` may have this step after `earlier` ones. A volume's own entry has a
     /// copy elsewhere, and its limits are for administrators, so it may only be checked.
     fn may_follow(&self, earlier: &[Step<'_>], volume: Path<'_>) -> bool {
@@ -97,6 +103,7 @@ impl<'a> Step<'a> {
         let is_inside = self.path.is_below(volume) && self.to.is_below(volume);
         (is_write && is_inside || self.is_check() && (is_inside || self.path == volume))
             && self.op.held_lease().is_none()
+            && !(self.acquires() && earlier.iter().any(Step::acquires))
             && !earlier.iter().any(|other| self.changes_for(other) || other.changes_for(self))
     }
 
