@@ -4,6 +4,7 @@ Python files must pass ruff. Those that are not tests must also have type annota
 Go files must pass `go vet`. Run this with target/client-tools/bin/python, which has the tools.
 """
 
+import os
 import subprocess
 import sys
 from fnmatch import fnmatch
@@ -53,6 +54,8 @@ def commands(files: list[Path]) -> list[list[str]]:
 
 
 def main() -> int:
+    # Examples import the Python client, which is not installed.
+    os.environ["MYPYPATH"] = "clients/python"
     failures = 0
     for command in commands(new_files()):
         if subprocess.call(command) != 0:
