@@ -85,8 +85,9 @@ impl Service {
         decode_outcome(&self.answer(op.route(), &codec::encode(&op))).unwrap()
     }
 
+    /// What the entries take.
     pub fn size_bytes(&self) -> u64 {
-        self.partitions.values().map(Namespace::size_bytes).sum()
+        self.partitions.values().map(|it| it.size_bytes() - it.lease_index_bytes()).sum()
     }
 
     /// Sends `requests` from new clients, calling `observe` on each.

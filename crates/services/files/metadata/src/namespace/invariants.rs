@@ -63,6 +63,11 @@ fn check_catalogue(all: &Partitions<'_>) -> Checked {
 }
 
 impl Namespace {
+    /// The part of its `size_bytes` that the index of leases takes.
+    pub fn lease_index_bytes(&self) -> u64 {
+        self.store.lease_index_bytes()
+    }
+
     /// A hash of the true entries and limits in this partition. Its wrapping sum over all partitions
     /// does not depend on how the tree is split, and equals that of the digests if it is not,
     /// and nothing is hidden.

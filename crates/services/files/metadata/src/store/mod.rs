@@ -177,6 +177,10 @@ impl Store {
         bytes + bytes / 4
     }
 
+    pub fn lease_index_bytes(&self) -> u64 {
+        self.leases.bytes + self.leases.bytes / 4
+    }
+
     #[inline]
     pub fn directory(&self, id: DirectoryId) -> &Directory {
         self.unchecked_directory(id).checked()
