@@ -6,7 +6,7 @@ memory. That report depends only on the log, so every replica would reload its d
 
 **Cause.** `Layout::remove_tree` removed the lower rows, but left their IDs in the set that confirms that a directory is not split.
 
-**Fix.** It removes the IDs too. The namespace's tests now fail on any report of altered memory, which they used to ignore.
+**Fix.** It removes the IDs too. The namespace's tests now fail on a report of altered memory even where they skip the invariants.
 
 **Tests.** `a_count_may_outlive_a_split_directory_that_is_deleted_with_its_parent` and
 `a_deleted_tree_of_split_directories_leaves_what_a_restore_would`.
