@@ -49,13 +49,16 @@ impl Access {
 }
 
 /// A write that may change more than its own path, as `mkdir` with `parents` does, takes its volume.
+/// So does one that follows a lease, since the file may be anywhere there.
 fn widest_path(op: Op<'_>) -> &str {
     let path = op.path();
+    let volume = || path.get(..=volume_of(path).len()).unwrap_or(path);
     match op.general() {
+        _ if matches!(op, Op::UpdateHeld { .. } | Op::LeaseHeld { .. }) => volume(),
         Op::Make { .. } | Op::Update { .. } | Op::Remove { .. } | Op::Move { .. } => path,
         Op::Lease { .. } | Op::Limit { .. } => path,
         _ if op.is_read() => path,
-        _ => path.get(..=volume_of(path).len()).unwrap_or(path),
+        _ => volume(),
     }
 }
 
@@ -97,6 +100,8 @@ mod tests {
         let write = |path| Op::Mkdir { path, mode: None, owner: None };
         let rename =
             |from, to| Op::Rename { from, to, replace: false, token: None, to_token: None };
+        let release = |path| Op::LeaseRelease { path, token: 7 };
+        let following = |path| release(path).following(Some(3)).unwrap();
         for (one, other, may_overlap) in [
             (write("/v/a"), write("/v/ab"), true),
             (write("/v/a/x"), read("/v/b"), true),
@@ -107,6 +112,9 @@ mod tests {
             (write("/v/a"), read("/"), false),
             (write("/v/a"), read("/v/a/b/c"), false),
             (rename("/v/a", "/w/b"), write("/w/b/c"), false),
+            (release("/v/old"), read("/v/new"), true),
+            (following("/v/old"), read("/v/new"), false),
+            (following("/v/old"), read("/w/new"), true),
         ] {
             for pair in [[one, other], [other, one]] {
                 let (mut locks, [first, second]) = (PathLocks::default(), pair.map(Access::of));
