@@ -81,3 +81,18 @@ Each share is of all samples in a profile with TLS and one spread volume, so it 
 | Batches at 1,000 creates a second | | A create wakes about 25 threads, and the servers take 1.2 cores. Half a core needs pauses of about 3 ms, which would slow a few clients that each await an answer |
 
 `rustls` copies each byte three times, which is 1.8%. Its unbuffered interface might save one of those.
+
+## Each part alone
+
+Three builds of `c61fa44f` ran in turn on 32 cores, three times, with the mix over 2 million files in trials of 3 s. Each cell gives the p99 of writes in ms for the three runs, and then the median µs an operation.
+The host disturbed the first run of the two variants most, and all of theirs more than those of the first build.
+
+| Millions a second | All four changes | Without the longer pauses | Without those, corking and the lanes' longer wait |
+| --- | --- | --- | --- |
+| 0.8 | 7.8, 8.4, 8.3; 16.1 | 9.4, 6.7, 7.3; 21.9 | 8.4, 5.6, 6.9; 22.7 |
+| 2.0 | 15.0, 13.4, 12.6; 10.2 | 20.8, 19.5, 13.0; 10.2 | 26.7, 11.2, 10.7; 10.6 |
+| 2.6 | 41.5, 25.3, 23.0; 8.7 | 54.0, 31.7, 26.9; 8.6 | 47.9, 27.3, 28.5; 8.8 |
+| 3.0 | 293, 93, 45; 8.1 | refusals, 64, 50; 8.0 | refusals, 37, 74; 8.3 |
+
+No build held 2.6 million. The pauses are the whole saving at 0.8 million, and the other two save about 4% at 2 million. Together they add about 2 ms to the median write at both rates.
+We kept them, because they save a quarter of the CPU at a moderate load and stay far within the limit there. They do not help towards a p99 of 5 ms at 2 million.
