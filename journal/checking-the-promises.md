@@ -3,6 +3,65 @@
 Independent reviewers, who wrote none of the product's code, ran [the outside check](outside-check.md) against
 [the list of promises](../docs/promises.md). Every node was its own process, and each cluster had its own network. The latest check comes first.
 
+## The check of c61fa44f
+
+**No breach was found in 784,885 recorded calls under 170 faults,** with a release build. Each cluster had four cores of a machine whose load was about 100, and two layouts at a time shared theirs.
+The list gained D95 to D109 and X27 to X29. X29 came from reading: a repeat with another anchor may run again, which contradicts the words of B4.
+
+### The outside check
+
+Each layout had a background load of 2,000 operations a second. `upgrade-in-place` began with the real `766c1b1c`.
+
+| Layout | Calls | Acknowledged writes | Faults |
+| --- | --: | --: | --: |
+| `aimed-tree` | 191,836 | 91,923 | 25 |
+| `relays` | 52,550 | 26,927 | 24 |
+| `resuming` | 141,184 | 67,582 | 11 |
+| `sidecars` | 76,436 | 37,682 | 26 |
+| `upgrade-in-place` | 136,419 | 63,760 | 39 |
+
+### Healing and the new operations
+
+The outside check knows neither, so a throwaway driver ran `gridlog up --zones 3 --shards 2`, which is 30 processes, beside 3,000 operations a second from `gridlog bench`.
+Its fourteen clients used `gridlog pipe` in one split volume. Numbered writes were retried from two processes, and 7,538 were repeated after their answer, which had to be the same.
+
+| Clients | What was demanded |
+| --- | --- |
+| Guarded transfers between 16 unevenly busy accounts, each with a receipt | Every listing has the same sum and no stale version. Acknowledged transfers have receipts, refused ones have none, and the receipts explain the balances |
+| Transactions that make and delete pairs at a full quota | No half pair is listed or counted, and exactly the free room can be filled at the end |
+| Exchanges of two directories, one of which holds a leased file | The file is where the number of exchanges puts it, and its holder reaches it by `id` |
+| Recursive deletes and undeletes of 5 or 300 files | The quota is exact after each. IDs and sizes come back, also after all faults, and nothing comes back from a permanent delete |
+| Creates, renames and stats through `pipe --in-flight 64` | The answers are those of one line after another |
+
+The first three runs struck the leader's zone, then an acceptor once the grid had shrunk, and then a replica. Service had to go on, each had to be replaced, and the full layout had to return.
+The last run aimed at repairs under way. Sixteen times it killed or froze a zone, and 0.5 to 2.5 s later a second zone, an acceptor or the other leaders. There it demanded service only after both were back.
+Every run ended by killing and restarting all nodes, and with `gridlog verify`. All but the first had `auto-split stress`.
+
+| Run | Absence | Calls | Acknowledged writes | Faults | Longest time without an acknowledgement, before the last kill |
+| --- | --: | --: | --: | --: | --: |
+| Kill | 10 s | 36,006 | 13,551 | 4 | 0.63 s |
+| Freeze | 3 s | 25,099 | 9,381 | 4 | 0.20 s |
+| Kill and wipe | 3 s | 38,846 | 14,423 | 4 | 0.65 s |
+| Overlapping faults | 1 s | 86,509 | 32,362 | 33 | 2.07 s |
+
+Those writes include 29,580 transactions, 6,597 exchanges, 4,534 recursive deletes and 2,651 undeletes. With the default absence, the grid shrank after 12 s, the second
+acceptor's seat passed after 23 s, and the replica was replaced after 17 s. The layout was whole 3 s after the zone's return.
+
+### Where the driver itself was wrong
+
+- The first run of freezes crashed before its last judgement, with no breach until then, and is not counted. The driver tried to wake a replica that the healer had removed, and that
+  `gridlog up` had therefore stopped. It now skips a node only if `up` says so, and the table has the second run. Nobody else has checked that change.
+- To show that the driver can fail, its clients were made to drop a transaction, send part of one, and run an exchange twice. It caught all three. The first try of the third dealt no double exchange, so it was repeated at a higher rate.
+  Those tries used an earlier debug build, as did four rehearsals that found no breach. None is counted.
+
+### What was not covered
+
+- Later commits, among them 665df7a5 and 74277962, which change recursive deletes and transactions.
+- Rolling upgrades, `--copies`, anchors that a caller chooses, shared feeds and the audit record. Their tests are listed, and some were read, but none was run here.
+- Healing with cut links, old disks, power cuts, TLS, relays or large shards. Its faults were signals and deleted folders.
+- The new operations through gateways, in the feed and in backups. Nor the trash's expiry, `check` steps, exchanges between volumes, or an aimed recursive delete of a split directory.
+- The promises of time, and the other layouts.
+
 ## The check of b9bdca5d
 
 **Every promise held in 1,171,455 recorded calls under 337 faults.** This repeats the next section's check after the last fixes, with the layouts that its reviewer chose, but it was not run by that reviewer.
