@@ -107,13 +107,24 @@ impl Operator {
                 let up = replicas(&survey, shard).count();
                 let ready = replicas(&survey, shard).filter(|it| it.durable >= membership.since);
                 let (ready, needed) = (ready.count(), membership.copies_to_trim(shard));
-                lacking = lacking.or((ready < needed).then_some((shard, ready, needed)));
+                let is_enough = membership.is_held_by_enough(shard, |node| {
+                    let status = survey.nodes.get(&node).and_then(|it| it.status.as_ref().ok());
+                    let replica = status.and_then(|it| it.replica.as_ref());
+                    replica.is_some_and(|it| it.durable >= membership.since)
+                });
+                lacking = lacking.or((!is_enough).then_some((shard, ready, needed)));
                 are_all_ready &= ready == up;
             }
             match lacking {
                 None if are_all_ready => return Ok(()),
                 None if enough_since.get_or_insert_with(Instant::now).elapsed() > GRACE => {
                     return Ok(());
+                }
+                Some((shard, ready, needed)) if ready >= needed && Instant::now() >= deadline => {
+                    bail!(
+                        "shard {shard} has saved what is moving in only one zone; the log is not \
+                         trimmed until a second has, so see `gridlog status`, and {RESUME}"
+                    )
                 }
                 Some((shard, ready, needed)) if Instant::now() >= deadline => bail!(
                     "{ready} replicas of shard {shard} have saved what is moving, and {needed} \

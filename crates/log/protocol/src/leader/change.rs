@@ -284,9 +284,11 @@ impl Change {
 
     /// A shard of which too few of the replicas that stay have lately reported `slot` as durable.
     fn slow_shard(&self, slot: Slot, checkpoints: &Checkpoints, cx: &Context) -> Option<ShardId> {
-        let holds = |node: &NodeId| checkpoints.durable_under(*node, &self.next, cx) >= Some(slot);
-        let is_short =
-            |&(shard, needed): &_| self.next.replicas_of(shard).filter(holds).count() < needed;
+        let holds = |node| checkpoints.durable_under(node, &self.next, cx) >= Some(slot);
+        let is_short = |&(shard, needed): &_| match needed {
+            1 => !self.next.replicas_of(shard).any(holds),
+            _ => !self.next.is_held_by_enough(shard, holds),
+        };
         self.copies.iter().copied().find(is_short).map(|(shard, _)| shard)
     }
 

@@ -66,6 +66,12 @@ impl Checkpoints {
         })
     }
 
+    /// Whether some replica has lately said that its state differs from this one's.
+    pub fn is_disputed(&self, replica: NodeId, cx: &Context) -> bool {
+        let mut disputes = self.reports.keys().filter_map(|&node| self.recent(node, cx)?.dispute);
+        disputes.any(|it| it.opponent == replica)
+    }
+
     fn recent(&self, replica: NodeId, cx: &Context) -> Option<&Report> {
         let lifetime = DURABILITY_REPORT.lifetime(cx.settings.patience);
         self.reports.get(&replica).filter(|report| cx.now.since(report.at) < lifetime)

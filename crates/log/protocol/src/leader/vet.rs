@@ -113,6 +113,9 @@ fn placement(now: &Membership, next: &Membership, health: &Health) -> Result<(),
                 "{settled} replicas of shard {shard} have saved what is moving, and {needed} must"
             ));
         }
+        if !now.is_held_by_enough(shard, health.is_settled) {
+            return Err(format!("shard {shard} has saved what is moving in only one zone"));
+        }
     }
     Ok(())
 }
@@ -141,6 +144,13 @@ fn copies(now: &Membership, next: &Membership, health: &Health) -> Result<Copies
         if needs_more && left < needed {
             return Err(format!(
                 "shard {shard} has {left} caught-up replicas and needs {needed}; start them first"
+            ));
+        }
+        let is_in_one_zone = needed > 1 && !next.is_held_by_enough(shard, health.holds_shard);
+        if (loses_one || needs_more) && is_in_one_zone {
+            return Err(format!(
+                "shard {shard} would have caught-up replicas in only one zone; \
+                 let one in another zone catch up first"
             ));
         }
         copies.extend((loses_one || needs_more).then_some((shard, needed)));

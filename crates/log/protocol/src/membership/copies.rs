@@ -22,6 +22,11 @@ impl Membership {
         replicas.len().min(self.most_copies_to_trim())
     }
 
+    /// Whether the replicas that `hold` something are as many, and in as many zones, as trimming needs.
+    pub fn is_held_by_enough(&self, shard: ShardId, hold: impl Fn(NodeId) -> bool) -> bool {
+        self.saved_by_enough(&Vec::from_iter(self.replicas_of(shard)), hold)
+    }
+
     /// The most that enough of one shard's `replicas` have `saved`. If they are in three zones or
     /// more, the copies must also be in two, so that losing a zone loses no trimmed slot.
     pub fn saved_by_enough<T>(&self, replicas: &[NodeId], saved: impl Fn(NodeId) -> T) -> T

@@ -3,6 +3,7 @@
 mod admission;
 mod bad_links;
 mod busy_log;
+mod copies;
 mod cut_links;
 mod disks;
 mod fencing;

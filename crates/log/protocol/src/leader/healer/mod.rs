@@ -127,6 +127,11 @@ impl Leader {
             match proposal {
                 Err(obstacle) => obstacles.push(obstacle),
                 Ok(_) if first.is_some() => {}
+                // The roll call may be from before the dispute, which only an operator can decide.
+                Ok(Repair::Remove(node)) if self.checkpoints.is_disputed(node, cx) => {
+                    let name = now.name_of(node);
+                    obstacles.push(format!("{name} is not removed: the shard's replicas differ"));
+                }
                 Ok(repair) => match self.vet(&repair.after(&now), cx) {
                     Ok(copies) => first = Some((repair, copies)),
                     Err(why) => {

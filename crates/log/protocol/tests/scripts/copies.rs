@@ -1,0 +1,80 @@
+//! Changes that would leave a shard with fewer sound copies than trimming does.
+
+use gridlog_protocol::membership::HealingDelays;
+use gridlog_protocol::{Membership, Placement, Slot};
+use gridlog_replica::{Event, Verdict};
+
+use crate::harness::{Cluster, MAJORITY, Shape};
+
+/// The first shard is in three zones, and only its replicas in zone `x` save anything.
+fn saving_in_one_zone(shape: Shape) -> Cluster {
+    let mut c = Cluster::new(shape);
+    let zones = [("r1", "x"), ("r2", "x"), ("r3", "y"), ("r4", "z"), ("r5", "z")];
+    let zones = zones.map(|(name, zone)| (c.id(name), zone));
+    c.reconfigure(|next| {
+        zones.iter().for_each(|&(id, zone)| next.nodes.get_mut(&id).unwrap().zone = zone.into());
+    })
+    .unwrap();
+    ["r1", "r2"].into_iter().for_each(|replica| c.save_at_once(replica));
+    c.commit("x");
+    c
+}
+
+#[track_caller]
+fn assert_waits_for_a_second_zone(c: &mut Cluster, edit: impl Fn(&mut Membership)) {
+    c.run_ms(2000);
+    assert!(c.reconfigure(&edit).is_err());
+    c.save_at_once("r3");
+    c.commit("y");
+    c.run_ms(2000);
+    assert_eq!(c.reconfigure(&edit), Ok(()));
+}
+
+#[test]
+fn a_replica_leaves_only_once_two_zones_hold_every_slot() {
+    let mut c = saving_in_one_zone(Shape { replicas: 5, ..MAJORITY });
+    c.limit_ms = 60_000;
+    let r5 = c.id("r5");
+    c.save_at_once("r5");
+    assert_waits_for_a_second_zone(&mut c, |next| _ = next.nodes.remove(&r5));
+}
+
+#[test]
+fn the_only_copy_of_trimmed_slots_outside_one_zone_cannot_be_removed() {
+    let mut c = saving_in_one_zone(Shape { replicas: 5, ..MAJORITY });
+    let (r5, durable) = (c.id("r5"), c.checkpoint("r5"));
+    ["r3", "r4"].into_iter().for_each(|replica| c.crash(replica));
+    c.run_ms(22_000);
+    assert_eq!(c.acceptor("a1").trimmed, durable);
+    let why = c.reconfigure(|next| _ = next.nodes.remove(&r5)).unwrap_err();
+    assert!(why.contains("one zone"), "{why}");
+}
+
+#[test]
+fn a_move_is_finished_only_once_two_zones_hold_it() {
+    let mut c = saving_in_one_zone(Shape { shards: 2, replicas: 4, ..MAJORITY });
+    c.reconfigure(|next| next.placement.target = Some(Placement::even(1).map)).unwrap();
+    assert_waits_for_a_second_zone(&mut c, |next| next.placement = next.placement.finished());
+}
+
+/// The healer's last word from the replicas may be from before the dispute.
+#[test]
+fn the_healer_does_not_decide_a_dispute() {
+    for offset_ms in (0..1000).step_by(200) {
+        let mut c = Cluster::new(Shape { replicas: 3, ..MAJORITY });
+        let (old, new) = (c.id("r1"), c.id("r2"));
+        ["r1", "r2"].into_iter().for_each(|replica| c.save_at_once(replica));
+        c.crash("r3");
+        c.run_ms(3000);
+        c.reconfigure(|next| {
+            next.healing.delays = Some(HealingDelays::DEFAULT);
+            next.healing.successors.insert(old, new);
+        })
+        .unwrap();
+        c.run_ms(5000 + offset_ms);
+        c.host("r1").on_replica(Event::Verdict(Verdict::Disputed(Slot(1), new)));
+        c.host("r2").on_replica(Event::Verdict(Verdict::Disputed(Slot(1), old)));
+        c.run_ms(5000);
+        assert!(c.host("l1").cx.membership.nodes.contains_key(&old), "at {offset_ms} ms");
+    }
+}
