@@ -56,6 +56,8 @@ fn a_read_that_is_sent_as_a_write_is_never_in_doubt() {
     let op = Op::QuotaGet { path: "/v" };
     let mut script = Script::numbered(&cache(), op, Some(NUMBER));
     script.expect(Read(home()), op, NEEDS_HOME);
+    script.expect_request(LoggedRead(vec![home()]), op);
+    script.deliver(Err(Failure::Unavailable));
     script.expect_request(Transaction(vec![home()]), op);
     script.deliver(Err(Failure::SessionExpired));
     script.expect_request(Transaction(vec![home()]), op);

@@ -125,9 +125,11 @@ fn after_one_quota_get_has_needed_a_count_the_next_asks_for_it_at_once() {
     let (op, cache) = (Op::QuotaGet { path: "/v/d" }, two_levels());
     let mut script = Script::new(&cache, op);
     script.expect(Read(home()), op, Reply::Redirect(Redirect::NeedsHome));
+    script.expect(LoggedRead(vec![home()]), op, MISROUTED);
     script.expect(Transaction(vec![home()]), op, DONE);
 
     let mut script = Script::new(&cache, op);
+    script.expect(LoggedRead(vec![home()]), op, MISROUTED);
     script.expect(Transaction(vec![home()]), op, MISROUTED);
     script.expect(Read(home()), ask_routes("/v/d"), routes([slice("/v", &[("", 1)])]));
     script.expect(Read(1), op, DONE);
