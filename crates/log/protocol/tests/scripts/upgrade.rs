@@ -91,7 +91,8 @@ fn nothing_is_served_until_the_format_is_raised() {
     }
     assert!(c.host("b1").status().waiting.concat().contains("format from 3 to 4"));
 
-    start_this_release(&mut c);
+    // The batchers that refused must resume without a restart.
+    "l1 l2 p1 p2 a1 a2 a3 r1 r2 u1".split(' ').for_each(|node| c.start(node));
     wait_until_raised(&mut c);
     c.commit("new");
     assert_upgraded_after(&mut c, "r1", &["old"]);
