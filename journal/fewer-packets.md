@@ -96,3 +96,21 @@ The host disturbed the first run of the two variants most, and all of theirs mor
 
 No build held 2.6 million. The pauses are the whole saving at 0.8 million, and the other two save about 4% at 2 million. Together they add about 2 ms to the median write at both rates.
 We kept them, because they save a quarter of the CPU at a moderate load and stay far within the limit there. They do not help towards a p99 of 5 ms at 2 million.
+
+## Against `766c1b1c`
+
+`766c1b1c` and `a2a87d77` alternated three times on 32 AMD EPYC cores, with the commands of [the page of figures](../docs/performance.md#method). The later commit also has transactions, the index of leases,
+request metrics, the new planner and more checks of memory. The host was noisier than in [the last comparison](cost-of-format-4.md). No run is left out, and no answer was wrong.
+
+| Millions a second, with p99 within 20 ms | `766c1b1c` | `a2a87d77` | Ratio of the medians |
+| --- | --- | --- | --- |
+| The mix | 2.40, 2.88, 2.64 | 2.40, 2.64, 2.40 | 0.91 |
+| Production settings | 1.10, 1.03, 1.03 | 0.72, 1.10, 0.77 | **0.75** |
+| Frontends | 0.30, 0.43, 0.36 | 0.43, 0.62, 0.48 | 1.32 |
+| The log alone | 4.06, 3.75, 4.06 | 5.50, 5.50, 4.69 | 1.35 |
+| Replicas' cores while one volume spreads at a million a second | 11.2, 10.9, 11.0 | 11.9, 12.4, 12.5 | |
+| Writes' p99 meanwhile, ms | 46, 240, 73 | 89, 74, 121 | |
+
+**The file service is still slower than it was.** The replicas still take 13% more CPU, so the additions have used up what the [cheaper checks](cheaper-checks-of-memory.md) saved.
+The host withheld 5.2% of the CPU in the run of 0.72 million, but only 0.9% in that of 0.77, which missed the limit at 0.83 million with a p99 of 53 ms. The cause of that tail is not known.
+The old build refused 38,170 requests in its second run of spreading.
