@@ -3,6 +3,23 @@
 Independent reviewers, who wrote none of the product's code, ran [the outside check](outside-check.md) against
 [the list of promises](../docs/promises.md). Every node was its own process, and each cluster had its own network. The latest check comes first.
 
+## The same drivers on f739bab3
+
+They were run again after the last fixes, by somebody who had written some of the code. **`upgrade-in-place` failed.** Both of its reports trace to the check, which has not been mended. The other runs found no breach.
+
+| Run | Calls | Faults |
+| --- | --: | --: |
+| `relays`, `sidecars`, `bad-memory` and `resuming` | 432,961 | 100 |
+| `aimed-tree` | 224,998 | 28 |
+| Three zones: kill, freeze, wipe and overlapping faults | 196,848 | 49 |
+| `upgrade-in-place` | 126,094 | 33 |
+
+- It reported a breach of at most once, because a file that format 3 had left at version 567 showed 142,717 with the same size. That is the position at which its directory had just been renamed, which is
+  [what an old entry now shows](bugs/guard-matches-another-file.md). `check_versions` must learn that rule.
+- It reported an outage, because the client `tide` crashed. The upgrade had left its unnumbered `create` in doubt, the repeat got `exists`, and the client expected an ID.
+
+A time limit of ours ended `aimed-tree` after its faults, during or just after its trials of restores, and its record was judged afterwards. A second try reused that run's folder, and recorded nothing.
+
 ## The check of c61fa44f
 
 **No breach was found in 784,885 recorded calls under 170 faults,** with a release build. Each cluster had four cores of a machine whose load was about 100, and two layouts at a time shared theirs.
