@@ -54,6 +54,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Out of memory](out-of-memory.md): reports that may be late, which volumes stop first, and what they refuse
 - [Records that a store can use](records.md), and versions that no two entries share
 - [Transactions, the trash, and leases that follow renames](compound-writes.md)
+- [Telling a store which contents are dead](collecting-dead-files.md)
 - [How the namespace is stored](namespace-store.md), against RocksDB, and [how a directory is found](namespace-lookups.md)
 
 **Around the core**

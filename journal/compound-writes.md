@@ -34,6 +34,7 @@ A recursive delete renames each holder's part to a hidden name, and a chain of l
 The first design had a table of dead blobs in each partition, with tickets for uploads. It was not built. The trash already has all that is deleted or replaced, and an upload can be a leased file.
 So the example store claims an entry by undeleting it. That takes two writes an entry and room in the quota, and has not been measured at a high rate.
 A native table would need back pressure, or one recursive delete would send a whole volume's rows to its home.
+That choice leaked, and [was replaced](collecting-dead-files.md).
 
 ## Leases
 

@@ -14,9 +14,14 @@ func (c *Client) SetTrash(ctx context.Context, volume string, keep time.Duration
 	if keep < 0 {
 		return ErrInvalid.because("the time to keep is negative")
 	}
-	q := &pb.TrashSetRequest{Path: volume, KeepS: (uint64(keep) + uint64(time.Second-1)) / uint64(time.Second)}
+	q := &pb.TrashSetRequest{Path: volume, KeepS: wholeSeconds(keep)}
 	_, err := write(ctx, c, pb.NamespaceClient.TrashSet, q, &q.Identity)
 	return err
+}
+
+// wholeSeconds rounds up.
+func wholeSeconds(span time.Duration) uint64 {
+	return (uint64(span) + uint64(time.Second-1)) / uint64(time.Second)
 }
 
 // Trash yields what can be brought back in a volume, in the order of the IDs.

@@ -1,14 +1,14 @@
 """A file store that keeps names in a gridlog volume, and contents in a folder.
 
-A file's contents are the blob that has its ID as its name, and never change. The volume's trash
-holds every file that has been deleted or replaced until `collect` has erased its blob. So give the
-trash a term that never ends: `gridlog trash set /acme --keep 3000000000`.
+A file's contents are the blob that has its ID as its name, and never change. The volume must
+report its dead files: `gridlog collect on /acme`.
 """
 
 import contextlib
 import os
 import time
 import uuid
+from collections.abc import Sequence
 from pathlib import Path
 
 import gridlog
@@ -21,10 +21,9 @@ class BlobStore:
 
     def __init__(self, files: gridlog.Client, volume: str, folder: Path, lease_s: float = 30):
         self.files, self.volume, self.lease_s = files, volume, lease_s
-        self.uploads, self.dead = f"{volume}/.uploads", f"{volume}/.dead"
+        self.uploads = f"{volume}/.uploads"
         self.staged, self.blobs = folder / "staged", folder / "blobs"
-        for directory in (self.uploads, self.dead):
-            files.mkdir(directory, parents=True)
+        files.mkdir(self.uploads, parents=True)
         for local in (self.staged, self.blobs):
             local.mkdir(parents=True, exist_ok=True)
 
@@ -44,20 +43,10 @@ class BlobStore:
     def read(self, path: str) -> bytes:
         return (self.blobs / str(self.files.stat(path).id)).read_bytes()
 
-    def collect(self, grace_s: float) -> None:
-        """Erases what has been dead for `grace_s`. Until then it can be read, and undeleted."""
+    def collect(self, grace_s: int) -> None:
+        """Erases what has been dead for `grace_s`. Until then a slow reader can still find it."""
         self._drop_abandoned_uploads()
-        for entry in self.files.trash(self.volume):
-            if entry.deleted_ms <= 1000 * (time.time() - grace_s):
-                # Only one undelete succeeds, so no user has brought back what this one claims.
-                with contextlib.suppress(errors.NotFound, errors.QuotaExceeded):
-                    self.files.undelete(entry.id, f"{self.dead}/{entry.id}")
-        for claimed in self.files.list(self.dead):
-            path = f"{self.dead}/{claimed.name}"
-            with contextlib.suppress(errors.NotFound):
-                self._erase(path, claimed.attributes)
-                sync(self.blobs)
-                self.files.delete(path, recursive=True, permanent=True)
+        self.files.collect(self.volume, self._erase, min_age_s=grace_s)
 
     def _drop_abandoned_uploads(self) -> None:
         orphans = set(os.listdir(self.staged))
@@ -65,17 +54,18 @@ class BlobStore:
             orphans.discard(str(upload.attributes.id))
             if upload.attributes.ctime_ms <= 1000 * (time.time() - self.lease_s):
                 with contextlib.suppress(errors.NotFound, errors.LeaseHeld):
-                    self.files.delete(f"{self.uploads}/{upload.name}")
+                    path = f"{self.uploads}/{upload.name}"
+                    self.files.delete(path, recursive=True, permanent=True)
         for name in orphans:
             (self.staged / name).unlink(missing_ok=True)
 
-    def _erase(self, path: str, attributes: pb.Attributes) -> None:
-        if attributes.kind == pb.KIND_DIRECTORY:
-            for child in self.files.list(path):
-                self._erase(f"{path}/{child.name}", child.attributes)
-        # In this order, a writer that wakes cannot move the blob past the collector.
+    def _erase(self, dead: Sequence[pb.DeadFile]) -> None:
+        # In this order, a writer that wakes cannot move a blob past the collector.
         for folder in (self.staged, self.blobs):
-            (folder / str(attributes.id)).unlink(missing_ok=True)
+            for file in dead:
+                if not file.overwrite:
+                    (folder / str(file.id)).unlink(missing_ok=True)
+        sync(self.blobs)
 
 
 def sync(path: Path) -> None:

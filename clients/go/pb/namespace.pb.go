@@ -173,7 +173,7 @@ func (x Change_Op) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Op.Descriptor instead.
 func (Change_Op) EnumDescriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{53, 0}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{60, 0}
 }
 
 // Names one write for good: it runs at most once, and a repeat gets the first answer. Never give
@@ -2622,6 +2622,418 @@ func (x *UndeleteResponse) GetVersion() uint64 {
 	return 0
 }
 
+type CollectSetRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Identity *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	// A volume.
+	Path string `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	// Turning it off forgets all dead files.
+	On bool `protobuf:"varint,3,opt,name=on,proto3" json:"on,omitempty"`
+	// Report the former data of each file that is given other data, too.
+	Overwrites    bool `protobuf:"varint,4,opt,name=overwrites,proto3" json:"overwrites,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CollectSetRequest) Reset() {
+	*x = CollectSetRequest{}
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CollectSetRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CollectSetRequest) ProtoMessage() {}
+
+func (x *CollectSetRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CollectSetRequest.ProtoReflect.Descriptor instead.
+func (*CollectSetRequest) Descriptor() ([]byte, []int) {
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *CollectSetRequest) GetIdentity() *Identity {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
+func (x *CollectSetRequest) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *CollectSetRequest) GetOn() bool {
+	if x != nil {
+		return x.On
+	}
+	return false
+}
+
+func (x *CollectSetRequest) GetOverwrites() bool {
+	if x != nil {
+		return x.Overwrites
+	}
+	return false
+}
+
+type CollectSetResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CollectSetResponse) Reset() {
+	*x = CollectSetResponse{}
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CollectSetResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CollectSetResponse) ProtoMessage() {}
+
+func (x *CollectSetResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CollectSetResponse.ProtoReflect.Descriptor instead.
+func (*CollectSetResponse) Descriptor() ([]byte, []int) {
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{34}
+}
+
+type CollectListRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// The receipt of the page before, if any.
+	After string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	// Only files that have been dead for this long.
+	MinAgeS uint64 `protobuf:"varint,3,opt,name=min_age_s,json=minAgeS,proto3" json:"min_age_s,omitempty"`
+	// At most 1,000, which is the default.
+	Limit         *uint32 `protobuf:"varint,4,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CollectListRequest) Reset() {
+	*x = CollectListRequest{}
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CollectListRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CollectListRequest) ProtoMessage() {}
+
+func (x *CollectListRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CollectListRequest.ProtoReflect.Descriptor instead.
+func (*CollectListRequest) Descriptor() ([]byte, []int) {
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *CollectListRequest) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *CollectListRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *CollectListRequest) GetMinAgeS() uint64 {
+	if x != nil {
+		return x.MinAgeS
+	}
+	return 0
+}
+
+func (x *CollectListRequest) GetLimit() uint32 {
+	if x != nil && x.Limit != nil {
+		return *x.Limit
+	}
+	return 0
+}
+
+// An empty page ends the listing, and has no receipt.
+type CollectListResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       []*DeadFile            `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	Receipt       string                 `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CollectListResponse) Reset() {
+	*x = CollectListResponse{}
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CollectListResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CollectListResponse) ProtoMessage() {}
+
+func (x *CollectListResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CollectListResponse.ProtoReflect.Descriptor instead.
+func (*CollectListResponse) Descriptor() ([]byte, []int) {
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *CollectListResponse) GetEntries() []*DeadFile {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *CollectListResponse) GetReceipt() string {
+	if x != nil {
+		return x.Receipt
+	}
+	return ""
+}
+
+type DeadFile struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Size  uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	AgeMs uint64                 `protobuf:"varint,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// Only this data is dead, and the file `id` may live on.
+	Overwrite     bool              `protobuf:"varint,4,opt,name=overwrite,proto3" json:"overwrite,omitempty"`
+	Data          []byte            `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	Xattrs        map[string][]byte `protobuf:"bytes,6,rep,name=xattrs,proto3" json:"xattrs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeadFile) Reset() {
+	*x = DeadFile{}
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeadFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeadFile) ProtoMessage() {}
+
+func (x *DeadFile) ProtoReflect() protoreflect.Message {
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeadFile.ProtoReflect.Descriptor instead.
+func (*DeadFile) Descriptor() ([]byte, []int) {
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *DeadFile) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *DeadFile) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *DeadFile) GetAgeMs() uint64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *DeadFile) GetOverwrite() bool {
+	if x != nil {
+		return x.Overwrite
+	}
+	return false
+}
+
+func (x *DeadFile) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *DeadFile) GetXattrs() map[string][]byte {
+	if x != nil {
+		return x.Xattrs
+	}
+	return nil
+}
+
+type CollectForgetRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Identity      *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	Path          string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Receipt       string                 `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CollectForgetRequest) Reset() {
+	*x = CollectForgetRequest{}
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CollectForgetRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CollectForgetRequest) ProtoMessage() {}
+
+func (x *CollectForgetRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CollectForgetRequest.ProtoReflect.Descriptor instead.
+func (*CollectForgetRequest) Descriptor() ([]byte, []int) {
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *CollectForgetRequest) GetIdentity() *Identity {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
+func (x *CollectForgetRequest) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *CollectForgetRequest) GetReceipt() string {
+	if x != nil {
+		return x.Receipt
+	}
+	return ""
+}
+
+type CollectForgetResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CollectForgetResponse) Reset() {
+	*x = CollectForgetResponse{}
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CollectForgetResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CollectForgetResponse) ProtoMessage() {}
+
+func (x *CollectForgetResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CollectForgetResponse.ProtoReflect.Descriptor instead.
+func (*CollectForgetResponse) Descriptor() ([]byte, []int) {
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{39}
+}
+
 type ImportRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Identity *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
@@ -2635,7 +3047,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[33]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2647,7 +3059,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[33]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2660,7 +3072,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{33}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ImportRequest) GetIdentity() *Identity {
@@ -2704,7 +3116,7 @@ type NewEntry struct {
 
 func (x *NewEntry) Reset() {
 	*x = NewEntry{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[34]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2716,7 +3128,7 @@ func (x *NewEntry) String() string {
 func (*NewEntry) ProtoMessage() {}
 
 func (x *NewEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[34]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2729,7 +3141,7 @@ func (x *NewEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewEntry.ProtoReflect.Descriptor instead.
 func (*NewEntry) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{34}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *NewEntry) GetDirectory() string {
@@ -2814,7 +3226,7 @@ type ImportResponse struct {
 
 func (x *ImportResponse) Reset() {
 	*x = ImportResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[35]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2826,7 +3238,7 @@ func (x *ImportResponse) String() string {
 func (*ImportResponse) ProtoMessage() {}
 
 func (x *ImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[35]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2839,7 +3251,7 @@ func (x *ImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResponse.ProtoReflect.Descriptor instead.
 func (*ImportResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{35}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ImportResponse) GetCreated() uint32 {
@@ -2874,7 +3286,7 @@ type StatRequest struct {
 
 func (x *StatRequest) Reset() {
 	*x = StatRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[36]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2886,7 +3298,7 @@ func (x *StatRequest) String() string {
 func (*StatRequest) ProtoMessage() {}
 
 func (x *StatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[36]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2899,7 +3311,7 @@ func (x *StatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatRequest.ProtoReflect.Descriptor instead.
 func (*StatRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{36}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *StatRequest) GetPath() string {
@@ -2925,7 +3337,7 @@ type StatResponse struct {
 
 func (x *StatResponse) Reset() {
 	*x = StatResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[37]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2937,7 +3349,7 @@ func (x *StatResponse) String() string {
 func (*StatResponse) ProtoMessage() {}
 
 func (x *StatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[37]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2950,7 +3362,7 @@ func (x *StatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatResponse.ProtoReflect.Descriptor instead.
 func (*StatResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{37}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *StatResponse) GetAttributes() *Attributes {
@@ -2975,7 +3387,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[38]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2987,7 +3399,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[38]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3000,7 +3412,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{38}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListRequest) GetPath() string {
@@ -3041,7 +3453,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[39]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3053,7 +3465,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[39]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3066,7 +3478,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{39}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListResponse) GetEntries() []*Entry {
@@ -3093,7 +3505,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[40]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3105,7 +3517,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[40]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3118,7 +3530,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{40}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Entry) GetName() string {
@@ -3147,7 +3559,7 @@ type LeaseAcquireRequest struct {
 
 func (x *LeaseAcquireRequest) Reset() {
 	*x = LeaseAcquireRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[41]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3159,7 +3571,7 @@ func (x *LeaseAcquireRequest) String() string {
 func (*LeaseAcquireRequest) ProtoMessage() {}
 
 func (x *LeaseAcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[41]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3172,7 +3584,7 @@ func (x *LeaseAcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseAcquireRequest.ProtoReflect.Descriptor instead.
 func (*LeaseAcquireRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{41}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *LeaseAcquireRequest) GetIdentity() *Identity {
@@ -3213,7 +3625,7 @@ type LeaseAcquireResponse struct {
 
 func (x *LeaseAcquireResponse) Reset() {
 	*x = LeaseAcquireResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[42]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3225,7 +3637,7 @@ func (x *LeaseAcquireResponse) String() string {
 func (*LeaseAcquireResponse) ProtoMessage() {}
 
 func (x *LeaseAcquireResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[42]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3238,7 +3650,7 @@ func (x *LeaseAcquireResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseAcquireResponse.ProtoReflect.Descriptor instead.
 func (*LeaseAcquireResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{42}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *LeaseAcquireResponse) GetToken() uint64 {
@@ -3264,7 +3676,7 @@ type LeaseRenewRequest struct {
 
 func (x *LeaseRenewRequest) Reset() {
 	*x = LeaseRenewRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[43]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3276,7 +3688,7 @@ func (x *LeaseRenewRequest) String() string {
 func (*LeaseRenewRequest) ProtoMessage() {}
 
 func (x *LeaseRenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[43]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3289,7 +3701,7 @@ func (x *LeaseRenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRenewRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRenewRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{43}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *LeaseRenewRequest) GetIdentity() *Identity {
@@ -3342,7 +3754,7 @@ type LeaseRenewResponse struct {
 
 func (x *LeaseRenewResponse) Reset() {
 	*x = LeaseRenewResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[44]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3354,7 +3766,7 @@ func (x *LeaseRenewResponse) String() string {
 func (*LeaseRenewResponse) ProtoMessage() {}
 
 func (x *LeaseRenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[44]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3367,7 +3779,7 @@ func (x *LeaseRenewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRenewResponse.ProtoReflect.Descriptor instead.
 func (*LeaseRenewResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{44}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{51}
 }
 
 type LeaseReleaseRequest struct {
@@ -3384,7 +3796,7 @@ type LeaseReleaseRequest struct {
 
 func (x *LeaseReleaseRequest) Reset() {
 	*x = LeaseReleaseRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[45]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3396,7 +3808,7 @@ func (x *LeaseReleaseRequest) String() string {
 func (*LeaseReleaseRequest) ProtoMessage() {}
 
 func (x *LeaseReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[45]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3409,7 +3821,7 @@ func (x *LeaseReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReleaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{45}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *LeaseReleaseRequest) GetIdentity() *Identity {
@@ -3455,7 +3867,7 @@ type LeaseReleaseResponse struct {
 
 func (x *LeaseReleaseResponse) Reset() {
 	*x = LeaseReleaseResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[46]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3467,7 +3879,7 @@ func (x *LeaseReleaseResponse) String() string {
 func (*LeaseReleaseResponse) ProtoMessage() {}
 
 func (x *LeaseReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[46]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3480,7 +3892,7 @@ func (x *LeaseReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReleaseResponse.ProtoReflect.Descriptor instead.
 func (*LeaseReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{46}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{53}
 }
 
 type QuotaSetRequest struct {
@@ -3496,7 +3908,7 @@ type QuotaSetRequest struct {
 
 func (x *QuotaSetRequest) Reset() {
 	*x = QuotaSetRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[47]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3508,7 +3920,7 @@ func (x *QuotaSetRequest) String() string {
 func (*QuotaSetRequest) ProtoMessage() {}
 
 func (x *QuotaSetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[47]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3521,7 +3933,7 @@ func (x *QuotaSetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaSetRequest.ProtoReflect.Descriptor instead.
 func (*QuotaSetRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{47}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *QuotaSetRequest) GetIdentity() *Identity {
@@ -3567,7 +3979,7 @@ type QuotaSetResponse struct {
 
 func (x *QuotaSetResponse) Reset() {
 	*x = QuotaSetResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[48]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3579,7 +3991,7 @@ func (x *QuotaSetResponse) String() string {
 func (*QuotaSetResponse) ProtoMessage() {}
 
 func (x *QuotaSetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[48]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3592,7 +4004,7 @@ func (x *QuotaSetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaSetResponse.ProtoReflect.Descriptor instead.
 func (*QuotaSetResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{48}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{55}
 }
 
 type QuotaGetRequest struct {
@@ -3604,7 +4016,7 @@ type QuotaGetRequest struct {
 
 func (x *QuotaGetRequest) Reset() {
 	*x = QuotaGetRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[49]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3616,7 +4028,7 @@ func (x *QuotaGetRequest) String() string {
 func (*QuotaGetRequest) ProtoMessage() {}
 
 func (x *QuotaGetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[49]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3629,7 +4041,7 @@ func (x *QuotaGetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaGetRequest.ProtoReflect.Descriptor instead.
 func (*QuotaGetRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{49}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *QuotaGetRequest) GetPath() string {
@@ -3651,7 +4063,7 @@ type QuotaGetResponse struct {
 
 func (x *QuotaGetResponse) Reset() {
 	*x = QuotaGetResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[50]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3663,7 +4075,7 @@ func (x *QuotaGetResponse) String() string {
 func (*QuotaGetResponse) ProtoMessage() {}
 
 func (x *QuotaGetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[50]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3676,7 +4088,7 @@ func (x *QuotaGetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaGetResponse.ProtoReflect.Descriptor instead.
 func (*QuotaGetResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{50}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *QuotaGetResponse) GetNames() uint64 {
@@ -3719,7 +4131,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[51]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3731,7 +4143,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[51]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3744,7 +4156,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{51}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *WatchRequest) GetPath() string {
@@ -3776,7 +4188,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[52]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3788,7 +4200,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[52]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3801,7 +4213,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{52}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *WatchResponse) GetChanges() []*Change {
@@ -3855,7 +4267,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[53]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3867,7 +4279,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[53]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3880,7 +4292,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{53}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Change) GetPosition() uint64 {
@@ -4022,7 +4434,7 @@ type Written struct {
 
 func (x *Written) Reset() {
 	*x = Written{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[54]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4034,7 +4446,7 @@ func (x *Written) String() string {
 func (*Written) ProtoMessage() {}
 
 func (x *Written) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[54]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4047,7 +4459,7 @@ func (x *Written) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Written.ProtoReflect.Descriptor instead.
 func (*Written) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{54}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Written) GetGroup() uint32 {
@@ -4355,7 +4767,39 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\x04R\x02id\",\n" +
 	"\x10UndeleteResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\x85\x01\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\x89\x01\n" +
+	"\x11CollectSetRequest\x120\n" +
+	"\bidentity\x18\x01 \x01(\v2\x14.gridlog.v1.IdentityR\bidentity\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\tR\x04path\x12\x0e\n" +
+	"\x02on\x18\x03 \x01(\bR\x02on\x12\x1e\n" +
+	"\n" +
+	"overwrites\x18\x04 \x01(\bR\n" +
+	"overwrites\"\x14\n" +
+	"\x12CollectSetResponse\"\x7f\n" +
+	"\x12CollectListRequest\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\x12\x1a\n" +
+	"\tmin_age_s\x18\x03 \x01(\x04R\aminAgeS\x12\x19\n" +
+	"\x05limit\x18\x04 \x01(\rH\x00R\x05limit\x88\x01\x01B\b\n" +
+	"\x06_limit\"_\n" +
+	"\x13CollectListResponse\x12.\n" +
+	"\aentries\x18\x01 \x03(\v2\x14.gridlog.v1.DeadFileR\aentries\x12\x18\n" +
+	"\areceipt\x18\x02 \x01(\tR\areceipt\"\xec\x01\n" +
+	"\bDeadFile\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x15\n" +
+	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\x12\x1c\n" +
+	"\toverwrite\x18\x04 \x01(\bR\toverwrite\x12\x12\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\x128\n" +
+	"\x06xattrs\x18\x06 \x03(\v2 .gridlog.v1.DeadFile.XattrsEntryR\x06xattrs\x1a9\n" +
+	"\vXattrsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"v\n" +
+	"\x14CollectForgetRequest\x120\n" +
+	"\bidentity\x18\x01 \x01(\v2\x14.gridlog.v1.IdentityR\bidentity\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\tR\x04path\x12\x18\n" +
+	"\areceipt\x18\x03 \x01(\tR\areceipt\"\x17\n" +
+	"\x15CollectForgetResponse\"\x85\x01\n" +
 	"\rImportRequest\x120\n" +
 	"\bidentity\x18\x01 \x01(\v2\x14.gridlog.v1.IdentityR\bidentity\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12.\n" +
@@ -4528,7 +4972,7 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tKIND_FILE\x10\x01\x12\x12\n" +
 	"\x0eKIND_DIRECTORY\x10\x02\x12\x10\n" +
-	"\fKIND_SYMLINK\x10\x032\xbf\v\n" +
+	"\fKIND_SYMLINK\x10\x032\xb2\r\n" +
 	"\tNamespace\x12N\n" +
 	"\vOpenSession\x12\x1e.gridlog.v1.OpenSessionRequest\x1a\x1f.gridlog.v1.OpenSessionResponse\x12Q\n" +
 	"\fCloseSession\x12\x1f.gridlog.v1.CloseSessionRequest\x1a .gridlog.v1.CloseSessionResponse\x12<\n" +
@@ -4550,7 +4994,11 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\bQuotaGet\x12\x1b.gridlog.v1.QuotaGetRequest\x1a\x1c.gridlog.v1.QuotaGetResponse\x12E\n" +
 	"\bTrashSet\x12\x1b.gridlog.v1.TrashSetRequest\x1a\x1c.gridlog.v1.TrashSetResponse\x12H\n" +
 	"\tTrashList\x12\x1c.gridlog.v1.TrashListRequest\x1a\x1d.gridlog.v1.TrashListResponse\x12E\n" +
-	"\bUndelete\x12\x1b.gridlog.v1.UndeleteRequest\x1a\x1c.gridlog.v1.UndeleteResponse\x12>\n" +
+	"\bUndelete\x12\x1b.gridlog.v1.UndeleteRequest\x1a\x1c.gridlog.v1.UndeleteResponse\x12K\n" +
+	"\n" +
+	"CollectSet\x12\x1d.gridlog.v1.CollectSetRequest\x1a\x1e.gridlog.v1.CollectSetResponse\x12N\n" +
+	"\vCollectList\x12\x1e.gridlog.v1.CollectListRequest\x1a\x1f.gridlog.v1.CollectListResponse\x12T\n" +
+	"\rCollectForget\x12 .gridlog.v1.CollectForgetRequest\x1a!.gridlog.v1.CollectForgetResponse\x12>\n" +
 	"\x05Watch\x12\x18.gridlog.v1.WatchRequest\x1a\x19.gridlog.v1.WatchResponse0\x01B\fZ\n" +
 	"gridlog/pbb\x06proto3"
 
@@ -4567,85 +5015,93 @@ func file_gridlog_v1_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_gridlog_v1_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_gridlog_v1_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_gridlog_v1_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
 var file_gridlog_v1_namespace_proto_goTypes = []any{
-	(Kind)(0),                    // 0: gridlog.v1.Kind
-	(Change_Op)(0),               // 1: gridlog.v1.Change.Op
-	(*Identity)(nil),             // 2: gridlog.v1.Identity
-	(*AnchorRange)(nil),          // 3: gridlog.v1.AnchorRange
-	(*OpenSessionRequest)(nil),   // 4: gridlog.v1.OpenSessionRequest
-	(*OpenSessionResponse)(nil),  // 5: gridlog.v1.OpenSessionResponse
-	(*CloseSessionRequest)(nil),  // 6: gridlog.v1.CloseSessionRequest
-	(*CloseSessionResponse)(nil), // 7: gridlog.v1.CloseSessionResponse
-	(*Attributes)(nil),           // 8: gridlog.v1.Attributes
-	(*Lease)(nil),                // 9: gridlog.v1.Lease
-	(*MkdirRequest)(nil),         // 10: gridlog.v1.MkdirRequest
-	(*MkdirResponse)(nil),        // 11: gridlog.v1.MkdirResponse
-	(*CreateRequest)(nil),        // 12: gridlog.v1.CreateRequest
-	(*CreateResponse)(nil),       // 13: gridlog.v1.CreateResponse
-	(*SymlinkRequest)(nil),       // 14: gridlog.v1.SymlinkRequest
-	(*SymlinkResponse)(nil),      // 15: gridlog.v1.SymlinkResponse
-	(*SetAttrRequest)(nil),       // 16: gridlog.v1.SetAttrRequest
-	(*SetAttrResponse)(nil),      // 17: gridlog.v1.SetAttrResponse
-	(*DeleteRequest)(nil),        // 18: gridlog.v1.DeleteRequest
-	(*DeleteResponse)(nil),       // 19: gridlog.v1.DeleteResponse
-	(*RenameRequest)(nil),        // 20: gridlog.v1.RenameRequest
-	(*RenameResponse)(nil),       // 21: gridlog.v1.RenameResponse
-	(*TxnRequest)(nil),           // 22: gridlog.v1.TxnRequest
-	(*TxnOp)(nil),                // 23: gridlog.v1.TxnOp
-	(*Check)(nil),                // 24: gridlog.v1.Check
-	(*TxnResponse)(nil),          // 25: gridlog.v1.TxnResponse
-	(*TxnResult)(nil),            // 26: gridlog.v1.TxnResult
-	(*TxnFailure)(nil),           // 27: gridlog.v1.TxnFailure
-	(*TrashSetRequest)(nil),      // 28: gridlog.v1.TrashSetRequest
-	(*TrashSetResponse)(nil),     // 29: gridlog.v1.TrashSetResponse
-	(*TrashListRequest)(nil),     // 30: gridlog.v1.TrashListRequest
-	(*TrashListResponse)(nil),    // 31: gridlog.v1.TrashListResponse
-	(*TrashEntry)(nil),           // 32: gridlog.v1.TrashEntry
-	(*UndeleteRequest)(nil),      // 33: gridlog.v1.UndeleteRequest
-	(*UndeleteResponse)(nil),     // 34: gridlog.v1.UndeleteResponse
-	(*ImportRequest)(nil),        // 35: gridlog.v1.ImportRequest
-	(*NewEntry)(nil),             // 36: gridlog.v1.NewEntry
-	(*ImportResponse)(nil),       // 37: gridlog.v1.ImportResponse
-	(*StatRequest)(nil),          // 38: gridlog.v1.StatRequest
-	(*StatResponse)(nil),         // 39: gridlog.v1.StatResponse
-	(*ListRequest)(nil),          // 40: gridlog.v1.ListRequest
-	(*ListResponse)(nil),         // 41: gridlog.v1.ListResponse
-	(*Entry)(nil),                // 42: gridlog.v1.Entry
-	(*LeaseAcquireRequest)(nil),  // 43: gridlog.v1.LeaseAcquireRequest
-	(*LeaseAcquireResponse)(nil), // 44: gridlog.v1.LeaseAcquireResponse
-	(*LeaseRenewRequest)(nil),    // 45: gridlog.v1.LeaseRenewRequest
-	(*LeaseRenewResponse)(nil),   // 46: gridlog.v1.LeaseRenewResponse
-	(*LeaseReleaseRequest)(nil),  // 47: gridlog.v1.LeaseReleaseRequest
-	(*LeaseReleaseResponse)(nil), // 48: gridlog.v1.LeaseReleaseResponse
-	(*QuotaSetRequest)(nil),      // 49: gridlog.v1.QuotaSetRequest
-	(*QuotaSetResponse)(nil),     // 50: gridlog.v1.QuotaSetResponse
-	(*QuotaGetRequest)(nil),      // 51: gridlog.v1.QuotaGetRequest
-	(*QuotaGetResponse)(nil),     // 52: gridlog.v1.QuotaGetResponse
-	(*WatchRequest)(nil),         // 53: gridlog.v1.WatchRequest
-	(*WatchResponse)(nil),        // 54: gridlog.v1.WatchResponse
-	(*Change)(nil),               // 55: gridlog.v1.Change
-	(*Written)(nil),              // 56: gridlog.v1.Written
-	nil,                          // 57: gridlog.v1.Attributes.XattrsEntry
-	nil,                          // 58: gridlog.v1.MkdirRequest.XattrsEntry
-	nil,                          // 59: gridlog.v1.CreateRequest.XattrsEntry
-	nil,                          // 60: gridlog.v1.SymlinkRequest.XattrsEntry
-	nil,                          // 61: gridlog.v1.SetAttrRequest.XattrsEntry
-	nil,                          // 62: gridlog.v1.NewEntry.XattrsEntry
-	nil,                          // 63: gridlog.v1.Written.XattrsEntry
+	(Kind)(0),                     // 0: gridlog.v1.Kind
+	(Change_Op)(0),                // 1: gridlog.v1.Change.Op
+	(*Identity)(nil),              // 2: gridlog.v1.Identity
+	(*AnchorRange)(nil),           // 3: gridlog.v1.AnchorRange
+	(*OpenSessionRequest)(nil),    // 4: gridlog.v1.OpenSessionRequest
+	(*OpenSessionResponse)(nil),   // 5: gridlog.v1.OpenSessionResponse
+	(*CloseSessionRequest)(nil),   // 6: gridlog.v1.CloseSessionRequest
+	(*CloseSessionResponse)(nil),  // 7: gridlog.v1.CloseSessionResponse
+	(*Attributes)(nil),            // 8: gridlog.v1.Attributes
+	(*Lease)(nil),                 // 9: gridlog.v1.Lease
+	(*MkdirRequest)(nil),          // 10: gridlog.v1.MkdirRequest
+	(*MkdirResponse)(nil),         // 11: gridlog.v1.MkdirResponse
+	(*CreateRequest)(nil),         // 12: gridlog.v1.CreateRequest
+	(*CreateResponse)(nil),        // 13: gridlog.v1.CreateResponse
+	(*SymlinkRequest)(nil),        // 14: gridlog.v1.SymlinkRequest
+	(*SymlinkResponse)(nil),       // 15: gridlog.v1.SymlinkResponse
+	(*SetAttrRequest)(nil),        // 16: gridlog.v1.SetAttrRequest
+	(*SetAttrResponse)(nil),       // 17: gridlog.v1.SetAttrResponse
+	(*DeleteRequest)(nil),         // 18: gridlog.v1.DeleteRequest
+	(*DeleteResponse)(nil),        // 19: gridlog.v1.DeleteResponse
+	(*RenameRequest)(nil),         // 20: gridlog.v1.RenameRequest
+	(*RenameResponse)(nil),        // 21: gridlog.v1.RenameResponse
+	(*TxnRequest)(nil),            // 22: gridlog.v1.TxnRequest
+	(*TxnOp)(nil),                 // 23: gridlog.v1.TxnOp
+	(*Check)(nil),                 // 24: gridlog.v1.Check
+	(*TxnResponse)(nil),           // 25: gridlog.v1.TxnResponse
+	(*TxnResult)(nil),             // 26: gridlog.v1.TxnResult
+	(*TxnFailure)(nil),            // 27: gridlog.v1.TxnFailure
+	(*TrashSetRequest)(nil),       // 28: gridlog.v1.TrashSetRequest
+	(*TrashSetResponse)(nil),      // 29: gridlog.v1.TrashSetResponse
+	(*TrashListRequest)(nil),      // 30: gridlog.v1.TrashListRequest
+	(*TrashListResponse)(nil),     // 31: gridlog.v1.TrashListResponse
+	(*TrashEntry)(nil),            // 32: gridlog.v1.TrashEntry
+	(*UndeleteRequest)(nil),       // 33: gridlog.v1.UndeleteRequest
+	(*UndeleteResponse)(nil),      // 34: gridlog.v1.UndeleteResponse
+	(*CollectSetRequest)(nil),     // 35: gridlog.v1.CollectSetRequest
+	(*CollectSetResponse)(nil),    // 36: gridlog.v1.CollectSetResponse
+	(*CollectListRequest)(nil),    // 37: gridlog.v1.CollectListRequest
+	(*CollectListResponse)(nil),   // 38: gridlog.v1.CollectListResponse
+	(*DeadFile)(nil),              // 39: gridlog.v1.DeadFile
+	(*CollectForgetRequest)(nil),  // 40: gridlog.v1.CollectForgetRequest
+	(*CollectForgetResponse)(nil), // 41: gridlog.v1.CollectForgetResponse
+	(*ImportRequest)(nil),         // 42: gridlog.v1.ImportRequest
+	(*NewEntry)(nil),              // 43: gridlog.v1.NewEntry
+	(*ImportResponse)(nil),        // 44: gridlog.v1.ImportResponse
+	(*StatRequest)(nil),           // 45: gridlog.v1.StatRequest
+	(*StatResponse)(nil),          // 46: gridlog.v1.StatResponse
+	(*ListRequest)(nil),           // 47: gridlog.v1.ListRequest
+	(*ListResponse)(nil),          // 48: gridlog.v1.ListResponse
+	(*Entry)(nil),                 // 49: gridlog.v1.Entry
+	(*LeaseAcquireRequest)(nil),   // 50: gridlog.v1.LeaseAcquireRequest
+	(*LeaseAcquireResponse)(nil),  // 51: gridlog.v1.LeaseAcquireResponse
+	(*LeaseRenewRequest)(nil),     // 52: gridlog.v1.LeaseRenewRequest
+	(*LeaseRenewResponse)(nil),    // 53: gridlog.v1.LeaseRenewResponse
+	(*LeaseReleaseRequest)(nil),   // 54: gridlog.v1.LeaseReleaseRequest
+	(*LeaseReleaseResponse)(nil),  // 55: gridlog.v1.LeaseReleaseResponse
+	(*QuotaSetRequest)(nil),       // 56: gridlog.v1.QuotaSetRequest
+	(*QuotaSetResponse)(nil),      // 57: gridlog.v1.QuotaSetResponse
+	(*QuotaGetRequest)(nil),       // 58: gridlog.v1.QuotaGetRequest
+	(*QuotaGetResponse)(nil),      // 59: gridlog.v1.QuotaGetResponse
+	(*WatchRequest)(nil),          // 60: gridlog.v1.WatchRequest
+	(*WatchResponse)(nil),         // 61: gridlog.v1.WatchResponse
+	(*Change)(nil),                // 62: gridlog.v1.Change
+	(*Written)(nil),               // 63: gridlog.v1.Written
+	nil,                           // 64: gridlog.v1.Attributes.XattrsEntry
+	nil,                           // 65: gridlog.v1.MkdirRequest.XattrsEntry
+	nil,                           // 66: gridlog.v1.CreateRequest.XattrsEntry
+	nil,                           // 67: gridlog.v1.SymlinkRequest.XattrsEntry
+	nil,                           // 68: gridlog.v1.SetAttrRequest.XattrsEntry
+	nil,                           // 69: gridlog.v1.DeadFile.XattrsEntry
+	nil,                           // 70: gridlog.v1.NewEntry.XattrsEntry
+	nil,                           // 71: gridlog.v1.Written.XattrsEntry
 }
 var file_gridlog_v1_namespace_proto_depIdxs = []int32{
 	0,  // 0: gridlog.v1.Attributes.kind:type_name -> gridlog.v1.Kind
 	9,  // 1: gridlog.v1.Attributes.lease:type_name -> gridlog.v1.Lease
-	57, // 2: gridlog.v1.Attributes.xattrs:type_name -> gridlog.v1.Attributes.XattrsEntry
+	64, // 2: gridlog.v1.Attributes.xattrs:type_name -> gridlog.v1.Attributes.XattrsEntry
 	2,  // 3: gridlog.v1.MkdirRequest.identity:type_name -> gridlog.v1.Identity
-	58, // 4: gridlog.v1.MkdirRequest.xattrs:type_name -> gridlog.v1.MkdirRequest.XattrsEntry
+	65, // 4: gridlog.v1.MkdirRequest.xattrs:type_name -> gridlog.v1.MkdirRequest.XattrsEntry
 	2,  // 5: gridlog.v1.CreateRequest.identity:type_name -> gridlog.v1.Identity
-	59, // 6: gridlog.v1.CreateRequest.xattrs:type_name -> gridlog.v1.CreateRequest.XattrsEntry
+	66, // 6: gridlog.v1.CreateRequest.xattrs:type_name -> gridlog.v1.CreateRequest.XattrsEntry
 	2,  // 7: gridlog.v1.SymlinkRequest.identity:type_name -> gridlog.v1.Identity
-	60, // 8: gridlog.v1.SymlinkRequest.xattrs:type_name -> gridlog.v1.SymlinkRequest.XattrsEntry
+	67, // 8: gridlog.v1.SymlinkRequest.xattrs:type_name -> gridlog.v1.SymlinkRequest.XattrsEntry
 	2,  // 9: gridlog.v1.SetAttrRequest.identity:type_name -> gridlog.v1.Identity
-	61, // 10: gridlog.v1.SetAttrRequest.xattrs:type_name -> gridlog.v1.SetAttrRequest.XattrsEntry
+	68, // 10: gridlog.v1.SetAttrRequest.xattrs:type_name -> gridlog.v1.SetAttrRequest.XattrsEntry
 	2,  // 11: gridlog.v1.DeleteRequest.identity:type_name -> gridlog.v1.Identity
 	2,  // 12: gridlog.v1.RenameRequest.identity:type_name -> gridlog.v1.Identity
 	2,  // 13: gridlog.v1.TxnRequest.identity:type_name -> gridlog.v1.Identity
@@ -4657,81 +5113,91 @@ var file_gridlog_v1_namespace_proto_depIdxs = []int32{
 	16, // 19: gridlog.v1.TxnOp.set_attr:type_name -> gridlog.v1.SetAttrRequest
 	18, // 20: gridlog.v1.TxnOp.delete:type_name -> gridlog.v1.DeleteRequest
 	20, // 21: gridlog.v1.TxnOp.rename:type_name -> gridlog.v1.RenameRequest
-	43, // 22: gridlog.v1.TxnOp.lease_acquire:type_name -> gridlog.v1.LeaseAcquireRequest
-	45, // 23: gridlog.v1.TxnOp.lease_renew:type_name -> gridlog.v1.LeaseRenewRequest
-	47, // 24: gridlog.v1.TxnOp.lease_release:type_name -> gridlog.v1.LeaseReleaseRequest
-	49, // 25: gridlog.v1.TxnOp.quota_set:type_name -> gridlog.v1.QuotaSetRequest
+	50, // 22: gridlog.v1.TxnOp.lease_acquire:type_name -> gridlog.v1.LeaseAcquireRequest
+	52, // 23: gridlog.v1.TxnOp.lease_renew:type_name -> gridlog.v1.LeaseRenewRequest
+	54, // 24: gridlog.v1.TxnOp.lease_release:type_name -> gridlog.v1.LeaseReleaseRequest
+	56, // 25: gridlog.v1.TxnOp.quota_set:type_name -> gridlog.v1.QuotaSetRequest
 	26, // 26: gridlog.v1.TxnResponse.results:type_name -> gridlog.v1.TxnResult
 	27, // 27: gridlog.v1.TxnResponse.failure:type_name -> gridlog.v1.TxnFailure
 	2,  // 28: gridlog.v1.TrashSetRequest.identity:type_name -> gridlog.v1.Identity
 	32, // 29: gridlog.v1.TrashListResponse.entries:type_name -> gridlog.v1.TrashEntry
 	0,  // 30: gridlog.v1.TrashEntry.kind:type_name -> gridlog.v1.Kind
 	2,  // 31: gridlog.v1.UndeleteRequest.identity:type_name -> gridlog.v1.Identity
-	2,  // 32: gridlog.v1.ImportRequest.identity:type_name -> gridlog.v1.Identity
-	36, // 33: gridlog.v1.ImportRequest.entries:type_name -> gridlog.v1.NewEntry
-	0,  // 34: gridlog.v1.NewEntry.kind:type_name -> gridlog.v1.Kind
-	62, // 35: gridlog.v1.NewEntry.xattrs:type_name -> gridlog.v1.NewEntry.XattrsEntry
-	8,  // 36: gridlog.v1.StatResponse.attributes:type_name -> gridlog.v1.Attributes
-	42, // 37: gridlog.v1.ListResponse.entries:type_name -> gridlog.v1.Entry
-	8,  // 38: gridlog.v1.Entry.attributes:type_name -> gridlog.v1.Attributes
-	2,  // 39: gridlog.v1.LeaseAcquireRequest.identity:type_name -> gridlog.v1.Identity
-	2,  // 40: gridlog.v1.LeaseRenewRequest.identity:type_name -> gridlog.v1.Identity
-	2,  // 41: gridlog.v1.LeaseReleaseRequest.identity:type_name -> gridlog.v1.Identity
-	2,  // 42: gridlog.v1.QuotaSetRequest.identity:type_name -> gridlog.v1.Identity
-	55, // 43: gridlog.v1.WatchResponse.changes:type_name -> gridlog.v1.Change
-	1,  // 44: gridlog.v1.Change.op:type_name -> gridlog.v1.Change.Op
-	56, // 45: gridlog.v1.Change.written:type_name -> gridlog.v1.Written
-	55, // 46: gridlog.v1.Change.steps:type_name -> gridlog.v1.Change
-	63, // 47: gridlog.v1.Written.xattrs:type_name -> gridlog.v1.Written.XattrsEntry
-	8,  // 48: gridlog.v1.Written.entry:type_name -> gridlog.v1.Attributes
-	8,  // 49: gridlog.v1.Written.exchanged:type_name -> gridlog.v1.Attributes
-	4,  // 50: gridlog.v1.Namespace.OpenSession:input_type -> gridlog.v1.OpenSessionRequest
-	6,  // 51: gridlog.v1.Namespace.CloseSession:input_type -> gridlog.v1.CloseSessionRequest
-	10, // 52: gridlog.v1.Namespace.Mkdir:input_type -> gridlog.v1.MkdirRequest
-	12, // 53: gridlog.v1.Namespace.Create:input_type -> gridlog.v1.CreateRequest
-	14, // 54: gridlog.v1.Namespace.Symlink:input_type -> gridlog.v1.SymlinkRequest
-	16, // 55: gridlog.v1.Namespace.SetAttr:input_type -> gridlog.v1.SetAttrRequest
-	18, // 56: gridlog.v1.Namespace.Delete:input_type -> gridlog.v1.DeleteRequest
-	20, // 57: gridlog.v1.Namespace.Rename:input_type -> gridlog.v1.RenameRequest
-	22, // 58: gridlog.v1.Namespace.Txn:input_type -> gridlog.v1.TxnRequest
-	35, // 59: gridlog.v1.Namespace.Import:input_type -> gridlog.v1.ImportRequest
-	38, // 60: gridlog.v1.Namespace.Stat:input_type -> gridlog.v1.StatRequest
-	40, // 61: gridlog.v1.Namespace.List:input_type -> gridlog.v1.ListRequest
-	43, // 62: gridlog.v1.Namespace.LeaseAcquire:input_type -> gridlog.v1.LeaseAcquireRequest
-	45, // 63: gridlog.v1.Namespace.LeaseRenew:input_type -> gridlog.v1.LeaseRenewRequest
-	47, // 64: gridlog.v1.Namespace.LeaseRelease:input_type -> gridlog.v1.LeaseReleaseRequest
-	49, // 65: gridlog.v1.Namespace.QuotaSet:input_type -> gridlog.v1.QuotaSetRequest
-	51, // 66: gridlog.v1.Namespace.QuotaGet:input_type -> gridlog.v1.QuotaGetRequest
-	28, // 67: gridlog.v1.Namespace.TrashSet:input_type -> gridlog.v1.TrashSetRequest
-	30, // 68: gridlog.v1.Namespace.TrashList:input_type -> gridlog.v1.TrashListRequest
-	33, // 69: gridlog.v1.Namespace.Undelete:input_type -> gridlog.v1.UndeleteRequest
-	53, // 70: gridlog.v1.Namespace.Watch:input_type -> gridlog.v1.WatchRequest
-	5,  // 71: gridlog.v1.Namespace.OpenSession:output_type -> gridlog.v1.OpenSessionResponse
-	7,  // 72: gridlog.v1.Namespace.CloseSession:output_type -> gridlog.v1.CloseSessionResponse
-	11, // 73: gridlog.v1.Namespace.Mkdir:output_type -> gridlog.v1.MkdirResponse
-	13, // 74: gridlog.v1.Namespace.Create:output_type -> gridlog.v1.CreateResponse
-	15, // 75: gridlog.v1.Namespace.Symlink:output_type -> gridlog.v1.SymlinkResponse
-	17, // 76: gridlog.v1.Namespace.SetAttr:output_type -> gridlog.v1.SetAttrResponse
-	19, // 77: gridlog.v1.Namespace.Delete:output_type -> gridlog.v1.DeleteResponse
-	21, // 78: gridlog.v1.Namespace.Rename:output_type -> gridlog.v1.RenameResponse
-	25, // 79: gridlog.v1.Namespace.Txn:output_type -> gridlog.v1.TxnResponse
-	37, // 80: gridlog.v1.Namespace.Import:output_type -> gridlog.v1.ImportResponse
-	39, // 81: gridlog.v1.Namespace.Stat:output_type -> gridlog.v1.StatResponse
-	41, // 82: gridlog.v1.Namespace.List:output_type -> gridlog.v1.ListResponse
-	44, // 83: gridlog.v1.Namespace.LeaseAcquire:output_type -> gridlog.v1.LeaseAcquireResponse
-	46, // 84: gridlog.v1.Namespace.LeaseRenew:output_type -> gridlog.v1.LeaseRenewResponse
-	48, // 85: gridlog.v1.Namespace.LeaseRelease:output_type -> gridlog.v1.LeaseReleaseResponse
-	50, // 86: gridlog.v1.Namespace.QuotaSet:output_type -> gridlog.v1.QuotaSetResponse
-	52, // 87: gridlog.v1.Namespace.QuotaGet:output_type -> gridlog.v1.QuotaGetResponse
-	29, // 88: gridlog.v1.Namespace.TrashSet:output_type -> gridlog.v1.TrashSetResponse
-	31, // 89: gridlog.v1.Namespace.TrashList:output_type -> gridlog.v1.TrashListResponse
-	34, // 90: gridlog.v1.Namespace.Undelete:output_type -> gridlog.v1.UndeleteResponse
-	54, // 91: gridlog.v1.Namespace.Watch:output_type -> gridlog.v1.WatchResponse
-	71, // [71:92] is the sub-list for method output_type
-	50, // [50:71] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	2,  // 32: gridlog.v1.CollectSetRequest.identity:type_name -> gridlog.v1.Identity
+	39, // 33: gridlog.v1.CollectListResponse.entries:type_name -> gridlog.v1.DeadFile
+	69, // 34: gridlog.v1.DeadFile.xattrs:type_name -> gridlog.v1.DeadFile.XattrsEntry
+	2,  // 35: gridlog.v1.CollectForgetRequest.identity:type_name -> gridlog.v1.Identity
+	2,  // 36: gridlog.v1.ImportRequest.identity:type_name -> gridlog.v1.Identity
+	43, // 37: gridlog.v1.ImportRequest.entries:type_name -> gridlog.v1.NewEntry
+	0,  // 38: gridlog.v1.NewEntry.kind:type_name -> gridlog.v1.Kind
+	70, // 39: gridlog.v1.NewEntry.xattrs:type_name -> gridlog.v1.NewEntry.XattrsEntry
+	8,  // 40: gridlog.v1.StatResponse.attributes:type_name -> gridlog.v1.Attributes
+	49, // 41: gridlog.v1.ListResponse.entries:type_name -> gridlog.v1.Entry
+	8,  // 42: gridlog.v1.Entry.attributes:type_name -> gridlog.v1.Attributes
+	2,  // 43: gridlog.v1.LeaseAcquireRequest.identity:type_name -> gridlog.v1.Identity
+	2,  // 44: gridlog.v1.LeaseRenewRequest.identity:type_name -> gridlog.v1.Identity
+	2,  // 45: gridlog.v1.LeaseReleaseRequest.identity:type_name -> gridlog.v1.Identity
+	2,  // 46: gridlog.v1.QuotaSetRequest.identity:type_name -> gridlog.v1.Identity
+	62, // 47: gridlog.v1.WatchResponse.changes:type_name -> gridlog.v1.Change
+	1,  // 48: gridlog.v1.Change.op:type_name -> gridlog.v1.Change.Op
+	63, // 49: gridlog.v1.Change.written:type_name -> gridlog.v1.Written
+	62, // 50: gridlog.v1.Change.steps:type_name -> gridlog.v1.Change
+	71, // 51: gridlog.v1.Written.xattrs:type_name -> gridlog.v1.Written.XattrsEntry
+	8,  // 52: gridlog.v1.Written.entry:type_name -> gridlog.v1.Attributes
+	8,  // 53: gridlog.v1.Written.exchanged:type_name -> gridlog.v1.Attributes
+	4,  // 54: gridlog.v1.Namespace.OpenSession:input_type -> gridlog.v1.OpenSessionRequest
+	6,  // 55: gridlog.v1.Namespace.CloseSession:input_type -> gridlog.v1.CloseSessionRequest
+	10, // 56: gridlog.v1.Namespace.Mkdir:input_type -> gridlog.v1.MkdirRequest
+	12, // 57: gridlog.v1.Namespace.Create:input_type -> gridlog.v1.CreateRequest
+	14, // 58: gridlog.v1.Namespace.Symlink:input_type -> gridlog.v1.SymlinkRequest
+	16, // 59: gridlog.v1.Namespace.SetAttr:input_type -> gridlog.v1.SetAttrRequest
+	18, // 60: gridlog.v1.Namespace.Delete:input_type -> gridlog.v1.DeleteRequest
+	20, // 61: gridlog.v1.Namespace.Rename:input_type -> gridlog.v1.RenameRequest
+	22, // 62: gridlog.v1.Namespace.Txn:input_type -> gridlog.v1.TxnRequest
+	42, // 63: gridlog.v1.Namespace.Import:input_type -> gridlog.v1.ImportRequest
+	45, // 64: gridlog.v1.Namespace.Stat:input_type -> gridlog.v1.StatRequest
+	47, // 65: gridlog.v1.Namespace.List:input_type -> gridlog.v1.ListRequest
+	50, // 66: gridlog.v1.Namespace.LeaseAcquire:input_type -> gridlog.v1.LeaseAcquireRequest
+	52, // 67: gridlog.v1.Namespace.LeaseRenew:input_type -> gridlog.v1.LeaseRenewRequest
+	54, // 68: gridlog.v1.Namespace.LeaseRelease:input_type -> gridlog.v1.LeaseReleaseRequest
+	56, // 69: gridlog.v1.Namespace.QuotaSet:input_type -> gridlog.v1.QuotaSetRequest
+	58, // 70: gridlog.v1.Namespace.QuotaGet:input_type -> gridlog.v1.QuotaGetRequest
+	28, // 71: gridlog.v1.Namespace.TrashSet:input_type -> gridlog.v1.TrashSetRequest
+	30, // 72: gridlog.v1.Namespace.TrashList:input_type -> gridlog.v1.TrashListRequest
+	33, // 73: gridlog.v1.Namespace.Undelete:input_type -> gridlog.v1.UndeleteRequest
+	35, // 74: gridlog.v1.Namespace.CollectSet:input_type -> gridlog.v1.CollectSetRequest
+	37, // 75: gridlog.v1.Namespace.CollectList:input_type -> gridlog.v1.CollectListRequest
+	40, // 76: gridlog.v1.Namespace.CollectForget:input_type -> gridlog.v1.CollectForgetRequest
+	60, // 77: gridlog.v1.Namespace.Watch:input_type -> gridlog.v1.WatchRequest
+	5,  // 78: gridlog.v1.Namespace.OpenSession:output_type -> gridlog.v1.OpenSessionResponse
+	7,  // 79: gridlog.v1.Namespace.CloseSession:output_type -> gridlog.v1.CloseSessionResponse
+	11, // 80: gridlog.v1.Namespace.Mkdir:output_type -> gridlog.v1.MkdirResponse
+	13, // 81: gridlog.v1.Namespace.Create:output_type -> gridlog.v1.CreateResponse
+	15, // 82: gridlog.v1.Namespace.Symlink:output_type -> gridlog.v1.SymlinkResponse
+	17, // 83: gridlog.v1.Namespace.SetAttr:output_type -> gridlog.v1.SetAttrResponse
+	19, // 84: gridlog.v1.Namespace.Delete:output_type -> gridlog.v1.DeleteResponse
+	21, // 85: gridlog.v1.Namespace.Rename:output_type -> gridlog.v1.RenameResponse
+	25, // 86: gridlog.v1.Namespace.Txn:output_type -> gridlog.v1.TxnResponse
+	44, // 87: gridlog.v1.Namespace.Import:output_type -> gridlog.v1.ImportResponse
+	46, // 88: gridlog.v1.Namespace.Stat:output_type -> gridlog.v1.StatResponse
+	48, // 89: gridlog.v1.Namespace.List:output_type -> gridlog.v1.ListResponse
+	51, // 90: gridlog.v1.Namespace.LeaseAcquire:output_type -> gridlog.v1.LeaseAcquireResponse
+	53, // 91: gridlog.v1.Namespace.LeaseRenew:output_type -> gridlog.v1.LeaseRenewResponse
+	55, // 92: gridlog.v1.Namespace.LeaseRelease:output_type -> gridlog.v1.LeaseReleaseResponse
+	57, // 93: gridlog.v1.Namespace.QuotaSet:output_type -> gridlog.v1.QuotaSetResponse
+	59, // 94: gridlog.v1.Namespace.QuotaGet:output_type -> gridlog.v1.QuotaGetResponse
+	29, // 95: gridlog.v1.Namespace.TrashSet:output_type -> gridlog.v1.TrashSetResponse
+	31, // 96: gridlog.v1.Namespace.TrashList:output_type -> gridlog.v1.TrashListResponse
+	34, // 97: gridlog.v1.Namespace.Undelete:output_type -> gridlog.v1.UndeleteResponse
+	36, // 98: gridlog.v1.Namespace.CollectSet:output_type -> gridlog.v1.CollectSetResponse
+	38, // 99: gridlog.v1.Namespace.CollectList:output_type -> gridlog.v1.CollectListResponse
+	41, // 100: gridlog.v1.Namespace.CollectForget:output_type -> gridlog.v1.CollectForgetResponse
+	61, // 101: gridlog.v1.Namespace.Watch:output_type -> gridlog.v1.WatchResponse
+	78, // [78:102] is the sub-list for method output_type
+	54, // [54:78] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_gridlog_v1_namespace_proto_init() }
@@ -4761,23 +5227,24 @@ func file_gridlog_v1_namespace_proto_init() {
 	}
 	file_gridlog_v1_namespace_proto_msgTypes[22].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[28].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[34].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[38].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[35].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[41].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[43].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[45].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[47].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[48].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[50].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[51].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[53].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[52].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[54].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[57].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[58].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[60].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[61].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gridlog_v1_namespace_proto_rawDesc), len(file_gridlog_v1_namespace_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   62,
+			NumMessages:   70,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

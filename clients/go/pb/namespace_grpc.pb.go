@@ -22,27 +22,30 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Namespace_OpenSession_FullMethodName  = "/gridlog.v1.Namespace/OpenSession"
-	Namespace_CloseSession_FullMethodName = "/gridlog.v1.Namespace/CloseSession"
-	Namespace_Mkdir_FullMethodName        = "/gridlog.v1.Namespace/Mkdir"
-	Namespace_Create_FullMethodName       = "/gridlog.v1.Namespace/Create"
-	Namespace_Symlink_FullMethodName      = "/gridlog.v1.Namespace/Symlink"
-	Namespace_SetAttr_FullMethodName      = "/gridlog.v1.Namespace/SetAttr"
-	Namespace_Delete_FullMethodName       = "/gridlog.v1.Namespace/Delete"
-	Namespace_Rename_FullMethodName       = "/gridlog.v1.Namespace/Rename"
-	Namespace_Txn_FullMethodName          = "/gridlog.v1.Namespace/Txn"
-	Namespace_Import_FullMethodName       = "/gridlog.v1.Namespace/Import"
-	Namespace_Stat_FullMethodName         = "/gridlog.v1.Namespace/Stat"
-	Namespace_List_FullMethodName         = "/gridlog.v1.Namespace/List"
-	Namespace_LeaseAcquire_FullMethodName = "/gridlog.v1.Namespace/LeaseAcquire"
-	Namespace_LeaseRenew_FullMethodName   = "/gridlog.v1.Namespace/LeaseRenew"
-	Namespace_LeaseRelease_FullMethodName = "/gridlog.v1.Namespace/LeaseRelease"
-	Namespace_QuotaSet_FullMethodName     = "/gridlog.v1.Namespace/QuotaSet"
-	Namespace_QuotaGet_FullMethodName     = "/gridlog.v1.Namespace/QuotaGet"
-	Namespace_TrashSet_FullMethodName     = "/gridlog.v1.Namespace/TrashSet"
-	Namespace_TrashList_FullMethodName    = "/gridlog.v1.Namespace/TrashList"
-	Namespace_Undelete_FullMethodName     = "/gridlog.v1.Namespace/Undelete"
-	Namespace_Watch_FullMethodName        = "/gridlog.v1.Namespace/Watch"
+	Namespace_OpenSession_FullMethodName   = "/gridlog.v1.Namespace/OpenSession"
+	Namespace_CloseSession_FullMethodName  = "/gridlog.v1.Namespace/CloseSession"
+	Namespace_Mkdir_FullMethodName         = "/gridlog.v1.Namespace/Mkdir"
+	Namespace_Create_FullMethodName        = "/gridlog.v1.Namespace/Create"
+	Namespace_Symlink_FullMethodName       = "/gridlog.v1.Namespace/Symlink"
+	Namespace_SetAttr_FullMethodName       = "/gridlog.v1.Namespace/SetAttr"
+	Namespace_Delete_FullMethodName        = "/gridlog.v1.Namespace/Delete"
+	Namespace_Rename_FullMethodName        = "/gridlog.v1.Namespace/Rename"
+	Namespace_Txn_FullMethodName           = "/gridlog.v1.Namespace/Txn"
+	Namespace_Import_FullMethodName        = "/gridlog.v1.Namespace/Import"
+	Namespace_Stat_FullMethodName          = "/gridlog.v1.Namespace/Stat"
+	Namespace_List_FullMethodName          = "/gridlog.v1.Namespace/List"
+	Namespace_LeaseAcquire_FullMethodName  = "/gridlog.v1.Namespace/LeaseAcquire"
+	Namespace_LeaseRenew_FullMethodName    = "/gridlog.v1.Namespace/LeaseRenew"
+	Namespace_LeaseRelease_FullMethodName  = "/gridlog.v1.Namespace/LeaseRelease"
+	Namespace_QuotaSet_FullMethodName      = "/gridlog.v1.Namespace/QuotaSet"
+	Namespace_QuotaGet_FullMethodName      = "/gridlog.v1.Namespace/QuotaGet"
+	Namespace_TrashSet_FullMethodName      = "/gridlog.v1.Namespace/TrashSet"
+	Namespace_TrashList_FullMethodName     = "/gridlog.v1.Namespace/TrashList"
+	Namespace_Undelete_FullMethodName      = "/gridlog.v1.Namespace/Undelete"
+	Namespace_CollectSet_FullMethodName    = "/gridlog.v1.Namespace/CollectSet"
+	Namespace_CollectList_FullMethodName   = "/gridlog.v1.Namespace/CollectList"
+	Namespace_CollectForget_FullMethodName = "/gridlog.v1.Namespace/CollectForget"
+	Namespace_Watch_FullMethodName         = "/gridlog.v1.Namespace/Watch"
 )
 
 // NamespaceClient is the client API for Namespace service.
@@ -103,6 +106,12 @@ type NamespaceClient interface {
 	TrashList(ctx context.Context, in *TrashListRequest, opts ...grpc.CallOption) (*TrashListResponse, error)
 	// Brings an entry back from the trash, with all that was below it and the same IDs.
 	Undelete(ctx context.Context, in *UndeleteRequest, opts ...grpc.CallOption) (*UndeleteResponse, error)
+	// Makes a volume report the files that have gone for good, or stop. It is for administrators.
+	CollectSet(ctx context.Context, in *CollectSetRequest, opts ...grpc.CallOption) (*CollectSetResponse, error)
+	// One page of those. It is `invalid` unless the volume collects.
+	CollectList(ctx context.Context, in *CollectListRequest, opts ...grpc.CallOption) (*CollectListResponse, error)
+	// Forgets the files of one page, whose contents have been erased. A repeat is harmless.
+	CollectForget(ctx context.Context, in *CollectForgetRequest, opts ...grpc.CallOption) (*CollectForgetResponse, error)
 	// The committed changes at or below a path, in log order. It ends only with an error: `trimmed`
 	// if the changes asked for are no longer kept, `future` if the log has not come that far.
 	Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchResponse], error)
@@ -316,6 +325,36 @@ func (c *namespaceClient) Undelete(ctx context.Context, in *UndeleteRequest, opt
 	return out, nil
 }
 
+func (c *namespaceClient) CollectSet(ctx context.Context, in *CollectSetRequest, opts ...grpc.CallOption) (*CollectSetResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CollectSetResponse)
+	err := c.cc.Invoke(ctx, Namespace_CollectSet_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *namespaceClient) CollectList(ctx context.Context, in *CollectListRequest, opts ...grpc.CallOption) (*CollectListResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CollectListResponse)
+	err := c.cc.Invoke(ctx, Namespace_CollectList_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *namespaceClient) CollectForget(ctx context.Context, in *CollectForgetRequest, opts ...grpc.CallOption) (*CollectForgetResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CollectForgetResponse)
+	err := c.cc.Invoke(ctx, Namespace_CollectForget_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *namespaceClient) Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Namespace_ServiceDesc.Streams[0], Namespace_Watch_FullMethodName, cOpts...)
@@ -393,6 +432,12 @@ type NamespaceServer interface {
 	TrashList(context.Context, *TrashListRequest) (*TrashListResponse, error)
 	// Brings an entry back from the trash, with all that was below it and the same IDs.
 	Undelete(context.Context, *UndeleteRequest) (*UndeleteResponse, error)
+	// Makes a volume report the files that have gone for good, or stop. It is for administrators.
+	CollectSet(context.Context, *CollectSetRequest) (*CollectSetResponse, error)
+	// One page of those. It is `invalid` unless the volume collects.
+	CollectList(context.Context, *CollectListRequest) (*CollectListResponse, error)
+	// Forgets the files of one page, whose contents have been erased. A repeat is harmless.
+	CollectForget(context.Context, *CollectForgetRequest) (*CollectForgetResponse, error)
 	// The committed changes at or below a path, in log order. It ends only with an error: `trimmed`
 	// if the changes asked for are no longer kept, `future` if the log has not come that far.
 	Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error
@@ -465,6 +510,15 @@ func (UnimplementedNamespaceServer) TrashList(context.Context, *TrashListRequest
 }
 func (UnimplementedNamespaceServer) Undelete(context.Context, *UndeleteRequest) (*UndeleteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Undelete not implemented")
+}
+func (UnimplementedNamespaceServer) CollectSet(context.Context, *CollectSetRequest) (*CollectSetResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CollectSet not implemented")
+}
+func (UnimplementedNamespaceServer) CollectList(context.Context, *CollectListRequest) (*CollectListResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CollectList not implemented")
+}
+func (UnimplementedNamespaceServer) CollectForget(context.Context, *CollectForgetRequest) (*CollectForgetResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CollectForget not implemented")
 }
 func (UnimplementedNamespaceServer) Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error {
 	return status.Error(codes.Unimplemented, "method Watch not implemented")
@@ -850,6 +904,60 @@ func _Namespace_Undelete_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Namespace_CollectSet_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CollectSetRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NamespaceServer).CollectSet(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Namespace_CollectSet_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NamespaceServer).CollectSet(ctx, req.(*CollectSetRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Namespace_CollectList_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CollectListRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NamespaceServer).CollectList(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Namespace_CollectList_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NamespaceServer).CollectList(ctx, req.(*CollectListRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Namespace_CollectForget_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CollectForgetRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NamespaceServer).CollectForget(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Namespace_CollectForget_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NamespaceServer).CollectForget(ctx, req.(*CollectForgetRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Namespace_Watch_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(WatchRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -947,6 +1055,18 @@ var Namespace_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Undelete",
 			Handler:    _Namespace_Undelete_Handler,
+		},
+		{
+			MethodName: "CollectSet",
+			Handler:    _Namespace_CollectSet_Handler,
+		},
+		{
+			MethodName: "CollectList",
+			Handler:    _Namespace_CollectList_Handler,
+		},
+		{
+			MethodName: "CollectForget",
+			Handler:    _Namespace_CollectForget_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

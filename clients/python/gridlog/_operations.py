@@ -188,6 +188,26 @@ class Operations:
         """Brings an entry back to a free path in its volume, with all that was below it."""
         await self._write("Undelete", build(pb.UndeleteRequest, id=id, to=to))
 
+    async def set_collection(self, volume: str, on: bool, *, overwrites: bool = False) -> None:
+        """Makes a volume report the files that have gone for good. Turning it off forgets them all.
+
+        With `overwrites` it also reports the former data of each file that is given other data.
+        """
+        request = build(pb.CollectSetRequest, path=volume, on=on, overwrites=overwrites)
+        await self._write("CollectSet", request)
+
+    async def dead_page(
+        self, volume: str, *, min_age_s: int = 0, after: str | None = None
+    ) -> pb.CollectListResponse:
+        """Up to 1,000 dead files as `entries`, and their `receipt`. An empty page is the last."""
+        request = build(pb.CollectListRequest, path=volume, min_age_s=min_age_s, after=after)
+        return await self._read("CollectList", request)
+
+    async def forget(self, volume: str, receipt: str) -> None:
+        """Forgets the dead files of one page, whose contents have been erased."""
+        request = build(pb.CollectForgetRequest, path=volume, receipt=receipt)
+        await self._write("CollectForget", request)
+
     async def list_page(
         self, path: str, *, after: str | None = None, full: bool = False
     ) -> pb.ListResponse:

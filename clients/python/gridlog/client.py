@@ -84,6 +84,9 @@ class Client:
     quota = _blocking(Operations.quota)
     set_trash = _blocking(Operations.set_trash)
     undelete = _blocking(Operations.undelete)
+    set_collection = _blocking(Operations.set_collection)
+    dead_page = _blocking(Operations.dead_page)
+    forget = _blocking(Operations.forget)
     list_page = _blocking(Operations.list_page)
 
     def list(
@@ -109,6 +112,19 @@ class Client:
             if not page.more:
                 return
             after = page.entries[-1].id
+
+    def collect(
+        self, volume: str, erase: Callable[[Sequence[pb.DeadFile]], object], *, min_age_s: int
+    ) -> None:
+        """Calls `erase` with each page of the files that have been dead for so long.
+
+        It forgets a page once `erase` has returned, so a file comes again after any failure.
+        """
+        after = None
+        while (page := self.dead_page(volume, min_age_s=min_age_s, after=after)).entries:
+            erase(page.entries)
+            self.forget(volume, page.receipt)
+            after = page.receipt
 
     def batch(self) -> Batch:
         """Collects calls, to make them all at once."""

@@ -19,7 +19,7 @@ LEASE_S = 2
 
 
 def stop_at(store, step, how):
-    """Sends this process a signal after one of the store's writes to the namespace."""
+    """Sends this process a signal after one of the store's calls."""
     steps = itertools.count()
 
     def counting(call):
@@ -31,7 +31,7 @@ def stop_at(store, step, how):
 
         return counted
 
-    for name in ("create", "lease", "set_attr", "rename", "undelete", "delete"):
+    for name in ("create", "lease", "set_attr", "rename", "delete", "dead_page", "forget"):
         setattr(store.files, name, counting(getattr(store.files, name)))
 
 
@@ -49,15 +49,17 @@ def work(addresses, folder, step, how, path):
 
 
 def test_no_blob_is_lost_or_leaked_when_workers_are_killed_and_frozen(cluster, files):
-    cluster.run("trash", "set", "/acme", "--keep", "3000000000")
+    cluster.run("collect", "on", "/acme")
+    cluster.run("trash", "set", "/acme", "--keep", "1")
     writer = BlobStore(files, "/acme", cluster.folder / "contents", LONG)
     collector = BlobStore(files, "/acme", cluster.folder / "contents", 0)
     cluster.run("split", "/acme", "--at", "a")
     stops = list(itertools.product(range(4), (signal.SIGKILL, signal.SIGSTOP)))
     paths = [f"/acme/f{number}" for number in range(len(stops))]
     files.mkdir("/acme/d/e", parents=True)
-    for path in [*paths, *paths, "/acme/d/e/f"]:
+    for path in [*paths, *paths, "/acme/d/e/f", "/acme/d/g"]:
         writer.write(path, b"first")
+    files.delete("/acme/d/e", recursive=True, permanent=True)
     files.delete("/acme/d", recursive=True)
 
     def start(step, how, path=None):
@@ -71,7 +73,8 @@ def test_no_blob_is_lost_or_leaked_when_workers_are_killed_and_frozen(cluster, f
 
     def is_collected():
         collector.collect(0)
-        return not [*files.list(collector.uploads), *files.trash("/acme")]
+        # The trash frees what has expired a little later.
+        return not [*files.list(collector.uploads)] and len(os.listdir(writer.blobs)) <= len(paths)
 
     workers = []
     try:

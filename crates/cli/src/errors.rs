@@ -14,6 +14,8 @@ pub const PATH_RULES: &str = "a path is `/`, or names that each follow a `/`, in
 pub const TXN_RULES: &str = "a transaction has 1 to 64 writes and checks inside one volume, in 64 KiB; \
     none may name a path at or below one that another changes, or make parents, or follow an `id`, or use the trash";
 
+const STOP_COLLECTING: &str = "if it collects dead files, turn that off first";
+
 /// A failure of a command that a person typed, with its paths and the name that scripts go by.
 pub fn about(error: Error, op: Op<'_>, cluster: &Cluster) -> anyhow::Error {
     let to = op.destination().map(|to| format!(" to {}", escape::line(to))).unwrap_or_default();
@@ -27,8 +29,13 @@ pub fn explain(error: Error, op: Op<'_>, cluster: &Cluster) -> String {
             why_invalid(op).unwrap_or_else(|| error.to_string())
         }
         Error::Rejected(api::Error::NotEmpty) if matches!(op, Op::RemoveAll { .. }) => {
-            "the volume's trash would go with it, so only a permanent delete removes it whole"
-                .into()
+            format!(
+                "if the volume keeps a trash, only a permanent delete removes it whole; {STOP_COLLECTING}"
+            )
+        }
+        Error::Rejected(api::Error::NotEmpty) if matches!(op, Op::Remove { path, .. } if path.rfind('/') == Some(0)) =>
+        {
+            format!("{error}; {STOP_COLLECTING}")
         }
         _ => error.to_string(),
     }
@@ -63,6 +70,14 @@ fn why_invalid(op: Op<'_>) -> Option<String> {
         Op::Check { .. } => "a check belongs among the `ops` of a `txn`",
         Op::TrashSet { .. } | Op::TrashList { .. } if to.depth() > 1 => {
             "a trash belongs to a whole volume; name one, such as /acme"
+        }
+        Op::CollectSet { .. } | Op::CollectList { .. } | Op::CollectForget { .. }
+            if to.depth() > 1 =>
+        {
+            "dead files are collected for a whole volume; name one, such as /acme"
+        }
+        Op::CollectList { limit: None | Some(1..), .. } => {
+            "no such volume collects its dead files; start that with `gridlog collect on`"
         }
         Op::Exchange { .. } if to.is_below(from) || from.is_below(to) => {
             "a directory cannot change places with something inside it"

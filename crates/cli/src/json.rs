@@ -1,9 +1,9 @@
-//! Data and extended attributes in JSON, where bytes are base64.
+//! Data, extended attributes and receipts in JSON, where bytes are base64.
 
 use std::collections::BTreeMap;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use gridlog_metadata::api::Xattrs;
+use gridlog_metadata::api::{Receipt, Xattrs};
 use serde::{Deserialize, Deserializer, de};
 use serde_json::Value;
 
@@ -17,6 +17,15 @@ impl<'a> Deserialize<'a> for Base64 {
         decoded
             .map(Base64)
             .map_err(|error| de::Error::custom(format!("bytes must be base64: {error}")))
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct ReceiptText(pub Receipt);
+
+impl<'a> Deserialize<'a> for ReceiptText {
+    fn deserialize<D: Deserializer<'a>>(from: D) -> Result<ReceiptText, D::Error> {
+        String::deserialize(from)?.parse().map(ReceiptText).map_err(de::Error::custom)
     }
 }
 

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use gridlog_metadata::api::{
-    self, Answer, Attributes, Details, Entry, Fields, FullEntry, Guard, Kind, Op, Quota, Redirect,
-    Reply, StepAnswer, StepError, TrashPage, Txn,
+    self, Answer, Attributes, Collection, DeadPage, Details, Entry, Fields, FullEntry, Guard, Kind,
+    Op, Quota, Receipt, Redirect, Reply, StepAnswer, StepError, TrashPage, Txn,
 };
 use gridlog_protocol::wire::frontend::NO_FLOOR;
 use gridlog_protocol::{MachineId, MachineMismatch, PartitionId, Route, Seq, Time, codec};
@@ -326,6 +326,42 @@ impl Namespace {
     /// Brings an entry back from the trash to a free path in its volume, with all that was below it.
     pub async fn undelete(&self, id: u64, to: &str) -> Result<(), Error> {
         self.execute(Op::Undelete { to, id }).await.map(drop)
+    }
+
+    /// Makes a volume report its dead files. `None` stops that, and forgets them all.
+    pub async fn collect_set(
+        &self,
+        volume: &str,
+        collection: Option<Collection>,
+    ) -> Result<(), Error> {
+        self.execute(Op::CollectSet { path: volume, collection }).await.map(drop)
+    }
+
+    /// One page of the files that have been dead for `min_age_s`. An empty page ends the listing.
+    ///
+    /// ```no_run
+    /// # async fn example(files: gridlog_client::Namespace) -> Result<(), gridlog_client::Error> {
+    /// let mut page = files.collect_list("/acme", None, 3600).await?;
+    /// while let Some(receipt) = page.receipt {
+    ///     page.entries.iter().for_each(|dead| println!("erase the contents of {}", dead.id));
+    ///     files.collect_forget("/acme", receipt).await?;
+    ///     page = files.collect_list("/acme", Some(receipt), 3600).await?;
+    /// }
+    /// # Ok(()) }
+    /// ```
+    pub async fn collect_list(
+        &self,
+        volume: &str,
+        after: Option<Receipt>,
+        min_age_s: u64,
+    ) -> Result<DeadPage, Error> {
+        let op = Op::CollectList { path: volume, after, min_age_s, limit: None };
+        expect!(self, op, Answer::Dead(page) => page)
+    }
+
+    /// Forgets the dead files of one page, whose contents have been erased.
+    pub async fn collect_forget(&self, volume: &str, receipt: Receipt) -> Result<(), Error> {
+        self.execute(Op::CollectForget { path: volume, receipt }).await.map(drop)
     }
 
     /// Returns the fencing token. Count `ttl` from before this call.

@@ -459,6 +459,79 @@ class UndeleteResponse(_message.Message):
     version: int
     def __init__(self, version: _Optional[int] = ...) -> None: ...
 
+class CollectSetRequest(_message.Message):
+    __slots__ = ("identity", "path", "on", "overwrites")
+    IDENTITY_FIELD_NUMBER: _ClassVar[int]
+    PATH_FIELD_NUMBER: _ClassVar[int]
+    ON_FIELD_NUMBER: _ClassVar[int]
+    OVERWRITES_FIELD_NUMBER: _ClassVar[int]
+    identity: Identity
+    path: str
+    on: bool
+    overwrites: bool
+    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., on: _Optional[bool] = ..., overwrites: _Optional[bool] = ...) -> None: ...
+
+class CollectSetResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class CollectListRequest(_message.Message):
+    __slots__ = ("path", "after", "min_age_s", "limit")
+    PATH_FIELD_NUMBER: _ClassVar[int]
+    AFTER_FIELD_NUMBER: _ClassVar[int]
+    MIN_AGE_S_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    path: str
+    after: str
+    min_age_s: int
+    limit: int
+    def __init__(self, path: _Optional[str] = ..., after: _Optional[str] = ..., min_age_s: _Optional[int] = ..., limit: _Optional[int] = ...) -> None: ...
+
+class CollectListResponse(_message.Message):
+    __slots__ = ("entries", "receipt")
+    ENTRIES_FIELD_NUMBER: _ClassVar[int]
+    RECEIPT_FIELD_NUMBER: _ClassVar[int]
+    entries: _containers.RepeatedCompositeFieldContainer[DeadFile]
+    receipt: str
+    def __init__(self, entries: _Optional[_Iterable[_Union[DeadFile, _Mapping]]] = ..., receipt: _Optional[str] = ...) -> None: ...
+
+class DeadFile(_message.Message):
+    __slots__ = ("id", "size", "age_ms", "overwrite", "data", "xattrs")
+    class XattrsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: bytes
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[bytes] = ...) -> None: ...
+    ID_FIELD_NUMBER: _ClassVar[int]
+    SIZE_FIELD_NUMBER: _ClassVar[int]
+    AGE_MS_FIELD_NUMBER: _ClassVar[int]
+    OVERWRITE_FIELD_NUMBER: _ClassVar[int]
+    DATA_FIELD_NUMBER: _ClassVar[int]
+    XATTRS_FIELD_NUMBER: _ClassVar[int]
+    id: int
+    size: int
+    age_ms: int
+    overwrite: bool
+    data: bytes
+    xattrs: _containers.ScalarMap[str, bytes]
+    def __init__(self, id: _Optional[int] = ..., size: _Optional[int] = ..., age_ms: _Optional[int] = ..., overwrite: _Optional[bool] = ..., data: _Optional[bytes] = ..., xattrs: _Optional[_Mapping[str, bytes]] = ...) -> None: ...
+
+class CollectForgetRequest(_message.Message):
+    __slots__ = ("identity", "path", "receipt")
+    IDENTITY_FIELD_NUMBER: _ClassVar[int]
+    PATH_FIELD_NUMBER: _ClassVar[int]
+    RECEIPT_FIELD_NUMBER: _ClassVar[int]
+    identity: Identity
+    path: str
+    receipt: str
+    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., receipt: _Optional[str] = ...) -> None: ...
+
+class CollectForgetResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
 class ImportRequest(_message.Message):
     __slots__ = ("identity", "path", "entries")
     IDENTITY_FIELD_NUMBER: _ClassVar[int]

@@ -149,6 +149,21 @@ class NamespaceStub:
                 request_serializer=gridlog_dot_v1_dot_namespace__pb2.UndeleteRequest.SerializeToString,
                 response_deserializer=gridlog_dot_v1_dot_namespace__pb2.UndeleteResponse.FromString,
                 _registered_method=True)
+        self.CollectSet = channel.unary_unary(
+                '/gridlog.v1.Namespace/CollectSet',
+                request_serializer=gridlog_dot_v1_dot_namespace__pb2.CollectSetRequest.SerializeToString,
+                response_deserializer=gridlog_dot_v1_dot_namespace__pb2.CollectSetResponse.FromString,
+                _registered_method=True)
+        self.CollectList = channel.unary_unary(
+                '/gridlog.v1.Namespace/CollectList',
+                request_serializer=gridlog_dot_v1_dot_namespace__pb2.CollectListRequest.SerializeToString,
+                response_deserializer=gridlog_dot_v1_dot_namespace__pb2.CollectListResponse.FromString,
+                _registered_method=True)
+        self.CollectForget = channel.unary_unary(
+                '/gridlog.v1.Namespace/CollectForget',
+                request_serializer=gridlog_dot_v1_dot_namespace__pb2.CollectForgetRequest.SerializeToString,
+                response_deserializer=gridlog_dot_v1_dot_namespace__pb2.CollectForgetResponse.FromString,
+                _registered_method=True)
         self.Watch = channel.unary_stream(
                 '/gridlog.v1.Namespace/Watch',
                 request_serializer=gridlog_dot_v1_dot_namespace__pb2.WatchRequest.SerializeToString,
@@ -312,6 +327,27 @@ class NamespaceServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def CollectSet(self, request, context):
+        """Makes a volume report the files that have gone for good, or stop. It is for administrators.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def CollectList(self, request, context):
+        """One page of those. It is `invalid` unless the volume collects.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def CollectForget(self, request, context):
+        """Forgets the files of one page, whose contents have been erased. A repeat is harmless.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
     def Watch(self, request, context):
         """The committed changes at or below a path, in log order. It ends only with an error: `trimmed`
         if the changes asked for are no longer kept, `future` if the log has not come that far.
@@ -422,6 +458,21 @@ def add_NamespaceServicer_to_server(servicer, server):
                     servicer.Undelete,
                     request_deserializer=gridlog_dot_v1_dot_namespace__pb2.UndeleteRequest.FromString,
                     response_serializer=gridlog_dot_v1_dot_namespace__pb2.UndeleteResponse.SerializeToString,
+            ),
+            'CollectSet': grpc.unary_unary_rpc_method_handler(
+                    servicer.CollectSet,
+                    request_deserializer=gridlog_dot_v1_dot_namespace__pb2.CollectSetRequest.FromString,
+                    response_serializer=gridlog_dot_v1_dot_namespace__pb2.CollectSetResponse.SerializeToString,
+            ),
+            'CollectList': grpc.unary_unary_rpc_method_handler(
+                    servicer.CollectList,
+                    request_deserializer=gridlog_dot_v1_dot_namespace__pb2.CollectListRequest.FromString,
+                    response_serializer=gridlog_dot_v1_dot_namespace__pb2.CollectListResponse.SerializeToString,
+            ),
+            'CollectForget': grpc.unary_unary_rpc_method_handler(
+                    servicer.CollectForget,
+                    request_deserializer=gridlog_dot_v1_dot_namespace__pb2.CollectForgetRequest.FromString,
+                    response_serializer=gridlog_dot_v1_dot_namespace__pb2.CollectForgetResponse.SerializeToString,
             ),
             'Watch': grpc.unary_stream_rpc_method_handler(
                     servicer.Watch,
@@ -984,6 +1035,87 @@ class Namespace:
             '/gridlog.v1.Namespace/Undelete',
             gridlog_dot_v1_dot_namespace__pb2.UndeleteRequest.SerializeToString,
             gridlog_dot_v1_dot_namespace__pb2.UndeleteResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def CollectSet(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/gridlog.v1.Namespace/CollectSet',
+            gridlog_dot_v1_dot_namespace__pb2.CollectSetRequest.SerializeToString,
+            gridlog_dot_v1_dot_namespace__pb2.CollectSetResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def CollectList(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/gridlog.v1.Namespace/CollectList',
+            gridlog_dot_v1_dot_namespace__pb2.CollectListRequest.SerializeToString,
+            gridlog_dot_v1_dot_namespace__pb2.CollectListResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def CollectForget(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/gridlog.v1.Namespace/CollectForget',
+            gridlog_dot_v1_dot_namespace__pb2.CollectForgetRequest.SerializeToString,
+            gridlog_dot_v1_dot_namespace__pb2.CollectForgetResponse.FromString,
             options,
             channel_credentials,
             insecure,

@@ -180,3 +180,22 @@ fn a_subtree_that_was_deleted_by_mistake_comes_back() {
     shell.run("rm -r --permanent /v");
     assert_eq!(shell.run("ls"), "");
 }
+
+#[test]
+fn a_store_learns_of_a_permanent_delete_until_it_forgets_it() {
+    let shell = Shell::with_cluster("--plain");
+    for line in ["mkdir -p /v/d", "create /v/d/z --size 7 --data blob-1", "split /v/d --at m"] {
+        shell.run(line);
+    }
+    shell.fail("collect list /v", "gridlog collect on");
+    shell.run("collect on /v");
+    let id = field(&shell, "/v/d/z", "id");
+    shell.run("rm -r --permanent /v/d");
+    shell.fail("rm /v", "turn that off first");
+    let page = shell.pipe("").ok(json!({"op": "collect_list", "path": "/v"}));
+    let receipt = page["receipt"].as_str().unwrap();
+    assert_eq!(shell.run("collect list /v"), format!("file {id} 7 blob-1\nreceipt {receipt}"));
+    assert_eq!(shell.run("collect list /v --min-age 3600"), "");
+    shell.run(&format!("collect forget /v {receipt}"));
+    assert_eq!(shell.run("collect list /v"), "");
+}

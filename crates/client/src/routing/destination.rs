@@ -33,6 +33,7 @@ pub fn route(table: &Table, op: Op<'_>, needs: &Needs) -> Route {
     let owner = first_owner(table, op);
     let other = match op {
         Op::QuotaGet { path } if needs.homes => return Route::many([partition_of(path)]),
+        Op::CollectList { path, .. } if needs.homes => return Route::One(partition_of(path)),
         Op::Rename { to, .. } | Op::Move { to, .. } | Op::Exchange { to, .. } => {
             entry_owner(table, to)
         }
@@ -160,7 +161,7 @@ fn first_owner(table: &Table, op: Op<'_>) -> PartitionId {
         Op::Routes { .. } | Op::Holders { .. } | Op::Table { .. } | Op::Holdings { .. } => {
             partition_of(op.path())
         }
-        _ => entry_owner(table, op.path()),
+        _ => op.queue().unwrap_or_else(|| entry_owner(table, op.path())),
     }
 }
 

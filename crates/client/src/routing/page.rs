@@ -95,6 +95,7 @@ pub fn join(result: &[u8], listing: Listing<'_>) -> Result<Joined, Malformed> {
             | Reply::PartlyImported(..)
             | Reply::QuotaPart { .. }
             | Reply::Unfinished { .. }
+            | Reply::Queues(_)
             | Reply::NeedsParticipants { .. } => {}
         }
     }

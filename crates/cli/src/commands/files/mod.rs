@@ -1,5 +1,6 @@
 //! The commands that people type to use the namespace.
 
+mod collect;
 mod fields;
 mod show;
 
@@ -10,6 +11,7 @@ use gridlog_client::{Error, Namespace};
 use gridlog_cluster::stock;
 use gridlog_metadata::api::{Answer, Fields, Kind, LeaseAction, Op, Xattrs};
 
+use self::collect::CollectCommand;
 use self::fields::{AttributeArgs, DataArgs, Followed, GuardArgs, IfId, TargetGuardArgs};
 use self::show::ListFormat;
 use crate::common::{ConfigPath, Timeout, block_on, seconds};
@@ -139,6 +141,9 @@ pub enum Command {
         #[command(flatten)]
         target: Target,
     },
+    /// Learn which of a volume's files have gone for good, to erase their contents
+    #[command(subcommand)]
+    Collect(CollectCommand),
 }
 
 #[derive(clap::Subcommand)]
@@ -318,6 +323,7 @@ impl Command {
             }
             Command::Undelete { id, ref target } => target.with(|to| Op::Undelete { to, id }),
             Command::Lease(ref command) => command.op(),
+            Command::Collect(ref command) => command.op(),
             Command::Quota(QuotaCommand::Set { ref target, names, bytes, id: IfId { if_id } }) => {
                 target.with(|path| Op::Limit { path, if_id, names, bytes })
             }
@@ -390,14 +396,19 @@ pub fn run(command: Command, config: &ConfigPath) -> anyhow::Result<()> {
         loop {
             show::answer(op, &answer, format)?;
             let path = op.path();
-            let next = match &answer {
-                Answer::Page { entries, more: true } => {
+            let next = match (&answer, op) {
+                (Answer::Page { entries, more: true }, _) => {
                     list(path, entries.last().map(|it| &*it.name), format)
                 }
-                Answer::FullPage { entries, more: true } => {
+                (Answer::FullPage { entries, more: true }, _) => {
                     list(path, entries.last().map(|it| &*it.name), format)
                 }
-                Answer::Trash(page) if page.more => {
+                (Answer::Dead(page), Op::CollectList { min_age_s, .. })
+                    if page.receipt.is_some() =>
+                {
+                    Op::CollectList { path, after: page.receipt, min_age_s, limit: None }
+                }
+                (Answer::Trash(page), _) if page.more => {
                     Op::TrashList { path, after: page.entries.last().map(|it| it.id), limit: None }
                 }
                 _ => return Ok(io::stdout().flush()?),

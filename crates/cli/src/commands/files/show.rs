@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use gridlog_metadata::api::{Answer, Attributes, Details, FullEntry, Kind, Op, Quota};
+use gridlog_metadata::api::{Answer, Attributes, DeadPage, Details, FullEntry, Kind, Op, Quota};
 
 use crate::common::say;
 use crate::escape;
@@ -44,6 +44,13 @@ pub fn answer(op: Op<'_>, answer: &Answer, format: ListFormat) -> io::Result<()>
             let slash = if entry.kind == Kind::Directory { "/" } else { "" };
             say!("{} {}{slash}", entry.id, escape::line(&entry.path))
         }),
+        Answer::Dead(DeadPage { entries, receipt: Some(receipt) }) => {
+            let lines = entries.iter().map(|dead| {
+                let what = if dead.is_overwrite { "overwrite" } else { "file" };
+                format!("{what} {} {} {}\n", dead.id, dead.size, escape::line(&dead.details.data))
+            });
+            say!("{}receipt {receipt}", lines.collect::<String>())
+        }
         Answer::Quota(Quota { names, bytes, used_names, used_bytes }) => {
             let limit = |limit: &Option<u64>| {
                 limit.map_or("no limit".into(), |most| format!("limit {most}"))

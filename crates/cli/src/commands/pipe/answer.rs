@@ -1,6 +1,8 @@
 //! The lines that come out.
 
-use gridlog_metadata::api::{self, Answer, Attributes, Details, Entry, FullEntry, StepError};
+use gridlog_metadata::api::{
+    self, Answer, Attributes, DeadFile, DeadPage, Details, Entry, FullEntry, StepError,
+};
 use gridlog_protocol::ClientId;
 use serde_json::{Map, Value, json};
 
@@ -41,6 +43,10 @@ pub fn of(answer: Answer) -> Value {
             );
         }
         Answer::Trash(page) => json!(page),
+        Answer::Dead(DeadPage { entries, receipt }) => json!({
+            "entries": Vec::from_iter(entries.into_iter().map(of_dead_file)),
+            "receipt": receipt.map(|it| it.to_string()),
+        }),
         Answer::Quota(quota) => json!(quota),
         Answer::Imported(imported) => json!(imported),
         layout => json!(layout),
@@ -68,6 +74,17 @@ fn of_full(attributes: Attributes, details: &Details) -> Value {
         None => json!({ "data": json::bytes(&details.data), "xattrs": xattrs }),
     };
     join(of_attributes(attributes), details)
+}
+
+fn of_dead_file(DeadFile { id, size, age_ms, is_overwrite, details }: DeadFile) -> Value {
+    json!({
+        "id": id,
+        "size": size,
+        "age_ms": age_ms,
+        "overwrite": is_overwrite,
+        "data": json::bytes(&details.data),
+        "xattrs": json::xattrs(&details.xattrs),
+    })
 }
 
 fn join(first: Value, second: Value) -> Value {

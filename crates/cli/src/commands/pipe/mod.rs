@@ -62,6 +62,9 @@ Operations, and their fields (? is optional):
   trash_set      path keep_s
   trash_list     path after? limit?
   undelete       id to
+  collect_set    path on overwrites?
+  collect_list   path min_age_s? after? limit?   gives dead files and a `receipt`, which is the next `after`
+  collect_forget path receipt
   open_session   gives a `client`. A write with `client` and `seq` (from 1) runs at most once,
                  and a repeat from any process gets the first answer, for the newest 1,024 writes
 

@@ -4,13 +4,13 @@ use std::io::BufReader;
 
 use gridlog_client::Identity;
 use gridlog_metadata::api::{
-    Fields, Guard, Kind, LeaseAction, MAX_NUMBER, Op, Txn, Xattrs, volume_of,
+    Collection, Fields, Guard, Kind, LeaseAction, MAX_NUMBER, Op, Txn, Xattrs, volume_of,
 };
 use gridlog_protocol::{ClientId, Seq};
 use serde::{Deserialize, Deserializer, de};
 use serde_json::{Map, Value};
 
-use crate::json::{self, Base64};
+use crate::json::{self, Base64, ReceiptText};
 
 pub struct Line {
     request: Request,
@@ -129,6 +129,21 @@ enum Request {
         path: Option<String>,
         id: u64,
         to: String,
+    },
+    CollectSet {
+        path: String,
+        on: bool,
+        overwrites: Option<bool>,
+    },
+    CollectList {
+        path: String,
+        after: Option<ReceiptText>,
+        min_age_s: Option<u64>,
+        limit: Option<u32>,
+    },
+    CollectForget {
+        path: String,
+        receipt: ReceiptText,
     },
     OpenSession {},
 }
@@ -285,6 +300,17 @@ impl Line {
             Request::TrashSet { ref path, keep_s } => Op::TrashSet { path, keep_s },
             Request::TrashList { ref path, after, limit } => Op::TrashList { path, after, limit },
             Request::Undelete { id, ref to, .. } => Op::Undelete { to, id },
+            Request::CollectSet { ref path, on, overwrites } => {
+                let collection = Collection::with_overwrites(overwrites == Some(true));
+                Op::CollectSet { path, collection: on.then_some(collection) }
+            }
+            Request::CollectList { ref path, after, min_age_s, limit } => {
+                let (after, min_age_s) = (after.map(|it| it.0), min_age_s.unwrap_or(0));
+                Op::CollectList { path, after, min_age_s, limit }
+            }
+            Request::CollectForget { ref path, receipt: ReceiptText(receipt) } => {
+                Op::CollectForget { path, receipt }
+            }
             Request::OpenSession {} => return None,
         })
     }

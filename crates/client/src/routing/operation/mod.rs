@@ -11,6 +11,7 @@
 mod dead_shards;
 mod imports;
 mod leases;
+mod queues;
 mod redirects;
 mod tasks;
 mod usage;
@@ -108,6 +109,8 @@ enum Progress {
     Usage(Participants),
     /// That read gave no answer.
     Count,
+    /// The partitions whose dead files have yet to be asked for. See [`queues`].
+    Queues(std::vec::IntoIter<PartitionId>),
 }
 
 impl Default for Limits {
@@ -308,6 +311,8 @@ impl Operation {
         }
         match decode_reply(&result) {
             Ok(reply) if self.is_import() => self.on_import_reply(cache, reply),
+            Ok(Reply::Queues(queues)) => self.on_queues(queues),
+            Ok(Reply::Redirect(_)) if self.is_listing_dead_files() => self.on_end_of_queue(),
             Ok(Reply::Redirect(redirect)) => self.on_redirect(cache, redirect),
             _ => self.finish(Ok(result)),
         }

@@ -117,6 +117,21 @@ impl From<api::TrashPage> for pb::TrashListResponse {
     }
 }
 
+impl From<api::DeadPage> for pb::CollectListResponse {
+    fn from(api::DeadPage { entries, receipt }: api::DeadPage) -> Self {
+        let entry = |api::DeadFile { id, size, age_ms, is_overwrite, details }| pb::DeadFile {
+            id,
+            size,
+            age_ms,
+            overwrite: is_overwrite,
+            data: details.data,
+            xattrs: details.xattrs.into_iter().collect(),
+        };
+        let receipt = receipt.map(|it| it.to_string()).unwrap_or_default();
+        pb::CollectListResponse { entries: entries.into_iter().map(entry).collect(), receipt }
+    }
+}
+
 impl From<api::Imported> for pb::ImportResponse {
     fn from(api::Imported { created, skipped, stopped }: api::Imported) -> Self {
         let stopped = stopped.map_or("", <&str>::from).into();

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use gridlog_client::{Error, Failure, Identity, Namespace};
 use gridlog_metadata::ImportBatch;
-use gridlog_metadata::api::{Answer, Op, Txn};
+use gridlog_metadata::api::{Answer, Collection, Op, Receipt, Txn};
 use gridlog_protocol::{ClientId, Position};
 use tokio::sync::watch;
 use tonic::{Request, Response, Status};
@@ -132,6 +132,37 @@ impl pb::namespace_server::Namespace for Service {
         answer!(request, identity, op, Answer::Changed { version } => pb::UndeleteResponse { version })
     }
 
+    async fn collect_set(
+        &self,
+        request: Request<pb::CollectSetRequest>,
+    ) -> Reply<pb::CollectSetResponse> {
+        let pb::CollectSetRequest { identity, ref path, on, overwrites } = *request.get_ref();
+        let op = Op::CollectSet {
+            path,
+            collection: on.then(|| Collection::with_overwrites(overwrites)),
+        };
+        answer!(request, identity, op, Answer::Done => pb::CollectSetResponse {})
+    }
+
+    async fn collect_list(
+        &self,
+        request: Request<pb::CollectListRequest>,
+    ) -> Reply<pb::CollectListResponse> {
+        let pb::CollectListRequest { ref path, ref after, min_age_s, limit } = *request.get_ref();
+        let after = (!after.is_empty()).then(|| parse_receipt(after)).transpose()?;
+        let op = Op::CollectList { path, after, min_age_s, limit };
+        answer!(request, None, op, Answer::Dead(page) => page.into())
+    }
+
+    async fn collect_forget(
+        &self,
+        request: Request<pb::CollectForgetRequest>,
+    ) -> Reply<pb::CollectForgetResponse> {
+        let pb::CollectForgetRequest { identity, ref path, ref receipt } = *request.get_ref();
+        let op = Op::CollectForget { path, receipt: parse_receipt(receipt)? };
+        answer!(request, identity, op, Answer::Done => pb::CollectForgetResponse {})
+    }
+
     async fn import(&self, request: Request<pb::ImportRequest>) -> Reply<pb::ImportResponse> {
         let batch = ImportBatch::try_from(request.get_ref()).map_err(status)?;
         let identity = request.get_ref().identity;
@@ -225,6 +256,10 @@ async fn write<T: Write>(
     let xattrs = request.get_ref().xattr_changes();
     let op = request.get_ref().op(&xattrs).ok_or_else(|| status(Failure::Invalid))?;
     execute(request, identity, op).await.map_err(status)
+}
+
+fn parse_receipt(text: &str) -> Result<Receipt, Status> {
+    text.parse().map_err(|_| status(Failure::Invalid))
 }
 
 /// Returns the new entry's ID and version.

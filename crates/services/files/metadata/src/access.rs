@@ -17,14 +17,16 @@ pub fn permits(volumes: Option<&BTreeSet<String>>, route: &Route, request: &[u8]
         && volumes.is_none_or(|volumes| stays_within(volumes, route, request))
 }
 
-/// The trash counts, because no quota does. Deleting a volume counts, because the volume could then be made again without its limits.
+/// The trash and the dead files count, because no quota covers them.
+/// Deleting a volume counts, because the volume could then be made again without its limits.
 fn changes_a_volumes_limits(request: &[u8]) -> bool {
     let op = decode_command(request).map(|(op, _)| op.general());
     let Ok(
         Op::Limit { path, .. }
         | Op::Remove { path, .. }
         | Op::RemoveAll { path, .. }
-        | Op::TrashSet { path, .. },
+        | Op::TrashSet { path, .. }
+        | Op::CollectSet { path, .. },
     ) = op
     else {
         return false;

@@ -2,6 +2,8 @@
 //!
 //! Each begins with NUL, so no client's path can reach it.
 
+use std::fmt;
+
 use gridlog_machine::PartitionId;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -13,16 +15,40 @@ pub const ASIDE: &str = "\0";
 pub const DEAD: &str = "\0dead-";
 /// Begins the top-level name of a volume's trash.
 pub const TRASH: &str = "\0trash-";
+/// Begins the top-level name of a volume's queue of dead files.
+pub const QUEUE: &str = "\0queue-";
 
 pub fn is_hidden(name: &[u8]) -> bool {
-    let has_prefix = name.starts_with(DEAD.as_bytes()) || name.starts_with(TRASH.as_bytes());
+    let has_prefix = [DEAD, TRASH, QUEUE].iter().any(|prefix| name.starts_with(prefix.as_bytes()));
     has_prefix && name.is_ascii() && name.len() <= MAX_NAME_BYTES && !name.contains(&b'/')
 }
 
 /// The path of a volume's trash. It states the volume's home partition, which is its own too.
 pub fn trash_of(volume: &str) -> String {
+    format!("/{TRASH}{}", key_of(volume))
+}
+
+/// The path of the queue for the files below a top-level name: a volume, a trash or a dead directory.
+pub fn queue_of(top: &str) -> String {
+    let of_dead = || Some(top.strip_prefix(DEAD)?.split_once('-').unwrap_or_default().1);
+    match top.strip_prefix(TRASH).or_else(of_dead) {
+        Some(key) => format!("/{QUEUE}{key}"),
+        None => format!("/{QUEUE}{}", key_of(top)),
+    }
+}
+
+/// The name of a dead directory whose files go to the queue at this path, if to any.
+pub fn dead_name(number: u64, queue: Option<&str>) -> String {
+    match queue {
+        Some(queue) => format!("{DEAD}{number:x}-{}", &queue[1 + QUEUE.len()..]),
+        None => format!("{DEAD}{number:x}"),
+    }
+}
+
+/// Stands for a volume, whose own name may be too long to follow a prefix.
+fn key_of(volume: &str) -> impl fmt::Display {
     let volume = volume.as_bytes();
-    format!("/{TRASH}{}-{:x}", PartitionId::of(volume).0, xxh3_128(volume))
+    fmt::from_fn(|f| write!(f, "{}-{:x}", PartitionId::of(volume).0, xxh3_128(volume)))
 }
 
 #[cold]

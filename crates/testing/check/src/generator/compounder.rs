@@ -1,6 +1,8 @@
 //! Makes transactions, exchanges, recursive deletes and uses of the trash out of ordinary operations.
 
-use gridlog_metadata::api::{Answer, Guard, Kind, LeaseAction, Op, Outcome, Txn, volume_of};
+use gridlog_metadata::api::{
+    Answer, Collection, Guard, Kind, LeaseAction, Op, Outcome, Txn, volume_of,
+};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
@@ -52,6 +54,13 @@ impl Compounder {
             _ if first.is_read() => {
                 let after = trashed.map(|&(_, id)| id).filter(|_| self.rng.random_bool(0.2));
                 Op::TrashList { path: volume, after, limit: self.rng.random::<bool>().then_some(3) }
+            }
+            _ if self.rng.random_bool(0.25) => {
+                let collection = Collection::with_overwrites(self.rng.random());
+                Op::CollectSet {
+                    path: volume,
+                    collection: self.rng.random_bool(0.85).then_some(collection),
+                }
             }
             _ => Op::TrashSet {
                 path: volume,

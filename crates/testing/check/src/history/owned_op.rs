@@ -116,6 +116,8 @@ pub fn verb_of(op: Op<'_>) -> &'static str {
         Op::MakeAll { .. } => "mkdir_all",
         Op::TrashSet { .. } => "trash_set",
         Op::Undelete { .. } => "undelete",
+        Op::CollectSet { .. } => "collect_set",
+        Op::CollectForget { .. } => "collect_forget",
         _ => "read",
     }
 }

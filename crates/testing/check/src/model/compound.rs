@@ -133,6 +133,7 @@ impl Namespace {
         at: Circumstances,
     ) -> Outcome {
         let node = self.node(path)?;
+        refuse_if(self.is_collecting_volume(path), Error::NotEmpty)?;
         let loses_trash = is_volume(path) && self.trashes.contains_key(volume(path));
         refuse_if(
             loses_trash && !is_permanent && self.below(path).next().is_some(),
@@ -224,6 +225,17 @@ impl Namespace {
         let limit = limit.unwrap_or(MAX_PAGE_ENTRIES).min(MAX_PAGE_ENTRIES) as usize;
         let entries = all.by_ref().take(limit).collect();
         Ok(Answer::Trash(TrashPage { keep_s: trash.keep_s, entries, more: all.next().is_some() }))
+    }
+
+    /// All that can be brought back, each with the name of its volume.
+    pub(super) fn trashed(&self, log_ms: u64) -> impl Iterator<Item = (&str, &Node)> {
+        self.trashes.iter().flat_map(move |(volume, trash)| {
+            trash.kept(log_ms).flat_map(|(_, it)| &it.subtree).map(|(_, node)| (&**volume, node))
+        })
+    }
+
+    pub(super) fn is_collecting_volume(&self, path: &str) -> bool {
+        is_volume(path) && self.collecting.contains_key(volume(path))
     }
 
     pub(super) fn detach(&mut self, top: &str) -> Subtree {

@@ -4,18 +4,20 @@
 //! each time. It shares only the types of operations and answers with the real one.
 
 mod compound;
+mod deaths;
 mod paths;
 mod writes;
 
 use std::collections::BTreeMap;
 
 use gridlog_metadata::api::{
-    Answer, Attributes, DEFAULT_DIRECTORY_MODE, Details, Entry, Error, FULL_PAGE_BYTES, FullEntry,
-    Kind, Lease, MAX_NUMBER, MAX_PAGE_ENTRIES, Op, Outcome, Quota,
+    Answer, Attributes, Collection, DEFAULT_DIRECTORY_MODE, Details, Entry, Error, FULL_PAGE_BYTES,
+    FullEntry, Kind, Lease, MAX_NUMBER, MAX_PAGE_ENTRIES, Op, Outcome, Quota,
 };
 
 use gridlog_protocol::Moment;
 
+pub use deaths::Deaths;
 use paths::{ancestors, is_below, is_volume, name, parent};
 
 /// What an operation is told by the log.
@@ -43,6 +45,8 @@ pub struct Namespace {
     nodes: BTreeMap<String, Node>,
     /// By the name of the volume, for those that keep one.
     trashes: BTreeMap<String, compound::Trash>,
+    /// By the name of the volume, for those that collect. [`Deaths`] knows what they must report.
+    collecting: BTreeMap<String, Collection>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -75,7 +79,11 @@ impl Default for Namespace {
     fn default() -> Namespace {
         let mode = DEFAULT_DIRECTORY_MODE;
         let root = Node { is_directory: true, mode, version: 1, ..Node::default() };
-        Namespace { nodes: [("/".into(), root)].into(), trashes: BTreeMap::new() }
+        Namespace {
+            nodes: [("/".into(), root)].into(),
+            trashes: BTreeMap::new(),
+            collecting: BTreeMap::new(),
+        }
     }
 }
 
@@ -123,6 +131,10 @@ impl Namespace {
                 Ok(Answer::FullPage { entries, more })
             }
             Op::TrashList { path, after, limit } => self.list_trash(path, after, limit, log_ms),
+            // Its entries depend on where files lived, so they are left out.
+            Op::CollectList { path, .. } if self.collecting.contains_key(name(path)) => {
+                Ok(Answer::Dead(Default::default()))
+            }
             Op::QuotaGet { path } if path != "/" => {
                 self.directory(path).map(|_| Answer::Quota(self.quota(path)))
             }
@@ -133,6 +145,11 @@ impl Namespace {
     /// Every entry, `/` included.
     pub fn paths(&self) -> impl Iterator<Item = (&str, Kind)> {
         self.nodes.iter().map(|(path, node)| (path.as_str(), node.attributes(0).kind))
+    }
+
+    /// The paths of the volumes that collect their dead files.
+    pub fn collecting_volumes(&self) -> Vec<String> {
+        self.collecting.keys().map(|name| format!("/{name}")).collect()
     }
 
     pub fn stat(&self, path: &str, log_ms: u64) -> Result<Attributes, Error> {

@@ -29,6 +29,13 @@ impl Namespace {
             }
             Op::MakeAll { path, fields } => self.make_all(path, fields, at),
             Op::TrashSet { path, keep_s } => self.set_trash(path, keep_s, at),
+            Op::CollectSet { path, collection } => {
+                self.node(path)?;
+                self.collecting.remove(volume(path));
+                self.collecting.extend(collection.map(|it| (volume(path).into(), it)));
+                Ok(Answer::Done)
+            }
+            Op::CollectForget { .. } => Ok(Answer::Done),
             Op::Undelete { to, id } => self.undelete(to, id, at),
             Op::Make { path, kind, fields } => {
                 let id = self.make(path, kind, fields, at).map(|()| at.number)?;
@@ -53,6 +60,7 @@ impl Namespace {
             Op::Remove { path, guard } => {
                 let node = self.node(path)?;
                 refuse_if(self.below(path).next().is_some(), Error::NotEmpty)?;
+                refuse_if(self.is_collecting_volume(path), Error::NotEmpty)?;
                 check_identity(Some(node), guard)?;
                 node.check_token(guard.token, at)?;
                 self.discard(path, at);

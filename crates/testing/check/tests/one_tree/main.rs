@@ -112,6 +112,9 @@ const COMPOUNDS_MUST_REACH: &[&str] = &[
     "transaction mkdir_all QuotaExceeded",
     "transaction undelete QuotaExceeded",
     "transaction txn Busy",
+    "transaction collect_set NeedsHolders",
+    "local collect_forget Ok",
+    "transaction collect_forget Ok",
 ];
 
 static SEEDS: LazyLock<Range<u64>> = LazyLock::new(|| {

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use gridlog_check::history::{OwnedOp, error_of, import_entries, verb_of};
-use gridlog_check::model::{Circumstances, Namespace as Model};
+use gridlog_check::model::{Circumstances, Deaths, Namespace as Model};
 use gridlog_client::Failure;
 use gridlog_metadata::api::{
     Answer, Error, Imported, Op, Outcome, Reply, decode_command, decode_reply, volume_of,
@@ -27,6 +27,7 @@ pub struct Oracle {
     last_commit: Position,
     /// The kinds of outcome and the slow paths that have been seen.
     pub reached: BTreeSet<String>,
+    pub deaths: Deaths,
 }
 
 struct Record {
@@ -43,8 +44,8 @@ struct Record {
 
 impl Oracle {
     pub fn new() -> Oracle {
-        let (operations, last_commit, reached) = Default::default();
-        Oracle { states: vec![Default::default()], operations, last_commit, reached }
+        let (operations, last_commit, reached, deaths) = Default::default();
+        Oracle { states: vec![Default::default()], operations, last_commit, reached, deaths }
     }
 
     pub fn clock(&self) -> usize {
@@ -130,6 +131,7 @@ impl Oracle {
             Reply::PagePart(_)
             | Reply::FullPagePart(_)
             | Reply::PageCounts(_)
+            | Reply::Queues(_)
             | Reply::QuotaPart { .. } => unreachable!(),
         };
         let place = if execution.is_transaction { "transaction" } else { "local" };
@@ -175,6 +177,8 @@ impl Oracle {
         }
         assert_eq!(*real, expected, "#{id} {op:?} at {at:?} on {:?}", self.model());
         if expected.is_ok() {
+            self.deaths.observe(&self.states[self.clock()].0, at.log_ms);
+            self.deaths.observe(&next, at.log_ms);
             self.states.push((next.into(), at.log_ms));
         }
     }
@@ -273,6 +277,15 @@ impl Oracle {
         assert_ne!(outcome, WITHDRAWN, "#{id} was given the answer to an empty import");
         match op {
             _ if op.is_about_layout() => {}
+            Op::CollectList { path, .. } => {
+                let (model, log_ms) = &self.states[self.clock()];
+                self.deaths.observe(model, *log_ms);
+                let mut blank = outcome.clone();
+                if let Ok(Answer::Dead(page)) = &mut blank {
+                    self.deaths.on_page(path, &std::mem::take(page)).expect("it has not died");
+                }
+                self.assert_was_right(id, op, &blank, self.operations[id as usize].began);
+            }
             _ if op.is_read() => self.assert_was_right(id, op, &outcome, asked_at),
             _ => assert_eq!(self.operations[id as usize].outcome.as_ref(), Some(&outcome), "#{id}"),
         }

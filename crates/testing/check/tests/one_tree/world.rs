@@ -7,7 +7,9 @@ use gridlog_check::generator::{Informed, Shuffler};
 use gridlog_check::history::{OwnedOp, may_move_a_directory};
 use gridlog_client::routing::{CallerNumber, Limits, Operation, RouteCache};
 use gridlog_client::{Failure, Identity};
-use gridlog_metadata::api::{Kind, MAX_CARRIED_BYTES, MAX_SPLIT_DIRECTORIES, Op};
+use gridlog_metadata::api::{
+    Answer, DeadPage, Kind, MAX_CARRIED_BYTES, MAX_SPLIT_DIRECTORIES, Op, Receipt,
+};
 use gridlog_metadata::{Namespace, check_invariants};
 use gridlog_protocol::wire::frontend::{NO_FLOOR, Response};
 use gridlog_protocol::{ClientId, ConnId, PartitionId, Seq, Tag, codec};
@@ -25,6 +27,8 @@ use crate::spy::{IS_SHORT_OF_MEMORY, OperationId};
 const LONG_TIMEOUT: Duration = Duration::from_secs(60);
 /// The shuffler is the first client.
 const SHUFFLER: usize = 0;
+/// The next one also collects dead files.
+const COLLECTOR: usize = 1;
 
 /// What differs from one run to the next.
 #[derive(Clone, Debug)]
@@ -55,6 +59,7 @@ pub struct World {
     anchored: Vec<(OperationId, Option<PartitionId>)>,
     /// The operations that were given little time, and may fail for that reason.
     hurried: BTreeSet<OperationId>,
+    has_found_dead_files: bool,
 }
 
 impl Conditions {
@@ -123,6 +128,7 @@ impl World {
             shared_session,
             anchored: Vec::new(),
             hurried: BTreeSet::new(),
+            has_found_dead_files: false,
         }
     }
 
@@ -133,6 +139,9 @@ impl World {
                 if self.clients[client].in_flight() < self.conditions.operations_per_client {
                     self.start_random(client);
                 }
+            }
+            if self.conditions.has_compounds && self.rng.random_ratio(1, 150) {
+                self.start_collecting();
             }
             self.stir();
         }
@@ -150,13 +159,40 @@ impl World {
             }
         }
         self.drain();
-        self.wait_until_idle();
+        self.collect_the_rest();
         self.check_invariants();
         for counts in self.clients.iter().map(|client| client.cache.counts()) {
             let met = counts.redirected.into_iter().filter(|&(_, count)| count > 0);
             met.for_each(|(kind, _)| self.oracle.reach(format!("redirect {kind}")));
         }
         self.oracle.reached
+    }
+
+    fn start_for_collector(&mut self, op: Op<'_>) {
+        let id = self.oracle.begin(op.into());
+        self.start(COLLECTOR, id, None, LONG_TIMEOUT);
+    }
+
+    fn start_collecting(&mut self) {
+        for path in &self.oracle.model().collecting_volumes() {
+            self.start_for_collector(dead_page(path, None));
+        }
+    }
+
+    /// Every dead file must be reported once the trash has been emptied, and then be forgotten.
+    fn collect_the_rest(&mut self) {
+        for path in &self.oracle.model().collecting_volumes() {
+            self.start_for_collector(Op::TrashSet { path, keep_s: 0 });
+        }
+        for _ in 0..2 {
+            self.drain();
+            self.wait_until_idle();
+            self.has_found_dead_files = false;
+            self.start_collecting();
+        }
+        self.drain();
+        assert_eq!(self.oracle.deaths.owed().first(), None, "it has leaked");
+        assert!(!self.has_found_dead_files, "a page was not forgotten");
     }
 
     fn drain(&mut self) {
@@ -288,12 +324,22 @@ impl World {
         if let Some(outcome) = &self.oracle.on_finished(finished) {
             self.workload.learn(op.get(), outcome);
             self.shuffler.learn(op.get(), outcome);
+            if let &Ok(Answer::Dead(DeadPage { receipt: Some(receipt), .. })) = outcome {
+                let path = op.get().path();
+                self.has_found_dead_files = true;
+                self.start_for_collector(Op::CollectForget { path, receipt });
+                self.start_for_collector(dead_page(path, Some(receipt)));
+            }
         }
     }
 
     fn check_invariants(&mut self) {
         check_invariants(&self.log.shards.copies()).unwrap();
     }
+}
+
+fn dead_page(path: &str, after: Option<Receipt>) -> Op<'_> {
+    Op::CollectList { path, after, min_age_s: 0, limit: Some(3) }
 }
 
 fn open_session(log: &mut Log) -> ClientId {

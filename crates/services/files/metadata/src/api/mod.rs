@@ -1,6 +1,7 @@
 //! The operations, their answers and their errors, as clients see them.
 
 mod attributes;
+mod collection;
 mod details;
 mod general;
 mod layout;
@@ -13,6 +14,7 @@ use gridlog_machine::{PartitionId, Route};
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 pub use self::attributes::*;
+pub use self::collection::*;
 pub use self::details::*;
 pub use self::general::*;
 pub use self::layout::*;
@@ -269,6 +271,12 @@ pub enum Op<'a> {
     LeaseHeld { path: &'a str, if_id: Option<u64>, action: LeaseAction },
     /// Asks any partition where a leased file is in the volume at `path`. Answers [`Answer::Located`].
     FindLease { path: &'a str, lease: HeldLease },
+    /// Makes the volume at `path` report its dead files. `None` stops that, and forgets them all.
+    CollectSet { path: &'a str, collection: Option<Collection> },
+    /// Lists files of the volume at `path` that have been dead for `min_age_s`. Answers [`Answer::Dead`].
+    CollectList { path: &'a str, after: Option<Receipt>, min_age_s: u64, limit: Option<u32> },
+    /// Forgets the dead files of one page. A repeat is harmless.
+    CollectForget { path: &'a str, receipt: Receipt },
 }
 
 /// Checks a path's encoding several times faster than the standard library does.
@@ -340,6 +348,7 @@ pub enum Answer {
         path: Option<String>,
         holders: Vec<PartitionId>,
     },
+    Dead(DeadPage),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -430,6 +439,7 @@ impl<'a> Op<'a> {
                 | Op::ListFullPart { .. }
                 | Op::TrashList { .. }
                 | Op::FindLease { .. }
+                | Op::CollectList { .. }
                 | Op::NeedsReaping
         )
     }
@@ -470,6 +480,9 @@ impl<'a> Op<'a> {
             | Op::UpdateHeld { path, .. }
             | Op::LeaseHeld { path, .. }
             | Op::FindLease { path, .. }
+            | Op::CollectSet { path, .. }
+            | Op::CollectList { path, .. }
+            | Op::CollectForget { path, .. }
             | Op::Make { path, .. }
             | Op::Update { path, .. }
             | Op::Remove { path, .. }
@@ -541,8 +554,22 @@ impl<'a> Op<'a> {
         }
     }
 
+    /// The partition that its receipt names.
+    #[inline]
+    pub fn queue(&self) -> Option<PartitionId> {
+        match *self {
+            Op::CollectList { after: Some(receipt), .. } | Op::CollectForget { receipt, .. } => {
+                Some(receipt.queue)
+            }
+            _ => None,
+        }
+    }
+
     /// The partitions that it touches while its volumes are not split. A read touches one.
     pub fn route(&self) -> Route {
+        if let Some(queue) = self.queue() {
+            return Route::One(queue);
+        }
         let (path, home) = (self.path(), partition_of(self.path()));
         let other = match self.destination() {
             Some(to) => partition_of(to),

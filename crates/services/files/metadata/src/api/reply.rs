@@ -1,7 +1,7 @@
 //! What passes between the client library and a partition, beside operations and their outcomes.
 
-use gridlog_machine::Participants;
 use gridlog_machine::codec::{self, Malformed};
+use gridlog_machine::{Participants, PartitionId};
 use serde::{Deserialize, Serialize};
 
 use super::{Answer, Entry, Error, FullEntry, Imported, MAX_CARRIED_BYTES, Op, Outcome, Quota};
@@ -148,6 +148,8 @@ pub enum Reply {
         quota: Quota,
         holders: Participants,
     },
+    /// The home partition's redirect for an [`Op::CollectList`]: ask these partitions, in this order.
+    Queues(Vec<PartitionId>),
 }
 
 impl Reply {

@@ -47,6 +47,7 @@ pub fn is_compound(op: &Op<'_>) -> bool {
             | Op::RemoveAll { .. }
             | Op::MakeAll { .. }
             | Op::TrashSet { .. }
+            | Op::CollectSet { .. }
             | Op::Undelete { .. }
     )
 }
@@ -69,6 +70,11 @@ fn is_in_range(op: &Op<'_>) -> bool {
         Op::TrashList { path, after, limit } => {
             is_volume(path) && limit != Some(0) && fit(&[after])
         }
+        Op::CollectSet { path, .. } => is_volume(path),
+        Op::CollectList { path, after, limit, .. } => {
+            is_volume(path) && limit != Some(0) && after.is_none_or(|it| it.is_in_range())
+        }
+        Op::CollectForget { path, receipt } => is_volume(path) && receipt.is_in_range(),
         Op::Undelete { id, .. } => id <= MAX_NUMBER,
         Op::Move { guard, to_guard, .. } | Op::Exchange { guard, to_guard, .. } => {
             guard.is_in_range() && to_guard.is_in_range()

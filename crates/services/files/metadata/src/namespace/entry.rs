@@ -38,6 +38,7 @@ impl Namespace {
         let record = self.decide(at, op, &place)?;
         self.last_write.was_own(at, place.record());
         self.store.set(&place, record.as_ref());
+        self.collect(at, path, place.record(), record.as_ref());
         Ok(answer(op, record.as_ref()))
     }
 

@@ -27,6 +27,7 @@ pub fn check_is_known(op: Op<'_>, options: Options) -> Result<(), Error> {
         | Op::Check { .. }
         | Op::UpdateHeld { .. }
         | Op::LeaseHeld { .. }
+        | Op::CollectForget { .. }
         | Op::Reap => false,
         _ if is_compound(&op) || options.may_trash => false,
         Op::Import { .. } if options.is_atomic => false,

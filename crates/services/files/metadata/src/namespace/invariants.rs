@@ -9,7 +9,7 @@ use gridlog_machine::{PartitionId, StateMachine};
 
 use super::Namespace;
 use crate::api::{ROOT_PARTITION, partition_of};
-use crate::hidden::{DEAD, is_hidden, trash_of};
+use crate::hidden::{DEAD, QUEUE, is_hidden, trash_of};
 use crate::layout::{Ledger, Row, SplitDirectory, Totals};
 use crate::path::Path;
 use crate::store::{DirectoryId, EntryId, Names, Packed, Record, Usage, limits_digest};
@@ -36,6 +36,7 @@ pub fn check_invariants<'a>(partitions: impl IntoIterator<Item = &'a Namespace>)
         partition.audit().map_err(in_partition)?;
         partition.check_store().map_err(in_partition)?;
         partition.check_knows_of_trash(&all).map_err(in_partition)?;
+        partition.check_queues(&all).map_err(in_partition)?;
         gridlog_machine::alteration::take()
             .map_or(Ok(()), |fault| Err(in_partition(fault.into())))?;
         for split in partition.layout.below(EntryId::ROOT) {
@@ -116,7 +117,7 @@ impl Namespace {
         while let Some((id, path)) = directories.pop() {
             let (directory, mut used) = (self.store.directory(id), Usage::ZERO);
             for (name, record, contents) in self.entries(id) {
-                if name.starts_with(DEAD) {
+                if name.starts_with(DEAD) || name.starts_with(QUEUE) {
                     continue;
                 }
                 let is_owned = self.place(id, &name).is_ok() || self.partition == ROOT_PARTITION;
@@ -150,6 +151,24 @@ impl Namespace {
             volumes.filter(has_trash).eq(known.iter().cloned()),
             "it keeps a trash for {known:?}"
         );
+        Ok(())
+    }
+
+    /// Each holder of a volume that collects has a queue, and the home lists each queue.
+    fn check_queues(&self, all: &Partitions<'_>) -> Checked {
+        for (volume, &collection) in &self.disposal.collecting {
+            let home = all.get(&partition_of(volume)).ok_or("a queue's home is missing")?;
+            let agrees =
+                |id| all.get(&id).and_then(|it| it.collection_of(volume)) == Some(collection);
+            let is_listed = home.partition == self.partition
+                || home.sources_of(volume).contains(&self.partition);
+            require!(self.queue_for(volume).is_some(), "its queue for {volume} is missing");
+            require!(agrees(home.partition) && is_listed, "no collector of {volume} would find it");
+            require!(
+                self.holders_with_trash(volume).into_iter().all(agrees),
+                "a holder of {volume} does not collect"
+            );
+        }
         Ok(())
     }
 

@@ -24,7 +24,7 @@ pub fn add(command: &[u8], is_transaction: bool, locks: &mut Locks) {
         _ if is_compound(&op) => {
             Compound::parse(op, path).iter().for_each(|it| add_steps(it, locks))
         }
-        Op::Check { .. } => {}
+        Op::Check { .. } | Op::CollectForget { .. } => {}
         Op::Update { .. } | Op::SetDirectory { .. } | Op::Lease { .. } => add_entry(path, locks),
         // On its own it looks at the reservations below. A transaction waits for them to end.
         Op::Limit { .. } if !is_transaction => add_entry(path, locks),

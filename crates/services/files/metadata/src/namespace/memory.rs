@@ -34,7 +34,12 @@ impl Namespace {
             let below = self.store.directory(self.directory_of(id)).used.names;
             (partition_of(name), below + self.split_weight(id))
         });
-        let mut shares = Vec::from_iter(entries);
+        let dead_files = self.disposal.collecting.keys().filter_map(|volume| {
+            let (home, rows) =
+                (partition_of(volume), self.store.directory(self.queue_for(volume)?));
+            (home != self.partition && rows.used.names > 0).then_some((home, rows.used.names))
+        });
+        let mut shares = Vec::from_iter(entries.chain(dead_files));
         if !shares.is_empty() {
             let (bytes, all) = (u128::from(self.size_bytes()), u128::from(self.total_weight()));
             shares.iter_mut().for_each(|(_, it)| *it = (bytes * u128::from(*it) / all) as u64);

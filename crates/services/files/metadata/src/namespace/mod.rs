@@ -11,6 +11,7 @@
 //! - [`transaction`] has the writes that involve several partitions, including those that split a
 //!   directory and move its ranges. [`locks`] says what each must have to itself.
 //! - [`trash`] keeps what is deleted for a while, and the [`reaper`] frees large subtrees.
+//!   [`collection`] tells a store which files have gone for good.
 //! - [`quota`] keeps nested quotas exact across partitions, and [`memory`] says whose memory is whose.
 //! - [`invariants`] states all that must hold, as a check that tests run. [`uneven`] deals with
 //!   a backup in which it does not.
@@ -22,6 +23,7 @@
 mod altered;
 mod checkpoint;
 mod claims;
+mod collection;
 mod command;
 mod entry;
 mod format_3;
@@ -226,7 +228,9 @@ impl Transactions for Namespace {
         message: &[u8],
         actions: &mut Actions,
     ) {
-        if !self.on_reaper_message(at, message, actions) {
+        if self.on_reaper_message(at, message, actions) {
+            self.retire_queues(at, actions);
+        } else if !self.on_retired(from, message) {
             self.on_count_message(at, from, to, message, actions);
         }
     }
@@ -416,6 +420,7 @@ impl Namespace {
             Op::Split { .. } | Op::Transfer { .. } | Op::Merge { .. } | Op::Reap => {
                 Err(Redirect::NeedsHome.into())
             }
+            Op::CollectForget { receipt, .. } => self.forget_alone(path.name(), receipt),
             Op::Check { .. } => Err(Error::Invalid.into()),
             _ if op.is_read() => Err(Error::Invalid.into()),
             _ => self.write_entry(at, op, path),

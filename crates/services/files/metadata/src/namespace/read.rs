@@ -99,6 +99,11 @@ impl Namespace {
                 self.routes(path, after.unwrap_or(""), extra_bytes)?
             }
             Op::TrashList { after, limit, .. } => self.list_trash(log_ms, path, after, limit)?,
+            Op::CollectList { after, min_age_s, limit, .. } => {
+                let reply = self.list_dead(log_ms, path.name(), after, min_age_s, limit);
+                codec::append(&reply, result);
+                return Ok(());
+            }
             Op::NeedsReaping => {
                 self.needs_reaper(log_ms).then_some(Answer::Done).ok_or(Error::NotFound)?
             }

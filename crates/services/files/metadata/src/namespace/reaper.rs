@@ -12,8 +12,9 @@ use gridlog_machine::{Actions, Moment, Position, codec};
 use serde::{Deserialize, Serialize};
 
 use super::Namespace;
-use super::trash::entry_path;
-use crate::hidden::{DEAD, TRASH};
+use super::trash::{NOTE_VERSION, entry_path};
+use crate::api::{Kind, volume_of};
+use crate::hidden::{DEAD, TRASH, dead_name, queue_of};
 use crate::path::Path;
 use crate::store::{DirectoryId, Names, Packed, Place, Record};
 
@@ -23,6 +24,8 @@ pub const FREED_AT_ONCE: u64 = 256;
 const STEP_ENTRIES: u64 = 4096;
 /// A move or a single delete takes as long as freeing this many entries in bulk.
 const SINGLE_WRITE_ENTRIES: u64 = 16;
+/// Queueing a file for a collector and freeing it takes as long as freeing this many.
+const COLLECTED_FILE_ENTRIES: u64 = 4;
 /// Begins the reaper's messages. No message about a count does.
 const TAG: u8 = 0x7f;
 
@@ -35,8 +38,18 @@ enum ReaperMessage<'a> {
 }
 
 impl Namespace {
-    /// Takes all that this partition has at and below `path` out of the tree.
-    pub(super) fn bury(&mut self, path: Path<'_>, actions: &mut Actions) {
+    /// Takes all that this partition has at and below `path` out of the tree. Its files are dead.
+    pub(super) fn bury(&mut self, at: Moment, path: Path<'_>, actions: &mut Actions) {
+        let is_collected = self.queue_for(volume_of(path.as_str())).is_some();
+        self.take_out(is_collected.then_some(at), path, actions);
+    }
+
+    /// The same for what no [collector](super::collection) must hear of.
+    pub(super) fn discard(&mut self, path: Path<'_>, actions: &mut Actions) {
+        self.take_out(None, path, actions);
+    }
+
+    fn take_out(&mut self, collected_at: Option<Moment>, path: Path<'_>, actions: &mut Actions) {
         let Some(place) = self.store.locate(path).ok().filter(|it| it.occupant.is_some()) else {
             return;
         };
@@ -51,24 +64,43 @@ impl Namespace {
             }
         }
         if entries <= FREED_AT_ONCE {
-            self.store.remove_subtrees(place.parent, Names::only(place.name), |_| false);
-            self.store.free_unused_memory();
+            self.free(collected_at, path, place.parent, Names::only(place.name));
         } else {
-            self.move_to_the_dead(&place);
+            self.move_to_the_dead(&place, collected_at.and(path.volume()));
         }
         self.prune(top.map(|(_, parent)| parent));
     }
 
-    fn move_to_the_dead(&mut self, place: &Place<'_>) {
+    /// Frees some children of `parent`, which are below the same top-level name as `path`.
+    fn free(
+        &mut self,
+        collected_at: Option<Moment>,
+        path: Path,
+        parent: DirectoryId,
+        names: Names,
+    ) {
+        if let Some((at, queue)) = collected_at.zip(self.queue_for(volume_of(path.as_str()))) {
+            let mut files = self.store.leaves_in(parent, names);
+            files.retain(|it| it.kind == Kind::File && it.version != NOTE_VERSION);
+            files.sort_by_key(|file| file.id);
+            self.enqueue(at, queue, &files, false);
+        }
+        self.store.remove_subtrees(parent, names, |_| false);
+        self.store.free_unused_memory();
+    }
+
+    /// Its files will go to the queue for the top-level name `collected_with`.
+    fn move_to_the_dead(&mut self, place: &Place<'_>, collected_with: Option<&str>) {
+        let queue = collected_with.map(queue_of);
         let id = place.record().map_or(0, |record| record.id);
-        let mut names = (id..).map(|number| format!("{DEAD}{number:x}"));
+        let mut names = (id..).map(|number| dead_name(number, queue.as_deref()));
         let name = names.find(|it| self.store.get(DirectoryId::ROOT, it).is_none());
         let name = name.expect("the numbers do not run out");
         self.store.rename(place, &self.store.place(DirectoryId::ROOT, &name), DirectoryId::ROOT);
     }
 
     /// The paths of the first `most` hidden directories whose names begin so.
-    fn hidden_paths(&self, prefix: &str, most: usize) -> Vec<String> {
+    pub(super) fn hidden_paths(&self, prefix: &str, most: usize) -> Vec<String> {
         let (mut paths, top) = (Vec::new(), &self.store.directory(DirectoryId::ROOT).entries);
         _ = top.scan_from(prefix.as_bytes(), |name, _| {
             if paths.len() == most || !name.starts_with(prefix.as_bytes()) {
@@ -112,7 +144,7 @@ impl Namespace {
     ) -> bool {
         let Some(Ok(message)) = bytes.strip_prefix(&[TAG]).map(codec::decode) else { return false };
         match message {
-            ReaperMessage::Expired { path } => self.bury(Path::of_stored(path), actions),
+            ReaperMessage::Expired { path } => self.bury(at, Path::of_stored(path), actions),
             ReaperMessage::Step(name) if self.disposal.next_step == Some(name) => {
                 self.disposal.edit().next_step = None;
                 self.reap(at, actions);
@@ -125,14 +157,14 @@ impl Namespace {
 
     /// Each delete into a trash frees two small entries that have expired, so the reaper cannot fall
     /// ever further behind a busy volume.
-    pub(super) fn expire_a_few(&mut self, trash: &str, log_ms: u64) {
+    pub(super) fn expire_a_few(&mut self, at: Moment, trash: &str) {
         for _ in 0..2 {
-            let Some(note) = self.first_expired(trash, log_ms) else { return };
+            let Some(note) = self.first_expired(trash, at.log_ms) else { return };
             let path = entry_path(trash, note.id);
             let weight =
                 self.found(&self.known_place(Path::of_stored(&path))).and_then(|it| it.weight);
             if weight.is_some_and(|weight| weight.names <= FREED_AT_ONCE) {
-                self.expire(trash, note.id, &mut Actions::default());
+                self.expire(at, trash, note.id, &mut Actions::default());
             }
         }
     }
@@ -141,9 +173,10 @@ impl Namespace {
         let mut left = STEP_ENTRIES;
         while left > 0 {
             let done = if let Some(dead) = self.first_dead() {
-                self.free_some(Path::of_stored(&dead), left)
+                let cost = self.queue_for(&dead[1..]).map_or(1, |_| COLLECTED_FILE_ENTRIES);
+                cost * self.free_some(at, Path::of_stored(&dead), left.div_ceil(cost))
             } else if let Some((trash, note)) = self.next_expired(at.log_ms) {
-                self.expire(&trash, note.id, actions)
+                self.expire(at, &trash, note.id, actions)
             } else {
                 return;
             };
@@ -153,7 +186,7 @@ impl Namespace {
 
     /// Frees about `most` entries of a dead directory, and says how many. A child that is too large
     /// becomes a dead directory of its own, so no step descends.
-    fn free_some(&mut self, dead: Path<'_>, most: u64) -> u64 {
+    fn free_some(&mut self, at: Moment, dead: Path<'_>, most: u64) -> u64 {
         let (directory, mut entries) = (self.known_directory(dead), 0);
         let scanned = self.store.directory(directory).entries.scan_from(b"", |name, value| {
             let below =
@@ -165,23 +198,18 @@ impl Namespace {
             Continue(())
         });
         match scanned {
-            Continue(()) => {
-                self.store.remove_subtrees(DirectoryId::ROOT, Names::only(dead.name()), |_| false);
-            }
+            Continue(()) => self.free(Some(at), dead, DirectoryId::ROOT, Names::only(dead.name())),
             Break(first) if entries == 0 => {
-                self.move_to_the_dead(&self.store.place(directory, &first))
+                self.move_to_the_dead(&self.store.place(directory, &first), dead.volume())
             }
-            Break(end) => {
-                self.store.remove_subtrees(directory, Names::range("", Some(&end)), |_| false);
-            }
+            Break(end) => self.free(Some(at), dead, directory, Names::range("", Some(&end))),
         }
-        self.store.free_unused_memory();
         entries
     }
 
     /// Returns the work that it took. It needs no lock: an undelete that is undecided will find at its
     /// commit point that the entry has expired.
-    fn expire(&mut self, trash: &str, id: u64, actions: &mut Actions) -> u64 {
+    fn expire(&mut self, at: Moment, trash: &str, id: u64, actions: &mut Actions) -> u64 {
         self.remove_notes(trash, id);
         let path = &entry_path(trash, id);
         if let Some(split) = self.layout.find(Path::of_stored(path)) {
@@ -190,7 +218,7 @@ impl Namespace {
             return STEP_ENTRIES;
         }
         let entry = self.known_place(Path::of_stored(path)).occupant;
-        self.bury(Path::of_stored(path), actions);
+        self.bury(at, Path::of_stored(path), actions);
         SINGLE_WRITE_ENTRIES + entry.map_or(0, |it| it.weight.names.min(FREED_AT_ONCE))
     }
 }

@@ -184,6 +184,7 @@ impl Namespace {
         self.check_room(to.parent, common, moved.growth)?;
         rename.check_space(at.growth, &moved, rename.crosses_volumes())?;
         self.store.rename(&from, &to, common);
+        self.collect(at, rename.to, to.record(), from.record());
         let Some(renewed) = moved.renewed(at) else { return Ok(rename.answer(version)) };
         self.set_entry(rename.to, Some(&renewed));
         Ok(rename.answer(renewed.version))

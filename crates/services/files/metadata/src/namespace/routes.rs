@@ -11,7 +11,6 @@ use crate::api::{
     Answer, DirectoryRoutes, Error, HeldLease, Holding, MAX_EXTRA_ROUTE_BYTES, MAX_PATH_BYTES,
     MAX_TRANSFER_BYTES, ROOT_PARTITION, Range, Redirect, Survey, partition_of,
 };
-use crate::hidden::trash_of;
 use crate::layout::SplitDirectory;
 use crate::path::Path;
 use crate::store::{DirectoryId, Extent, Names};
@@ -66,10 +65,12 @@ impl Namespace {
 
     pub(super) fn holders(&self, path: Path<'_>) -> Result<Answer, Refusal> {
         self.check_is_home(path)?;
-        let trash = if path.depth() == 1 { trash_of(path.name()) } else { String::new() };
-        let split = [path, Path::of_stored(&trash)].map(|path| self.layout.find(path));
-        let below = split.into_iter().flatten().flat_map(|split| split.totals.holders());
+        let below = self.layout.find(path).into_iter().flat_map(|split| split.totals.holders());
         let mut all: Vec<_> = below.chain(self.layout.owner(path)).collect();
+        if path.depth() == 1 {
+            all.extend(self.holders_with_trash(path.name()));
+            all.extend(self.sources_of(path.name()));
+        }
         all.push(self.partition);
         all.sort_unstable();
         all.dedup();

@@ -15,19 +15,19 @@
 //! holders take part in `trash_set`. A partition becomes a holder only in a transaction with the home,
 //! whose vote tells it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow::{Break, Continue};
 
 use gridlog_machine::{Actions, Moment, Position};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::Namespace;
 use super::command::Refusal;
 use super::entry::new_record;
 use crate::api::{
-    Answer, Details, Error, FULL_PAGE_BYTES, Fields, Kind, MAX_PAGE_ENTRIES, Op, TrashEntry,
-    TrashPage, volume_of,
+    Answer, Collection, Details, Error, FULL_PAGE_BYTES, Fields, Kind, MAX_NUMBER,
+    MAX_PAGE_ENTRIES, Op, TrashEntry, TrashPage, volume_of,
 };
 use crate::hidden::trash_of;
 use crate::layout::{Ledger, Ranges, Row};
@@ -36,6 +36,8 @@ use crate::store::{Packed, Record, Usage};
 
 /// What the two records that describe an entry count for in the trash.
 pub const NOTES: Usage = Usage { names: 2, bytes: 0 };
+/// Tells those records from files, none of which has this version.
+pub const NOTE_VERSION: u64 = MAX_NUMBER;
 
 /// What a partition keeps about deleted entries, beside its store.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,11 +46,16 @@ pub struct Disposal {
     pub with_trash: BTreeSet<String>,
     /// Names the message for the [reaper](super::reaper)'s next step, while it runs.
     pub next_step: Option<Position>,
+    /// The volumes for which this partition has a [queue of dead files](super::collection).
+    pub collecting: BTreeMap<String, Collection>,
 }
 
 impl Disposal {
     pub fn digest(&self) -> u64 {
-        self.with_trash.iter().map(|it| xxh3_64(it.as_bytes())).fold(0, u64::wrapping_add)
+        let trashes = self.with_trash.iter().map(|it| xxh3_64(it.as_bytes()));
+        let queues = self.collecting.iter();
+        let queues = queues.map(|(name, &it)| xxh3_64_with_seed(name.as_bytes(), 1 + it as u64));
+        trashes.chain(queues).fold(0, u64::wrapping_add)
     }
 }
 
@@ -203,7 +210,7 @@ impl Namespace {
     pub(super) fn file_in_trash(&mut self, at: Moment, trash: &str, id: u64, path: Path<'_>) {
         let name = entry_path(trash, id);
         // An uneven backup can have a file at two paths, and the later delete counts.
-        self.bury(Path::of_stored(&name), &mut Actions::default());
+        self.discard(Path::of_stored(&name), &mut Actions::default());
         self.remove_notes(trash, id);
         let arrived = arrival_path(trash);
         self.rename_in_place(Path::of_stored(&arrived), Path::of_stored(&name).name());
@@ -214,12 +221,14 @@ impl Namespace {
             self.set_entry(Path::of_stored(&name), Some(&Record { grant: None, ..leased }));
         }
         let (at, mtime_ms) = (Moment { position: Position(id), ..at }, Some(at.log_ms));
-        let note =
-            |data| new_record(at, Kind::File, &Fields { mtime_ms, data, ..Fields::default() });
+        let note = |data| Record {
+            version: NOTE_VERSION,
+            ..new_record(at, Kind::File, &Fields { mtime_ms, data, ..Fields::default() })
+        };
         let (queued, note) = (note(None), note(Some(path.as_str().as_bytes())));
         self.set_entry(Path::of_stored(&format!("{trash}/{}", note_name(id))), Some(&note));
         self.set_entry(Path::of_stored(&queue_path(trash, &note)), Some(&queued));
-        self.expire_a_few(trash, at.log_ms);
+        self.expire_a_few(at, trash);
     }
 
     pub(super) fn remove_notes(&mut self, trash: &str, id: u64) {

@@ -10,13 +10,16 @@
 //!   count may wait for a report that was lost. So all escrow is dropped, and counted afresh.
 //! - A directory whose rename was half done may be at two paths, with all that is below it. The layout
 //!   is keyed by ID, so each copy gets a new one.
+//! - A file may be at two paths, or be dead in one partition and alive in another. A store could then be
+//!   told to erase contents that are in use, so every volume stops [collecting](super::collection).
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridlog_machine::{PartitionId, codec};
+use gridlog_machine::{Actions, PartitionId, codec};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::Namespace;
+use super::collection::QUEUE_ID;
 use crate::api::{MAX_NUMBER, volume_of};
 use crate::hidden::trash_of;
 use crate::layout::{Ledger, Row, SplitDirectory};
@@ -49,6 +52,9 @@ impl Namespace {
 
     pub(super) fn recover_from_uneven_backup(&mut self, disputed: &BTreeSet<String>) {
         self.disposal.edit().next_step = None;
+        for volume in self.disposal.collecting.clone().keys() {
+            self.close_queue(volume, &mut Actions::default());
+        }
         let is_here = |volume: &&String| self.store.get(DirectoryId::ROOT, volume).is_some();
         self.disputed.edit().extend(disputed.iter().filter(is_here).cloned());
         self.counts = Default::default();
@@ -64,6 +70,7 @@ impl Namespace {
     pub(super) fn directory_ids(&self) -> impl Iterator<Item = (u64, u64)> {
         let all = self.store.all_directories();
         all.map(|it| (self.store.directory(it).id().0, self.store.hash_of_path(it)))
+            .filter(|&(id, _)| id != QUEUE_ID)
     }
 
     /// A new ID follows from the old one and the path, so the holders of a split directory agree on it.

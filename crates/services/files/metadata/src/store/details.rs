@@ -28,6 +28,10 @@ impl StoredDetails {
         self.0.as_deref()
     }
 
+    pub fn data(&self) -> &[u8] {
+        self.encoded().and_then(|mut encoded| codec::take(&mut encoded).ok()).unwrap_or_default()
+    }
+
     /// These with new data, if that is given, and with those changes. It is `Invalid` if the extended
     /// attributes would then be too many or too large.
     #[inline]

@@ -66,6 +66,7 @@ impl Service {
     pub fn route(&mut self, op: Op<'_>) -> Route {
         let mut owners = match op {
             Op::List { path, after, .. } => vec![self.owner_in(path, after.unwrap_or(""))],
+            Op::CollectForget { receipt, .. } => vec![receipt.queue],
             Op::Transfer { path, start, to, .. } => vec![self.owner_in(path, start), to],
             _ => paths_of(op).into_iter().map(|path| self.owner(path)).collect(),
         };

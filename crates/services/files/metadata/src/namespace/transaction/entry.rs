@@ -56,6 +56,9 @@ pub fn judge<'a>(
         return Err(Redirect::Misrouted.into());
     }
     let target = evidence.entry(End::Target)?;
+    if evidence.is_collecting_volume(path) && matches!(op.general(), Op::Remove { .. }) {
+        return Err(Error::NotEmpty.into());
+    }
     let record = next_record(at, op, is_volume, target.found.as_ref())?;
     let reply = Reply::Ok(answer(op, record.as_ref()));
     Ok((check_limits(path, target, record, evidence)?, reply))
@@ -105,6 +108,7 @@ fn check_limits<'a>(
 impl Namespace {
     pub(super) fn apply_entry(
         &mut self,
+        at: Moment,
         effect: &EntryEffect<'_>,
         actions: &mut Actions,
     ) -> Result<(), Error> {
@@ -124,7 +128,9 @@ impl Namespace {
                 {
                     self.set_entry(path, None);
                 }
-                self.set_entry(path, record.as_ref());
+                let place = self.known_place(path);
+                self.store.set(&place, record.as_ref());
+                self.collect(at, path, place.record(), record.as_ref());
             }
             _ => {}
         }

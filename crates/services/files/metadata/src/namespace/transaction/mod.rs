@@ -15,6 +15,7 @@
 //! Each kind of write has a file, with those three steps in order: [`entry`], [`rename`] and
 //! [`directory_wide`], [`import`], [`limits`], [`split`] and [`transfer`]. A [`compound`] write combines several.
 
+mod collection;
 mod compound;
 mod directory_wide;
 mod entry;
@@ -40,7 +41,7 @@ use super::import::{FirstEntry, Import};
 use super::quota::{Amounts, Room, Shortfall};
 use super::rename::Rename;
 use super::{Namespace, format_3};
-use crate::api::{Answer, Error, MAX_CARRIED_BYTES, Op, Redirect, Reply, partition_of};
+use crate::api::{Answer, Error, MAX_CARRIED_BYTES, Op, Receipt, Redirect, Reply, partition_of};
 use crate::change::Aftermath;
 use crate::path::Path;
 use crate::store::Usage;
@@ -58,6 +59,7 @@ enum Request<'a> {
     Transfer(Transfer<'a>),
     Compound(Compound<'a>),
     Reap,
+    Forget(Path<'a>, Receipt),
 }
 
 /// What changes at the commit point.
@@ -70,6 +72,7 @@ enum Effect<'a> {
     Split(split::SplitEffect<'a>),
     Merge(split::MergeEffect<'a>),
     Transfer(transfer::TransferEffect<'a>),
+    Forget(Path<'a>, Receipt),
 }
 
 impl Effect<'_> {
@@ -125,6 +128,7 @@ impl<'a> Request<'a> {
     fn of_single(at: Moment, Command { op, path, options }: Command<'a>) -> Result<Self, Error> {
         Ok(match op.general() {
             Op::Reap => Request::Reap,
+            Op::CollectForget { receipt, .. } => Request::Forget(path, receipt),
             Op::Check { .. } => return Err(Error::Invalid),
             _ if path.is_root() => return Err(super::entry::refusal_at_root(op)),
             Op::Import { count, items, .. } if count <= at.width && options.is_atomic => {
@@ -178,6 +182,7 @@ impl<'a> Request<'a> {
             | Request::Entry(_, path)
             | Request::QuotaSet { path, .. }
             | Request::QuotaGet(path)
+            | Request::Forget(path, _)
             | Request::Split { path, .. }
             | Request::Merge(path) => *path,
         }
@@ -204,6 +209,8 @@ fn judge<'a>(
         Request::Split { path, most_split_directories: most, makes_room } => {
             split::judge_split(path, most, makes_room, evidence)?
         }
+        Request::Forget(path, it) if evidence.includes(it.queue) => Effect::Forget(path, it),
+        Request::Forget(..) => return Err(Redirect::Misrouted.into()),
         Request::Merge(path) => split::judge_merge(path, evidence)?,
         Request::Transfer(ref transfer) => transfer::judge(transfer, evidence)?,
     };
@@ -286,9 +293,10 @@ impl Namespace {
                 self.state_compound(at, compound, transaction, &mut vote);
                 false
             }
-            Request::QuotaGet(_) | Request::Reap => false,
+            Request::QuotaGet(_) | Request::Reap | Request::Forget(..) => false,
         };
         self.state_trash(request.ends(), &mut vote);
+        self.state_collection(request.ends(), &mut vote);
         self.state_would_trash(request.target(), transaction, &mut vote);
         // The owner of everything knows the exact need already, which saves a trip through the log.
         if owns_every_end {
@@ -364,11 +372,13 @@ impl Namespace {
             Err(reply) => return reply,
         };
         let evidence = &Evidence::of(transaction);
-        self.tracking_trash(request.ends(), evidence, |it| match &request {
-            Request::Compound(compound) => {
-                it.commit_compound(at, compound, (transaction, evidence), promised, actions)
-            }
-            single => it.commit_single(at, single, evidence, promised, actions),
+        self.tracking_queues(at, request.ends(), evidence, actions, |it, actions| {
+            it.tracking_trash(request.ends(), evidence, |it| match &request {
+                Request::Compound(compound) => {
+                    it.commit_compound(at, compound, (transaction, evidence), promised, actions)
+                }
+                single => it.commit_single(at, single, evidence, promised, actions),
+            })
         })
     }
 
@@ -418,9 +428,13 @@ impl Namespace {
     ) -> Result<(), Error> {
         match effect {
             Effect::None => {}
-            Effect::Entry(effect) => self.apply_entry(&effect, actions)?,
+            Effect::Entry(effect) => self.apply_entry(at, &effect, actions)?,
             Effect::Import(effect) => self.apply_import(at, &effect, promised)?,
-            Effect::Rename(effect) => self.apply_rename(&effect, actions)?,
+            Effect::Rename(effect) => {
+                self.apply_rename(&effect, actions)?;
+                self.collect_replaced(at, &effect);
+            }
+            Effect::Forget(volume, receipt) => self.forget_dead(volume.name(), receipt),
             Effect::Limits(effect) => self.apply_limits(&effect)?,
             Effect::Split(effect) => self.apply_split(&effect)?,
             Effect::Merge(effect) => self.apply_merge(&effect, actions)?,

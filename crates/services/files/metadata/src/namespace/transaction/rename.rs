@@ -200,6 +200,12 @@ impl Namespace {
         Ok(())
     }
 
+    pub(super) fn collect_replaced(&mut self, at: Moment, effect: &RenameEffect<'_>) {
+        let Move { source, replaced, .. } = &effect.moved;
+        let replaced = replaced.as_ref().filter(|_| self.partition == effect.target_owner);
+        self.collect(at, effect.rename.to, replaced.map(|it| &it.record), Some(&source.record));
+    }
+
     /// Checks the [preconditions](super::preconditions). Returns the directory that arrives here.
     fn check_rename<'a>(&self, effect: &RenameEffect<'a>) -> Result<Option<Subtrees<'a>>, Error> {
         let RenameEffect { rename, moved, source_owner, target_owner, cargo, .. } = effect;

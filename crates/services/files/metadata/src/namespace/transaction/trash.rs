@@ -10,7 +10,7 @@ use crate::path::Path;
 use crate::store::DirectoryId;
 
 /// A write's source, if it has one, and its target.
-type Ends<'a> = [Option<Path<'a>>; 2];
+pub type Ends<'a> = [Option<Path<'a>>; 2];
 
 impl Namespace {
     pub(super) fn state_trash(&self, ends: Ends<'_>, vote: &mut Statement) {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::compound::Report;
 use super::import::{Attempt, Verdict};
 use super::{Halt, Question};
-use crate::api::{Error, MAX_NUMBER, Redirect, partition_of};
+use crate::api::{Collection, Error, MAX_NUMBER, Redirect, partition_of};
 use crate::layout::{Ledger, SplitDirectory};
 use crate::namespace::Namespace;
 use crate::namespace::command::Refusal;
@@ -95,6 +95,8 @@ pub enum Fact<'a> {
     KeepsTrash(End),
     /// From a path's owner: the entry there would go to the trash.
     WouldTrash,
+    /// From the home partition: the volume [collects](crate::namespace::collection) its dead files.
+    Collects(End, Collection),
 }
 
 impl Fact<'_> {
@@ -320,7 +322,7 @@ fn facts(vote: &[u8]) -> impl Iterator<Item = Fact<'_>> {
 /// All the facts in a transaction's votes.
 #[derive(Default)]
 pub struct Evidence<'a> {
-    participants: &'a [PartitionId],
+    pub participants: &'a [PartitionId],
     /// The votes, if only the notable ones have been read.
     summarized: &'a [Vote],
     ends: [EndEvidence; 2],
@@ -345,6 +347,7 @@ pub struct Evidence<'a> {
     pub reports: Vec<(PartitionId, Report<'a>)>,
     /// For each end.
     pub keeps_trash: [bool; 2],
+    pub collects: [Option<Collection>; 2],
     pub would_trash: bool,
 }
 
@@ -441,6 +444,7 @@ impl<'a> Evidence<'a> {
                 Fact::Verdict(verdict) => self.verdict = Some(verdict),
                 Fact::Report(report) => self.reports.push((voter, report)),
                 Fact::KeepsTrash(end) => self.keeps_trash[end as usize] = true,
+                Fact::Collects(end, collection) => self.collects[end as usize] = Some(collection),
                 Fact::WouldTrash => self.would_trash = true,
                 Fact::Work(_) | Fact::LargeEntry(_) => {}
             }
@@ -490,6 +494,11 @@ impl<'a> Evidence<'a> {
             Some((voter, false)) => Err(Halt::Ask(voter, Question::Payload)),
             _ => Ok(()),
         }
+    }
+
+    /// Whether `target` is a volume that collects. Its dead files would go with it, so it may not be deleted.
+    pub fn is_collecting_volume(&self, target: Path<'_>) -> bool {
+        self.collects[End::Target as usize].is_some() && target.depth() == 1
     }
 
     pub fn includes(&self, partition: PartitionId) -> bool {

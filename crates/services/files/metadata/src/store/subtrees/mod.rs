@@ -17,6 +17,7 @@
 //! split directory is split.
 
 mod export;
+mod files;
 mod insert;
 mod parse;
 mod remove;

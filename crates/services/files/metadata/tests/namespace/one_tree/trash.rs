@@ -5,7 +5,7 @@ use gridlog_machine::StateMachine;
 use super::*;
 
 /// `/v/d` has 5,000 files in each of `A` and `C`, and half of `C`'s are below a long chain of directories.
-fn large_directory() -> Service {
+pub fn large_directory() -> Service {
     let mut service = spread(&["/v/d/"]);
     service.log.is_checked = false;
     service.split("/v/d");
@@ -22,11 +22,11 @@ fn large_directory() -> Service {
 }
 
 impl Service {
-    fn bytes(&self) -> u64 {
+    pub fn bytes(&self) -> u64 {
         self.partitions.values().map(Namespace::size_bytes).sum()
     }
 
-    fn keep(&mut self, keep_s: u64) {
+    pub fn keep(&mut self, keep_s: u64) {
         self.run(Op::TrashSet { path: "/v", keep_s }).unwrap();
     }
 
@@ -37,7 +37,7 @@ impl Service {
     }
 
     /// Does what the planner does in each round.
-    fn reap(&mut self) {
+    pub fn reap(&mut self) {
         if self.send_to(home(), Op::NeedsReaping) == DONE {
             self.send(Route::many([home()]), false, &codec::encode(&Op::Reap));
         }

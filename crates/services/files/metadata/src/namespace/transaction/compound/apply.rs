@@ -33,7 +33,7 @@ impl StepEffect<'_> {
                 let at = Moment { position: Position(*id), ..at };
                 Aftermath::of(log_ms, None, Some(&new_record(at, Kind::Directory, fields)))
             }
-            StepEffect::SetTrash { .. } => Aftermath::default(),
+            StepEffect::SetTrash { .. } | StepEffect::SetCollection(_) => Aftermath::default(),
         }
     }
 }
@@ -52,6 +52,7 @@ impl Namespace {
             StepEffect::SetTrash { keep_ms: 0 } => {
                 trash().is_ok_and(|it| self.store.directory(it).used.names + 2 > FREED_AT_ONCE)
             }
+            StepEffect::SetCollection(None) => true,
             StepEffect::MakeAll { existing_depth, .. } => {
                 is_paced(at, directories_bytes(compound.steps[0].path, existing_depth))
             }
@@ -103,9 +104,9 @@ impl Namespace {
                 self.remove_notes(trash, id);
             }
             StepEffect::Bury { .. } => {
-                self.bury(step.path, actions);
+                self.bury(at, step.path, actions);
                 if step.needs_whole_trash() {
-                    self.bury(Path::of_stored(trash), actions);
+                    self.bury(at, Path::of_stored(trash), actions);
                 }
             }
             StepEffect::MakeAll { owner, existing_depth, fields, .. } => {
@@ -113,10 +114,11 @@ impl Namespace {
                 let depth = if owner == self.partition { usize::MAX } else { is_catalogue.into() };
                 self.make_directories(at, step.path, existing_depth..depth, &fields)?;
             }
+            StepEffect::SetCollection(it) => self.set_collection(at, step.path.name(), it, actions),
             StepEffect::SetTrash { keep_ms } => {
                 self.note_trash(step.path.as_str(), keep_ms > 0);
                 if keep_ms == 0 {
-                    self.bury(Path::of_stored(trash), actions);
+                    self.bury(at, Path::of_stored(trash), actions);
                 } else if self.partition == partition_of(trash) {
                     self.open_trash(at, trash, keep_ms);
                 }
@@ -141,7 +143,7 @@ impl Namespace {
         self.charge_volume(to, Usage::ZERO, weight);
         let moved = moved.and_then(|()| self.apply_rename(back, actions));
         // Only a forged vote leaves anything there, and no checkpoint could hold its name.
-        self.bury(aside, actions);
+        self.discard(aside, actions);
         moved
     }
 

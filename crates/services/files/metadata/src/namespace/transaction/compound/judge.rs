@@ -4,7 +4,9 @@ use gridlog_machine::{Growth, Moment, PartitionId, Position};
 
 use super::room::NetGrowth;
 use super::{Compound, Moves, Step};
-use crate::api::{Answer, Error, Fields, Guard, Op, ROOT_PARTITION, Redirect, Reply, StepAnswer};
+use crate::api::{
+    Answer, Collection, Error, Fields, Guard, Op, ROOT_PARTITION, Redirect, Reply, StepAnswer,
+};
 use crate::namespace::command::Refusal;
 use crate::namespace::entry::{check_guard, check_is_expected, check_token};
 use crate::namespace::quota::Amounts;
@@ -53,6 +55,7 @@ pub enum StepEffect<'a> {
     SetTrash {
         keep_ms: u64,
     },
+    SetCollection(Option<Collection>),
 }
 
 /// One step, with all that is known about it.
@@ -163,6 +166,10 @@ impl<'a> Case<'a> {
                 evidence.entry(End::Target)?.found.ok_or(Error::NotFound)?;
                 Ok((StepEffect::SetTrash { keep_ms: keep_s * 1000 }, Answer::Done))
             }
+            Op::CollectSet { collection, .. } => {
+                evidence.entry(End::Target)?.found.ok_or(Error::NotFound)?;
+                Ok((StepEffect::SetCollection(collection), Answer::Done))
+            }
             Op::Limit { if_id, names, bytes, .. } => {
                 let judged = limits::judge(path, if_id, Usage::limited_to(names, bytes), evidence);
                 let (effect, answer) = settled(judged.map(|it| (it, Reply::Ok(Answer::Done))))?;
@@ -220,7 +227,7 @@ impl<'a> Case<'a> {
             Op::RemoveAll { is_permanent, .. } => is_volume && self.keeps_trash() && !is_permanent,
             _ => true,
         };
-        if must_be_empty && found.has_entries()? {
+        if self.whole.is_collecting_volume(path) || must_be_empty && found.has_entries()? {
             return Err(Error::NotEmpty.into());
         }
         check_guard(&found.record, guard, self.at.log_ms)?;

@@ -131,8 +131,10 @@ impl<'a> Step<'a> {
     /// Whether it concerns the trash as a whole, which then needs all its holders.
     fn needs_whole_trash(&self) -> bool {
         let op = self.op.general();
-        matches!(op, Op::TrashSet { .. } | Op::Remove { .. } | Op::RemoveAll { .. })
-            && self.path.depth() == 1
+        matches!(
+            op,
+            Op::TrashSet { .. } | Op::CollectSet { .. } | Op::Remove { .. } | Op::RemoveAll { .. }
+        ) && self.path.depth() == 1
     }
 }
 
@@ -200,6 +202,7 @@ impl Namespace {
         let alone = &Transaction::begin(at.position, &[], &[]);
         let mut vote = Statement::default();
         self.state_trash(compound.ends().map(Some), &mut vote);
+        self.state_collection(compound.ends().map(Some), &mut vote);
         self.state_compound(at, &compound, alone, &mut vote);
         compound.judge(at, &Evidence::of_one(alone, self.partition, &vote), |plan| {
             let plan = match plan {

@@ -183,9 +183,11 @@ impl Namespace {
             _ if step.needs_whole_trash() => {
                 let present =
                     BTreeSet::from_iter(transaction.participants.iter().chain([&self.partition]));
-                let split = [step.path, Path::of_stored(trash)].map(|path| self.layout.find(path));
-                let mut holders = split.into_iter().flatten().flat_map(|it| it.totals.holders());
-                report.lacks_holders = holders.any(|holder| !present.contains(&holder));
+                let mut needed = self.holders_with_trash(step.path.name());
+                if let Op::CollectSet { .. } = step.op {
+                    needed.extend(self.sources_of(step.path.name()));
+                }
+                report.lacks_holders = needed.iter().any(|holder| !present.contains(holder));
             }
             _ => {}
         }

@@ -1,0 +1,58 @@
+//! The commands with which a store learns of the files that have gone for good.
+
+use gridlog_metadata::api::{Collection, Op, Receipt};
+
+use super::Target;
+use crate::common::Timeout;
+
+#[derive(clap::Subcommand)]
+pub enum CollectCommand {
+    /// Make a volume report each file that goes for good from now on
+    On {
+        #[command(flatten)]
+        target: Target,
+        /// Also report the former data of each file that is given other data
+        #[arg(long)]
+        overwrites: bool,
+    },
+    /// Stop that, and forget all the volume's dead files
+    Off(Target),
+    /// Show the dead files that have not been forgotten
+    ///
+    /// Each has a line `file ID SIZE DATA` or `overwrite ID SIZE DATA`. A line `receipt RECEIPT`
+    /// follows each page of them.
+    List {
+        #[command(flatten)]
+        target: Target,
+        /// Only those that have been dead for this long
+        #[arg(long, value_name = "SECONDS", default_value_t = 0)]
+        min_age: u64,
+    },
+    /// Forget one page of dead files, once their contents have been erased
+    Forget {
+        #[command(flatten)]
+        target: Target,
+        /// What `list` printed after that page
+        receipt: Receipt,
+    },
+}
+
+impl CollectCommand {
+    pub fn op(&self) -> (Op<'_>, &Timeout) {
+        match *self {
+            CollectCommand::On { ref target, overwrites } => {
+                let collection = Some(Collection::with_overwrites(overwrites));
+                target.with(|path| Op::CollectSet { path, collection })
+            }
+            CollectCommand::Off(ref target) => {
+                target.with(|path| Op::CollectSet { path, collection: None })
+            }
+            CollectCommand::List { ref target, min_age: min_age_s } => {
+                target.with(|path| Op::CollectList { path, after: None, min_age_s, limit: None })
+            }
+            CollectCommand::Forget { ref target, receipt } => {
+                target.with(|path| Op::CollectForget { path, receipt })
+            }
+        }
+    }
+}

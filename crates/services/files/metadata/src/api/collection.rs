@@ -1,0 +1,91 @@
+//! What a volume that collects tells a store about the files that have gone for good.
+
+use std::fmt;
+use std::str::FromStr;
+
+use gridlog_machine::PartitionId;
+use serde::{Deserialize, Serialize};
+
+use super::{Details, MAX_NUMBER};
+
+/// What a volume reports until a collector has forgotten it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Collection {
+    /// Each file that has been deleted or replaced, once no trash can bring it back.
+    Files,
+    /// Those, and the former data of each file that is given other data.
+    FilesAndOverwrites,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DeadFile {
+    pub id: u64,
+    pub size: u64,
+    /// It has been dead for at least this long.
+    pub age_ms: u64,
+    /// Whether only this data is dead, and the file `id` may live on.
+    pub is_overwrite: bool,
+    pub details: Details,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DeadPage {
+    pub entries: Vec<DeadFile>,
+    /// `None` for the empty page that ends a listing.
+    pub receipt: Option<Receipt>,
+}
+
+/// Names the entries of one [`DeadPage`], to forget them or to list those that follow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The partition that has them.
+    pub queue: PartitionId,
+    pub(crate) first: DeadKey,
+    pub(crate) last: DeadKey,
+}
+
+/// The position at which a file was queued, and its ID.
+pub(crate) type DeadKey = [u64; 2];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("that is not a receipt: give one just as a page of dead files had it")]
+pub struct NotAReceipt;
+
+impl Collection {
+    pub fn with_overwrites(has_overwrites: bool) -> Collection {
+        if has_overwrites { Collection::FilesAndOverwrites } else { Collection::Files }
+    }
+}
+
+impl Receipt {
+    /// Comes before all that a partition has.
+    pub fn start_of(queue: PartitionId) -> Receipt {
+        Receipt { queue, first: [0; 2], last: [0; 2] }
+    }
+
+    pub(crate) fn is_in_range(self) -> bool {
+        self.first <= self.last && self.first.iter().chain(&self.last).all(|&it| it <= MAX_NUMBER)
+    }
+}
+
+impl fmt::Display for Receipt {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:x}", self.queue.0)?;
+        self.first.iter().chain(&self.last).try_for_each(|number| write!(f, "-{number:x}"))
+    }
+}
+
+impl FromStr for Receipt {
+    type Err = NotAReceipt;
+
+    fn from_str(text: &str) -> Result<Receipt, NotAReceipt> {
+        let numbers: Result<Vec<_>, _> =
+            text.split('-').map(|part| u64::from_str_radix(part, 16)).collect();
+        let Ok(&[queue, position, id, last_position, last_id]) = numbers.as_deref() else {
+            return Err(NotAReceipt);
+        };
+        let queue = PartitionId(queue.try_into().map_err(|_| NotAReceipt)?);
+        let receipt = Receipt { queue, first: [position, id], last: [last_position, last_id] };
+        Some(receipt).filter(|it| it.is_in_range()).ok_or(NotAReceipt)
+    }
+}

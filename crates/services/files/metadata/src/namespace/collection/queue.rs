@@ -1,0 +1,208 @@
+//! One partition's dead files of one volume, the oldest first.
+//!
+//! A queue is a [hidden](crate::hidden) directory, so digests, checkpoints and memory limits cover it as
+//! they do any other. Each dead file is a *row*, which is named by its [`DeadKey`].
+//!
+//! Invariant: rows are added only after all others. So a [`Receipt`] never covers one that its page lacked.
+
+use std::ops::ControlFlow::{self, Break, Continue};
+
+use gridlog_machine::{Moment, codec};
+
+use crate::api::{
+    Answer, Collection, DeadFile, DeadKey, DeadPage, Error, FULL_PAGE_BYTES, Kind,
+    MAX_PAGE_ENTRIES, Receipt, Redirect, Reply, partition_of, volume_of,
+};
+use crate::hidden::queue_of;
+use crate::namespace::Namespace;
+use crate::namespace::command::Refusal;
+use crate::path::Path;
+use crate::store::{DirectoryId, Names, Packed, Record};
+
+/// A number below 2^53 takes this many characters of six bits.
+const DIGITS: usize = 9;
+
+/// A name that sorts as its key does.
+struct RowName([u8; 2 * DIGITS]);
+
+impl RowName {
+    fn of(key: DeadKey) -> RowName {
+        let digit = |index: usize| key[index / DIGITS] >> (6 * (DIGITS - 1 - index % DIGITS)) & 63;
+        RowName(std::array::from_fn(|index| b'0' + digit(index) as u8))
+    }
+
+    fn key_in(name: &[u8]) -> DeadKey {
+        let number =
+            |digits: &[u8]| digits.iter().fold(0, |sum, it| sum << 6 | u64::from(it - b'0'));
+        [number(&name[..DIGITS]), number(&name[DIGITS..])]
+    }
+
+    fn as_str(&self) -> &str {
+        str::from_utf8(&self.0).expect("its digits are ASCII")
+    }
+}
+
+/// A row has no size of its own, since the sum of a queue's sizes would have no bound.
+fn row_of(at: Moment, file: &Record, is_overwrite: bool) -> Record {
+    Record {
+        mode: is_overwrite.into(),
+        mtime_ms: file.size,
+        ctime_ms: at.log_ms,
+        details: file.details.clone(),
+        ..Record::blank(Kind::File, file.id)
+    }
+}
+
+fn dead_file(row: Packed<'_>, log_ms: u64) -> DeadFile {
+    let Record { id, mode, mtime_ms, ctime_ms, .. } = row.unpack();
+    let details = codec::decode(row.details()).expect("only sound details are stored");
+    let age_ms = log_ms.saturating_sub(ctime_ms);
+    DeadFile { id, size: mtime_ms, age_ms, is_overwrite: mode != 0, details }
+}
+
+impl Namespace {
+    /// Queues what has died, now that the entry at `path` has gone from `old` to `new`.
+    #[inline]
+    pub(in crate::namespace) fn collect(
+        &mut self,
+        at: Moment,
+        path: Path<'_>,
+        old: Option<&Record>,
+        new: Option<&Record>,
+    ) {
+        if let Some(old) = old.filter(|_| !self.disposal.collecting.is_empty()) {
+            self.collect_file(at, path, old, new);
+        }
+    }
+
+    #[inline(never)]
+    fn collect_file(&mut self, at: Moment, path: Path<'_>, old: &Record, new: Option<&Record>) {
+        let survivor = new.filter(|new| new.id == old.id);
+        let keeps_data = |new: &Record| [&[], new.details.data()].contains(&old.details.data());
+        if old.kind == Kind::File
+            && !survivor.is_some_and(keeps_data)
+            && self.collection_of(path.as_str())
+                >= Some(Collection::with_overwrites(survivor.is_some()))
+            && let Some(queue) = self.queue_for(volume_of(path.as_str()))
+        {
+            self.enqueue(at, queue, std::slice::from_ref(old), survivor.is_some());
+        }
+    }
+
+    /// The queue for the files below a top-level name, if they are collected.
+    pub(in crate::namespace) fn queue_for(&self, top: &str) -> Option<DirectoryId> {
+        if self.disposal.collecting.is_empty() {
+            return None;
+        }
+        self.store.get(DirectoryId::ROOT, &queue_of(top)[1..])?.contents()
+    }
+
+    /// No [`DirectoryId`] becomes stale.
+    pub(in crate::namespace) fn enqueue(
+        &mut self,
+        at: Moment,
+        queue: DirectoryId,
+        files: &[Record],
+        is_overwrite: bool,
+    ) {
+        for file in files {
+            let name = RowName::of([at.commit.0, file.id]);
+            let place = self.store.place(queue, name.as_str());
+            let (before, after) =
+                self.store.set_uncharged(&place, Some(&row_of(at, file, is_overwrite)));
+            self.store.charge(queue, DirectoryId::ROOT, before, after);
+        }
+    }
+
+    /// Visits the rows from the one at `start`.
+    fn scan_queue<B>(
+        &self,
+        volume: &str,
+        start: DeadKey,
+        mut visit: impl FnMut(DeadKey, Packed<'_>) -> ControlFlow<B>,
+    ) -> Option<B> {
+        let rows = &self.store.directory(self.queue_for(volume)?).entries;
+        let visit = |name: &[u8], row: &[u8]| visit(RowName::key_in(name), Packed(row));
+        rows.scan_from(&RowName::of(start).0, visit).break_value()
+    }
+
+    pub(super) fn has_dead_files(&self, volume: &str) -> bool {
+        self.scan_queue(volume, [0; 2], |_, _| Break(())).is_some()
+    }
+
+    /// A listing has the home's queue first, and then each source's. A source that has no more sends
+    /// the client to the home, which names those that are left.
+    pub(in crate::namespace) fn list_dead(
+        &self,
+        log_ms: u64,
+        volume: &str,
+        after: Option<Receipt>,
+        min_age_s: u64,
+        limit: Option<u32>,
+    ) -> Reply {
+        let home = partition_of(volume);
+        let Receipt { queue, last, .. } = after.unwrap_or(Receipt::start_of(home));
+        let mut page = DeadPage::default();
+        if queue == self.partition {
+            let limit = limit.map_or(MAX_PAGE_ENTRIES, |it| it.min(MAX_PAGE_ENTRIES)) as usize;
+            let mut bytes = 0;
+            self.scan_queue(volume, [last[0], last[1] + 1], |last, row| {
+                let file = dead_file(row, log_ms);
+                if file.age_ms / 1000 < min_age_s {
+                    return Break(());
+                }
+                let first = page.receipt.map_or(last, |receipt| receipt.first);
+                page.receipt = Some(Receipt { queue, first, last });
+                page.entries.push(file);
+                bytes += row.0.len();
+                let is_full = page.entries.len() == limit || bytes >= FULL_PAGE_BYTES;
+                if is_full { Break(()) } else { Continue(()) }
+            });
+        }
+        if page.receipt.is_some() {
+            return Reply::Ok(Answer::Dead(page));
+        }
+        let mut later = self.sources_of(volume);
+        later.retain(|&source| queue == home || source > queue);
+        match self.collection_of(volume) {
+            _ if self.partition != home => Reply::Redirect(Redirect::NeedsHome),
+            None => Reply::Err(Error::Invalid),
+            Some(_) if later.is_empty() => Reply::Ok(Answer::Dead(page)),
+            Some(_) => Reply::Queues(later),
+        }
+    }
+
+    /// Carries out a `collect_forget` that was sent to this partition alone. One that may have to
+    /// retire needs a transaction, since only that can log a message.
+    pub(in crate::namespace) fn forget_alone(
+        &mut self,
+        volume: &str,
+        receipt: Receipt,
+    ) -> Result<Answer, Refusal> {
+        if receipt.queue != self.partition {
+            return Err(Redirect::Misrouted.into());
+        }
+        if !self.holds_part_of(volume) {
+            return Err(Redirect::NeedsHome.into());
+        }
+        self.forget_dead(volume, receipt);
+        Ok(Answer::Done)
+    }
+
+    /// It does nothing unless the receipt's last row is here, within a page of its first. So a receipt
+    /// for another volume forgets nothing, and no receipt takes long.
+    pub(in crate::namespace) fn forget_dead(&mut self, volume: &str, receipt: Receipt) {
+        let (Receipt { first, last, .. }, mut rows) = (receipt, 0);
+        let end = self.scan_queue(volume, first, |key, _| {
+            rows += 1;
+            if key >= last || rows == MAX_PAGE_ENTRIES { Break(key) } else { Continue(()) }
+        });
+        if (receipt.queue, end) == (self.partition, Some(last))
+            && let Some(queue) = self.queue_for(volume)
+        {
+            let [start, end] = [first, [last[0], last[1] + 1]].map(RowName::of);
+            let names = Names::range(start.as_str(), Some(end.as_str()));
+            self.store.remove_subtrees(queue, names, |_| false);
+        }
+    }
+}

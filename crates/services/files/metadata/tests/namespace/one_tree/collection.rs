@@ -1,0 +1,159 @@
+//! A store learns of every file that has gone for good, and of no other.
+
+use std::collections::BTreeSet;
+
+use gridlog_machine::StateMachine;
+use gridlog_machine::parts::{Costs, UnevenRepair};
+
+use super::trash::large_directory;
+use super::*;
+
+const ON: Op<'_> = Op::CollectSet { path: "/v", collection: Some(Collection::Files) };
+const OFF: Op<'_> = Op::CollectSet { path: "/v", collection: None };
+const NONE: [u64; 0] = [];
+
+fn list(after: Option<Receipt>, min_age_s: u64) -> Op<'static> {
+    Op::CollectList { path: "/v", after, min_age_s, limit: None }
+}
+
+fn purge(path: &str) -> Op<'_> {
+    Op::RemoveAll { path, guard: Guard::default(), is_permanent: true }
+}
+
+fn collecting(paths: &[&str]) -> (Service, Vec<u64>) {
+    let mut service = spread(paths);
+    service.run(ON).unwrap();
+    let ids = paths.iter().map(|path| service.stat(path.trim_end_matches('/')).unwrap().id);
+    let ids = ids.collect();
+    (service, ids)
+}
+
+impl Service {
+    fn dead_in(&mut self, queue: PartitionId, min_age_s: u64) -> DeadPage {
+        match self.send_to(queue, list(Some(Receipt::start_of(queue)), min_age_s)) {
+            Reply::Ok(Answer::Dead(page)) => page,
+            _ => DeadPage::default(),
+        }
+    }
+
+    fn sources(&mut self) -> Vec<PartitionId> {
+        match self.send_to(home(), list(Some(Receipt::start_of(ROOT_PARTITION)), 0)) {
+            Reply::Queues(sources) => sources,
+            _ => Vec::new(),
+        }
+    }
+
+    /// Forgets every dead file that a collector can find, and returns their IDs in order.
+    fn collect(&mut self) -> Vec<u64> {
+        let mut ids = Vec::new();
+        for queue in self.sources().into_iter().chain([home()]) {
+            while let DeadPage { entries, receipt: Some(receipt) } = self.dead_in(queue, 0) {
+                ids.extend(entries.iter().map(|dead| dead.id));
+                self.run(Op::CollectForget { path: "/v", receipt }).unwrap();
+            }
+        }
+        ids.sort();
+        ids
+    }
+}
+
+#[test]
+fn a_permanent_delete_reports_each_file_of_a_large_subtree_once() {
+    let mut service = large_directory();
+    service.log.is_checked = false;
+    service.keep(60);
+    service.run(ON).and(service.run(purge("/v/d"))).unwrap();
+    service.assert_idle();
+    let ids = service.collect();
+    assert_eq!((ids.len(), BTreeSet::from_iter(&ids).len()), (10_000, 10_000));
+    service.assert_idle();
+    assert_eq!((service.sources(), service.partition(C).size_bytes()), (vec![A, B], 0));
+}
+
+#[test]
+fn a_file_is_reported_only_once_no_trash_can_bring_it_back() {
+    let (mut service, ids) = collecting(&["/v/a", "/v/b", "/v/x/", "/v/x/y", "/v/z"]);
+    service.keep(1);
+    service.run(delete("/v/a")).and(service.run(delete("/v/b"))).unwrap();
+    service.run(Op::Undelete { to: "/v/n", id: ids[1] }).unwrap();
+    assert_eq!(service.collect(), NONE);
+    service.at.log_ms += 1000;
+    service.reap();
+    assert_eq!(service.collect(), [ids[0]]);
+    service.run(delete_all("/v/x")).and(service.run(rename("/v/n", "/v/z"))).unwrap();
+    service.keep(0);
+    assert_eq!(service.collect(), ids[3..]);
+}
+
+#[test]
+fn a_former_holder_is_asked_until_its_files_have_been_forgotten() {
+    let (mut service, ids) = collecting(&["/v/x", "/v/y"]);
+    service.transfer("/v", "x", None, C);
+    service.run(delete("/v/x")).unwrap();
+    service.transfer("/v", "x", None, B);
+    service.assert_idle();
+    assert_eq!(service.partition(C).bytes_of_other_accounts()[0].0, home());
+    assert_eq!(service.collect(), [ids[0]]);
+
+    // It says that it has nothing left, and is a holder again before the home hears that.
+    service.transfer("/v", "x", None, C);
+    service.assert_idle();
+    service.run(delete("/v/y")).unwrap();
+    assert_eq!(service.collect(), [ids[1]]);
+}
+
+#[test]
+fn overwritten_data_is_reported_only_on_request() {
+    let (mut service, ids) = collecting(&["/v/a"]);
+    let write = |data| {
+        let fields = Fields { data: Some(data), ..Fields::default() };
+        Op::Update { path: "/v/a", fields, guard: Guard::default() }
+    };
+    let more = Op::CollectSet { path: "/v", collection: Some(Collection::FilesAndOverwrites) };
+    for op in [write(b"1"), write(b"2"), more, write(b"2"), write(b"3"), delete("/v/a")] {
+        service.run(op).unwrap();
+    }
+    let told = service.dead_in(A, 0).entries.into_iter();
+    let told = Vec::from_iter(told.map(|it| (it.id, it.is_overwrite, it.details.data)));
+    assert_eq!(told, [(ids[0], true, b"2".into()), (ids[0], false, b"3".into())]);
+}
+
+#[test]
+fn a_receipt_forgets_only_its_own_page() {
+    let (mut service, ids) = collecting(&["/v/a", "/v/b", "/v/c"]);
+    service.run(delete("/v/b")).unwrap();
+    service.at.log_ms += 1000;
+    service.run(delete("/v/a")).unwrap();
+    assert_eq!(service.dead_in(A, 2), DeadPage::default());
+    let receipt = service.dead_in(A, 1).receipt.unwrap();
+    let too_wide = format!("{:x}-0-0-ffffff-0", A.0);
+    for text in [receipt.to_string(), receipt.to_string(), too_wide] {
+        service.run(Op::CollectForget { path: "/v", receipt: text.parse().unwrap() }).unwrap();
+    }
+    assert_eq!(service.collect(), [ids[0]]);
+}
+
+#[test]
+fn a_volume_cannot_be_deleted_until_it_has_stopped_collecting() {
+    let (mut service, _) = collecting(&["/v/x"]);
+    service.run(delete("/v/x")).unwrap();
+    service.transfer("/v", "m", None, A);
+    for op in [delete("/v"), purge("/v")] {
+        assert_eq!(service.run(op), Err(Error::NotEmpty));
+    }
+    service.run(OFF).unwrap();
+    assert_eq!(service.run(list(None, 0)), Err(Error::Invalid));
+    service.run(delete("/v")).unwrap();
+    assert_eq!((service.bytes(), service.digest()), (0, 0));
+}
+
+#[test]
+fn an_uneven_restore_reports_no_file_that_is_alive_in_another_partition() {
+    let (mut service, _) = collecting(&["/v/a"]);
+    let earlier = service.partition(A).clone();
+    service.run(rename("/v/a", "/v/z")).and(service.run(delete("/v/z"))).unwrap();
+    *service.partition(A) = earlier;
+    service.partitions.values_mut().for_each(|it| it.reconcile(&BTreeSet::new()));
+    assert!(service.stat("/v/a").is_ok() && service.dead_in(B, 0).entries.is_empty());
+    assert_eq!(service.run(list(None, 0)), Err(Error::Invalid));
+}

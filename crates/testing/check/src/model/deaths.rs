@@ -1,0 +1,72 @@
+//! Judges what collectors are told, from nothing but the files that each state of the model has.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gridlog_metadata::api::{Collection, DeadFile, DeadPage, Details};
+
+use super::paths::volume;
+use super::{Namespace, Node};
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Contents {
+    volume: String,
+    id: u64,
+    size: u64,
+    is_overwrite: bool,
+    details: Details,
+}
+
+#[derive(Default)]
+pub struct Deaths {
+    /// The files that were in the tree, or could be brought back, in the latest state.
+    alive: BTreeMap<u64, Contents>,
+    /// What the volumes collected then.
+    collecting: BTreeMap<String, Collection>,
+    dead: BTreeSet<Contents>,
+    /// What has died while its volume collected, and no page has had yet.
+    owed: BTreeSet<Contents>,
+}
+
+impl Deaths {
+    /// Must be given each state, both before and after a write, with that write's log time.
+    pub fn observe(&mut self, model: &Namespace, log_ms: u64) {
+        let in_tree = model.nodes.iter().map(|(path, node)| (volume(path), node));
+        let files = in_tree.chain(model.trashed(log_ms));
+        let files = files.filter(|(_, node)| !node.is_directory && !node.is_symlink);
+        let alive = files.map(|(volume, &Node { id, size, ref details, .. })| {
+            let (volume, details) = (volume.into(), details.clone());
+            (id, Contents { volume, id, size, is_overwrite: false, details })
+        });
+        for (id, old) in std::mem::replace(&mut self.alive, alive.collect()) {
+            let (new, data) = (self.alive.get(&id), &old.details.data);
+            if new.is_none_or(|new| !data.is_empty() && *data != new.details.data) {
+                let dead = Contents { is_overwrite: new.is_some(), ..old };
+                let needed = Collection::with_overwrites(dead.is_overwrite);
+                if self.collecting.get(&dead.volume) >= Some(&needed) {
+                    self.owed.insert(dead.clone());
+                }
+                self.dead.insert(dead);
+            }
+        }
+        self.collecting.clone_from(&model.collecting);
+        self.owed.retain(|it| model.collecting.contains_key(&it.volume));
+    }
+
+    /// Fails with an entry that has not died in the volume at `path`.
+    pub fn on_page(&mut self, path: &str, page: &DeadPage) -> Result<(), Contents> {
+        for &DeadFile { id, size, is_overwrite, ref details, .. } in &page.entries {
+            let (volume, details) = (volume(path).into(), details.clone());
+            let told = Contents { volume, id, size, is_overwrite, details };
+            self.owed.remove(&told);
+            if !self.dead.contains(&told) {
+                return Err(told);
+            }
+        }
+        Ok(())
+    }
+
+    /// What would leak, if the collectors had found every queue empty.
+    pub fn owed(&self) -> &BTreeSet<Contents> {
+        &self.owed
+    }
+}

@@ -1,0 +1,26 @@
+# Telling a store which contents are dead
+
+**The problem.** A store must learn of every file that has gone for good, with no scan, and never of a live one. The trash served for that at first, and [leaked](bugs/permanent-delete-leaks-contents.md).
+It also made every delete in a split volume a transaction with the home partition, and cost the collector two more writes an entry.
+
+| Question | Option | Outcome |
+| --- | --- | --- |
+| Where dead files wait | In the trash, with no way past it | Rejected: the home would take part in every delete, and hold every dead file |
+| | Each holder sends them to the home in batches | Rejected: one recursive delete would move a volume's worth of records to one partition, and a plain write cannot log a message |
+| | In a queue in the partition that frees the record | Chosen. A delete stays one local write, and transfers move nothing |
+| How a collector finds the queues | The home lists every partition that ever held the volume | Rejected: the list, and so each empty listing, would only grow |
+| | A former holder tells the home that it has some | Rejected: a lost message would be a leak |
+| | The home lists each new holder, and drops one that says it has nothing left | Chosen. A lost message costs one read in each listing |
+| What names a blob | A ticket that `stage` gives out, with a deadline | Not built. A leased file in a directory of uploads has an ID and a deadline already, and a rename commits it |
+| | The file's ID, or its data | Chosen |
+| Data that `set_attr` replaces | Always reported | Rejected: a store that appends to a layout would be told of live chunks |
+| | Reported on request | Chosen |
+| Forgetting | By a number that each queue counts up | Rejected: a queue that is dropped and made again, or restored, could repeat a number, and a frozen collector would then forget what it never saw |
+| | By the first and last key of a page, where a key is a log position and an ID | Chosen. It needs no counter |
+
+The first design had a logged claim before erasing. It needed that because a ticket could still be committed after its deadline had been read. A row here is final from its commit point, so listing is a plain read.
+
+A queue is a hidden directory. That gave it checkpoints, digests, audits, backups, moves between shards and memory limits with no new code.
+Two traps came with that. The trash's notes are stored as files with their entry's ID, so emptying a trash would have reported them. And a directory sums its files' sizes, which for dead files has no bound.
+
+An uneven backup can have a file dead in one partition and alive in another. Finding those would take a table of every file's ID, so such a restore turns collection off: it leaks, and loses nothing.
