@@ -65,3 +65,23 @@ The mix has not been measured on a cluster.
 
 Deleting 10.5 million entries took 89 µs. The reaper's 2,565 steps then took 2.2 s, without their trips through the log. The median step took 0.35 ms and the longest 41 ms.
 We did not find out whether compaction or the busy machine made the long ones.
+
+## Leases between volumes
+
+The search later went on to other volumes, since a holder lost its lease when another client moved a directory above its file there.
+
+| Option | Outcome |
+| --- | --- |
+| Search every volume that the holder may use | Rejected: that may be all of them |
+| A forwarding row for each lease | Rejected: a directory's rename would cost as much as it has leases |
+| A note of the target volume in the source's owner | Rejected: the owner may stop being a holder, and nobody would ask it |
+| The same note in the source's home, for every rename of a directory | Rejected: a volume that hands directories to thousands of others would overflow its notes |
+| The same, only if a lease may be leaving | Chosen |
+
+The question names the volumes that its answer may mention, and a node checks those against the certificate. So no tenant learns another's volume.
+A gateway may use every volume itself, so it must pass its caller's volumes down. Otherwise a tenant's write would have followed its lease into a volume that it was never given.
+
+## Several leases in one transaction
+
+A token was the commit point, so two leases would have shared one. Each now takes its step's position. That could be lower than the token of a lease that came and went while the transaction waited, and a released
+lease leaves no trace to compare with. So a transaction with several leases is sent again if any participant had to wait. One with a single lease keeps the commit point, and is never sent again for this.

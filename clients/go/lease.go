@@ -11,8 +11,8 @@ import (
 
 // A Lease is the exclusive right to change a file. It is renewed until it is released or lost.
 //
-// It follows renames of the file or of a directory above it: all within its volume, and its own client's
-// between volumes. It is lost as soon as that client has deleted or replaced the file, or may have.
+// It follows renames of the file or of a directory above it, among the volumes that its client
+// may use. It is lost as soon as that client has deleted or replaced the file, or may have.
 type Lease struct {
 	// Token goes with every change to the file, and fences writes to other stores.
 	Token uint64

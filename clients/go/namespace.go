@@ -28,7 +28,7 @@ type If struct {
 	Token uint64
 	// ID is that of the entry which the path must still name.
 	ID uint64
-	// Follow makes SetAttr reach the file that has Token, even after renames within its volume.
+	// Follow makes SetAttr reach the file that has Token, even after renames.
 	Follow bool
 }
 

@@ -1202,7 +1202,7 @@ type SetAttrRequest struct {
 	// Extended attributes that are named in neither of these stay as they are.
 	Xattrs       map[string][]byte `protobuf:"bytes,12,rep,name=xattrs,proto3" json:"xattrs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	RemoveXattrs []string          `protobuf:"bytes,13,rep,name=remove_xattrs,json=removeXattrs,proto3" json:"remove_xattrs,omitempty"`
-	// With `token`: reach this leased file even if renames have taken it elsewhere in its volume.
+	// With `token`: reach this leased file even if renames have taken it elsewhere.
 	// 0 stands for whichever file has that token. Not in a transaction.
 	Id            *uint64 `protobuf:"varint,14,opt,name=id,proto3,oneof" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields

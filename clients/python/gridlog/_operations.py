@@ -68,7 +68,7 @@ class Operations:
     ) -> int:
         """Raises the version, and returns it. Of `xattrs` it changes only the names that are given.
 
-        With `id` and `token` it reaches that leased file even after renames within its volume.
+        With `id` and `token` it reaches that leased file even after renames.
         """
         request = build(
             pb.SetAttrRequest,

@@ -23,8 +23,8 @@ class Lease:
     is set when the lease can no longer be counted on. It stays with the process that took it: in a
     forked one it is lost, and releasing it does nothing.
 
-    It follows renames of the file or of a directory above it: all within its volume, and its own
-    client's between volumes. It is lost as soon as that client has deleted or replaced the file, or may have.
+    It follows renames of the file or of a directory above it, among the volumes that its client
+    may use. It is lost as soon as that client has deleted or replaced the file, or may have.
     """
 
     def __init__(

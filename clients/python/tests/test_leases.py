@@ -81,3 +81,13 @@ def test_a_renamed_file_is_renewed(files, monkeypatch):
         after_each(monkeypatch, "LeaseRenew", lambda: renewals.append(1))
         eventually(lambda: renewals or lease.lost.is_set())
         assert lease.held
+
+
+def test_a_lease_is_not_followed_into_another_tenants_volume(cluster, files):
+    cluster.run("mkdir", "-p", "/private")
+    files.mkdir("/acme/d")
+    file = files.create("/acme/d/f")
+    token = files.lease("/acme/d/f", LONG).token
+    cluster.run("mv", "/acme/d", "/private/d")
+    with pytest.raises(errors.LeaseLost):
+        files.set_attr("/acme/d/f", size=1, id=file, token=token)

@@ -41,6 +41,13 @@ pub fn explain(error: Error, op: Op<'_>, cluster: &Cluster) -> String {
     }
 }
 
+pub fn explain_step(failure: api::StepError) -> String {
+    match failure.error {
+        api::Error::Invalid => format!("{failure}; {TXN_RULES}"),
+        _ => failure.to_string(),
+    }
+}
+
 pub fn explain_failure(failure: Failure, cluster: &ClusterWith<impl Routes>) -> String {
     match cluster.directory().trouble() {
         Some(trouble) if matches!(failure, Failure::Unavailable | Failure::OtherCluster) => {

@@ -187,6 +187,7 @@ impl Namespace {
     fn operation(&self, op: Op<'_>, number: Option<CallerNumber>, deadline: Time) -> Operation {
         Operation::new(op, number, self.limits, deadline)
             .anchored_at(self.anchor)
+            .within(self.client.granted().cloned())
             .rerouting(self.client.retries_refusals())
     }
 

@@ -23,7 +23,8 @@ impl NamespacePipeline {
     /// It must be made inside a tokio runtime.
     pub fn new(cluster: &Cluster, options: Options) -> NamespacePipeline {
         let mut pipeline = cluster.pipeline(options);
-        let router = Router::new(cluster.routes().clone(), &mut pipeline);
+        let mut router = Router::new(cluster.routes().clone(), &mut pipeline);
+        router.granted = cluster.granted();
         NamespacePipeline { pipeline, router }
     }
 

@@ -22,6 +22,7 @@ pub enum Command {
     Gateway(gateway::Args),
     #[command(flatten)]
     Files(files::Command),
+    Txn(files::txn::Args),
     #[command(flatten)]
     Walk(walk::Command),
     Pipe(pipe::Args),
@@ -43,6 +44,7 @@ impl Commands for Command {
             Command::Demo(args) => demo::run(args),
             Command::Gateway(args) => gateway::run(args, config),
             Command::Files(command) => files::run(command, config),
+            Command::Txn(args) => files::txn::run(args, config),
             Command::Walk(command) => walk::run(command, config),
             Command::Pipe(args) => pipe::run(args, config),
             Command::Watch(args) => watch::run(args, config),

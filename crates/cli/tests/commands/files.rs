@@ -199,3 +199,27 @@ fn a_store_learns_of_a_permanent_delete_until_it_forgets_it() {
     shell.run(&format!("collect forget /v {receipt}"));
     assert_eq!(shell.run("collect list /v"), "");
 }
+
+#[test]
+fn a_typed_transaction_commits_only_while_its_lock_is_held() {
+    let shell = Shell::with_cluster("--plain");
+    let txn = |steps: &[&str]| {
+        let output = shell.command("txn").args(steps).output().unwrap();
+        let text = |bytes| String::from_utf8(bytes).unwrap();
+        if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+    };
+    shell.run("mkdir /v");
+    txn(&["create /v/lock", "create '/v/a b' --size 1K", "mkdir /v/out"]).unwrap();
+    let tokens =
+        txn(&["lease acquire /v/lock --ttl 600", "lease_acquire '/v/a b' --ttl 600"]).unwrap();
+    let (lock, file) = tokens.trim().split_once('\n').unwrap();
+    let job = [
+        format!("rename --exchange '/v/a b' /v/out --token {file}"),
+        format!("check /v/lock --token {file}"),
+    ];
+    let refusal = txn(&[&job[0], &job[1]]).unwrap_err();
+    assert!(refusal.contains("step 1") && refusal.contains("[lease_lost]"), "{refusal}");
+    txn(&[&job[0], &format!("check /v/lock --token {lock}")]).unwrap();
+    assert_eq!(field(&shell, "/v/out", "size"), "1024");
+    assert!(txn(&["check /v/x --absent", "rm /v/x --force"]).unwrap_err().contains("step 1"));
+}

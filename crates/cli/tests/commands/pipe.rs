@@ -245,3 +245,28 @@ fn a_holder_reaches_its_file_after_renames_between_partitions() {
     assert_eq!(pipe.ok(numbered), changed);
     pipe.refused(json!({"op": "set_attr", "path": "/v/a/f", "id": id}), "invalid");
 }
+
+#[test]
+fn a_holder_reaches_its_file_after_renames_between_volumes() {
+    let shell = Shell::with_cluster("--plain");
+    let mut pipe = shell.pipe("");
+    for line in ["mkdir -p /u/z", "split /u --at m", "mkdir /v", "mkdir -p /w/d"] {
+        shell.run(line);
+    }
+    let id = &pipe.ok(json!({"op": "create", "path": "/u/z/f"}))["id"];
+    let token =
+        &pipe.ok(json!({"op": "lease_acquire", "path": "/u/z/f", "ttl_ms": 600_000}))["token"];
+    for line in ["mv /u/z /v/a", "mv /v/a /u/y", "mv /u/y /v/b", "mv --exchange /w/d /v/b", "rm /u"]
+    {
+        shell.run(line);
+    }
+    let held = |op| json!({"op": op, "path": "/u/z/f", "id": id, "token": token});
+    let mut numbered = held("set_attr");
+    numbered["client"] = pipe.ok(json!({"op": "open_session"}))["client"].take();
+    numbered["seq"] = json!(1);
+    let changed = pipe.ok(numbered.clone());
+    assert_eq!(pipe.ok(json!({"op": "stat", "path": "/w/d/f"}))["version"], changed["version"]);
+    pipe.ok(held("lease_release"));
+    pipe.refused(held("lease_renew"), "lease_lost");
+    assert_eq!(pipe.ok(numbered), changed);
+}

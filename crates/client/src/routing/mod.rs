@@ -25,6 +25,6 @@ pub use self::cache::RouteCache;
 pub use self::counts::Counts;
 pub use self::import::{ImportGroups, halves_of};
 pub(crate) use self::operation::is_outcome;
-pub use self::operation::{CallerNumber, Limits, Operation, Step};
+pub use self::operation::{CallerNumber, Granted, Limits, Operation, Step};
 pub(crate) use self::router::first_route;
 pub use self::router::{MAX_TOKEN, Router};

@@ -1,6 +1,7 @@
 //! A [`Pipeline`] in a task of its own, which any number of tasks can use at once.
 
 use std::any::Any;
+use std::collections::BTreeSet;
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::Pin;
@@ -44,6 +45,7 @@ pub struct Client {
     retries_refusals: bool,
     /// The cluster's [`Routes`], for a service's library that is given only this client.
     routes: Arc<dyn Any + Send + Sync>,
+    granted: Option<Arc<BTreeSet<String>>>,
 }
 
 type Reply = oneshot::Sender<Result<Vec<u8>, Failure>>;
@@ -73,6 +75,7 @@ impl Client {
             is_impatient: false,
             retries_refusals,
             routes,
+            granted: cluster.granted(),
         };
         let pipeline = cluster.pipeline(options);
         let (received, taken, replies) = Default::default();
@@ -107,6 +110,7 @@ impl Client {
                 is_impatient: false,
                 retries_refusals: false,
                 routes,
+                granted: None,
             },
             serving,
         )
@@ -122,6 +126,17 @@ impl Client {
     /// whose waiting calls hold something that is scarce.
     pub fn impatient(self) -> Client {
         Client { is_impatient: true, ..self }
+    }
+
+    /// The same client, for a caller that may use only these volumes. Nodes go by the certificate, so
+    /// this only tells a service's library where it may look for something that has moved.
+    pub fn granted_only(self, granted: Option<Arc<BTreeSet<String>>>) -> Client {
+        Client { granted, ..self }
+    }
+
+    /// See [`ClusterWith::granted`].
+    pub fn granted(&self) -> Option<&Arc<BTreeSet<String>>> {
+        self.granted.as_ref()
     }
 
     /// The state machine that its connections ask for.

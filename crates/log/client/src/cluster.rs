@@ -1,6 +1,7 @@
 //! The way to a cluster.
 
 use std::any::Any;
+use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
@@ -10,6 +11,7 @@ use std::time::Duration;
 
 use futures_util::future::select_ok;
 use gridlog_cluster::{Config, ConfigError};
+use gridlog_protocol::access::Rights;
 use gridlog_protocol::{ClusterId, MachineId, NodeId, Principal, Settings};
 use gridlog_transport::local;
 use gridlog_transport::names::Names;
@@ -122,6 +124,12 @@ impl<R: Routes> ClusterWith<R> {
 
     pub fn routes(&self) -> &R {
         &self.routes
+    }
+
+    /// The only volumes that its certificate covers, unless that covers all.
+    pub fn granted(&self) -> Option<Arc<BTreeSet<String>>> {
+        let rights = self.tls.as_ref()?.holder().into_credentials().rights;
+        if let Rights::Volumes(volumes) = rights { Some(volumes) } else { None }
     }
 
     /// Whether it is called over TLS.

@@ -56,7 +56,7 @@ pub struct GuardArgs {
 
 #[derive(clap::Args, Clone, Copy)]
 pub struct Followed {
-    /// The leased file's ID, to reach it even after renames within its volume
+    /// The leased file's ID, to reach it even after renames
     #[arg(long, requires = "token", conflicts_with = "if_id")]
     pub id: Option<u64>,
 }

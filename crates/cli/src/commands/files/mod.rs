@@ -3,6 +3,7 @@
 mod collect;
 mod fields;
 mod show;
+pub mod txn;
 
 use std::io::{self, Write};
 use std::time::Duration;
@@ -270,6 +271,11 @@ impl Command {
         }
     }
 
+    fn followed_op<'a>(&'a self, xattrs: &'a Xattrs) -> (Op<'a>, &'a Timeout) {
+        let (op, timeout) = self.op(xattrs);
+        (self.followed_id().and_then(|id| op.following(Some(id))).unwrap_or(op), timeout)
+    }
+
     fn op<'a>(&'a self, xattrs: &'a Xattrs) -> (Op<'a>, &'a Timeout) {
         let fields = |attributes: &AttributeArgs, size, data| Fields {
             size,
@@ -369,8 +375,7 @@ impl Target {
 pub fn run(command: Command, config: &ConfigPath) -> anyhow::Result<()> {
     let cluster: gridlog_client::Cluster = config.cluster_of(stock::METADATA)?;
     let xattrs = command.xattrs();
-    let (op, timeout) = command.op(&xattrs);
-    let op = command.followed_id().and_then(|id| op.following(Some(id))).unwrap_or(op);
+    let (op, timeout) = command.followed_op(&xattrs);
     let format = if let Command::Ls { format, .. } = command { format } else { Default::default() };
     block_on(async {
         let namespace = Namespace::from(timeout.client(&cluster));

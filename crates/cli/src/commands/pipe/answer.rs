@@ -1,12 +1,12 @@
 //! The lines that come out.
 
 use gridlog_metadata::api::{
-    self, Answer, Attributes, DeadFile, DeadPage, Details, Entry, FullEntry, StepError,
+    Answer, Attributes, DeadFile, DeadPage, Details, Entry, FullEntry, StepError,
 };
 use gridlog_protocol::ClientId;
 use serde_json::{Map, Value, json};
 
-use crate::errors::TXN_RULES;
+use crate::errors::explain_step;
 use crate::json;
 
 pub fn of(answer: Answer) -> Value {
@@ -35,12 +35,7 @@ pub fn of(answer: Answer) -> Value {
             json!({ "results": Vec::from_iter(steps.into_iter().map(|it| of(it.into()))) })
         }
         Answer::Txn(Err(failure @ StepError { index, error: why })) => {
-            let rules =
-                if why == api::Error::Invalid { format!("; {TXN_RULES}") } else { String::new() };
-            return join(
-                error(why.into(), &format!("{failure}{rules}")),
-                json!({ "index": index }),
-            );
+            return join(error(why.into(), &explain_step(failure)), json!({ "index": index }));
         }
         Answer::Trash(page) => json!(page),
         Answer::Dead(DeadPage { entries, receipt }) => json!({

@@ -70,7 +70,7 @@ Operations, and their fields (? is optional):
 
 ATTRIBUTES are mode? owner? group? mtime_ms? xattrs?. `data` is up to 4 KiB, in base64. `xattrs` is an
 object from names to values in base64, and `null` removes a name. `full` shows them and a link's `target`.
-With `id` and `token`, a write reaches that leased file even after renames within its volume.
+With `id` and `token`, a write reaches that leased file even after renames.
 
 After the errors `unknown` and `session_expired` a write may have happened, once.
 After any other it has not. A write with `client` and `seq` may be a repeat, so it gets `unknown`

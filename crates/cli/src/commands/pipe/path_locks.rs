@@ -49,12 +49,12 @@ impl Access {
 }
 
 /// A write that may change more than its own path, as `mkdir` with `parents` does, takes its volume.
-/// So does one that follows a lease, since the file may be anywhere there.
+/// One that follows a lease takes `/`, since the file may be anywhere.
 fn widest_path(op: Op<'_>) -> &str {
     let path = op.path();
     let volume = || path.get(..=volume_of(path).len()).unwrap_or(path);
     match op.general() {
-        _ if matches!(op, Op::UpdateHeld { .. } | Op::LeaseHeld { .. }) => volume(),
+        _ if matches!(op, Op::UpdateHeld { .. } | Op::LeaseHeld { .. }) => "/",
         Op::Make { .. } | Op::Update { .. } | Op::Remove { .. } | Op::Move { .. } => path,
         Op::Lease { .. } | Op::Limit { .. } => path,
         _ if op.is_read() => path,
@@ -114,7 +114,7 @@ mod tests {
             (rename("/v/a", "/w/b"), write("/w/b/c"), false),
             (release("/v/old"), read("/v/new"), true),
             (following("/v/old"), read("/v/new"), false),
-            (following("/v/old"), read("/w/new"), true),
+            (following("/v/old"), read("/w/new"), false),
         ] {
             for pair in [[one, other], [other, one]] {
                 let (mut locks, [first, second]) = (PathLocks::default(), pair.map(Access::of));

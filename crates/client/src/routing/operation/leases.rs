@@ -1,47 +1,84 @@
 //! What a write does that follows a lease, and has not found the file at its path.
 //!
 //! It asks the volume's holders for the file, as of one position, so that no rename or transfer can
-//! hide it. The home partition's part says who the holders were there. The write is then sent to the new path.
+//! hide it. The home partition's part says who the holders were there, and to which volumes leases have
+//! left. Those are searched in the same way. The write is then sent to the new path.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use gridlog_metadata::api::{
-    Answer, HeldLease, LeaseAction, Op, Reply, decode_command, decode_reply, partition_of,
-    volume_of,
+    Answer, Departure, HeldLease, LeaseAction, Op, Reply, decode_command, decode_reply,
+    partition_of, volume_of,
 };
-use gridlog_protocol::{Participants, codec};
+use gridlog_protocol::{Participants, Position, codec};
 
 use super::tasks::Task;
 use super::{Operation, op_of};
 use crate::{Call, decode_parts};
 
+/// The only volumes that a caller may use, unless it may use all.
+pub type Granted = Option<Arc<BTreeSet<String>>>;
+
+#[derive(Debug, Default)]
+pub(super) struct LeaseSearch {
+    granted: Granted,
+    /// For each volume, the latest departure to it that has been seen. A search of it began after that,
+    /// so only a later one calls for another.
+    arrivals: BTreeMap<String, Position>,
+}
+
 impl Operation {
-    pub(super) fn on_moved(&mut self) {
-        self.tasks.push_back(Task::FindLease([partition_of(op_of(&self.command).path())].into()));
+    /// Keeps a write that follows a lease within these volumes.
+    pub fn within(mut self, granted: Granted) -> Operation {
+        self.lease_search.granted = granted;
+        self
     }
 
-    pub(super) fn ask_for_lease(&mut self, partitions: Participants) -> Call<'_> {
+    pub(super) fn on_moved(&mut self) {
+        self.lease_search.arrivals.clear();
+        self.search(volume_of(op_of(&self.command).path()).into());
+    }
+
+    fn search(&mut self, volume: String) {
+        self.tasks.push_back(Task::FindLease { asked: [partition_of(&volume)].into(), volume });
+    }
+
+    pub(super) fn ask_for_lease(&mut self, path: &str, partitions: Participants) -> Call<'_> {
         let op = op_of(&self.command);
         let lease = op.held_lease().unwrap_or(HeldLease { token: HeldLease::LOST_TOKEN, id: None });
-        self.request =
-            codec::encode(&Op::FindLease { path: &format!("/{}", volume_of(op.path())), lease });
+        let granted = self.lease_search.granted.as_deref();
+        let among = granted.map(|all| Vec::from_iter(all.iter().map(String::as_str)).join("/"));
+        self.request = codec::encode(&Op::FindLease { path, lease, among: among.as_deref() });
         Call::ReadMany { partitions, query: &self.request }
     }
 
-    pub(super) fn on_lease_parts(&mut self, asked: &Participants, parts: &[u8]) {
-        let mut needed = Participants::from([asked[0]]);
+    pub(super) fn on_lease_parts(&mut self, volume: String, asked: &Participants, parts: &[u8]) {
+        let (mut needed, mut elsewhere) = (Participants::from([asked[0]]), Vec::new());
         for part in decode_parts(parts).into_iter().flatten() {
             match decode_reply(part) {
                 Ok(Reply::Ok(Answer::Located { path: Some(path), .. })) => {
+                    self.tasks.clear();
                     return self.aim_at(Some(&path));
                 }
-                Ok(Reply::Ok(Answer::Located { holders, .. })) => {
-                    holders.into_iter().for_each(|it| needed.add(it))
+                Ok(Reply::Ok(Answer::Located { holders, departures, .. })) => {
+                    holders.into_iter().for_each(|it| needed.add(it));
+                    elsewhere.extend(departures);
                 }
                 _ => {}
             }
         }
-        match needed.iter().all(|holder| asked.contains(holder)) {
-            true => self.aim_at(None),
-            false => self.tasks.push_back(Task::FindLease(needed)),
+        if needed.iter().any(|holder| !asked.contains(holder)) {
+            return self.tasks.push_front(Task::FindLease { volume, asked: needed });
+        }
+        for Departure { volume, at } in elsewhere {
+            if self.lease_search.arrivals.get(&volume) < Some(&at) {
+                self.lease_search.arrivals.insert(volume.clone(), at);
+                self.search(volume);
+            }
+        }
+        if self.tasks.is_empty() {
+            self.aim_at(None);
         }
     }
 
@@ -49,6 +86,10 @@ impl Operation {
     /// answer stored, or a late copy of an earlier attempt could still run.
     fn aim_at(&mut self, path: Option<&str>) {
         let (op, options) = decode_command(&self.command).expect("a partition has decoded it");
+        // A numbered write keeps its anchor, even if it goes to another volume.
+        if self.needs.is_anchored {
+            self.needs.anchor.get_or_insert(partition_of(op.path()));
+        }
         let mut command = codec::encode(&match (op, path) {
             (Op::UpdateHeld { fields, guard, .. }, Some(path)) => {
                 Op::UpdateHeld { path, fields, guard }

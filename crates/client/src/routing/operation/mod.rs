@@ -24,6 +24,8 @@ use gridlog_metadata::api::{
 use gridlog_protocol::{MAX_PARTICIPANTS, Participants, PartitionId, Route, Seq, Time, codec};
 
 use self::dead_shards::Rerouting;
+pub use self::leases::Granted;
+use self::leases::LeaseSearch;
 use self::tasks::Task;
 use super::RouteCache;
 use super::anchors::may_choose_anchor;
@@ -63,6 +65,7 @@ pub struct Operation {
     is_in_doubt: bool,
     counted: Counted,
     rerouting: Rerouting,
+    lease_search: LeaseSearch,
 }
 
 /// The number that a caller gave its write. See [`Call::WriteAs`].
@@ -171,6 +174,7 @@ impl Operation {
             is_in_doubt: false,
             counted: Counted::default(),
             rerouting: Rerouting::default(),
+            lease_search: LeaseSearch::default(),
         }
     }
 

@@ -42,7 +42,10 @@ pub enum Task {
     Recheck,
     AskHolders(String),
     /// Asks these partitions, of which the first is the home. See [`super::leases`].
-    FindLease(Participants),
+    FindLease {
+        volume: String,
+        asked: Participants,
+    },
     /// Finds, in the routes that were just fetched, the directories that must be split.
     PlanSplits,
     Split {
@@ -70,7 +73,10 @@ impl Task {
     pub fn is_request(&self) -> bool {
         matches!(
             self,
-            Task::AskRoutes { .. } | Task::AskHolders(_) | Task::FindLease(_) | Task::Split { .. }
+            Task::AskRoutes { .. }
+                | Task::AskHolders(_)
+                | Task::FindLease { .. }
+                | Task::Split { .. }
         )
     }
 }
@@ -169,7 +175,9 @@ impl Operation {
                 let extra_bytes = cache.extra_bytes_to_ask(partition_of(path));
                 (Op::Routes { path, after: after.as_deref(), extra_bytes }, None)
             }
-            Task::FindLease(asked) => return self.ask_for_lease(asked.clone()),
+            Task::FindLease { volume, asked } => {
+                return self.ask_for_lease(&format!("/{volume}"), asked.clone());
+            }
             Task::AskHolders(path) => (Op::Holders { path }, None),
             Task::Split { path, owner } => {
                 (Op::Split { path, most_split_directories }, Some(*owner))
@@ -189,7 +197,7 @@ impl Operation {
     pub(super) fn on_task_result(&mut self, cache: &RouteCache, task: Task, result: &[u8]) {
         match (task, decode_reply(result)) {
             (Task::AskRoutes { path, .. }, Ok(reply)) => self.on_routes(cache, &path, reply),
-            (Task::FindLease(asked), _) => self.on_lease_parts(&asked, result),
+            (Task::FindLease { volume, asked }, _) => self.on_lease_parts(volume, &asked, result),
             (Task::AskHolders(_), Ok(Reply::Ok(Answer::Holders(all)))) => self.add_holders(&all),
             // An exchange or a transaction may move files beside the directory that needs the split.
             (Task::Split { .. }, Ok(Reply::Ok(_) | Reply::Err(Error::NotADirectory))) => {}

@@ -51,7 +51,7 @@ struct Upstream {
 /// The far end of one connection.
 pub struct Caller {
     /// From this connection's certificate. Another of the same name may grant other volumes.
-    only: Option<BTreeSet<String>>,
+    only: Option<Arc<BTreeSet<String>>>,
     is_admin: bool,
     upstream: Arc<Upstream>,
     /// Each [`Turn`] holds a clone, so the number of clones says how many calls are unfinished.
@@ -87,7 +87,7 @@ impl Callers {
         *in_use_at = Instant::now();
         let is_admin = holder.as_ref().is_none_or(|holder| holder.kind == Kind::Admin);
         let only = match holder.map(|holder| holder.kind) {
-            Some(Kind::Client(Grant::Only(volumes))) => Some(volumes),
+            Some(Kind::Client(Grant::Only(volumes))) => Some(Arc::new(volumes)),
             Some(Kind::Client(Grant::All) | Kind::Gateway | Kind::Admin) | None => None,
             Some(Kind::Node) => return None,
         };
@@ -154,7 +154,7 @@ impl Caller {
         });
         Caller {
             is_admin: only.is_none(),
-            only,
+            only: only.map(Arc::new),
             upstream,
             turns: Arc::default(),
             advice: Advice::default(),
@@ -165,13 +165,13 @@ impl Caller {
     /// The same test that a node puts to a client that comes directly.
     pub fn check(&self, op: Op<'_>) -> Result<(), Failure> {
         let is_permitted = self.is_admin
-            || gridlog_metadata::permits(self.only.as_ref(), &op.route(), &codec::encode(&op));
+            || gridlog_metadata::permits(self.only.as_deref(), &op.route(), &codec::encode(&op));
         is_permitted.then_some(()).ok_or(Failure::Denied)
     }
 
     /// The only volumes that its certificate covers, unless that covers all.
     pub fn volumes(&self) -> Option<&BTreeSet<String>> {
-        self.only.as_ref()
+        self.only.as_deref()
     }
 
     pub fn turn(&self) -> Result<Turn, Failure> {
@@ -214,7 +214,7 @@ impl Caller {
         let has_room = Arc::strong_count(&self.turns) <= CALLS_ON_A_CONNECTION as usize / 2
             && self.upstream.calls.available_permits() >= CALLS_AT_ONCE / 2
             && self.memory().has_spare(0);
-        let client = self.client().with_timeout(timeout);
+        let client = self.client().with_timeout(timeout).granted_only(self.only.clone());
         if has_room { client } else { client.impatient() }
     }
 }

@@ -49,6 +49,7 @@ pub fn stays_within(volumes: &BTreeSet<String>, route: &Route, request: &[u8]) -
     let is_allowed = match op.general() {
         _ if options.makes_room => false,
         Op::Move { to, .. } | Op::Exchange { to, .. } => granted(to),
+        Op::FindLease { among, .. } => among.is_some_and(|it| it.split('/').all(granted)),
         // The client library needs these. Where data goes is up to operators and the planner.
         Op::Split { .. }
         | Op::Routes { .. }

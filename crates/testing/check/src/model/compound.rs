@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use gridlog_metadata::api::{
-    Answer, Error, Fields, Guard, Kind, LeaseAction, MAX_PAGE_ENTRIES, Op, Outcome, StepAnswer,
-    StepError, TrashEntry, TrashPage, TxnOutcome,
+    Answer, Error, Fields, Guard, Kind, MAX_PAGE_ENTRIES, Op, Outcome, StepAnswer, StepError,
+    TrashEntry, TrashPage, TxnOutcome,
 };
 
 use super::paths::{ancestors, is_below, is_volume, is_well_formed, paths_of, volume};
@@ -45,14 +45,15 @@ fn may_follow(step: Op<'_>, earlier: &[Op<'_>], volume: &str) -> bool {
     };
     let is_banned = matches!(
         step,
-        Op::Txn { .. } | Op::MakeAll { .. } | Op::TrashSet { .. } | Op::Undelete { .. }
+        Op::Txn { .. }
+            | Op::MakeAll { .. }
+            | Op::TrashSet { .. }
+            | Op::Undelete { .. }
+            | Op::CollectSet { .. }
+            | Op::CollectForget { .. }
     );
-    let acquires =
-        |op: &Op<'_>| matches!(op.general(), Op::Lease { action: LeaseAction::Acquire { .. }, .. });
-    let is_second_lease = acquires(&step) && earlier.iter().any(acquires);
     is_well_formed(step)
         && !is_banned
-        && !is_second_lease
         && !step.is_read()
         && paths_of(step).all(|path| is_below(path, volume) || path == volume && !is_write(step))
         && !earlier.iter().any(|&other| covers(step, other) || covers(other, step))

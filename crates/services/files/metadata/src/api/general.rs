@@ -1,5 +1,6 @@
 //! The arguments of the general writes, and the short forms as cases of those.
 
+use gridlog_machine::Position;
 use serde::{Deserialize, Serialize};
 
 use super::{Kind, MAX_DATA_BYTES, MAX_NUMBER, Op, XattrChanges, is_link_target};
@@ -52,6 +53,13 @@ pub enum LeaseAction {
 pub struct HeldLease {
     pub token: u64,
     pub id: Option<u64>,
+}
+
+/// The latest rename that may have taken a leased file to `volume`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Departure {
+    pub volume: String,
+    pub at: Position,
 }
 
 impl HeldLease {
@@ -123,7 +131,7 @@ impl<'a> Op<'a> {
     }
 
     /// Makes a `set_attr`, a renewal or a release reach the file `id` even if renames have taken that
-    /// elsewhere in its volume. `None` for any other write, and for one without a token or with another `if_id`.
+    /// elsewhere. `None` for any other write, and for one without a token or with another `if_id`.
     pub fn following(self, id: Option<u64>) -> Option<Op<'a>> {
         let agreed = |if_id: Option<u64>| (id.or(if_id) == if_id.or(id)).then_some(id.or(if_id));
         let held = match self.general() {

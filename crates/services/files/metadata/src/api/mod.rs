@@ -270,7 +270,8 @@ pub enum Op<'a> {
     /// A renewal or a release that [follows](Op::following) its lease.
     LeaseHeld { path: &'a str, if_id: Option<u64>, action: LeaseAction },
     /// Asks any partition where a leased file is in the volume at `path`. Answers [`Answer::Located`].
-    FindLease { path: &'a str, lease: HeldLease },
+    /// `among` has the only other volumes that the answer may name, with a `/` between them.
+    FindLease { path: &'a str, lease: HeldLease, among: Option<&'a str> },
     /// Makes the volume at `path` report its dead files. `None` stops that, and forgets them all.
     CollectSet { path: &'a str, collection: Option<Collection> },
     /// Lists files of the volume at `path` that have been dead for `min_age_s`. Answers [`Answer::Dead`].
@@ -343,10 +344,12 @@ pub enum Answer {
         created: u32,
     },
     Trash(TrashPage),
-    /// The path, if this partition has the file. The home partition names the volume's `holders` too.
+    /// The path, if this partition has the file. The home partition names the volume's `holders` too,
+    /// and the other volumes to which the file may have gone.
     Located {
         path: Option<String>,
         holders: Vec<PartitionId>,
+        departures: Vec<Departure>,
     },
     Dead(DeadPage),
 }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! checkpoint = preamble? │ the store's checkpoint
-//! preamble   = TAG │ length: u64 │ the layout, reservations, counts and history │ disposal? │ checksum: u64
+//! preamble   = TAG │ length: u64 │ the layout, reservations, counts and history │ additions? │ checksum: u64
 //! ```
 //!
 //! A partition that has none of those writes no preamble. So its checkpoint is just what release 0.1 wrote.
@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Namespace;
+use super::departures::Departures;
 use super::quota::{Counts, Pending};
 use super::spread::SpreadHistory;
 use super::trash::Disposal;
@@ -35,6 +36,9 @@ struct Preamble {
     disputed: Checked<BTreeSet<String>>,
 }
 
+/// What only format 4 has.
+type Additions = (Checked<Disposal>, Checked<Departures>);
+
 pub fn write(namespace: Namespace, to: &mut dyn Write) -> io::Result<()> {
     let Namespace {
         partition: _,
@@ -45,19 +49,20 @@ pub fn write(namespace: Namespace, to: &mut dyn Write) -> io::Result<()> {
         spread_history,
         disputed,
         disposal,
+        departures,
         last_write: _,
     } = namespace;
-    let disposal = Some(disposal).filter(|it| **it != Disposal::default());
+    let additions = Some((disposal, departures)).filter(|it| *it != Additions::default());
     if !layout.is_empty()
         || !pending.is_empty()
         || !spread_history.is_empty()
         || !disputed.is_empty()
-        || disposal.is_some()
+        || additions.is_some()
     {
         let rows = layout.below(EntryId::ROOT).map(|directory| directory.row.clone()).collect();
         let mut preamble =
             codec::encode(&Preamble { rows, pending, counts, spread_history, disputed });
-        disposal.inspect(|it| codec::append(it, &mut preamble));
+        additions.inspect(|it| codec::append(it, &mut preamble));
         to.write_all(&[TAG])?;
         to.write_all(&(preamble.len() as u64).to_le_bytes())?;
         to.write_all(&preamble)?;
@@ -68,7 +73,7 @@ pub fn write(namespace: Namespace, to: &mut dyn Write) -> io::Result<()> {
 
 pub fn read(partition: PartitionId, from: &mut dyn BufRead) -> io::Result<Namespace> {
     let has_preamble = from.fill_buf()?.first() == Some(&TAG);
-    let (Preamble { rows, pending, counts, spread_history, disputed }, disposal) =
+    let (Preamble { rows, pending, counts, spread_history, disputed }, (disposal, departures)) =
         if has_preamble { read_preamble(from)? } else { Default::default() };
     let (layout, store) = (rows.into_iter().collect(), Store::restore(from)?);
     Ok(Namespace {
@@ -80,17 +85,18 @@ pub fn read(partition: PartitionId, from: &mut dyn BufRead) -> io::Result<Namesp
         spread_history,
         disputed,
         disposal,
+        departures,
         last_write: Default::default(),
     })
 }
 
-fn read_preamble(from: &mut dyn BufRead) -> io::Result<(Preamble, Checked<Disposal>)> {
+fn read_preamble(from: &mut dyn BufRead) -> io::Result<(Preamble, Additions)> {
     from.consume(size_of_val(&TAG));
     let (length, mut bytes) = (read_u64(from)?, Vec::new());
     from.take(length).read_to_end(&mut bytes)?;
     let is_intact = read_u64(from)? == xxh3_64(&bytes);
-    let without_disposal = |_| codec::decode(&bytes).map(|it| (it, Checked::default()));
-    is_intact.then(|| codec::decode(&bytes).or_else(without_disposal).ok()).flatten().ok_or_else(
+    let without_additions = |_| codec::decode(&bytes).map(|it| (it, Additions::default()));
+    is_intact.then(|| codec::decode(&bytes).or_else(without_additions).ok()).flatten().ok_or_else(
         || {
             io::Error::new(
                 io::ErrorKind::InvalidData,

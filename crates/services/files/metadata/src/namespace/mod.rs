@@ -7,7 +7,8 @@
 //! - The rules: [`command`] validates an operation, [`entry`], [`rename`] and [`import`] are the
 //!   writes, and [`read`] and [`list`] the queries.
 //! - One tree on many partitions: [`ownership`] says what this partition may speak for, and
-//!   [`placeholders`] keeps the paths to it. [`routes`] tells clients where things are.
+//!   [`placeholders`] keeps the paths to it. [`routes`] tells clients where things are, and
+//!   [`departures`] where a leased file is.
 //! - [`transaction`] has the writes that involve several partitions, including those that split a
 //!   directory and move its ranges. [`locks`] says what each must have to itself.
 //! - [`trash`] keeps what is deleted for a while, and the [`reaper`] frees large subtrees.
@@ -25,6 +26,7 @@ mod checkpoint;
 mod claims;
 mod collection;
 mod command;
+mod departures;
 mod entry;
 mod format_3;
 mod header;
@@ -62,6 +64,7 @@ use gridlog_machine::{
 };
 
 use self::command::{Command, Refusal, is_compound};
+use self::departures::Departures;
 use self::header::OperationHeader;
 use self::import::Import;
 pub use self::invariants::check_invariants;
@@ -92,6 +95,7 @@ pub struct Namespace {
     /// The volumes about whose layout the partitions disagree. See [`uneven`].
     disputed: Checked<BTreeSet<String>>,
     disposal: Checked<Disposal>,
+    departures: Checked<Departures>,
     last_write: LastWrite,
 }
 
@@ -120,6 +124,7 @@ impl StateMachine for Namespace {
             spread_history,
             disputed,
             disposal,
+            departures: Default::default(),
             last_write,
         }
     }
@@ -161,7 +166,11 @@ impl StateMachine for Namespace {
         if !pending.is_intact() || !counts.are_intact() {
             return Err("its reservations or counts do not match their checksums".into());
         }
-        if !spread_history.is_intact() || !disputed.is_intact() || !self.disposal.is_intact() {
+        if !spread_history.is_intact()
+            || !disputed.is_intact()
+            || !self.disposal.is_intact()
+            || !self.departures.is_intact()
+        {
             return Err("its volumes' history does not match its checksum".into());
         }
         Ok(self.store.audit().and_then(|()| self.layout.audit())?)

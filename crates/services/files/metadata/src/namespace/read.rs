@@ -107,7 +107,7 @@ impl Namespace {
             Op::NeedsReaping => {
                 self.needs_reaper(log_ms).then_some(Answer::Done).ok_or(Error::NotFound)?
             }
-            Op::FindLease { lease, .. } => self.find_lease(path, lease),
+            Op::FindLease { lease, among, .. } => self.find_lease(path, lease, among),
             Op::Holders { .. } => self.holders(path)?,
             Op::Table { after, .. } => self.table(path, after)?,
             Op::Survey { start, end, most_bytes, .. } => {

@@ -10,7 +10,7 @@ use super::command::Refusal;
 use super::entry::{check_growth, check_is_expected, check_token};
 use super::ownership::Found;
 use super::{Namespace, format_3};
-use crate::api::{Answer, Error, Guard, Kind, Op};
+use crate::api::{Answer, Error, Guard, Kind, Op, Redirect, partition_of};
 use crate::path::Path;
 use crate::store::{DirectoryId, Place, Record, Usage};
 
@@ -183,6 +183,12 @@ impl Namespace {
         let common = self.common_ancestor(rename, &from, &to);
         self.check_room(to.parent, common, moved.growth)?;
         rename.check_space(at.growth, &moved, rename.crosses_volumes())?;
+        if self.may_send_lease(at, rename) {
+            if partition_of(rename.from.as_str()) != self.partition {
+                return Err(Redirect::NeedsHome.into());
+            }
+            self.note_departure(rename, at.commit);
+        }
         self.store.rename(&from, &to, common);
         self.collect(at, rename.to, to.record(), from.record());
         let Some(renewed) = moved.renewed(at) else { return Ok(rename.answer(version)) };

@@ -8,8 +8,8 @@ use gridlog_machine::StateMachine;
 use super::Namespace;
 use super::command::Refusal;
 use crate::api::{
-    Answer, DirectoryRoutes, Error, HeldLease, Holding, MAX_EXTRA_ROUTE_BYTES, MAX_PATH_BYTES,
-    MAX_TRANSFER_BYTES, ROOT_PARTITION, Range, Redirect, Survey, partition_of,
+    Answer, DirectoryRoutes, Error, Holding, MAX_EXTRA_ROUTE_BYTES, MAX_TRANSFER_BYTES,
+    ROOT_PARTITION, Range, Redirect, Survey, partition_of,
 };
 use crate::layout::SplitDirectory;
 use crate::path::Path;
@@ -75,23 +75,6 @@ impl Namespace {
         all.sort_unstable();
         all.dedup();
         Ok(Answer::Holders(all))
-    }
-
-    pub(super) fn find_lease(
-        &self,
-        volume: Path<'_>,
-        HeldLease { token, id }: HeldLease,
-    ) -> Answer {
-        let split = self.layout.find(volume).filter(|split| split.row.ledger.is_some());
-        Answer::Located {
-            path: self.store.find_lease(
-                volume.volume().unwrap_or_default(),
-                token,
-                id,
-                MAX_PATH_BYTES,
-            ),
-            holders: split.into_iter().flat_map(|split| split.totals.holders()).collect(),
-        }
     }
 
     pub(super) fn table(&self, volume: Path<'_>, after: Option<&str>) -> Result<Answer, Refusal> {

@@ -5,7 +5,9 @@ use std::ops::ControlFlow::{Break, Continue};
 use gridlog_machine::codec;
 
 use super::breadth_first::BreadthFirst;
-use super::{Directory, DirectoryId, Packed, Record, Store, Usage, entry_digest, limits_digest};
+use super::{
+    Directory, DirectoryId, Packed, Record, Store, Usage, entry_digest, leases, limits_digest,
+};
 use crate::tree::{Page, Tree};
 
 impl Store {
@@ -13,6 +15,7 @@ impl Store {
     /// from those, and used in answers, is derived again.
     pub fn audit(&self) -> Result<(), &'static str> {
         let (mut digest, mut waiting) = (0u64, BreadthFirst::from_root());
+        let mut lease_bytes = 0;
         if self.directory(DirectoryId::ROOT).id().0 != 0 {
             return Err("the root has another ID");
         }
@@ -30,6 +33,7 @@ impl Store {
                     }
                     let of_entry = entry_digest(directory.id().0, name, Packed(value));
                     digest = digest.wrapping_add(of_entry);
+                    lease_bytes += leases::bytes_of(name, Packed(value));
                 }
                 Continue(())
             });
@@ -38,7 +42,8 @@ impl Store {
                 return Err("a directory's usage is not the sum of its entries");
             }
         }
-        if digest == self.digest() && !self.are_leases_sound() {
+        if digest == self.digest() && (lease_bytes != self.leases.bytes || !self.are_leases_sound())
+        {
             return Err("its index of leases does not match its entries");
         }
         if digest == self.digest() { Ok(()) } else { Err("its entries do not match their digest") }
@@ -122,6 +127,13 @@ mod tests {
                 assert!(store.audit().is_err(), "bit {bit} of {name}");
             }
         }
+    }
+
+    #[test]
+    fn a_change_to_the_bytes_of_the_lease_index_is_found() {
+        let mut store = store();
+        store.leases.bytes ^= 1 << 30;
+        assert!(store.audit().is_err());
     }
 
     /// Its entries are then summed under the wrong ID, so a load would reject their snapshot.

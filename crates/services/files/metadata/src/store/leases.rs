@@ -40,6 +40,12 @@ fn bytes_with(name: &[u8]) -> u64 {
     (size_of::<Leased>() + name.len()) as u64
 }
 
+/// What an entry takes in the index.
+#[inline]
+pub fn bytes_of(name: &[u8], packed: Packed<'_>) -> u64 {
+    if packed.has_grant() { bytes_with(name) } else { 0 }
+}
+
 impl LeaseIndex {
     /// Follows the record of one name as it changes from `old` to `new`.
     #[inline]

@@ -12,7 +12,7 @@
 //!
 //! [directory-wide]: super::directory_wide
 
-use gridlog_machine::{Actions, LogFormat, Moment, PartitionId, Transaction};
+use gridlog_machine::{Actions, LogFormat, Moment, PartitionId, Position, Transaction};
 
 use super::directory_wide::{self, SplitMove};
 use super::votes::{End, Evidence, Fact, Statement};
@@ -41,6 +41,8 @@ pub struct RenameEffect<'a> {
     cargo: Cargo<'a>,
     /// See [`Move::renewed`].
     pub renewed: Option<Record>,
+    /// The commit point, if it may take a lease to another volume.
+    departure: Option<Position>,
 }
 
 impl RenameEffect<'_> {
@@ -72,6 +74,7 @@ impl Namespace {
         let from = self.state_path(End::Source, rename.from, transaction, vote);
         let to = self.state_path(End::Target, rename.to, transaction, vote);
         self.state_table_for_rename(at, rename, transaction, vote);
+        self.state_leases(at, rename, vote);
         match (&from, &to) {
             (Some(from), None) => match self.export_small_directory(from, most_carried_bytes) {
                 Some((exported, growth_bytes)) if is_paced(at, growth_bytes) => {
@@ -89,6 +92,12 @@ impl Namespace {
             _ => {}
         }
         from.is_some() && to.is_some()
+    }
+
+    pub(super) fn state_leases(&self, at: Moment, rename: &Rename<'_>, vote: &mut Statement) {
+        if self.may_send_lease(at, rename) {
+            vote.say(Fact::SendsLease);
+        }
     }
 
     /// An unsplit directory with all that is in it, and about how much memory that takes.
@@ -130,6 +139,9 @@ pub fn judge<'a>(
     let Some(moved) = rename.check(at.log_ms, at.format, source.found, target.found)? else {
         return Ok((Effect::None, Reply::Ok(rename.answer(version))));
     };
+    if evidence.sends_lease {
+        evidence.home(rename.from)?;
+    }
     let cargo = match moved.source.record.kind {
         _ if source.is_split => {
             Cargo::SplitDirectory(directory_wide::judge(rename, &moved, evidence)?)
@@ -151,7 +163,9 @@ pub fn judge<'a>(
     let (source_owner, target_owner) = (source.owner, target.owner);
     let renewed = moved.renewed(at);
     let answer = rename.answer(renewed.as_ref().map_or(version, |record| record.version));
-    let effect = RenameEffect { rename, moved, source_owner, target_owner, cargo, renewed };
+    let departure = evidence.sends_lease.then_some(at.commit);
+    let effect =
+        RenameEffect { rename, moved, source_owner, target_owner, cargo, renewed, departure };
     Ok((Effect::Rename(effect.into()), Reply::Ok(answer)))
 }
 
@@ -161,7 +175,7 @@ impl Namespace {
         effect: &RenameEffect<'_>,
         actions: &mut Actions,
     ) -> Result<(), Error> {
-        let RenameEffect { rename, moved, source_owner, target_owner, cargo, renewed } = effect;
+        let RenameEffect { rename, moved, source_owner, target_owner, cargo, renewed, .. } = effect;
         let (subtrees, rows) = match cargo {
             Cargo::SplitDirectory(it) => {
                 (None, self.check_can_move_split(effect, it.ancestors, it.rows)?)
@@ -197,6 +211,7 @@ impl Namespace {
         } else if let (Some(renewed), Cargo::SplitDirectory(_)) = (renewed, cargo) {
             self.note_move(rename.to, renewed.moved_at);
         }
+        effect.departure.inspect(|&at| self.note_departure(rename, at));
         Ok(())
     }
 

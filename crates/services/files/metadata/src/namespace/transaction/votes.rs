@@ -97,6 +97,8 @@ pub enum Fact<'a> {
     WouldTrash,
     /// From the home partition: the volume [collects](crate::namespace::collection) its dead files.
     Collects(End, Collection),
+    /// From any holder of the source: a lease may [leave its volume](crate::namespace::departures).
+    SendsLease,
 }
 
 impl Fact<'_> {
@@ -349,6 +351,7 @@ pub struct Evidence<'a> {
     pub keeps_trash: [bool; 2],
     pub collects: [Option<Collection>; 2],
     pub would_trash: bool,
+    pub sends_lease: bool,
 }
 
 #[derive(Default)]
@@ -445,6 +448,7 @@ impl<'a> Evidence<'a> {
                 Fact::Report(report) => self.reports.push((voter, report)),
                 Fact::KeepsTrash(end) => self.keeps_trash[end as usize] = true,
                 Fact::Collects(end, collection) => self.collects[end as usize] = Some(collection),
+                Fact::SendsLease => self.sends_lease = true,
                 Fact::WouldTrash => self.would_trash = true,
                 Fact::Work(_) | Fact::LargeEntry(_) => {}
             }

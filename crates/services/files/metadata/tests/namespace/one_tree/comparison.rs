@@ -44,6 +44,7 @@ fn assert_leases_are_found(service: &mut Service, path: &str) {
     let find = Op::FindLease {
         path: &format!("/{}", volume_of(path)),
         lease: HeldLease { token, id: Some(id) },
+        among: None,
     };
     let owner = service.owner(path);
     let Reply::Ok(Answer::Located { path: found, .. }) = service.send_to(owner, find) else {

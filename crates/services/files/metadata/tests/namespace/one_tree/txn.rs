@@ -203,12 +203,21 @@ fn many_parents_are_made_by_a_transaction_so_that_the_log_paces_them() {
     assert_eq!(votes_for(&format!("/v{}", "/b".repeat(21))), 2);
 }
 
-/// Two would have the same token, so a write that follows one could reach the other's file.
+/// With a shared token, a write that follows one lease could reach the other's file.
 #[test]
-fn a_transaction_acquires_at_most_one_lease() {
+fn each_lease_of_a_transaction_has_a_token_of_its_own_above_all_earlier_ones() {
     let mut service = spread(&["/v/a", "/v/b", "/v/z"]);
-    let acquire = |path| Op::LeaseAcquire { path, ttl_ms: 100 };
-    assert_eq!(service.txn(&[acquire("/v/a"), acquire("/v/z")]), refused(1, Error::Invalid));
-    let token = service.acquire("/v/b", 100).unwrap();
-    service.committed(&[Op::LeaseRelease { path: "/v/b", token }, acquire("/v/z")]);
+    let all = ["/v/a", "/v/b", "/v/z"].map(|path| Op::LeaseAcquire { path, ttl_ms: 100 });
+    let (position, overtaken) = (service.at.position, Txn::from_iter([all[0], all[1]]));
+    service.at.position.0 += 5;
+    let mut token = service.acquire("/v/b", 100).unwrap();
+    service.run(Op::LeaseRelease { path: "/v/b", token }).unwrap();
+    let waited = Moment { position, width: 5, commit: service.at.position, ..service.at };
+    let mut result = Vec::new();
+    service.partition(A).apply(waited, &codec::encode(&overtaken.op()), &mut result);
+    assert_eq!(decode_exactly(&result), redirect(Redirect::Busy));
+    for answer in service.committed(&all) {
+        let StepAnswer::Leased { token: next } = answer else { panic!("{answer:?}") };
+        assert!(std::mem::replace(&mut token, next) < next);
+    }
 }

@@ -110,6 +110,12 @@ impl Compound<'_> {
         if whole.would_trash && !whole.keeps_trash[End::Target as usize] {
             whole.home(self.ends()[1])?;
         }
+        // A token must name one lease, so several cannot all have the commit point. Each takes its step's
+        // position, which is too low if another lease has come and gone while the command waited.
+        let has_several_leases = self.steps.iter().filter(|step| step.acquires()).count() > 1;
+        if has_several_leases && whole.reports.iter().any(|(_, report)| report.has_waited) {
+            return Err(Reply::Redirect(Redirect::Busy));
+        }
         let (mut effects, mut answers) = (Vec::new(), Vec::new());
         let (mut growth, mut last_to_grow) = (NetGrowth::above(self), 0);
         for (index, ((step, moves), legs)) in
@@ -119,7 +125,9 @@ impl Compound<'_> {
             let skipped = self.is_txn || matches!(step.op, Op::Exchange { .. });
             let position = Position(at.position.0 + u64::from(skipped) + index as u64);
             let spare = Position(position.0 + self.steps.len() as u64);
-            let case = Case { at: Moment { position, ..at }, spare, step, moves, legs, whole };
+            let commit = if has_several_leases && step.acquires() { position } else { at.commit };
+            let case =
+                Case { at: Moment { position, commit, ..at }, spare, step, moves, legs, whole };
             let gains = growth.gains;
             let (effect, answer) = case.judge(&mut growth).map_err(|it| self.refusal(index, it))?;
             last_to_grow = if growth.gains > gains { index } else { last_to_grow };

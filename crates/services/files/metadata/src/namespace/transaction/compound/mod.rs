@@ -81,7 +81,6 @@ impl<'a> Step<'a> {
         matches!(self.op, Op::Check { .. })
     }
 
-    /// A token is its write's commit point, and must name one lease. So only one step may acquire.
     fn acquires(&self) -> bool {
         matches!(self.op.general(), Op::Lease { action: LeaseAction::Acquire { .. }, .. })
     }
@@ -103,7 +102,6 @@ impl<'a> Step<'a> {
         let is_inside = self.path.is_below(volume) && self.to.is_below(volume);
         (is_write && is_inside || self.is_check() && (is_inside || self.path == volume))
             && self.op.held_lease().is_none()
-            && !(self.acquires() && earlier.iter().any(Step::acquires))
             && !earlier.iter().any(|other| self.changes_for(other) || other.changes_for(self))
     }
 

@@ -36,6 +36,8 @@ pub struct Report<'a> {
     pub(super) lacks_holders: bool,
     /// Its legs do not fit in a vote, and are left out.
     pub(super) is_too_large: bool,
+    /// It has waited for its locks, so later writes may have overtaken the command.
+    pub(super) has_waited: bool,
 }
 
 /// What all the legs of one vote have in common.
@@ -66,7 +68,8 @@ impl Namespace {
             options.map_or(0, |it| CARRIED_BYTES.min(it.most_carried_bytes as usize));
         let mut voter =
             Voter { at, transaction, carried_bytes, growth_bytes: 0, owns_everything: true };
-        let (mut report, mut legs) = (Report::default(), Vec::new());
+        let mut report = Report { has_waited: at.commit != at.position, ..Report::default() };
+        let mut legs = Vec::new();
         for step in &compound.steps {
             legs.extend(self.state_step(step, &mut voter));
             self.report_on_step(step, &compound.trash, transaction, &mut report);
@@ -132,6 +135,7 @@ impl Namespace {
         let to = self.state_path(End::Target, rename.to, voter.transaction, leg);
         voter.owns_everything &= from.is_some() && to.is_some();
         self.state_table_for_rename(voter.at, rename, voter.transaction, leg);
+        self.state_leases(voter.at, rename, leg);
         if leg.claims_payload()
             && let Some(payload) = self.payload_of_split_directory(rename)
             && payload.bytes().len() <= MAX_CARRIED_BYTES as usize
