@@ -27,6 +27,7 @@ copies of the checks for clusters, revocation and forks. A call that is alone st
 **The caller chooses a write's anchor, and the gateway advises.** A gateway cannot choose, since a retry through another would choose again.
 A call to look up the owner would have been made for every volume, split or not, and would still have needed a sign of staleness. Advice that
 rides on responses costs nothing until a volume is split. An older gateway would ignore the field, but it cannot connect to these nodes.
+The anchor was at first a field of its own, which [let a repeat run twice](bugs/repeat-with-another-anchor-runs-twice.md).
 
 **Sessions remember 8,192 writes if asked.** At 1,024, a client with 4,096 writes in flight would open a session for every thousand.
 A batcher also remembered one renewed session for each connection, so a gateway's callers made it log a renewal with nearly every write.

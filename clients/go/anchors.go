@@ -15,6 +15,8 @@ import (
 
 const (
 	anchorHeader = "gridlog-anchor-bin"
+	// A write's number is its count in the session, followed by this many bits of its anchor.
+	anchorBits = 17
 	// With more than this, the client forgets them all, and learns again those that it needs.
 	mostBoundaries = 1 << 15
 )
@@ -32,7 +34,7 @@ type boundary struct {
 	anchor uint32
 }
 
-// choose must be called once for a write. A repeat with another anchor could run again.
+// choose returns the anchor for a new write, which becomes part of its number.
 func (a *anchors) choose(request any) uint32 {
 	all := a.boundaries.Load()
 	it, hasPath := request.(interface{ GetPath() string })

@@ -219,7 +219,7 @@ func TestWritesGiveTheirFloorAndCloseEndsTheSession(t *testing.T) {
 	for range 3 {
 		must(files.SetAttr(ctx, "/acme", none, always))(t)
 	}
-	equal(t, last.Floor, 3)
+	equal(t, last.Floor, 3<<17)
 	check(t, files.Close())
 	equal(t, closed, last.Client)
 }
@@ -334,7 +334,7 @@ func TestAWriteThatNeverLeftTheProcessFailsAtOnceAndDefinitely(t *testing.T) {
 	fails(t, failure(files.Stat(ctx, "/acme/\xff")), gridlog.ErrInvalid)
 	fails(t, failure(files.Watch(ctx, "/acme/\xff")), gridlog.ErrInvalid)
 	must(files.Create(ctx, "/acme/second", none))(t)
-	equal(t, lastSeq.Load(), 2)
+	equal(t, lastSeq.Load(), 2<<17)
 
 	// gRPC refuses these, and each is tried only once.
 	fails(t, failure(files.Create(ctx, strings.Repeat("/acme", 500), none)), gridlog.ErrInvalid)

@@ -156,19 +156,20 @@ func write[Q proto.Message, A any](ctx context.Context, c *Client, method rpc[Q,
 		return answer, err
 	}
 	p := policy{deadline: c.deadlineOf(ctx), isWrite: true}
-	s, seq, err := c.number(ctx, p.deadline)
+	anchor := c.cluster.anchors.choose(request)
+	s, seq, err := c.number(ctx, p.deadline, anchor)
 	if err != nil {
 		return answer, err
 	}
-	began, anchor := time.Now(), c.cluster.anchors.choose(request)
+	began := time.Now()
 	numbered := func(stub pb.NamespaceClient, ctx context.Context, request Q, options ...grpc.CallOption) (A, error) {
-		*field = s.identity(seq, anchor)
+		*field = s.identity(seq)
 		return method(stub, ctx, request, options...)
 	}
 	if _, p.isImport = any(request).(*pb.ImportRequest); p.isImport {
 		// A refused import may have used up its number, if it was too wide.
 		p.afterRefusal = func() error {
-			next, nextSeq, err := c.number(ctx, p.deadline)
+			next, nextSeq, err := c.number(ctx, p.deadline, anchor)
 			if err == nil {
 				c.finish(s, seq, began, ErrUnavailable)
 				s, seq = next, nextSeq

@@ -18,9 +18,11 @@ const remembered = 8192
 
 // A session numbers writes, so that the replicas can tell a repeat.
 type session struct {
-	id, last   uint64
-	unfinished map[uint64]bool
-	// floor is the lowest unfinished write, or the next one if there is none.
+	id, count uint64
+	// unfinished has the numbers of the writes from the oldest unfinished one on, with 0 for each
+	// that has finished.
+	unfinished []uint64
+	// floor is the first of those, which can be read without the lock.
 	floor atomic.Uint64
 	idle  time.Duration
 	// touched is no later than when the cluster last heard of the session.
@@ -35,8 +37,8 @@ type sessions struct {
 }
 
 // number gives a write its identity, in a new session if need be.
-func (c *Client) number(ctx context.Context, deadline time.Time) (*session, uint64, error) {
-	if s, seq := c.sessions.next(); s != nil {
+func (c *Client) number(ctx context.Context, deadline time.Time, anchor uint32) (*session, uint64, error) {
+	if s, seq := c.sessions.next(anchor); s != nil {
 		return s, seq, nil
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
@@ -47,34 +49,27 @@ func (c *Client) number(ctx context.Context, deadline time.Time) (*session, uint
 	case <-ctx.Done():
 		return nil, 0, errors.Join(ErrUnavailable.because("no session was opened in time"), ctx.Err())
 	}
-	if s, seq := c.sessions.next(); s != nil {
+	if s, seq := c.sessions.next(anchor); s != nil {
 		return s, seq, nil
 	}
 	began := time.Now()
-	opened, err := read(ctx, c, pb.NamespaceClient.OpenSession, &pb.OpenSessionRequest{})
+	opened, err := read(ctx, c, pb.NamespaceClient.OpenSession, &pb.OpenSessionRequest{Anchored: true})
 	if err != nil {
 		return nil, 0, err
 	}
-	s := &session{
-		id:         opened.Client,
-		last:       1,
-		unfinished: map[uint64]bool{1: true},
-		idle:       time.Duration(opened.IdleMs) * time.Millisecond,
-		touched:    began,
-	}
+	s := &session{id: opened.Client, idle: time.Duration(opened.IdleMs) * time.Millisecond, touched: began}
 	c.sessions.mu.Lock()
 	defer c.sessions.mu.Unlock()
 	if old := c.sessions.current; old != nil && len(old.unfinished) == 0 {
 		go c.close(old)
 	}
-	s.floor.Store(1)
 	c.sessions.current = s
-	return s, 1, nil
+	return s, s.begin(anchor), nil
 }
 
 // next returns nil if the session may soon expire, or if one more write would make it forget an
 // unfinished one. That one carries on in the old session.
-func (all *sessions) next() (*session, uint64) {
+func (all *sessions) next(anchor uint32) (*session, uint64) {
 	now := time.Now()
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -82,17 +77,33 @@ func (all *sessions) next() (*session, uint64) {
 	if s == nil || now.Sub(s.touched) > s.idle/2 {
 		return nil, 0
 	}
-	if s.last+1 >= s.floor.Load()+remembered {
+	if len(s.unfinished) >= remembered {
 		return nil, 0
 	}
-	s.last++
-	s.unfinished[s.last] = true
-	return s, s.last
+	return s, s.begin(anchor)
+}
+
+func (s *session) begin(anchor uint32) (seq uint64) {
+	s.count++
+	seq = s.count<<anchorBits | uint64(anchor)
+	s.unfinished = append(s.unfinished, seq)
+	s.floor.Store(s.unfinished[0])
+	return seq
+}
+
+func (s *session) end(seq uint64) {
+	s.unfinished[seq>>anchorBits-s.unfinished[0]>>anchorBits] = 0
+	for len(s.unfinished) > 0 && s.unfinished[0] == 0 {
+		s.unfinished = s.unfinished[1:]
+	}
+	if len(s.unfinished) > 0 {
+		s.floor.Store(s.unfinished[0])
+	}
 }
 
 // identity names an unfinished write, and says which answers the cluster may forget by now.
-func (s *session) identity(seq uint64, anchor uint32) *pb.Identity {
-	return &pb.Identity{Client: s.id, Seq: seq, Floor: s.floor.Load(), Anchor: &anchor, Remembered: remembered}
+func (s *session) identity(seq uint64) *pb.Identity {
+	return &pb.Identity{Client: s.id, Seq: seq, Floor: s.floor.Load(), Remembered: remembered}
 }
 
 // closeSession frees the present session, if there is one.
@@ -118,13 +129,7 @@ func (c *Client) finish(s *session, seq uint64, began time.Time, err error) {
 	all := &c.sessions
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	delete(s.unfinished, seq)
-	if floor := s.floor.Load(); floor == seq {
-		for floor <= s.last && !s.unfinished[floor] {
-			floor++
-		}
-		s.floor.Store(floor)
-	}
+	s.end(seq)
 	if s != all.current && len(s.unfinished) == 0 {
 		go c.close(s)
 	}

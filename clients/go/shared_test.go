@@ -50,7 +50,7 @@ func TestSharedWritesRunOnceWhileAnswersAreLostRangesMoveAndGatewaysEnd(t *testi
 	third, address := c.spawn("gateway", "--listen", "127.0.0.1:0")
 	c.gateways, c.addresses = append(c.gateways, third), append(c.addresses, address)
 	files, w := c.sharingClient(losingAnswers(func(q *pb.SetAttrRequest) bool {
-		if q.Identity.GetAnchor() != 0 {
+		if q.Identity.Seq%(1<<17) != 0 {
 			anchored.Add(1)
 		}
 		return answers.Add(1)%4 == 0

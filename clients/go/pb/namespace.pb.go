@@ -182,19 +182,15 @@ type Identity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From OpenSession.
 	Client uint64 `protobuf:"varint,1,opt,name=client,proto3" json:"client,omitempty"`
-	// From 1.
+	// From 1. In an anchored session it is a count from 1, times 2^17, plus an anchor.
 	Seq uint64 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
 	// The lowest seq for which the caller still wants an answer, so at most `seq`. Lower ones are
 	// forgotten, and never run from now on. It is no part of the write's name, and should be brought
 	// up to date for each attempt. Without it, the cluster keeps the newest `remembered` answers.
 	Floor uint64 `protobuf:"varint,3,opt,name=floor,proto3" json:"floor,omitempty"`
-	// Where the answer is stored. It is PART OF THE WRITE'S NAME: a repeat with another anchor may run
-	// again. Any anchor is correct, and none is the same as 0, but in a split volume the right one saves
-	// a transaction. Give 0 at first, and the gateway sends an AnchorRange whenever it knows better.
-	Anchor *uint32 `protobuf:"varint,4,opt,name=anchor,proto3,oneof" json:"anchor,omitempty"`
 	// Raises the session's `remembered`, up to 8,192, for a caller that has more writes in flight. Give
 	// the same with every write of the session, and a floor.
-	Remembered    uint64 `protobuf:"varint,5,opt,name=remembered,proto3" json:"remembered,omitempty"`
+	Remembered    uint64 `protobuf:"varint,4,opt,name=remembered,proto3" json:"remembered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,13 +242,6 @@ func (x *Identity) GetSeq() uint64 {
 func (x *Identity) GetFloor() uint64 {
 	if x != nil {
 		return x.Floor
-	}
-	return 0
-}
-
-func (x *Identity) GetAnchor() uint32 {
-	if x != nil && x.Anchor != nil {
-		return *x.Anchor
 	}
 	return 0
 }
@@ -328,7 +317,11 @@ func (x *AnchorRange) GetAnchor() uint32 {
 }
 
 type OpenSessionRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each seq of the session has an anchor in its low 17 bits, which says where the answer is stored.
+	// Any anchor is correct, but in a split volume the right one saves a transaction. Use 0 at first, and
+	// the gateway sends an AnchorRange whenever it knows better. The session's `client` is above 2^53.
+	Anchored      bool `protobuf:"varint,1,opt,name=anchored,proto3" json:"anchored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -363,12 +356,20 @@ func (*OpenSessionRequest) Descriptor() ([]byte, []int) {
 	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{2}
 }
 
+func (x *OpenSessionRequest) GetAnchored() bool {
+	if x != nil {
+		return x.Anchored
+	}
+	return false
+}
+
 type OpenSessionResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Client uint64                 `protobuf:"varint,1,opt,name=client,proto3" json:"client,omitempty"`
 	// The session ends when it has had no write for this long.
 	IdleMs uint64 `protobuf:"varint,2,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"`
-	// A write is forgotten once another with a seq more than this much higher has been sent.
+	// A write is forgotten once another with a seq more than this much higher has been sent. In an
+	// anchored session this applies to the count.
 	Remembered    uint64 `protobuf:"varint,3,opt,name=remembered,proto3" json:"remembered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4111,21 +4112,20 @@ var File_gridlog_v1_namespace_proto protoreflect.FileDescriptor
 const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\n" +
 	"\x1agridlog/v1/namespace.proto\x12\n" +
-	"gridlog.v1\"\x92\x01\n" +
+	"gridlog.v1\"j\n" +
 	"\bIdentity\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x04R\x06client\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x14\n" +
-	"\x05floor\x18\x03 \x01(\x04R\x05floor\x12\x1b\n" +
-	"\x06anchor\x18\x04 \x01(\rH\x00R\x06anchor\x88\x01\x01\x12\x1e\n" +
+	"\x05floor\x18\x03 \x01(\x04R\x05floor\x12\x1e\n" +
 	"\n" +
-	"remembered\x18\x05 \x01(\x04R\n" +
-	"rememberedB\t\n" +
-	"\a_anchor\"M\n" +
+	"remembered\x18\x04 \x01(\x04R\n" +
+	"remembered\"M\n" +
 	"\vAnchorRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\tR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\tR\x03end\x12\x16\n" +
-	"\x06anchor\x18\x03 \x01(\rR\x06anchor\"\x14\n" +
-	"\x12OpenSessionRequest\"f\n" +
+	"\x06anchor\x18\x03 \x01(\rR\x06anchor\"0\n" +
+	"\x12OpenSessionRequest\x12\x1a\n" +
+	"\banchored\x18\x01 \x01(\bR\banchored\"f\n" +
 	"\x13OpenSessionResponse\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x04R\x06client\x12\x17\n" +
 	"\aidle_ms\x18\x02 \x01(\x04R\x06idleMs\x12\x1e\n" +
@@ -4739,7 +4739,6 @@ func file_gridlog_v1_namespace_proto_init() {
 	if File_gridlog_v1_namespace_proto != nil {
 		return
 	}
-	file_gridlog_v1_namespace_proto_msgTypes[0].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[8].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[10].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[12].OneofWrappers = []any{}

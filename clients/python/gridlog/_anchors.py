@@ -5,6 +5,8 @@ from bisect import bisect_left, bisect_right
 from .v1.namespace_pb2 import AnchorRange
 
 ANCHOR_HEADER = "gridlog-anchor-bin"
+# A write's number is its count in the session, followed by this many bits of its anchor.
+ANCHOR_BITS = 17
 # With more than this, the client forgets them all, and learns again those that it needs.
 MOST_BOUNDARIES = 1 << 15
 
@@ -16,7 +18,7 @@ class Anchors:
         self._table: tuple[list[str], list[int]] = [], [0]
 
     def choose(self, request: object) -> int:
-        """Call it once for a write. A repeat with another anchor could run again."""
+        """The anchor for a new write, which becomes part of its number."""
         keys, anchors = self._table
         if not keys:
             return 0

@@ -9,6 +9,7 @@ from typing import Any
 from google.protobuf.message import Message
 
 from . import errors
+from ._anchors import ANCHOR_BITS
 from ._gateways import PASSING, Closed, Gateways
 from ._process import Process, this_process
 from ._waiting import BLOCKING, Waiting, finish
@@ -27,8 +28,9 @@ class Session:
     # No later than when the cluster last heard of it.
     touched: float
     last: int = 0
-    unfinished: set[int] = field(default_factory=set)
-    # The lowest unfinished write, or the next one. Lower answers may be forgotten.
+    # The number of each unfinished write, by its count.
+    unfinished: dict[int, int] = field(default_factory=dict)
+    # The count of the lowest unfinished write, or of the next one. Lower answers may be forgotten.
     floor: int = 1
 
     def takes_more(self) -> bool:
@@ -46,19 +48,24 @@ class Numbering:
     # This one is held while a session is opened, so a task must never wait for it.
     opening: threading.Lock = field(default_factory=threading.Lock)
 
-    def begin(self) -> tuple[Session, int] | None:
+    def begin(self, anchor: int) -> tuple[Session, int] | None:
         """Numbers a write, unless that needs a new session."""
         with self.lock:
             session = self.current
             if not (session and session.takes_more()):
                 return None
             session.last += 1
-            session.unfinished.add(session.last)
-            return session, session.last
+            seq = session.unfinished[session.last] = session.last << ANCHOR_BITS | anchor
+            return session, seq
+
+    def floor(self, session: Session) -> int:
+        """The lowest number of the session's unfinished writes, of which there must be one."""
+        with self.lock:
+            return session.unfinished[session.floor]
 
     def end(self, session: Session, seq: int) -> None:
         with self.lock:
-            session.unfinished.discard(seq)
+            session.unfinished.pop(seq >> ANCHOR_BITS, None)
             while session.floor <= session.last and session.floor not in session.unfinished:
                 session.floor += 1
 
@@ -78,16 +85,17 @@ class Sessions:
     ) -> Any:
         """Gives the request an identity, and keeps that while any attempt may have run."""
         own, identity = self._own(), request.identity
-        session, seq = own.begin() or await self._number(waiting, deadline)
-        identity.anchor, identity.remembered = self._gateways.anchors.choose(request), REMEMBERED
+        anchor, identity.remembered = self._gateways.anchors.choose(request), REMEMBERED
+        session, seq = own.begin(anchor) or await self._number(waiting, anchor, deadline)
 
         async def identify(was_refused: bool) -> None:
             nonlocal session, seq
             # A refused import may have used up its number, if it was too wide.
             if was_refused and method == "Import":
                 own.end(session, seq)
-                session, seq = await self._number(waiting, deadline)
-            identity.client, identity.seq, identity.floor = session.client, seq, session.floor
+                session, seq = await self._number(waiting, anchor, deadline)
+            identity.client, identity.seq = session.client, seq
+            identity.floor = own.floor(session)
 
         began = time.monotonic()
         # These updates race without the lock, but at worst a session is replaced early.
@@ -121,8 +129,8 @@ class Sessions:
         process = this_process()
         return self._by_process.get(process) or self._by_process.setdefault(process, Numbering())
 
-    async def _number(self, waiting: Waiting, deadline: float) -> tuple[Session, int]:
-        while not (numbered := self._own().begin()):
+    async def _number(self, waiting: Waiting, anchor: int, deadline: float) -> tuple[Session, int]:
+        while not (numbered := self._own().begin(anchor)):
             try:
                 await waiting.prepare(self._open, deadline)
             except PASSING as error:
@@ -138,7 +146,8 @@ class Sessions:
         try:
             if not (own.current and own.current.takes_more()):
                 began = time.monotonic()
-                new = self._gateways.call("OpenSession", pb.OpenSessionRequest(), deadline)
+                request = pb.OpenSessionRequest(anchored=True)
+                new = self._gateways.call("OpenSession", request, deadline)
                 with own.lock:
                     own.current = Session(new.client, new.idle_ms / 1000, began)
         finally:

@@ -142,7 +142,7 @@ def test_writes_give_their_floor_and_close_ends_the_session(files, monkeypatch):
     for _ in range(3):
         files.set_attr("/acme")
     files.close()
-    assert sent["SetAttr"].identity.floor == 3
+    assert sent["SetAttr"].identity.floor == 3 << 17
     assert sent["CloseSession"].client == sent["SetAttr"].identity.client
 
 
@@ -211,7 +211,7 @@ def test_a_write_that_never_left_the_process_fails_at_once_and_definitely(files,
     for ttl in [-1, float("nan"), float("inf")]:
         pytest.raises(errors.Invalid, files.lease, "/acme/first", ttl)
     files.create("/acme/second")
-    assert numbers == [1, 2]
+    assert numbers == [1 << 17, 2 << 17]
     files.close()
     pytest.raises(errors.Unavailable, files.create, FILE)
     assert len(numbers) <= 3

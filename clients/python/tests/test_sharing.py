@@ -92,7 +92,7 @@ def test_writes_run_once_while_answers_are_lost_ranges_move_and_gateways_end(clu
     def lossy(gateway, link, stream, call):
         answer = conclude(gateway, link, stream, call)
         if call.method == "SetAttr":
-            anchors.append(pb.SetAttrRequest.FromString(call.request).identity.anchor)
+            anchors.append(pb.SetAttrRequest.FromString(call.request).identity.seq % 2**17)
             if len(anchors) % 4 == 0:
                 raise errors.Unknown("the connection broke")
         return answer

@@ -25,7 +25,6 @@ pub struct Namespace {
     client: Client,
     routes: RouteCache,
     limits: Limits,
-    anchor: Option<PartitionId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
@@ -83,7 +82,7 @@ impl Error {
 impl From<Client> for Namespace {
     fn from(client: Client) -> Namespace {
         let routes = client.routes::<RouteCache>().cloned().unwrap_or_default();
-        Namespace { client, routes, limits: Limits::default(), anchor: None }
+        Namespace { client, routes, limits: Limits::default() }
     }
 }
 
@@ -110,14 +109,6 @@ impl Namespace {
     /// Lowers the limits that its commands carry, which is for tests.
     pub fn with_limits(self, limits: Limits) -> Namespace {
         Namespace { limits, ..self }
-    }
-
-    /// Anchors its numbered writes at this partition, and not at their volume's home. A write whose
-    /// anchor owns its path needs no transaction: see [`RouteCache::better_anchor`].
-    ///
-    /// The anchor is part of a write's identity. A repeat with another anchor may run again.
-    pub fn with_anchor(self, anchor: Option<PartitionId>) -> Namespace {
-        Namespace { anchor, ..self }
     }
 
     pub fn execute(&self, op: Op<'_>) -> impl Future<Output = Result<Answer, Error>> {
@@ -185,9 +176,7 @@ impl Namespace {
     }
 
     fn operation(&self, op: Op<'_>, number: Option<CallerNumber>, deadline: Time) -> Operation {
-        Operation::new(op, number, self.limits, deadline)
-            .anchored_at(self.anchor)
-            .rerouting(self.client.retries_refusals())
+        Operation::new(op, number, self.limits, deadline).rerouting(self.client.retries_refusals())
     }
 
     /// Goes on with an operation whose first attempt, at `partition`, was redirected or failed.

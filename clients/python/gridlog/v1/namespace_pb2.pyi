@@ -19,18 +19,16 @@ KIND_DIRECTORY: Kind
 KIND_SYMLINK: Kind
 
 class Identity(_message.Message):
-    __slots__ = ("client", "seq", "floor", "anchor", "remembered")
+    __slots__ = ("client", "seq", "floor", "remembered")
     CLIENT_FIELD_NUMBER: _ClassVar[int]
     SEQ_FIELD_NUMBER: _ClassVar[int]
     FLOOR_FIELD_NUMBER: _ClassVar[int]
-    ANCHOR_FIELD_NUMBER: _ClassVar[int]
     REMEMBERED_FIELD_NUMBER: _ClassVar[int]
     client: int
     seq: int
     floor: int
-    anchor: int
     remembered: int
-    def __init__(self, client: _Optional[int] = ..., seq: _Optional[int] = ..., floor: _Optional[int] = ..., anchor: _Optional[int] = ..., remembered: _Optional[int] = ...) -> None: ...
+    def __init__(self, client: _Optional[int] = ..., seq: _Optional[int] = ..., floor: _Optional[int] = ..., remembered: _Optional[int] = ...) -> None: ...
 
 class AnchorRange(_message.Message):
     __slots__ = ("start", "end", "anchor")
@@ -43,8 +41,10 @@ class AnchorRange(_message.Message):
     def __init__(self, start: _Optional[str] = ..., end: _Optional[str] = ..., anchor: _Optional[int] = ...) -> None: ...
 
 class OpenSessionRequest(_message.Message):
-    __slots__ = ()
-    def __init__(self) -> None: ...
+    __slots__ = ("anchored",)
+    ANCHORED_FIELD_NUMBER: _ClassVar[int]
+    anchored: bool
+    def __init__(self, anchored: _Optional[bool] = ...) -> None: ...
 
 class OpenSessionResponse(_message.Message):
     __slots__ = ("client", "idle_ms", "remembered")

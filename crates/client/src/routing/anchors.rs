@@ -1,8 +1,9 @@
 //! Choosing the **anchor** of a numbered write: the partition that takes part in every attempt, and
 //! stores the result.
 //!
-//! Any partition is a correct anchor, if all attempts name the same one. With the owner of the
-//! write's path, the write is an ordinary one. With any other it is a transaction.
+//! Any partition is a correct anchor, and all attempts have the same one, since it is
+//! [part of the identity](crate::Identity::anchored). With the owner of the write's path, the write
+//! is an ordinary one. With any other it is a transaction.
 
 use std::ops::Range;
 

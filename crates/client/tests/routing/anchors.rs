@@ -2,7 +2,7 @@
 
 use gridlog_client::api::Op;
 use gridlog_client::routing::RouteCache;
-use gridlog_protocol::PartitionId;
+use gridlog_protocol::{PartitionId, Seq};
 
 use crate::script::Sent::*;
 use crate::script::*;
@@ -10,10 +10,21 @@ use crate::script::*;
 #[test]
 fn a_write_that_is_anchored_at_its_owner_is_plain_and_keeps_that_anchor_when_the_range_moves() {
     let (op, cache) = (create("/v/a"), cache_of([slice("/v", &[("", 1)])]));
-    let mut script = Script::numbered(&cache, op, Some(NUMBER)).anchored_at(1);
+    let mut script = Script::anchored_at(1, &cache, op);
     script.expect(Numbered(Write(1).into()), op, MISROUTED);
     script.expect(Read(home()), ask_routes("/v/a"), routes([slice("/v", &[("", 2)])]));
     assert_eq!(script.send().0, Numbered(Transaction(vec![1, 2]).into()));
+}
+
+#[test]
+fn an_ordinary_session_is_anchored_at_the_home_whatever_its_numbers() {
+    let (op, cache) = (create("/v/a"), cache_of([slice("/v", &[("", 1)])]));
+    for seq in [1, 0x1_0001, u64::MAX].map(Seq) {
+        let mut number = NUMBER;
+        number.identity.seq = seq;
+        let sent = Script::numbered(&cache, op, Some(number)).send().0;
+        assert_eq!(sent, Numbered(Transaction(vec![home(), 1]).into()));
+    }
 }
 
 #[test]
@@ -23,7 +34,7 @@ fn a_quota_or_a_volume_is_anchored_at_the_home_whatever_its_caller_says() {
         (Op::QuotaSet { path: "/v/a", names: None, bytes: None }, Transaction(vec![home(), 1])),
         (create("/v"), Write(home())),
     ] {
-        let mut script = Script::numbered(&cache, op, Some(NUMBER)).anchored_at(1);
+        let mut script = Script::anchored_at(1, &cache, op);
         assert_eq!(script.send().0, Numbered(expected.into()));
         assert_eq!(cache.better_anchor(op, None), None);
     }

@@ -22,7 +22,7 @@ pub enum Sent {
     LoggedRead(Vec<u16>),
     Write(u16),
     Transaction(Vec<u16>),
-    /// Under [`NUMBER`].
+    /// Under the script's number.
     Numbered(Box<Sent>),
 }
 
@@ -30,6 +30,7 @@ type Ended = Result<Reply, Failure>;
 
 pub struct Script {
     operation: Operation,
+    number: Option<CallerNumber>,
     cache: RouteCache,
     pub now: Time,
 }
@@ -92,11 +93,13 @@ impl Script {
 
     pub fn numbered(cache: &RouteCache, op: Op<'_>, number: Option<CallerNumber>) -> Script {
         let operation = Operation::new(op, number, Limits::default(), Time(0) + TIMEOUT);
-        Script { operation, cache: cache.clone(), now: Time(0) }
+        Script { operation, number, cache: cache.clone(), now: Time(0) }
     }
 
-    pub fn anchored_at(self, anchor: u16) -> Script {
-        Script { operation: self.operation.anchored_at(Some(PartitionId(anchor))), ..self }
+    pub fn anchored_at(anchor: u16, cache: &RouteCache, op: Op<'_>) -> Script {
+        let client = ClientId(7 | Identity::ANCHORED_SESSION);
+        let identity = Identity::anchored(client, 3, Some(PartitionId(anchor)));
+        Script::numbered(cache, op, Some(CallerNumber { identity, ..NUMBER }))
     }
 
     pub fn rerouting(self) -> Script {
@@ -106,7 +109,7 @@ impl Script {
     /// The next step, if it is a request. If it is a pause, that passes.
     pub fn step(&mut self) -> Result<Option<(Sent, Vec<u8>)>, Ended> {
         match self.operation.next(&self.cache, self.now) {
-            Step::Send(call) | Step::Try(call) => Ok(Some(describe(call))),
+            Step::Send(call) | Step::Try(call) => Ok(Some(describe(call, self.number))),
             Step::Pause(until) => {
                 self.now = until;
                 Ok(None)
@@ -156,7 +159,7 @@ impl Script {
     }
 }
 
-fn describe(call: Call<'_>) -> (Sent, Vec<u8>) {
+fn describe(call: Call<'_>, number: Option<CallerNumber>) -> (Sent, Vec<u8>) {
     let numbers = |partitions: &[PartitionId]| partitions.iter().map(|it| it.0).collect();
     let write = |route| match route {
         Route::One(partition) => Sent::Write(partition.0),
@@ -167,7 +170,7 @@ fn describe(call: Call<'_>) -> (Sent, Vec<u8>) {
         Call::ReadMany { partitions, query } => (Sent::LoggedRead(numbers(&partitions)), query),
         Call::Write { route, command, .. } => (write(route), command),
         Call::WriteAs { identity, floor, route, command, .. } => {
-            assert_eq!((identity, floor), (NUMBER.identity, NUMBER.floor));
+            assert_eq!(Some(CallerNumber { identity, floor }), number);
             (Sent::Numbered(write(route).into()), command)
         }
         other => panic!("an operation sent {other:?}"),

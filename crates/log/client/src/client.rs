@@ -186,6 +186,12 @@ impl Client {
         Ok(OpenedSession::decode(&opened).expect("the session encoded it"))
     }
 
+    /// Opens a session whose writes [choose where their results are stored](Identity::anchored).
+    pub async fn open_anchored_session(&self) -> Result<OpenedSession, Failure> {
+        let OpenedSession { client, ttl } = self.open_session_with_ttl().await?;
+        Ok(OpenedSession { client: ClientId(client.0 | Identity::ANCHORED_SESSION), ttl })
+    }
+
     /// Ends a session from [`open_session`](Self::open_session), and frees its stored results.
     pub async fn close_session(&self, client: ClientId) -> Result<(), Failure> {
         self.call(Call::CloseSession(client)).await.map(drop)

@@ -92,6 +92,6 @@ fn error<T: Debug>(outcome: Result<T, Status>) -> String {
 }
 
 async fn first_identity(files: &mut Files) -> pb::Identity {
-    let session = files.open_session(pb::OpenSessionRequest {}).await.unwrap().into_inner();
+    let session = files.open_session(pb::OpenSessionRequest::default()).await.unwrap().into_inner();
     pb::Identity { client: session.client, seq: 1, ..Default::default() }
 }

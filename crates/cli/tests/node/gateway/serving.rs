@@ -2,7 +2,10 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use futures_util::stream;
-use gridlog_gateway::LOG_HEADER;
+use gridlog_client::api::{Answer, Kind, Op};
+use gridlog_gateway::{ANCHOR_HEADER, LOG_HEADER};
+use gridlog_protocol::PartitionId;
+use prost::Message;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::timeout;
 use tonic::Request;
@@ -103,6 +106,48 @@ async fn a_repeat_through_another_gateway_gets_the_first_answer() -> Outcome {
     assert_eq!(error(files.mkdir(under(identity.client, 2)).await), "exists");
     assert_eq!(error(files.mkdir(under(identity.client, 0)).await), "invalid");
     assert_eq!(error(files.mkdir(under(u64::MAX, 1)).await), "session_expired");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_repeat_runs_once_whatever_advice_its_caller_has_taken_since() -> Outcome {
+    let site = Site::serving(&small()).await;
+    let library = namespace(&site.cluster());
+    let move_to = async |partition| {
+        let op = Op::Transfer { path: "/v", start: "a", end: None, to: PartitionId(partition) };
+        library.execute(op).await.unwrap();
+    };
+    library.mkdir("/v").await.unwrap();
+    library.execute(Op::Split { path: "/v", most_split_directories: 1 }).await.unwrap();
+    move_to(1).await;
+    let gateway = Gateway::start(&site);
+    let mut files = gateway.files();
+    let opened = files.open_session(pb::OpenSessionRequest { anchored: true }).await?;
+    let identity = |count: u64, anchor: u32| pb::Identity {
+        client: opened.get_ref().client,
+        seq: (count << 17) + u64::from(anchor),
+        ..Default::default()
+    };
+
+    let unadvised = request!(CreateRequest, "/v/b", identity: identity(1, 0));
+    let (headers, first, _) = files.create(unadvised.clone()).await?.into_parts();
+    let advice = headers.get_bin(ANCHOR_HEADER).unwrap().to_bytes().unwrap();
+    let anchor = pb::AnchorRange::decode(advice).unwrap().anchor;
+    assert_eq!(gridlog_client::Identity::from(identity(2, anchor)).anchor(), Some(PartitionId(1)));
+    let advised = request!(CreateRequest, "/v/c", identity: identity(2, anchor));
+    let second = files.create(advised.clone()).await?.into_inner();
+
+    move_to(2).await;
+    for (create, answer) in [(&unadvised, first), (&advised, second)] {
+        files.delete(request!(DeleteRequest, &create.path)).await?;
+        assert_eq!(files.create(create.clone()).await?.into_inner(), answer);
+        let op = Op::Make { path: &create.path, kind: Kind::File, fields: Default::default() };
+        let direct = library.execute_as(create.identity.map(Into::into), op).await;
+        assert_eq!(direct, Ok(Answer::Made { id: answer.id }));
+        assert_eq!(error(files.stat(request!(StatRequest, &create.path)).await), "not_found");
+    }
+    files.close_session(pb::CloseSessionRequest { client: opened.get_ref().client }).await?;
+    assert_eq!(error(files.create(advised).await), "session_expired");
     Ok(())
 }
 

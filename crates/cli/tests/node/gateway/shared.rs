@@ -58,13 +58,13 @@ async fn each_call_has_the_checks_of_a_unary_one_and_fails_alone() {
     let mut shared = Shared::open(gateway.channel_as(&site, Some("certs/shop"))).await;
     let mkdir = |path: &str| call("Mkdir", request!(MkdirRequest, path));
     let (made, pb::Responses { log, .. }) = shared.ask(mkdir("/acme")).await;
-    let unknown_anchor = pb::Identity { anchor: Some(u32::MAX), ..Default::default() };
+    let unnumbered = pb::Identity::default();
     for (call, error) in [
         (mkdir("/acme"), "exists"),
         (mkdir("/other"), "denied"),
         (call("Watch", request!(WatchRequest, "/acme")), "invalid"),
         (pb::Call { request: vec![0xff], ..mkdir("") }, "invalid"),
-        (call("Mkdir", request!(MkdirRequest, "/acme/a", identity: unknown_anchor)), "invalid"),
+        (call("Mkdir", request!(MkdirRequest, "/acme/a", identity: unnumbered)), "invalid"),
     ] {
         assert_eq!(shared.ask(call).await.0.error, error);
     }

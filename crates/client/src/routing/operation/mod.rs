@@ -20,7 +20,7 @@ use std::collections::VecDeque;
 use gridlog_metadata::api::{
     self, MAX_CARRIED_BYTES, MAX_SPLIT_DIRECTORIES, Op, Outcome, Reply, decode_reply, partition_of,
 };
-use gridlog_protocol::{MAX_PARTICIPANTS, Participants, PartitionId, Route, Seq, Time, codec};
+use gridlog_protocol::{MAX_PARTICIPANTS, Participants, Route, Seq, Time, codec};
 
 use self::dead_shards::Rerouting;
 use self::tasks::Task;
@@ -137,16 +137,9 @@ impl Operation {
             api::Options { is_anchored, most_carried_bytes, ..Default::default() }
                 .append_to(&mut command);
         }
-        let needs = Needs { is_anchored, ..Needs::default() };
+        let anchor = number.and_then(|it| it.identity.anchor()).filter(|_| may_choose_anchor(op));
+        let needs = Needs { is_anchored, anchor, ..Needs::default() };
         Operation { number, limits, needs, ..Operation::encoded(command, deadline) }
-    }
-
-    /// Anchors a numbered write at this partition, and not at its volume's home. Every repeat of the
-    /// write must be given the same, or it may run again.
-    pub fn anchored_at(mut self, anchor: Option<PartitionId>) -> Operation {
-        self.needs.anchor =
-            anchor.filter(|_| self.needs.is_anchored && may_choose_anchor(op_of(&self.command)));
-        self
     }
 
     /// `command` must be an encoded operation.

@@ -98,7 +98,7 @@ impl Identity {
 
     /// The floor that keeps that many, if the session's writes are numbered 1, 2, 3.
     pub fn floor_if_consecutive(self) -> Seq {
-        Seq(self.seq.0.saturating_sub(Identity::REMEMBERED).max(1))
+        self.seq_before(Identity::REMEMBERED)
     }
 }
 

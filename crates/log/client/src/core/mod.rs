@@ -7,6 +7,7 @@
 //! 3. Make its connections match [`Session::links`], and send each link's output.
 
 mod alarm;
+mod anchor;
 mod backoff;
 mod call;
 mod chooser;

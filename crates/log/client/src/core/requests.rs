@@ -12,6 +12,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use super::alarm::Alarm;
+use super::anchor::unmarked;
 use super::backoff::{Destination, Pauses, Resends};
 use super::link::Link;
 use super::numbering::{Numbering, Replaced};
@@ -155,11 +156,12 @@ impl Requests {
                 (Kind::ReadMany { count: partitions.len() as u16 }, Some(partitions), *query)
             }
             Call::Write { route, width, command } => stored_write(route, *width, None, command),
-            &Call::WriteAs { identity, floor, ref route, width, command } => {
+            &Call::WriteAs { mut identity, floor, ref route, width, command } => {
+                identity.client = identity.session();
                 stored_write(route, width, Some(Number { identity, floor, is_own: false }), command)
             }
             Call::OpenSession => (Kind::OpenSession, None, &[][..]),
-            Call::CloseSession(client) => (Kind::CloseSession(*client), None, &[][..]),
+            Call::CloseSession(client) => (Kind::CloseSession(unmarked(*client)), None, &[][..]),
             Call::CloseOwnSession => {
                 self.close_own_session(timeout, token);
                 return Ok(());

@@ -1,7 +1,7 @@
 //! Tells callers which anchors make their numbered writes ordinary ones.
 //!
-//! The caller must choose a write's anchor, since every attempt needs the same one, through any
-//! gateway. After a write with a poor anchor, the gateway leaves advice on the caller's connection,
+//! The caller chooses a write's anchor, as part of its sequence number, so that every attempt has the
+//! same one. After a write with a poor anchor, the gateway leaves advice on the caller's connection,
 //! and the next response there takes it along. Advice that is lost or stale costs only time.
 
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use axum::extract::Request;
 use axum::middleware::Next;
 use axum::response::Response;
 use gridlog_client::routing::AnchorRange;
-use gridlog_client::{Failure, Namespace};
+use gridlog_client::{Identity, Namespace};
 use gridlog_metadata::api::Op;
 use gridlog_protocol::PartitionId;
 use parking_lot::Mutex;
@@ -37,7 +37,7 @@ impl Advice {
         else {
             return;
         };
-        let anchor = anchor.map_or(0, |partition| u32::from(partition.0) + 1);
+        let anchor = Identity::code_of(anchor);
         let range = pb::AnchorRange { start: keys.start, end: keys.end, anchor };
         let mut unsent = self.0.lock();
         if unsent.len() < MOST_UNSENT_RANGES && !unsent.contains(&range) {
@@ -48,12 +48,6 @@ impl Advice {
     pub fn take_all(&self) -> Vec<pb::AnchorRange> {
         std::mem::take(&mut self.0.lock())
     }
-}
-
-/// `None` is the volume's home partition.
-pub fn partition_of(anchor: u32) -> Result<Option<PartitionId>, Failure> {
-    let partition = |number: u32| number.try_into().map(PartitionId).or(Err(Failure::Invalid));
-    anchor.checked_sub(1).map(partition).transpose()
 }
 
 /// The middleware that gives advice to unary callers.

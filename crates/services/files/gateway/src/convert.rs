@@ -22,7 +22,7 @@ impl pb::Identity {
     /// Sessions may last for months, so one that gives no floor is taken to count 1, 2, 3.
     pub(crate) fn floor_in_force(&self) -> Seq {
         let remembered = self.remembered.clamp(Identity::REMEMBERED, MOST_REMEMBERED);
-        Seq(self.seq.saturating_sub(remembered).max(self.floor).max(1))
+        Identity::from(*self).seq_before(remembered).max(Seq(self.floor))
     }
 }
 

@@ -13,9 +13,9 @@ use tonic::{Request, Response, Status};
 use crate::callers::Caller;
 use crate::cluster_id::UncheckedLog;
 use crate::feed::{self, Feed};
+use crate::pb;
 use crate::refusal::status;
 use crate::writes::Write;
-use crate::{anchors, pb};
 
 /// No operation is retried for longer, whatever its caller's deadline.
 pub const LONGEST_CALL: Duration = Duration::from_secs(10);
@@ -51,7 +51,10 @@ impl pb::namespace_server::Namespace for Service {
         let caller = caller(&request);
         let _turn = caller.turn().map_err(status)?;
         let client = caller.client().with_timeout(patience(&request));
-        let opened = client.open_session_with_ttl().await.map_err(status)?;
+        let opened = match request.get_ref().anchored {
+            true => client.open_anchored_session().await.map_err(status)?,
+            false => client.open_session_with_ttl().await.map_err(status)?,
+        };
         Ok(Response::new(pb::OpenSessionResponse {
             client: opened.client.0,
             idle_ms: opened.ttl.as_millis() as u64,
@@ -271,11 +274,10 @@ async fn send<T>(
     }
     let namespace = Namespace::from(caller.client_for_call(timeout));
     let Some(given) = identity else { return namespace.execute(op).await };
-    let anchor = anchors::partition_of(given.anchor.unwrap_or_default())?;
-    let namespace = namespace.with_anchor(anchor);
-    let outcome = namespace.execute_above(given.floor_in_force(), Some(given.into()), op).await;
-    if given.anchor.is_some() {
-        caller.advice().review(&namespace, op, anchor);
+    let identity = Identity::from(given);
+    let outcome = namespace.execute_above(given.floor_in_force(), Some(identity), op).await;
+    if identity.is_in_anchored_session() {
+        caller.advice().review(&namespace, op, identity.anchor());
     }
     outcome
 }

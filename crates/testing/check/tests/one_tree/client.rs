@@ -121,7 +121,7 @@ impl Client {
                 return Request::LoggedRead(partitions, query.into());
             }
             Call::WriteAs { identity, floor, route, width, command } => {
-                (identity.client, identity.seq, floor, route, width, command)
+                (identity.session(), identity.seq, floor, route, width, command)
             }
             Call::Write { route, width, command } => {
                 self.last_seq.0 += 1;

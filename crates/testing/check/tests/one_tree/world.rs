@@ -10,7 +10,7 @@ use gridlog_client::{Failure, Identity};
 use gridlog_metadata::api::{Kind, MAX_CARRIED_BYTES, MAX_SPLIT_DIRECTORIES, Op};
 use gridlog_metadata::{Namespace, check_invariants};
 use gridlog_protocol::wire::frontend::{NO_FLOOR, Response};
-use gridlog_protocol::{ClientId, ConnId, PartitionId, Seq, Tag, codec};
+use gridlog_protocol::{ClientId, ConnId, PartitionId, Tag, codec};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -214,16 +214,16 @@ impl World {
         anchored: Option<usize>,
         timeout: Duration,
     ) {
+        let session = ClientId(self.shared_session.0 | Identity::ANCHORED_SESSION);
         let number = anchored.map(|index| CallerNumber {
-            identity: Identity { client: self.shared_session, seq: Seq(index as u64 + 1) },
+            identity: Identity::anchored(session, index as u64 + 1, self.anchored[index].1),
             floor: NO_FLOOR,
         });
         self.oracle.add_caller(id);
         self.hurried.extend((timeout < LONG_TIMEOUT).then_some(id));
         let (op, deadline) = (self.oracle.op(id).get(), self.log.now() + timeout);
-        let anchor = anchored.and_then(|index| self.anchored[index].1);
         let operation = Operation::new(op, number, self.conditions.limits, deadline);
-        self.clients[client].start(id, operation.anchored_at(anchor));
+        self.clients[client].start(id, operation);
     }
 
     /// One slot, with the shuffler at work and perhaps an upset.

@@ -27,7 +27,7 @@ fn calls() -> Vec<Call> {
     let client = Node::start().1.0;
     let numbered = |seq| pb::Identity { client, seq, ..Default::default() };
     vec![
-        Call::OpenSession(pb::OpenSessionRequest {}),
+        Call::OpenSession(pb::OpenSessionRequest::default()),
         call!(Mkdir(MkdirRequest), "/a", mode: 0o700, owner: 3),
         call!(Mkdir(MkdirRequest), "/b", identity: numbered(1)),
         call!(Mkdir(MkdirRequest), "/c"),
