@@ -31,13 +31,14 @@ since a sidecar's key must not be able to keep replicas busy. It also fails whil
 `altered-memory-is-read-before-its-audit` is open, and metadata's `no_answer_relies_on_a_partitions_altered_number` shows it.
 
 **Checked when used,** so that no answer relies on a changed bit: [names and attributes](altered-entry-is-answered.md), [directories, branches and routes](altered-directory-is-answered.md),
-[stored results and recorded changes](altered-result-is-repeated.md), and [a transaction's command, logged votes and reserved room](altered-transaction-is-saved.md).
+[stored results and recorded changes](altered-result-is-repeated.md), [sessions, quota counts and the shard's partitions](altered-session-is-believed.md), and [a transaction's command, logged votes and reserved room](altered-transaction-is-saved.md).
 
 **Checked only by an audit.** A replica can give wrong answers between the change and the audit. If one of them is a vote or a message, it is logged, and takes effect on every replica. No checkpoint keeps the bit itself.
 
-- Audited with the partition: the table from sessions to their results, each session's floor there, unconfirmed messages and aborts, each transaction's reservations, quota counts, and the partition's counters and history of spread volumes.
+- Audited with the partition: unconfirmed messages and aborts, each transaction's reservations, and the partition's counters and history of spread volumes.
   An idle replica begins such an audit every 10 s, and takes about a minute for each GiB.
-- Audited only [by checkpoints and `gridlog verify`](altered-snapshot-replaces-the-good-file.md): the session table, the placement, watches, memory reports and limiters.
+- Checked with each state hash, at least twice a second: the rest of the placement, watches, memory reports and limiters.
+- Audited only [by checkpoints and `gridlog verify`](altered-snapshot-replaces-the-good-file.md): the queue of sessions' expiries, and each tenant's count of sessions.
 
 **Not checked.** The state hashes find a change here once it alters the state, if the shard has a second replica. A checkpoint can keep its effect.
 

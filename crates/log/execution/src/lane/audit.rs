@@ -2,9 +2,12 @@
 //!
 //! The session table, the watches and the limiters keep their own checksums. The lane keeps one of the
 //! placement, and one of the counters and settings. It renews the second after each run of slots, and
-//! checks it before the next.
+//! checks it before the next. The placement can be too large for that. So each use checks whether the shard
+//! has the partition in question, and the rest of it is checked with each state hash.
 
-use gridlog_protocol::{StateMachine, alteration, codec};
+use gridlog_protocol::{
+    PartitionId, PartitionSet, Placement, ShardId, StateMachine, alteration, codec,
+};
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -20,6 +23,36 @@ impl Checksums {
     pub fn of(global: &GlobalState) -> Checksums {
         let buffer = &mut Vec::new();
         Checksums { counters: counters(global, buffer), placement: sum(&global.placement, buffer) }
+    }
+}
+
+/// The partitions that a shard has, as bitmaps. Asking the placement would search a tree each time.
+pub(crate) struct ShardPartitions {
+    held: PartitionSet,
+    /// Those that it holds or follows.
+    seen: PartitionSet,
+    /// Those that it only follows. It is redundant, so that any one altered bit shows.
+    followed: PartitionSet,
+}
+
+impl ShardPartitions {
+    pub fn new(placement: &Placement, shard: ShardId) -> ShardPartitions {
+        let (held, seen) = (placement.map.held_by(shard), placement.seen_by(shard));
+        ShardPartitions { followed: seen.without(&held), held, seen }
+    }
+
+    #[inline]
+    pub fn holds(&self, partition: PartitionId) -> bool {
+        self.sees(partition) && self.held.contains(partition)
+    }
+
+    #[inline]
+    pub fn sees(&self, partition: PartitionId) -> bool {
+        let is_seen = self.seen.contains(partition);
+        if is_seen != (self.held.contains(partition) ^ self.followed.contains(partition)) {
+            alteration::report("the lists of the shard's partitions disagree");
+        }
+        is_seen
     }
 }
 
@@ -53,6 +86,14 @@ impl<S: StateMachine> Lane<S> {
     pub fn check_sessions(&self) {
         if !self.global.sessions.match_checksum() {
             alteration::report("the session table does not match its checksum");
+        }
+        self.global.audit_watches_and_limiters().unwrap_or_else(alteration::report);
+    }
+
+    /// Checks what no command checks as it uses it: the placement, the watches and the limiters.
+    pub(super) fn check_rules(&mut self) {
+        if sum(&self.global.placement, &mut self.scratch) != self.checksums.placement {
+            alteration::report("the placement does not match its checksum");
         }
         self.global.audit_watches_and_limiters().unwrap_or_else(alteration::report);
     }
@@ -137,6 +178,34 @@ mod tests {
         lane.global.placement = Placement::even(7);
         lane.checked_global();
         assert!(alteration::take().is_some());
+    }
+
+    #[test]
+    fn an_altered_bit_of_the_shards_partitions_is_reported_when_it_is_used() {
+        let sets: [fn(&mut ShardPartitions) -> &mut PartitionSet; 3] =
+            [|it| &mut it.held, |it| &mut it.seen, |it| &mut it.followed];
+        for (set, id) in sets.into_iter().flat_map(|it| [0, 1].map(|id| (it, PartitionId(id)))) {
+            let mut partitions = ShardPartitions::new(&Placement::even(2), ShardId(0));
+            assert!(partitions.holds(id) == (id.0 == 0) && alteration::take().is_none());
+            let set = set(&mut partitions);
+            set.set(id, !set.contains(id));
+            partitions.holds(id);
+            assert!(alteration::take().is_some());
+        }
+    }
+
+    #[test]
+    fn an_altered_placement_or_limiter_is_reported_with_the_next_state_hash() {
+        let alterations: [fn(&mut GlobalState); 3] =
+            [|_| {}, |it| it.placement = Placement::even(7), |it| it.moving_bulk.spoil()];
+        for (index, alter) in alterations.into_iter().enumerate() {
+            let mut lane = lane();
+            alter(&mut lane.global);
+            let stamp = Stamp { wall_ms: 500, ..Stamp::default() };
+            let value = Value { stamp, body: Body::Batches(Default::default()) };
+            lane.apply(&[(Slot(1), value)], &mut Output::default());
+            assert_eq!(alteration::take().is_some(), index > 0, "alteration {index}");
+        }
     }
 
     #[test]

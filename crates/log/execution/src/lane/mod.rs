@@ -35,7 +35,7 @@ use gridlog_protocol::{
 };
 use indexmap::IndexMap;
 
-use self::audit::Checksums;
+use self::audit::{Checksums, ShardPartitions};
 pub use self::defer::ReadLimits;
 pub use self::read::Leftovers;
 pub use self::share::lane_of;
@@ -79,8 +79,7 @@ pub struct Lane<S> {
     pub(crate) checksums: Checksums,
     /// They are boxed so that the keys lie close together, and a lookup misses no cache.
     pub(crate) partitions: IndexMap<PartitionId, Box<Partition<S>>, Hasher>,
-    /// The partitions that the shard holds. Asking the placement would search a tree each time.
-    pub(crate) held: PartitionSet,
+    pub(crate) shard_partitions: ShardPartitions,
     /// The partitions that have been used, and then freed. None of them is in `partitions`.
     pub(crate) vacancies: BTreeMap<PartitionId, Vacancy>,
     /// The partitions that have been handed to or from this lane, so that [`lane_of`] is wrong
@@ -119,7 +118,7 @@ impl<S: StateMachine> Lane<S> {
         Lane {
             config,
             whole_from: global.slot(),
-            held: global.placement().map.held_by(config.shard),
+            shard_partitions: ShardPartitions::new(global.placement(), config.shard),
             checksums: Checksums::of(&global),
             global,
             partitions: IndexMap::default(),
@@ -179,7 +178,7 @@ impl<S: StateMachine> Lane<S> {
             let bytes = partition.size_bytes();
             usage.state_bytes += bytes + partition.upkeep().map_or(0, |(_, bytes)| bytes);
             // A partition that is moving here takes memory already, so this shard may stop it too.
-            if self.global.placement().sees(self.config.shard, id) {
+            if self.sees(id) {
                 let others = (S::PARTS.costs.bytes_of_other_accounts)(&partition.machine);
                 let others_bytes = others.iter().map(|&(_, bytes)| bytes).sum();
                 usage.accounts.push((id, bytes.saturating_sub(others_bytes)));
@@ -277,9 +276,13 @@ impl<S: StateMachine> Lane<S> {
     /// Whether the shard holds `partition`, whichever lane runs it.
     #[inline]
     pub(crate) fn holds(&self, partition: PartitionId) -> bool {
-        let is_held = self.held.contains(partition);
-        debug_assert_eq!(is_held, self.global.placement().shard_of(partition) == self.config.shard);
-        is_held
+        self.shard_partitions.holds(partition)
+    }
+
+    /// Whether the shard holds or follows `partition`, whichever lane runs it.
+    #[inline]
+    pub(crate) fn sees(&self, partition: PartitionId) -> bool {
+        self.shard_partitions.sees(partition)
     }
 
     pub(crate) fn now(&self) -> Point {
@@ -303,7 +306,8 @@ impl<S: StateMachine> Lane<S> {
         for ((slot, value), &hash) in slots.iter().zip(&index.hashes) {
             let (before_ms, before_wall_ms) = (self.global.log_ms(), self.global.wall_ms);
             if let Some(change) = self.global.enter(*slot, value, hash, self.config.shard) {
-                self.held = self.global.placement().map.held_by(self.config.shard);
+                self.shard_partitions =
+                    ShardPartitions::new(self.global.placement(), self.config.shard);
                 self.sum_placement();
                 self.reshuffle(change, me.is_some(), out);
             }
@@ -335,6 +339,7 @@ impl<S: StateMachine> Lane<S> {
         } else if !crosses(before_wall_ms, self.global.wall_ms) {
             return;
         }
+        self.check_rules();
         if slot >= self.whole_from && !self.is_lacking() {
             out.state_hashes.push(StateHash { slot, log: self.log_digest(), state: self.digest() });
         }

@@ -200,7 +200,7 @@ impl<S: StateMachine> Lane<S> {
     ) -> Option<Arrival> {
         let (placement, reply_to) = (self.global.placement(), command.reply_to);
         sink.out.sampler.on_command(partition, command.bytes);
-        let judged = match placement.sees(self.config.shard, partition) {
+        let judged = match self.sees(partition) {
             true => self.judge(
                 placement.shard_of(partition),
                 partition,

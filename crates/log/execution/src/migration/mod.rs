@@ -101,7 +101,7 @@ impl<S: StateMachine> Lane<S> {
         let weights = self.partitions.iter_mut().map(|(&id, partition)| {
             (id, Weight { bytes: partition.size_bytes(), ops: std::mem::take(&mut partition.ops) })
         });
-        weights.filter(|&(id, _)| self.held.contains(id)).collect()
+        weights.filter(|&(id, _)| self.shard_partitions.holds(id)).collect()
     }
 
     /// The partitions that the shard holds, and that [have routes](gridlog_machine::parts::Routing::has_routes).
@@ -120,7 +120,7 @@ impl<S: StateMachine> Lane<S> {
 
     #[inline]
     pub(crate) fn is_live(&self, partition: PartitionId) -> bool {
-        self.global.placement().sees(self.config.shard, partition) && !self.is_pending(partition)
+        self.sees(partition) && !self.is_pending(partition)
     }
 
     /// Runs a record for a partition that the shard holds or follows, or adds it to the backlog if

@@ -13,6 +13,7 @@
 //! that are still in a lock queue are aborted by their next vote.
 
 mod kept;
+mod key;
 pub(crate) mod results;
 mod shares;
 pub(crate) mod window;
@@ -23,9 +24,12 @@ use std::hash::BuildHasher;
 use gridlog_protocol::log_format::REVIEWS_PER_SLOT;
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::value::Command;
-use gridlog_protocol::{ClientId, Membership, NodeId, PartitionId, Principal, Seq, StateMachine};
+use gridlog_protocol::{
+    ClientId, Membership, NodeId, PartitionId, Principal, Seq, StateMachine, alteration,
+};
 use serde::{Deserialize, Serialize};
 
+use self::key::Key;
 use self::shares::Shares;
 use crate::Hasher;
 use crate::measurement::SessionTable;
@@ -36,11 +40,11 @@ const TREE_ENTRY_BYTES: usize = 40;
 /// The session table.
 ///
 /// Invariant: each session in `table` appears exactly once in `reviews`, and is counted in
-/// `shares`. `checksum` is the sum of [`checksum`] over `table`.
+/// `shares`. `checksum` is the sum of [`checksum`] over `table`, and each session has the low half of its own.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Stored")]
 pub(crate) struct Sessions {
-    table: HashMap<ClientId, Session, Hasher>,
+    table: HashMap<Key, Session, Hasher>,
     /// The expiry queue, ordered by the log time at which to check each session. A renewal leaves
     /// the entry alone, and the check queues the session again if it is still alive.
     reviews: BTreeSet<(u64, ClientId)>,
@@ -49,20 +53,26 @@ pub(crate) struct Sessions {
     checksum: u64,
 }
 
-type Stored = (HashMap<ClientId, Session, Hasher>, BTreeSet<(u64, ClientId)>, Shares);
+type Stored = (HashMap<Key, Session, Hasher>, BTreeSet<(u64, ClientId)>, Shares);
 
 impl From<Stored> for Sessions {
-    fn from((table, reviews, shares): Stored) -> Sessions {
-        let sessions = Sessions { table, reviews, shares, checksum: 0 };
-        Sessions { checksum: sessions.recomputed_checksum(), ..sessions }
+    fn from((mut table, reviews, shares): Stored) -> Sessions {
+        let checksums = table.iter_mut().map(|(key, session)| session.seal(key.client));
+        let checksum = checksums.fold(0, u64::wrapping_add);
+        Sessions { table, reviews, shares, checksum }
     }
 }
 
+#[inline]
 fn checksum(client: ClientId, session: &Session) -> u64 {
-    Hasher::default().hash_one((client, session))
+    let Session { principal, floor, until_ms, promised_ttl_ms, review_ms, reserved, checksum: _ } =
+        *session;
+    let reserved = reserved.map_or(u64::MAX, |partition| partition.0.into());
+    let times = (until_ms, promised_ttl_ms, review_ms);
+    Hasher::default().hash_one((client, principal, floor, times, reserved))
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Session {
     principal: Principal,
     floor: Seq,
@@ -76,6 +86,9 @@ struct Session {
     review_ms: u64,
     /// If set, the command numbered `floor` may store its result only in this partition.
     reserved: Option<PartitionId>,
+    /// It takes only what would be padding.
+    #[serde(skip)]
+    checksum: u32,
 }
 
 /// How long a new session lasts.
@@ -111,7 +124,7 @@ impl Sessions {
 
     /// Ends a session at once. Closing one that has already ended is no error.
     pub fn close(&mut self, client: ClientId, tenant: Principal) -> Result<(), Refusal> {
-        match self.table.get(&client) {
+        match self.get(client) {
             Some(session) if session.principal != tenant => return Err(Refusal::Denied),
             Some(_) => self.remove(client),
             None => {}
@@ -227,7 +240,7 @@ impl Sessions {
     /// Whether the invariant holds, which only bad memory can break.
     pub fn is_intact(&self) -> bool {
         let is_due = |(due_ms, client): &(u64, ClientId)| {
-            self.table.get(client).is_some_and(|session| session.review_ms == *due_ms)
+            self.table.get(&Key::from(*client)).is_some_and(|session| session.review_ms == *due_ms)
         };
         self.match_checksum()
             && self.reviews.len() == self.table.len()
@@ -241,7 +254,7 @@ impl Sessions {
     }
 
     fn recomputed_checksum(&self) -> u64 {
-        self.table.iter().map(|(&client, it)| checksum(client, it)).fold(0, u64::wrapping_add)
+        self.table.iter().map(|(key, it)| checksum(key.client, it)).fold(0, u64::wrapping_add)
     }
 
     pub fn len(&self) -> usize {
@@ -263,20 +276,21 @@ impl Sessions {
         // The hash table has a power of two of buckets, each with a control byte.
         let buckets = self.table.capacity().next_power_of_two() * usize::from(self.len() > 0);
         let trees = (self.reviews.len() + self.shares.tenants()) * TREE_ENTRY_BYTES;
-        (buckets * (size_of::<(ClientId, Session)>() + 1) + trees) as u64
+        (buckets * (size_of::<(Key, Session)>() + 1) + trees) as u64
     }
 
     fn insert(&mut self, client: ClientId, principal: Principal, floor: Seq, term: Term) {
         let Term { until_ms, ttl_ms: promised_ttl_ms } = term;
-        let (review_ms, reserved) = (until_ms, None);
-        let session = Session { principal, floor, until_ms, promised_ttl_ms, review_ms, reserved };
-        self.table.insert(client, session);
-        self.checksum = self.checksum.wrapping_add(checksum(client, &session));
+        let (review_ms, reserved, checksum) = (until_ms, None, 0);
+        let mut session =
+            Session { principal, floor, until_ms, promised_ttl_ms, review_ms, reserved, checksum };
+        self.checksum = self.checksum.wrapping_add(session.seal(client));
+        self.table.insert(client.into(), session);
         self.reviews.insert((review_ms, client));
     }
 
     fn remove(&mut self, client: ClientId) {
-        let session = self.table.remove(&client).expect("it is in the table");
+        let session = self.table.remove(&client.into()).expect("it is in the table");
         assert!(self.reviews.remove(&(session.review_ms, client)), "every session has a review");
         self.shares.give_back(session.principal);
         self.checksum = self.checksum.wrapping_sub(checksum(client, &session));
@@ -287,20 +301,42 @@ impl Sessions {
 
     /// Every change to a session comes through here, which keeps the checksum true.
     fn change(&mut self, client: ClientId, change: impl FnOnce(&mut Session)) {
-        if let Some(session) = self.table.get_mut(&client) {
-            let others = self.checksum.wrapping_sub(checksum(client, session));
+        if let Some(session) = self.table.get_mut(&client.into()) {
+            let others = self.checksum.wrapping_sub(session.check(client));
             change(session);
-            self.checksum = others.wrapping_add(checksum(client, session));
+            self.checksum = others.wrapping_add(session.seal(client));
         }
     }
 
     #[inline]
+    fn get(&self, client: ClientId) -> Option<&Session> {
+        self.table.get(&client.into()).inspect(|session| _ = session.check(client))
+    }
+
+    #[inline]
     fn alive(&self, client: ClientId, now_ms: u64) -> Option<&Session> {
-        self.table.get(&client).filter(|session| now_ms <= session.until_ms)
+        self.get(client).filter(|session| now_ms <= session.until_ms)
     }
 }
 
 impl Session {
+    /// Renews the session's checksum, and returns all of it.
+    fn seal(&mut self, client: ClientId) -> u64 {
+        let checksum = checksum(client, self);
+        self.checksum = checksum as u32;
+        checksum
+    }
+
+    /// Returns the checksum, and [reports](alteration) if the session has been altered.
+    #[inline]
+    fn check(&self, client: ClientId) -> u64 {
+        let checksum = checksum(client, self);
+        if checksum as u32 != self.checksum {
+            alteration::report("a session does not match its checksum");
+        }
+        checksum
+    }
+
     fn raise_floor(&mut self, floor: Seq) {
         if floor > self.floor {
             (self.floor, self.reserved) = (floor, None);
@@ -322,6 +358,24 @@ mod tests {
     const CLIENT: ClientId = ClientId(1);
 
     #[test]
+    fn a_lookup_reports_an_altered_session() {
+        let alterations: [fn(&mut Session); 5] = [
+            |_| {},
+            |it| it.principal.0 ^= 1,
+            |it| it.floor.0 ^= 1,
+            |it| it.until_ms ^= 64,
+            |it| it.reserved = Some(PartitionId(0)),
+        ];
+        for (index, alter) in alterations.into_iter().enumerate() {
+            let mut sessions = Sessions::default();
+            sessions.open(CLIENT, Principal(7), Term { until_ms: 100, ttl_ms: 100 }).unwrap();
+            sessions.table.values_mut().for_each(alter);
+            sessions.floor(CLIENT, 50);
+            assert_eq!(alteration::take().is_some(), index > 0, "alteration {index}");
+        }
+    }
+
+    #[test]
     fn an_altered_session_is_found_even_after_it_has_been_renewed() {
         let mut sessions = Sessions::default();
         for client in (1..=3).map(ClientId) {
@@ -331,8 +385,8 @@ mod tests {
         assert_eq!(codec::decode(&codec::encode(&sessions)).ok().as_ref(), Some(&sessions));
         let alterations: [fn(&mut Sessions); 5] = [
             |_| {},
-            |it| it.table.get_mut(&CLIENT).unwrap().floor.0 ^= 1,
-            |it| it.table.get_mut(&CLIENT).unwrap().until_ms ^= 1,
+            |it| it.table.get_mut(&CLIENT.into()).unwrap().floor.0 ^= 1,
+            |it| it.table.get_mut(&CLIENT.into()).unwrap().until_ms ^= 1,
             |it| _ = it.reviews.pop_last(),
             |it| it.shares.take(Principal(7)),
         ];

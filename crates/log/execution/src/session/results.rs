@@ -13,14 +13,15 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::key::Key;
 use super::window::Window;
 use crate::Hasher;
 
-type Windows = HashMap<ClientId, Window, Hasher>;
+type Windows = HashMap<Key, Window, Hasher>;
 
 /// A window's share of the hash table. It is doubled because a table that has just grown is about
 /// half empty.
-const TABLE_BYTES_PER_WINDOW: u64 = 2 * size_of::<(ClientId, Window)>() as u64;
+const TABLE_BYTES_PER_WINDOW: u64 = 2 * size_of::<(Key, Window)>() as u64;
 /// How far ahead a digest prefetches. Most tables are too short for the processor to do it unasked.
 const PREFETCHED_WINDOWS: usize = 16;
 
@@ -50,7 +51,7 @@ impl Results {
     /// The window of a session that `tenant` owns, made if need be.
     #[inline]
     pub fn window(&mut self, client: ClientId, tenant: Principal) -> WindowMut<'_> {
-        let window = self.windows.entry(client).or_insert_with(|| {
+        let window = self.windows.entry(client.into()).or_insert_with(|| {
             let window = Window::new(tenant);
             self.clients_sum = self.clients_sum.wrapping_add(client.0);
             *self.holdings.of(tenant) += charge_for(&window);
@@ -62,7 +63,7 @@ impl Results {
     /// Prefetches the memory that the client's next command will touch.
     #[inline]
     pub fn prefetch(&self, client: ClientId) {
-        if let Some(window) = self.windows.get(&client) {
+        if let Some(window) = self.windows.get(&client.into()) {
             window.prefetch();
         }
     }
@@ -75,7 +76,7 @@ impl Results {
     pub fn sweep(&mut self, lowest_floor: impl Fn(ClientId) -> Option<Seq>) {
         self.holdings = ByTenant::default();
         let mut unseen = std::mem::take(&mut self.clients_sum);
-        self.windows.retain(|&client, window| {
+        self.windows.retain(|&Key { client, .. }, window| {
             unseen = unseen.wrapping_sub(client.0);
             let is_needed = lowest_floor(client).is_some_and(|floor| window.sweep(floor));
             if is_needed {
@@ -96,7 +97,7 @@ impl Results {
     pub fn digest(&self, floor: impl Fn(ClientId) -> Option<Seq>) -> u64 {
         let mut ahead = self.windows.values();
         ahead.by_ref().take(PREFETCHED_WINDOWS).for_each(fetch);
-        let digests = self.windows.iter().filter_map(|(&client, window)| {
+        let digests = self.windows.iter().filter_map(|(&Key { client, .. }, window)| {
             ahead.next().into_iter().for_each(fetch);
             let digest = window.digest_from(floor(client)?);
             (digest != 0).then(|| xxh3_64_with_seed(&digest.to_le_bytes(), client.0))
@@ -121,7 +122,7 @@ impl Results {
 }
 
 fn sum_clients(windows: &Windows) -> u64 {
-    windows.keys().fold(0, |sum, client| sum.wrapping_add(client.0))
+    windows.keys().fold(0, |sum, key| sum.wrapping_add(key.client.0))
 }
 
 #[inline]
@@ -212,8 +213,8 @@ mod tests {
         results.sweep(floor);
         assert!(results.clone().are_intact() && alteration::take().is_none());
 
-        let window = results.windows.remove(&client).unwrap();
-        results.windows.insert(ClientId(client.0 ^ 64), window);
+        let window = results.windows.remove(&client.into()).unwrap();
+        results.windows.insert(ClientId(client.0 ^ 64).into(), window);
         assert!(!results.clone().are_intact());
         results.sweep(floor);
         assert!(alteration::take().is_some());

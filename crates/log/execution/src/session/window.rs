@@ -24,6 +24,9 @@ const GROWTH_DIVISOR: usize = 16;
 pub(crate) struct Window {
     /// Results below this may be gone, so commands below it must never run.
     floor: Seq,
+    /// A copy, with which each command checks `floor`.
+    #[serde(skip)]
+    floor_copy: Seq,
     #[serde(deserialize_with = "in_order")]
     kept: VecDeque<Kept>,
     #[serde(skip)]
@@ -71,14 +74,23 @@ pub(crate) enum Verdict<'a> {
 impl Window {
     pub(super) fn new(tenant: Principal) -> Window {
         let kept = VecDeque::with_capacity(1);
-        let (checksum, ends) = (tenant.0, ends_of(&kept));
-        Window { floor: Seq(0), kept, long_bytes: 0, checksum, ends, newest: None, tenant }
+        let (floor, checksum, ends) = (Seq(0), tenant.0, ends_of(&kept));
+        Window {
+            floor,
+            floor_copy: floor,
+            kept,
+            long_bytes: 0,
+            checksum,
+            ends,
+            newest: None,
+            tenant,
+        }
     }
 
     /// Restores the invariant of a window that has just been decoded.
     pub(super) fn recount(&mut self) {
         self.long_bytes = self.kept.iter().map(Kept::long_bytes).sum();
-        self.checksum = self.recomputed_checksum();
+        (self.checksum, self.floor_copy) = (self.recomputed_checksum(), self.floor);
         self.ends = ends_of(&self.kept);
     }
 
@@ -224,6 +236,9 @@ impl Window {
 
     #[inline]
     fn raise(&mut self, floor: Seq) {
+        if self.floor != self.floor_copy {
+            alteration::report("the floor of a session's results does not match its copy");
+        }
         if floor > self.floor {
             self.set_floor(floor);
             while let Some(kept) = self.kept.pop_front_if(|it| it.seq < floor) {
@@ -235,7 +250,7 @@ impl Window {
     #[inline]
     fn set_floor(&mut self, floor: Seq) {
         self.checksum = self.checksum.wrapping_add(floor.0.wrapping_sub(self.floor.0));
-        self.floor = floor;
+        (self.floor, self.floor_copy) = (floor, floor);
     }
 
     /// Restores the invariant after a result has been dropped.
@@ -402,6 +417,16 @@ mod tests {
             window.raise(Seq(9));
             assert!(!window.is_intact());
         }
+    }
+
+    #[test]
+    fn a_command_reports_an_altered_floor() {
+        let mut window = Window::new(Principal(3));
+        window.admit(Seq(5), Seq(5), ResultLimit::Count);
+        assert_eq!(alteration::take(), None);
+        window.floor.0 ^= 4;
+        window.admit(Seq(2), Seq(1), ResultLimit::Count);
+        assert!(alteration::take().is_some());
     }
 
     #[test]

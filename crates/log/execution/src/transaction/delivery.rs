@@ -140,7 +140,7 @@ impl<S: StateMachine> Lane<S> {
     }
 
     fn takes_records_for(&self, id: PartitionId) -> bool {
-        self.runs(id) && self.global.placement().sees(self.config.shard, id)
+        self.runs(id) && self.sees(id)
     }
 
     /// Outputs again the records that were made in or before the slot `through` and are not in the

@@ -14,7 +14,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gridlog_machine::checked::{Checked, CheckedMap};
-use gridlog_machine::{Actions, MAX_PARTICIPANTS, Moment, PartitionId, Position, Voting, codec};
+use gridlog_machine::{
+    Actions, MAX_PARTICIPANTS, Moment, PartitionId, Position, Voting, alteration, codec,
+};
 use serde::{Deserialize, Serialize};
 
 use super::quota_answer;
@@ -77,7 +79,7 @@ pub struct Counts {
     running: CheckedMap<EntryId, Count>,
     waiters: CheckedMap<Position, Waiter>,
     /// The results for transactions that have been woken.
-    results: CheckedMap<Position, Measurement>,
+    results: CheckedMap<Position, Checked<Measurement>>,
     next_round_ms: Checked<u64>,
     is_ticking: Checked<bool>,
 }
@@ -131,7 +133,7 @@ impl Counts {
     /// Ends a transaction's wait, and returns the result if it has come.
     pub fn take_result(&mut self, transaction: Position) -> Option<Measurement> {
         self.waiters.remove(&transaction);
-        self.results.remove(&transaction)
+        self.results.remove(&transaction).map(|result| *result.checked())
     }
 
     pub(super) fn is_recalling(&self, directory: EntryId) -> bool {
@@ -403,13 +405,43 @@ impl Namespace {
             let granted = granted.min(sums.granted);
             self.layout.set_ledger(directory, Some(Ledger { limits, granted }));
         }
-        let Counts { waiters, results, .. } = &mut self.counts;
+        let Counts { running, waiters, results, .. } = &mut self.counts;
+        // A mismatch outlasts the removal of the count that had it.
+        if !running.is_intact() || !waiters.is_intact() {
+            alteration::report("a count does not match its checksum");
+        }
         waiters.retain(|&transaction, waiter| {
             let serves = |it: &&Sums| it.position > waiter.since && it.purpose >= waiter.purpose;
             let Some(sums) = finished.get(&waiter.directory).filter(serves) else { return true };
-            results.insert(transaction, sums.measured);
+            results.insert(transaction, Checked::new(sums.measured));
             actions.wake(transaction);
             false
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlog_machine::StateMachine;
+
+    use super::*;
+
+    #[test]
+    fn nobody_gets_an_altered_count_without_a_report() {
+        let (directory, used) = (EntryId(1), Usage::ZERO);
+        let mut namespace = Namespace::new(PartitionId(1));
+        namespace.counts.running.insert(directory, Count::Sent(Purpose::Measure));
+        namespace.finish(&BTreeMap::new(), &mut Actions::default());
+        assert_eq!(alteration::take(), None);
+        namespace.counts.running.spoil().insert(directory, Count::Sent(Purpose::Recall));
+        namespace.finish(&BTreeMap::new(), &mut Actions::default());
+        assert!(alteration::take().is_some());
+
+        let result = Measurement { directory, used, limits: used, is_overtaken: false };
+        let results = &mut namespace.counts.results;
+        (1..=2).for_each(|it| results.insert(Position(it), Checked::new(result)));
+        results.spoil().values_mut().for_each(|it| it.spoil().used.bytes ^= 4);
+        namespace.counts.take_result(Position(1));
+        assert!(alteration::take().is_some());
     }
 }
