@@ -16,6 +16,7 @@ from lease_check import check_library_leases
 from memory_faults import check_altered_memory
 from restores import check_restores
 from times import longest_wait, time_to_normal
+from tree_check import as_register, check_moving_register, check_tides
 
 HERE = Path(__file__).resolve().parent
 IDENTITY = {"client": 7, "seq": 1}
@@ -83,6 +84,40 @@ class Imports(unittest.TestCase):
         self.assertEqual(judge(answer=whole | {"created": 3, "skipped": 1}), {"imports run once"})
         self.assertEqual(judge(answer=error("session_expired"), is_troubled=True), {"repeats get the first answer"})
         self.assertEqual((judge(answer=error("unknown")), judge(answer=error("unknown"), is_troubled=True)), ({"imports finish"}, set()))
+
+
+class Upgrades(unittest.TestCase):
+    def judge(self, *later, upgraded_at=1.5):
+        """A write makes version 2. The file's directory is then renamed at position 90, and the later calls follow."""
+        write, rename = {"op": "set_attr", "path": "/v/0/register", "owner": 7}, {"op": "rename", "from": "/v/0", "to": "/v/1"}
+        lines = calls("caravan", (write, {"ok": True, "version": 2}), (rename, {"ok": True}), *later)
+        lines += [{"note": "change", "change": change} for change in (write | {"version": 2}, rename | {"position": 90})]
+        lines += [{"note": "upgrading", "t": upgraded_at}] if upgraded_at is not None else []
+        return breaches(lambda history: check_moving_register(history, [as_register(c) for c in history.calls if c.op != "rename"]), lines)
+
+    def shows(self, version, owner=7):
+        return {"op": "stat", "path": "/v/1/register"}, {"ok": True, "version": version, "owner": owner}
+
+    def test_an_old_file_may_show_the_position_of_its_directorys_rename_and_no_other(self):
+        self.assertEqual(self.judge(self.shows(90)), set())
+        self.assertIn("at most once", self.judge(self.shows(91)))
+
+    def test_the_write_must_precede_the_upgrade_and_the_rename_must_follow_it(self):
+        for upgraded_at in -1, 3.5, None:
+            self.assertIn("at most once", self.judge(self.shows(90), upgraded_at=upgraded_at))
+
+    def test_a_raised_version_never_falls_and_hides_no_stale_read(self):
+        write = lambda version: ({"op": "set_attr", "path": "/v/1/register", "owner": 8}, {"ok": True, "version": version})
+        self.assertEqual(self.judge(self.shows(90), write(91)), set())
+        for later in [self.shows(90), self.shows(2)], [self.shows(90), write(90)], [self.shows(90, owner=0)]:
+            self.assertEqual(self.judge(*later), {"linearizable"})
+
+    def test_only_the_repeat_of_a_create_in_doubt_may_find_its_file(self):
+        create = {"op": "create", "path": "/v/a"}
+        judge = lambda *errors: breaches(check_tides, calls("tide", *((create, error(name)) for name in errors)))
+        self.assertEqual(judge("unknown", "exists"), set())
+        for errors in ["exists"], ["unavailable", "exists"], ["unknown", "not_found"]:
+            self.assertEqual(judge(*errors), {"at most once"})
 
 
 class Memory(unittest.TestCase):

@@ -171,7 +171,8 @@ class TreeClients(Clients):
         while self.going():
             *paths, last = (f"{volume}/{scattered(number)}-{number}" for number in itertools.islice(self.unique, TIDE + 1))
             self.program.run("split", volume, "--at", "8", "--timeout", 3)
-            after = [pipe.insist("tide", "create", path=path)["id"] for path in paths][0] - 1
+            first, *_ = [pipe.insist("tide", "create", path=path) for path in paths]
+            after = (first if first["ok"] else pipe.insist("tide", "stat", path=paths[0]))["id"] - 1
             for path in paths:
                 pipe.insist("tide", "delete", path=path)
             self.done.wait(random.uniform(0, 4))

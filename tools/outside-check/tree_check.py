@@ -62,10 +62,40 @@ def check_caravans(history):
         hop_of = lambda rename: int(rename.req["to"].rsplit("/", 1)[1])
         yield from check_steps("directories move whole", calls, hop_of, lambda call, hop: fits_hop(call, hop, names))
         yield from check_ids_stay(calls, lambda name: name if name in names else "the caravan")
-        yield from check_register([as_register(c) for c in calls if c.path.endswith("/register") and c.error != "not_found"])
+        register = [as_register(c) for c in calls if c.path.endswith("/register") and c.error != "not_found"]
+        yield from check_moving_register(history, register)
         for pages in grouped((c for c in calls if c.copy and c.op == "list" and c.path.endswith(road)), lambda call: call.t0).values():
             if (copies := sum(len(page.ans.get("entries", [])) for page in pages)) != 1:
                 yield "backup", f"a restored backup has {copies} of the caravan on {road}"
+
+
+def check_moving_register(history, calls):
+    """The versions that are shown must rise, and those that are stored must pair off with the writes."""
+    def place(call, floor):
+        return call.ans["version"] if call.ans["version"] >= floor + (call.op == "set_attr") else None
+
+    yield from check_rising("linearizable", [call for call in calls if call.ok], place)
+    yield from check_register(with_stored_versions(history, calls))
+
+
+def with_stored_versions(history, calls):
+    """A file that format 3 last wrote shows the position of its directory's latest rename in format 4.
+
+    Each answer that shows exactly that position, as the feed gives it, gets the version of that last write instead."""
+    if not (upgrades := history.notes("upgrading")):
+        return calls
+    upgraded_at, changes = upgrades[0]["t"], [note["change"] for note in history.notes("change")]
+    writes = [call for call in history.of("caravan") if call.may_have_happened]
+    old_owners = {call.req["owner"] for call in writes if call.op == "set_attr" and call.t0 < upgraded_at}
+    new_paths = {call.req["to"] for call in writes if call.op == "rename" and call.t1 > upgraded_at}
+    counts = {0: 1} | {change["owner"]: change["version"] for change in changes if change.get("owner") in old_owners}
+    moved_at = {f"{change['to']}/register": change["position"] for change in changes if change.get("to") in new_paths}
+
+    def stored(call):
+        is_raised = call.ok and call.op == "stat" and call.ans["owner"] in counts and call.ans["version"] == moved_at.get(call.path)
+        return replace(call, ans=call.ans | {"version": counts[call.ans["owner"]]}) if is_raised else call
+
+    return [stored(call) for call in calls]
 
 
 def fits_hop(call, hop, names):
@@ -86,6 +116,17 @@ def fits_hop(call, hop, names):
 def as_register(call):
     """Its owner is written, and not its size, so that the caravan's use stays the same."""
     return replace(call, req=call.req | {"size": call.req.get("owner")}, ans=call.ans | {"size": call.ans.get("owner")})
+
+
+def check_tides(history):
+    """Each name is made once and deleted once, so only the repeat of a write that was left in doubt may fail."""
+    doubted = set()
+    for call in history.of("tide"):
+        is_repeat = (call.op, call.path) in doubted and call.error == {"create": "exists", "delete": "not_found"}.get(call.op)
+        if call.settled and not call.ok and not is_repeat:
+            yield "at most once", f"{call}\n  has no explanation"
+        if call.may_have_happened and not call.ok:
+            doubted.add((call.op, call.path))
 
 
 def check_replays(history):
@@ -124,4 +165,4 @@ def check_tree_was_tried(history):
             yield "untried", f"no {op} of the workload `{work}` gave {error or 'ok'}, so it proves nothing"
 
 
-TREE_CHECKS = [check_abaci, check_caravans, check_replays, check_restored_use, check_tree_was_tried]
+TREE_CHECKS = [check_abaci, check_caravans, check_tides, check_replays, check_restored_use, check_tree_was_tried]

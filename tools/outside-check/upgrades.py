@@ -20,6 +20,7 @@ class UpgradeFaults(Faults):
         cluster.forget(names * random.randint(0, 1))
         if not cluster.status["plain"]:
             self.spoil(random.choice(cluster.named("replica")))
+        self.recorder.note("upgrading")  # No node runs now, so this moment divides the two formats.
         cluster.program.upgrade(binary)
         struck = names
         for _ in range(random.randint(0, 4)):
