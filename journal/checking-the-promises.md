@@ -5,7 +5,7 @@ Independent reviewers, who wrote none of the product's code, ran [the outside ch
 
 ## The same drivers on f739bab3
 
-They were run again after the last fixes, by somebody who had written some of the code. **`upgrade-in-place` failed.** Both of its reports trace to the check, which has not been mended. The other runs found no breach.
+They were run again after the last fixes, by somebody who had written some of the code. **`upgrade-in-place` failed.** Both of its reports trace to the check. The other runs found no breach.
 
 | Run | Calls | Faults |
 | --- | --: | --: |
@@ -17,6 +17,9 @@ They were run again after the last fixes, by somebody who had written some of th
 - It reported a breach of at most once, because a file that format 3 had left at version 567 showed 142,717 with the same size. That is the position at which its directory had just been renamed, which is
   [what an old entry now shows](bugs/guard-matches-another-file.md). `check_versions` must learn that rule.
 - It reported an outage, because the client `tide` crashed. The upgrade had left its unnumbered `create` in doubt, the repeat got `exists`, and the client expected an ID.
+
+The check has since been mended. It accepts a raised version only if the last write began before the upgrade, and the version is the feed's position of the rename that led to that path. The versions shown must never fall,
+and the tide's errors are now judged. Three more runs passed, with 444,947 calls and 58 faults. In one of them a file at version 738 showed 152,030 and then 152,213, which were exactly those positions. None left a tide in doubt, so only a small record tests that.
 
 A time limit of ours ended `aimed-tree` after its faults, during or just after its trials of restores, and its record was judged afterwards. A second try reused that run's folder, and recorded nothing.
 
