@@ -1,5 +1,6 @@
 //! Transactions. `gridlog-check` compares random ones with the reference model.
 
+use gridlog_machine::StateMachine;
 use gridlog_machine::parts::{ChangeFeed, Costs};
 use gridlog_metadata::{Change, decode_change, paths_of_change};
 
@@ -212,7 +213,8 @@ fn each_lease_of_a_transaction_has_a_token_of_its_own_above_all_earlier_ones() {
     service.at.position.0 += 5;
     let mut token = service.acquire("/v/b", 100).unwrap();
     service.run(Op::LeaseRelease { path: "/v/b", token }).unwrap();
-    let waited = Moment { position, width: 5, commit: service.at.position, ..service.at };
+    let waited =
+        gridlog_machine::Moment { position, width: 5, commit: service.at.position, ..service.at };
     let mut result = Vec::new();
     service.partition(A).apply(waited, &codec::encode(&overtaken.op()), &mut result);
     assert_eq!(decode_exactly(&result), redirect(Redirect::Busy));
