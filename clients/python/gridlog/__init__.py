@@ -6,8 +6,20 @@ from .aio import AsyncClient
 from .batch import Batch
 from .client import Client
 from .lease import Lease
-from .stream import Stream
+from .stream import AsyncStream, Stream
 from .txn import Txn
-from .watch import Watch
+from .watch import AsyncWatch, Watch
 
-__all__ = ["AsyncClient", "Batch", "Client", "Lease", "Stream", "Tls", "Txn", "Watch", "errors"]
+__all__ = [
+    "AsyncClient",
+    "AsyncStream",
+    "AsyncWatch",
+    "Batch",
+    "Client",
+    "Lease",
+    "Stream",
+    "Tls",
+    "Txn",
+    "Watch",
+    "errors",
+]

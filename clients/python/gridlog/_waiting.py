@@ -6,9 +6,10 @@ Operations and their retries are written once, as coroutines. With `BLOCKING` th
 
 import asyncio
 import contextlib
+import functools
 import time
 from collections.abc import Callable, Coroutine
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import TYPE_CHECKING, Any, Concatenate, ParamSpec, TypeVar
 
 from google.protobuf.message import Message
 
@@ -18,6 +19,7 @@ from ._shared import SharedCall
 if TYPE_CHECKING:
     from ._gateways import Gateway
 
+Arguments = ParamSpec("Arguments")
 Result = TypeVar("Result")
 # Blocks until it has succeeded, or until the deadline that it is given.
 Preparation = Callable[[float], object]
@@ -29,6 +31,18 @@ def finish(coroutine: Coroutine[Any, Any, Result]) -> Result:
     except StopIteration as end:
         return end.value
     raise AssertionError("a blocking call has tried to suspend")
+
+
+def blocking(
+    operation: Callable[Concatenate[Any, Arguments], Coroutine[Any, Any, Result]],
+) -> Callable[Concatenate[Any, Arguments], Result]:
+    """Makes a method that blocks from a coroutine method of the object's `_operations`."""
+
+    @functools.wraps(operation)
+    def method(self: Any, /, *args: Arguments.args, **options: Arguments.kwargs) -> Result:
+        return finish(operation(self._operations, *args, **options))
+
+    return method
 
 
 class Blocking:

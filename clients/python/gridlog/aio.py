@@ -5,16 +5,20 @@ from collections.abc import AsyncIterator, Sequence
 from typing import Self
 
 from ._operations import Operations
+from ._requests import build
 from ._tls import Tls
 from .client import Client
 from .lease import Lease
+from .stream import AsyncStream, list_streams
 from .v1 import namespace_pb2 as pb
+from .v1.streams_pb2 import StreamInfo
+from .watch import AsyncWatch
 
 
 class AsyncClient(Operations):
     """As `Client`, but each operation is awaited. A write whose task is cancelled may happen, once.
 
-    `blocking` is a `Client` with the same session and connections. It has the watches and streams.
+    `blocking` is a `Client` with the same session and connections.
     """
 
     def __init__(
@@ -48,6 +52,29 @@ class AsyncClient(Operations):
             if not page.more:
                 return
             after = page.entries[-1].name
+
+    async def trash(self, volume: str, *, after: int | None = None) -> AsyncIterator[pb.TrashEntry]:
+        """What can be brought back, in the order of the IDs."""
+        while True:
+            request = build(pb.TrashListRequest, path=volume, after=after)
+            page = await self._read("TrashList", request)
+            for entry in page.entries:
+                yield entry
+            if not page.more:
+                return
+            after = page.entries[-1].id
+
+    async def watch(self, path: str, *, after: int | None = None) -> AsyncWatch:
+        """Follows the changes at or below `path`, after a position or else from now."""
+        return AsyncWatch(await asyncio.to_thread(self.blocking.watch, path, after=after))
+
+    def stream(self, name: str) -> AsyncStream:
+        """Names a stream, in a cluster of the state machine `stream`. It need not exist yet."""
+        return AsyncStream(name, self)
+
+    async def streams(self, top: str = "") -> dict[str, StreamInfo]:
+        """The stream `top` and those whose names begin with that and a `/`, or else all streams."""
+        return await list_streams(top, self._read)
 
     async def lease(self, path: str, ttl: float, *, if_id: int | None = None) -> Lease:
         """As `Client.lease`. To release it without blocking, use `async with await files.lease()`."""

@@ -1,10 +1,9 @@
 """The client whose calls block."""
 
 import asyncio
-import functools
 import time
-from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
-from typing import Any, Concatenate, ParamSpec, Self, TypeVar
+from collections.abc import Awaitable, Iterator, Sequence
+from typing import Any, Self
 
 from google.protobuf.message import Message
 
@@ -15,25 +14,13 @@ from ._requests import build
 from ._sessions import Sessions
 from ._tls import Tls
 from ._waiting import InLoop, finish
+from ._waiting import blocking as _blocking
 from .batch import Batch
 from .lease import Lease
-from .stream import Stream, list_streams
+from .stream import AsyncStream, Stream, list_streams
 from .v1 import namespace_pb2 as pb
 from .v1.streams_pb2 import StreamInfo
 from .watch import Watch
-
-Arguments = ParamSpec("Arguments")
-Result = TypeVar("Result")
-
-
-def _blocking(
-    operation: Callable[Concatenate[Operations, Arguments], Coroutine[Any, Any, Result]],
-) -> Callable[Concatenate["Client", Arguments], Result]:
-    @functools.wraps(operation)
-    def method(self: "Client", /, *args: Arguments.args, **options: Arguments.kwargs) -> Result:
-        return finish(operation(self._operations, *args, **options))
-
-    return method
 
 
 class Client:
@@ -120,11 +107,11 @@ class Client:
 
     def stream(self, name: str) -> Stream:
         """Names a stream, in a cluster of the state machine `stream`. It need not exist yet."""
-        return Stream(name, self._read, self._write)
+        return Stream(AsyncStream(name, self._operations))
 
     def streams(self, top: str = "") -> dict[str, StreamInfo]:
         """The stream `top` and those whose names begin with that and a `/`, or else all streams."""
-        return list_streams(top, self._read)
+        return finish(list_streams(top, self._operations._read))
 
     def _read(self, method: str, request):
         return self._gateways.call(method, request, time.monotonic() + self.timeout)

@@ -1,10 +1,12 @@
 """The change feed."""
 
+import asyncio
 import contextlib
 import random
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Generator, Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 import grpc
 
@@ -30,6 +32,12 @@ class Watch:
         self.position: int = self._open(build(pb.WatchRequest, path=path, after=after)).position
 
     def __iter__(self) -> Iterator[pb.Change]:
+        with contextlib.closing(self._all_responses()) as responses:
+            for response in responses:
+                yield from self._take(response)
+
+    def _all_responses(self) -> Generator[pb.WatchResponse, None, None]:
+        """Those of one stream after another, each of which begins after `position`."""
         # When a stream first failed, since the cluster last answered one.
         failing_since, pause = None, SHORTEST_PAUSE
         while True:
@@ -43,7 +51,7 @@ class Watch:
                     for index, response in enumerate(responses):
                         if index > 0 and not response.waiting:
                             failing_since, pause = None, SHORTEST_PAUSE
-                        yield from self._take(response)
+                        yield response
             except PASSING as error:
                 self._gateways.leave(gateway)
                 failing_since = failing_since or time.monotonic()
@@ -64,6 +72,32 @@ class Watch:
 
     def _open(self, request: pb.WatchRequest) -> pb.WatchResponse:
         return self._gateways.call("Watch", request, time.monotonic() + self._timeout)
+
+
+class AsyncWatch:
+    """Made by `AsyncClient.watch`. It is like `Watch`, for `async for`.
+
+    Cancelling a task that waits for a change loses nothing.
+    """
+
+    def __init__(self, blocking: Watch):
+        self._blocking = blocking
+
+    @property
+    def position(self) -> int:
+        return self._blocking.position
+
+    async def __aiter__(self) -> AsyncIterator[pb.Change]:
+        # The loop's own pool has few threads, which idle watches would take up.
+        thread, responses = ThreadPoolExecutor(1), self._blocking._all_responses()
+        try:
+            while True:
+                response = await asyncio.wrap_future(thread.submit(responses.__next__))
+                for change in self._blocking._take(response):
+                    yield change
+        finally:
+            thread.submit(responses.close)
+            thread.shutdown(wait=False)
 
 
 def _responses(gateway: Gateway, request: pb.WatchRequest) -> Iterator[pb.WatchResponse]:

@@ -1,9 +1,12 @@
+import asyncio
 import itertools
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from test_sharing import async_client
 
 from gridlog import errors
+from gridlog._waiting import finish
 
 
 @pytest.fixture
@@ -45,7 +48,7 @@ def test_a_stream_answers_or_fails_with_typed_errors(files):
     pytest.raises(errors.NotFound, stream.info)
     pytest.raises(errors.NotFound, next, stream.follow(4))
     # A follower that has missed nothing waits for the stream to be made again.
-    assert stream._page(None, wait=True).first == 5
+    assert finish(stream._operations._page(None, wait=True)).first == 5
     assert stream.append([b"f"]) == range(5, 6)
 
 
@@ -61,3 +64,24 @@ def test_a_follower_gets_every_record_once_through_a_leader_kill_and_a_gateway_k
             assert stream.append(records[first : first + 1000]).start == first
         assert followed.result() == list(enumerate(records))
     assert list(stream.read()) == list(enumerate(records))
+
+
+def test_tasks_append_read_and_follow(cluster):
+    records = [b"%d" % n for n in range(3000)]
+
+    async def follow(stream):
+        following = stream.follow()
+        return [await anext(following) for _ in records]
+
+    async def main():
+        async with async_client(cluster, cluster.addresses) as client:
+            stream = client.stream("acme/orders")
+            followers = asyncio.gather(*(follow(stream) for _ in range(50)))
+            for first in range(0, len(records), 1000):
+                assert (await stream.append(records[first : first + 1000])).start == first
+            assert await followers == [list(enumerate(records))] * 50
+            await stream.trim(2999)
+            assert [it async for it in stream.read()] == [(2999, b"2999")]
+            assert await client.streams("acme") == {"acme/orders": await stream.info()}
+
+    asyncio.run(main())

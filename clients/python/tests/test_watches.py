@@ -1,5 +1,6 @@
 """A watcher is told when it cannot go on. Opening a watch of / asks only the first shard."""
 
+import asyncio
 import json
 import os
 import signal
@@ -8,6 +9,7 @@ from concurrent.futures import Future
 
 import pytest
 from conftest import LONG
+from test_sharing import async_client
 
 import gridlog
 from gridlog import errors
@@ -95,3 +97,22 @@ def test_more_watches_than_a_connection_carries_leave_room_for_other_calls(
         files.create("/acme/second")
         assert {next(stream).path for stream in streams} == {"/acme/second"}
     assert max(map(channels.count, set(channels))) <= 4
+
+
+def test_tasks_watch_and_lose_nothing_by_a_cancellation_or_a_gateway_kill(cluster):
+    async def next_paths(watches):
+        return {it.path for it in await asyncio.gather(*(anext(aiter(it)) for it in watches))}
+
+    async def main():
+        async with async_client(cluster, cluster.addresses) as files:
+            # More than a loop has threads in its pool.
+            watches = [await files.watch("/acme") for _ in range(40)]
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(next_paths(watches), 0.2)
+            for path in ["/acme/a", "/acme/b"]:
+                await files.create(path)
+            assert await next_paths(watches) == {"/acme/a"}
+            cluster.gateways[0].kill()
+            assert await next_paths(watches) == {"/acme/b"}
+
+    asyncio.run(main())
