@@ -37,5 +37,22 @@ its two wrappers around the namespace, so it links the file service. And what it
 machine, which sees only a log, clones and restores. So the kit simulates those three directly, and depends on `gridlog-machine` alone.
 Its six tests, with nine planted flaws and the key-value store, take half a second.
 
-What this gives up: transactions run from vote to commit in one step, without lock queues, aborts by timeout or messages. A machine that
-leans on those needs the executor's harness, which is still private to its tests.
+What this gave up: transactions ran from vote to commit in one step, without lock queues, aborts by timeout or messages.
+
+## The kit in the real simulator
+
+The guess that a cluster's faults never reach a machine was wrong for transactions. A crash between a vote and its commit shows whether a
+checkpoint holds what the vote reserved, and only a fault causes an abort. Three such planted flaws passed the bare replicas.
+
+So the kit now also runs the machine in `gridlog-sim`, as a guest.
+
+| Option | Result |
+| --- | --- |
+| Wrap the machine, to report each call to an oracle | A wrapper must forward every optional part, and no oracle knows the right answers. Not built |
+| Split the simulator into a crate for the log and one for the file service | Its scenarios, oracles and scripts name both throughout. It would save a user's tests some compiling, and find nothing more. Not built |
+| **Run the machine as it is, and compare the replicas' state hashes** | Chosen. The callers never raise their floor, so every result stays in the hash |
+
+Of 40 single clusters, 29 caught the forgotten reservation, 35 the panic in an abort, and all 40 the message that read the clock. The sound
+machine passed 100 of 100. So the default is eight clusters, each of about a CPU-second with little optimization.
+
+A user's tests now link the file service. Their program still does not.

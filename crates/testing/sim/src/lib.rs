@@ -19,6 +19,7 @@ mod driver;
 mod env;
 mod episodes;
 mod faults;
+mod guest;
 mod healing;
 mod large;
 mod lasting;
@@ -49,6 +50,7 @@ pub use episodes::{
     simulate_runaway_changes, simulate_transaction_overload,
 };
 pub use faults::{simulate_restore_after_a_word, simulate_word_for_a_replaced_machine};
+pub use guest::{GuestRequest, simulate_guest};
 pub use healing::{simulate_healing, simulate_outage};
 pub use large::simulate_large;
 pub use lasting::{simulate_lasting, simulate_small_disks};

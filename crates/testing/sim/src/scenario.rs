@@ -19,7 +19,8 @@ use strum::VariantArray;
 
 use crate::env::PATIENCE;
 use crate::faults::Fault;
-use crate::machine::{Chain, Spy};
+use crate::guest::Guest;
+use crate::machine::{Chain, MachineKind, Spy};
 use crate::network::Weather;
 use crate::scripts::ScriptKind;
 use crate::settings::TINY_STATE_LIMIT_BYTES;
@@ -83,6 +84,8 @@ pub struct Scenario {
     pub uses_namespace: bool,
     /// Set if the cluster runs the namespace itself, and splits its tree. See [`crate::tree`].
     pub tree: Option<TreeScenario>,
+    /// Set if the cluster runs somebody else's state machine. See [`crate::guest`].
+    pub guest: Option<Guest>,
     /// Whether its machines have finite capacity. See [`crate::service`].
     pub judges_service: bool,
     /// The actors besides the ordinary clients.
@@ -148,6 +151,7 @@ impl Scenario {
             partitions: rng.random_range(2..=6),
             uses_namespace: rng.random_bool(0.15),
             tree: None,
+            guest: None,
             judges_service: false,
             scripts: draw_scripts(rng),
             feed_bytes: pick(rng, [None, None, Some(600), Some(12_000)]),
@@ -195,6 +199,7 @@ impl Scenario {
             partitions: 4 * shards,
             uses_namespace: false,
             tree: None,
+            guest: None,
             judges_service: false,
             scripts: Vec::new(),
             feed_bytes: None,
@@ -213,10 +218,15 @@ impl Scenario {
     }
 
     pub fn machine(&self) -> MachineId {
-        match self.tree {
-            Some(_) => MachineId::of::<Spy>(),
-            None if self.judges_service => MachineId::of::<Namespace>(),
-            None => MachineId::of::<Chain>(),
+        self.machine_kind().id
+    }
+
+    pub fn machine_kind(&self) -> MachineKind {
+        match &self.guest {
+            Some(guest) => guest.kind,
+            None if self.tree.is_some() => MachineKind::of::<Spy>(),
+            None if self.judges_service => MachineKind::of::<Namespace>(),
+            None => MachineKind::of::<Chain>(),
         }
     }
 

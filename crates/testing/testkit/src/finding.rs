@@ -2,14 +2,23 @@
 
 use crate::Request;
 
-/// A flaw, and the request at which it showed.
+/// A flaw, and where it showed.
 #[derive(Clone, Debug, thiserror::Error)]
-#[error("{flaw}\n  at request {index} of seed {seed}: {request}")]
+#[error("{flaw}\n  {}", self.place())]
 pub struct Finding {
     pub flaw: Flaw,
     pub seed: u64,
-    pub index: usize,
-    pub request: Request,
+    /// With its index. A flaw that showed in a whole cluster has none.
+    pub request: Option<(usize, Request)>,
+}
+
+impl Finding {
+    fn place(&self) -> String {
+        match &self.request {
+            Some((index, it)) => format!("at request {index} of seed {}: {it}", self.seed),
+            None => format!("in the simulated cluster of seed {}", self.seed),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -40,4 +49,11 @@ pub enum Flaw {
          with `with_transactions`"
     )]
     NoTransactions,
+    #[error(
+        "replicas came to different states or results: {0}. Look for what a vote reserves and a \
+         checkpoint leaves out, and for an abort or a message that is not deterministic"
+    )]
+    Diverged(String),
+    #[error("the cluster broke a promise while it ran the machine. {0}")]
+    BrokenPromise(String),
 }

@@ -9,9 +9,11 @@
 //! 3. The third keeps crashing. It comes back from a checkpoint that was written from a clone while
 //!    commands went on, and replays the log from there.
 //!
-//! A machine sees nothing of networks, elections or retries, so the kit does not simulate those.
-//! Transactions run from vote to commit in one step, and messages are not delivered.
+//! The kit then runs the machine in gridlog's own simulator: a whole cluster of the production code,
+//! through crashes, lost disks, partitions, moves between shards, backups and restores. There
+//! transactions wait for locks and are aborted, and messages are delivered.
 
+mod cluster;
 mod finding;
 mod log;
 mod replica;
@@ -38,13 +40,15 @@ pub fn check<S: StateMachine>(request: impl FnMut(&mut StdRng) -> Request) {
 #[derive(Clone, Debug)]
 pub struct Kit {
     pub seeds: Range<u64>,
+    /// The seeds of whole clusters, which take much longer.
+    pub cluster_seeds: Range<u64>,
     /// The length of each seed's log.
     pub requests: usize,
 }
 
 impl Default for Kit {
     fn default() -> Kit {
-        Kit { seeds: 0..16, requests: 1000 }
+        Kit { seeds: 0..16, cluster_seeds: 0..8, requests: 1000 }
     }
 }
 
@@ -58,8 +62,10 @@ impl Kit {
         self.seeds.clone().try_for_each(|seed| {
             let log = log::make(seed, self.requests, &mut request);
             runs::all::<S>(seed, &log).map_err(|(index, flaw)| {
-                Box::new(Finding { flaw, seed, index, request: log[index].request.clone() })
+                Box::new(Finding { flaw, seed, request: Some((index, log[index].request.clone())) })
             })
-        })
+        })?;
+        let logs = self.cluster_seeds.clone();
+        cluster::run_all::<S>(logs.map(|seed| (seed, log::make(seed, self.requests, &mut request))))
     }
 }

@@ -180,7 +180,8 @@ impl Nemesis {
 
     /// A move takes several steps, and the operator keeps pressing for the next, wisely or not.
     pub fn reshard(&mut self, env: &mut Env) -> bool {
-        let used: Vec<_> = env.oracle.used_partitions();
+        let mut used = env.oracle.used_partitions();
+        used.extend(env.scenario.guest.iter().flat_map(|guest| guest.partitions()));
         let next = sharding::draw_step(env.oracle.log.membership(), &used, &mut env.rng);
         if env.rng.random_bool(0.9) {
             let at = env.soon(PATIENCE * 4);

@@ -8,6 +8,7 @@
 //!
 //! The worlds that split a tree run the namespace itself instead, inside a [`Spy`].
 
+mod kind;
 mod plan;
 mod spread;
 mod spy;
@@ -25,6 +26,7 @@ use gridlog_protocol::{Moment, Participants, PartitionId, Position, Route, State
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+pub use self::kind::MachineKind;
 use self::plan::KEYS;
 pub use self::plan::Plan;
 use self::spread::Spread;

@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
 
-use gridlog_metadata::Namespace;
 use gridlog_protocol::disk::{DiskEvent, DiskJob, Recovered};
 use gridlog_protocol::{LogId, NodeId, ShardId, Slot, StateMachine};
 use gridlog_replica::{Event, Inline, Job, Setup};
@@ -17,7 +16,7 @@ use super::process::Exit;
 use super::{Disk, REPLICA, VOTES};
 use crate::connections::CLUSTER;
 use crate::env::Env;
-use crate::machine::{self, Chain, Spy};
+use crate::machine;
 use crate::oracle::{Promise, Violation};
 use crate::settings::draw_tuning;
 
@@ -42,8 +41,8 @@ pub struct Executor {
     whole_at: Slot,
 }
 
-/// An executor of either state machine.
-trait AnyInline {
+/// An executor of any state machine.
+pub trait AnyInline {
     fn run(&mut self, job: Job) -> io::Result<Vec<Event>>;
     fn save(&mut self) -> io::Result<Vec<Event>>;
     fn checkpoint(&mut self) -> io::Result<bool>;
@@ -123,14 +122,7 @@ impl Executor {
             lanes: if env.scenario.judges_service { 1 } else { env.rng.random_range(1..=3) },
             tuning: draw_tuning(env),
         };
-        let folder = fs.folder(REPLICA)?;
-        let inline: Box<dyn AnyInline> = match env.scenario.tree {
-            Some(_) => Box::new(Inline::<Spy, _>::new(folder, setup)),
-            None if env.scenario.judges_service => {
-                Box::new(Inline::<Namespace, _>::new(folder, setup))
-            }
-            None => Box::new(Inline::<Chain, _>::new(folder, setup)),
-        };
+        let inline = (env.scenario.machine_kind().executor)(fs.folder(REPLICA)?, setup);
         Ok(Executor { shard, inline, jobs: VecDeque::new(), whole_at: Slot::default() })
     }
 

@@ -16,6 +16,7 @@ use gridlog_protocol::{FormatId, Membership, NodeId, Note, Role, Slot, Time};
 use gridlog_storage::{Fs, MemFs, VoteLog, VoteLogError};
 use rand::Rng;
 
+pub use self::disks::AnyInline;
 pub use self::disks::TINY_SEGMENTS;
 use self::disks::{owner, vote_log_options};
 use self::process::{Exit, Process};

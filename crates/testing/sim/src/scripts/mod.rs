@@ -50,6 +50,8 @@ pub enum ScriptKind {
     Planner,
     /// Creates the files of a world that judges service, and then runs the planner.
     Operator,
+    /// Sends the requests of a guest.
+    GuestCaller,
 }
 
 impl ScriptKind {
@@ -71,6 +73,9 @@ impl ScriptKind {
                 Script::new(index, Caller::Direct(node), crate::service::operate, env)
             }
             ScriptKind::Planner => Script::new(index, with(Admin), tree::plan, env),
+            ScriptKind::GuestCaller => {
+                Script::new(index, user, move |io| crate::guest::call(io, index), env)
+            }
         })
     }
 }

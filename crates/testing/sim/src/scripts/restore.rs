@@ -18,7 +18,7 @@ use super::{Backup, Io, Script, ScriptKind};
 use crate::connections::CLUSTER;
 use crate::driver::Caller;
 use crate::env::Env;
-use crate::machine::{self, Chain, Event, Reading, Spy, Tip, TreeEvent};
+use crate::machine::{self, Event, Reading, Tip, TreeEvent};
 use crate::oracle::{Verdict, Violation, require};
 use crate::scenario::Scenario;
 use crate::world::World;
@@ -34,13 +34,15 @@ pub fn check_restore(backup: &Backup, old: &mut Env) -> Verdict {
 
     let mut rng = SmallRng::seed_from_u64(old.rng.random());
     let scenario = Scenario::restored(slot, log.membership_at(slot), &mut rng);
-    let mut env = old.successor(Scenario { tree: old.scenario.tree, ..scenario }, rng);
+    let (tree, guest) = (old.scenario.tree, old.scenario.guest.clone());
+    let mut env = old.successor(Scenario { tree, guest, ..scenario }, rng);
     let reader = match &old.oracle.tree {
         // Its client writes too, so each restored cluster has a history of its own.
         Some(tree) => {
             (env.oracle.tree, env.oracle.history) = (Some(tree.restored_at(last)), <_>::default());
             ScriptKind::TreeCaller.start(0, &mut env)
         }
+        None if env.scenario.guest.is_some() => ScriptKind::GuestCaller.start(0, &mut env),
         None => {
             let expected = env.oracle.history.tips_at(last);
             let caller = Caller::Direct(Credentials::UNAUTHENTICATED);
@@ -77,10 +79,7 @@ fn fill_disks(
     let restored = async {
         gridlog_backup::verify(place, manifest, progress).await?;
         let replay = Replay { place, manifest, old: config, lanes, progress };
-        match world.env.scenario.tree {
-            Some(_) => replay.onto::<Spy, _>(recipients, &MemFs::new()).await,
-            None => replay.onto::<Chain, _>(recipients, &MemFs::new()).await,
-        }
+        (world.env.scenario.machine_kind().restore)(replay, recipients).await
     };
     let outcome = restored.now_or_never().expect("memory never makes it wait");
     // The replay has threads of its own, so this one has seen only some of what ran. It has seen
