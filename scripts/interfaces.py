@@ -60,7 +60,7 @@ def make_volumes() -> None:
         for number in range(DIRECTORIES):
             lines.append({"op": "mkdir", "path": f"{volume}/{number:03}"})
             lines.append({"op": "create", "path": f"{volume}/{number:03}/f", "size": number})
-        run(PROGRAM, "pipe", text="".join(json.dumps(it) + "\n" for it in lines))
+        run(PROGRAM, "pipe", "--in-flight=256", text="".join(json.dumps(it) + "\n" for it in lines))
     for first in range(DIRECTORIES // 8, DIRECTORIES, DIRECTORIES // 8):
         run(PROGRAM, "split", "/split", "--at", first)
 
@@ -93,14 +93,17 @@ class Interfaces:
     def __init__(self, gateways: list[str], seconds: float):
         self.gateways, self.seconds = gateways, seconds
 
-    def rust(self, op: str, volume: str, callers: int) -> Report:
+    def rust_command(self, op: str, volume: str, count: int) -> list[object]:
         program, config = PROGRAM.parent / "examples/rate", os.environ["GRIDLOG_CONFIG"]
-        return json.loads(run(program, config, op, volume, callers, self.seconds))
+        return [program, config, op, volume, count, self.seconds]
 
-    def go(self, op: str, volume: str, callers: int, *more: str) -> Report:
+    def rust(self, op: str, volume: str, callers: int) -> Report:
+        return json.loads(run(*self.rust_command(op, volume, callers)))
+
+    def go(self, op: str, volume: str, callers: int, *more: object) -> Report:
         flags = [f"-op={op}", f"-volume={volume}", f"-callers={callers}", *more]
-        gateways = f"-gateways={','.join(self.gateways)}"
-        return json.loads(run(GO_PROGRAM, gateways, f"-seconds={self.seconds}", *flags))
+        gateway = f"-gateway={self.gateways[0]}"
+        return json.loads(run(GO_PROGRAM, gateway, f"-seconds={self.seconds}", *flags))
 
     def python_threads(self, op: str, threads: int) -> Report:
         def work(_: int) -> int:
@@ -111,7 +114,7 @@ class Interfaces:
             return calls
 
         end = time.monotonic() + self.seconds
-        with gridlog.Client(self.gateways[:1]) as files, ThreadPoolExecutor(threads) as pool:
+        with gridlog.Client(self.gateways) as files, ThreadPoolExecutor(threads) as pool:
             return timed(lambda: sum(pool.map(work, range(threads))))
 
     def python_batches(self, op: str, size: int) -> Report:
@@ -126,7 +129,7 @@ class Interfaces:
                 calls += size
             return calls
 
-        with gridlog.Client(self.gateways[:1]) as files:
+        with gridlog.Client(self.gateways) as files:
             return timed(work)
 
     def python_tasks(self, op: str, tasks: int) -> Report:
@@ -138,7 +141,7 @@ class Interfaces:
             return calls
 
         async def all_tasks() -> int:
-            async with gridlog.AsyncClient(self.gateways[:1]) as files:
+            async with gridlog.AsyncClient(self.gateways) as files:
                 call, end = getattr(files, op), time.monotonic() + self.seconds
                 return sum(await asyncio.gather(*(work(call, end) for _ in range(tasks))))
 
@@ -159,14 +162,14 @@ class Interfaces:
             yield f"pipe {op}", partial(pipe, op, 1000)
             yield f"pipe {op}, 1024 in flight", partial(pipe, op, 300_000, "--in-flight=1024")
         for volume, watchers, rate in [
-            ("/whole", 1, 5),
+            ("/whole", 1, 20),
+            ("/split", 1, 500_000),
             ("/whole", 1000, 50_000),
-            ("/split", 1000, 50_000),
             ("/split", 1000, 500_000),
         ]:
-            flags = [f"-watchers={watchers}", f"-rate={rate}"]
+            flags = [f"-watchers={watchers}", *self.rust_command("touch", volume, rate)]
             name = f"watch {volume} x{watchers} at {rate}/s"
-            yield name, partial(self.go, "watch", volume, 4096, *flags)
+            yield name, partial(self.go, "watch", volume, 1, *flags)
 
 
 def cpu_seconds(pid: int) -> float:
@@ -194,14 +197,12 @@ def main() -> None:
         folder = stack.enter_context(tempfile.TemporaryDirectory())
         os.environ["GRIDLOG_CONFIG"] = f"{folder}/cluster.toml"
         stack.enter_context(serving("up", "--dir", folder, *args.layout))
-        # The first is measured. The others carry the writes that watchers see.
-        listen = ["gateway", "--listen", "127.0.0.1:0"]
-        gateways = [stack.enter_context(serving(*listen)) for _ in range(3)]
+        gateway_pid, address = stack.enter_context(serving("gateway", "--listen", "127.0.0.1:0"))
         make_volumes()
-        for name, trial in Interfaces([it[1] for it in gateways], args.seconds).trials():
+        for name, trial in Interfaces([address], args.seconds).trials():
             if re.search(args.pattern, name):
                 try:
-                    print(f"{name}: {measure(trial, gateways[0][0])}", flush=True)
+                    print(f"{name}: {measure(trial, gateway_pid)}", flush=True)
                 except Exception as error:  # noqa: BLE001 - the other trials still count.
                     print(f"{name}: failed with {type(error).__name__}", flush=True)
                     failures += 1

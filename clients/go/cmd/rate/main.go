@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"os/exec"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,12 +25,11 @@ const directories = 1000
 
 var (
 	op       = flag.String("op", "stat", "stat, create or watch")
-	gateways = flag.String("gateways", "127.0.0.1:50051", "with commas; a watch's writers use all but the first")
+	gateway  = flag.String("gateway", "127.0.0.1:50051", "")
 	volume   = flag.String("volume", "/whole", "")
 	callers  = flag.Int("callers", 1, "goroutines that make calls")
 	seconds  = flag.Float64("seconds", 2, "")
-	watchers = flag.Int("watchers", 1, "each has a directory of its own")
-	rate     = flag.Float64("rate", 1000, "changes a second that are offered to the watchers")
+	watchers = flag.Int("watchers", 1, "1 for the whole volume, or 1000 for a directory each")
 
 	ctx       = context.Background()
 	directory [directories]string
@@ -47,47 +47,42 @@ func main() {
 	for number := range directory {
 		directory[number] = fmt.Sprintf("%s/%03d", *volume, number)
 	}
-	var clients []*gridlog.Client
-	for address := range strings.SplitSeq(*gateways, ",") {
-		client := must(gridlog.New(gridlog.Config{Gateways: []string{address}}))
-		defer client.Close()
-		clients = append(clients, client)
-	}
-	files, length := clients[0], time.Duration(*seconds*float64(time.Second))
+	files := must(gridlog.New(gridlog.Config{Gateways: []string{*gateway}}))
+	defer files.Close()
+	length := time.Duration(*seconds * float64(time.Second))
 	var report map[string]any
 	switch *op {
 	case "stat":
-		report = repeat(length, func(caller, call int) bool {
+		report = repeat(length, func(caller, call int) {
 			number := (caller + call*7) % directories
 			if must(files.Stat(ctx, directory[number]+"/f")).Size != uint64(number) {
 				log.Fatal("a stat gave another file's size")
 			}
-			return true
 		})
 	case "create":
 		process := fmt.Sprintf("/%d-", os.Getpid())
-		report = repeat(length, func(caller, call int) bool {
+		report = repeat(length, func(caller, call int) {
 			path := directory[(caller+call*7)%directories] + process + strconv.Itoa(caller) + "-" + strconv.Itoa(call)
 			must(files.Create(ctx, path, gridlog.Attrs{}))
-			return true
 		})
 	case "watch":
-		report = watch(length, files, clients[1:])
+		report = watch(files, flag.Args())
 	default:
 		log.Fatal("-op is stat, create or watch")
 	}
 	fmt.Println(string(must(json.Marshal(report))))
 }
 
-// repeat has each caller make one call after another, until the time is up or it makes none.
-func repeat(length time.Duration, call func(caller, call int) bool) map[string]any {
+// repeat has each caller make one call after another, until the time is up.
+func repeat(length time.Duration, call func(caller, call int)) map[string]any {
 	var all sync.WaitGroup
 	var total atomic.Int64
 	began := time.Now()
 	for caller := range *callers {
 		all.Go(func() {
 			calls := 0
-			for time.Since(began) < length && call(caller, calls) {
+			for time.Since(began) < length {
+				call(caller, calls)
 				calls++
 			}
 			total.Add(int64(calls))
@@ -97,47 +92,43 @@ func repeat(length time.Duration, call func(caller, call int) bool) map[string]a
 	return map[string]any{"calls": total.Load(), "seconds": max(length, time.Since(began)).Seconds()}
 }
 
-// watch reports the time from when a write begins until its watcher has it. The write's mtime carries the first.
-func watch(length time.Duration, files *gridlog.Client, writers []*gridlog.Client) map[string]any {
+// watch reports the time from when a write begins until its watcher has it. The command `writer`
+// sets each file's time to the first, in microseconds, and prints a report.
+func watch(files *gridlog.Client, writer []string) (report map[string]any) {
 	var all sync.WaitGroup
-	var seen atomic.Int64
-	origin, lags := time.Now(), make([][]time.Duration, *watchers)
+	lags, seen := make([][]time.Duration, *watchers), make([]atomic.Int64, *watchers)
 	watching, stop := context.WithCancel(ctx)
 	for number := range *watchers {
-		watch := must(files.Watch(ctx, directory[number]))
+		path := directory[number]
+		if *watchers == 1 {
+			path = *volume
+		}
+		watch := must(files.Watch(ctx, path))
 		all.Go(func() {
 			for change, err := range watch.Changes(watching) {
 				if err != nil {
 					return
 				}
-				if change.Path != directory[number]+"/f" {
+				if !strings.HasPrefix(change.Path, path) {
 					log.Fatal("a watcher saw another's change")
 				}
-				lags[number] = append(lags[number], time.Since(origin)-time.Duration(change.Written.GetMtimeMs()))
-				seen.Add(1)
+				lags[number] = append(lags[number], time.Since(time.UnixMicro(int64(change.Written.GetMtimeMs()))))
+				seen[number].Add(1)
 			}
 		})
 	}
 	time.Sleep(time.Second / 2)
-	began := time.Now()
-	report := repeat(length, func(caller, call int) bool {
-		number := call**callers + caller
-		due := time.Duration(float64(number) / *rate * float64(time.Second))
-		if due >= length {
-			return false
-		}
-		time.Sleep(due - time.Since(began))
-		attrs := gridlog.Attrs{MtimeMs: new(uint64(time.Since(origin)))}
-		must(writers[caller%len(writers)].SetAttr(ctx, directory[number%*watchers]+"/f", attrs, gridlog.If{}))
-		return true
-	})
-	written := report["calls"].(int64)
-	for limit := time.Now().Add(2 * time.Second); seen.Load() < written && time.Now().Before(limit); {
+	must(0, json.Unmarshal(must(exec.Command(writer[0], writer[1:]...).Output()), &report))
+	for limit := time.Now().Add(2 * time.Second); report["undelivered"] != 0.0 && time.Now().Before(limit); {
 		time.Sleep(10 * time.Millisecond)
+		undelivered := report["calls"].(float64)
+		for number := range seen {
+			undelivered -= float64(seen[number].Load())
+		}
+		report["undelivered"] = undelivered
 	}
 	stop()
 	all.Wait()
-	report["undelivered"] = written - seen.Load()
 	if sorted := slices.Sorted(slices.Values(slices.Concat(lags...))); len(sorted) > 0 {
 		report["lag_p50"] = sorted[len(sorted)/2].Round(100 * time.Microsecond).String()
 		report["lag_p99"] = sorted[len(sorted)*99/100].Round(100 * time.Microsecond).String()
