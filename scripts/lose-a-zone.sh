@@ -1,40 +1,80 @@
 #!/usr/bin/env bash
-# Measures the service that is lost when a zone of a local cluster fails for 20 s under load, and returns.
+# Measures the service that is lost when a zone or a node of a local cluster fails under load, and returns.
 #
-#   scripts/lose-a-zone.sh kill|freeze|none RATE
+#   scripts/lose-a-zone.sh RATE FAULT:VICTIM...        as in: 500000 kill:zone freeze:leader wipe:replica
 #
-# The zone is the leader's. The cluster has the default settings, so its grid shrinks and grows meanwhile.
-# GRIDLOG names the program. Needs jq.
+# A fault is kill, wipe, freeze, none or, for a zone, cut. A victim is the leader's zone, or a node of one role
+# in it. The cluster has the production settings: TLS, one volume, the planner, and metrics that are read.
+# A zone is away for 14 s, so its grid shrinks and grows meanwhile, and a node for 2 s.
+#
+#   GRIDLOG   the program
+#   LAYOUT    more flags for `gridlog up`
+#   WORKLOAD  the workload's file
+#   FILES     the size of the namespace (default 4,000,000)
+#   SPREAD    the seconds of load before the first fault, in which the volume is spread (default 15)
+#   AWAY      the seconds for which the victim is away
+#   AFTER     the seconds of load after its return (default 10 for a zone, and 4 for a node)
+#
+# It needs root, jq, curl and nft, and runs in a network namespace of its own.
+# shellcheck disable=SC2086
 set -euo pipefail
-fault=$1 rate=$2
-gridlog=${GRIDLOG:-target/release/gridlog}
-dir=$(mktemp -d)
-export GRIDLOG_CONFIG=$dir/cluster/cluster.toml
-trap 'kill $(jobs -p) 2>/dev/null; wait; rm -rf "$dir"' EXIT
+[[ -n ${IS_ISOLATED:-} ]] || IS_ISOLATED=yes exec unshare --net "$0" "$@"
+ip link set lo up
+source scripts/cluster.sh
+rate=$1
 
-"$gridlog" up --dir "$dir/cluster" --zones 3 --unbatchers 0 --lanes 1 >"$dir/up.log" 2>&1 &
-timeout 60 sh -c "until grep -qs ^ready '$dir/up.log'; do sleep 0.1; done"
-bench=("$gridlog" bench --workload workloads/larchmont.toml --files 200000 --rate "$rate" --json)
-"${bench[@]}" --seconds 1 >/dev/null 2>&1
-"${bench[@]}" --seconds 35 >"$dir/report.json" 2>/dev/null &
-load=$!
-sleep 6
+bench() {
+  "$gridlog" bench --workload "${WORKLOAD:-workloads/one-volume.toml}" --files "${FILES:-4000000}" --rate "$rate" \
+    --json "$@" >"$scratch/report.json" 2>"$scratch/bench.log" || { tail -n 8 "$scratch/bench.log"; exit 1; }
+}
 
-zone=$("$gridlog" status --json | jq '(.nodes[] | select(.leading).zone) as $it | .nodes[] | select(.zone == $it)')
-mapfile -t pids < <(jq .pid <<<"$zone")
-case $fault in
-    kill) kill -KILL "${pids[@]}" ;;
-    freeze) kill -STOP "${pids[@]}" ;;
-esac
-sleep 20
-case $fault in
-    kill) for name in $(jq -r .name <<<"$zone"); do
-        "$gridlog" node --name "$name" --data "$dir/cluster/$name" 2>/dev/null &
-    done ;;
-    freeze) kill -CONT "${pids[@]}" ;;
-esac
+# Zone z1 has the addresses 127.0.1.x, and so on. The load's are in no zone.
+cut_off() {
+  local zone=127.0.${1#z}.0/24
+  nft "table ip cut { chain rules { type filter hook input priority 0
+    ip saddr $zone ip daddr != $zone drop; ip saddr != $zone ip daddr $zone drop; }; }"
+}
 
-wait "$load" || echo "the load generator reported a failure"
-"$gridlog" verify >/dev/null
-"$gridlog" status --json | jq -r '"changes: \(.epoch), rows: \(.grid.columns[0] | length), health: \(.health.severity)"'
-jq -r --arg fault "$fault" '"\($fault): \(.lost_service_s) s of service lost"' "$dir/report.json"
+prepare() {
+  local pages
+  start_cluster --zones 3 --tls ${LAYOUT:---shards 2 --lanes 3}
+  pages=$(ask '.nodes[] | "http://\(.http)/metrics"')
+  while sleep 1; do curl -sZ -m 1 $pages &>/dev/null || true; done &
+  started+=($!)
+  bench --seconds "${SPREAD:-15}" --warmup 0
+}
+
+wait_until_healthy() { timeout 600 sh -c "until '$gridlog' health >/dev/null 2>&1; do sleep 0.2; done"; }
+
+lose() {
+  local fault=$1 victim=$2 away=${AWAY:-2} after=${AFTER:-4} zone nodes names pids name begin running returned
+  [[ $victim != zone ]] || away=${AWAY:-14} after=${AFTER:-10}
+  zone=$(ask '.nodes[] | select(.leading).zone')
+  nodes=$(ask "[.nodes[] | select(.zone == \"$zone\")] | if \"$victim\" == \"zone\" then .[]
+    else first(.[] | select(.name | test(\"^$victim-[0-9]\"))) end")
+  names=$(jq -r .name <<<"$nodes") pids=$(jq .pid <<<"$nodes") begin=$((EPOCHSECONDS + 2))
+  bench --seconds $((1 + away + after)) --start-at $begin --warmup 0 &
+  running=$!
+  sleep "$(jq -n "$begin + 1 - now")"
+  case $fault in
+    kill | wipe) kill -KILL $pids && { wait $pids || true; } 2>/dev/null ;;
+    freeze) kill -STOP $pids ;;
+    cut) cut_off "$zone" ;;
+  esac
+  # Freeing gigabytes at once would stall the disk that the other nodes share.
+  [[ $fault != wipe ]] || for name in $names; do mv "$cluster/$name" "$cluster/lost-$name-$begin"; done
+  sleep "$away"
+  case $fault in
+    kill | wipe) for name in $names; do start_node "$name"; done ;;
+    freeze) kill -CONT $pids ;;
+    cut) nft delete table ip cut ;;
+  esac
+  returned=$EPOCHREALTIME
+  wait_until_healthy
+  local whole="$EPOCHREALTIME - $returned"
+  wait $running
+  jq -L scripts -r "include \"report\"; \"$fault $victim: \(lost), healthy after \($whole | places(1)) s; \(slow_spells)\"" "$scratch/report.json"
+}
+
+prepare
+for loss in "${@:2}"; do lose "${loss%:*}" "${loss#*:}"; done

@@ -48,3 +48,10 @@ def seconds: .raw.timeline as $ticks | [range(0; $ticks | length; 10) | $ticks[.
   | (map(.writes + .reads) | add) as $answers
   | "\($answers | rate)@\((map(.total_latency_us) | add) / ([$answers, 1] | max) / 1000 | places(1))"
     + "/\(map(.max_latency_us) | max / 1000 | round)"] | join(" ");
+
+def lost: "\(.lost_service_s | places(3)) s lost, gap \(.longest_gap_ms) ms, \(.refused) refused";
+
+# The runs of ticks in which a request was refused or took over 100 ms: "first-last second@slowest answer in ms".
+def slow_spells: [.raw.timeline | to_entries[] | select(.value.refused > 0 or .value.max_latency_us > 100000)]
+  | reduce .[] as $tick ([]; if length > 0 and $tick.key - .[-1][-1].key <= 3 then .[-1] += [$tick] else . + [[$tick]] end)
+  | map("\(.[0].key / 10)-\(.[-1].key / 10)@\(map(.value.max_latency_us) | max / 1000 | round)") | join(" ");
