@@ -1,19 +1,19 @@
 #!/usr/bin/env bash
 # Measures the service that is lost when a zone or a node of a local cluster fails under load, and returns.
 #
-#   scripts/lose-a-zone.sh RATE FAULT:VICTIM...        as in: 500000 kill:zone freeze:leader wipe:replica
+#   scripts/lose-a-zone.sh RATE FAULT:VICTIM[:AWAY:AFTER]...     as in: 500000 kill:zone wipe:replica:1:60
 #
 # A fault is kill, wipe, freeze, none or, for a zone, cut. A victim is the leader's zone, or a node of one role
 # in it. The cluster has the production settings: TLS, one volume, the planner, and metrics that are read.
-# A zone is away for 14 s, so its grid shrinks and grows meanwhile, and a node for 2 s.
+# The victim is AWAY for some seconds, and the load goes on for some AFTER its return. The defaults are 2 and 4 for
+# a node. For a zone they are 14 and 10, so that the grid shrinks and grows meanwhile.
 #
 #   GRIDLOG   the program
 #   LAYOUT    more flags for `gridlog up`
 #   WORKLOAD  the workload's file
 #   FILES     the size of the namespace (default 4,000,000)
 #   SPREAD    the seconds of load before the first fault, in which the volume is spread (default 15)
-#   AWAY      the seconds for which the victim is away
-#   AFTER     the seconds of load after its return (default 10 for a zone, and 4 for a node)
+#   ABSENCE   the healer's delay in seconds, for shorter runs (default 10)
 #
 # It needs root, jq, curl and nft, and runs in a network namespace of its own.
 # shellcheck disable=SC2086
@@ -38,17 +38,19 @@ cut_off() {
 prepare() {
   local pages
   start_cluster --zones 3 --tls ${LAYOUT:---shards 2 --lanes 3}
+  "$gridlog" healing on --absence "${ABSENCE:-10}" >/dev/null
   pages=$(ask '.nodes[] | "http://\(.http)/metrics"')
   while sleep 1; do curl -sZ -m 1 $pages &>/dev/null || true; done &
   started+=($!)
   bench --seconds "${SPREAD:-15}" --warmup 0
+  jq -L scripts -r 'include "report"; "at first: \(line)"' "$scratch/report.json"
 }
 
 wait_until_healthy() { timeout 600 sh -c "until '$gridlog' health >/dev/null 2>&1; do sleep 0.2; done"; }
 
 lose() {
-  local fault=$1 victim=$2 away=${AWAY:-2} after=${AFTER:-4} zone nodes names pids name begin running returned
-  [[ $victim != zone ]] || away=${AWAY:-14} after=${AFTER:-10}
+  local fault=$1 victim=$2 away=${3:-2} after=${4:-4} zone nodes names pids name begin running returned
+  [[ $victim != zone ]] || away=${3:-14} after=${4:-10}
   zone=$(ask '.nodes[] | select(.leading).zone')
   nodes=$(ask "[.nodes[] | select(.zone == \"$zone\")] | if \"$victim\" == \"zone\" then .[]
     else first(.[] | select(.name | test(\"^$victim-[0-9]\"))) end")
@@ -77,4 +79,4 @@ lose() {
 }
 
 prepare
-for loss in "${@:2}"; do lose "${loss%:*}" "${loss#*:}"; done
+for loss in "${@:2}"; do lose ${loss//:/ }; done
