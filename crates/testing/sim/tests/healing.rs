@@ -2,7 +2,9 @@
 
 use std::thread;
 
-use gridlog_sim::{Simulation, run_seeds, simulate_healing, simulate_outage};
+use gridlog_sim::{
+    Simulation, run_seeds, simulate_dwindling_shard, simulate_healing, simulate_outage,
+};
 
 const REPAIRS: [&str; 5] =
     ["healer_passed_a_seat", "healer_shrank", "healer_grew", "healer_rebuilt", "healer_removed"];
@@ -22,4 +24,10 @@ fn a_healer_that_suspects_falsely_in_a_storm_breaks_no_promise() {
 #[test]
 fn a_cluster_gets_through_outages_unaided_and_with_few_changes() {
     assert_passes_with_every_repair(simulate_outage, 64);
+}
+
+#[test]
+fn a_shard_of_which_only_a_successor_is_left_is_rebuilt_and_trimmed_again() {
+    let campaign = run_seeds(simulate_dwindling_shard, 0..6, 2, |_| {});
+    assert!(campaign.failed.is_empty(), "{campaign}");
 }

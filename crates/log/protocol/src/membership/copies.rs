@@ -28,7 +28,8 @@ impl Membership {
     }
 
     /// The most that enough of one shard's `replicas` have `saved`. If they are in three zones or
-    /// more, the copies must also be in two, so that losing a zone loses no trimmed slot.
+    /// more, the copies must also be in two, so that losing a zone loses no trimmed slot. The same goes
+    /// for two zones while a replica is being replaced, or it and its successor could be all the copies.
     pub fn saved_by_enough<T>(&self, replicas: &[NodeId], saved: impl Fn(NodeId) -> T) -> T
     where
         T: Copy + Ord,
@@ -37,7 +38,8 @@ impl Membership {
         all.sort_unstable_by_key(|&(saved, _)| Reverse(saved));
         let zones = BTreeSet::from_iter(all.iter().map(|&(_, zone)| zone));
         let mut needed = self.copies_among(replicas);
-        if needed > 1 && zones.len() > 2 {
+        let has_successor = || self.replacements().any(|(old, _)| replicas.contains(&old));
+        if needed > 1 && (zones.len() > 2 || zones.len() == 2 && has_successor()) {
             let of_one_zone = all.iter().take_while(|&&(_, zone)| zone == all[0].1).count();
             needed = needed.max(of_one_zone + 1);
         }

@@ -57,6 +57,24 @@ fn a_move_is_finished_only_once_two_zones_hold_it() {
     assert_waits_for_a_second_zone(&mut c, |next| next.placement = next.placement.finished());
 }
 
+#[test]
+fn a_shard_in_two_zones_is_not_trimmed_on_a_replica_and_its_successor_alone() {
+    let mut c = Cluster::new(Shape { replicas: 3, ..MAJORITY });
+    let [old, new, other] = ["r1", "r2", "r3"].map(|name| c.id(name));
+    c.reconfigure(|next| {
+        for (id, zone) in [(old, "x"), (new, "x"), (other, "y")] {
+            next.nodes.get_mut(&id).unwrap().zone = zone.into();
+        }
+        next.healing.successors.insert(old, new);
+    })
+    .unwrap();
+    ["r1", "r2"].into_iter().for_each(|replica| c.save_at_once(replica));
+    let durable = c.checkpoint("r3");
+    c.commit("x");
+    c.run_ms(25_000);
+    assert_eq!(c.acceptor("a1").trimmed, durable);
+}
+
 /// The healer's last word from the replicas may be from before the dispute.
 #[test]
 fn the_healer_does_not_decide_a_dispute() {

@@ -11,6 +11,7 @@ mod formatting;
 mod full_disks;
 mod grants;
 mod harness;
+mod healing;
 mod holes;
 mod large_clusters;
 mod log_identity;

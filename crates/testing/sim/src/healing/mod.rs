@@ -12,7 +12,7 @@ use gridlog_protocol::{Membership, NodeId, Role, ShardId, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-pub use self::outages::simulate_outage;
+pub use self::outages::{simulate_dwindling_shard, simulate_outage};
 use crate::agenda::Event;
 use crate::connections::endpoint;
 use crate::env::{Env, PATIENCE};

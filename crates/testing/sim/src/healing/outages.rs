@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_protocol::membership::HealingDelays;
-use gridlog_protocol::{NodeId, Role, Time};
+use gridlog_protocol::{NodeId, Role, ShardId, Time};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
@@ -28,15 +28,30 @@ const PROMPT: Duration = Duration::from_millis(500);
 
 /// Consecutive seeds go through the kinds of outage in turn.
 pub fn simulate_outage(seed: u64, trace: bool) -> Result<Run, Violation> {
+    let outage = match seed % 8 {
+        0 => flap,
+        1 => lose_two_zones,
+        _ => lose_a_zone_and_a_node,
+    };
+    judge(outage, seed, trace)
+}
+
+/// A shard loses its replicas one after the other, each as soon as it has a copy elsewhere.
+pub fn simulate_dwindling_shard(seed: u64, trace: bool) -> Result<Run, Violation> {
+    judge(lose_all_but_a_successor, seed, trace)
+}
+
+/// `outage` returns how many changes it may cause.
+fn judge(
+    outage: fn(&mut World) -> Result<u32, Violation>,
+    seed: u64,
+    trace: bool,
+) -> Result<Run, Violation> {
     // A run that panicked on this thread may have left some.
     machine::take_witnessed();
     let mut world = world(SmallRng::seed_from_u64(seed), trace);
     run_for(ABSENCE * 2, &mut world)?;
-    let most_changes = match seed % 8 {
-        0 => flap(&mut world)?,
-        1 => lose_two_zones(&mut world)?,
-        _ => lose_a_zone_and_a_node(&mut world)?,
-    };
+    let most_changes = outage(&mut world)?;
     world.run_until(world.env.scenario.calm_at + ABSENCE * 2)?;
     let changes = world.env.oracle.log.membership().epoch.0;
     require!(Liveness, changes <= most_changes, "the healer made {changes} changes");
@@ -65,6 +80,29 @@ fn lose_a_zone_and_a_node(world: &mut World) -> Result<u32, Violation> {
     run_for(ABSENCE * 5, world)?;
     require_service(world)?;
     Ok(4)
+}
+
+/// The last of the first replicas is lost before the replaced one can be removed. The grid shrinks and
+/// grows, and two replicas take two changes each to replace.
+fn lose_all_but_a_successor(world: &mut World) -> Result<u32, Violation> {
+    let (end, first) = (world.env.scenario.calm_at, world.env.scenario.first.clone());
+    let [_, second, last] = Vec::from_iter(first.replicas_of(ShardId(0)))[..] else {
+        unreachable!("each zone has one replica")
+    };
+    Loss::draw(&mut world.env.rng).begin(&in_zone(ZONES[0], &first), end, world);
+    Loss::draw(&mut world.env.rng).begin(&[second], end, world);
+    let has_successor = |world: &World| {
+        let pairs = world.env.oracle.log.membership().replacements();
+        pairs.filter_map(|(_, new)| world.nodes[&new].status()?.replica).any(|it| it.serving)
+    };
+    while !has_successor(world) {
+        require!(Liveness, world.env.now < end, "the shard got no successor");
+        run_for(PATIENCE / 10, world)?;
+    }
+    Loss::draw(&mut world.env.rng).begin(&[last], end, world);
+    run_for(ABSENCE * 5, world)?;
+    require_service(world)?;
+    Ok(6)
 }
 
 /// An acceptor keeps being lost for a little longer than an absence, and so does each that takes its

@@ -32,15 +32,16 @@ fn of_grid(before: &Membership, made: &Membership) -> Option<&'static str> {
     }
 }
 
-/// A shard gains one replica at a time, and loses only one that it has gained or replaced.
+/// A replica gets one successor, which gets none while both are members. A shard loses only one of those two.
 fn of_replicas(before: &Membership, made: &Membership) -> Option<&'static str> {
     let changed = before.nodes.iter().filter(|&(id, it)| made.nodes.get(id) != Some(it));
     let [(&id, was)] = Vec::from_iter(changed)[..] else { return None };
     let Some(shard) = was.shard else {
-        let is_in_shard = |(old, _)| before.nodes[&old].shard == made.nodes[&id].shard;
+        let (replaced, _) = made.replacements().find(|&(_, new)| new == id)?;
         let is_allowed = was.is_blank()
             && made.has_role(id, Role::Replica)
-            && !before.replacements().any(is_in_shard);
+            && made.nodes[&id].shard == made.nodes[&replaced].shard
+            && before.replacements().all(|(old, new)| replaced != old && replaced != new);
         return is_allowed.then_some("healer_rebuilt");
     };
     let (_, new) = before.replacements().find(|&(old, new)| id == old || id == new)?;

@@ -57,14 +57,25 @@ impl Plan<'_> {
         are_most(zones.values().map(|hosts| are_most(hosts.values().copied())))
     }
 
+    /// A shard is copied to one successor at a time. Neither a replaced replica nor its successor gets
+    /// another, so that whatever ends each successor cannot use up the spares. The shard's other
+    /// replicas do, since the replaced one may not be removable until they have been rebuilt.
     fn rebuild(&self, replicas: &[NodeId], calls: u64) -> Option<Proposal> {
-        let mut gone = replicas.iter().copied().filter(|&it| self.roll.missed(it) >= calls);
-        let name = self.now.name_of(gone.clone().next()?);
-        let obstacle = |why: &str| Some(Err(format!("{name} is not rebuilt: {why}")));
-        if let Some((_, new)) = self.now.replacements().find(|(old, _)| replicas.contains(old)) {
-            let why = format!("the shard's new replica {} is absent too", self.now.name_of(new));
-            return obstacle(&why).filter(|_| self.roll.is_absent(new));
+        let pairs = || self.now.replacements().filter(|(old, _)| replicas.contains(old));
+        let is_rebuilding = |&(_, new): &_| !self.is_serving(new) && !self.roll.is_absent(new);
+        if pairs().any(|pair| is_rebuilding(&pair)) {
+            return None;
         }
+        let is_gone = |it| self.roll.missed(it) >= calls;
+        let is_paired = |it| pairs().any(|(old, new)| it == old || it == new);
+        let mut gone = replicas.iter().copied().filter(|&it| is_gone(it) && !is_paired(it));
+        let Some(name) = gone.clone().next().map(|it| self.now.name_of(it)) else {
+            let (old, new) =
+                pairs().find(|&(old, new)| is_gone(old) && self.roll.is_absent(new))?;
+            let [old, new] = [old, new].map(|it| self.now.name_of(it));
+            return Some(Err(format!("{old} is not rebuilt: its successor {new} is absent too")));
+        };
+        let obstacle = |why: &str| Some(Err(format!("{name} is not rebuilt: {why}")));
         let words = || replicas.iter().filter_map(|&node| self.roll.word(node));
         if words().any(|word| word.has_diverged) {
             return obstacle("the shard's replicas differ");
@@ -75,7 +86,6 @@ impl Plan<'_> {
             return obstacle("no replica of its shard serves");
         };
         let most = LEAST_REBUILDS.max(self.now.shards().len() / SHARDS_PER_REBUILD);
-        let is_rebuilding = |&(_, new): &_| !self.is_serving(new) && !self.roll.is_absent(new);
         if self.now.replacements().filter(is_rebuilding).count() >= most {
             return obstacle(&format!("{most} other shards are being rebuilt"));
         }

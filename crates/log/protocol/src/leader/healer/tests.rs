@@ -133,6 +133,15 @@ fn the_grid_shrinks_and_grows_only_while_those_that_stay_are_voters() {
 }
 
 #[test]
+fn only_a_grid_of_three_rows_shrinks() {
+    let mut rig = Rig::new();
+    rig.stop("y");
+    rig.heal(2 * ABSENCE);
+    rig.stop("za0 zs");
+    assert_eq!(rig.heal(REBUILD), "");
+}
+
+#[test]
 fn a_seat_that_could_not_be_passed_is_given_up_and_failures_wait_ever_longer() {
     let mut rig = Rig::new();
     rig.stop("ya0");
@@ -216,6 +225,36 @@ fn a_successor_that_dies_gets_none_and_leaves_once_the_old_replica_serves() {
     assert!(rig.is_blocked_by("yb0 is absent too"));
     rig.start("yr0");
     assert_eq!(rig.heal(ABSENCE), "removing yb0");
+}
+
+#[test]
+fn a_shard_is_copied_to_one_successor_at_a_time() {
+    let mut rig = Rig::new();
+    rig.stop("xr0 yr0");
+    assert_eq!(rig.heal(2 * REBUILD), "rebuilding xr0 on xb0");
+}
+
+/// Vetting refuses to remove the old replica, since all the shard's copies would be in one zone.
+#[test]
+fn a_shard_of_which_only_a_replica_and_its_successor_are_left_gets_another() {
+    let mut rig = Rig::new();
+    rig.stop("yr0");
+    rig.heal(REBUILD);
+    rig.start("yr0 yb0");
+    rig.stop("x zr0");
+    rig.call(ABSENCE);
+    assert_eq!(rig.heal(1), "rebuilding zr0 on zb0");
+}
+
+#[test]
+fn a_successor_that_is_lost_with_its_zone_does_not_hold_up_the_rest_of_its_shard() {
+    let mut rig = Rig::new();
+    rig.stop("yr0");
+    rig.heal(REBUILD);
+    rig.stop("y");
+    rig.heal(ABSENCE);
+    rig.stop("zr0");
+    assert_eq!(rig.heal(ABSENCE), "rebuilding zr0 on zb0");
 }
 
 #[test]
