@@ -81,6 +81,7 @@ fn a_purchase_is_sized_without_a_hosts_file() {
     let shell = Shell::new();
     let said = shell.run("init --rate 3900000 --files 2000000000 --sidecars 24");
     assert!(said.contains("66 machines with 387 cores"), "{said}");
+    assert!(said.contains("add 60 gateways with 2 cores"), "{said}");
     assert!(!shell.path("cluster.toml").exists());
     shell.fail("init", "--hosts");
 }

@@ -17,6 +17,7 @@ const WRITE_LOG_BYTES: f64 = 160.0;
 const UNTRIMMED_SECONDS: f64 = 900.0;
 const LEAST_MEMORY_GIB: u64 = 16;
 const LEAST_DISK_GIB: u64 = 8;
+const CALLS_PER_GATEWAY: u64 = 100_000;
 
 /// Like machines, each of which runs one node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,6 +28,16 @@ pub struct Lot {
     pub memory_gib: u64,
     /// Of local SSD, beyond what the operating system needs.
     pub disk_gib: u64,
+}
+
+impl Lot {
+    /// The gateways of which any two zones can take that many calls. They are not members of the cluster.
+    pub fn of_gateways(calls_per_second: u64) -> Lot {
+        let (enough, zones) =
+            (calls_per_second.div_ceil(CALLS_PER_GATEWAY), u64::from(LEAST_ZONES));
+        let count = (enough.max(1).div_ceil(zones - 1) * zones) as usize;
+        Lot { role: "gateway", count, cores: 2, memory_gib: 4, disk_gib: 0 }
+    }
 }
 
 impl Layout {

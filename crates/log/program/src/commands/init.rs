@@ -118,7 +118,12 @@ fn list_purchase(args: Args) -> anyhow::Result<()> {
     say!(
         "\nThat is {machines} machines with {cores} cores, to be spread evenly over three zones."
     )?;
-    say!("Sidecars and gateways run on your frontends' machines, and are not counted.")?;
+    say!("Sidecars run on your frontends' machines, and are not counted.")?;
+    let Lot { count, cores, memory_gib, .. } = Lot::of_gateways(rate);
+    say!(
+        "If the frontends use gRPC, as the Go and Python clients do, add {count} gateways with \
+         {cores} cores and {memory_gib} GiB each."
+    )?;
     Ok(say!(
         "List each as `HOST ZONE ROLE`, and the spares without a role. Then add --hosts FILE --spares {}.",
         args.spares.unwrap_or(1)
