@@ -6,3 +6,4 @@ mod outcomes;
 mod pages;
 mod routes;
 mod script;
+mod usage;

@@ -4,8 +4,6 @@ use gridlog_client::api::{
     Answer, Attributes, Entry, Kind, ListedRange, MAX_EXTRA_ROUTE_BYTES, Op, Redirect, Reply,
     Wanted,
 };
-use gridlog_client::core::encode_parts;
-use gridlog_protocol::codec;
 
 use crate::script::Sent::*;
 use crate::script::*;
@@ -49,8 +47,7 @@ fn spanning() -> Script {
 #[track_caller]
 fn answer(script: &mut Script, owners: &[u16], parts: &[Reply]) {
     script.expect_request(LoggedRead(owners.into()), LIST);
-    let parts: Vec<_> = parts.iter().map(codec::encode).collect();
-    script.deliver(Ok(encode_parts(&parts.iter().map(Vec::as_slice).collect::<Vec<_>>())));
+    script.reply_in_parts(parts);
 }
 
 #[test]
@@ -122,8 +119,7 @@ fn answer_all(script: &mut Script, wanted: Option<Wanted<'_>>, count: usize) {
         (Some(Wanted::RangesBefore(end)), _) if *letter(index) >= *end => Reply::PagePart(vec![]),
         (_, count) => Reply::PagePart(vec![lettered(index, entries(&letter(index).repeat(count)))]),
     };
-    let parts: Vec<_> = (0..20).map(|index| codec::encode(&part(index))).collect();
-    script.deliver(Ok(encode_parts(&parts.iter().map(Vec::as_slice).collect::<Vec<_>>())));
+    script.reply_in_parts(&Vec::from_iter((0..20).map(part)));
 }
 
 #[test]

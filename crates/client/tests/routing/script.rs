@@ -5,6 +5,7 @@ use std::time::Duration;
 use gridlog_client::api::{
     self, Answer, DirectoryRoutes, MAX_EXTRA_ROUTE_BYTES, Op, Range, Redirect, Reply,
 };
+use gridlog_client::core::encode_parts;
 use gridlog_client::routing::{CallerNumber, Limits, Operation, RouteCache, Step};
 use gridlog_client::{Call, Failure, Identity};
 use gridlog_protocol::{ClientId, PartitionId, Route, Seq, Time, codec};
@@ -149,6 +150,12 @@ impl Script {
 
     pub fn reply(&mut self, reply: Reply) {
         self.deliver(Ok(codec::encode(&reply)));
+    }
+
+    /// Answers a logged read.
+    pub fn reply_in_parts(&mut self, parts: &[Reply]) {
+        let parts: Vec<_> = parts.iter().map(codec::encode).collect();
+        self.deliver(Ok(encode_parts(&parts.iter().map(Vec::as_slice).collect::<Vec<_>>())));
     }
 
     pub fn deliver(&mut self, outcome: Result<Vec<u8>, Failure>) {

@@ -140,6 +140,18 @@ impl Service {
         self.log.replies.remove(&transaction)
     }
 
+    /// Logs the votes and then the messages that are on their way, but none that those cause. Returns
+    /// the replies to the transactions that have ended.
+    pub fn log_all_submitted(&mut self) -> BTreeMap<Position, Reply> {
+        let votes = Vec::from_iter(self.log.undecided.iter().map(|(&at, it)| (at, it.cast.len())));
+        let messages = self.log.messages.len();
+        for (transaction, count) in votes {
+            (0..count).for_each(|_| _ = self.log_vote(transaction));
+        }
+        (0..messages).for_each(|_| _ = self.deliver_next());
+        std::mem::take(&mut self.log.replies)
+    }
+
     /// Logs votes and messages until the transaction is decided.
     pub fn finish(&mut self, transaction: Position) -> Reply {
         loop {

@@ -1,5 +1,7 @@
 //! Counts, and the answers and refusals that rest on them.
 
+use gridlog_machine::parts::Routing;
+
 use super::*;
 
 const QUOTA_GET: Op<'_> = Op::QuotaGet { path: "/v" };
@@ -14,6 +16,19 @@ fn a_directory_whose_only_holder_is_its_home_needs_no_count() {
     let mut service = Service::with(&["/v/", "/v/a"]);
     service.split("/v");
     assert_eq!(used_names(service.send_to(home(), QUOTA_GET)), 1);
+}
+
+#[test]
+fn a_logged_quota_get_has_the_limits_and_holders_from_the_home_and_a_part_from_each_holder() {
+    let mut service = spread(&["/v/a", "/v/b", "/v/z"]);
+    service.limit("/v", Some(5), None);
+    let parts = [home(), A, B].map(|id| {
+        let mut part = Vec::new();
+        service.partition(id).read_part(0, &codec::encode(&QUOTA_GET), &mut part);
+        let Reply::QuotaPart { quota, holders } = decode_exactly(&part) else { panic!("{id}") };
+        (quota.names, quota.used_names, holders.to_vec())
+    });
+    assert_eq!(parts, [(Some(5), 0, vec![A, B]), (None, 2, vec![]), (None, 1, vec![])]);
 }
 
 #[test]

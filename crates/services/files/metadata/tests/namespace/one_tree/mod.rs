@@ -3,6 +3,7 @@
 //! After every record, these tests check all invariants and restore every partition from its
 //! checkpoint. So each also shows that outcomes depend on nothing but the log.
 
+mod churn;
 pub mod comparison;
 mod counts;
 mod directory_wide;
