@@ -1,7 +1,10 @@
 //! Measures what a rename costs the lanes of one replica, within a partition and between two.
 //! There is no network or disk, and the lanes take turns on one thread.
 //!
-//! `cargo run --release -p gridlog-execution --example renames`
+//! `cargo run --release -p gridlog-execution --example renames [RENAMES [PERCENT...]]`
+//!
+//! It runs so many renames for each percentage of them that cross partitions. To count instructions,
+//! run it under `valgrind --tool=callgrind --toggle-collect='*measure_slot*'`.
 
 mod common;
 
@@ -26,7 +29,6 @@ const PARTITIONS: usize = 12;
 const DIRECTORIES: usize = 100 * PARTITIONS;
 const FILES: usize = 25 * DIRECTORIES;
 const RENAMES_PER_SLOT: usize = 200;
-const TURNS: usize = 16;
 const VOLUME: &str = "/the-only-volume";
 
 struct Replica {
@@ -60,21 +62,30 @@ impl Replica {
         }
     }
 
-    /// Logs what has been sent, and the votes of the slot before. Returns how long the lanes took.
-    fn log(&mut self) -> Duration {
+    /// Logs what has been sent, and the votes of the slot before.
+    fn log(&mut self) {
         self.slot = self.slot.next();
         let renew =
             Broadcast::Renew { principal: Principal(0), client: ClientId(1), floor: Seq(1) };
         self.batch.push_broadcast(&renew);
         let stamp = Stamp { clock: Some(Time(self.slot.0 * 4000)), ..Stamp::default() };
         let body = Body::Batches(vec![self.batch.seal(|_| ME)]);
-        let (slots, start) = ([(self.slot, Value { stamp, body })], Instant::now());
+        let slots = [(self.slot, Value { stamp, body })];
         let index = SlotIndex::new::<Namespace>(&slots, SHARD);
         self.lanes.iter_mut().for_each(|lane| lane.apply_indexed(&slots, &index, &mut self.out));
         for record in self.out.take_submissions() {
             record.push_into(&mut self.batch, &self.placement, Epoch(0));
         }
-        let elapsed = start.elapsed();
+    }
+
+    #[inline(never)]
+    fn measure_slot(&mut self) -> Duration {
+        let start = Instant::now();
+        self.log();
+        start.elapsed()
+    }
+
+    fn check_replies(&mut self) {
         for (_, replies) in self.out.take_replies() {
             for response in codec::decode_each(&replies.bytes).map(Result::unwrap) {
                 assert!(!matches!(response, Response::Refused { .. }), "{response:?}");
@@ -84,13 +95,13 @@ impl Replica {
                 }
             }
         }
-        elapsed
     }
 
     fn settle(&mut self) {
         while !self.batch.is_empty() {
             self.log();
         }
+        self.check_replies();
         assert_eq!(self.sent, self.answered);
     }
 
@@ -144,16 +155,23 @@ fn spread_volume() -> Replica {
     }
     for file in 0..FILES {
         let path = &file_path(file, file);
-        it.prepare(owner(file), Op::Create { path, size: Some(1000), mode: None, owner: None });
+        let create = Op::Create { path, size: Some(1000), mode: None, owner: None };
+        it.send(Route::One(owner(file)), create);
+        if (file + 1) % RENAMES_PER_SLOT == 0 {
+            it.settle();
+        }
     }
     it
 }
 
 fn main() {
     let (mut replica, mut places) = (spread_volume(), Vec::from_iter(0..FILES));
-    for crossing_percent in [0, 10, 100] {
+    let mut numbers = std::env::args().skip(1).map(|it| it.parse().expect("arguments are numbers"));
+    let renames = numbers.next().unwrap_or(16 * FILES);
+    let percentages = if numbers.len() == 0 { vec![0, 10, 100] } else { numbers.collect() };
+    for crossing_percent in percentages {
         let mut times = Vec::new();
-        for step in 0..TURNS * FILES {
+        for step in 0..renames {
             let file = step * 7919 % FILES;
             let crosses = step * 37 % 100 < crossing_percent;
             let old = places[file];
@@ -165,7 +183,8 @@ fn main() {
             replica
                 .send(route, Op::Rename { from, to, replace: false, token: None, to_token: None });
             if (step + 1) % RENAMES_PER_SLOT == 0 {
-                times.push(replica.log());
+                times.push(replica.measure_slot());
+                replica.check_replies();
             }
         }
         replica.settle();
