@@ -49,15 +49,11 @@ A transaction that will fail still waits for its locks. That includes the `mkdir
 
 It still never waits for a holder's reservation, whose transaction may be waiting for this one's locks.
 
-**An open loop still collapses.** `quota-churn` alone, at 10,000 a second in eight ranges, has a p99 of 4 s for writes both before and after. Whole, it has 5 to 7 ms.
+**An open loop still collapsed.** `quota-churn` alone, at 10,000 a second in eight ranges, has a p99 of 4 s for writes both before and after. Whole, it has 5 to 7 ms.
 We had guessed that retries were the whole cause. But a refusal is exact only at a position where the quota is truly full. Room that a delete frees takes three trips to reach a waiting create, and
 further deletes come meanwhile. So counts hardly ever find the quota full, and the surplus creates are neither granted nor refused. A closed loop escapes only because its callers all end up waiting.
 
-| Idea, not built | Obstacle |
-| --- | --- |
-| A holder gives freed room to its own waiting create, at the delete's position | Two writes would take effect at one position, which the feed does not allow |
-| Deletes pause between two counts | They would depend on the home partition being alive |
-| The planner gathers a directory whose quota is full | No statistic says so yet, and it cannot help a directory that needs several partitions |
+[A short pause of the deletes](bugs/full-quota-collapses.md) has since fixed that.
 
 `quota_get` of a directory with up to 16 holders is now one logged read. In that open loop, its median went from 70 to 13 ms and its p99 from 592 to 69.
 With more holders the count stays, since all who wait share its cost.

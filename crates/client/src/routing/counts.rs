@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use gridlog_metadata::api::Redirect;
 
-const REDIRECTS: [Redirect; 10] = [
+const REDIRECTS: [Redirect; 11] = [
     Redirect::Misrouted,
     Redirect::NeedsHome,
     Redirect::NeedsHolders,
@@ -17,6 +17,7 @@ const REDIRECTS: [Redirect; 10] = [
     Redirect::TooLarge,
     Redirect::KeepsTrash,
     Redirect::Moved,
+    Redirect::Paused,
 ];
 
 /// Each operation counts at most once in each number, however many steps it takes.

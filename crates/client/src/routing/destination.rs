@@ -14,6 +14,8 @@ pub struct Needs {
     pub is_anchored: bool,
     /// The anchor, unless that is the home partition.
     pub anchor: Option<PartitionId>,
+    /// It is a transaction, even if it has one participant.
+    pub transaction: bool,
     /// It is a transaction that includes the home partition of each of its paths.
     pub homes: bool,
     /// The further participants of a directory-wide transaction. For an import, all its
@@ -50,7 +52,7 @@ pub fn route(table: &Table, op: Op<'_>, needs: &Needs) -> Route {
         _ => owner,
     };
     let changes_table = matches!(op, Op::Split { .. } | Op::Transfer { .. } | Op::Merge { .. });
-    let is_transaction = needs.homes || changes_table;
+    let is_transaction = needs.transaction || needs.homes || changes_table;
     if owner == other && !is_transaction && !needs.is_anchored {
         return Route::One(owner);
     }
@@ -93,7 +95,7 @@ fn route_of_txn(table: &Table, op: Op<'_>, needs: &Needs) -> Route {
     );
     match *all {
         [] => Route::One(home),
-        [only] if !needs.homes => Route::One(only),
+        [only] if !needs.homes && !needs.transaction => Route::One(only),
         _ => Route::Many(all),
     }
 }

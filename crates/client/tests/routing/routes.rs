@@ -163,3 +163,12 @@ fn few_routes_to_a_dead_shard_are_checked_and_each_operation_then_waits_for_it()
     }
     assert!(second.now >= gridlog_protocol::Time(500_000));
 }
+
+#[test]
+fn a_paused_delete_waits_as_a_transaction_of_its_owner_alone() {
+    let op = Op::Delete { path: "/v/a", if_version: None, token: None };
+    let mut script = Script::new(&two_levels(), op);
+    script.expect(Write(1), op, Reply::Redirect(Redirect::Paused));
+    script.expect(Transaction(vec![1]), op, DONE);
+    assert_eq!(script.outcome(), Ok(DONE));
+}

@@ -38,6 +38,7 @@ impl Operation {
             }
             Redirect::KeepsTrash => self.on_keeps_trash(),
             Redirect::Moved => self.on_moved(),
+            Redirect::Paused => self.needs.transaction = true,
             Redirect::SpansRanges => self.on_spans_ranges(cache),
             Redirect::Busy => {
                 self.excuse = Failure::Overloaded;

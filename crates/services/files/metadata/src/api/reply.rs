@@ -204,6 +204,9 @@ pub enum Redirect {
     KeepsTrash,
     /// The leased file that it follows is not at its path. Ask with [`Op::FindLease`].
     Moved,
+    /// It may free room under a full quota that is being counted. Send it as a transaction, even of one
+    /// partition, so that it can wait for the count.
+    Paused,
 }
 
 /// The entries of one range that follow a page's `after`.

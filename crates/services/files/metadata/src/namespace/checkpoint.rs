@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! checkpoint = preamble? │ the store's checkpoint
-//! preamble   = TAG │ length: u64 │ the layout, reservations, counts and history │ disposal? │ checksum: u64
+//! preamble   = TAG │ length: u64 │ the layout, reservations, counts and history │ (disposal │ pauses?)? │ checksum: u64
 //! ```
 //!
 //! A partition that has none of those writes no preamble. So its checkpoint is just what release 0.1 wrote.
@@ -41,13 +41,14 @@ pub fn write(namespace: Namespace, to: &mut dyn Write) -> io::Result<()> {
         store,
         layout,
         pending,
-        counts,
+        mut counts,
         spread_history,
         disputed,
         disposal,
         last_write: _,
     } = namespace;
-    let disposal = Some(disposal).filter(|it| **it != Disposal::default());
+    let pauses = Some(std::mem::take(&mut counts.pauses)).filter(|it| !it.is_empty());
+    let disposal = Some(disposal).filter(|it| **it != Disposal::default() || pauses.is_some());
     if !layout.is_empty()
         || !pending.is_empty()
         || !spread_history.is_empty()
@@ -58,6 +59,7 @@ pub fn write(namespace: Namespace, to: &mut dyn Write) -> io::Result<()> {
         let mut preamble =
             codec::encode(&Preamble { rows, pending, counts, spread_history, disputed });
         disposal.inspect(|it| codec::append(it, &mut preamble));
+        pauses.inspect(|it| codec::append(it, &mut preamble));
         to.write_all(&[TAG])?;
         to.write_all(&(preamble.len() as u64).to_le_bytes())?;
         to.write_all(&preamble)?;
@@ -89,15 +91,21 @@ fn read_preamble(from: &mut dyn BufRead) -> io::Result<(Preamble, Checked<Dispos
     let (length, mut bytes) = (read_u64(from)?, Vec::new());
     from.take(length).read_to_end(&mut bytes)?;
     let is_intact = read_u64(from)? == xxh3_64(&bytes);
-    let without_disposal = |_| codec::decode(&bytes).map(|it| (it, Checked::default()));
-    is_intact.then(|| codec::decode(&bytes).or_else(without_disposal).ok()).flatten().ok_or_else(
-        || {
-            io::Error::new(
-                io::ErrorKind::InvalidData,
-                "cannot restore a namespace: its layout is damaged",
-            )
-        },
-    )
+    is_intact.then(|| decode_preamble(&bytes).ok()).flatten().ok_or_else(|| {
+        io::Error::new(
+            io::ErrorKind::InvalidData,
+            "cannot restore a namespace: its layout is damaged",
+        )
+    })
+}
+
+fn decode_preamble(mut bytes: &[u8]) -> Result<(Preamble, Checked<Disposal>), codec::Malformed> {
+    let mut preamble: Preamble = codec::take(&mut bytes)?;
+    let disposal = if bytes.is_empty() { Checked::default() } else { codec::take(&mut bytes)? };
+    if !bytes.is_empty() {
+        preamble.counts.pauses = codec::decode(bytes)?;
+    }
+    Ok((preamble, disposal))
 }
 
 fn read_u64(from: &mut dyn BufRead) -> io::Result<u64> {

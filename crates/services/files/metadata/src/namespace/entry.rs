@@ -52,7 +52,7 @@ impl Namespace {
         let found = self.found(place);
         let new = next_record(at, op, place.parent == DirectoryId::ROOT, found.as_ref())?;
         let old = found.as_ref().map(|found| &found.record);
-        self.check_room(place.parent, DirectoryId::ROOT, growth(old, new.as_ref()))?;
+        self.check_room(at, place.parent, DirectoryId::ROOT, growth(old, new.as_ref()))?;
         check_space(at.growth, old, new.as_ref())?;
         Ok(new)
     }

@@ -192,7 +192,7 @@ impl Transactions for Namespace {
     }
 
     fn vote(&mut self, at: Moment, transaction: &Transaction<'_>, actions: &mut Actions) -> Voting {
-        self.cast_vote(at, transaction, actions)
+        self.before_next_round(at, actions, |it, actions| it.cast_vote(at, transaction, actions))
     }
 
     fn summarize(transaction: &Transaction<'_>) -> Vec<u8> {
@@ -212,6 +212,7 @@ impl Transactions for Namespace {
     ) {
         let commit = |it: &mut Self| it.commit_transaction(at, transaction, actions);
         codec::append(&self.tracking_spread(transaction.command, at.commit, commit), result);
+        self.end_stray_pauses(actions);
     }
 
     fn abort(&mut self, transaction: &Transaction<'_>, _: &mut Actions) {
@@ -388,6 +389,9 @@ impl Namespace {
         };
         if format_3::governs(at) {
             format_3::check_is_known(op, options)?;
+        }
+        if self.is_paused(at, command) {
+            return Err(Redirect::Paused.into());
         }
         let may_be_unusual = is_compound(&op)
             || matches!(op, Op::UpdateHeld { .. } | Op::LeaseHeld { .. })

@@ -181,7 +181,7 @@ impl Namespace {
         self.last_write.was_own(at, to.record());
         let Some(moved) = checked else { return Ok(rename.answer(version)) };
         let common = self.common_ancestor(rename, &from, &to);
-        self.check_room(to.parent, common, moved.growth)?;
+        self.check_room(at, to.parent, common, moved.growth)?;
         rename.check_space(at.growth, &moved, rename.crosses_volumes())?;
         self.store.rename(&from, &to, common);
         let Some(renewed) = moved.renewed(at) else { return Ok(rename.answer(version)) };

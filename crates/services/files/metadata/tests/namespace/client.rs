@@ -36,6 +36,7 @@ impl Service {
                 Reply::Redirect(Redirect::Misrouted) => self.route(op),
                 Reply::Redirect(Redirect::NeedsHome) => self.route_with_homes(op),
                 Reply::Redirect(Redirect::NeedsHolders) => self.route_with_holders(op),
+                Reply::Redirect(Redirect::Paused) => Route::Many(route.partitions().into()),
                 Reply::Redirect(Redirect::KeepsTrash) => {
                     command = codec::encode(&op);
                     Options { may_trash: true, ..self.options }.append_to(&mut command);

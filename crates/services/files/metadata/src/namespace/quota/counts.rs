@@ -17,11 +17,11 @@ use gridlog_machine::checked::{Checked, CheckedMap};
 use gridlog_machine::{Actions, MAX_PARTICIPANTS, Moment, PartitionId, Position, Voting, codec};
 use serde::{Deserialize, Serialize};
 
-use super::quota_answer;
+use super::{Pauses, quota_answer};
 use crate::api::{Redirect, Reply};
 use crate::layout::Ledger;
-use crate::namespace::Namespace;
 use crate::namespace::command::reply;
+use crate::namespace::{Namespace, format_3};
 use crate::path::Path;
 use crate::store::{EntryId, Usage};
 
@@ -48,6 +48,8 @@ enum Purpose {
     Measure,
     /// Also take back all escrow that is not reserved.
     Recall,
+    /// Also [pause](super::pauses) the writes that free room.
+    Pause,
 }
 
 /// One holder's part of a directory.
@@ -80,6 +82,9 @@ pub struct Counts {
     results: CheckedMap<Position, Measurement>,
     next_round_ms: Checked<u64>,
     is_ticking: Checked<bool>,
+    /// Format 3 had none, so a checkpoint has them in a place of their own.
+    #[serde(skip)]
+    pub pauses: Pauses,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -111,16 +116,20 @@ struct Waiter {
 
 impl Counts {
     pub fn is_idle(&self) -> bool {
-        self.running.is_empty() && self.waiters.is_empty() && self.results.is_empty()
+        self.running.is_empty()
+            && self.waiters.is_empty()
+            && self.results.is_empty()
+            && self.pauses.is_empty()
     }
 
     pub fn are_intact(&self) -> bool {
-        let Counts { running, waiters, results, next_round_ms, is_ticking } = self;
+        let Counts { running, waiters, results, next_round_ms, is_ticking, pauses } = self;
         running.is_intact()
             && waiters.is_intact()
             && results.is_intact()
             && next_round_ms.is_intact()
             && is_ticking.is_intact()
+            && pauses.are_intact()
     }
 
     #[cfg(test)]
@@ -138,7 +147,7 @@ impl Counts {
         self.running.get(&directory).is_some_and(|count| match count {
             Count::Sent(purpose)
             | Count::Delivered(Sums { purpose, .. })
-            | Count::Overtaken(Sums { purpose, .. }) => *purpose == Purpose::Recall,
+            | Count::Overtaken(Sums { purpose, .. }) => *purpose >= Purpose::Recall,
         })
     }
 
@@ -162,9 +171,10 @@ impl Counts {
         }
     }
 
-    /// The directories that somebody waits for, and that are not being counted.
-    fn wanted(&self) -> BTreeMap<EntryId, Purpose> {
-        let mut wanted = BTreeMap::new();
+    /// The directories that somebody waits for or that are `paused`, and that are not being counted.
+    fn wanted(&self, paused: impl Iterator<Item = EntryId>) -> BTreeMap<EntryId, Purpose> {
+        let uncounted = paused.filter(|id| !self.running.contains_key(id));
+        let mut wanted = BTreeMap::from_iter(uncounted.map(|id| (id, Purpose::Measure)));
         for waiter in self.waiters.values().filter(|it| !self.running.contains_key(&it.directory)) {
             let purpose = wanted.entry(waiter.directory).or_insert(waiter.purpose);
             *purpose = waiter.purpose.max(*purpose);
@@ -208,6 +218,34 @@ impl Namespace {
         actions: &mut Actions,
     ) {
         self.wait(at, transaction, directory, Purpose::Recall, actions);
+    }
+
+    /// As [`await_recall`](Self::await_recall), for a write that has lost the room which a count found.
+    pub(super) fn await_pause(
+        &mut self,
+        at: Moment,
+        transaction: Position,
+        directory: EntryId,
+        actions: &mut Actions,
+    ) {
+        self.wait(at, transaction, directory, Purpose::Pause, actions);
+    }
+
+    /// Runs `vote`. If that was the last of the votes which a count has woken, the next round starts.
+    /// So its message follows their grants in the log, and finds the room used.
+    pub(in crate::namespace) fn before_next_round(
+        &mut self,
+        at: Moment,
+        actions: &mut Actions,
+        vote: impl FnOnce(&mut Namespace, &mut Actions) -> Voting,
+    ) -> Voting {
+        let was_woken = self.counts.results.contains_key(&at.position) && !format_3::governs(at);
+        let voting = vote(self, actions);
+        if was_woken {
+            self.counts.results.remove(&at.position);
+            self.start_round(at, actions);
+        }
+        voting
     }
 
     fn wait(
@@ -260,6 +298,13 @@ impl Namespace {
         let Ok(message) = codec::decode(message) else { return };
         match message {
             CountMessage::Count(directories) => {
+                for (&directory, &purpose) in &directories {
+                    match purpose {
+                        Purpose::Pause => self.counts.pauses.begin(directory, at.log_ms),
+                        _ => self.counts.pauses.end(directory, actions),
+                    }
+                }
+                self.end_stray_pauses(actions);
                 self.report(at, from, &directories, actions);
                 if from == self.partition {
                     self.await_reports(at, to, &directories);
@@ -287,7 +332,8 @@ impl Namespace {
     /// Starts the counts that are wanted, or if it is too soon, arranges to be called again.
     fn start_round(&mut self, at: Moment, actions: &mut Actions) {
         let is_too_soon = at.log_ms < *self.counts.next_round_ms;
-        if is_too_soon && *self.counts.is_ticking {
+        let awaits_votes = !self.counts.results.is_empty() && !format_3::governs(at);
+        if awaits_votes || is_too_soon && *self.counts.is_ticking {
             return;
         }
         let (directories, holders) = self.next_round();
@@ -308,7 +354,10 @@ impl Namespace {
     /// As many of the wanted directories as one message can count, and their holders.
     fn next_round(&self) -> (BTreeMap<EntryId, Purpose>, BTreeSet<PartitionId>) {
         let (mut directories, mut holders) = (BTreeMap::new(), BTreeSet::new());
-        for (directory, purpose) in self.counts.wanted().into_iter().take(MAX_ROUND_DIRECTORIES) {
+        let paused = self.counts.pauses.directories().filter(|&id| self.has_ledger(id));
+        for (directory, purpose) in
+            self.counts.wanted(paused).into_iter().take(MAX_ROUND_DIRECTORIES)
+        {
             let more = self.layout[directory].totals.holders();
             if holders.len() + more.len() < MAX_PARTICIPANTS {
                 holders.extend(more);
@@ -334,7 +383,7 @@ impl Namespace {
             let id = places[&directory];
             let (mut share, used) =
                 (self.store.directory(id).limits(), self.store.directory(id).used);
-            if purpose == Purpose::Recall {
+            if purpose >= Purpose::Recall {
                 share = share.min(used + self.pending.reserved.total(directory));
                 self.store.set_limits(id, share);
             }

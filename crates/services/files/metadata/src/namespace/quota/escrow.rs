@@ -42,6 +42,9 @@ pub enum Room {
     /// It has reserved what the write needs, except for what these lack.
     Short(Vec<Shortfall>),
     Refused(Refusal),
+    /// It has reserved nothing, since other transactions have an unsplit directory's room. It lacks escrow
+    /// too, so the home partition may be able to refuse the write, which would otherwise have to try again.
+    Blocked(Vec<Shortfall>),
 }
 
 /// What is asked of the home partition for one split directory.
@@ -77,30 +80,43 @@ impl Namespace {
     }
 
     /// Reserves exactly `need`, in place of whatever the transaction reserved in advance.
+    ///
+    /// A write that lacks escrow in one split directory reserves it in none, and asks for room in all.
+    /// Under nested quotas, writes could otherwise each keep the room that the other waits for.
     pub(in crate::namespace) fn reserve(
         &mut self,
-        transaction: Position,
+        at: Moment,
         parent: DirectoryId,
         stop: DirectoryId,
         need: Usage,
     ) -> Room {
-        self.pending.reserved.release(transaction);
+        self.pending.reserved.release(at.position);
         let directories = || self.store.upwards(parent, stop);
-        let room = match self.check_room(parent, stop, need) {
-            Ok(()) => Room::Reserved(need),
-            Err(Refusal::Redirect(Redirect::NeedsHome)) => {
-                let split = directories().filter(|it| self.layout.of(it).is_some());
-                Room::Short(split.map(|directory| self.shortfall(directory, need)).collect())
-            }
+        let is_split = |directory: &Directory| self.layout.of(directory).is_some();
+        let is_short = match self.check_room(at, parent, stop, need) {
+            Ok(()) => false,
+            Err(Refusal::Redirect(Redirect::NeedsHome)) => true,
             Err(refusal) => return Room::Refused(refusal),
         };
-        let amounts = directories().map(|it| (it.id(), need - self.lacking(it, need))).collect();
-        self.pending.reserved.add(transaction, amounts);
-        if let Room::Short(shortfalls) = &room {
-            let wishes = shortfalls.iter().map(|it| (it.directory, it.wish)).collect();
-            self.pending.wished.add(transaction, wishes);
+        let lacking = |directory| match is_short && is_split(directory) {
+            true if format_3::governs(at) => self.lacking(directory, need),
+            true => need,
+            false => Usage::ZERO,
+        };
+        let shortfall = |it| Shortfall { lacking: lacking(it), ..self.shortfall(it, need) };
+        let short = directories().filter(|it| is_short && is_split(it));
+        let shortfalls = Vec::from_iter(short.map(shortfall));
+        if is_short && self.lack_of_room(parent, stop, need) == Redirect::Busy.into() {
+            return Room::Blocked(shortfalls);
         }
-        room
+        let amounts = directories().map(|it| (it.id(), need - lacking(it))).collect();
+        self.pending.reserved.add(at.position, amounts);
+        if !is_short {
+            return Room::Reserved(need);
+        }
+        let wishes = shortfalls.iter().map(|it| (it.directory, it.wish)).collect();
+        self.pending.wished.add(at.position, wishes);
+        Room::Short(shortfalls)
     }
 
     /// The whole need for names, or for bytes, if it does not fit. Escrow that is too little is
@@ -182,6 +198,10 @@ impl Namespace {
             Some(short) if count_of(short).is_some() && !is_being_granted(short) => {
                 Some(Err(Redirect::Busy.into()))
             }
+            Some(short) if count.is_some() && !format_3::governs(at) => {
+                self.await_pause(at, transaction, short.directory, actions);
+                None
+            }
             Some(short) => {
                 self.await_recall(at, transaction, short.directory, actions);
                 None
@@ -193,6 +213,18 @@ impl Namespace {
                 Some(Ok(grant))
             }
         }
+    }
+
+    /// As [`grant`](Self::grant), for a write that is [blocked](Room::Blocked) and so can only be refused.
+    pub(in crate::namespace) fn refuse(
+        &mut self,
+        at: Moment,
+        shortfalls: &[Shortfall],
+        actions: &mut Actions,
+    ) -> Option<Refusal> {
+        let grant = self.grant(at, at.position, shortfalls, actions)?;
+        self.pending.promised.release(at.position);
+        Some(grant.err().unwrap_or(Redirect::Busy.into()))
     }
 
     /// Wishes are not granted while escrow is being recalled, or a large write could starve.

@@ -19,20 +19,22 @@
 //!    frees in a directory that is over its limit is not used again.
 //!
 //! [`reservations`] holds room for undecided transactions, [`escrow`] asks for it and grants it,
-//! and [`counts`] adds up the holders' usage.
+//! and [`counts`] adds up the holders' usage. [`pauses`] lets a count find a quota full while deletes go on.
 
 mod counts;
 mod escrow;
+mod pauses;
 mod reservations;
 
 use gridlog_machine::{Growth, Moment, Participants};
 
 pub use self::counts::{Counts, Measurement};
 pub use self::escrow::{Amounts, Room, Shortfall, first_share};
+pub use self::pauses::Pauses;
 pub use self::reservations::Pending;
-use super::Namespace;
 use super::command::Refusal;
 use super::entry::check_id;
+use super::{Namespace, format_3};
 use crate::api::{Answer, Error, Quota, Redirect, Reply};
 use crate::layout::Ledger;
 use crate::path::Path;
@@ -56,12 +58,28 @@ impl Namespace {
     #[inline]
     pub(super) fn check_room(
         &self,
+        at: Moment,
         parent: DirectoryId,
         stop: DirectoryId,
         growth: Usage,
     ) -> Result<(), Refusal> {
         let fits = growth == Usage::ZERO || growth.fits(self.free_room(parent, stop));
-        if fits { Ok(()) } else { Err(self.lack_of_room(parent, stop, growth)) }
+        if fits {
+            return Ok(());
+        }
+        Err(match self.lack_of_room(parent, stop, growth) {
+            Refusal::Redirect(Redirect::Busy)
+                if !format_3::governs(at) && self.lacks_escrow(parent, stop, growth) =>
+            {
+                Redirect::NeedsHome.into()
+            }
+            refusal => refusal,
+        })
+    }
+
+    fn lacks_escrow(&self, parent: DirectoryId, stop: DirectoryId, growth: Usage) -> bool {
+        let mut split = self.store.upwards(parent, stop).filter(|it| self.layout.of(it).is_some());
+        split.any(|directory| !growth.fits(self.free_room_in(directory)))
     }
 
     /// Says why `growth` does not fit. Only the limit of an unsplit directory is reason for an

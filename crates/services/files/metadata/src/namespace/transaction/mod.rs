@@ -243,6 +243,9 @@ impl Namespace {
                 Voting::Answer(codec::encode(&Reply::Ok(Answer::Done)))
             }
             Ok(request) if transaction.votes.is_empty() => {
+                if self.waits_for_pause(at, transaction.command) {
+                    return Voting::Wait;
+                }
                 self.first_vote(at, transaction, &request).cast()
             }
             Ok(Request::Compound(compound)) => {
@@ -294,7 +297,7 @@ impl Namespace {
         if owns_every_end {
             let evidence = Evidence::of_one(transaction, self.partition, &vote);
             if let Err(Halt::Ask(_, Question::Reserve(need))) = judge(at, request, &evidence) {
-                vote.say(Fact::Room(self.reserve_for(transaction.position, request, need)));
+                vote.say(Fact::Room(self.reserve_for(at, request, need)));
             }
         }
         vote
@@ -323,14 +326,18 @@ impl Namespace {
                 return self.give_verdict(at, transaction, import, evidence, actions);
             }
             Err(Halt::Ask(_, Question::Reserve(need))) => {
-                vote.say(Fact::Room(self.reserve_for(transaction.position, request, need)));
+                vote.say(Fact::Room(self.reserve_for(at, request, need)));
             }
             Err(Halt::Ask(_, Question::Grant(shortfalls))) => {
                 if !shortfalls.iter().all(|it| self.has_ledger(it.directory)) {
                     vote.say(Fact::Grant(Err(Error::Invalid.into())));
                     return vote.cast();
                 }
-                match self.grant(at, transaction.position, &shortfalls, actions) {
+                let grant = match evidence.room {
+                    Some(Room::Blocked(_)) => self.refuse(at, &shortfalls, actions).map(Err),
+                    _ => self.grant(at, transaction.position, &shortfalls, actions),
+                };
+                match grant {
                     Some(grant) => vote.say(Fact::Grant(grant)),
                     None => return Voting::Wait,
                 }
@@ -341,14 +348,14 @@ impl Namespace {
         vote.cast()
     }
 
-    fn reserve_for(&mut self, transaction: Position, request: &Request<'_>, need: Usage) -> Room {
+    fn reserve_for(&mut self, at: Moment, request: &Request<'_>, need: Usage) -> Room {
         let path = request.target();
         let Ok(place) = self.locate(path) else { return Room::Refused(Error::Invalid.into()) };
         let depth = match request {
             Request::Rename { rename, .. } => rename.common_depth(),
             _ => 0,
         };
-        self.reserve(transaction, place.parent, self.ancestor_at(depth, path, &place), need)
+        self.reserve(at, place.parent, self.ancestor_at(depth, path, &place), need)
     }
 
     pub(super) fn commit_transaction(
@@ -433,5 +440,6 @@ impl Namespace {
     pub(super) fn release(&mut self, transaction: Position) {
         self.pending.release(transaction);
         self.counts.take_result(transaction);
+        self.counts.pauses.release(transaction);
     }
 }

@@ -77,7 +77,7 @@ impl Namespace {
     }
 
     /// Whether this is the home partition of a split directory with that ID.
-    pub(super) fn has_ledger(&self, directory: EntryId) -> bool {
+    pub(in crate::namespace) fn has_ledger(&self, directory: EntryId) -> bool {
         self.layout.get(directory).is_some_and(|split| split.row.ledger.is_some())
     }
 

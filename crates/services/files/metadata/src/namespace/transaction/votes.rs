@@ -509,6 +509,9 @@ impl<'a> Evidence<'a> {
             Some(Room::Reserved(room)) if need.fits(*room) => Ok(()),
             None | Some(Room::Reserved(_)) => Err(Halt::Ask(owner, Question::Reserve(need))),
             Some(Room::Short(shortfalls)) => self.check_grant(target, shortfalls.clone()),
+            Some(Room::Blocked(shortfalls)) => {
+                self.check_grant(target, shortfalls.clone()).and(Err(Redirect::Busy.into()))
+            }
             Some(Room::Refused(refusal)) => Err((*refusal).into()),
         }
     }

@@ -41,15 +41,17 @@ impl Write {
 }
 
 impl Churn {
-    /// Splits each directory into ranges, and limits it to so many names.
+    /// Limits each directory to so many names. It is split into ranges, unless its name ends in a digit.
     fn under(limits: &[(&str, u64)]) -> Churn {
         let mut service = spread(&[]);
         service.log.is_checked = false;
         for &(directory, names) in limits {
             service.run(mkdir(directory)).unwrap();
-            service.split(directory);
-            for range in 0..RANGES {
-                service.transfer(directory, &range.to_string(), None, PartitionId(10 + range));
+            if !directory.ends_with(|it: char| it.is_ascii_digit()) {
+                service.split(directory);
+                for range in 0..RANGES {
+                    service.transfer(directory, &range.to_string(), None, PartitionId(10 + range));
+                }
             }
             service.limit(directory, Some(names), None);
         }
@@ -58,7 +60,7 @@ impl Churn {
         Churn { service, rng, trip, files, sent, undecided, latencies, refusals }
     }
 
-    /// Returns how many trips the slowest write took.
+    /// Returns the 99th percentile of the trips that a write took.
     fn run_in(mut self, directories: &[&str]) -> usize {
         while self.trip < TRIPS || !self.sent.is_empty() || !self.undecided.is_empty() {
             if self.trip < TRIPS {
@@ -70,7 +72,8 @@ impl Churn {
         assert_eq!(self.service.used("/v").1, self.files.len() as u64);
         let surplus = TRIPS * (CREATES_PER_TRIP - DELETES_PER_TRIP);
         assert!((surplus / 2..surplus * 3 / 2).contains(&self.refusals), "{}", self.refusals);
-        self.latencies.into_iter().max().unwrap()
+        self.latencies.sort();
+        self.latencies[self.latencies.len() * 99 / 100]
     }
 
     fn offer(&mut self, directories: &[&str]) {
@@ -107,13 +110,15 @@ impl Churn {
             }
         }
         let oldest = self.undecided.values().map(|it| it.first_trip).min().unwrap_or(self.trip);
-        assert!(self.trip - oldest < 50, "full-quota-collapses: {} wait", self.undecided.len());
+        assert!(self.trip - oldest < 50, "{} writes wait", self.undecided.len());
     }
 
     fn on_reply(&mut self, write: Write, reply: Reply) {
         let route = match reply {
-            Reply::Redirect(Redirect::NeedsHome) => self.service.route_with_homes(write.op()),
-            Reply::Redirect(Redirect::Busy) => self.service.route_with_homes(write.op()),
+            Reply::Redirect(Redirect::Paused) => Route::many([self.service.owner(&write.path)]),
+            Reply::Redirect(Redirect::NeedsHome | Redirect::Busy) => {
+                self.service.route_with_homes(write.op())
+            }
             reply => {
                 self.latencies.push(self.trip - write.first_trip);
                 return match outcome(reply) {
@@ -128,14 +133,12 @@ impl Churn {
 }
 
 #[test]
-#[should_panic(expected = "full-quota-collapses")]
 fn surplus_creates_are_refused_promptly_while_deletes_go_on() {
-    let slowest = Churn::under(&[("/v/d", 200)]).run_in(&["/v/d"]);
-    assert!(slowest <= 16, "{slowest} trips");
+    let p99 = Churn::under(&[("/v/d", 200)]).run_in(&["/v/d"]);
+    assert!(p99 <= 10, "{p99} trips");
 }
 
 #[test]
-#[should_panic(expected = "full-quota-collapses")]
 fn surplus_creates_are_refused_promptly_under_nested_quotas_that_are_all_nearly_full() {
     let limits = [
         ("/v/d", 300),
@@ -146,6 +149,16 @@ fn surplus_creates_are_refused_promptly_under_nested_quotas_that_are_all_nearly_
         ("/v/d/b/a", 43),
         ("/v/d/b/b", 43),
     ];
-    let slowest = Churn::under(&limits).run_in(&limits.map(|(directory, _)| directory));
-    assert!(slowest <= 24, "{slowest} trips");
+    let p99 = Churn::under(&limits).run_in(&limits.map(|(directory, _)| directory));
+    assert!(p99 <= 20, "{p99} trips");
+}
+
+#[test]
+fn surplus_creates_are_refused_promptly_under_unsplit_quotas_within_a_split_one() {
+    for outer in [195, 200, 204, 208] {
+        let inner = ["/v/d/00", "/v/d/01", "/v/d/10", "/v/d/20"];
+        let limits = [&[("/v/d", outer)][..], &inner.map(|directory| (directory, 50))].concat();
+        let p99 = Churn::under(&limits).run_in(&inner);
+        assert!(p99 <= 20, "{p99} trips under a limit of {outer}");
+    }
 }

@@ -14,6 +14,7 @@ mod imports;
 mod limits;
 mod misuse;
 mod pages;
+mod pauses;
 mod ranges;
 mod renames;
 mod trash;

@@ -9,10 +9,24 @@ use gridlog_machine::parts::{Costs, Routing};
 fn room_that_a_rename_has_reserved_is_not_given_to_another_write() {
     let mut service = spread(&["/v/a", "/v/q/"]);
     service.limit("/v/q", Some(1), None);
+    // This gets `B` escrow, so that nothing else is in the way.
+    service.run(create("/v/z", 0)).unwrap();
     let renaming = service.begin(&[A, B], rename("/v/a", "/v/q/a"));
     assert_eq!(service.send_to(B, create("/v/q/b", 0)), Reply::Redirect(Redirect::Busy));
     assert_eq!(service.finish(renaming), DONE);
     assert_eq!(service.send_to(B, create("/v/q/b", 0)), Reply::Err(Error::QuotaExceeded));
+}
+
+#[test]
+fn a_grant_of_escrow_does_not_let_a_write_take_reserved_room() {
+    let mut service = spread(&["/v/a", "/v/q/"]);
+    service.limit("/v/q", Some(1), None);
+    let renaming = service.begin(&[A, B], rename("/v/a", "/v/q/a"));
+    assert_eq!(service.send_to(B, create("/v/q/b", 0)), redirect(Redirect::NeedsHome));
+    let creating = service.begin(&[B, home()], create("/v/q/b", 0));
+    assert_eq!(service.finish(creating), redirect(Redirect::Busy));
+    assert_eq!(service.finish(renaming), DONE);
+    service.assert_idle();
 }
 
 #[test]

@@ -1,0 +1,69 @@
+//! The pauses of deletes that let a count find a quota full.
+
+use gridlog_machine::Position;
+
+use super::*;
+use crate::log::Letter;
+
+/// Two creates have raced for the last room, and the loser's count has just paused the holders.
+fn paused() -> (Service, Position, Letter) {
+    let mut service = spread(&["/v/x", "/v/y", "/v/z"]);
+    service.limit("/v", Some(3), None);
+    service.run(delete("/v/x")).unwrap();
+    let [_, loser] = ["/v/a", "/v/b"].map(|path| service.begin(&[home(), A], create(path, 0)));
+    let mut count = None;
+    while service.log_all_submitted().is_empty() {
+        service.at.log_ms += 2;
+        count = service.log.messages.front().cloned();
+    }
+    assert_eq!(service.send_to(B, delete("/v/y")), redirect(Redirect::Paused));
+    (service, loser, count.unwrap())
+}
+
+#[test]
+fn a_delete_waits_until_the_loser_of_a_race_for_room_has_been_refused() {
+    let (mut service, loser, _) = paused();
+    let deleting = service.begin(&[B], delete("/v/y"));
+    assert_eq!(service.finish(loser), Reply::Err(Error::QuotaExceeded));
+    assert!(service.is_undecided(deleting));
+    assert_eq!(service.finish(deleting), DONE);
+    service.assert_idle();
+}
+
+#[test]
+fn a_pause_delays_no_write_that_fails_or_frees_nothing() {
+    let (mut service, ..) = paused();
+    assert_eq!(service.send_to(B, delete("/v/x")), Reply::Err(Error::NotFound));
+    let (from, to) = ("/v/y", "/v/x");
+    let within = Op::Rename { from, to, replace: false, token: None, to_token: None };
+    assert_eq!(service.send_to(B, within), DONE);
+    for freeing in [rename("/v/x", "/v/z"), resize("/v/z", 0, None), delete_all("/v/z")] {
+        assert_eq!(service.send_to(B, freeing), redirect(Redirect::Paused));
+    }
+}
+
+#[test]
+fn a_pause_that_no_count_ends_runs_out() {
+    let (mut service, ..) = paused();
+    service.at.log_ms += 1000;
+    assert_eq!(service.send_to(B, delete("/v/y")), DONE);
+}
+
+#[test]
+fn a_pause_from_a_repeated_message_is_ended_too() {
+    let (mut service, loser, count) = paused();
+    service.finish(loser);
+    service.assert_idle();
+    service.deliver(&count);
+    assert_eq!(service.send_to(B, delete("/v/y")), redirect(Redirect::Paused));
+    service.assert_idle();
+    assert_eq!(service.send_to(B, delete("/v/y")), DONE);
+}
+
+#[test]
+fn a_partition_that_stops_being_a_holder_forgets_its_pause() {
+    let (mut service, loser, _) = paused();
+    service.transfer("/v", "m", None, C);
+    assert_eq!(service.finish(loser), Reply::Err(Error::QuotaExceeded));
+    service.assert_idle();
+}
