@@ -35,7 +35,9 @@ whether the write would fail, and then runs it as usual, so its result is stored
 | Before | 156, 113 | never | 7,622, 3,335 | 106, 107 |
 | After | 11, 10 | 37, 27 | 0 | 63, 66 |
 
-A transaction that will fail still waits for its locks. That includes the `mkdir` of a volume, and the `delete` of a split directory that is not empty.
+A transaction's first participant is now asked the same before it takes any lock. So the home partition alone answers the `mkdir` of an existing volume, which used to stop all the volume's writes there for a trip.
+Any holder with an entry alone answers the `delete` of a split directory, and the client puts a holder first for that. It does not first list the directory to find one, so the delete still waits if that holder has nothing.
+A failure that only another participant can see also still waits, as when a numbered write is anchored away from its path. Its result must reach the anchor, and only a vote takes it there.
 
 ## A full quota
 

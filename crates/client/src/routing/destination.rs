@@ -57,8 +57,11 @@ pub fn route(table: &Table, op: Op<'_>, needs: &Needs) -> Route {
         return Route::One(owner);
     }
     let home = (needs.is_anchored || changes_table).then(|| partition_of(op.path()));
-    let mut participants =
-        Participants::distinct(needs.anchor.or(home).into_iter().chain([owner, other]));
+    // A first participant that has an entry of a split directory refuses its delete without waiting.
+    let holder = needs.holders.iter().copied().find(|&it| it != owner);
+    let first =
+        needs.anchor.or(home).or(holder.filter(|_| matches!(op.general(), Op::Remove { .. })));
+    let mut participants = Participants::distinct(first.into_iter().chain([owner, other]));
     if needs.homes {
         let homes = paths_of(op).map(partition_of);
         homes.chain(needs.holders.iter().copied()).for_each(|it| participants.add(it));

@@ -55,15 +55,22 @@ impl<S: StateMachine> Partition<S> {
             (S::PARTS.transactions.locks)(command, false, &mut sink.out.locks);
             queue.conflicts_with_granted(&sink.out.locks)
         };
-        let would_fail = || {
-            arrival.at.format >= LogFormat::V4
-                && (S::PARTS.transactions.would_fail)(&self.machine, arrival.at, command)
-        };
-        if !is_blocked || would_fail() {
+        if !is_blocked || self.would_fail(arrival, command, Kind::Write) {
             return self.run(arrival, command, sink);
         }
         let queued = Queued::new(*arrival, command.into(), Kind::Write, &[self.id].into(), self.id);
         self.participate(arrival.context(), sink, |it| it.on_command(queued));
+    }
+
+    fn would_fail(&self, arrival: &Arrival, command: &[u8], kind: Kind) -> bool {
+        let is_transaction = kind == Kind::Transaction;
+        arrival.at.format >= LogFormat::V4
+            && (S::PARTS.transactions.would_fail)(
+                &self.machine,
+                arrival.at,
+                command,
+                is_transaction,
+            )
     }
 
     /// Refuses a command if its client has raised its floor above it while it waited. A client that
@@ -86,6 +93,9 @@ impl<S: StateMachine> Participant<'_, '_, S> {
         let is_free = self.queue.would_be_free(kind, position, &locks);
         if queued.is_first() && self.partition.answer_without_running(arrival, self.sink) {
             self.submit_abort(&queued);
+        } else if self.fails_at_once(&queued) {
+            self.partition.run(arrival, &queued.command, self.sink);
+            self.submit_abort(&queued);
         } else if !self.admits(&queued, &locks, is_free) {
             self.submit_abort(&queued);
             self.tell_to_retry(&queued);
@@ -98,6 +108,15 @@ impl<S: StateMachine> Participant<'_, '_, S> {
             self.try_to_unblock(position);
         }
         self.sink.out.locks = locks;
+    }
+
+    /// Whether a new transaction can be refused as a write for this partition alone. It then never gets
+    /// this partition's vote. A copy of one that is undecided cannot, or both would store a result.
+    fn fails_at_once(&self, queued: &Queued) -> bool {
+        queued.kind == Kind::Transaction
+            && queued.is_first()
+            && self.partition.would_fail(&queued.arrival, &queued.command, queued.kind)
+            && !self.queue.has_number_of(&queued.arrival)
     }
 
     fn admits(&self, queued: &Queued, locks: &Locks, is_free: bool) -> bool {

@@ -382,3 +382,26 @@ fn a_copy_of_a_write_that_is_waiting_does_not_fail_early() {
     assert_eq!(cluster.refusal(copy), AGAIN);
     assert_eq!(trips_until_answered(&mut cluster, [waiting]), [2]);
 }
+
+#[test]
+fn a_transaction_that_would_fail_waits_for_no_lock_and_keeps_its_answer() {
+    let mut cluster = Cluster::<Scripted>::new(2, 2);
+    let (client, failing) = (cluster.open(), Script { would_fail: true, ..range(0, 9) });
+    cluster.write(&Script::on(1).write(client, 1, two(1, 2)));
+    let failed = cluster.write(&failing.write(client, 2, two(1, 3)));
+    let later = cluster.write(&Script::on(2).write(client, 3, two(1, 2)));
+    assert_eq!(trips_until_answered(&mut cluster, [failed, later]), [0, 1]);
+    assert!(cluster.holds_nothing(1..=3) && cluster.runs_of([3]) == [0]);
+    let repeat = cluster.write(&range(0, 9).write(client, 2, two(1, 3)));
+    assert_eq!(cluster.replies[&repeat], cluster.replies[&failed]);
+}
+
+#[test]
+fn a_copy_of_an_undecided_transaction_does_not_fail_early() {
+    let mut cluster = Cluster::<Scripted>::new(1, 1);
+    let (client, failing) = (cluster.open(), Script { would_fail: true, ..Script::on(1) });
+    let undecided = cluster.write(&Script::on(1).write(client, 1, two(1, 2)));
+    let copy = cluster.write(&failing.write(client, 1, two(1, 2)));
+    assert_eq!(cluster.refusal(copy), AGAIN);
+    assert_eq!(trips_until_answered(&mut cluster, [undecided]), [1]);
+}

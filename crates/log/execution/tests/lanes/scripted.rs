@@ -112,7 +112,7 @@ impl Transactions for Scripted {
         }
     }
 
-    fn would_fail(&self, _: Moment, command: &[u8]) -> bool {
+    fn would_fail(&self, _: Moment, command: &[u8], _: bool) -> bool {
         script(command).would_fail
     }
 

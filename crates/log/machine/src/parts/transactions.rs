@@ -19,7 +19,10 @@ pub trait Transactions: StateMachine {
     /// Whether [`apply`](StateMachine::apply) would refuse this command now, and change nothing. It is
     /// asked when a command for one partition meets a lock, and the command then runs without waiting.
     /// That is safe because a transaction changes nothing before its commit point.
-    fn would_fail(&self, _at: Moment, _command: &[u8]) -> bool {
+    ///
+    /// The first participant of each transaction is asked too, before it takes any lock. If it says yes,
+    /// `apply` gives the transaction's result, and the other participants abort.
+    fn would_fail(&self, _at: Moment, _command: &[u8], _is_transaction: bool) -> bool {
         false
     }
 
@@ -80,7 +83,7 @@ pub trait Transactions: StateMachine {
 #[allow(clippy::type_complexity, reason = "each field has the signature of its method")]
 pub struct TransactionCalls<S> {
     pub locks: fn(&[u8], bool, &mut Locks),
-    pub would_fail: fn(&S, Moment, &[u8]) -> bool,
+    pub would_fail: fn(&S, Moment, &[u8], bool) -> bool,
     pub vote: fn(&mut S, Moment, &Transaction<'_>, &mut Actions) -> Voting,
     pub summarize: fn(&Transaction<'_>) -> Vec<u8>,
     pub tally: fn(Moment, &Transaction<'_>) -> Tally,
@@ -92,7 +95,7 @@ pub struct TransactionCalls<S> {
 impl<S: StateMachine> TransactionCalls<S> {
     pub(super) const ABSENT: Self = TransactionCalls {
         locks: |_, _, locks| locks.add_all(),
-        would_fail: |_, _, _| false,
+        would_fail: |_, _, _, _| false,
         vote: |_, _, _, _| Voting::Cast(Vec::new()),
         summarize: |_| Vec::new(),
         tally: |_, _| Tally::Commit,

@@ -190,8 +190,8 @@ impl Transactions for Spy {
         Namespace::locks(split(command).1, is_transaction, locks);
     }
 
-    fn would_fail(&self, at: Moment, command: &[u8]) -> bool {
-        self.1.would_fail(self.adjust(at), split(command).1)
+    fn would_fail(&self, at: Moment, command: &[u8], is_transaction: bool) -> bool {
+        self.1.would_fail(self.adjust(at), split(command).1, is_transaction)
     }
 
     fn vote(&mut self, at: Moment, transaction: &Transaction<'_>, actions: &mut Actions) -> Voting {

@@ -193,8 +193,8 @@ impl Transactions for Spy {
         Namespace::locks(command, is_transaction, locks);
     }
 
-    fn would_fail(&self, at: Moment, command: &[u8]) -> bool {
-        self.namespace.would_fail(at, command)
+    fn would_fail(&self, at: Moment, command: &[u8], is_transaction: bool) -> bool {
+        self.namespace.would_fail(at, command, is_transaction)
     }
 
     fn vote(&mut self, at: Moment, transaction: &Transaction<'_>, actions: &mut Actions) -> Voting {

@@ -71,6 +71,7 @@ use self::trash::Disposal;
 use crate::api::{Error, Op, Redirect, Reply, decode_command, is_redirect, volume_of};
 use crate::change;
 use crate::layout::Layout;
+use crate::path::Path;
 use crate::search::count_slashes;
 use crate::store::{self, EntryId, Store, Usage};
 
@@ -123,7 +124,10 @@ impl StateMachine for Namespace {
     }
 
     fn apply(&mut self, at: Moment, command: &[u8], result: &mut Vec<u8>) {
-        codec::append(&self.write(at, command).unwrap_or_else(Reply::from), result);
+        match &self.write(at, command).unwrap_or_else(Reply::from) {
+            Reply::Redirect(why) => codec::append(&self.error_or(*why, at, command), result),
+            reply => codec::append(reply, result),
+        }
     }
 
     fn read(&self, log_ms: u64, query: &[u8], result: &mut Vec<u8>) {
@@ -187,8 +191,12 @@ impl Transactions for Namespace {
         locks::add(command, is_transaction, locks);
     }
 
-    fn would_fail(&self, at: Moment, command: &[u8]) -> bool {
-        matches!(self.rehearse(at, command), Err(Refusal::Error(_)))
+    fn would_fail(&self, at: Moment, command: &[u8], is_transaction: bool) -> bool {
+        // Most transactions are renames between partitions, which one partition cannot judge.
+        let is_rename =
+            || matches!(OperationHeader::of(command), Some((OperationHeader::Rename(..), _)));
+        !(is_transaction && is_rename())
+            && matches!(self.rehearse(at, command), Err(Refusal::Error(_)))
     }
 
     fn vote(&mut self, at: Moment, transaction: &Transaction<'_>, actions: &mut Actions) -> Voting {
@@ -362,12 +370,14 @@ impl Release01Replay for Namespace {
 
 impl Namespace {
     /// Makes the checks of [`write`](Self::write) that depend on the entries, and changes nothing.
-    /// What it refuses, that refuses too.
+    /// What it refuses, [`apply`](StateMachine::apply) refuses too.
     fn rehearse(&self, at: Moment, command: &[u8]) -> Result<(), Refusal> {
         let Command { op, path, .. } = Command::parse(command)?;
         match op.general() {
+            _ if self.is_disputed(path) => Ok(()),
+            Op::Remove { .. } if self.holds_entries_of_split(path) => Err(Error::NotEmpty.into()),
             Op::Make { .. } | Op::Update { .. } | Op::Remove { .. } | Op::Lease { .. }
-                if path.depth() > 1 =>
+                if !path.is_root() =>
             {
                 self.decide(at, op, &self.locate(path)?).map(drop)
             }
@@ -378,6 +388,23 @@ impl Namespace {
             }
             _ => Ok(()),
         }
+    }
+
+    fn holds_entries_of_split(&self, path: Path<'_>) -> bool {
+        self.layout.find(path).is_some()
+            && self.store.directory(self.known_directory(path)).used.names > 0
+    }
+
+    /// A write that is sure to fail need not go on to the partitions that it would have needed.
+    #[cold]
+    fn error_or(&self, redirect: Redirect, at: Moment, command: &[u8]) -> Reply {
+        if !format_3::governs(at)
+            && redirect != Redirect::Moved
+            && let Err(Refusal::Error(error)) = self.rehearse(at, command)
+        {
+            return Reply::Err(error);
+        }
+        Reply::Redirect(redirect)
     }
 
     /// Carries out a command that was sent to this partition alone.

@@ -108,15 +108,22 @@ impl Service {
             Route::One(id) => {
                 assert!(!self.is_locked(&[id], bytes, false), "the write would wait for a lock");
                 let at = self.next_command();
-                let would_fail = self.partition(id).would_fail(at, bytes);
+                let would_fail = self.partition(id).would_fail(at, bytes, false);
                 self.partition(id).apply(at, bytes, &mut result);
                 let has_failed = matches!(decode_reply(&result), Ok(Reply::Err(_)));
                 assert!(has_failed || !would_fail, "{bytes:?} would have passed a lock");
                 self.end_record();
             }
             Route::Many(participants) => {
+                let first = self.partition(participants[0]);
+                if first.would_fail(at, bytes, true) {
+                    first.clone().apply(at, bytes, &mut result);
+                }
                 let transaction = self.begin_bytes(&participants, bytes);
-                return self.finish(transaction);
+                let reply = self.finish(transaction);
+                let is_same = result.is_empty() || decode_exactly(&result) == reply;
+                assert!(is_same || reply.is_redirect(), "{bytes:?} would have got {result:?}");
+                return reply;
             }
         }
         decode_exactly(&result)

@@ -68,9 +68,7 @@ impl Namespace {
     /// Whether a write for this partition alone must be sent again as a transaction, which can wait.
     #[inline]
     pub(in crate::namespace) fn is_paused(&self, at: Moment, command: &[u8]) -> bool {
-        !self.counts.pauses.is_empty()
-            && self.paused_directory(at, command).is_some()
-            && self.rehearse(at, command).is_ok()
+        !self.counts.pauses.is_empty() && self.paused_directory(at, command).is_some()
     }
 
     /// Whether a transaction must put off its first vote. If so, it will be woken.

@@ -2,6 +2,8 @@
 
 use gridlog_machine::StateMachine;
 
+use gridlog_machine::parts::Transactions;
+
 use super::*;
 
 /// `/v/d` has its entry in `A`, and its files in `A` and `C`. `/v/y` is split, and all in `B`.
@@ -102,4 +104,23 @@ fn no_directory_leaves_its_volume_in_a_journal_of_release_0_1() {
     assert_eq!(service.run(rename("/v/d", &to)), Err(Error::CrossVolume));
     service.at.format = gridlog_machine::LogFormat::LATEST;
     assert_eq!(service.run(rename("/v/d", &to)), Ok(Answer::Done));
+}
+
+#[test]
+fn one_partition_can_refuse_the_mkdir_of_a_volume_or_the_delete_of_a_split_directory() {
+    let mut service = spread(&["/v/a"]);
+    for (id, op, error) in [
+        (home(), mkdir("/v"), Some(Error::Exists)),
+        (A, delete("/v"), Some(Error::NotEmpty)),
+        (B, delete("/v"), None),
+        (home(), delete("/v"), None),
+    ] {
+        let at = service.at;
+        let fails = service.partition(id).would_fail(at, &codec::encode(&op), true);
+        assert_eq!(fails, error.is_some(), "{op:?} in {id}");
+        assert_eq!(
+            service.send_to(id, op),
+            error.map_or(redirect(Redirect::Misrouted), Reply::Err)
+        );
+    }
 }

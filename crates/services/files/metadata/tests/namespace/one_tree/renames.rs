@@ -180,6 +180,6 @@ fn making_the_directory_that_a_rename_is_entering_is_known_to_fail() {
     for (op, fails) in [(mkdir("/v/q"), true), (delete("/v/q/a"), true), (delete("/v/q"), false)] {
         let (at, command) = (service.at, codec::encode(&op));
         assert!(service.is_locked(&[B], &command, false));
-        assert_eq!(service.partition(B).would_fail(at, &command), fails, "{op:?}");
+        assert_eq!(service.partition(B).would_fail(at, &command, false), fails, "{op:?}");
     }
 }
