@@ -373,6 +373,7 @@ impl Namespace {
     /// What it refuses, [`apply`](StateMachine::apply) refuses too.
     fn rehearse(&self, at: Moment, command: &[u8]) -> Result<(), Refusal> {
         let Command { op, path, .. } = Command::parse(command)?;
+        self.check_follows_lease(op, path)?;
         match op.general() {
             _ if self.is_disputed(path) => Ok(()),
             Op::Remove { .. } if self.holds_entries_of_split(path) => Err(Error::NotEmpty.into()),
@@ -390,6 +391,12 @@ impl Namespace {
         }
     }
 
+    fn check_follows_lease(&self, op: Op<'_>, path: Path<'_>) -> Result<(), Refusal> {
+        let (Op::UpdateHeld { .. } | Op::LeaseHeld { .. }) = op else { return Ok(()) };
+        let lease = op.held_lease().filter(|_| !path.is_root()).ok_or(Error::Invalid)?;
+        entry::check_is_held(lease, self.locate(path).map(|place| self.found(&place)))
+    }
+
     fn holds_entries_of_split(&self, path: Path<'_>) -> bool {
         self.layout.find(path).is_some()
             && self.store.directory(self.known_directory(path)).used.names > 0
@@ -399,7 +406,6 @@ impl Namespace {
     #[cold]
     fn error_or(&self, redirect: Redirect, at: Moment, command: &[u8]) -> Reply {
         if !format_3::governs(at)
-            && redirect != Redirect::Moved
             && let Err(Refusal::Error(error)) = self.rehearse(at, command)
         {
             return Reply::Err(error);
@@ -459,10 +465,7 @@ impl Namespace {
     #[inline(never)]
     fn write_if_unusual(&mut self, at: Moment, command: &[u8]) -> Result<Option<Reply>, Refusal> {
         let Command { op, path, .. } = Command::parse(command)?;
-        if let Op::UpdateHeld { .. } | Op::LeaseHeld { .. } = op {
-            let lease = op.held_lease().filter(|_| !path.is_root()).ok_or(Error::Invalid)?;
-            entry::check_is_held(lease, self.locate(path).map(|place| self.found(&place)))?;
-        }
+        self.check_follows_lease(op, path)?;
         match (is_compound(&op) || self.would_trash(&op)).then(|| self.write_compound(at, op, path))
         {
             Some(Reply::Redirect(Redirect::NeedsHome)) if !is_compound(&op) => {

@@ -67,3 +67,15 @@ fn a_partition_that_stops_being_a_holder_forgets_its_pause() {
     assert_eq!(service.finish(loser), Reply::Err(Error::QuotaExceeded));
     service.assert_idle();
 }
+
+#[test]
+fn a_holder_whose_file_has_moved_is_not_refused_during_a_pause() {
+    let (mut service, ..) = paused();
+    let acquire = Op::LeaseAcquire { path: "/v/y", ttl_ms: 60_000 };
+    let Reply::Ok(Answer::Leased { token }) = service.send_to(B, acquire) else { panic!() };
+    let token = Some(token);
+    let rename = Op::Rename { from: "/v/y", to: "/v/x", replace: false, token, to_token: None };
+    assert_eq!(service.send_to(B, rename), DONE);
+    let reply = service.send_to(B, resize("/v/y", 0, token).following(None).unwrap());
+    assert!(matches!(reply, Reply::Redirect(_)), "{reply:?}");
+}
