@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use gridlog_machine::parts::Transactions;
-use gridlog_machine::{Moment, PartitionId, Position, Reading, Route, StateMachine, codec};
+use gridlog_machine::{
+    LogFormat, Moment, PartitionId, Position, Reading, Route, StateMachine, codec,
+};
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::*;
 
@@ -116,7 +118,7 @@ impl Service {
             }
             Route::Many(participants) => {
                 let first = self.partition(participants[0]);
-                if first.would_fail(at, bytes, true) {
+                if at.format >= LogFormat::V4 && first.would_fail(at, bytes, true) {
                     first.clone().apply(at, bytes, &mut result);
                 }
                 let transaction = self.begin_bytes(&participants, bytes);
