@@ -76,6 +76,7 @@ use self::trash::Disposal;
 use crate::api::{Error, Op, Redirect, Reply, decode_command, is_redirect, volume_of};
 use crate::change;
 use crate::layout::Layout;
+use crate::path::Path;
 use crate::search::count_slashes;
 use crate::store::{self, EntryId, Store, Usage};
 
@@ -130,7 +131,10 @@ impl StateMachine for Namespace {
     }
 
     fn apply(&mut self, at: Moment, command: &[u8], result: &mut Vec<u8>) {
-        codec::append(&self.write(at, command).unwrap_or_else(Reply::from), result);
+        match &self.write(at, command).unwrap_or_else(Reply::from) {
+            Reply::Redirect(why) => codec::append(&self.error_or(*why, at, command), result),
+            reply => codec::append(reply, result),
+        }
     }
 
     fn read(&self, log_ms: u64, query: &[u8], result: &mut Vec<u8>) {
@@ -198,12 +202,16 @@ impl Transactions for Namespace {
         locks::add(command, is_transaction, locks);
     }
 
-    fn would_fail(&self, at: Moment, command: &[u8]) -> bool {
-        matches!(self.rehearse(at, command), Err(Refusal::Error(_)))
+    fn would_fail(&self, at: Moment, command: &[u8], is_transaction: bool) -> bool {
+        // Most transactions are renames between partitions, which one partition cannot judge.
+        let is_rename =
+            || matches!(OperationHeader::of(command), Some((OperationHeader::Rename(..), _)));
+        !(is_transaction && is_rename())
+            && matches!(self.rehearse(at, command), Err(Refusal::Error(_)))
     }
 
     fn vote(&mut self, at: Moment, transaction: &Transaction<'_>, actions: &mut Actions) -> Voting {
-        self.cast_vote(at, transaction, actions)
+        self.before_next_round(at, actions, |it, actions| it.cast_vote(at, transaction, actions))
     }
 
     fn summarize(transaction: &Transaction<'_>) -> Vec<u8> {
@@ -223,6 +231,7 @@ impl Transactions for Namespace {
     ) {
         let commit = |it: &mut Self| it.commit_transaction(at, transaction, actions);
         codec::append(&self.tracking_spread(transaction.command, at.commit, commit), result);
+        self.end_stray_pauses(actions);
     }
 
     fn abort(&mut self, transaction: &Transaction<'_>, _: &mut Actions) {
@@ -374,12 +383,20 @@ impl Release01Replay for Namespace {
 
 impl Namespace {
     /// Makes the checks of [`write`](Self::write) that depend on the entries, and changes nothing.
-    /// What it refuses, that refuses too.
+    /// What it refuses, [`apply`](StateMachine::apply) refuses too.
     fn rehearse(&self, at: Moment, command: &[u8]) -> Result<(), Refusal> {
         let Command { op, path, .. } = Command::parse(command)?;
+        self.check_follows_lease(op, path)?;
         match op.general() {
+            _ if self.is_disputed(path) => Ok(()),
+            Op::Remove { .. }
+                if path.depth() == 1 && self.collection_of(path.as_str()).is_some() =>
+            {
+                Err(Error::NotEmpty.into())
+            }
+            Op::Remove { .. } if self.holds_entries_of_split(path) => Err(Error::NotEmpty.into()),
             Op::Make { .. } | Op::Update { .. } | Op::Remove { .. } | Op::Lease { .. }
-                if path.depth() > 1 =>
+                if !path.is_root() =>
             {
                 self.decide(at, op, &self.locate(path)?).map(drop)
             }
@@ -392,6 +409,28 @@ impl Namespace {
         }
     }
 
+    fn check_follows_lease(&self, op: Op<'_>, path: Path<'_>) -> Result<(), Refusal> {
+        let (Op::UpdateHeld { .. } | Op::LeaseHeld { .. }) = op else { return Ok(()) };
+        let lease = op.held_lease().filter(|_| !path.is_root()).ok_or(Error::Invalid)?;
+        entry::check_is_held(lease, self.locate(path).map(|place| self.found(&place)))
+    }
+
+    fn holds_entries_of_split(&self, path: Path<'_>) -> bool {
+        self.layout.find(path).is_some()
+            && self.store.directory(self.known_directory(path)).used.names > 0
+    }
+
+    /// A write that is sure to fail need not go on to the partitions that it would have needed.
+    #[cold]
+    fn error_or(&self, redirect: Redirect, at: Moment, command: &[u8]) -> Reply {
+        if !format_3::governs(at)
+            && let Err(Refusal::Error(error)) = self.rehearse(at, command)
+        {
+            return Reply::Err(error);
+        }
+        Reply::Redirect(redirect)
+    }
+
     /// Carries out a command that was sent to this partition alone.
     #[inline]
     fn write(&mut self, at: Moment, command: &[u8]) -> Result<Reply, Refusal> {
@@ -401,6 +440,9 @@ impl Namespace {
         };
         if format_3::governs(at) {
             format_3::check_is_known(op, options)?;
+        }
+        if self.is_paused(at, command) {
+            return Err(Redirect::Paused.into());
         }
         let may_be_unusual = is_compound(&op)
             || matches!(op, Op::UpdateHeld { .. } | Op::LeaseHeld { .. })
@@ -442,10 +484,7 @@ impl Namespace {
     #[inline(never)]
     fn write_if_unusual(&mut self, at: Moment, command: &[u8]) -> Result<Option<Reply>, Refusal> {
         let Command { op, path, .. } = Command::parse(command)?;
-        if let Op::UpdateHeld { .. } | Op::LeaseHeld { .. } = op {
-            let lease = op.held_lease().filter(|_| !path.is_root()).ok_or(Error::Invalid)?;
-            entry::check_is_held(lease, self.locate(path).map(|place| self.found(&place)))?;
-        }
+        self.check_follows_lease(op, path)?;
         match (is_compound(&op) || self.would_trash(&op)).then(|| self.write_compound(at, op, path))
         {
             Some(Reply::Redirect(Redirect::NeedsHome)) if !is_compound(&op) => {
