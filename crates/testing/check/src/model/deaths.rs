@@ -40,7 +40,8 @@ impl Deaths {
         for (id, old) in std::mem::replace(&mut self.alive, alive.collect()) {
             let (new, data) = (self.alive.get(&id), &old.details.data);
             if new.is_none_or(|new| !data.is_empty() && *data != new.details.data) {
-                let dead = Contents { is_overwrite: new.is_some(), ..old };
+                let mut dead = Contents { is_overwrite: new.is_some(), ..old };
+                dead.details.xattrs.retain(|_, _| new.is_none());
                 let needed = Collection::with_overwrites(dead.is_overwrite);
                 if self.collecting.get(&dead.volume) >= Some(&needed) {
                     self.owed.insert(dead.clone());
