@@ -23,6 +23,7 @@ from order_check import check_register, check_rising
 from restores import check_restores
 from salvages import check_salvages
 from session_check import check_sessions, check_sessions_were_tried
+from storage_check import STORAGE_CHECKS
 from tenant import check_tenants
 from tree import ROOMY
 from tree_check import TREE_CHECKS
@@ -317,7 +318,7 @@ def check_notes(history):
 
 CHECKS = [check_order, check_registers, check_names, check_shuttles, check_once, check_tally,
           check_leases, check_claims, check_feed, check_silences, check_notes,
-          check_sessions, check_sessions_were_tried, check_tenants, *TREE_CHECKS,
+          check_sessions, check_sessions_were_tried, check_tenants, *TREE_CHECKS, *STORAGE_CHECKS,
           check_refused_repeats, check_reads_are_never_in_doubt, check_timeouts, check_library_watch,
           check_imports, check_restores, check_withdrawn_keys, check_forgeries, check_library_leases, check_recoveries,
           check_forged_batches, check_salvages, check_closed_imports, check_watched_imports, check_altered_memory]

@@ -40,6 +40,12 @@ SAFETY = {
     "fresh streams": "B3 D91",
     "no record from the future": "B3 D91",
     "followers": "D92",
+    "whole records": "B1 B3",
+    "whole transactions": "D101 D102",
+    "the trash": "D103",
+    "leases follow renames": "D104",
+    "only dead files": "D110",
+    "every dead file": "D110",
 }
 # Time that was lost, with the bugs that are known to cause it. It counts as known only while the known issues list one of them.
 OUTAGES = {

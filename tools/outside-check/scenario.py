@@ -21,6 +21,7 @@ from program import Pipe, Program
 from recording import END_SECONDS, Recording
 from resume_faults import ResumeFaults
 from salvages import UNEVEN_WORKS, SalvageFaults
+from storage import Storage
 from tree_faults import TreeFaults
 from upgrades import UpgradeFaults
 
@@ -156,6 +157,8 @@ def run(options):
         recording = Recording(cluster.program, f"{folder}.jsonl", watch_all, gateway if layout.gateway else None, is_tree=bool(layout.auto_split))
         if layout.auto_split:
             cluster.program.run("settings", "set", "auto-split", layout.auto_split).check_returncode()
+        if layout.auto_split and not layout.old_release:
+            Storage(recording.clients).start()
         greedy = tenant.GreedyTenant(cluster, recording) if layout.greedy_tenant else None
         if layout.is_aimed:
             start_importing(recording, gateway)
