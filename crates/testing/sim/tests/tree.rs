@@ -60,6 +60,7 @@ const REQUIRED: &[&str] = &[
     "transaction delete_all Ok",
     "transaction mkdir_all Ok",
     "transaction undelete Ok",
+    "a dead file reported",
     // What goes on around them.
     "aborts",
     "writes_after_waiting",

@@ -83,7 +83,8 @@ pub fn import_entries<'a>(mut directory: &'a str, items: &'a [u8]) -> Vec<OwnedO
 /// Whether it can need splits, and so room in the routing table.
 pub fn may_move_a_directory(op: Op<'_>) -> bool {
     op.steps().any(|step| {
-        step.destination().is_some() || matches!(step, Op::RemoveAll { .. } | Op::Undelete { .. })
+        step.destination().is_some()
+            || matches!(step, Op::RemoveAll { is_permanent: false, .. } | Op::Undelete { .. })
     })
 }
 

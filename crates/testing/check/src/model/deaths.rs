@@ -25,6 +25,8 @@ pub struct Deaths {
     dead: BTreeSet<Contents>,
     /// What has died while its volume collected, and no page has had yet.
     owed: BTreeSet<Contents>,
+    /// The files that have been in a trash.
+    trashed: BTreeSet<u64>,
 }
 
 impl Deaths {
@@ -49,6 +51,7 @@ impl Deaths {
                 self.dead.insert(dead);
             }
         }
+        self.trashed.extend(model.trashed(log_ms).map(|(_, node)| node.id));
         self.collecting.clone_from(&model.collecting);
         self.owed.retain(|it| model.collecting.contains_key(&it.volume));
     }
@@ -64,6 +67,11 @@ impl Deaths {
             }
         }
         Ok(())
+    }
+
+    /// The part of [`owed`](Self::owed) that does not wait for an expired trash to be freed.
+    pub fn owed_at_once(&self) -> impl Iterator<Item = &Contents> {
+        self.owed.iter().filter(|it| !self.trashed.contains(&it.id))
     }
 
     /// What would leak, if the collectors had found every queue empty.

@@ -147,6 +147,17 @@ impl Namespace {
         self.nodes.iter().map(|(path, node)| (path.as_str(), node.attributes(0).kind))
     }
 
+    pub fn keeps_trash(&self, path: &str) -> bool {
+        self.trashes.contains_key(paths::volume(path))
+    }
+
+    /// The path and the token of each lease that lives.
+    pub fn leases(&self, log_ms: u64) -> impl Iterator<Item = (&str, u64)> {
+        self.nodes
+            .iter()
+            .filter_map(move |(path, it)| Some((&**path, it.live_lease(log_ms)?.token)))
+    }
+
     /// The paths of the volumes that collect their dead files.
     pub fn collecting_volumes(&self) -> Vec<String> {
         self.collecting.keys().map(|name| format!("/{name}")).collect()

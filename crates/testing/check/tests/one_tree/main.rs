@@ -115,6 +115,7 @@ const COMPOUNDS_MUST_REACH: &[&str] = &[
     "transaction collect_set NeedsHolders",
     "local collect_forget Ok",
     "transaction collect_forget Ok",
+    "a lease followed to another volume",
 ];
 
 static SEEDS: LazyLock<Range<u64>> = LazyLock::new(|| {

@@ -156,9 +156,21 @@ impl Oracle {
 
     fn on_write(&mut self, id: OperationId, at: Moment, op: Op<'_>, outcome: Outcome) {
         let record = &mut self.operations[id as usize];
-        assert_eq!(record.op.get(), op);
+        let (followed, began) = (record.op.get().held_lease(), record.began);
+        assert!(followed.is_some() || record.op.get() == op, "#{id} ran as {op:?}");
+        let has_left_volume = volume_of(record.op.get().path()) != volume_of(op.path());
         assert!(record.callers > 0, "#{id} {op:?} ran after a definite failure");
         assert_eq!(record.outcome.replace(outcome.clone()), None, "#{id} {op:?} ran twice");
+        if let Some(lease) = followed.filter(|_| op.held_lease() != followed) {
+            let lacks_it = |(model, log_ms): &(Rc<Model>, u64)| {
+                model.leases(*log_ms).all(|(_, token)| token != lease.token)
+            };
+            assert!(self.states[began..].iter().any(lacks_it), "#{id} did not find its lease");
+            return assert_eq!(outcome, Err(Error::LeaseLost));
+        }
+        if has_left_volume && outcome.is_ok() {
+            self.reach("a lease followed to another volume");
+        }
         self.run(id, op, Circumstances::in_log(op, at), &outcome);
     }
 

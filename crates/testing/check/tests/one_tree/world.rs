@@ -1,6 +1,6 @@
 //! One seeded run: clients, a shuffler and faults, on the toy log.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use gridlog_check::generator::{Informed, Shuffler};
@@ -8,13 +8,13 @@ use gridlog_check::history::{OwnedOp, may_move_a_directory};
 use gridlog_client::routing::{CallerNumber, Limits, Operation, RouteCache};
 use gridlog_client::{Failure, Identity};
 use gridlog_metadata::api::{
-    Answer, DeadPage, Kind, MAX_CARRIED_BYTES, MAX_SPLIT_DIRECTORIES, Op, Receipt,
+    Answer, DeadPage, Kind, MAX_CARRIED_BYTES, MAX_SPLIT_DIRECTORIES, Op, Receipt, Txn,
 };
 use gridlog_metadata::{Namespace, check_invariants};
 use gridlog_protocol::wire::frontend::{NO_FLOOR, Response};
 use gridlog_protocol::{ClientId, ConnId, PartitionId, Tag, codec};
 use rand::rngs::SmallRng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 
 use crate::client::{Client, Finished};
@@ -60,6 +60,8 @@ pub struct World {
     /// The operations that were given little time, and may fail for that reason.
     hurried: BTreeSet<OperationId>,
     has_found_dead_files: bool,
+    /// Where each lease was first seen, by its token.
+    first_paths: BTreeMap<u64, String>,
 }
 
 impl Conditions {
@@ -129,6 +131,7 @@ impl World {
             anchored: Vec::new(),
             hurried: BTreeSet::new(),
             has_found_dead_files: false,
+            first_paths: BTreeMap::new(),
         }
     }
 
@@ -225,12 +228,33 @@ impl World {
             let index = self.anchored.len() - age;
             return self.start(client, self.anchored[index].0, Some(index), timeout);
         }
-        let op = self.workload.next(self.oracle.model());
+        let is_holder = self.conditions.has_compounds && self.rng.random_ratio(1, 8);
+        let op = is_holder.then(|| self.next_of_holder()).flatten();
+        let op = op.unwrap_or_else(|| self.workload.next(self.oracle.model()));
         let is_anchored = !op.get().is_read() && self.rng.random_ratio(1, 4);
         let anchor = self.next_anchor(client, op.get());
         let id = self.oracle.begin(op);
         self.anchored.extend(is_anchored.then_some((id, anchor)));
         self.start(client, id, is_anchored.then(|| self.anchored.len() - 1), timeout);
+    }
+
+    /// Leases two files at once, or renews a lease by the path at which it was first seen.
+    fn next_of_holder(&mut self) -> Option<OwnedOp> {
+        const TTL_MS: u64 = 2000;
+        let model = self.oracle.model();
+        let leases = model.leases(self.log.shards.log_ms());
+        let Some((path, token)) =
+            leases.choose(&mut self.rng).filter(|_| self.rng.random_ratio(4, 5))
+        else {
+            let files = model
+                .paths()
+                .filter(|&(_, kind)| kind == Kind::File)
+                .choose_multiple(&mut self.rng, 2);
+            let steps = files.iter().map(|&(path, _)| Op::LeaseAcquire { path, ttl_ms: TTL_MS });
+            return (files.len() == 2).then(|| Txn::from_iter(steps).op().into());
+        };
+        let path = self.first_paths.entry(token).or_insert_with(|| path.into());
+        Op::LeaseRenew { path, token, ttl_ms: Some(TTL_MS) }.following(None).map(OwnedOp::from)
     }
 
     /// In turn: the owner by the client's routes, the home, the owner of another path, and a stranger.

@@ -13,7 +13,9 @@ use gridlog_check::history::may_move_a_directory;
 use gridlog_client::core::OpenedSession;
 use gridlog_client::routing::{CallerNumber, Operation, RouteCache, Step};
 use gridlog_client::{Call, Failure, Identity, Reader};
-use gridlog_metadata::api::{Answer, Kind, MAX_SPLIT_DIRECTORIES, Op, Outcome};
+use gridlog_metadata::api::{
+    Answer, Kind, MAX_SPLIT_DIRECTORIES, Op, Outcome, Redirect, redirect_in,
+};
 use gridlog_protocol::Seq;
 use gridlog_protocol::wire::frontend::NO_FLOOR;
 use rand::Rng;
@@ -39,6 +41,8 @@ pub struct Library {
     pub io: Io,
     cache: Rc<RouteCache>,
     tree: TreeScenario,
+    /// How many of its requests a full routing table has refused.
+    full_tables: Cell<u64>,
 }
 
 struct Caller {
@@ -64,7 +68,7 @@ pub async fn call(io: Io) -> Verdict {
 impl Library {
     pub async fn new(io: Io) -> Library {
         let (cache, tree) = io.env(|env| (workload::draw_cache(env).into(), env.tree())).await;
-        Library { io, cache, tree }
+        Library { io, cache, tree, full_tables: Cell::default() }
     }
 
     /// Calls an operation once, and reports the call to the oracle.
@@ -96,6 +100,9 @@ impl Library {
                         swap_bytes(blank, bytes).0
                     });
                     let outcome = sent.await;
+                    if outcome.as_deref().ok().and_then(redirect_in) == Some(Redirect::TableFull) {
+                        self.full_tables.update(|count| count + 1);
+                    }
                     operation.on_outcome(&self.cache, outcome);
                 }
                 Step::Pause(until) => self.io.sleep(until.since(now)).await,
@@ -183,9 +190,12 @@ impl Caller {
         loop {
             let may_fill_table = may_move_a_directory(self.op(id).await.get())
                 && self.library.tree.limits.most_split_directories < MAX_SPLIT_DIRECTORIES;
+            let (full_tables, before) = (&self.library.full_tables, self.library.full_tables.get());
             match self.execute(id, None, FINALE_TIMEOUT).await? {
                 Ok(outcome) => return Ok(outcome),
-                Err(Failure::Overloaded) if may_fill_table => return Ok(None),
+                Err(Failure::Overloaded) if may_fill_table && full_tables.get() > before => {
+                    return Ok(None);
+                }
                 Err(Failure::ImportTooWide) => return Ok(None),
                 Err(failure) if failure.is_definite() => self.library.io.sleep(PATIENCE).await,
                 Err(_) => id = self.next().await,

@@ -3,9 +3,12 @@
 use std::collections::BTreeMap;
 
 use gridlog_machine::transact_without_log;
-use gridlog_metadata::api::{Options, ROOT_PARTITION, Redirect, redirect_in};
+use gridlog_metadata::api::{
+    Answer, DeadPage, Op, Options, ROOT_PARTITION, Receipt, Redirect, Reply, decode_reply,
+    redirect_in,
+};
 use gridlog_metadata::{Namespace, check_invariants};
-use gridlog_protocol::{PartitionId, Position, Route, StateMachine};
+use gridlog_protocol::{PartitionId, Position, Route, StateMachine, codec};
 
 use super::timeline::Part;
 use crate::machine::Version;
@@ -67,12 +70,38 @@ impl Copies {
         }
     }
 
+    fn states_at(
+        &self,
+        position: Position,
+    ) -> impl Iterator<Item = (PartitionId, &Namespace)> + Clone {
+        let last = Version { position, calls: u64::MAX };
+        self.states
+            .iter()
+            .filter_map(move |(&id, it)| Some((id, &**it.range(..=last).next_back()?.1)))
+    }
+
+    /// Every page of dead files that a partition has for the volume at `path`.
+    pub fn dead_files_at(&self, position: Position, path: &str) -> Vec<DeadPage> {
+        let mut pages = Vec::new();
+        for (id, state) in self.states_at(position) {
+            let page_after = |after| {
+                let (list, mut result) =
+                    (Op::CollectList { path, after, min_age_s: 0, limit: None }, Vec::new());
+                state.read(0, &codec::encode(&list), &mut result);
+                let Ok(Reply::Ok(Answer::Dead(page))) = decode_reply(&result) else { return None };
+                page.receipt.and(Some(page))
+            };
+            let first = page_after(Some(Receipt::start_of(id)));
+            pages.extend(std::iter::successors(first, |page| page_after(page.receipt)));
+        }
+        pages
+    }
+
     pub fn check_at(&self, position: Position, is_transaction: bool) -> Verdict {
         if !is_transaction && !position.0.is_multiple_of(LOCAL_WRITES_PER_CHECK) {
             return Ok(());
         }
-        let last = Version { position, calls: u64::MAX };
-        let all = self.states.values().filter_map(|it| Some(&**it.range(..=last).next_back()?.1));
+        let all = self.states_at(position).map(|(_, state)| state);
         let checked = check_invariants(all.clone());
         require!(OneTree, checked.is_ok(), "at {position}: {checked:?}");
         let is_true = logical_digest(all) == logical_digest(self.unsplit.values());

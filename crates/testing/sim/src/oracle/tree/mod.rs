@@ -245,6 +245,7 @@ impl Tree {
         self.runs.retain(|&commit, _| commit <= end);
         let endings = self.replay()?;
         self.check_order(&endings)?;
+        self.check_dead_files()?;
         Ok(std::mem::take(&mut self.reached).into_iter().map(|(it, n)| (intern(it), n)).collect())
     }
 }

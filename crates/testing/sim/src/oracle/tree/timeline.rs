@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use gridlog_check::history::{OwnedOp, error_of, import_entries, verb_of};
-use gridlog_check::model::Namespace as Model;
-use gridlog_metadata::api::{Answer, Error, Op, Outcome, Reply, volume_of};
+use gridlog_check::model::{Deaths, Namespace as Model};
+use gridlog_metadata::api::{Answer, Error, Op, Outcome, Redirect, Reply, volume_of};
 use gridlog_protocol::Generation;
 use gridlog_protocol::{Moment, Position};
 
@@ -117,6 +117,12 @@ impl Tree {
             let is_whole = reported_by.len() == execution.participants;
             require!(Atomicity, is_whole, "only {reported_by:?} committed {op:?} at {commit}");
             self.note_paths(&execution, op, &reply);
+            if let (Op::RemoveAll { path, .. }, Reply::Redirect(Redirect::NeedsSplit)) =
+                (op, &reply)
+            {
+                let moves = self.timeline.model().keeps_trash(path);
+                require!(OneTree, moves, "{op:?} moves nothing, and needs a split at {commit}");
+            }
             let log_ms = execution.at.log_ms;
             require!(LogTime, log_ms >= self.timeline.last().log_ms, "time ran back at {commit}");
             let later = read_times.split_off(&(log_ms + 1));
@@ -132,6 +138,34 @@ impl Tree {
         }
         read_times.into_iter().for_each(|log_ms| self.timeline.pass_time(log_ms));
         Ok(endings)
+    }
+
+    /// Nobody forgets a dead file here, so the last states must have them all. A restored cluster has
+    /// some from before its timeline.
+    pub(super) fn check_dead_files(&mut self) -> Verdict {
+        let Some(copies) = self.copies.as_ref().filter(|_| self.timeline.start() == Position(0))
+        else {
+            return Ok(());
+        };
+        let mut deaths = Deaths::default();
+        for pair in self.timeline.0.windows(2) {
+            pair.iter().for_each(|point| deaths.observe(&point.model, pair[1].log_ms));
+        }
+        let Point { position, model, .. } = self.timeline.last();
+        let mut is_reached = false;
+        for path in &model.collecting_volumes() {
+            for page in copies.dead_files_at(*position, path) {
+                let judged = deaths.on_page(path, &page);
+                require!(OneTree, judged.is_ok(), "it is reported, and has not died: {judged:?}");
+                is_reached = true;
+            }
+        }
+        let leaked = deaths.owed_at_once().next();
+        require!(OneTree, leaked.is_none(), "it has died, and is not reported: {leaked:?}");
+        if is_reached {
+            self.reach("a dead file reported");
+        }
+        Ok(())
     }
 
     fn run(&mut self, id: OperationId, real: &TreeExecution, endings: &mut Endings) -> Verdict {
