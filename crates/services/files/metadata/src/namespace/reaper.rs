@@ -82,7 +82,7 @@ impl Namespace {
         if let Some((at, queue)) = collected_at.zip(self.queue_for(volume_of(path.as_str()))) {
             let mut files = self.store.leaves_in(parent, names);
             files.retain(|it| it.kind == Kind::File && it.version != NOTE_VERSION);
-            files.sort_by_key(|file| file.id);
+            files.sort_by_cached_key(|file| file.id);
             self.enqueue(at, queue, &files, false);
         }
         self.store.remove_subtrees(parent, names, |_| false);

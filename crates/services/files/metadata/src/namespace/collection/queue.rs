@@ -109,7 +109,7 @@ impl Namespace {
         self.store.get(DirectoryId::ROOT, &queue_of(top)[1..])?.contents()
     }
 
-    /// No [`DirectoryId`] becomes stale.
+    /// The files must be in the order of their IDs. No [`DirectoryId`] becomes stale.
     pub(in crate::namespace) fn enqueue(
         &mut self,
         at: Moment,
@@ -117,13 +117,14 @@ impl Namespace {
         files: &[Record],
         is_overwrite: bool,
     ) {
-        for file in files {
-            let name = RowName::of([at.commit.0, file.id]);
-            let place = self.store.place(queue, name.as_str());
-            let (before, after) =
-                self.store.set_uncharged(&place, Some(&row_of(at, file, is_overwrite)));
-            self.store.charge(queue, DirectoryId::ROOT, before, after);
-        }
+        let row =
+            |file: &Record| (RowName::of([at.commit.0, file.id]).0, row_of(at, file, is_overwrite));
+        let mut rows = Vec::from_iter(files.iter().map(row));
+        // After an uneven restore, two files may have one ID.
+        rows.dedup_by_key(|(name, _)| *name);
+        let queued = &self.store.directory(queue).entries;
+        rows.retain(|(name, _)| queued.get(name).is_none());
+        self.store.add_files(queue, &rows);
     }
 
     /// Visits the rows from the one at `start`.

@@ -1,9 +1,12 @@
-//! Visits the files in subtrees.
+//! Reads and adds many files at once.
 
 use std::ops::ControlFlow::{Break, Continue};
 
+use gridlog_machine::codec;
+
 use super::Names;
-use crate::store::{DirectoryId, Packed, Record, Store};
+use crate::store::{DirectoryId, Packed, Record, Store, Summary, Usage};
+use crate::tree::PageBuilder;
 
 impl Store {
     /// The records of all but the directories, among these children of `directory` and below them.
@@ -20,5 +23,27 @@ impl Store {
             });
         }
         leaves
+    }
+
+    /// Adds files without leases. Their names must rise, and be free.
+    pub fn add_files(&mut self, directory: DirectoryId, files: &[(impl AsRef<[u8]>, Record)]) {
+        let (mut packed, mut ends, mut weight) = (Vec::new(), vec![0], Usage::ZERO);
+        for (_, record) in files {
+            codec::append(record, &mut packed);
+            ends.push(packed.len());
+            weight = weight + record.weight();
+        }
+        let values = ends.windows(2).map(|ends| &packed[ends[0]..ends[1]]);
+        let entries = Vec::from_iter(files.iter().map(|(name, _)| name.as_ref()).zip(values));
+        let mut parent = self.directories[directory.0 as usize].edit();
+        for &(name, value) in &entries {
+            self.summary.add(Summary::of_entry(parent.id().0, name, Packed(value)));
+        }
+        match *entries {
+            [(name, value)] => parent.entries.put(name, value),
+            _ => parent.entries.insert_sorted(&entries, &mut PageBuilder::default()),
+        }
+        drop(parent);
+        self.charge(directory, DirectoryId::ROOT, Usage::ZERO, weight);
     }
 }
