@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
-use gridlog_metadata::api::Op;
+use gridlog_metadata::api::{Op, txn_width};
 use gridlog_protocol::{PartitionId, Route, Time, codec};
 
 use super::counts::Event;
@@ -99,7 +99,7 @@ impl Router {
         command.clear();
         codec::append(&op, &mut command);
         let taken = match op {
-            _ if op.is_about_layout() || op.width() > 1 => {
+            _ if op.is_about_layout() || op.width() > 1 && !matches!(op, Op::Txn { .. }) => {
                 self.submit_slowly(session, &command, token)
             }
             _ => self.submit_encoded(session, op.route(), op.is_read(), &command, token),
@@ -109,7 +109,7 @@ impl Router {
     }
 
     /// For a caller that has encoded the operation, and knows its [`Op::route`] and
-    /// [`Op::is_read`]. It must be one position wide, and not about the layout.
+    /// [`Op::is_read`]. It must be a `txn` or one position wide, and not about the layout.
     #[inline]
     pub fn submit_encoded(
         &mut self,
@@ -135,10 +135,10 @@ impl Router {
         }
         let call = match route {
             Route::One(partition) if is_read => Call::Read { partition, query: command },
-            Route::One(_) => Call::Write { route, width: 1, command },
+            Route::One(_) => Call::Write { route, width: txn_width(command), command },
             Route::Many(_) => {
                 self.cache.counters().count(Event::Transaction);
-                Call::Write { route, width: 1, command }
+                Call::Write { route, width: txn_width(command), command }
             }
         };
         match is_tentative {

@@ -116,7 +116,7 @@ impl Import for Vec<LargeDirectory> {
             let path = format!("{staging}/0/0{subdirectory}");
             let count = (files.count - first).min(piece.files.end - next);
             steps.add_directories(&path, LEVELS_WITH_QUOTAS);
-            steps.add_files(&path, files, first..first + count, &directory.names);
+            steps.add_files(&path, files, first..first + count, &directory.names, |_| &[]);
             next += count;
         }
         steps.finish()

@@ -31,6 +31,8 @@ const REVISION: u64 = 1;
 #[derive(Clone, Debug)]
 pub struct Model {
     shape: Shape,
+    /// Random bytes, of which each layout is a slice.
+    layouts: Vec<u8>,
     fingerprint: u64,
     volumes: Vec<Volume>,
     folder_sizes: Zipf,
@@ -123,7 +125,10 @@ pub fn quota_limits(nonce: u32) -> (Option<u64>, Option<u64>) {
 impl Model {
     /// The shape must be a valid one.
     pub fn new(shape: &Shape) -> Model {
-        let fingerprint = codec::encode(shape).iter().fold(REVISION, |h, &b| hash(h, b.into()));
+        // A shape without layouts has the files that it had before there was such a setting.
+        let encoded = codec::encode(shape);
+        let encoded = encoded.strip_suffix(&[0]).unwrap_or(&encoded);
+        let fingerprint = encoded.iter().fold(REVISION, |h, &b| hash(h, b.into()));
         let names = Names::new(shape);
         let volume_names = Names::new(&Shape { shared_prefix_bytes: 0, ..shape.clone() });
         let sizes = Zipf::new(shape.volume_skew);
@@ -141,11 +146,20 @@ impl Model {
         };
         Model {
             shape: shape.clone(),
+            layouts: (0..u64::from(u8::MAX) + u64::from(shape.layout_bytes))
+                .map(|at| hash(fingerprint, at) as u8)
+                .collect(),
             fingerprint,
             volumes: (0..shape.volumes.into()).map(volume).collect(),
             folder_sizes: Zipf::new(shape.directory_skew),
             names,
         }
+    }
+
+    /// The data of every file that has this owner.
+    #[inline]
+    pub fn layout(&self, owner: u32) -> &[u8] {
+        &self.layouts[usize::from(owner as u8)..][..self.shape.layout_bytes as usize]
     }
 
     pub fn shape(&self) -> &Shape {

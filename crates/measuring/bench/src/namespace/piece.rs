@@ -124,7 +124,7 @@ impl Import for Model {
             let files = self.files_in(folder);
             let first = piece.files.start.saturating_sub(before);
             let end = files.count.min(piece.files.end - before);
-            steps.add_files(directory, files, first..end, &self.names);
+            steps.add_files(directory, files, first..end, &self.names, |owner| self.layout(owner));
         }
         steps.finish()
     }
@@ -213,14 +213,26 @@ impl Steps {
     }
 
     /// Adds those of a directory's `files` that have these numbers.
-    pub fn add_files(&mut self, directory: &str, files: Files, numbers: Range<u64>, names: &Names) {
+    /// `layout` gives a file's data, from its owner.
+    pub fn add_files<'a>(
+        &mut self,
+        directory: &str,
+        files: Files,
+        numbers: Range<u64>,
+        names: &Names,
+        layout: impl Fn(u32) -> &'a [u8],
+    ) {
         let mut name = Vec::new();
         for file in numbers {
             name.clear();
             let seed = files.push_name(file, names, &mut name);
             let (size, owner) = (seed.first_size(), Some(seed.owner()));
             let mode = Some(seed.mode_with(size));
-            self.add(directory, NewEntry { mode, owner, ..NewEntry::file(text(&name), size) });
+            let data = layout(seed.owner());
+            self.add(
+                directory,
+                NewEntry { mode, owner, data, ..NewEntry::file(text(&name), size) },
+            );
             self.files += 1;
         }
     }

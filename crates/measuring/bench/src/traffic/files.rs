@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use gridlog_metadata::api::Op;
+use gridlog_metadata::api::{Fields, Kind, Op};
 use gridlog_protocol::{Route, codec};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -126,7 +126,14 @@ impl FileTraffic {
         };
         own.file_path(&self.shared.model, &mut self.path);
         let size = Some(own.size.into());
-        let op = |path| Op::Create { path, size, mode: None, owner: None };
+        let op = |path| match self.shared.model.layout(0) {
+            [] => Op::Create { path, size, mode: None, owner: None },
+            data => Op::Make {
+                path,
+                kind: Kind::File,
+                fields: Fields { size, data: Some(data), ..Fields::default() },
+            },
+        };
         self.request((Verb::Create, own.place.folder.volume), expectation, command, op)
     }
 
@@ -255,7 +262,9 @@ impl FileTraffic {
             let target = self.draw_target();
             (target.folder, Expectation::Stat { target, floor: self.version_floor(&target) })
         };
-        self.request((Verb::Stat, folder.volume), expectation, command, |path| Op::Stat { path })
+        let is_full = self.shared.model.shape().layout_bytes > 0;
+        let op = |path| if is_full { Op::StatFull { path } } else { Op::Stat { path } };
+        self.request((Verb::Stat, folder.volume), expectation, command, op)
     }
 
     fn take_to_stat(&mut self) -> Option<Own> {

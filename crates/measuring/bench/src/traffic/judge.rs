@@ -27,7 +27,18 @@ impl FileTraffic {
             let page = self.pages.check(&model.names, model.files_in(folder), first.into(), result);
             return page.map(Verdict::Listed);
         }
-        match (expectation, decode_outcome(result).map_err(|_| "it does not decode")?) {
+        let outcome = match decode_outcome(result).map_err(|_| "it does not decode")? {
+            Ok(Answer::FullStat(seen, details)) => {
+                require(
+                    details.data == self.shared.model.layout(seen.owner),
+                    "its layout is wrong",
+                )?;
+                Ok(Answer::Stat(seen))
+            }
+            Ok(Answer::Made { id }) => Ok(Answer::Created { id }),
+            other => other,
+        };
+        match (expectation, outcome) {
             (Expectation::Stat { target, floor }, Ok(Answer::Stat(seen))) => {
                 self.judge_stat(target, floor, &seen)
             }

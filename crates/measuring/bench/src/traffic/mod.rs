@@ -66,11 +66,15 @@ pub enum Verb {
     List,
     QuotaGet,
     Get,
+    Txn,
+    CollectSet,
+    CollectList,
+    CollectForget,
 }
 
 impl Verb {
     pub fn is_read(self) -> bool {
-        matches!(self, Verb::Stat | Verb::List | Verb::QuotaGet | Verb::Get)
+        matches!(self, Verb::Stat | Verb::List | Verb::QuotaGet | Verb::Get | Verb::CollectList)
     }
 }
 

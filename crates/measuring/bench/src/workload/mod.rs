@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 pub use scenarios::{
     AbandonedLeases, HotSet, LargeDirectories, QuotaChurn, QuotaFills, RisingNames, Sequence,
-    SequenceStep,
+    SequenceStep, Store,
 };
 pub use validate::Invalid;
 
@@ -35,6 +35,7 @@ pub struct Workload {
     pub quota_fills: Option<QuotaFills>,
     pub quota_churn: Option<QuotaChurn>,
     pub abandoned_leases: Option<AbandonedLeases>,
+    pub store: Option<Store>,
     /// Present for a load on the key-value machine, which ignores the sections about files.
     pub keys: Option<Keys>,
 }
@@ -58,6 +59,8 @@ pub struct Shape {
     pub shared_prefix_bytes: u32,
     /// Every volume has a quota, and so do this many levels of directories below it.
     pub nested_quotas: u32,
+    /// The data that each file has. With any, the mix's stats are full ones.
+    pub layout_bytes: u32,
 }
 
 /// Shares of the traffic, in percent. Operations that a `[mix]` leaves out get none.
@@ -237,6 +240,7 @@ impl Default for Shape {
             name_bytes: [12, 40],
             shared_prefix_bytes: 0,
             nested_quotas: 1,
+            layout_bytes: 0,
         }
     }
 }

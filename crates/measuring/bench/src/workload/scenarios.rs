@@ -103,6 +103,13 @@ pub struct AbandonedLeases {
     pub ttl_ms: u64,
 }
 
+/// Guarded transactions on new files, and a collector of all dead files.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Store {
+    pub share: f64,
+}
+
 /// Makes other volumes, directories and files the popular ones at regular times.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -130,6 +137,7 @@ impl Workload {
             self.quota_fills.as_ref().map(|section| section.share),
             self.quota_churn.as_ref().map(|section| section.share),
             self.abandoned_leases.as_ref().map(|section| section.share),
+            self.store.as_ref().map(|section| section.share),
         ];
         single.into_iter().flatten().chain(self.sequences.iter().map(|sequence| sequence.share))
     }

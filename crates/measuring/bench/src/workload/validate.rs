@@ -98,6 +98,11 @@ impl Shape {
     fn validate(&self) -> Result<(), Invalid> {
         within("namespace.volumes", self.volumes, 1..=1_000_000)?;
         within("namespace.files (or --files)", self.files, self.volumes.into()..=MAX_FILES)?;
+        within(
+            "namespace.layout_bytes",
+            self.layout_bytes as usize,
+            0..=gridlog_metadata::api::MAX_DATA_BYTES,
+        )?;
         within("namespace.volume_skew", self.volume_skew, SKEW)?;
         within("namespace.directory_skew", self.directory_skew, SKEW)?;
         within("namespace.mean_directory_files", self.mean_directory_files, 1..=MAX_FILES)?;

@@ -118,7 +118,13 @@ impl Client {
     pub async fn write(&self, op: Op<'_>) -> Result<(), Stop> {
         match (op, self.call(op).await?) {
             (Op::Mkdir { .. } | Op::Create { .. }, Ok(Answer::Created { .. })) => Ok(()),
-            (Op::Delete { .. } | Op::QuotaSet { .. }, Ok(Answer::Done)) => Ok(()),
+            (
+                Op::Delete { .. }
+                | Op::QuotaSet { .. }
+                | Op::CollectSet { .. }
+                | Op::CollectForget { .. },
+                Ok(Answer::Done),
+            ) => Ok(()),
             (_, outcome) => Err(unexpected(op, &outcome)),
         }
     }
@@ -231,6 +237,10 @@ fn verb_of(op: Op<'_>) -> Verb {
         Op::Stat { .. } => Verb::Stat,
         Op::List { .. } => Verb::List,
         Op::QuotaGet { .. } => Verb::QuotaGet,
+        Op::Txn { .. } => Verb::Txn,
+        Op::CollectSet { .. } => Verb::CollectSet,
+        Op::CollectList { .. } => Verb::CollectList,
+        Op::CollectForget { .. } => Verb::CollectForget,
         _ => unreachable!("no scenario changes or reads the layout"),
     }
 }

@@ -13,6 +13,7 @@ mod quota_churn;
 mod quota_fills;
 mod rising_names;
 mod sequences;
+mod store;
 
 use std::rc::Rc;
 use std::sync::Arc;
@@ -105,6 +106,9 @@ fn scenarios(shared: &Shared, thread: ThreadInfo) -> Vec<(f64, Rc<dyn Scenario>)
     }
     if let Some(section) = &workload.abandoned_leases {
         all.push((section.share, Rc::new(section.clone())));
+    }
+    if let Some(section) = &workload.store {
+        all.push((section.share, Rc::new(store::Store::new(model, thread))));
     }
     for section in &workload.sequences {
         all.push((section.share, Rc::new(section.clone())));

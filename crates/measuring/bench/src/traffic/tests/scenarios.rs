@@ -12,7 +12,7 @@ use crate::traffic::{SECOND, Verb};
 use crate::workload::Workload;
 
 /// Each example, and something that must appear in its report.
-const EXAMPLES: [(&str, Option<&str>); 8] = [
+const EXAMPLES: [(&str, Option<&str>); 9] = [
     ("large-renames", Some("rename of 10,000 files")),
     ("publish", Some("scratch file")),
     ("short-lived-clients", Some("short-lived client")),
@@ -20,6 +20,7 @@ const EXAMPLES: [(&str, Option<&str>); 8] = [
     ("moving-hot-set", None),
     ("full-quotas", Some("quota filled")),
     ("abandoned-leases", Some("abandoned lease expired")),
+    ("store", Some("dead files collected")),
     ("unkind", Some("publish")),
 ];
 

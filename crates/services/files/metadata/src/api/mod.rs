@@ -549,8 +549,7 @@ impl<'a> Op<'a> {
     pub fn width(&self) -> u32 {
         match *self {
             Op::Import { count, .. } => count.max(1),
-            // Each step may be an exchange, which may give two versions.
-            Op::Txn { count, .. } => 1 + 2 * count.clamp(1, MAX_TXN_STEPS),
+            Op::Txn { count, .. } => width_of_steps(count.clamp(1, MAX_TXN_STEPS)),
             Op::Exchange { .. } => 3,
             Op::MakeAll { path, .. } => path.matches('/').count().clamp(1, MAX_PATH_BYTES) as u32,
             _ => 1,

@@ -91,6 +91,17 @@ pub(crate) fn txn_steps_in(mut command: &[u8]) -> usize {
     }
 }
 
+/// The [`Op::width`] of a transaction of so many steps. Each may be an exchange, which may give two versions.
+pub(crate) fn width_of_steps(count: u32) -> u32 {
+    1 + 2 * count
+}
+
+/// The [`Op::width`] of an encoded transaction, or 1 for any other command.
+#[inline]
+pub fn txn_width(command: &[u8]) -> u32 {
+    width_of_steps(txn_steps_in(command) as u32)
+}
+
 impl From<Answer> for StepAnswer {
     fn from(answer: Answer) -> StepAnswer {
         match answer {

@@ -51,18 +51,24 @@ pub(super) fn read_all(
             (machine, requests.len());
         let (header, rest) = OperationHeader::of(query)?;
         header.add_prefetch_requests(store, &mut requests);
-        let is_stat = matches!((header, rest), (OperationHeader::Stat(path), []) if path.len() <= MAX_PATH_BYTES);
-        (is_stat && *partition != ROOT_PARTITION && requests.len() > before).then_some(before)
+        let is_stat = matches!((header, rest), (OperationHeader::Stat(path) | OperationHeader::StatFull(path), []) if path.len() <= MAX_PATH_BYTES);
+        (is_stat && *partition != ROOT_PARTITION && requests.len() > before)
+            .then_some((before, matches!(header, OperationHeader::StatFull(_))))
     };
-    let stats: Vec<Option<usize>> = readings.iter().map(&mut start).collect();
+    let stats: Vec<Option<(usize, bool)>> = readings.iter().map(&mut start).collect();
     store::prefetch(&mut requests);
 
     let mut result = Vec::with_capacity(USUAL_PAGE_BYTES);
     for (index, (reading, stat)) in readings.iter().zip(stats).enumerate() {
         result.clear();
-        match stat.and_then(|request| requests[request].found()) {
-            Some((directory, found)) if !found.is_placeholder() => {
-                append_stat((reading.machine.view(directory, reading.log_ms), found), &mut result)
+        match stat.and_then(|(request, is_full)| Some((requests[request].found()?, is_full))) {
+            Some(((directory, found), is_full)) if !found.is_placeholder() => {
+                let seen = (reading.machine.view(directory, reading.log_ms), found);
+                if is_full {
+                    append_full_stat(seen, &mut result)
+                } else {
+                    append_stat(seen, &mut result)
+                }
             }
             _ => reading.machine.read(reading.log_ms, reading.query, &mut result),
         }
