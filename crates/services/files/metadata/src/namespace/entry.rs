@@ -213,7 +213,7 @@ pub fn check_space(
 }
 
 /// Refuses to replace a record by a larger one in a partition that is out of memory.
-pub fn check_growth(growth: Growth, old: &Record, new: &Record) -> Result<(), Error> {
+fn check_growth(growth: Growth, old: &Record, new: &Record) -> Result<(), Error> {
     let is_refused = growth == Growth::Stopped && new.charged_bytes() > old.charged_bytes();
     if is_refused { Err(Error::NoSpace) } else { Ok(()) }
 }

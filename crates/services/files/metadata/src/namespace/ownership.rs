@@ -21,11 +21,26 @@ pub struct Found {
     /// What it counts for in the directories above, with all that is below it. For a split
     /// directory that is unknown, except in a transaction that includes all its holders.
     pub weight: Option<Usage>,
+    /// How much more memory the entry takes than `record` shows, if a vote has left out its details.
+    #[serde(skip)]
+    pub omitted_bytes: usize,
 }
 
 impl Found {
     pub fn weight(&self) -> Result<Usage, Refusal> {
         self.weight.ok_or(Redirect::NeedsHolders.into())
+    }
+
+    pub fn charged_bytes(&self) -> usize {
+        self.record.charged_bytes() + self.omitted_bytes
+    }
+
+    /// Whether `record` is this entry's, apart from any details that were left out.
+    pub fn is(&self, record: &Record) -> bool {
+        match self.omitted_bytes {
+            0 => self.record == *record,
+            _ => self.record == Record { details: Default::default(), ..record.clone() },
+        }
     }
 
     pub fn has_entries(&self) -> Result<bool, Refusal> {
@@ -93,6 +108,7 @@ impl Namespace {
         Some(Found {
             record: self.shown(place.parent, &occupant.record),
             weight: (!is_split).then_some(occupant.weight),
+            omitted_bytes: 0,
         })
     }
 }

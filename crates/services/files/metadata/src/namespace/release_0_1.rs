@@ -54,7 +54,7 @@ impl End {
     }
 
     fn found(&self) -> Found {
-        Found { record: self.record.clone(), weight: Some(self.weight) }
+        Found { record: self.record.clone(), weight: Some(self.weight), omitted_bytes: 0 }
     }
 
     /// A lease was judged when the read set was made. At time zero, this has it just if it lived.

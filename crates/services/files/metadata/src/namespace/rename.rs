@@ -7,7 +7,7 @@
 use gridlog_machine::{Growth, LogFormat, Moment};
 
 use super::command::Refusal;
-use super::entry::{check_growth, check_is_expected, check_token};
+use super::entry::{check_is_expected, check_token};
 use super::ownership::Found;
 use super::{Namespace, format_3};
 use crate::api::{Answer, Error, Guard, Kind, Op, Redirect, partition_of};
@@ -158,7 +158,7 @@ impl<'a> Rename<'a> {
     ) -> Result<(), Error> {
         let is_refused = match (&moved.replaced, is_arriving) {
             (Some(old), true) if !old.record.is_directory() => {
-                return check_growth(growth, &old.record, &moved.source.record);
+                growth == Growth::Stopped && moved.source.charged_bytes() > old.charged_bytes()
             }
             (_, true) => growth != Growth::Allowed,
             // The volume loses one name and one record, and gains nothing.

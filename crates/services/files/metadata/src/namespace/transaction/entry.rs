@@ -39,7 +39,9 @@ impl Namespace {
         {
             vote.say(Fact::NoVolume);
         }
-        self.state_path(End::Target, path, transaction, vote).is_some()
+        let keeps_record = matches!(request, Request::Entry(op, _) if !matches!(op.general(), Op::Make { .. } | Op::Remove { .. }));
+        let state = if keeps_record { Self::state_path } else { Self::state_path_in_outline };
+        state(self, End::Target, path, transaction, vote).is_some()
     }
 }
 

@@ -437,10 +437,7 @@ impl Namespace {
             Effect::None => {}
             Effect::Entry(effect) => self.apply_entry(at, &effect, actions)?,
             Effect::Import(effect) => self.apply_import(at, &effect, promised)?,
-            Effect::Rename(effect) => {
-                self.apply_rename(&effect, actions)?;
-                self.collect_replaced(at, &effect);
-            }
+            Effect::Rename(effect) => self.apply_plain_rename(at, &effect, actions)?,
             Effect::Forget(volume, receipt) => self.forget_dead(volume.name(), receipt),
             Effect::Limits(effect) => self.apply_limits(&effect)?,
             Effect::Split(effect) => self.apply_split(&effect)?,

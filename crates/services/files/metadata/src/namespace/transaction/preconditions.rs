@@ -57,7 +57,7 @@ impl Namespace {
         let place = self.locate(effect.rename.from).map_err(|_| Error::Invalid)?;
         let source = &effect.moved.source;
         let found = self.found(&place).ok_or(Error::Invalid)?;
-        require(found.record == source.record && found.weight == source.weight)
+        require(source.is(&found.record) && found.weight == source.weight)
     }
 
     /// Checks that the target is as the votes say, and that `arriving` can be counted above it.
@@ -69,10 +69,14 @@ impl Namespace {
         let place = self.locate(rename.to).map_err(|_| Error::Invalid)?;
         let (old, record) = (place.occupant.as_ref(), &moved.source.record);
         let shown = place.record().map(|stored| self.shown(place.parent, stored));
-        require(shown.as_ref() == moved.replaced.as_ref().map(|old| &old.record))?;
+        require(match (&moved.replaced, &shown) {
+            (Some(voted), Some(shown)) => voted.is(shown),
+            (voted, shown) => voted.is_none() && shown.is_none(),
+        })?;
         require(old.is_none_or(|old| !old.has_entries()))?;
         require(old.is_none_or(|old| old.record.is_directory() == record.is_directory()))?;
-        require(record.is_sound() && !record.is_placeholder())?;
+        // A record that was voted in outline has been checked as its payload was parsed.
+        require(moved.source.omitted_bytes > 0 || record.is_sound() && !record.is_placeholder())?;
         self.check_can_count(rename.to, arriving - old.map_or(Usage::ZERO, |old| old.weight))
     }
 

@@ -4,8 +4,8 @@
 //! The target's owner votes at the same time, so it reserves some room without knowing the need.
 //! That is nearly always enough, and the rename then takes one vote from each.
 //!
-//! The log must pace a rename that adds more than a few kilobytes. Its entries then travel as a
-//! [payload](gridlog_machine::Payload) once it is known that it would succeed. That takes one more
+//! The log must pace a rename that adds more than a few kilobytes, or moves a large file. Its entries then
+//! travel as a [payload](gridlog_machine::Payload) once it is known that it would succeed. That takes one more
 //! vote. The source's first has only a claim, which the log admits or not.
 //!
 //! A larger directory is split first. Then it is renamed where it is, [directory-wide].
@@ -15,7 +15,7 @@
 use gridlog_machine::{Actions, LogFormat, Moment, PartitionId, Position, Transaction};
 
 use super::directory_wide::{self, SplitMove};
-use super::votes::{End, Evidence, Fact, Statement};
+use super::votes::{End, Evidence, Fact, Statement, is_large_file, large_details_bytes};
 use super::{Effect, Halt};
 use crate::api::{Error, Kind, MAX_CARRIED_BYTES, Redirect, Reply};
 use crate::change::Aftermath;
@@ -57,7 +57,8 @@ enum Cargo<'a> {
     /// One partition owns both.
     Nothing,
     File,
-    Directory(&'a [u8]),
+    /// A directory with all that is in it, or a large file.
+    Exported(&'a [u8]),
     SplitDirectory(SplitMove<'a>),
 }
 
@@ -71,11 +72,14 @@ impl Namespace {
         transaction: &Transaction<'_>,
         vote: &mut Statement,
     ) -> bool {
-        let from = self.state_path(End::Source, rename.from, transaction, vote);
-        let to = self.state_path(End::Target, rename.to, transaction, vote);
+        let from = self.state_path_in_outline(End::Source, rename.from, transaction, vote);
+        let to = self.state_path_in_outline(End::Target, rename.to, transaction, vote);
         self.state_table_for_rename(at, rename, transaction, vote);
         self.state_leases(at, rename, vote);
         match (&from, &to) {
+            (Some(from), None) if is_large_file(from) => {
+                vote.say(Fact::Claim { growth_bytes: large_details_bytes(from).unwrap_or(0) });
+            }
             (Some(from), None) => match self.export_small_directory(from, most_carried_bytes) {
                 Some((exported, growth_bytes)) if is_paced(at, growth_bytes) => {
                     vote.say(Fact::Work(exported.len()));
@@ -120,7 +124,8 @@ impl Namespace {
             return self.payload_of_split_directory(rename);
         }
         let (place, mut vote) = (self.locate(rename.from).ok()?, Statement::default());
-        let (exported, _) = self.export_small_directory(&place, MAX_CARRIED_BYTES as usize)?;
+        let (names, most_bytes) = (Names::only(place.name), MAX_CARRIED_BYTES as usize);
+        let exported = self.store.export_subtrees(place.parent, names, most_bytes, |_| false)?;
         let reader = Some(evidence.entry(End::Target).ok()?.owner);
         vote.say(Fact::Payload { growth_bytes: 0, reader });
         vote.say(Fact::Subtrees(&exported));
@@ -147,16 +152,16 @@ pub fn judge<'a>(
             Cargo::SplitDirectory(directory_wide::judge(rename, &moved, evidence)?)
         }
         _ if source.owner == target.owner => Cargo::Nothing,
-        Kind::File | Kind::Symlink => Cargo::File,
-        Kind::Directory => match evidence.or_payload(evidence.subtrees) {
-            Some(subtrees) => Cargo::Directory(subtrees),
+        Kind::File | Kind::Symlink if moved.source.omitted_bytes == 0 => Cargo::File,
+        _ => match evidence.or_payload(evidence.subtrees) {
+            Some(subtrees) => Cargo::Exported(subtrees),
             None => return Err(Redirect::NeedsSplit.into()),
         },
     };
     if !source.is_split && rename.common_depth() < rename.to.depth() - 1 {
         evidence.check_room(rename.to, target.owner, moved.growth)?;
     }
-    let travels = matches!(cargo, Cargo::File | Cargo::Directory(_));
+    let travels = matches!(cargo, Cargo::File | Cargo::Exported(_));
     let is_arriving = travels || rename.crosses_volumes();
     rename.check_space(evidence.growth(target.owner), &moved, is_arriving)?;
     evidence.check_payload()?;
@@ -215,10 +220,18 @@ impl Namespace {
         Ok(())
     }
 
-    pub(super) fn collect_replaced(&mut self, at: Moment, effect: &RenameEffect<'_>) {
-        let Move { source, replaced, .. } = &effect.moved;
-        let replaced = replaced.as_ref().filter(|_| self.partition == effect.target_owner);
-        self.collect(at, effect.rename.to, replaced.map(|it| &it.record), Some(&source.record));
+    /// As [`apply_rename`](Self::apply_rename), for one whose replaced file goes to no trash.
+    pub(super) fn apply_plain_rename(
+        &mut self,
+        at: Moment,
+        effect: &RenameEffect<'_>,
+        actions: &mut Actions,
+    ) -> Result<(), Error> {
+        let (Move { source, replaced, .. }, to) = (&effect.moved, effect.rename.to);
+        let place = replaced.as_ref().and_then(|_| self.locate(to).ok());
+        self.apply_rename(effect, actions)?;
+        self.collect(at, to, place.as_ref().and_then(Place::record), Some(&source.record));
+        Ok(())
     }
 
     /// Checks the [preconditions](super::preconditions). Returns the directory that arrives here.
@@ -234,7 +247,7 @@ impl Namespace {
             return Ok(None);
         }
         let (subtrees, arriving) = match *cargo {
-            Cargo::Directory(bytes) => {
+            Cargo::Exported(bytes) => {
                 let parsed = Subtrees::parse(bytes).and_then(|it| it.renamed(rename.to.name()));
                 let subtrees = parsed.filter(|it| it.split_children().is_empty());
                 let subtrees = subtrees.ok_or(Error::Invalid)?;
@@ -269,7 +282,10 @@ impl Namespace {
         let common = self.ancestor_at(rename.common_depth(), rename.to, &place);
         self.shift_shares(common, DirectoryId::ROOT, Usage::ZERO, moved.weight);
         if let Some(subtrees) = subtrees {
-            self.store.insert_subtrees(place.parent, &subtrees);
+            if place.occupant.is_some() {
+                self.store.set(&place, None);
+            }
+            self.store.insert_subtrees(self.known_directory(rename.to.parent()), &subtrees);
         } else {
             self.store.set(&place, Some(&moved.source.record));
         }

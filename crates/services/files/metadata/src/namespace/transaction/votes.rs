@@ -99,6 +99,8 @@ pub enum Fact<'a> {
     Collects(End, Collection),
     /// From any holder of the source: a lease may [leave its volume](crate::namespace::departures).
     SendsLease,
+    /// From a path's owner, after its `Entry`: see [`Found::omitted_bytes`].
+    Omitted(End, u16),
     /// From a path's owner: it would queue any data that the write replaces.
     KeepsOverwrites,
 }
@@ -188,6 +190,16 @@ impl Statement {
     }
 }
 
+pub fn large_details_bytes(place: &Place<'_>) -> Option<u64> {
+    let bytes = place.record()?.details.encoded()?.len();
+    (bytes > MAX_UNPACED_DETAILS_BYTES).then_some(bytes as u64)
+}
+
+/// Whether an outline of it lacks its details. A link counts as a file.
+pub fn is_large_file(place: &Place<'_>) -> bool {
+    large_details_bytes(place).is_some() && place.contents().is_none()
+}
+
 /// The facts that most kinds of transaction need.
 impl Namespace {
     /// States what this partition knows about `path`, and returns its place if it owns that.
@@ -198,13 +210,45 @@ impl Namespace {
         transaction: &Transaction<'_>,
         vote: &mut Statement,
     ) -> Option<Place<'a>> {
-        let place = self.locate(path);
+        self.state_place(end, path, self.locate(path), transaction, vote)
+    }
+
+    /// The same for a write that does not depend on a file's details. Large ones are left out, since a
+    /// replica holds several copies of each vote until the log has it, and nothing paces first votes.
+    pub(super) fn state_path_in_outline<'a>(
+        &self,
+        end: End,
+        path: Path<'a>,
+        transaction: &Transaction<'_>,
+        vote: &mut Statement,
+    ) -> Option<Place<'a>> {
+        match self.locate(path) {
+            Ok(place) if is_large_file(&place) => {
+                let mut found = self.found(&place)?;
+                let whole_bytes = found.charged_bytes();
+                found.record.details = Default::default();
+                let omitted_bytes = (whole_bytes - found.charged_bytes()) as u16;
+                vote.say(Fact::Entry(end, Ok(Some(found))));
+                vote.say(Fact::Omitted(end, omitted_bytes));
+                Some(place)
+            }
+            place => self.state_place(end, path, place, transaction, vote),
+        }
+    }
+
+    fn state_place<'a>(
+        &self,
+        end: End,
+        path: Path<'a>,
+        place: Result<Place<'a>, Refusal>,
+        transaction: &Transaction<'_>,
+        vote: &mut Statement,
+    ) -> Option<Place<'a>> {
         let split = match &place {
             Ok(place) => {
                 vote.say(Fact::Entry(end, Ok(self.found(place))));
-                let details = place.record().and_then(|record| record.details.encoded());
-                if let Some(large) = details.filter(|it| it.len() > MAX_UNPACED_DETAILS_BYTES) {
-                    vote.say(Fact::LargeEntry(large.len() as u64));
+                if let Some(bytes) = large_details_bytes(place) {
+                    vote.say(Fact::LargeEntry(bytes));
                 }
                 if self.keeps_overwrites(path.as_str()) {
                     vote.say(Fact::KeepsOverwrites);
@@ -455,6 +499,12 @@ impl<'a> Evidence<'a> {
                 Fact::KeepsTrash(end) => self.keeps_trash[end as usize] = true,
                 Fact::Collects(end, collection) => self.collects[end as usize] = Some(collection),
                 Fact::KeepsOverwrites => self.keeps_overwrites = true,
+                Fact::Omitted(end, bytes) => match &mut self.ends[end as usize].entry {
+                    Some(Ok(Owned { found: Some(found), .. })) => {
+                        found.omitted_bytes = bytes.into()
+                    }
+                    _ => self.is_unusable = true,
+                },
                 Fact::SendsLease => self.sends_lease = true,
                 Fact::WouldTrash => self.would_trash = true,
                 Fact::Work(_) | Fact::LargeEntry(_) => {}

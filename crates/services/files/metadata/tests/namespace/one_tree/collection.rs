@@ -29,7 +29,7 @@ fn collecting(paths: &[&str]) -> (Service, Vec<u64>) {
 }
 
 impl Service {
-    fn dead_in(&mut self, queue: PartitionId, min_age_s: u64) -> DeadPage {
+    pub fn dead_in(&mut self, queue: PartitionId, min_age_s: u64) -> DeadPage {
         match self.send_to(queue, list(Some(Receipt::start_of(queue)), min_age_s)) {
             Reply::Ok(Answer::Dead(page)) => page,
             _ => DeadPage::default(),
