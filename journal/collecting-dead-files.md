@@ -24,3 +24,6 @@ A queue is a hidden directory. That gave it checkpoints, digests, audits, backup
 Two traps came with that. The trash's notes are stored as files with their entry's ID, so emptying a trash would have reported them. And a directory sums its files' sizes, which for dead files has no bound.
 
 An uneven backup can have a file dead in one partition and alive in another. Finding those would take a table of every file's ID, so such a restore turns collection off: it leaks, and loses nothing.
+
+An independent review found that overwrites could fill memory without bound. A `set_attr` with data of the same length passed a stopped volume's check, and then queued a row with all the file's extended attributes.
+Such a write now needs memory as a create does, and its row has only the old data.

@@ -9,6 +9,7 @@
 
 use gridlog_machine::{Growth, Moment};
 
+use super::collection::overwrites;
 use super::command::Refusal;
 use super::ownership::Found;
 use super::{Namespace, format_3};
@@ -55,6 +56,12 @@ impl Namespace {
         let old = found.as_ref().map(|found| &found.record);
         self.check_room(at, place.parent, DirectoryId::ROOT, growth(old, new.as_ref()))?;
         check_space(at.growth, old, new.as_ref())?;
+        if at.growth != Growth::Allowed
+            && overwrites(old, new.as_ref())
+            && self.keeps_overwrites(op.path())
+        {
+            return Err(Error::NoSpace.into());
+        }
         Ok(new)
     }
 }

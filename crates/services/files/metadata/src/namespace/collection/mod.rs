@@ -20,6 +20,7 @@ use std::ops::ControlFlow::{Break, Continue};
 use gridlog_machine::{Actions, Moment, PartitionId, Position, codec};
 use serde::{Deserialize, Serialize};
 
+pub use self::queue::overwrites;
 use super::Namespace;
 use crate::api::{Collection, Kind, MAX_NUMBER, ROOT_PARTITION, partition_of, volume_of};
 use crate::hidden::{DEAD, queue_of, trash_of};

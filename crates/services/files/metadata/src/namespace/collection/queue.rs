@@ -17,7 +17,7 @@ use crate::hidden::queue_of;
 use crate::namespace::Namespace;
 use crate::namespace::command::Refusal;
 use crate::path::Path;
-use crate::store::{DirectoryId, Names, Packed, Record};
+use crate::store::{DirectoryId, Names, Packed, Record, StoredDetails};
 
 /// A number below 2^53 takes this many characters of six bits.
 const DIGITS: usize = 9;
@@ -42,15 +42,25 @@ impl RowName {
     }
 }
 
-/// A row has no size of its own, since the sum of a queue's sizes would have no bound.
+/// A row has no size of its own, since the sum of a queue's sizes would have no bound. An overwrite's
+/// has only what the file has lost, so that a write adds little more than its own bytes.
 fn row_of(at: Moment, file: &Record, is_overwrite: bool) -> Record {
+    let data = || StoredDetails::default().with(Some(file.details.data()), Default::default());
     Record {
         mode: is_overwrite.into(),
         mtime_ms: file.size,
         ctime_ms: at.log_ms,
-        details: file.details.clone(),
+        details: if is_overwrite { data().expect("it has fitted") } else { file.details.clone() },
         ..Record::blank(Kind::File, file.id)
     }
+}
+
+/// Whether a file that had data is given other data. A row for that needs memory, as a new file does.
+pub fn overwrites(old: Option<&Record>, new: Option<&Record>) -> bool {
+    old.zip(new).is_some_and(|(old, new)| {
+        (old.kind, old.id) == (Kind::File, new.id)
+            && ![&[], new.details.data()].contains(&old.details.data())
+    })
 }
 
 fn dead_file(row: Packed<'_>, log_ms: u64) -> DeadFile {
@@ -77,16 +87,18 @@ impl Namespace {
 
     #[inline(never)]
     fn collect_file(&mut self, at: Moment, path: Path<'_>, old: &Record, new: Option<&Record>) {
-        let survivor = new.filter(|new| new.id == old.id);
-        let keeps_data = |new: &Record| [&[], new.details.data()].contains(&old.details.data());
-        if old.kind == Kind::File
-            && !survivor.is_some_and(keeps_data)
-            && self.collection_of(path.as_str())
-                >= Some(Collection::with_overwrites(survivor.is_some()))
+        let is_overwrite = self.keeps_overwrites(path.as_str()) && overwrites(Some(old), new);
+        let has_gone = old.kind == Kind::File && new.is_none_or(|new| new.id != old.id);
+        if (is_overwrite || has_gone)
             && let Some(queue) = self.queue_for(volume_of(path.as_str()))
         {
-            self.enqueue(at, queue, std::slice::from_ref(old), survivor.is_some());
+            self.enqueue(at, queue, std::slice::from_ref(old), is_overwrite);
         }
+    }
+
+    #[inline]
+    pub(in crate::namespace) fn keeps_overwrites(&self, path: &str) -> bool {
+        self.collection_of(path) == Some(Collection::FilesAndOverwrites)
     }
 
     /// The queue for the files below a top-level name, if they are collected.

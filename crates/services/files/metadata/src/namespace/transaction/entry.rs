@@ -11,6 +11,7 @@ use super::votes::{End, Evidence, Fact, Owned, Statement};
 use super::{Effect, Halt, Request};
 use crate::api::{Error, Imported, Op, ROOT_PARTITION, Redirect, Reply};
 use crate::namespace::Namespace;
+use crate::namespace::collection::overwrites;
 use crate::namespace::entry::{answer, check_is_held, check_space, growth, next_record};
 use crate::namespace::import::{FirstEntry, import_reply};
 use crate::path::Path;
@@ -102,6 +103,9 @@ fn check_limits<'a>(
         check_space(evidence.growth(ROOT_PARTITION), old, new)?;
     }
     check_space(evidence.growth(owner), old, new)?;
+    if evidence.keeps_overwrites && overwrites(old, new) {
+        check_space(evidence.growth(owner), None, new)?;
+    }
     Ok(Effect::Entry(EntryEffect { path, owner, old_id: old.map(|old| old.id), record }))
 }
 

@@ -99,6 +99,8 @@ pub enum Fact<'a> {
     Collects(End, Collection),
     /// From any holder of the source: a lease may [leave its volume](crate::namespace::departures).
     SendsLease,
+    /// From a path's owner: it would queue any data that the write replaces.
+    KeepsOverwrites,
 }
 
 impl Fact<'_> {
@@ -203,6 +205,9 @@ impl Namespace {
                 let details = place.record().and_then(|record| record.details.encoded());
                 if let Some(large) = details.filter(|it| it.len() > MAX_UNPACED_DETAILS_BYTES) {
                     vote.say(Fact::LargeEntry(large.len() as u64));
+                }
+                if self.keeps_overwrites(path.as_str()) {
+                    vote.say(Fact::KeepsOverwrites);
                 }
                 place.contents().and_then(|contents| self.split(contents))
             }
@@ -352,6 +357,7 @@ pub struct Evidence<'a> {
     pub collects: [Option<Collection>; 2],
     pub would_trash: bool,
     pub sends_lease: bool,
+    pub keeps_overwrites: bool,
 }
 
 #[derive(Default)]
@@ -448,6 +454,7 @@ impl<'a> Evidence<'a> {
                 Fact::Report(report) => self.reports.push((voter, report)),
                 Fact::KeepsTrash(end) => self.keeps_trash[end as usize] = true,
                 Fact::Collects(end, collection) => self.collects[end as usize] = Some(collection),
+                Fact::KeepsOverwrites => self.keeps_overwrites = true,
                 Fact::SendsLease => self.sends_lease = true,
                 Fact::WouldTrash => self.would_trash = true,
                 Fact::Work(_) | Fact::LargeEntry(_) => {}

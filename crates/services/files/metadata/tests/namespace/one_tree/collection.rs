@@ -119,6 +119,25 @@ fn overwritten_data_is_reported_only_on_request() {
 }
 
 #[test]
+fn a_volume_that_is_out_of_memory_queues_no_more_overwrites() {
+    let (mut service, guard) = (spread(&["/v/a"]), Guard::default());
+    let write =
+        |data| Op::Update { path: "/v/a", fields: Fields { data, ..Default::default() }, guard };
+    let collection = Some(Collection::FilesAndOverwrites);
+    service
+        .run(Op::CollectSet { path: "/v", collection })
+        .and(service.run(write(Some(b"1"))))
+        .unwrap();
+    service.log.out_of_memory = vec![A];
+    let (overwrite, txn) = (write(Some(b"2")), Txn::from_iter([write(Some(b"2"))]));
+    for route in [Route::One(A), Route::many([home(), A])] {
+        assert_eq!(service.follow(overwrite, route), Reply::Err(Error::NoSpace));
+    }
+    assert_eq!(service.run(txn.op()).unwrap().error_label(), Some("no_space"));
+    service.run(write(None)).and(service.run(delete("/v/a"))).unwrap();
+}
+
+#[test]
 fn a_receipt_forgets_only_its_own_page() {
     let (mut service, ids) = collecting(&["/v/a", "/v/b", "/v/c"]);
     service.run(delete("/v/b")).unwrap();
@@ -138,7 +157,8 @@ fn a_volume_cannot_be_deleted_until_it_has_stopped_collecting() {
     let (mut service, _) = collecting(&["/v/x"]);
     service.run(delete("/v/x")).unwrap();
     service.transfer("/v", "m", None, A);
-    for op in [delete("/v"), purge("/v")] {
+    let guarded = Op::Delete { path: "/v", if_version: Some(0), token: None };
+    for op in [delete("/v"), guarded, purge("/v")] {
         assert_eq!(service.run(op), Err(Error::NotEmpty));
     }
     service.run(OFF).unwrap();
