@@ -46,6 +46,7 @@ use gridlog_storage::{DataDir, Fs, Identity, VoteLog, VoteLogOptions, VoteLogOwn
 
 pub use crate::error::NodeError;
 pub use crate::first_start::{Evidence, FirstStart, check_first_start};
+pub use crate::listening::choose_for_gateway;
 pub use crate::monitor::is_stop_requested;
 pub use crate::planning::{Planner, Publish};
 pub use crate::resident::resident_bytes;

@@ -1,4 +1,4 @@
-//! Chooses where a node listens, given the address at which others call it.
+//! Chooses where a node or a gateway listens, given the address at which others call it.
 //!
 //! A host's name need not stand for the same addresses on that host as elsewhere. Debian and Ubuntu
 //! map a machine's own name to 127.0.1.1, which no other machine can reach.
@@ -64,8 +64,7 @@ async fn for_peers(
     if !own.iter().any(is_loopback) {
         return Ok(own);
     }
-    let host = host_of(address);
-    let is_deliberate = address.parse::<SocketAddr>().is_ok() || names_loopback(host);
+    let (host, is_deliberate) = (host_of(address), is_deliberate(address));
     let peers = locate_peers(membership, host, is_deliberate).await;
     let chosen = if is_deliberate { own } else { widen(own, peers, may_expose) };
     if chosen.iter().all(is_loopback) && (!is_deliberate || peers != Peers::OnLoopback) {
@@ -75,6 +74,36 @@ async fn for_peers(
         );
     }
     Ok(chosen)
+}
+
+/// Chooses as for a node, except that only a gateway with TLS goes beyond the addresses of its name.
+pub async fn choose_for_gateway(
+    address: &str,
+    membership: &Membership,
+    has_tls: bool,
+    may_expose: bool,
+) -> io::Result<Vec<SocketAddr>> {
+    let own = addresses_here(address).await?;
+    if !own.iter().any(is_loopback) || is_deliberate(address) {
+        return Ok(own);
+    }
+    let peers = match has_tls {
+        true => locate_peers(membership, host_of(address), false).await,
+        false => Peers::OnLoopback,
+    };
+    let chosen = widen(own, peers, may_expose);
+    if chosen.iter().all(is_loopback) {
+        tracing::warn!(
+            "{address} is a loopback address here, so no other machine can reach this gateway. If \
+             one should, give it an IP address to listen on, such as 0.0.0.0"
+        );
+    }
+    Ok(chosen)
+}
+
+/// Whether the address means the same on every machine, so that loopback is no accident.
+fn is_deliberate(address: &str) -> bool {
+    address.parse::<SocketAddr>().is_ok() || names_loopback(host_of(address))
 }
 
 /// For a name that stands for loopback here. Only a member on another machine shows that the name
@@ -120,9 +149,13 @@ async fn on_interface(interface: IpAddr, address: &str) -> Vec<SocketAddr> {
     chosen
 }
 
-/// Those of a name's addresses that this machine has, once each.
 async fn own_addresses(address: &str) -> Result<Vec<SocketAddr>, NodeError> {
-    let named = Names::system().resolve(address).await.map_err(cannot_listen(address))?;
+    addresses_here(address).await.map_err(cannot_listen(address))
+}
+
+/// Those of a name's addresses that this machine has, once each.
+async fn addresses_here(address: &str) -> io::Result<Vec<SocketAddr>> {
+    let named = Names::system().resolve(address).await?;
     let mut own = Vec::new();
     for candidate in &named {
         if !own.contains(candidate) && is_own(candidate.ip()) {

@@ -2,14 +2,18 @@
 
 Three network namespaces on a bridge are the machines, each with a hosts file of its own. CONTROL=1
 gives each its real address. With ALONE=1 every name is loopback everywhere, or cannot be looked up,
-and then no node may listen anywhere else.
+and then no node may listen anywhere else. With GATEWAY=1, a gateway must be reachable under such a name, and at
+both addresses of another name.
 """
 
+import contextlib
 import os
+import socket
+import subprocess
 
-from harness.case import CONTROL, main, shell, wait_for, within
+from harness.case import CONTROL, main, need, shell, wait_for, within
 from harness.cluster import Cluster
-from harness.programs import PROGRAM
+from harness.programs import PROGRAM, end
 
 ALONE = os.environ.get("ALONE") == "1"
 NUMBERS = (1, 2, 3)
@@ -55,6 +59,29 @@ def listening(n):
     return [row.split()[3].rpartition(":")[0] for row in rows]
 
 
+def try_gateways(cluster):
+    cluster.run("certs", "gateway")
+    names = write(cluster.path("names1"), names_seen_by(1) + "10.9.0.1 two\n10.9.0.11 two\n")
+    shell(*"ip -n db1 addr add 10.9.0.11/24 dev eth0".split())
+    found = {}
+    for name in "db1", "two":
+        script = f"mount --bind {names} /etc/hosts && RESOLV_MULTI=on exec {PROGRAM} gateway --listen {name}:0"
+        gateway = cluster.spawn("netns", "exec", "db1", "sh", "-c", script, program="ip", stdout=subprocess.PIPE)
+        port = need(gateway.stdout.readline(), "the gateway did not start").rpartition(":")[2]
+        found[name] = [ip for ip in ("10.9.0.1", "10.9.0.11") if is_accepted(ip, int(port))]
+        end(gateway)
+    return any(len(it) < 2 for it in found.values()), f"the gateways answer at {found}"
+
+
+def is_accepted(ip, port):
+    """The gateway closes the connection of a caller that has nothing to say."""
+    with contextlib.suppress(OSError), socket.create_connection((ip, port), timeout=30) as line:
+        line.shutdown(socket.SHUT_WR)
+        line.recv(1)
+        return True
+    return False
+
+
 def scenario():
     add_machines()
     with Cluster() as cluster:
@@ -63,6 +90,8 @@ def scenario():
         os.makedirs(cluster.dir)
         hosts = write(cluster.path("hosts"), "db1\ndb2\ndb3\n")
         cluster.run("init", "--hosts", hosts, "--tls", "--plain", "--lanes", 1, cwd=cluster.dir)
+        if os.environ.get("GATEWAY") == "1":
+            return try_gateways(cluster)
         if ALONE:
             start(cluster, 1)
             wait_for(60, lambda: len(listening(1)) == 2, "the node did not start")

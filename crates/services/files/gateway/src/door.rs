@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use futures_util::future::select_all;
 use gridlog_client::Revocable;
 use gridlog_transport::tls::{Holder, Tls};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -43,11 +44,15 @@ pub struct Connection {
 
 impl Door {
     /// Runs until it is dropped.
-    pub async fn keep(self, listener: TcpListener) {
+    pub async fn keep(self, mut listeners: Vec<TcpListener>) {
         let door = Arc::new(self);
         loop {
             let place = door.strangers.clone().acquire_owned().await.expect("it is never closed");
-            let (socket, from) = match listener.accept().await {
+            // A flood at one address must not starve the others.
+            listeners.rotate_left(1);
+            let callers = listeners.iter().map(|listener| Box::pin(listener.accept()));
+            let accepted = select_all(callers).await.0;
+            let (socket, from) = match accepted {
                 Ok(accepted) => accepted,
                 Err(error) => {
                     tracing::warn!(%error, "cannot take a connection");

@@ -59,11 +59,13 @@ impl Metrics {
     /// Serves `/metrics` and `/readyz` until it is dropped. `connections` counts those of callers.
     pub async fn serve(
         self: Arc<Self>,
-        listener: Option<TcpListener>,
+        listeners: Vec<TcpListener>,
         tls: Option<Tls>,
         connections: impl Fn() -> usize + Clone + Send + Sync + 'static,
     ) {
-        let Some(listener) = listener else { return std::future::pending().await };
+        if listeners.is_empty() {
+            return std::future::pending().await;
+        }
         let (metrics, started) = (self.clone(), Instant::now());
         let scrape = async move || {
             let text = metrics.render(started.elapsed(), connections(), tls);
@@ -74,7 +76,7 @@ impl Metrics {
             false => (StatusCode::SERVICE_UNAVAILABLE, "no node of the cluster answers\n"),
         };
         let router = Router::new().route("/metrics", get(scrape)).route("/readyz", get(readiness));
-        exposition::accept_callers(vec![listener], router, SCRAPE_LIMIT).await;
+        exposition::accept_callers(listeners, router, SCRAPE_LIMIT).await;
     }
 
     fn render(&self, uptime: Duration, connections: usize, tls: Option<Tls>) -> String {

@@ -8,8 +8,8 @@ use std::time::Duration;
 use axum::middleware::{from_fn, from_fn_with_state};
 use futures_util::{Stream, future, stream};
 use gridlog_client::{Cluster, admin};
-use gridlog_cluster::hosts::names_loopback;
 use gridlog_cluster::{Config, certificates, raise_file_limit, stock};
+use gridlog_node::choose_for_gateway;
 use gridlog_protocol::{ClusterId, MachineMismatch};
 use gridlog_transport::tls::{Kind, Tls, TlsError, TlsFiles};
 use tokio::net::TcpListener;
@@ -67,8 +67,8 @@ pub enum GatewayError {
 
 /// A gateway that is listening, and has yet to [`serve`](Self::serve).
 pub struct Gateway {
-    listener: TcpListener,
-    http: Option<TcpListener>,
+    listeners: Vec<TcpListener>,
+    http: Vec<TcpListener>,
     address: SocketAddr,
     cluster: Cluster,
     id: ClusterId,
@@ -81,27 +81,23 @@ impl Gateway {
             config.machine.must_be(stock::METADATA)?;
         }
         let tls = config.tls.as_ref().map(credentials).transpose()?;
+        let may_expose = tls.is_some() || options.insecure;
+        let listen = async |asked: &str| {
+            let chosen = choose_for_gateway(asked, &config.first, tls.is_some(), may_expose);
+            listen_on(chosen.await?).await
+        };
         let deaf = |error| GatewayError::Listen(options.listen.clone(), error);
-        let listener = TcpListener::bind(&options.listen).await.map_err(deaf)?;
-        let address = listener.local_addr().map_err(deaf)?;
-        if tls.is_none() && !address.ip().is_loopback() && !options.insecure {
-            return Err(GatewayError::Insecure(address));
+        let (addresses, listeners) = listen(&options.listen).await.map_err(deaf)?;
+        if let Some(&exposed) = addresses.iter().find(|it| !may_expose && !it.ip().is_loopback()) {
+            return Err(GatewayError::Insecure(exposed));
         }
-        let asked = &options.listen;
-        let is_deliberate = asked.parse::<SocketAddr>().is_ok() || names_loopback(asked);
-        if address.ip().is_loopback() && !is_deliberate {
-            tracing::warn!(
-                "{asked} is the loopback address {address} here, so no other machine can reach this \
-                 gateway. If one should, give --listen an IP address, such as 0.0.0.0"
-            );
-        }
-        let mut http = None;
+        let (address, mut http) = (addresses[0], Vec::new());
         if let Some(asked) = &options.http_listen {
-            let bound = TcpListener::bind(asked).await;
-            http = Some(bound.map_err(|error| GatewayError::HttpListen(asked.clone(), error))?);
+            let deaf = |error| GatewayError::HttpListen(asked.clone(), error);
+            http = listen(asked).await.map_err(deaf)?.1;
         }
         let cluster = Cluster::with_tls(config, tls.clone());
-        Ok(Gateway { listener, http, address, cluster, id: config.cluster, tls })
+        Ok(Gateway { listeners, http, address, cluster, id: config.cluster, tls })
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -109,12 +105,12 @@ impl Gateway {
     }
 
     pub fn http_address(&self) -> Option<SocketAddr> {
-        self.http.as_ref()?.local_addr().ok()
+        self.http.first()?.local_addr().ok()
     }
 
     /// Serves until `stop`, and then finishes the calls that it has begun.
     pub async fn serve(self, stop: impl Future<Output = ()>) -> Result<(), GatewayError> {
-        let Gateway { listener, http, cluster, id, tls, .. } = self;
+        let Gateway { listeners, http, cluster, id, tls, .. } = self;
         let seats = seats();
         // Without TLS all callers are one, and there is nobody to leave room for.
         let each = if tls.is_some() { seats / 2 } else { seats };
@@ -163,7 +159,7 @@ impl Gateway {
             tokio::select! {
                 () = stop => {}
                 () = scraped => {}
-                () = door.keep(listener) => {}
+                () = door.keep(listeners) => {}
                 () = tend(&cluster, &callers, &health) => {}
                 () = follow_renewals(tls.as_ref()) => {}
             }
@@ -179,6 +175,21 @@ impl Gateway {
         callers.close_sessions().await;
         Ok(served?)
     }
+}
+
+/// Listens on one port at all the addresses, and returns them with that port. Port 0 takes a free one.
+async fn listen_on(
+    mut addresses: Vec<SocketAddr>,
+) -> io::Result<(Vec<SocketAddr>, Vec<TcpListener>)> {
+    let (mut listeners, mut port) = (Vec::new(), addresses[0].port());
+    for address in &mut addresses {
+        address.set_port(port);
+        let listener = TcpListener::bind(*address).await?;
+        *address = listener.local_addr()?;
+        port = address.port();
+        listeners.push(listener);
+    }
+    Ok((addresses, listeners))
 }
 
 /// The server begins to stop when this ends. Ending closes the connections that were still on
