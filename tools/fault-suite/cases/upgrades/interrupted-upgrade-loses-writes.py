@@ -6,6 +6,7 @@ steps are placed by a directory that stands where the mark's draft would be writ
 
   (none)   Before the order: some nodes are old or down, or the command is old.
   vote     One acceptor of three has voted for the new format.
+  lead     The same, and then a leader goes back. It must serve, or give way to its standby.
   apply    The new format is chosen, and no replica has stored it.
   done     All but one node of each role have followed, and a crash has left folders half marked.
 """
@@ -72,12 +73,32 @@ def before_the_order(cluster):
     need(cluster.status()["format"] == 4, "a refused order has raised the format")
 
 
-def after_one_vote(cluster):
+def stop_after_one_vote(cluster):
     voter, *others = cluster.named("acceptor")
     identity = Path(cluster.folders[voter], "identity")
     unmarked = identity.read_bytes()
     finish_until_these_die(cluster, others)
     wait_for(60, lambda: identity.read_bytes() != unmarked, "the third acceptor got no proposal")
+    return voter, others
+
+
+def leader_goes_back(cluster):
+    _, others = stop_after_one_vote(cluster)
+    old, *standbys = cluster.named("leader")
+    cluster.kill(old, *standbys, *cluster.named("proxy"))
+    cluster.install(NEW, *others, *cluster.named("proxy"))
+    cluster.install(OLD, old)
+    # An election may do without the vote, and the old format then goes on.
+    within(60, lambda: not cluster.is_running(old) or cluster.makes("mkdir", "/served"))
+    if not cluster.once("stat", path="/served")["ok"]:
+        expect_exit(cluster, old, UPGRADED)
+    cluster.start(*standbys)
+    if not within(60, lambda: cluster.makes("mkdir", "/beside")):
+        raise Breach("a leader of the old release holds up the cluster")
+
+
+def after_one_vote(cluster):
+    voter, others = stop_after_one_vote(cluster)
     cluster.kill(*cluster.members)
     expect_old_release_refused(cluster, voter)
     cluster.install(OLD, *(name for name in cluster.members if name != voter))
@@ -128,6 +149,7 @@ def after_the_others_are_done(cluster):
 STEPS = {
     "": before_the_order,
     "vote": after_one_vote,
+    "lead": leader_goes_back,
     "apply": before_any_replica_applies,
     "done": after_the_others_are_done,
 }

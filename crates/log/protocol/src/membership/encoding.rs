@@ -11,13 +11,26 @@
 //! A membership of a later format than this release knows does not decode. So no node takes one up,
 //! votes for one, or runs the slots after one. Clients are the exception: see [`of_any_format`].
 
+use std::cell::Cell;
 use std::fmt;
 use std::sync::Arc;
 
-use serde::de::{Error, SeqAccess, Visitor};
+use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{LogFormat, Membership};
+use crate::{LogFormat, Membership, codec};
+
+thread_local! {
+    /// The format of the last membership that did not decode. The codec's errors carry no detail.
+    static REFUSED_FORMAT: Cell<Option<LogFormat>> = const { Cell::new(None) };
+}
+
+/// If `bytes` do not decode because they hold a membership of a later format, gives that format.
+pub(crate) fn later_format_in<T: DeserializeOwned>(mut bytes: &[u8]) -> Option<LogFormat> {
+    REFUSED_FORMAT.set(None);
+    codec::take::<T>(&mut bytes).err()?;
+    REFUSED_FORMAT.get().filter(|&format| format > LogFormat::LATEST)
+}
 
 impl Serialize for Membership {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
@@ -86,7 +99,10 @@ impl<'de> Visitor<'de> for Fields {
             format if (LogFormat::V4..=self.newest).contains(&format) => {
                 (format, next(&mut fields)?)
             }
-            format => return Err(A::Error::custom(format!("format {format} is unknown"))),
+            format => {
+                REFUSED_FORMAT.set(Some(format));
+                return Err(A::Error::custom(format!("format {format} is unknown")));
+            }
         };
         let OtherFields(others) = next(&mut fields)?;
         let (copies, healing) =
@@ -103,9 +119,11 @@ fn next<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(fields: &mut A) -> Result<T
 mod tests {
     use super::*;
     use crate::wire::frontend::Response;
-    use crate::wire::message::{Envelope, Message};
+    use crate::wire::message::{Envelope, Found, Listing, Message, ToAcceptor, ToProxy};
     use crate::wire::trust::Trust;
-    use crate::{GenesisHash, LogId, Slot, Tag, codec, testing};
+    use crate::wire::value::Value;
+    use crate::wire::vote::Vote;
+    use crate::{GenesisHash, LogId, Role, Slot, Tag, testing};
 
     fn membership(format: LogFormat, log: Option<LogId>) -> Membership {
         Membership { format, log, ..Membership::clone(&testing::two_proxies().membership) }
@@ -158,6 +176,34 @@ mod tests {
         assert_eq!(heard(Trust::Server), Some(Message::LaterFormat(format)));
         assert_eq!(heard(Trust::Sidecar), None);
         assert_eq!(heard(Trust::Outsider), Some(Message::Hello));
+    }
+
+    #[test]
+    fn a_node_learns_of_a_later_format_from_a_vote_for_it() {
+        let format = LogFormat(LogFormat::LATEST.0 + 1);
+        let value = Value::reconfigure(Arc::new(membership(format, None)));
+        let (slot, ticket, progress) = Default::default();
+        let vote = Vote { slot, ballot: Default::default(), value };
+        let listing = Listing {
+            ticket,
+            incarnation: Default::default(),
+            ballot: None,
+            trimmed: slot,
+            from: slot,
+            through: slot,
+            votes: vec![vote.header()],
+        };
+        for message in [
+            Message::Found(Role::Leader, Found::Listing(listing)),
+            Message::Proxy(ToProxy::Propose { vote: vote.clone(), progress }),
+            Message::Acceptor(ToAcceptor::Accept { vote, progress }),
+        ] {
+            let frame = codec::encode(&Envelope { log: None, epoch: Default::default(), message });
+            let heard = Trust::Server.take(&mut &frame[..]).unwrap().unwrap();
+            assert_eq!(heard.message, Message::LaterFormat(format));
+            assert_eq!(Trust::Sidecar.take(&mut &frame[..]), Ok(None));
+            assert!(Trust::Server.take(&mut &frame[..3]).is_err());
+        }
     }
 
     #[test]

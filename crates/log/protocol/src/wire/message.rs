@@ -72,7 +72,7 @@ pub enum Message {
     Relay(Relay),
     /// That of the sender's membership. It is all that a node takes from one that it does not believe.
     Fingerprint(Fingerprint),
-    /// All that this release can read of a [`Message::Membership`] of a later format. No node sends it.
+    /// All that this release can read of a message with a membership of a later format. No node sends it.
     LaterFormat(crate::LogFormat),
     /// From a leader node, if healing is on: send [`ToLeader::Present`].
     RollCall,

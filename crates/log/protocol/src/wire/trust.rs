@@ -7,7 +7,8 @@ use super::message::{
     Envelope, LogInquiryKind, Message, MessageKind, ToAcceptorKind, ToProxyKind, ToReplicaKind,
 };
 use crate::codec::{self, Malformed};
-use crate::{Epoch, LogFormat, LogId, Membership, NodeId, Role, Ticket, Time};
+use crate::membership::encoding::later_format_in;
+use crate::{Epoch, LogId, Membership, NodeId, Role, Ticket, Time};
 
 /// No list in a sidecar's message is longer. A batch has at most one slice for each shard number.
 const MAX_LIST_ITEMS: usize = 1 << u16::BITS;
@@ -82,12 +83,13 @@ impl Trust {
     }
 }
 
-/// Takes the whole of a frame that begins with a membership of a later format than this release knows.
+/// Takes the whole of a frame whose first message holds a membership of a later format than this
+/// release knows. A vote for one counts: a node that cannot read that vote would stall its slot.
 #[cold]
 fn later_format(frame: &mut &[u8]) -> Option<Envelope> {
-    let (log, epoch, kind, format) = codec::take(&mut std::mem::take(frame)).ok()?;
-    let is_later = matches!(kind, MessageKind::Membership) && format > LogFormat::LATEST;
-    is_later.then_some(Envelope { log, epoch, message: Message::LaterFormat(format) })
+    let format = later_format_in::<Envelope>(frame)?;
+    let (log, epoch) = codec::take(&mut std::mem::take(frame)).ok()?;
+    Some(Envelope { log, epoch, message: Message::LaterFormat(format) })
 }
 
 /// Whether the envelope at the front of `bytes` is of a kind that sidecars send, and has no list that
