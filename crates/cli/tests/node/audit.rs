@@ -1,4 +1,4 @@
-use gridlog_cluster::Layout;
+use gridlog_cluster::{Layout, audit_file};
 use serde_json::Value;
 
 use crate::site::*;
@@ -27,6 +27,12 @@ async fn orders_and_backups_are_recorded_by_name_and_outlast_a_restart() {
         "certs client shop --all-volumes",
         "--as ops settings set session-ttl 77s",
         "backup --to monday",
+        "mkdir -p /shop/old",
+        "--as ops quota set /shop --names 5",
+        "--as shop rm /shop/old",
+        "--as ops rm /shop",
+        "certs client gone --volume v",
+        "certs revoke gone",
     ] {
         site.run(line);
     }
@@ -38,14 +44,24 @@ async fn orders_and_backups_are_recorded_by_name_and_outlast_a_restart() {
             (" membership epoch 1: session-ttl 77s", "done"),
             ("admin copy open the files of node-", "done"),
             ("admin backup slot", "monday: done"),
+            ("ops write limit /shop to 5 names and any bytes", "asked"),
+            ("ops write delete /shop", "asked"),
+            ("", "certs issue ops for 365 days, as an administrator: done"),
+            ("", "certs revoke gone: done"),
         ] {
             eventually(|| trail(site).iter().any(|it| it.starts_with(start) && it.ends_with(end)));
         }
         assert_eq!(trail(site).iter().filter(|it| it.contains("monday")).count(), 1);
+        assert!(!trail(site).iter().any(|it| it.contains("/shop/old")));
         eventually(is_backed_up);
     };
     check(&site);
     site.nodes.stop_all();
     site.nodes.start_all().unwrap();
     check(&site);
+
+    site.run("restore --from monday --dir again");
+    let restored = audit_file::read_tail(&site.dir.path().join("again").join(&members[0].name));
+    let [record] = &restored.unwrap()[..] else { panic!("a restore leaves one record") };
+    assert!(record.order == "restore" && record.detail.ends_with("monday"), "{record:?}");
 }

@@ -61,9 +61,15 @@ pub async fn restore<S: StateMachine>(
     }
     claim.record().await.inspect_err(|_| _ = discard(&work))?;
     let places = claim.places().await;
+    let source = format!("slot {} from {place}", manifest.slot);
     for member in members {
         let checkpoint = member.shard.map(|_| checkpoint_of(member));
         gridlog_node::format_with(config, &options_of(member), checkpoint.as_deref(), &places)?;
+        gridlog_cluster::audit_file::append_local(
+            &options_of(member).data,
+            "restore",
+            source.clone(),
+        )?;
     }
     discard(&work)?;
     Ok(disputed)

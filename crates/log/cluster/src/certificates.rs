@@ -1,11 +1,11 @@
 //! The certificates that a cluster cannot start without.
 
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use gridlog_transport::tls::{Authority, Holder, Kind, TlsError, TlsFiles, revoked_in};
+use gridlog_transport::tls::{Authority, Grant, Holder, Kind, TlsError, TlsFiles, revoked_in};
 
-use crate::Tls;
+use crate::{Tls, audit_file};
 
 pub const DEFAULT_DAYS: u32 = 365;
 /// The certificate that a gateway shows unless it is given another.
@@ -32,9 +32,35 @@ pub fn issue_missing(
         .collect();
     // The authority's key may be kept elsewhere, and is needed only if there is work for it.
     if !missing.is_empty() {
-        Authority::open_or_create(folder)?.issue_all(&missing, lifetime)?;
+        issue(&Authority::open_or_create(folder)?, &missing, lifetime)?;
     }
     Ok(missing)
+}
+
+/// Writes a new key and certificate for each holder, and records that in the authority's folder.
+pub fn issue(
+    authority: &Authority,
+    holders: &[Holder],
+    lifetime: Duration,
+) -> Result<(), TlsError> {
+    authority.issue_all(holders, lifetime)?;
+    let granted = authority.lifetime(lifetime, SystemTime::now()).div_duration_f64(days(1)) as u32;
+    holders.iter().try_for_each(|Holder { name, kind }| {
+        let kind = match kind {
+            Kind::Node => "a node".into(),
+            Kind::Admin => "an administrator".into(),
+            Kind::Gateway => "a gateway".into(),
+            Kind::Client(Grant::All) => "a client of all volumes".into(),
+            Kind::Client(Grant::Only(volumes)) => format!("a client of {volumes:?}"),
+        };
+        record(authority.folder(), format!("issue {name} for {granted} days, as {kind}"))
+    })
+}
+
+/// Adds to the audit record in a folder of certificates.
+pub fn record(folder: &Path, detail: String) -> Result<(), TlsError> {
+    audit_file::append_local(folder, "certs", detail)
+        .map_err(|error| TlsError::Write(folder.join(audit_file::NAME), error))
 }
 
 /// Fails if `folder` has an authority that could not give a cluster its certificates. It writes nothing.

@@ -4,6 +4,7 @@
 //! or on a list of [`hosts`], makes a [`Config`], which every node and client reads.
 //! A [`LocalCluster`] runs one as processes on this machine.
 
+pub mod audit_file;
 pub mod balance;
 pub mod certificates;
 pub mod change;

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 use std::thread::{self, JoinHandle};
 
+use gridlog_cluster::audit_file;
 use gridlog_protocol::audit_trail::AuditRecord;
 use gridlog_protocol::{BackupPlaces, Context, Effect, Formats, LogFormat, Membership};
 use gridlog_storage::DataDir;
 
+use crate::NodeError;
 use crate::inbox::{News, Post};
-use crate::{NodeError, audit_file};
 
 /// It holds the data folder's lock. Dropping it waits for the last write.
 pub struct Cache {

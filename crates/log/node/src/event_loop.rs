@@ -57,7 +57,7 @@ pub struct EventLoop {
     pub edge: Edge,
     pub next_tick: Instant,
     pub recent_requests: RecentRequests,
-    pub auditor: crate::audit_file::Auditor,
+    pub auditor: crate::auditor::Auditor,
     pub endpoint: Endpoint,
     pub tls: Option<Tls>,
     pub inbox: Receiver<News>,

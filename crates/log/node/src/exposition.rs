@@ -159,7 +159,7 @@ impl Page<'_> {
 }
 
 /// Replicas know a tenant only by the hash of its name.
-fn tenant_label(tenant: Principal) -> String {
+pub(crate) fn tenant_label(tenant: Principal) -> String {
     match tenant {
         Principal(0) => "anonymous".into(),
         Principal(hash) if tenant.is_node() => format!("node-{:08x}", hash as u32),

@@ -9,7 +9,7 @@
 //! The loop never blocks but to sleep. Whatever might runs on another thread, and reports back
 //! through one inbox.
 
-mod audit_file;
+mod auditor;
 mod backup_places;
 mod cache;
 mod edge;

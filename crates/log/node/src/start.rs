@@ -130,7 +130,8 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     cx.readdressing = readdressing;
     let mut host = Host::new(cx, recovered);
     host.saved_places = places.clone();
-    let auditor = crate::audit_file::Auditor::start(&options.data, &mut host.cx);
+    host.cx.audit_trail.describe_write = Some(S::PARTS.labels.audited);
+    let auditor = crate::auditor::Auditor::start(&options.data, &mut host.cx);
 
     let (address, roles) = (endpoint.local_address()?, &member.roles);
     tracing::info!(node = member.name, id = %me, ?roles, %address, epoch = %membership.epoch, "started");

@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use gridlog_machine::parts::DescribeCommand;
 use serde::{Deserialize, Serialize};
 use strum::VariantArray;
 
@@ -14,6 +15,11 @@ use crate::{ConnId, Context, Membership, Principal, Setting, Tag};
 pub const RECENT_RECORDS: usize = 1000;
 /// The [`AuditRecord::order`] of a backup that has finished.
 pub const BACKUP: &str = "backup";
+/// The [`AuditRecord::order`] of an administrator's write to the state machine.
+pub const WRITE: &str = "write";
+/// A program can send such writes as fast as any others, and must not fill the disk with records.
+const MOST_WRITES_AN_HOUR: u32 = 500;
+const HOUR_MS: u64 = 3_600_000;
 const LONGEST_DETAIL_BYTES: usize = 1000;
 /// A backup asks many questions on one connection, and only the first is recorded.
 const REMEMBERED_COPIERS: usize = 64;
@@ -37,6 +43,9 @@ pub struct AuditTrail {
     pub recent: VecDeque<AuditRecord>,
     unanswered: BTreeMap<(ConnId, Tag), (Principal, AuditRecord)>,
     copiers: VecDeque<ConnId>,
+    pub describe_write: Option<DescribeCommand>,
+    /// An hour since 1970, and how many writes have been recorded in it.
+    writes: (u64, u32),
 }
 
 impl AuditRecord {
@@ -48,6 +57,21 @@ impl AuditRecord {
             order: order.into(),
             detail,
             outcome: outcome.into(),
+        }
+    }
+}
+
+impl AuditTrail {
+    #[cold]
+    fn add_write(&mut self, by: Principal, mut record: AuditRecord) {
+        let hour = record.time_ms / HOUR_MS;
+        let earlier = if self.writes.0 == hour { self.writes.1 } else { 0 };
+        if earlier + 1 == MOST_WRITES_AN_HOUR {
+            record.outcome += "; no further writes are recorded in this hour";
+        }
+        if earlier < MOST_WRITES_AN_HOUR {
+            self.writes = (hour, earlier + 1);
+            self.unsaved.push((by, record));
         }
     }
 }
@@ -74,6 +98,15 @@ impl Context {
         let record = (by, AuditRecord::new(self.wall_ms, order, detail, outcome));
         trail.unanswered.extend((outcome == "asked").then(|| (asker, record.clone())));
         trail.unsaved.push(record);
+    }
+
+    /// Records a write that the state machine calls administrative. Its result does not pass this node.
+    #[inline]
+    pub(crate) fn audit_write(&mut self, by: Principal, command: &[u8]) {
+        if let Some(detail) = self.audit_trail.describe_write.and_then(|describe| describe(command))
+        {
+            self.audit_trail.add_write(by, AuditRecord::new(self.wall_ms, WRITE, detail, "asked"));
+        }
     }
 
     /// Records the outcome, if this response ends an order that has been recorded.
@@ -135,4 +168,21 @@ pub fn describe_change(now: &Membership, next: &Membership) -> String {
         parts.push("another change".into());
     }
     format!("epoch {}: {}", next.epoch, parts.join("; "))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_of_writes_leaves_a_bounded_record_that_says_so() {
+        let mut trail = AuditTrail::default();
+        for time_ms in (0..2000).chain([HOUR_MS]) {
+            trail.add_write(Principal(0), AuditRecord::new(time_ms, WRITE, "x".into(), "asked"));
+        }
+        let [.., (_, last), (_, next_hour)] = &trail.unsaved[..] else { panic!("too few") };
+        assert_eq!(trail.unsaved.len(), MOST_WRITES_AN_HOUR as usize + 1);
+        assert!(last.outcome.contains("no further writes"));
+        assert_eq!((next_hour.time_ms, &*next_hour.outcome), (HOUR_MS, "asked"));
+    }
 }

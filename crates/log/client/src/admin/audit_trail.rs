@@ -8,12 +8,12 @@ use gridlog_protocol::{BackupPlaces, Membership, NodeId, Role};
 use super::{Error, PATIENCE, SEEDS_AT_ONCE, done, order};
 use crate::{ClusterWith, Routes};
 
-/// The latest records of each node that takes orders: the leaders, acceptors and replicas.
+/// The latest records of each node that takes orders or writes.
 pub async fn audit_trails(
     cluster: &ClusterWith<impl Routes>,
     membership: &Membership,
 ) -> Vec<(NodeId, Result<Vec<AuditRecord>, Error>)> {
-    let roles = [Role::Leader, Role::Acceptor, Role::Replica];
+    let roles = [Role::Leader, Role::Acceptor, Role::Replica, Role::Batcher];
     let takes_orders = |&node: &NodeId| roles.iter().any(|&role| membership.has_role(node, role));
     let ask = async |node| match order(cluster, membership, node, Admin::AuditTrail, PATIENCE * 5)
         .await?

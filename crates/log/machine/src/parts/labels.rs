@@ -1,10 +1,10 @@
-//! The part that names a machine's operations and errors, for its metrics.
+//! The part that names a machine's operations and errors, for its metrics and the audit record.
 
 use super::Parts;
 use crate::StateMachine;
 
 /// Gives the labels of `gridlog_requests_total`. Without this part, every request is a `read` or a
-/// `write`, and every result is `ok`. Both methods are called for every request, so they should read
+/// `write`, and every result is `ok`. The methods are called for every request, so they should read
 /// only a few bytes.
 pub trait Labels: StateMachine {
     /// The name of a command's or a query's operation, if the bytes have one.
@@ -12,22 +12,32 @@ pub trait Labels: StateMachine {
 
     /// The name of the error that a result reports, if it reports one.
     fn error(result: &[u8]) -> Option<&'static str>;
+
+    /// What a command does, for people, if it is an administrator's act that the audit record should show.
+    fn audited(_command: &[u8]) -> Option<String> {
+        None
+    }
 }
 
 /// The methods of [`Labels`], as the log calls them.
 pub struct LabelCalls {
     pub operation: fn(&[u8]) -> Option<&'static str>,
     pub error: fn(&[u8]) -> Option<&'static str>,
+    pub audited: DescribeCommand,
 }
 
+/// The type of [`Labels::audited`].
+pub type DescribeCommand = fn(&[u8]) -> Option<String>;
+
 impl LabelCalls {
-    pub(super) const ABSENT: Self = LabelCalls { operation: |_| None, error: |_| None };
+    pub(super) const ABSENT: Self =
+        LabelCalls { operation: |_| None, error: |_| None, audited: |_| None };
 }
 
 impl<S: Labels> Parts<S> {
     /// Adds the machine's [`Labels`].
     pub const fn with_labels(mut self) -> Self {
-        self.labels = LabelCalls { operation: S::operation, error: S::error };
+        self.labels = LabelCalls { operation: S::operation, error: S::error, audited: S::audited };
         self
     }
 }

@@ -3,8 +3,8 @@ use std::collections::BTreeMap;
 use anstream::eprintln;
 use anyhow::ensure;
 use chrono::{DateTime, SecondsFormat};
+use gridlog_cluster::audit_file;
 use gridlog_log_client::admin;
-use gridlog_protocol::NodeId;
 use gridlog_protocol::audit_trail::AuditRecord;
 
 use crate::common::{ConfigPath, block_on, say};
@@ -13,10 +13,10 @@ use crate::table;
 /// Several nodes record one event. Equal records from within this time are taken for the same.
 const SAME_EVENT_MS: u64 = 60_000;
 
-/// Show who has changed the cluster, vouched for a disk or taken a backup
+/// Show who has given which administrative commands, and when
 ///
-/// This merges the latest 1,000 records of each leader, acceptor and replica, oldest first. Each node
-/// has all of its own in audit.jsonl, in its folder.
+/// This merges the latest 1,000 records of each node, and those in this machine's folder of
+/// certificates, oldest first. Each of those folders has all of its own in audit.jsonl.
 #[derive(clap::Args)]
 pub struct Args {
     /// One JSON object a line
@@ -34,18 +34,20 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     let (mut all, mut has_answer) = (Vec::new(), false);
     for (node, trail) in trails {
         has_answer |= trail.is_ok();
+        let node = membership.name_of(node).to_string();
         match trail {
-            Ok(records) => all.extend(records.into_iter().map(|record| (node, record))),
-            Err(error) => eprintln!(
-                "warning: the records of {} are missing: {error}",
-                membership.name_of(node)
-            ),
+            Ok(records) => all.extend(records.into_iter().map(|record| (node.clone(), record))),
+            Err(error) => eprintln!("warning: the records of {node} are missing: {error}"),
         }
     }
     ensure!(has_answer, "no node gave its records");
+    match config.load()?.tls.map_or(Ok(Vec::new()), |tls| audit_file::read_tail(&tls.dir)) {
+        Ok(records) => all.extend(records.into_iter().map(|record| (String::new(), record))),
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
+        Err(error) => eprintln!("warning: the records of certificates are missing: {error}"),
+    }
     let mut rows = Vec::new();
     for (node, record) in merge(all) {
-        let node = membership.name_of(node).to_string();
         if args.json {
             let mut line = serde_json::to_value(record)?;
             line["node"] = node.into();
@@ -63,15 +65,15 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
 }
 
 /// Puts the records in order of time, and keeps only the first node's record of each event.
-fn merge(mut all: Vec<(NodeId, AuditRecord)>) -> Vec<(NodeId, AuditRecord)> {
+fn merge(mut all: Vec<(String, AuditRecord)>) -> Vec<(String, AuditRecord)> {
     all.sort_by_key(|(_, record)| record.time_ms);
-    let mut kept = BTreeMap::<_, (NodeId, u64)>::new();
+    let mut kept = BTreeMap::<_, (String, u64)>::new();
     all.retain(|(node, it)| {
         let event = [&it.by, &it.order, &it.detail, &it.outcome].map(String::clone);
         let is_new = kept
             .get(&event)
-            .is_none_or(|&(first, ms)| first == *node || it.time_ms - ms > SAME_EVENT_MS);
-        kept.extend(is_new.then_some((event, (*node, it.time_ms))));
+            .is_none_or(|(first, ms)| first == node || it.time_ms - ms > SAME_EVENT_MS);
+        kept.extend(is_new.then_some((event, (node.clone(), it.time_ms))));
         is_new
     });
     all

@@ -134,7 +134,7 @@ fn issue(folder: &Path, holder: Holder, lifetime: Duration, force: bool) -> anyh
         "{} holds a key already; choose another name, or overwrite it with --force",
         files.identity.display()
     );
-    authority.issue(&holder, lifetime)?;
+    certificates::issue(&authority, std::slice::from_ref(&holder), lifetime)?;
     Ok(holder)
 }
 
@@ -148,7 +148,7 @@ fn renew(folder: &Path, lifetime: Duration) -> anyhow::Result<Vec<Holder>> {
         );
     }
     let holders = authority.holders()?;
-    authority.issue_all(&holders, lifetime)?;
+    certificates::issue(&authority, &holders, lifetime)?;
     Ok(holders)
 }
 
@@ -165,5 +165,8 @@ fn revoke(folder: &Path, name: &str, force: bool) -> anyhow::Result<()> {
     say!("{}", authorities.display())?;
     eprintln!("{name} {}", if is_new { "is revoked" } else { "was revoked already" });
     eprintln!("copy this file to every node, gateway and client, also to those that are down");
+    if is_new {
+        certificates::record(folder, format!("revoke {name}"))?;
+    }
     Ok(())
 }

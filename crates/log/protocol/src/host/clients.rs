@@ -62,6 +62,9 @@ impl<R: ReplicaRole> Host<R> {
                 if !self.authorize(&sender, &rights, &request) {
                     return;
                 }
+                if let Request::Write { command, .. } = request {
+                    self.cx.audit_write(sender.principal, command);
+                }
                 if let Request::Admin { .. } = request {
                     cost += price::ORDER;
                     measure(&mut self.cx);

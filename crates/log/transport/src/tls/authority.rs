@@ -47,6 +47,10 @@ impl Authority {
         Ok(Authority { folder: folder.into(), signer })
     }
 
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
     /// Everybody with a certificate in the folder that has not been revoked, by name.
     pub fn holders(&self) -> Result<Vec<Holder>, TlsError> {
         let revoked = revoked_in(&self.folder)?;

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use gridlog_machine::Route;
 use gridlog_machine::feed::{Question, Scope};
+use gridlog_machine::{Route, codec};
 
 use crate::Path;
 use crate::api::{Op, decode_command, partition_of, volume_of};
@@ -13,23 +13,32 @@ use crate::api::{Op, decode_command, partition_of, volume_of};
 /// It is decided from the request alone, before anything is logged, so it cannot change the result
 /// of a command that is in the log.
 pub fn permits(volumes: Option<&BTreeSet<String>>, route: &Route, request: &[u8]) -> bool {
-    !changes_a_volumes_limits(request)
+    change_of_limits(request).is_none()
         && volumes.is_none_or(|volumes| stays_within(volumes, route, request))
 }
 
+/// Describes a request that changes a volume's limits, which only an administrator may send.
+///
 /// The trash counts, because no quota does. Deleting a volume counts, because the volume could then be made again without its limits.
-fn changes_a_volumes_limits(request: &[u8]) -> bool {
-    let op = decode_command(request).map(|(op, _)| op.general());
-    let Ok(
-        Op::Limit { path, .. }
-        | Op::Remove { path, .. }
-        | Op::RemoveAll { path, .. }
-        | Op::TrashSet { path, .. },
-    ) = op
-    else {
-        return false;
+#[inline]
+pub fn change_of_limits(request: &[u8]) -> Option<String> {
+    // Each of these operations begins with its path, so most requests need no more decoding.
+    let (_variant, path): (u32, &[u8]) = codec::take(&mut &*request).ok()?;
+    if path.iter().skip(1).any(|&byte| byte == b'/') {
+        return None;
+    }
+    let op = decode_command(request).ok()?.0.general();
+    let limit = |limit: Option<u64>| limit.map_or("any".into(), |it| it.to_string());
+    let change = match op {
+        Op::Limit { path, names, bytes, .. } => {
+            format!("limit {path} to {} names and {} bytes", limit(names), limit(bytes))
+        }
+        Op::Remove { path, .. } => format!("delete {path}"),
+        Op::RemoveAll { path, .. } => format!("delete {path} and all in it"),
+        Op::TrashSet { path, keep_s } => format!("keep the trash of {path} for {keep_s} s"),
+        _ => return None,
     };
-    Path::parse(path).is_ok_and(|path| path.depth() == 1)
+    Path::parse(op.path()).is_ok_and(|path| path.depth() == 1).then_some(change)
 }
 
 /// Whether an encoded operation or watch, sent on `route`, touches only `volumes`.

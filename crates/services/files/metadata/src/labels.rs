@@ -68,6 +68,10 @@ impl Labels for Namespace {
         })
     }
 
+    fn audited(command: &[u8]) -> Option<String> {
+        crate::access::change_of_limits(command)
+    }
+
     #[inline]
     fn error(result: &[u8]) -> Option<&'static str> {
         const OK: u8 = 0;

@@ -1,20 +1,17 @@
-//! Keeps a node's [audit trail](gridlog_protocol::audit_trail) in its folder, as one JSON object a line.
+//! Keeps a node's [audit trail](gridlog_protocol::audit_trail) in its folder and in its log.
 
-use std::fs::File;
-use std::io::{self, Read, Seek, SeekFrom, Write};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use gridlog_cluster::audit_file::{NAME, read_tail};
 use gridlog_protocol::audit_trail::{AuditRecord, BACKUP, RECENT_RECORDS, describe_change};
 use gridlog_protocol::{Context, Membership, Principal, Role};
 use gridlog_transport::tls::Tls;
 
 use crate::cache::Cache;
+use crate::exposition::tenant_label;
 
-const NAME: &str = "audit.jsonl";
-/// How much of the file's end a starting node reads.
-const TAIL_BYTES: u64 = 256 << 10;
 /// A command repeats an order that is refused. Repeats within this time are not recorded again.
 const REPEAT_MS: u64 = 5000;
 
@@ -46,7 +43,9 @@ impl Auditor {
             }
         }
         for (by, record) in std::mem::take(&mut cx.audit_trail.unsaved) {
-            let by = tls.and_then(|tls| tls.callers().name_of(by)).unwrap_or_default();
+            // Of a gateway's caller, the node may know only the hash.
+            let hash = (by != Principal::default()).then(|| tenant_label(by));
+            let by = tls.and_then(|tls| tls.callers().name_of(by)).or(hash).unwrap_or_default();
             let record = AuditRecord { by, ..record };
             if !cx.audit_trail.recent.back().is_some_and(|last| is_repeat(last, &record)) {
                 let AuditRecord { by, order, detail, outcome, .. } = &record;
@@ -72,42 +71,4 @@ fn remember(record: AuditRecord, cx: &mut Context) {
         recent.pop_front();
     }
     recent.push_back(record);
-}
-
-/// Skips lines that are torn or damaged.
-fn read_tail(folder: &Path) -> io::Result<Vec<AuditRecord>> {
-    let (mut file, mut tail) = (File::open(folder.join(NAME))?, Vec::new());
-    file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(TAIL_BYTES)))?;
-    file.read_to_end(&mut tail)?;
-    Ok(tail.split(|&byte| byte == b'\n').flat_map(serde_json::from_slice).collect())
-}
-
-/// Opens the file afresh, so that an operator may move it away at any time.
-pub fn append(folder: &Path, record: &AuditRecord) -> io::Result<()> {
-    let mut file =
-        File::options().read(true).append(true).create(true).mode(0o600).open(folder.join(NAME))?;
-    let (mut last, mut line) = ([b'\n'], Vec::new());
-    file.read_at(&mut last, file.metadata()?.len().saturating_sub(1))?;
-    // A crash or a full disk may have left half a line.
-    line.extend((last != [b'\n']).then_some(b'\n'));
-    serde_json::to_writer(&mut line, record)?;
-    line.push(b'\n');
-    file.write_all(&line)?;
-    file.sync_data()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_torn_line_costs_no_other_record() {
-        let folder = tempfile::tempdir().unwrap();
-        let records = [1, 2].map(|ms| AuditRecord::new(ms, "vouch", "a\nb".into(), "done"));
-        append(folder.path(), &records[0]).unwrap();
-        let mut file = File::options().append(true).open(folder.path().join(NAME)).unwrap();
-        file.write_all(br#"{"time_ms":"#).unwrap();
-        append(folder.path(), &records[1]).unwrap();
-        assert_eq!(read_tail(folder.path()).unwrap(), records);
-    }
 }
