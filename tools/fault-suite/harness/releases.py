@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any
 
 from .case import need, say, short, wait_for
-from .cluster import Hosts
+from .cluster import THREE_HOSTS, Hosts
 from .programs import PROGRAM
 
 OLD = PROGRAM
@@ -17,12 +17,12 @@ NEW_VERSIONS = 1 << 52
 
 
 class Releases(Hosts):
-    """Three hosts with TLS and two shards. Clients and commands are of the old release unless told otherwise."""
+    """Hosts with TLS. Clients and commands are of the old release unless told otherwise."""
 
-    def __init__(self) -> None:
+    def __init__(self, flags: str = "--shards 2", hosts: list[str] = THREE_HOSTS) -> None:
         need(os.path.exists(NEW), "run tools/next-release/build.py first")
-        layout = "--tls --shards 2 --lanes 1".split()
-        super().__init__(*layout, settings={"journal_floor_kib": 256, "memory_limit_mib": 1024})
+        layout = f"--tls --lanes 1 {flags}".split()
+        super().__init__(*layout, hosts=hosts, settings={"journal_floor_kib": 256, "memory_limit_mib": 1024})
         self.installed: dict[str, str] = dict.fromkeys(self.members, OLD)
 
     def spawn(self, *args: Any, program: str = OLD, env: Any = None, **more: Any) -> Any:
