@@ -1,7 +1,6 @@
 use std::num::NonZero;
 use std::time::{Duration, Instant};
 
-use anstream::eprintln;
 use anyhow::{bail, ensure};
 use gridlog_bench::report::{Digests, Report};
 use gridlog_bench::workload::Workload;
@@ -10,7 +9,7 @@ use gridlog_client::{Cluster, admin};
 use gridlog_cluster::{Layout, LocalCluster};
 use indicatif::HumanCount;
 
-use crate::common::{announce_page, block_on, interrupted, say, seconds};
+use crate::common::{announce_page, block_on, eprintln, interrupted, say, seconds};
 use crate::operator::POLL;
 
 const FILES: u64 = 100_000;

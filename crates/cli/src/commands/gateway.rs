@@ -40,9 +40,10 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
         let stop = interrupted()?;
         ignore_hangups()?;
         let gateway = Gateway::bind(&config, &options).await?;
-        say!("ready {}", gateway.address())?;
+        // Its output may go to a log on a full disk.
+        _ = say!("ready {}", gateway.address());
         if let Some(address) = gateway.http_address() {
-            say!("http {address}")?;
+            _ = say!("http {address}");
         }
         Ok(gateway.serve(stop).await?)
     })

@@ -1,6 +1,5 @@
 use std::collections::BTreeSet;
 
-use anstream::eprintln;
 use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use gridlog_client::routing::RouteCache;
@@ -11,7 +10,7 @@ use gridlog_protocol::wire::status::Weight;
 use gridlog_protocol::{PartitionId, ShardId, ShardMap};
 use indicatif::HumanBytes;
 
-use crate::common::{ConfigPath, block_on, say};
+use crate::common::{ConfigPath, block_on, eprintln, say};
 use crate::mover::{self, STEP_BYTES, at_rest, census_of, existing, replicas};
 use crate::operator::{Force, Operator, Patience};
 use crate::{escape, table};

@@ -3,14 +3,13 @@
 use std::io::{self, BufWriter, Write};
 use std::vec;
 
-use anstream::eprintln;
 use anyhow::ensure;
 use gridlog_client::{Cluster, Error, Namespace};
 use gridlog_cluster::stock;
 use gridlog_metadata::api::{Attributes, Details, FullEntry, Kind, Op};
 
 use super::import::write_record;
-use crate::common::{ConfigPath, Timeout, block_on};
+use crate::common::{ConfigPath, Timeout, block_on, eprintln};
 use crate::{errors, escape};
 
 #[derive(clap::Subcommand)]

@@ -1,7 +1,6 @@
 use std::io::{self, BufWriter, Write};
 use std::pin::pin;
 
-use anstream::eprintln;
 use anyhow::{anyhow, bail};
 use gridlog_client::{
     Change, Cluster, Error, Event, Failure, Namespace, Watch, WatchError, Written,
@@ -11,7 +10,7 @@ use gridlog_protocol::Position;
 use serde_json::{Map, Value, json};
 
 use super::files::without_last_slash;
-use crate::common::{ConfigPath, Timeout, block_on, interrupted};
+use crate::common::{ConfigPath, Timeout, block_on, eprintln, interrupted};
 use crate::errors::{PATH_RULES, explain_failure};
 use crate::{escape, json};
 

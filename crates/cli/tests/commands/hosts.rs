@@ -1,7 +1,7 @@
 //! `gridlog host` and its nodes, on machines where something else is amiss.
 
 use std::fs::{self, File};
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::os::unix::fs::symlink;
 use std::process::Stdio;
@@ -67,6 +67,25 @@ fn a_host_outlasts_a_full_disk_a_hangup_and_a_log_that_cannot_be_opened() {
     assert_eq!(running_pid(&shell, "node-1"), bystander);
     kill_process(Pid::from_child(&host.0), Signal::TERM).unwrap();
     assert!(host.0.wait().unwrap().success());
+}
+
+#[test]
+fn output_that_fails_leaves_no_command_half_done_and_stops_no_gateway() {
+    let full = || File::options().write(true).open("/dev/full").unwrap();
+    let shell = Shell::with_cluster("--plain");
+    shell.write("hosts", "db1\ndb2\ndb3\n");
+    shell.command("init --hosts hosts --tls").stdout(full()).stderr(full()).status().unwrap();
+    assert!(shell.path("certs/admin.pem").exists());
+    shell.run("backup --to monday");
+    for line in ["restore --from monday --dir again", "shard rebalance", "watch / --count 0"] {
+        assert!(shell.command(line).stderr(full()).output().unwrap().status.success(), "{line}");
+    }
+
+    // With no node to answer, a gateway that has begun to serve says so in its log.
+    let mut gateway = shell.command("gateway --listen 127.0.0.1:0 --config again/cluster.toml");
+    let mut gateway = Process(gateway.stdout(full()).stderr(Stdio::piped()).spawn().unwrap());
+    let mut log = BufReader::new(gateway.0.stderr.take().unwrap()).lines();
+    assert!(log.any(|line| line.unwrap().contains("cut off from the cluster")));
 }
 
 #[test]

@@ -25,14 +25,15 @@ macro_rules! say {
 }
 pub use say;
 
-/// `eprintln!` for a process that serves, which must carry on when its output fails.
+/// `eprintln!`, but it carries on when its output fails. A full disk or a lost terminal must not
+/// end a process that serves, nor a command between two of its steps.
+#[macro_export]
 macro_rules! remark {
     ($($format:tt)*) => {{
-        use std::io::Write;
-        _ = writeln!(std::io::stderr(), $($format)*);
+        _ = std::io::Write::write_fmt(&mut std::io::stderr(), format_args!("{}\n", format_args!($($format)*)));
     }};
 }
-pub(crate) use remark;
+pub use {remark, remark as eprintln};
 
 // The options that say which cluster a command is for. A doc comment would replace the program's help.
 #[derive(clap::Args)]

@@ -9,7 +9,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anstream::eprintln;
 use anyhow::{Context, anyhow, bail, ensure};
 use gridlog_cluster::Config;
 use gridlog_cluster::change::{Change, Step};
@@ -22,7 +21,7 @@ use gridlog_protocol::readdressing::Addresses;
 use gridlog_protocol::{Member, Membership, NodeId, Role, ShardId};
 use tokio::time::{Instant, sleep};
 
-use crate::common::{ConfigPath, seconds};
+use crate::common::{ConfigPath, eprintln, seconds};
 use crate::table::some_of;
 
 pub const POLL: Duration = Duration::from_millis(100);

@@ -33,7 +33,7 @@ use self::listing::{Listing, Position, Record, Terminator};
 use self::packer::Packer;
 use self::sender::{Section, Sender, Totals};
 use self::spread::Spreader;
-use crate::common::{ConfigPath, say, seconds};
+use crate::common::{ConfigPath, eprintln, say, seconds};
 
 /// A batch is sent early once this many dropped entries wait to be reported with it.
 const MAX_UNREPORTED_DROPS: usize = 4096;
@@ -101,7 +101,7 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     let outcome = runtime.block_on(import.all(&mut listing));
     runtime.block_on(async { tokio::join!(client.close(), import.spreader.close()) });
     let Totals { created, dropped } = import.sender.finish();
-    listing.warning().inspect(|warning| anstream::eprintln!("warning: {warning}"));
+    listing.warning().inspect(|warning| eprintln!("warning: {warning}"));
     outcome.map_err(|error| match import.read.records {
         0 => error,
         _ => anyhow!("{error:#}; what came before is kept, so run it again to go on"),

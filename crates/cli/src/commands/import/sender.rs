@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use anstream::eprintln;
 use anyhow::bail;
 use gridlog_client::{Error, Namespace};
 use gridlog_metadata::NewEntry;
@@ -15,6 +14,7 @@ use super::batch::Batch;
 use super::dropped::Dropped;
 use super::existing::reconcile;
 use super::listing::Position;
+use crate::common::eprintln;
 use crate::escape;
 
 const BATCHES_IN_FLIGHT: usize = 8;

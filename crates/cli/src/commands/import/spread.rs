@@ -9,12 +9,12 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::path::Path;
 
-use anstream::eprintln;
 use gridlog_client::Cluster;
 use gridlog_metadata::api::volume_of;
 use gridlog_planner::{Boundaries, Live, Outline};
 
 use super::listing::{Listing, Record, Terminator};
+use crate::common::eprintln;
 use crate::escape;
 
 /// The listing is sampled at this many evenly spaced places, unless it is shorter than this.

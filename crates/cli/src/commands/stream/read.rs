@@ -3,12 +3,11 @@
 use std::io::{self, Write};
 use std::pin::pin;
 
-use anstream::eprintln;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use gridlog_stream::{Error, Failure, Page, Streams};
 
 use super::Service;
-use crate::common::interrupted;
+use crate::common::{eprintln, interrupted};
 
 /// Print a position, a tab and the record on each line
 ///

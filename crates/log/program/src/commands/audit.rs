@@ -1,13 +1,12 @@
 use std::collections::BTreeMap;
 
-use anstream::eprintln;
 use anyhow::ensure;
 use chrono::{DateTime, SecondsFormat};
 use gridlog_cluster::audit_file;
 use gridlog_log_client::admin;
 use gridlog_protocol::audit_trail::AuditRecord;
 
-use crate::common::{ConfigPath, block_on, say};
+use crate::common::{ConfigPath, block_on, eprintln, say};
 use crate::table;
 
 /// Several nodes record one event. Equal records from within this time are taken for the same.

@@ -1,13 +1,12 @@
 use std::time::Duration;
 
-use anstream::eprintln;
 use gridlog_backup::{Extent, Manifest, Place, Salvage, Salvaged, mark_as_original, salvage, take};
 use gridlog_cluster::Config;
 use gridlog_log_client::{Cluster, admin};
 use gridlog_protocol::LogId;
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 
-use crate::common::{ConfigPath, block_on, say, seconds};
+use crate::common::{ConfigPath, block_on, eprintln, say, seconds};
 use crate::machines::Machines;
 
 /// Copy a serving cluster as it is at one slot

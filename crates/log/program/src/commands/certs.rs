@@ -1,12 +1,11 @@
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use anstream::eprintln;
 use anyhow::{Context, ensure};
 use gridlog_cluster::certificates::{self, DEFAULT_DAYS};
 use gridlog_transport::tls::{self, Authority, Grant, Holder, Kind, TlsError, TlsFiles};
 
-use crate::common::{ConfigPath, say};
+use crate::common::{ConfigPath, eprintln, say};
 
 /// Make and renew certificates for mutual TLS
 ///

@@ -1,11 +1,10 @@
-use anstream::eprintln;
 use anyhow::{bail, ensure};
 use gridlog_cluster::Shape;
 use gridlog_cluster::edit::{self, Purpose, Shortfall};
 use gridlog_protocol::membership::Unsound;
 use gridlog_protocol::{Membership, NodeId, Role};
 
-use crate::common::{ConfigPath, block_on, say};
+use crate::common::{ConfigPath, block_on, eprintln, say};
 use crate::operator::{Force, Operator, Patience, report};
 use crate::table::some_of;
 

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant, SystemTime};
 
-use anstream::eprintln;
 use anyhow::{Context, ensure};
 use gridlog_log_client::admin;
 use gridlog_log_client::admin::health::{
@@ -11,7 +10,7 @@ use gridlog_log_client::admin::health::{
 };
 use tokio::time::sleep;
 
-use crate::common::{ConfigPath, block_on, say};
+use crate::common::{ConfigPath, block_on, eprintln, say};
 use crate::operator::POLL;
 
 /// How long `--may-stop` tests links and disks. A cut link or a hung disk shows in a fifth of this.

@@ -92,6 +92,11 @@ pub fn run(mut args: Args, machines: &Machines) -> anyhow::Result<()> {
         })?,
     }
     let config = Config::load(&args.output)?;
+    // Before any output, whose failure would leave a configuration without certificates.
+    if let Some(Tls { dir, .. }) = &config.tls {
+        let names = config.first.nodes.values().map(|member| &member.name);
+        certificates::issue_missing(dir, names, certificates::days(certificates::DEFAULT_DAYS))?;
+    }
     sizing.iter().try_for_each(|reason| say!("{reason}"))?;
     if !sizing.is_empty() && hosts.len() < config.first.nodes.len() {
         say!("Those figures are for a machine a node. With {} hosts, expect less.", hosts.len())?;
@@ -99,7 +104,7 @@ pub fn run(mut args: Args, machines: &Machines) -> anyhow::Result<()> {
     // Only a program that has the cluster's machine can run its nodes.
     let program = machines.find(config.machine).map_or("YOUR-PROGRAM".into(), |_| naming::name());
     explain(&config.first, &args.output, args.restore.as_deref(), &program)?;
-    secure(&config)
+    explain_tls(&config)
 }
 
 fn list_purchase(args: Args) -> anyhow::Result<()> {
@@ -175,12 +180,10 @@ async fn save_restored(
     }
 }
 
-fn secure(config: &Config) -> anyhow::Result<()> {
+fn explain_tls(config: &Config) -> anyhow::Result<()> {
     let Some(Tls { dir, .. }) = &config.tls else {
         return Ok(say!("Without --tls, nodes listen beyond loopback only if given --insecure.")?);
     };
-    let names = config.first.nodes.values().map(|member| &member.name);
-    certificates::issue_missing(dir, names, certificates::days(certificates::DEFAULT_DAYS))?;
     super::certs::days_granted(dir, certificates::DEFAULT_DAYS)?;
     say!("Each host also needs ca.pem and its own nodes' NAME.pem, from {}.", dir.display())?;
     Ok(say!("Keep ca.key and admin.pem off the hosts.")?)

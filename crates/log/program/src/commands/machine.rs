@@ -1,6 +1,5 @@
 //! The orders of `gridlog member` that concern a whole machine.
 
-use anstream::eprintln;
 use anyhow::{Context, ensure};
 use gridlog_cluster::edit::{self, Purpose, Stale};
 use gridlog_cluster::hosts::{self, host_key, split_address};
@@ -8,7 +7,7 @@ use gridlog_cluster::{Config, certificates, is_local};
 use gridlog_protocol::membership::Repair;
 use gridlog_protocol::{Member, Membership, NodeId, Role};
 
-use crate::common::say;
+use crate::common::{eprintln, say};
 use crate::operator::Operator;
 
 #[derive(clap::Args)]

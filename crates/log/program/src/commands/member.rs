@@ -1,14 +1,13 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use anstream::eprintln;
 use anyhow::{Context, anyhow, bail, ensure};
 use gridlog_cluster::edit::{self, Purpose, Stale};
 use gridlog_cluster::hosts;
 use gridlog_protocol::{Member, Membership, NodeId, Role, ShardId};
 
 use super::machine;
-use crate::common::{ConfigPath, block_on, say};
+use crate::common::{ConfigPath, block_on, eprintln, say};
 use crate::operator::{Force, Operator, Patience, id_of, report};
 
 /// Add, remove, replace or move a node of a serving cluster

@@ -11,7 +11,7 @@ use gridlog_protocol::{Generation, Member};
 
 use super::backup::{progress, warn_if_uneven};
 use super::host::members_on;
-use crate::common::{ConfigPath, block_on, say};
+use crate::common::{ConfigPath, block_on, eprintln, say};
 use crate::machines::Machines;
 use crate::{escape, naming};
 
@@ -84,16 +84,16 @@ impl Overrides {
 pub async fn announce(reservation: &Reservation, config: &Config) {
     let generation = reservation.generation;
     match reservation.recorded_in(config.cluster).await {
-        Some(place) => anstream::eprintln!(
+        Some(place) => eprintln!(
             "The new cluster is of generation {generation}. Keep {place}, which records that."
         ),
-        None => anstream::eprintln!(
+        None => eprintln!(
             "The new cluster is of generation {generation}. No record of that was made, so give \
              the next restore a higher --generation."
         ),
     }
     for place in reservation.missing_from().await {
-        anstream::eprintln!(
+        eprintln!(
             "It could not be recorded in {place}, so give a restore from beside that folder a \
              higher --generation."
         );
@@ -187,9 +187,7 @@ impl Backup {
         config.save(dir.join(CONFIG_FILE))?;
         announce(&reservation, &config).await;
         if layout.tls {
-            anstream::eprintln!(
-                "It uses TLS, with a new authority. Give its clients new certificates."
-            );
+            eprintln!("It uses TLS, with a new authority. Give its clients new certificates.");
         }
         let (slot, dir) = (self.manifest.slot, dir.display());
         Ok(say!("restored slot {slot}; start the cluster with: {} up --dir {dir}", naming::name())?)
@@ -215,7 +213,7 @@ impl Backup {
         grounds: Grounds<'_>,
     ) -> anyhow::Result<()> {
         if let Some(ttl) = self.manifest.assumed_session_ttl() {
-            anstream::eprintln!(
+            eprintln!(
                 "replaying a backup of release 0.1.0 with a session TTL of {} s; if its replicas \
                  had another session_ttl_s, restore with --session-ttl",
                 ttl.as_secs()

@@ -1,9 +1,8 @@
-use anstream::eprintln;
 use anyhow::anyhow;
 use gridlog_protocol::{ClusterSettings, Membership, Setting};
 use strum::VariantArray;
 
-use crate::common::{ConfigPath, block_on};
+use crate::common::{ConfigPath, block_on, eprintln};
 use crate::operator::{Operator, Patience};
 use crate::table;
 

@@ -1,6 +1,5 @@
 use std::collections::BTreeSet;
 
-use anstream::eprintln;
 use anyhow::ensure;
 use gridlog_cluster::balance::{self, Census};
 use gridlog_cluster::edit::{self, Purpose};
@@ -10,7 +9,7 @@ use gridlog_protocol::wire::status::Weight;
 use gridlog_protocol::{Member, Membership, Role, ShardId, ShardMap};
 use indicatif::HumanBytes;
 
-use crate::common::{ConfigPath, block_on, say};
+use crate::common::{ConfigPath, block_on, eprintln, say};
 use crate::mover::{self, STEP_BYTES, at_rest, census_of, existing, replicas};
 use crate::operator::{Force, Operator, Patience, report};
 use crate::table;

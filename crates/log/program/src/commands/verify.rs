@@ -1,11 +1,10 @@
 use std::io;
 use std::time::Duration;
 
-use anstream::eprintln;
 use anyhow::ensure;
 use gridlog_log_client::admin::{self, ShardVerdict};
 
-use crate::common::{ConfigPath, block_on, say, seconds};
+use crate::common::{ConfigPath, block_on, eprintln, say, seconds};
 use crate::table::some_of;
 
 /// Compare the replicas' log and state digests at one slot

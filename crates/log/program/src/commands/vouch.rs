@@ -1,8 +1,7 @@
-use anstream::eprintln;
 use anyhow::Context;
 use gridlog_log_client::admin;
 
-use crate::common::{ConfigPath, block_on};
+use crate::common::{ConfigPath, block_on, eprintln};
 use crate::operator::id_of;
 
 /// Promise that restarted acceptors' disks were not rolled back
