@@ -112,8 +112,8 @@ pub fn plan(
     let mut planner = Planner::new(now, census, shards, step_bytes);
     planner.deal_turns(even_out);
     planner.evacuate();
-    while even_out && let Some((partition, shard)) = planner.best_move() {
-        planner.put(partition, shard);
+    if even_out {
+        planner = planner.evened_out();
     }
     let Planner { map, mut steps, .. } = planner;
     let last = steps.last().unwrap_or(now);
@@ -147,6 +147,7 @@ pub fn gather(
 /// Shares of the cluster's bytes and of its operations.
 type Shares = [f64; 2];
 
+#[derive(Clone)]
 struct Planner<'a> {
     census: &'a Census,
     total: Weight,
@@ -160,6 +161,7 @@ struct Planner<'a> {
     steps: Vec<ShardMap>,
     step_bytes: u64,
     unstepped_bytes: u64,
+    moved_bytes: u64,
 }
 
 impl<'a> Planner<'a> {
@@ -189,6 +191,7 @@ impl<'a> Planner<'a> {
             steps: Vec::new(),
             step_bytes,
             unstepped_bytes: 0,
+            moved_bytes: 0,
         };
         let load = |&shard| (shard, planner.shares(census.weight_of(shard, now, now)));
         planner.loads = shards.iter().map(load).collect();
@@ -236,14 +239,43 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// The move that most lowers the sum of the squares of the shards' shares.
-    fn best_move(&self) -> Option<(PartitionId, ShardId)> {
-        let slack = TOLERANCE / self.loads.len() as f64;
+    /// Plans in two ways, and takes the one that moves fewer bytes unless it ends less even.
+    ///
+    /// The greatest gain first packs best, but may move one large partition where a few small ones
+    /// would do. The greatest gain for each byte finds those.
+    fn evened_out(self) -> Self {
+        let plan_by = |rank: fn(f64, u64) -> f64| {
+            let mut plan = self.clone();
+            while let Some((partition, shard)) = plan.best_move(rank) {
+                plan.put(partition, shard);
+            }
+            plan
+        };
+        let mut plans =
+            [plan_by(|gain, _| gain), plan_by(|gain, bytes| gain / bytes.max(1) as f64)];
+        plans.sort_by_key(|plan| plan.moved_bytes);
+        let [cheap, dear] = plans;
+        let is_as_even = |it| cheap.largest_share(it) <= dear.largest_share(it) + self.slack();
+        if [0, 1].into_iter().all(is_as_even) { cheap } else { dear }
+    }
+
+    fn largest_share(&self, index: usize) -> f64 {
+        self.loads.values().map(|shares| shares[index]).fold(0.0, f64::max)
+    }
+
+    fn slack(&self) -> f64 {
+        TOLERANCE / self.loads.len() as f64
+    }
+
+    /// Of the moves that lower the sum of the squares of the shards' shares, the one that `rank`
+    /// puts first, given that gain and the partition's bytes.
+    fn best_move(&self, rank: fn(f64, u64) -> f64) -> Option<(PartitionId, ShardId)> {
+        let slack = self.slack();
         let moves = self.census.heavy.iter().flat_map(|(&partition, &weight)| {
             let (shares, from) = (self.shares(weight), self.loads[&self.map.shard_of(partition)]);
             self.loads.iter().map(move |(&shard, to)| {
                 let gap = [0, 1].map(|it| from[it] - to[it] - shares[it] - slack);
-                (dot(shares, gap), partition, shard)
+                (rank(dot(shares, gap), weight.bytes), partition, shard)
             })
         });
         let moves =
@@ -273,6 +305,7 @@ impl<'a> Planner<'a> {
                 .entry(shard)
                 .and_modify(|load| *load = [0, 1].map(|it| load[it] + sign * shares[it]));
         }
+        self.moved_bytes += weight.bytes;
         self.unstepped_bytes += weight.bytes;
         if self.unstepped_bytes >= self.step_bytes {
             self.steps.push(self.map.clone());

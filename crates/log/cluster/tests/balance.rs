@@ -45,6 +45,18 @@ fn busy_volumes_are_parted_though_the_bytes_were_even() {
 }
 
 #[test]
+fn a_rebalance_moves_the_smaller_side() {
+    let now = Placement::even(1).map;
+    for (sizes, least) in [(&[570, 53, 54][..], 107), (&[45, 40, 15], 45), (&[60, 20, 10, 10], 40)]
+    {
+        let census = census((1..).zip(sizes).map(|(partition, &bytes)| (partition, bytes, 0)));
+        let steps = plan(&now, &census, &shards(&[0, 1]), true, 1);
+        let moved = |(&it, weight): (_, &Weight)| moves(&steps, &now, it) as u64 * weight.bytes;
+        assert_eq!(census.heavy.iter().map(moved).sum::<u64>(), least, "{sizes:?}");
+    }
+}
+
+#[test]
 fn a_balanced_cluster_is_left_alone() {
     let census = census([(1, 1000, 5000), (2, 1010, 5050), (3, 5, 0)]);
     assert_eq!(plan(&Placement::even(2).map, &census, &shards(&[0, 1]), true, u64::MAX), []);
