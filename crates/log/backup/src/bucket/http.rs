@@ -17,7 +17,7 @@ use object_store::client::{
 };
 use object_store::{ClientConfigKey, ClientOptions};
 use reqwest::header::CONTENT_LENGTH;
-use reqwest::{Body, Certificate, NoProxy, Proxy};
+use reqwest::{Body, Certificate, NoProxy, Proxy, StatusCode};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -27,6 +27,8 @@ use super::{RETRY_AGE, is_true};
 const PIECE_BYTES: usize = 16 << 10;
 /// A store now and then loses one request. If it loses the next as well, the failure is final.
 const STALLED_ATTEMPTS: usize = 2;
+/// The statuses with which a store says that the same request may succeed later.
+const PASSING_FAULTS: [u16; 6] = [408, 429, 500, 502, 503, 504];
 
 #[derive(Debug)]
 pub struct Connector {
@@ -77,7 +79,7 @@ impl HttpService for Persistent {
         loop {
             let outcome = self.client.call(request.clone()).await;
             let is_down = match &outcome {
-                Ok(response) => [429, 502, 503, 504].contains(&response.status().as_u16()),
+                Ok(response) => PASSING_FAULTS.contains(&response.status().as_u16()),
                 Err(error) => error.kind() == HttpErrorKind::Request,
             };
             if !(is_down && has_answered) || began.elapsed() > self.client.stall.min(RETRY_AGE) {
@@ -144,8 +146,12 @@ async fn exchange(
         progress.send_replace(());
         body.extend_from_slice(&piece);
     }
+    // S3 answers an upload that has paused for 20 s with the status 400, which nothing would retry.
+    let has_timed_out = response.status() == StatusCode::BAD_REQUEST
+        && String::from_utf8_lossy(&body).contains("<Code>RequestTimeout</Code>");
     let mut whole = HttpResponse::new(body.into());
-    *whole.status_mut() = response.status();
+    *whole.status_mut() =
+        if has_timed_out { StatusCode::REQUEST_TIMEOUT } else { response.status() };
     *whole.headers_mut() = std::mem::take(response.headers_mut());
     Ok(whole)
 }
@@ -186,7 +192,9 @@ mod tests {
         *request.method_mut() = reqwest::Method::PUT;
         *request.uri_mut() = format!("http://{}/", listener.local_addr().unwrap()).parse().unwrap();
         let http = reqwest::Client::builder().no_proxy().build().unwrap();
-        (listener, async move { Client { http, stall: STALL }.call(request).await })
+        let client =
+            Persistent { client: Client { http, stall: STALL }, has_answered: true.into() };
+        (listener, async move { client.call(request).await })
     }
 
     #[tokio::test(start_paused = true)]
@@ -206,6 +214,29 @@ mod tests {
         };
         assert!(tokio::join!(uploading, slow_store).0.unwrap().status().is_success());
         assert!(began.elapsed() > STALL);
+    }
+
+    #[tokio::test]
+    async fn an_internal_error_or_a_timeout_of_the_store_is_waited_out() {
+        let (listener, uploading) = upload(0);
+        let store = async {
+            for (status, code) in
+                [(500, "InternalError"), (400, "RequestTimeout"), (400, "BadDigest")]
+            {
+                let (mut socket, body) =
+                    (listener.accept().await.unwrap().0, format!("<Code>{code}</Code>"));
+                socket.read_u8().await.unwrap();
+                socket
+                    .write_all(format!("HTTP/1.0 {status} No\r\n\r\n{body}").as_bytes())
+                    .await
+                    .unwrap();
+                socket.shutdown().await.unwrap();
+                socket.read_to_end(&mut Vec::new()).await.unwrap();
+            }
+            std::future::pending().await
+        };
+        let last = tokio::select! { last = uploading => last, never = store => never };
+        assert_eq!(last.unwrap().into_body().bytes().await.unwrap(), "<Code>BadDigest</Code>");
     }
 
     #[tokio::test(start_paused = true)]

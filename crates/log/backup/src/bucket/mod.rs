@@ -100,7 +100,7 @@ pub fn is_missing_object(error: &object_store::Error) -> bool {
 
 /// What to add to a store's error. The library gives S3's error codes only as part of its text.
 pub fn remedy(error: &object_store::Error) -> String {
-    let remedies: [(&[&str], &str); 10] = [
+    let remedies: [(&[&str], &str); 11] = [
         (&["InvalidAccessKeyId", "NotSignedUp"], "check AWS_ACCESS_KEY_ID"),
         (&["SignatureDoesNotMatch"], "check AWS_SECRET_ACCESS_KEY"),
         (&["ExpiredToken", "InvalidToken"], "renew or unset AWS_SESSION_TOKEN"),
@@ -109,6 +109,10 @@ pub fn remedy(error: &object_store::Error) -> String {
             "set AWS_REGION to the bucket's region",
         ),
         (&["NoSuchBucket"], "make the bucket, or check its name and AWS_ENDPOINT"),
+        (
+            &["InvalidObjectState"],
+            "the backup is in an archive; have the store restore its objects first",
+        ),
         (&["RequestTimeTooSkewed"], "set this machine's clock"),
         (
             &["x-amz-checksum", "NotImplemented", "Not Implemented"],
