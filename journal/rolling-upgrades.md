@@ -48,4 +48,4 @@ That failed trial also showed that one late answer made `upgrade finish` refuse.
 ## What is not shown
 
 The stand-in has the same source apart from its edits, so it cannot catch a later change that forgets the format. Once this release is tagged, that tag must become the old build of these cases.
-They have no sidecars or spares. A leader that goes back after `finish` was given may find a vote that it cannot read, and it then holds up the cluster until it has the new program.
+Sidecars and spares got a case later, `upgrade-forgets-spares-and-sidecars`. A leader that went back after `finish` [could at first hold up the cluster](bugs/old-leader-holds-up-an-upgrade.md).

@@ -12,3 +12,13 @@ Hosts, nodes and gateways ignore SIGHUP. `gridlog up` outlasts failed output and
 **Test.** `cli/tests/commands/hosts.rs`. The unit's setting is read, and has not been run under systemd.
 
 **Cost.** A host that was started by hand outlives its terminal.
+
+## Other commands
+
+Tried as a new user would, with output on `/dev/full` or piped to `head`:
+
+- `shard add`, `shard rebalance`, `restore`, `certs` and `watch` aborted at their first line of progress, since `eprintln!` panics. All commands now use the macro that ignores failure.
+- `init --tls | head` wrote the configuration, and stopped before it made any certificate. It now prints last.
+- A gateway exited because it could not print its address.
+
+The test is `output_that_fails_leaves_no_command_half_done_and_stops_no_gateway`.

@@ -16,3 +16,8 @@ An address that the machine lacks is still an error, since it usually means the 
 **Test.** The fault case of this name, the tests in `node/src/listening.rs`, and `cli/tests/commands/hosts.rs`.
 
 **Cost.** A node whose name is loopback waits for one round of lookups before it listens.
+
+## Gateways
+
+A gateway still bound only the first address of a name. It now binds each, on one port. It takes the wildcard as a node would, but only with TLS, since `--insecure` may come from an environment
+that was meant for the nodes. The test is the variant `GATEWAY=1`, in which the earlier build answered at one address of four.
