@@ -149,7 +149,10 @@ fn choose_certificates(config: &mut Config, args: &Args) -> anyhow::Result<()> {
     for entry in entries {
         let name = entry?.file_name();
         ensure!(
-            args.certs.is_some() && (name == "ca.pem" || name == "ca.key"),
+            args.certs.is_some()
+                && ["ca.pem", "ca.key", gridlog_cluster::audit_file::NAME]
+                    .iter()
+                    .any(|it| name == *it),
             "{} has files in it, and another cluster's keys must not open this one; name a new \
              folder with --certs DIR",
             folder.display()
