@@ -50,7 +50,7 @@ def scenario() -> tuple[bool, str]:
         client.go_on()
         failure = client.finish()
         need(failure or client.versions[-1] >= NEW_VERSIONS, "the new format is not in force")
-        return bool(failure), failure or f"the spares serve in the new format, and all {len(client.ids)} files are there"
+        return bool(failure), failure or f"the spares have taken over, and all {len(client.ids)} files are there"
 
 
 main(scenario)
