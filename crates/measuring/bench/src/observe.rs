@@ -1,7 +1,7 @@
 //! What the nodes say of themselves, around a trial.
 
 use std::collections::BTreeSet;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use gridlog_client::Cluster;
 use gridlog_client::admin::{self, Survey};
@@ -10,7 +10,6 @@ use gridlog_protocol::{Membership, Role};
 
 use crate::report::{ClusterInfo, Digests, NodeUse};
 
-const VERIFY_WITHIN: Duration = Duration::from_secs(15);
 const ROUND_TRIPS: usize = 9;
 
 /// How long a connection to a batcher takes to open, at the median.
@@ -32,9 +31,10 @@ pub fn cluster_info(before: &Survey, after: &Survey, round_trip_ms: f64) -> Clus
     let nodes = after.up().filter_map(|(id, member, status)| {
         let (was, is) = (&before.nodes.get(&id)?.status.as_ref().ok()?.process, &status.process);
         let elapsed_ms = is.uptime_ms.checked_sub(was.uptime_ms).filter(|_| is.pid == was.pid)?;
+        let roles = Vec::from_iter(member.roles.iter().map(Role::to_string));
         Some(NodeUse {
             name: member.name.clone(),
-            role: member.roles.iter().map(Role::to_string).collect::<Vec<_>>().join("+"),
+            role: if roles.is_empty() { "spare".into() } else { roles.join("+") },
             cores: is.cpu_ms.saturating_sub(was.cpu_ms) as f64 / elapsed_ms.max(1) as f64,
             busy: is.busy,
             resident_bytes: is.resident_bytes,
@@ -77,7 +77,7 @@ fn layout(membership: &Membership) -> String {
 }
 
 pub async fn compare_digests(cluster: &Cluster) -> Digests {
-    let verdict = match admin::verify(cluster, VERIFY_WITHIN).await {
+    let verdict = match admin::verify(cluster, None).await {
         Ok(verdict) => verdict,
         Err(error) => return Digests::NotCompared(error.to_string()),
     };

@@ -13,6 +13,9 @@ use super::{Error, PATIENCE, Survey, order, status};
 use crate::{ClusterWith, Routes};
 
 const POLL: Duration = Duration::from_millis(100);
+/// The default timeout is this, and as much again for each GiB of the largest replica, whose audit
+/// reads all of its state.
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Verdict {
@@ -44,15 +47,17 @@ pub struct ShardVerdict {
 
 /// Waits up to `timeout` for every live replica to have digests that cover all that had been
 /// applied when this was called, and for each that serves to audit its state. After that, it compares
-/// what there is.
+/// what there is. Without a timeout, it allows a time that grows with the state.
 pub async fn verify(
     cluster: &ClusterWith<impl Routes>,
-    timeout: Duration,
+    timeout: impl Into<Option<Duration>>,
 ) -> Result<Verdict, Error> {
-    let deadline = Instant::now() + timeout;
+    let began = Instant::now();
     let mut survey = status(cluster).await?;
-    let replicas = survey.up().filter_map(|(.., status)| status.replica.as_ref());
-    let applied = replicas.map(|replica| replica.applied).max().unwrap_or_default();
+    let replicas = || survey.up().filter_map(|(.., status)| status.replica.as_ref());
+    let applied = replicas().map(|replica| replica.applied).max().unwrap_or_default();
+    let gib = replicas().map(|replica| replica.state_bytes >> 30).max().unwrap_or_default();
+    let deadline = began + timeout.into().unwrap_or(DEFAULT_TIMEOUT.mul_f64(1.0 + gib as f64));
     let mut audits = BTreeMap::new();
     loop {
         // An audit that runs out of time is followed by one more survey.

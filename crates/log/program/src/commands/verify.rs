@@ -18,9 +18,9 @@ use crate::table::some_of;
 #[derive(clap::Args)]
 pub struct Args {
     /// How long to wait for the replicas to check their memory, and to reach a common slot that
-    /// covers every write so far
-    #[arg(long, value_name = "SECONDS", default_value = "20", value_parser = seconds)]
-    timeout: Duration,
+    /// covers every write so far [default: 20, and 20 more for each GiB of the largest replica]
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    timeout: Option<Duration>,
 }
 
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
@@ -43,7 +43,7 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     );
     ensure!(
         verdict.agrees(),
-        "some shard could not be compared; `gridlog status` says why, or else a large state needs a \
+        "some shard could not be compared; `gridlog status` says why, or else a slow machine needs a \
          longer --timeout"
     );
     if !verdict.is_current() {
