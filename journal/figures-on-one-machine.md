@@ -163,7 +163,7 @@ One run each of `number WORKLOAD GUESS`, at `b7aae57`.
 ### Against etcd and ZooKeeper
 
 `ROUNDS=1 DEPTHS='256 384 512 768 1024 1536' peers/compare.sh 5` at `b7aae57`, with the mix's layout in
-`LAYOUT`. It is one round, and the peers have [the easier job](../docs/benchmarking.md#against-etcd-and-zookeeper).
+`LAYOUT`. It is one round, and the peers have [the easier job](../docs/benchmarking.md#against-other-systems).
 
 | | Best with p99 within 20 ms | Highest seen, and its p99 |
 | --- | --- | --- |

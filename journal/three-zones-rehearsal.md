@@ -11,3 +11,32 @@ and six replicas of 160 million files leave it no room for a load.
 3. **Do relays and home replicas work between small machines,** with delay and loss, and when the leader and 2% of the machines die? They start above 64 replicas, so about 130 machines of one core are the fewest that show it.
 
 The answers decide what must be mended before the runs at full size, and whether their scripts work.
+
+## A sixth of the main job
+
+`c84851ec` ran on 27 shared virtual machines with 114 cores and a round trip of 2 ms, for 15 minutes. Each zone had two acceptors, a leader with a batcher, and a proxy leader on 2 cores each,
+and two replicas with 4 lanes, a spare and two frontends' hosts on 6 cores each. No fault hit the frontends' hosts, so the whole load went on. Loading the files took 266 s, and a replica was then resident in 10 GiB,
+or 67 bytes a file. Each row is one run, and pairs are for writes/reads. No answer was wrong.
+
+| Run | Median, ms | p99, ms | The floor's p99 | Refused | Service lost |
+| --- | --- | --- | --- | --- | --- |
+| 100,000 a second, for 10 s | 12/8 | 37/15 | 23 ms | 0 | 0.00 s |
+| 542,000 for 40 s. One generator missed its start | 18/14 | 75/77 | 25 ms | 0 | 0.08 s |
+| 650,000 for 140 s. The leader's zone loses power for 30 s | 19/14 | 55/36 | The ring broke | 0 | **0.18 s** |
+| 650,000 for 60 s | 20/14 | 58/45 | 93 ms | 0 | 0.08 s |
+| 650,000 for 90 s. The leader's zone is cut off for 25 s. Later a proxy leader dies, and then another zone freezes for 3 s | 24/15 | 487/179 | Not timed | 91,342 | **3.7 s** |
+
+- **One host sets each tail.** In the second run, a frontends' host that lost 18% of its time had a p99 of 100/101 ms, and the other four had 35 to 51 for writes. In the last run one host lost 16.5 s of service, and the other five lost 1.0 to 1.2.
+- **At 650,000 a second the nodes took 20.8 cores:** replicas 11.0, sidecars 7.2, acceptors 1.4, proxy leaders 1.0. The load took 11.6 more.
+- Histories that were recorded during both runs with faults were linearizable: 111,841 attempts, and 39,641 beside 2,124 range transfers. Their longest gaps were 253 and 387 ms.
+- The grid shrank 11 s after the cut, and grew again within 4 s of each return.
+
+### What it found
+
+1. **The replicas were not compared in three of the four runs that tried.** An audit of 11 GiB takes about as long as the 15 s that the generator allowed, and `gridlog verify` allowed 20. Both now allow more for a larger state. The one comparison that finished came after the loss of power, and the replicas agreed.
+2. **A returning replica took over 65 s to serve.** It read its snapshots for 21 s, and replayed 101,000 slots for 31 s, since the end of the import was still in its journal. It then applied about 2,500 slots a second while the log grew by 750. Its peers were not harmed.
+3. **The old leader of a zone that had been cut off deposed the working one** as soon as it was back. The slowest answer of that second took 362 ms.
+4. **All the refusals came from the freeze,** when one proxy leader of three was left.
+5. **Every second had an answer of 60 ms or more,** even on the calmest host, whose reads had a p99 of 20 ms. We suspect renames between partitions.
+
+We also got two things wrong in the scripts. The ring that times the floor must avoid the zone that is to fail. And the first generator needs time between runs to compare the replicas.
