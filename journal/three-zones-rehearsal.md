@@ -33,10 +33,10 @@ or 67 bytes a file. Each row is one run, and pairs are for writes/reads. No answ
 
 ### What it found
 
-1. **The replicas were not compared in three of the four runs that tried.** An audit of 11 GiB takes about as long as the 15 s that the generator allowed, and `gridlog verify` allowed 20. Both now allow more for a larger state. The one comparison that finished came after the loss of power, and the replicas agreed.
+1. **The replicas were not compared in three of the four runs that tried.** An audit of 11 GiB probably takes about as long as the 15 s that the generator allowed, and `gridlog verify` allowed 20. Both now allow more for a larger state. The one comparison that finished came after the loss of power, and the replicas agreed.
 2. **A returning replica took over 65 s to serve.** It read its snapshots for 21 s, and replayed 101,000 slots for 31 s, since the end of the import was still in its journal. It then applied about 2,500 slots a second while the log grew by 750. Its peers were not harmed.
 3. **The old leader of a zone that had been cut off deposed the working one** as soon as it was back. The slowest answer of that second took 362 ms.
 4. **All the refusals came from the freeze,** when one proxy leader of three was left.
-5. **Every second had an answer of 60 ms or more,** even on the calmest host, whose reads had a p99 of 20 ms. We suspect renames between partitions.
+5. **Every second had an answer of 60 ms or more,** even on the calmest host, whose reads had a p99 of 27 ms in that long run. We suspect renames between partitions.
 
 We also got two things wrong in the scripts. The ring that times the floor must avoid the zone that is to fail. And the first generator needs time between runs to compare the replicas.

@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
 # Usage: compare.sh [seconds]
 #
-# Runs etcd, ZooKeeper and gridlog in turn on the same cores, and prints the highest rate that each
+# Runs the peers and gridlog in turn on the same cores, and prints the highest rate that each
 # held with p99 <= 20 ms. Every round is shown. See docs/benchmarking.md for what each is asked.
 # Needs Linux, Rust, Go, Java and Maven.
 #
 #   CPUS     a taskset list for servers and load together, such as 0-15 (default: all)
 #   ROUNDS   how often the systems take turns (default 3)
-#   SYSTEMS  which to run (default "etcd zookeeper gridlog")
+#   SYSTEMS  which to run (default "etcd zookeeper hdfs gridlog"). Aeron is a plain log: see aeron/run.sh
 #   DEPTHS   the numbers of outstanding requests to try on the peers
 #   LAYOUT   flags for `gridlog up`
 #   BENCH    more flags for `gridlog bench`, such as "--files 1000000"
@@ -16,7 +16,7 @@
 #   TMPDIR   where the data goes: it must be a real disk, not tmpfs
 set -euo pipefail
 seconds=${1:-15} limit_ms=20
-export PORT=${PORT:-24100}
+export PORT=${PORT:-24100} DEPTHS=${DEPTHS:-64 128 256 384 512 768 1024 1536 2048}
 root=$(cd "$(dirname "$0")/.." && pwd)
 if [[ -z ${GRIDLOG:-} ]]; then
   (cd "$root" && cargo build --release --quiet)
@@ -35,10 +35,11 @@ trap 'exit 130' INT TERM
 
 # Each of these sets `rate`, and shows its trials on standard error.
 measure_peer() {
-  local runs
   # shellcheck disable=SC2086
-  runs=$(printf 'mixed:%s ' ${DEPTHS:-64 128 256 384 512 768 1024 1536 2048})
-  RUNS=$runs "$root/peers/run.sh" "$1" "$seconds" | tee "$tmp/trials" >&2
+  case $1 in
+    hdfs) "$root/peers/hdfs/run.sh" "$seconds" ;;
+    *) RUNS=$(printf 'mixed:%s ' $DEPTHS) "$root/peers/run.sh" "$1" "$seconds" ;;
+  esac | tee "$tmp/trials" >&2
   rate=$(awk -v limit=$limit_ms '
     { for (i = 1; i <= NF; i++) { split($i, pair, "="); field[pair[1]] = pair[2] + 0 } }
     field["p99_ms"] <= limit && field["ops_per_s"] > best { best = field["ops_per_s"] }
@@ -63,7 +64,7 @@ measure_gridlog() {
 
 for round in $(seq "${ROUNDS:-3}"); do
   line="round=$round cores=$(nproc)" best_peer=0 ours=0
-  for system in ${SYSTEMS:-etcd zookeeper gridlog}; do
+  for system in ${SYSTEMS:-etcd zookeeper hdfs gridlog}; do
     if [[ $system == gridlog ]]; then
       measure_gridlog
       ours=$rate
