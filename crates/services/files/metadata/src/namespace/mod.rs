@@ -7,10 +7,12 @@
 //! - The rules: [`command`] validates an operation, [`entry`], [`rename`] and [`import`] are the
 //!   writes, and [`read`] and [`list`] the queries.
 //! - One tree on many partitions: [`ownership`] says what this partition may speak for, and
-//!   [`placeholders`] keeps the paths to it. [`routes`] tells clients where things are.
+//!   [`placeholders`] keeps the paths to it. [`routes`] tells clients where things are, and
+//!   [`departures`] where a leased file is.
 //! - [`transaction`] has the writes that involve several partitions, including those that split a
 //!   directory and move its ranges. [`locks`] says what each must have to itself.
 //! - [`trash`] keeps what is deleted for a while, and the [`reaper`] frees large subtrees.
+//!   [`collection`] tells a store which files have gone for good.
 //! - [`quota`] keeps nested quotas exact across partitions, and [`memory`] says whose memory is whose.
 //! - [`invariants`] states all that must hold, as a check that tests run. [`uneven`] deals with
 //!   a backup in which it does not.
@@ -22,7 +24,9 @@
 mod altered;
 mod checkpoint;
 mod claims;
+mod collection;
 mod command;
+mod departures;
 mod entry;
 mod format_3;
 mod header;
@@ -60,6 +64,7 @@ use gridlog_machine::{
 };
 
 use self::command::{Command, Refusal, is_compound};
+use self::departures::Departures;
 use self::header::OperationHeader;
 use self::import::Import;
 pub use self::invariants::check_invariants;
@@ -71,6 +76,7 @@ use self::trash::Disposal;
 use crate::api::{Error, Op, Redirect, Reply, decode_command, is_redirect, volume_of};
 use crate::change;
 use crate::layout::Layout;
+use crate::path::Path;
 use crate::search::count_slashes;
 use crate::store::{self, EntryId, Store, Usage};
 
@@ -90,6 +96,7 @@ pub struct Namespace {
     /// The volumes about whose layout the partitions disagree. See [`uneven`].
     disputed: Checked<BTreeSet<String>>,
     disposal: Checked<Disposal>,
+    departures: Checked<Departures>,
     last_write: LastWrite,
 }
 
@@ -118,12 +125,16 @@ impl StateMachine for Namespace {
             spread_history,
             disputed,
             disposal,
+            departures: Default::default(),
             last_write,
         }
     }
 
     fn apply(&mut self, at: Moment, command: &[u8], result: &mut Vec<u8>) {
-        codec::append(&self.write(at, command).unwrap_or_else(Reply::from), result);
+        match &self.write(at, command).unwrap_or_else(Reply::from) {
+            Reply::Redirect(why) => codec::append(&self.error_or(*why, at, command), result),
+            reply => codec::append(reply, result),
+        }
     }
 
     fn read(&self, log_ms: u64, query: &[u8], result: &mut Vec<u8>) {
@@ -159,7 +170,11 @@ impl StateMachine for Namespace {
         if !pending.is_intact() || !counts.are_intact() {
             return Err("its reservations or counts do not match their checksums".into());
         }
-        if !spread_history.is_intact() || !disputed.is_intact() || !self.disposal.is_intact() {
+        if !spread_history.is_intact()
+            || !disputed.is_intact()
+            || !self.disposal.is_intact()
+            || !self.departures.is_intact()
+        {
             return Err("its volumes' history does not match its checksum".into());
         }
         Ok(self.store.audit().and_then(|()| self.layout.audit())?)
@@ -187,12 +202,16 @@ impl Transactions for Namespace {
         locks::add(command, is_transaction, locks);
     }
 
-    fn would_fail(&self, at: Moment, command: &[u8]) -> bool {
-        matches!(self.rehearse(at, command), Err(Refusal::Error(_)))
+    fn would_fail(&self, at: Moment, command: &[u8], is_transaction: bool) -> bool {
+        // Most transactions are renames between partitions, which one partition cannot judge.
+        let is_rename =
+            || matches!(OperationHeader::of(command), Some((OperationHeader::Rename(..), _)));
+        !(is_transaction && is_rename())
+            && matches!(self.rehearse(at, command), Err(Refusal::Error(_)))
     }
 
     fn vote(&mut self, at: Moment, transaction: &Transaction<'_>, actions: &mut Actions) -> Voting {
-        self.cast_vote(at, transaction, actions)
+        self.before_next_round(at, actions, |it, actions| it.cast_vote(at, transaction, actions))
     }
 
     fn summarize(transaction: &Transaction<'_>) -> Vec<u8> {
@@ -212,6 +231,7 @@ impl Transactions for Namespace {
     ) {
         let commit = |it: &mut Self| it.commit_transaction(at, transaction, actions);
         codec::append(&self.tracking_spread(transaction.command, at.commit, commit), result);
+        self.end_stray_pauses(actions);
     }
 
     fn abort(&mut self, transaction: &Transaction<'_>, _: &mut Actions) {
@@ -226,7 +246,9 @@ impl Transactions for Namespace {
         message: &[u8],
         actions: &mut Actions,
     ) {
-        if !self.on_reaper_message(at, message, actions) {
+        if self.on_reaper_message(at, message, actions) {
+            self.retire_queues(at, actions);
+        } else if !self.on_retired(from, message) {
             self.on_count_message(at, from, to, message, actions);
         }
     }
@@ -361,12 +383,20 @@ impl Release01Replay for Namespace {
 
 impl Namespace {
     /// Makes the checks of [`write`](Self::write) that depend on the entries, and changes nothing.
-    /// What it refuses, that refuses too.
+    /// What it refuses, [`apply`](StateMachine::apply) refuses too.
     fn rehearse(&self, at: Moment, command: &[u8]) -> Result<(), Refusal> {
         let Command { op, path, .. } = Command::parse(command)?;
+        self.check_follows_lease(op, path)?;
         match op.general() {
+            _ if self.is_disputed(path) => Ok(()),
+            Op::Remove { .. }
+                if path.depth() == 1 && self.collection_of(path.as_str()).is_some() =>
+            {
+                Err(Error::NotEmpty.into())
+            }
+            Op::Remove { .. } if self.holds_entries_of_split(path) => Err(Error::NotEmpty.into()),
             Op::Make { .. } | Op::Update { .. } | Op::Remove { .. } | Op::Lease { .. }
-                if path.depth() > 1 =>
+                if !path.is_root() =>
             {
                 self.decide(at, op, &self.locate(path)?).map(drop)
             }
@@ -379,6 +409,28 @@ impl Namespace {
         }
     }
 
+    fn check_follows_lease(&self, op: Op<'_>, path: Path<'_>) -> Result<(), Refusal> {
+        let (Op::UpdateHeld { .. } | Op::LeaseHeld { .. }) = op else { return Ok(()) };
+        let lease = op.held_lease().filter(|_| !path.is_root()).ok_or(Error::Invalid)?;
+        entry::check_is_held(lease, self.locate(path).map(|place| self.found(&place)))
+    }
+
+    fn holds_entries_of_split(&self, path: Path<'_>) -> bool {
+        self.layout.find(path).is_some()
+            && self.store.directory(self.known_directory(path)).used.names > 0
+    }
+
+    /// A write that is sure to fail need not go on to the partitions that it would have needed.
+    #[cold]
+    fn error_or(&self, redirect: Redirect, at: Moment, command: &[u8]) -> Reply {
+        if !format_3::governs(at)
+            && let Err(Refusal::Error(error)) = self.rehearse(at, command)
+        {
+            return Reply::Err(error);
+        }
+        Reply::Redirect(redirect)
+    }
+
     /// Carries out a command that was sent to this partition alone.
     #[inline]
     fn write(&mut self, at: Moment, command: &[u8]) -> Result<Reply, Refusal> {
@@ -388,6 +440,9 @@ impl Namespace {
         };
         if format_3::governs(at) {
             format_3::check_is_known(op, options)?;
+        }
+        if self.is_paused(at, command) {
+            return Err(Redirect::Paused.into());
         }
         let may_be_unusual = is_compound(&op)
             || matches!(op, Op::UpdateHeld { .. } | Op::LeaseHeld { .. })
@@ -416,6 +471,7 @@ impl Namespace {
             Op::Split { .. } | Op::Transfer { .. } | Op::Merge { .. } | Op::Reap => {
                 Err(Redirect::NeedsHome.into())
             }
+            Op::CollectForget { receipt, .. } => self.forget_alone(path.name(), receipt),
             Op::Check { .. } => Err(Error::Invalid.into()),
             _ if op.is_read() => Err(Error::Invalid.into()),
             _ => self.write_entry(at, op, path),
@@ -428,10 +484,7 @@ impl Namespace {
     #[inline(never)]
     fn write_if_unusual(&mut self, at: Moment, command: &[u8]) -> Result<Option<Reply>, Refusal> {
         let Command { op, path, .. } = Command::parse(command)?;
-        if let Op::UpdateHeld { .. } | Op::LeaseHeld { .. } = op {
-            let lease = op.held_lease().filter(|_| !path.is_root()).ok_or(Error::Invalid)?;
-            entry::check_is_held(lease, self.locate(path).map(|place| self.found(&place)))?;
-        }
+        self.check_follows_lease(op, path)?;
         match (is_compound(&op) || self.would_trash(&op)).then(|| self.write_compound(at, op, path))
         {
             Some(Reply::Redirect(Redirect::NeedsHome)) if !is_compound(&op) => {
