@@ -42,6 +42,9 @@ pub struct Receipt {
     pub queue: PartitionId,
     pub(crate) first: DeadKey,
     pub(crate) last: DeadKey,
+    /// Whether the page took all that was due in its queue. The listing then goes on to the next
+    /// queue, so that it ends even while files keep dying.
+    pub(crate) ends_queue: bool,
 }
 
 /// The position at which a file was queued, and its ID.
@@ -60,7 +63,7 @@ impl Collection {
 impl Receipt {
     /// Comes before all that a partition has.
     pub fn start_of(queue: PartitionId) -> Receipt {
-        Receipt { queue, first: [0; 2], last: [0; 2] }
+        Receipt { queue, first: [0; 2], last: [0; 2], ends_queue: false }
     }
 
     pub(crate) fn is_in_range(self) -> bool {
@@ -70,7 +73,7 @@ impl Receipt {
 
 impl fmt::Display for Receipt {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:x}", self.queue.0)?;
+        write!(f, "{:x}-{}", self.queue.0, u8::from(self.ends_queue))?;
         self.first.iter().chain(&self.last).try_for_each(|number| write!(f, "-{number:x}"))
     }
 }
@@ -81,11 +84,17 @@ impl FromStr for Receipt {
     fn from_str(text: &str) -> Result<Receipt, NotAReceipt> {
         let numbers: Result<Vec<_>, _> =
             text.split('-').map(|part| u64::from_str_radix(part, 16)).collect();
-        let Ok(&[queue, position, id, last_position, last_id]) = numbers.as_deref() else {
+        let Ok(&[queue, ends @ (0 | 1), position, id, last_position, last_id]) = numbers.as_deref()
+        else {
             return Err(NotAReceipt);
         };
         let queue = PartitionId(queue.try_into().map_err(|_| NotAReceipt)?);
-        let receipt = Receipt { queue, first: [position, id], last: [last_position, last_id] };
+        let receipt = Receipt {
+            queue,
+            first: [position, id],
+            last: [last_position, last_id],
+            ends_queue: ends == 1,
+        };
         Some(receipt).filter(|it| it.is_in_range()).ok_or(NotAReceipt)
     }
 }

@@ -154,9 +154,9 @@ impl Namespace {
         limit: Option<u32>,
     ) -> Reply {
         let home = partition_of(volume);
-        let Receipt { queue, last, .. } = after.unwrap_or(Receipt::start_of(home));
+        let Receipt { queue, last, ends_queue, .. } = after.unwrap_or(Receipt::start_of(home));
         let mut page = DeadPage::default();
-        if queue == self.partition {
+        if queue == self.partition && !ends_queue {
             let limit = limit.map_or(MAX_PAGE_ENTRIES, |it| it.min(MAX_PAGE_ENTRIES)) as usize;
             let mut bytes = 0;
             self.scan_queue(volume, [last[0], last[1] + 1], |last, row| {
@@ -164,11 +164,11 @@ impl Namespace {
                 if file.age_ms / 1000 < min_age_s {
                     return Break(());
                 }
-                let first = page.receipt.map_or(last, |receipt| receipt.first);
-                page.receipt = Some(Receipt { queue, first, last });
                 page.entries.push(file);
                 bytes += row.0.len();
                 let is_full = page.entries.len() == limit || bytes >= FULL_PAGE_BYTES;
+                let first = page.receipt.map_or(last, |receipt| receipt.first);
+                page.receipt = Some(Receipt { queue, first, last, ends_queue: !is_full });
                 if is_full { Break(()) } else { Continue(()) }
             });
         }

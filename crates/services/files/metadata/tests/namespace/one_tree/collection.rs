@@ -138,6 +138,16 @@ fn a_volume_that_is_out_of_memory_queues_no_more_overwrites() {
 }
 
 #[test]
+fn a_listing_gets_past_a_partition_whose_files_keep_dying() {
+    let (mut service, _) = collecting(&["/v/a", "/v/b"]);
+    service.run(delete("/v/a")).unwrap();
+    let next = list(service.dead_in(A, 0).receipt, 0);
+    service.run(delete("/v/b")).unwrap();
+    assert_eq!(service.send_to(A, next), redirect(Redirect::NeedsHome));
+    assert_eq!(service.send_to(home(), next), Reply::Queues(vec![B]));
+}
+
+#[test]
 fn a_receipt_forgets_only_its_own_page() {
     let (mut service, ids) = collecting(&["/v/a", "/v/b", "/v/c"]);
     service.run(delete("/v/b")).unwrap();
@@ -145,7 +155,7 @@ fn a_receipt_forgets_only_its_own_page() {
     service.run(delete("/v/a")).unwrap();
     assert_eq!(service.dead_in(A, 2), DeadPage::default());
     let receipt = service.dead_in(A, 1).receipt.unwrap();
-    let too_wide = format!("{:x}-0-0-ffffff-0", A.0);
+    let too_wide = format!("{:x}-0-0-0-ffffff-0", A.0);
     for text in [receipt.to_string(), receipt.to_string(), too_wide] {
         service.run(Op::CollectForget { path: "/v", receipt: text.parse().unwrap() }).unwrap();
     }
