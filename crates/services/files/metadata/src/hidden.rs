@@ -2,8 +2,6 @@
 //!
 //! Each begins with NUL, so no client's path can reach it.
 
-use std::fmt;
-
 use gridlog_machine::PartitionId;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -25,7 +23,7 @@ pub fn is_hidden(name: &[u8]) -> bool {
 
 /// The path of a volume's trash. It states the volume's home partition, which is its own too.
 pub fn trash_of(volume: &str) -> String {
-    format!("/{TRASH}{}", key_of(volume))
+    path_for(TRASH, volume)
 }
 
 /// The path of the queue for the files below a top-level name: a volume, a trash or a dead directory.
@@ -33,7 +31,7 @@ pub fn queue_of(top: &str) -> String {
     let of_dead = || Some(top.strip_prefix(DEAD)?.split_once('-').unwrap_or_default().1);
     match top.strip_prefix(TRASH).or_else(of_dead) {
         Some(key) => format!("/{QUEUE}{key}"),
-        None => format!("/{QUEUE}{}", key_of(top)),
+        None => path_for(QUEUE, top),
     }
 }
 
@@ -45,10 +43,18 @@ pub fn dead_name(number: u64, queue: Option<&str>) -> String {
     }
 }
 
-/// Stands for a volume, whose own name may be too long to follow a prefix.
-fn key_of(volume: &str) -> impl fmt::Display {
-    let volume = volume.as_bytes();
-    fmt::from_fn(|f| write!(f, "{}-{:x}", PartitionId::of(volume).0, xxh3_128(volume)))
+/// A key stands for the volume, whose own name may be too long to follow a prefix. Every `txn` needs
+/// such a path, and `format!` takes several times as long.
+fn path_for(prefix: &str, volume: &str) -> String {
+    let (home, hash) =
+        (u32::from(PartitionId::of(volume.as_bytes()).0), xxh3_128(volume.as_bytes()));
+    let mut path = Vec::with_capacity(64);
+    path.push(b'/');
+    path.extend_from_slice(prefix.as_bytes());
+    path.extend([10_000, 1000, 100, 10, 1].map(|place| b'0' + (home / place % 10) as u8));
+    path.push(b'-');
+    path.extend((0..32).map(|place| b'a' + (hash >> (4 * place) & 15) as u8));
+    String::from_utf8(path).expect("it is ASCII")
 }
 
 #[cold]

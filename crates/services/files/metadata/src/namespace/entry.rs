@@ -250,6 +250,22 @@ pub fn check_guard(record: &Record, guard: Guard, log_ms: u64) -> Result<(), Err
     check_token(record.live_grant(log_ms), guard.token)
 }
 
+/// Judges an [`Op::Check`].
+pub fn check_entry(
+    record: Option<&Record>,
+    guard: Guard,
+    is_absent: bool,
+    log_ms: u64,
+) -> Result<(), Error> {
+    match (record, is_absent) {
+        (None, true) => Ok(()),
+        (Some(_), true) => Err(Error::Exists),
+        (None, false) => Err(Error::NotFound),
+        (Some(record), false) if guard.token.is_some() => check_guard(record, guard, log_ms),
+        (Some(_), false) => check_is_expected(record, guard),
+    }
+}
+
 /// Checks a guard's ID and version. Neither matches a name that is free.
 #[inline]
 pub fn check_is_expected(record: Option<&Record>, guard: Guard) -> Result<(), Error> {

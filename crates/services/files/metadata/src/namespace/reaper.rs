@@ -63,7 +63,15 @@ impl Namespace {
                 self.counts = Default::default();
             }
         }
-        if entries <= FREED_AT_ONCE {
+        if let Some(file) = place.record().filter(|it| !it.is_directory()) {
+            self.store.set(&place, None);
+            if let Some((at, queue)) = collected_at
+                .zip(self.queue_for(volume_of(path.as_str())))
+                .filter(|_| file.kind == Kind::File)
+            {
+                self.enqueue(at, queue, std::slice::from_ref(file), false);
+            }
+        } else if entries <= FREED_AT_ONCE {
             self.free(collected_at, path, place.parent, Names::only(place.name));
         } else {
             self.move_to_the_dead(&place, collected_at.and(path.volume()));

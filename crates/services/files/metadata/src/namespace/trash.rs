@@ -65,7 +65,7 @@ pub fn entry_path(trash: &str, id: u64) -> String {
 
 /// Where an entry is for a moment. A command does not show the ID that will name it.
 pub fn arrival_path(trash: &str) -> String {
-    format!("{trash}/arriving")
+    [trash, "/arriving"].concat()
 }
 
 fn note_name(id: u64) -> String {

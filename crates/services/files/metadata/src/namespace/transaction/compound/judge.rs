@@ -8,7 +8,7 @@ use crate::api::{
     Answer, Collection, Error, Fields, Guard, Op, ROOT_PARTITION, Redirect, Reply, StepAnswer,
 };
 use crate::namespace::command::Refusal;
-use crate::namespace::entry::{check_guard, check_is_expected, check_token};
+use crate::namespace::entry::{check_entry, check_is_expected, check_token};
 use crate::namespace::quota::Amounts;
 use crate::namespace::rename::Rename;
 use crate::namespace::transaction::rename::RenameEffect;
@@ -197,15 +197,7 @@ impl<'a> Case<'a> {
             Err(Refusal::Error(Error::NotFound)) => None,
             owned => owned?.found,
         };
-        match (found, is_absent) {
-            (None, true) => {}
-            (Some(_), true) => return Err(Error::Exists.into()),
-            (None, false) => return Err(Error::NotFound.into()),
-            (Some(found), false) if guard.token.is_some() => {
-                check_guard(&found.record, guard, self.at.log_ms)?
-            }
-            (Some(found), false) => check_is_expected(Some(&found.record), guard)?,
-        }
+        check_entry(found.as_ref().map(|it| &it.record), guard, is_absent, self.at.log_ms)?;
         Ok((StepEffect::Plain(Effect::None), Answer::Done))
     }
 

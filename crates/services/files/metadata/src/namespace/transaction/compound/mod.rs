@@ -20,6 +20,7 @@
 
 mod apply;
 mod judge;
+mod plain;
 mod report;
 mod room;
 
@@ -196,6 +197,9 @@ impl Namespace {
             Ok(compound) => compound,
             Err(reply) => return reply,
         };
+        if let Some(answer) = self.write_plain_txn(at, &compound) {
+            return Reply::Ok(answer);
+        }
         // With no participants, whatever needs the home's grant or a directory's holders is redirected.
         let alone = &Transaction::begin(at.position, &[], &[]);
         let mut vote = Statement::default();

@@ -24,18 +24,23 @@ use crate::namespace::transaction::{Halt, Question};
 use crate::path::Path;
 use crate::store::{Directory, DirectoryId, EntryId, Usage};
 
+const USUAL_DIRECTORIES: usize = 12;
+
 /// Every directory above a path that a compound write changes. All participants number them alike, and
 /// a parent comes before its children.
 #[derive(Default)]
 pub struct NetGrowth<'a> {
     directories: Vec<Tally<'a>>,
-    numbers: HashMap<(Option<usize>, &'a str), usize>,
+    last_volume: Option<usize>,
     /// How many times something has been added to the tree.
     pub gains: usize,
 }
 
 struct Tally<'a> {
     parent: Option<usize>,
+    /// Children form a list, which is quicker than a map since it has at most two for each step.
+    last_child: Option<usize>,
+    earlier_sibling: Option<usize>,
     path: Path<'a>,
     gained: Usage,
     lost: Usage,
@@ -53,7 +58,8 @@ pub struct Above {
 
 impl<'a> NetGrowth<'a> {
     pub fn above(compound: &'a Compound<'a>) -> NetGrowth<'a> {
-        let mut growth = NetGrowth::default();
+        let directories = Vec::with_capacity(USUAL_DIRECTORIES);
+        let mut growth = NetGrowth { directories, ..NetGrowth::default() };
         for step in compound.steps.iter().filter(|step| !step.is_check()) {
             for path in [step.path, step.to, Path::of_stored(&step.hidden)] {
                 growth.add(path, Usage::ZERO, Usage::ZERO);
@@ -79,20 +85,25 @@ impl<'a> NetGrowth<'a> {
         let (mut parent, mut end) = (None, 0);
         for name in path.parent().names() {
             end += 1 + name.len();
-            let number = *self.numbers.entry((parent, name)).or_insert_with(|| {
-                let path = Path::of_stored(&path.as_str()[..end]);
-                self.directories.push(Tally {
-                    parent,
-                    path,
-                    gained: Usage::ZERO,
-                    lost: Usage::ZERO,
-                });
-                self.directories.len() - 1
-            });
+            let number = self.number_of(parent, Path::of_stored(&path.as_str()[..end]), name);
             let tally = &mut self.directories[number];
             (tally.gained, tally.lost) = (tally.gained + gained, tally.lost + lost);
             parent = Some(number);
         }
+    }
+
+    /// Adds the directory if it is new. `name` is the last of its path.
+    fn number_of(&mut self, parent: Option<usize>, path: Path<'a>, name: &str) -> usize {
+        let (all, name_start) = (&mut self.directories, path.as_str().len() - name.len());
+        let earlier_sibling = parent.map_or(self.last_volume, |it| all[it].last_child);
+        let mut siblings = std::iter::successors(earlier_sibling, |&it| all[it].earlier_sibling);
+        if let Some(known) = siblings.find(|&it| all[it].path.as_str()[name_start..] == *name) {
+            return known;
+        }
+        let (number, (last_child, gained, lost)) = (all.len(), Default::default());
+        all.push(Tally { parent, last_child, earlier_sibling, path, gained, lost });
+        *parent.map_or(&mut self.last_volume, |it| &mut all[it].last_child) = Some(number);
+        number
     }
 
     fn of(&self, number: usize) -> Usage {
