@@ -11,15 +11,14 @@
 use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut};
 
-use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::alteration;
+use crate::summing::Summing;
 
 const FAULT: &str = "a value does not match its checksum";
 
-/// A checksum of the value's encoding. It is for memory only, and may differ between releases.
+/// A checksum of all that the value's encoding has. It is for memory only, and may differ between releases.
 #[inline]
 pub fn checksum<T: Serialize + ?Sized>(value: &T) -> u64 {
     checksum_after(0, value)
@@ -27,7 +26,9 @@ pub fn checksum<T: Serialize + ?Sized>(value: &T) -> u64 {
 
 #[inline]
 fn checksum_after<T: Serialize + ?Sized>(seed: u64, value: &T) -> u64 {
-    postcard::serialize_with_flavor(value, Summing(seed)).expect("a checksum takes any value")
+    let mut sum = Summing(seed);
+    value.serialize(&mut sum).expect("a checksum takes any value");
+    sum.0
 }
 
 /// A value with its checksum. Reading it through `Deref` checks nothing.
@@ -243,42 +244,6 @@ where
 {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         BTreeMap::deserialize(from).map(CheckedMap::from)
-    }
-}
-
-/// Sums an encoding without storing it. Most pieces are numbers of a few bytes, for which a
-/// streaming hasher would cost several times as much.
-struct Summing(u64);
-
-impl Summing {
-    /// Each step is a bijection, so a change to one word always changes the sum.
-    #[inline]
-    fn add(&mut self, word: u64) {
-        self.0 = (!self.0 ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
-    }
-}
-
-impl Flavor for Summing {
-    type Output = u64;
-
-    #[inline]
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.add(byte.into());
-        Ok(())
-    }
-
-    #[inline]
-    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        self.add(match bytes.len() < size_of::<u64>() {
-            true => bytes.iter().fold(1, |word, &byte| word << 8 | u64::from(byte)),
-            false => xxh3_64(bytes),
-        });
-        Ok(())
-    }
-
-    #[inline]
-    fn finalize(self) -> postcard::Result<u64> {
-        Ok(self.0)
     }
 }
 

@@ -17,6 +17,7 @@ mod moment;
 pub mod parts;
 mod route;
 mod state_machine;
+mod summing;
 pub mod transaction;
 pub mod uneven;
 mod without_log;
