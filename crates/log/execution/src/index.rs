@@ -4,9 +4,11 @@
 //! once, and a lane then reads only the index and its own records. An index lists partitions and not
 //! lanes, so it stays valid when lanes trade partitions.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use gridlog_machine::cache::fetch_span;
-use gridlog_protocol::wire::addressed::{Addressed, Envelope};
+use gridlog_protocol::wire::addressed::{Envelope, Opened};
 use gridlog_protocol::wire::record::{Entry, Location};
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{PartitionId, ShardId, Slot, StateMachine, codec};
@@ -44,25 +46,6 @@ impl RecordIndex {
             records.extend(Location::each(bytes).map(|location| (buffer, location)));
         }
         RecordIndex { buffers, records }
-    }
-
-    /// Leaves out each record that begins before an earlier one of its batch has ended. Positions
-    /// become IDs, so two commands must never share one. Only a forged batch has such a record.
-    ///
-    /// A lane could not decide this, since it sees only its own records and replicas differ in lanes.
-    fn skip_overlaps(&mut self, batch_of_buffer: &[usize]) {
-        // A batch, and the first of its offsets that is free.
-        let mut free = (0, 0);
-        self.records.retain(|(buffer, location)| {
-            let (batch, bytes) =
-                (batch_of_buffer[*buffer as usize], &self.buffers[*buffer as usize].1);
-            let Some(offsets) = location.entry_in(bytes).offsets() else { return false };
-            let is_free = (batch, offsets.start) >= free;
-            if is_free {
-                free = (batch, offsets.end);
-            }
-            is_free
-        });
     }
 
     /// The commands or queries whose partition is wanted, and all addressed records, in order.
@@ -114,10 +97,24 @@ pub struct SlotIndex {
     pub(crate) records: RecordIndex,
     /// The bulk commands in each of those buffers.
     pub(crate) bulk: Vec<Vec<BulkCommand>>,
-    /// In order, the addressed records that change the global state: transactions and aborts.
-    pub(crate) for_every_lane: Vec<RecordId>,
+    /// The addressed records among them, in order. Several lanes read each, so they are decoded here.
+    addressed: DecodedRecords,
     /// The hash of each slot, for the log digest.
     pub(crate) hashes: Vec<u64>,
+}
+
+/// An addressed record, with this shard's copy of it.
+pub(crate) type AddressedRecord<'a> = (Envelope<'a>, Opened<'a>);
+type AddressedRecords<'a> = Vec<AddressedRecord<'a>>;
+
+self_cell::self_cell! {
+    struct DecodedRecords {
+        owner: Vec<Bytes>,
+        #[covariant]
+        dependent: AddressedRecords,
+    }
+
+    impl {Debug}
 }
 
 impl SlotIndex {
@@ -129,28 +126,59 @@ impl SlotIndex {
                 .extend(batch.records_for(shard).map(|records| (slot, records.commands.clone())));
             batch_of_buffer.resize(buffers.len(), number);
         }
+        let owner = buffers.iter().map(|(_, bytes)| bytes.clone()).collect();
         let mut records = RecordIndex::new(buffers);
-        records.skip_overlaps(&batch_of_buffer);
         let mut bulk = vec![Vec::new(); records.buffer_count()];
-        let mut for_every_lane = Vec::new();
-        for id in (0..records.records.len() as u32).map(RecordId) {
-            match records.get(id).1 {
-                Entry::Command(record) => {
-                    if let Some(command) = BulkCommand::of::<S>(record) {
-                        bulk[records.buffer_of(id)].push(command);
+        let addressed = DecodedRecords::new(owner, |buffers| {
+            let (mut addressed, mut free) = (Vec::new(), FreeOffset::default());
+            records.records.retain(|&(buffer, ref location)| {
+                let (buffer, batch) = (buffer as usize, batch_of_buffer[buffer as usize]);
+                match location.entry_in(&buffers[buffer]) {
+                    entry @ Entry::Command(record) => {
+                        let is_kept = entry.offsets().is_some_and(|it| free.take(batch, it));
+                        if is_kept && let Some(command) = BulkCommand::of::<S>(record) {
+                            bulk[buffer].push(command);
+                        }
+                        is_kept
                     }
+                    Entry::Addressed(envelope) => match envelope.open() {
+                        Some(opened) if free.take(batch, opened.offsets()) => {
+                            addressed.push((envelope, opened));
+                            true
+                        }
+                        _ => false,
+                    },
                 }
-                Entry::Addressed(it) => for_every_lane.extend(is_for_every_lane(it).then_some(id)),
-            }
-        }
+            });
+            addressed
+        });
         let hashes = slots.iter().map(|(_, value)| hash(value, shard)).collect();
-        SlotIndex { records, bulk, for_every_lane, hashes }
+        SlotIndex { records, bulk, addressed, hashes }
+    }
+
+    pub(crate) fn addressed(&self) -> &[AddressedRecord<'_>] {
+        self.addressed.borrow_dependent()
     }
 }
 
-fn is_for_every_lane(envelope: Envelope<'_>) -> bool {
-    let record = envelope.open().map(|opened| opened.record);
-    matches!(record, Some(Addressed::Transaction { .. } | Addressed::Abort { .. }))
+/// A batch, and the first of its offsets that no record has taken.
+///
+/// The index leaves out each record that begins before an earlier one of its batch has ended. Positions
+/// become IDs, so two commands must never share one. Only a forged batch has such a record. A lane could
+/// not decide this, since it sees only its own records and replicas differ in lanes.
+#[derive(Default)]
+struct FreeOffset((usize, u64));
+
+impl FreeOffset {
+    #[inline]
+    fn take(&mut self, batch: usize, offsets: Range<u64>) -> bool {
+        let FreeOffset(free) = self;
+        let is_free = (batch, offsets.start) >= *free;
+        if is_free {
+            *free = (batch, offsets.end);
+        }
+        is_free
+    }
 }
 
 /// It leaves out other shards' records, which a replica may or may not have been sent.

@@ -10,6 +10,7 @@ use gridlog_protocol::{ClientId, NodeId, PartitionId, Position, StateMachine};
 
 use super::Lane;
 use super::logged_read::LoggedRead;
+use crate::index::AddressedRecord;
 use crate::migration::pending::Record;
 use crate::output::Sink;
 use crate::transaction::votes::LoggedVotes;
@@ -21,23 +22,22 @@ impl<S: StateMachine> Lane<S> {
     /// either all its recipients act on it or none does.
     pub(super) fn apply_addressed(
         &mut self,
-        envelope: Envelope<'_>,
+        &(envelope, Opened { offset, epoch, ref record }): &AddressedRecord<'_>,
         positions: Range<u64>,
         responder: NodeId,
         sink: &mut Sink<'_>,
     ) {
-        let Some(Opened { offset, epoch, record }) = envelope.open() else { return };
         let position = positions.start + u64::from(offset);
         if position + u64::from(record.width()) > positions.end {
             return;
         }
         if epoch != self.global.epoch() {
-            return self.refuse_misaddressed(envelope, &record, responder, sink);
+            return self.refuse_misaddressed(envelope, record, responder, sink);
         }
         let (recipients, position) = (envelope.recipients(), Position(position));
-        match record {
-            Addressed::Transaction { participants, command } => {
-                let transaction = (&participants, &command);
+        match *record {
+            Addressed::Transaction { ref participants, ref command } => {
+                let transaction = (participants, command);
                 self.apply_transaction(recipients, transaction, position, responder, sink);
             }
             Addressed::Vote { transaction, client, voter, turn, vote } => {
@@ -65,7 +65,7 @@ impl<S: StateMachine> Lane<S> {
                 let record = |now| Record::Abort { now, transaction };
                 self.apply_submitted(recipients, position, record, sink);
             }
-            Addressed::Message { to, number, message } => {
+            Addressed::Message { ref to, number, message } => {
                 let record = |now| Record::Message { now, to: to.clone(), number, message };
                 self.apply_submitted(recipients, position, record, sink);
             }
@@ -82,14 +82,15 @@ impl<S: StateMachine> Lane<S> {
     /// but log time goes on, so the slot tells the parts of one answer from those of a repeat.
     pub(super) fn answer_without_position(
         &mut self,
-        envelope: Envelope<'_>,
+        &(envelope, Opened { epoch, ref record, .. }): &AddressedRecord<'_>,
         responder: NodeId,
         sink: &mut Sink<'_>,
     ) {
-        let Some(Opened { epoch, record, .. }) = envelope.open() else { return };
-        let Addressed::Read { ref partitions, principal, reply_to, query } = record else { return };
+        let Addressed::Read { ref partitions, principal, reply_to, query } = *record else {
+            return;
+        };
         if epoch != self.global.epoch() || self.global.positions_left() > 0 {
-            self.refuse_misaddressed(envelope, &record, responder, sink);
+            self.refuse_misaddressed(envelope, record, responder, sink);
         } else if sink.speaks_for(responder) {
             let at = Position(self.global.last_position().0 + self.global.slot().0);
             self.answer_logged_read(

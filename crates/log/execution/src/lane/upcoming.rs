@@ -7,14 +7,14 @@
 use std::collections::VecDeque;
 
 use gridlog_machine::cache::{fetch, fetch_line};
-use gridlog_protocol::wire::addressed::{Addressed, Envelope, Opened};
+use gridlog_protocol::wire::addressed::Addressed;
 use gridlog_protocol::wire::record::{CommandDecoder, Entry};
 use gridlog_protocol::wire::value::{Command, Placed};
 use gridlog_protocol::{PartitionId, StateMachine};
 
 use super::Lane;
 use crate::bulk::BulkCommand;
-use crate::index::{RecordId, SlotIndex};
+use crate::index::{AddressedRecord, RecordId, SlotIndex};
 use crate::partition::PREFETCH_GROUP;
 
 /// One of a shard's records that concerns this lane.
@@ -22,7 +22,7 @@ use crate::partition::PREFETCH_GROUP;
 pub(super) enum Step<'a> {
     Command(Placed<'a>),
     /// The lane runs at least one of its recipients, or it changes the global state.
-    Addressed(Envelope<'a>),
+    Addressed(&'a AddressedRecord<'a>),
 }
 
 impl<'a> Step<'a> {
@@ -31,8 +31,8 @@ impl<'a> Step<'a> {
     fn command<S: StateMachine>(self, lane: &Lane<S>) -> Option<(PartitionId, Command<'a>)> {
         match self {
             Step::Command(placed) => Some((placed.partition, placed.command)),
-            Step::Addressed(envelope) => match envelope.open()? {
-                Opened { record: Addressed::Transaction { command, .. }, .. } => {
+            Step::Addressed((envelope, opened)) => match opened.record {
+                Addressed::Transaction { command, .. } => {
                     Some((envelope.recipients().find(|&id| lane.runs(id))?, command))
                 }
                 _ => None,
@@ -51,12 +51,20 @@ pub(super) struct Upcoming<'a> {
     /// Records that have been decoded and prefetched, each with its buffer.
     announced: VecDeque<(usize, Step<'a>)>,
     later: &'a [RecordId],
+    /// The addressed records among the later ones. Every lane selects all of those.
+    addressed: std::slice::Iter<'a, AddressedRecord<'a>>,
 }
 
 impl<'a> Upcoming<'a> {
     pub fn new(index: &'a SlotIndex, selected: &'a [RecordId]) -> Self {
         let announced = VecDeque::with_capacity(selected.len().min(PREFETCH_GROUP));
-        Upcoming { index, buffer: 0, announced, later: selected }
+        Upcoming {
+            index,
+            buffer: 0,
+            announced,
+            later: selected,
+            addressed: index.addressed().iter(),
+        }
     }
 
     /// The bulk commands of the current buffer, whichever lanes they are for.
@@ -90,9 +98,12 @@ impl<'a> Upcoming<'a> {
             let step = match entry {
                 Entry::Command(record) => decoder.decode(record).map(Step::Command),
                 Entry::Addressed(envelope) => {
-                    let is_ours = envelope.recipients().any(|id| lane.runs(id))
-                        || self.index.for_every_lane.binary_search(&id).is_ok();
-                    is_ours.then_some(Step::Addressed(envelope))
+                    let decoded = self.addressed.next().expect("the index has decoded each");
+                    let is_ours = matches!(
+                        decoded.1.record,
+                        Addressed::Transaction { .. } | Addressed::Abort { .. }
+                    ) || envelope.recipients().any(|id| lane.runs(id));
+                    is_ours.then_some(Step::Addressed(decoded))
                 }
             };
             if let Some((partition, command)) = step.and_then(|step| step.command(lane))

@@ -25,8 +25,8 @@ impl<S: StateMachine> Lane<S> {
         let Some(Position(start)) = self.global.take_positions(batch.width) else {
             for records in batch.records_for(self.config.shard) {
                 while let Some(step) = upcoming.next_for_shard(self) {
-                    if let Step::Addressed(envelope) = step {
-                        self.answer_without_position(envelope, records.responder, sink);
+                    if let Step::Addressed(record) = step {
+                        self.answer_without_position(record, records.responder, sink);
                     }
                 }
             }
@@ -53,9 +53,9 @@ impl<S: StateMachine> Lane<S> {
             while let Some(step) = upcoming.next_for_shard(self) {
                 let placed = match step {
                     Step::Command(placed) => placed,
-                    Step::Addressed(envelope) => {
+                    Step::Addressed(record) => {
                         self.apply_addressed(
-                            envelope,
+                            record,
                             broadcast_end..end,
                             shard_records.responder,
                             sink,

@@ -8,6 +8,8 @@
 //! of that placement. If the record is logged under another epoch, some recipients may not have been
 //! sent it. So then all of them ignore it, and it is sent again.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use super::value::{Command, ReplyTo};
@@ -132,6 +134,14 @@ pub struct Opened<'a> {
     /// The epoch under which it was addressed. Under any other, it must have no effect.
     pub epoch: Epoch,
     pub record: Addressed<'a>,
+}
+
+impl Opened<'_> {
+    /// The offsets of all the positions that it takes.
+    #[inline]
+    pub fn offsets(&self) -> Range<u64> {
+        u64::from(self.offset)..u64::from(self.offset) + u64::from(self.record.width())
+    }
 }
 
 impl<'a> Envelope<'a> {

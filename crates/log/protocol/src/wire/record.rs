@@ -129,13 +129,13 @@ impl<'a> Entry<'a> {
     /// The offsets of all the positions that it takes, unless it is garbled.
     #[inline]
     pub fn offsets(&self) -> Option<Range<u64>> {
-        let (offset, width) = match self {
+        match self {
             Entry::Command(it) => {
-                codec::decode(it.head).ok().map(|it: PlacedHead| (it.offset, it.width))?
+                let PlacedHead { offset, width, .. } = codec::decode(it.head).ok()?;
+                Some(u64::from(offset)..u64::from(offset) + u64::from(width))
             }
-            Entry::Addressed(it) => it.open().map(|it| (it.offset, it.record.width()))?,
-        };
-        Some(u64::from(offset)..u64::from(offset) + u64::from(width))
+            Entry::Addressed(it) => it.open().map(|it| it.offsets()),
+        }
     }
 }
 
