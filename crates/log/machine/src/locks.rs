@@ -27,6 +27,7 @@ pub struct Locks {
     keys: Vec<u8>,
     /// Where each range's start and end are in `keys`. An empty end means that there is none.
     ranges: Vec<(Range<usize>, Range<usize>)>,
+    is_estimate: bool,
 }
 
 impl Locks {
@@ -57,7 +58,9 @@ impl Locks {
         let start = self.append(key);
         self.keys.extend_from_slice(suffix);
         let end = start.start..self.keys.len();
-        self.push(start, end);
+        if !suffix.is_empty() {
+            self.ranges.push((start, end));
+        }
     }
 
     #[inline]
@@ -67,7 +70,9 @@ impl Locks {
         end: impl FnOnce(&mut Vec<u8>),
     ) {
         let (start, end) = (self.append(start), self.append(end));
-        self.push(start, end);
+        if self.keys[start.clone()] < self.keys[end.clone()] {
+            self.ranges.push((start, end));
+        }
     }
 
     #[inline]
@@ -75,13 +80,6 @@ impl Locks {
         let from = self.keys.len();
         key(&mut self.keys);
         from..self.keys.len()
-    }
-
-    #[inline]
-    fn push(&mut self, start: Range<usize>, end: Range<usize>) {
-        if self.keys[start.clone()] < self.keys[end.clone()] {
-            self.ranges.push((start, end));
-        }
     }
 
     /// The ranges, in the order in which they were added. They may overlap each other.
@@ -101,6 +99,21 @@ impl Locks {
     pub fn clear(&mut self) {
         self.keys.clear();
         self.ranges.clear();
+        self.is_estimate = false;
+    }
+
+    /// Empties the buffer, and makes it one for an [estimate](Self::is_estimate).
+    #[inline]
+    pub fn clear_for_estimate(&mut self) {
+        self.clear();
+        self.is_estimate = true;
+    }
+
+    /// Whether a state machine may add more keys than the command needs, as it would by not validating
+    /// the command. The replica asks again for the exact keys if these meet a lock.
+    #[inline]
+    pub fn is_estimate(&self) -> bool {
+        self.is_estimate
     }
 }
 

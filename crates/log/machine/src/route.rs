@@ -27,7 +27,7 @@ pub enum Route {
 ///
 /// A list that comes from a client may be empty or have repeats: see [`is_valid`](Self::is_valid).
 /// One that is longer than [`MAX_PARTICIPANTS`] does not decode.
-#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Participants(SmallVec<[PartitionId; INLINE_PARTICIPANTS]>);
 
 impl Route {
@@ -81,9 +81,20 @@ impl Participants {
 
     /// Whether these are 1 to [`MAX_PARTICIPANTS`] different partitions.
     pub fn is_valid(&self) -> bool {
+        if let [one, other] = **self {
+            return one != other;
+        }
         let mut sorted = self.0.clone();
         sorted.sort_unstable();
         (1..=MAX_PARTICIPANTS).contains(&self.len()) && sorted.is_sorted_by(|a, b| a < b)
+    }
+}
+
+/// The derived method would copy one element at a time.
+impl Clone for Participants {
+    #[inline]
+    fn clone(&self) -> Participants {
+        Participants(SmallVec::from_slice(self))
     }
 }
 

@@ -128,6 +128,11 @@ impl Actions {
         self.woken.push(transaction);
     }
 
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.messages.is_empty() && self.woken.is_empty()
+    }
+
     /// Removes the messages that were sent. For the replica, and for tests that stand in for it.
     pub fn take_messages(&mut self) -> Vec<Message> {
         std::mem::take(&mut self.messages)

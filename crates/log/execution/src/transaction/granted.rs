@@ -1,25 +1,23 @@
 //! The locks that one partition has granted.
 //!
 //! Every write beside a transaction looks here, and most transactions are granted their locks at
-//! once. Granted locks never overlap, so a sorted map can find them, with far fewer comparisons of
+//! once. Granted locks never overlap, so a sorted list can find them, with far fewer comparisons of
 //! keys than an [interval tree](super::interval_tree) needs.
-
-use std::borrow::Borrow;
-use std::cmp::Ordering;
-use std::collections::BTreeMap;
-use std::ops::Bound::{Excluded, Unbounded};
 
 use gridlog_machine::{KeyRange, Locks};
 use smallvec::SmallVec;
 
 use super::interval_tree::{Interval, Owner};
 
-/// Invariant: no two of the intervals overlap.
-#[derive(Clone, Debug, Default)]
-pub(super) struct Granted(BTreeMap<ByStart, Owner>);
+/// A run that grows longer than this is halved, which bounds what an insertion moves.
+const LONGEST_RUN: usize = 64;
 
-#[derive(Clone, Debug)]
-struct ByStart(Interval);
+/// The locks in the order of their keys, in sorted runs. There is usually just one run, and a binary
+/// search of it compares far fewer keys than the standard map does.
+///
+/// Invariant: no two of the intervals overlap, and no run is empty.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Granted(Vec<Vec<(Interval, Owner)>>);
 
 impl Granted {
     #[inline]
@@ -28,26 +26,62 @@ impl Granted {
     }
 
     pub fn insert(&mut self, interval: &Interval, owner: Owner) {
-        debug_assert!(self.owners(interval.range()).next().is_none(), "locks are exclusive");
-        self.0.insert(ByStart(interval.clone()), owner);
+        debug_assert!(!self.overlaps(interval.range()), "locks are exclusive");
+        let (index, before) = self.partition_point(|start| start < interval.start());
+        let Some(run) = self.0.get_mut(index) else {
+            return self.0.push(vec![(interval.clone(), owner)]);
+        };
+        run.insert(before, (interval.clone(), owner));
+        if run.len() > LONGEST_RUN {
+            let upper = run.split_off(LONGEST_RUN / 2);
+            self.0.insert(index + 1, upper);
+        }
     }
 
     pub fn remove(&mut self, interval: &Interval) {
-        self.0.remove(interval.range().start).expect("the lock was granted");
+        let (index, through) = self.partition_point(|start| start <= interval.start());
+        let (removed, _) = self.0[index].remove(through - 1);
+        assert!(removed == *interval, "the lock was granted");
+        if self.0[index].is_empty() {
+            self.0.remove(index);
+        }
+    }
+
+    /// Whether any lock overlaps `range`.
+    #[inline]
+    pub fn overlaps(&self, range: KeyRange<'_>) -> bool {
+        let (index, before) = self.partition_point(|start| range.end.is_none_or(|end| start < end));
+        before > 0 && self.0[index][before - 1].0.range().end.is_none_or(|end| range.start < end)
     }
 
     /// The owner of each lock that overlaps `range`, from the last key to the first.
     #[inline]
     pub fn owners(&self, range: KeyRange<'_>) -> impl Iterator<Item = Owner> {
-        let starting_before =
-            self.0.range::<[u8], _>((Unbounded, range.end.map_or(Unbounded, Excluded)));
-        let reaches = move |held: &ByStart| held.0.range().end.is_none_or(|end| range.start < end);
-        starting_before.rev().take_while(move |(held, _)| reaches(held)).map(|(_, &owner)| owner)
+        let (index, before) = self.partition_point(|start| range.end.is_none_or(|end| start < end));
+        let last = self.0.get(index).map_or(&[][..], |run| &run[..before]);
+        let starting_before = self.0[..index].iter().flatten().chain(last);
+        let reaches = move |held: &Interval| held.range().end.is_none_or(|end| range.start < end);
+        starting_before.rev().take_while(move |(held, _)| reaches(held)).map(|&(_, owner)| owner)
+    }
+
+    /// The run that has the last lock whose start `is_before`, and how many of its locks do. If no lock
+    /// does, that is the first run.
+    #[inline]
+    fn partition_point(&self, is_before: impl Fn(&[u8]) -> bool) -> (usize, usize) {
+        let Some((_, later)) = self.0.split_first() else { return (0, 0) };
+        let index = later.partition_point(|run| is_before(run[0].0.start()));
+        (index, self.0[index].partition_point(|(held, _)| is_before(held.start())))
     }
 }
 
 /// One command's locks, with those that overlap each other joined.
 pub(super) fn disjoint(locks: &Locks) -> SmallVec<[Interval; 2]> {
+    let mut all = locks.ranges();
+    if let (Some(one), Some(other), None) = (all.next(), all.next(), all.next())
+        && !one.overlaps(&other)
+    {
+        return SmallVec::from_buf([Interval::new(one), Interval::new(other)]);
+    }
     let mut ranges: SmallVec<[KeyRange<'_>; 2]> = locks.ranges().collect();
     ranges.sort_unstable_by_key(|range| range.start);
     ranges.dedup_by(|next, kept| {
@@ -59,34 +93,6 @@ pub(super) fn disjoint(locks: &Locks) -> SmallVec<[Interval; 2]> {
     });
     ranges.into_iter().map(Interval::new).collect()
 }
-
-impl Borrow<[u8]> for ByStart {
-    #[inline]
-    fn borrow(&self) -> &[u8] {
-        self.0.start()
-    }
-}
-
-impl Ord for ByStart {
-    #[inline]
-    fn cmp(&self, other: &Self) -> Ordering {
-        self.0.start().cmp(other.0.start())
-    }
-}
-
-impl PartialOrd for ByStart {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
-    }
-}
-
-impl PartialEq for ByStart {
-    fn eq(&self, other: &Self) -> bool {
-        self.cmp(other).is_eq()
-    }
-}
-
-impl Eq for ByStart {}
 
 #[cfg(test)]
 mod tests {
@@ -110,6 +116,28 @@ mod tests {
     }
 
     #[test]
+    fn a_search_finds_every_lock_while_runs_are_halved_and_emptied() {
+        let lock = |key: u16| {
+            let (start, end) = (key.to_be_bytes(), (key + 1).to_be_bytes());
+            Interval::new(KeyRange { start: &start, end: Some(&end) })
+        };
+        let owner = |key: u16| Owner { position: Position(key.into()), log_ms: 0 };
+        let (mut granted, mut held) = (Granted::default(), std::collections::BTreeSet::new());
+        for key in (0..1000).map(|step| step * 37 % 500) {
+            if held.remove(&key) {
+                granted.remove(&lock(key));
+            } else {
+                held.insert(key);
+                granted.insert(&lock(key), owner(key));
+            }
+            assert!(granted.owners(lock(key).range()).eq(held.get(&key).copied().map(owner)));
+            let all = granted.owners(KeyRange { start: &[], end: None });
+            assert!(all.eq(held.iter().rev().copied().map(owner)));
+        }
+        assert!(granted.is_empty());
+    }
+
+    #[test]
     fn a_search_agrees_with_a_scan() {
         let (rng, mut granted) = (&mut SmallRng::seed_from_u64(1), Granted::default());
         let mut all: Vec<(Locks, Owner)> = Vec::new();
@@ -120,6 +148,7 @@ mod tests {
             found.dedup();
             let conflicting = all.iter().filter(|(held, _)| held.conflicts_with(&new));
             assert!(conflicting.map(|it| &it.1).eq(&found), "step {step}");
+            assert_eq!(new.ranges().any(|it| granted.overlaps(it)), !found.is_empty());
             if found.is_empty() {
                 disjoint(&new).iter().for_each(|lock| granted.insert(lock, owner));
                 all.push((new, owner));

@@ -18,9 +18,10 @@ const VISITS_FOR_A_NEWER_OWNER: u32 = 48;
 /// A [`KeyRange`] that owns its keys, and is cheap to clone.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Interval {
-    /// The start, followed by the end if there is one.
+    /// The start, and then the end if there is one. An end that begins with the start shares those bytes.
     keys: Arc<[u8]>,
-    start_len: usize,
+    start_len: u32,
+    end_offset: u32,
 }
 
 /// The command that an interval belongs to. Both fields rise in log order.
@@ -53,23 +54,31 @@ struct Node {
 
 impl Interval {
     pub fn new(range: KeyRange<'_>) -> Interval {
-        let keys = [range.start, range.end.unwrap_or_default()].concat().into();
-        Interval { keys, start_len: range.start.len() }
+        let (start_len, end) = (range.start.len() as u32, range.end.unwrap_or_default());
+        match end.starts_with(range.start) {
+            true => Interval { keys: end.into(), start_len, end_offset: 0 },
+            false => Interval {
+                keys: [range.start, end].concat().into(),
+                start_len,
+                end_offset: start_len,
+            },
+        }
     }
 
     #[inline]
     pub fn range(&self) -> KeyRange<'_> {
-        let (start, end) = self.keys.split_at(self.start_len);
+        let (start, end) = (self.start(), &self.keys[self.end_offset as usize..]);
         KeyRange { start, end: (!end.is_empty()).then_some(end) }
     }
 
     #[inline]
     pub fn start(&self) -> &[u8] {
-        &self.keys[..self.start_len]
+        &self.keys[..self.start_len as usize]
     }
 
+    /// The length of the start plus that of the end.
     pub fn key_bytes(&self) -> usize {
-        self.keys.len()
+        self.keys.len() + (self.start_len - self.end_offset) as usize
     }
 
     fn ends_after(&self, other: &Interval) -> bool {
@@ -78,6 +87,10 @@ impl Interval {
 }
 
 impl IntervalTree {
+    pub fn is_empty(&self) -> bool {
+        self.root.is_none()
+    }
+
     pub fn insert(&mut self, interval: &Interval, owner: Owner) {
         insert(&mut self.root, interval, owner);
     }

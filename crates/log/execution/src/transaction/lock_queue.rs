@@ -116,7 +116,7 @@ impl LockQueue {
 
     #[inline]
     pub fn conflicts_with_granted(&self, locks: &Locks) -> bool {
-        locks.ranges().any(|range| self.granted.owners(range).next().is_some())
+        locks.ranges().any(|range| self.granted.overlaps(range))
     }
 
     /// Whether a new transaction that is not free should be refused, because it would wait for long.
@@ -162,6 +162,9 @@ impl LockQueue {
 
     /// Whether a command that is or would be at `position` has nothing to wait for.
     pub fn would_be_free(&self, kind: Kind, position: Position, locks: &Locks) -> bool {
+        if self.blocked.is_empty() && self.writes.is_empty() {
+            return !self.conflicts_with_granted(locks);
+        }
         self.find_blocker(kind, position, locks.ranges()).is_none()
     }
 
@@ -216,8 +219,10 @@ impl LockQueue {
         if let Some(watched) = entry.watched {
             self.watchers.remove(&(watched, position));
         }
-        let own = (position, position)..=(position, Position(u64::MAX));
-        self.ready.extend(self.watchers.extract_if(own, |_| true).map(|(_, watcher)| watcher));
+        if !self.watchers.is_empty() {
+            let own = (position, position)..=(position, Position(u64::MAX));
+            self.ready.extend(self.watchers.extract_if(own, |_| true).map(|(_, watcher)| watcher));
+        }
         Some(entry.queued)
     }
 
@@ -226,6 +231,11 @@ impl LockQueue {
         if self.get(position).is_some_and(|queued| queued.stage == Stage::Asked) {
             self.ready.insert(position);
         }
+    }
+
+    #[inline]
+    pub fn has_ready(&self) -> bool {
+        !self.ready.is_empty()
     }
 
     /// The oldest command that may be able to go on. The order makes the outcome the same on every

@@ -34,7 +34,9 @@ impl<S: StateMachine> Partition<S> {
         let (queue, actions) = (self.ledger.queue.take().unwrap_or_default(), Actions::default());
         let mut participant = Participant { partition: self, queue, now, actions, sink };
         apply(&mut participant);
-        participant.settle();
+        if participant.queue.has_ready() || !participant.actions.is_empty() {
+            participant.settle();
+        }
         self.ledger.queue = Some(participant.queue);
         sink.out.has_unsettled |= self.is_unsettled();
     }
@@ -50,11 +52,14 @@ impl<S: StateMachine> Partition<S> {
         if queue.has_number_of(arrival) {
             return sink.answer(arrival, Err(Refusal::Again));
         }
-        let is_blocked = queue.has_granted_locks() && {
-            sink.out.locks.clear();
+        let mut conflicts = |clear: fn(&mut Locks)| {
+            clear(&mut sink.out.locks);
             (S::PARTS.transactions.locks)(command, false, &mut sink.out.locks);
             queue.conflicts_with_granted(&sink.out.locks)
         };
+        let is_blocked = queue.has_granted_locks()
+            && conflicts(Locks::clear_for_estimate)
+            && conflicts(Locks::clear);
         if !is_blocked || self.would_fail(arrival, command, Kind::Write) {
             return self.run(arrival, command, sink);
         }

@@ -64,13 +64,16 @@ pub(crate) enum Stage {
 impl Queued {
     /// Of the command's place in the log, and how far it has got. The log's own hash covers the rest.
     pub fn digest(&self) -> u64 {
-        let stage = match self.stage {
+        xxh3_64_with_seed(&[self.stage_number()], self.position().0)
+    }
+
+    fn stage_number(&self) -> u8 {
+        match self.stage {
             Stage::Blocked => 0,
             Stage::Asked => 1,
             Stage::Cast { .. } => 2,
             Stage::Voted => 3,
-        };
-        xxh3_64_with_seed(&[stage], self.position().0)
+        }
     }
 
     /// `own` must be one of the participants.
@@ -113,7 +116,7 @@ impl Queued {
     /// A checksum of the rest, except the votes, which may be large and have their own.
     pub fn checksum_of_progress(&self) -> u64 {
         let cast_at = if let Stage::Cast { at, .. } = self.stage { Some(at) } else { None };
-        checksum(&(self.digest(), cast_at, self.wants_abort, self.asked))
+        checksum(&(self.stage_number(), cast_at, self.wants_abort, self.asked))
     }
 
     pub fn has_intact_votes(&self) -> bool {

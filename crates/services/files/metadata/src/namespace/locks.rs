@@ -7,6 +7,7 @@
 use gridlog_machine::Locks;
 
 use super::command::{Command, is_compound};
+use super::header::OperationHeader;
 use super::import::Import;
 use super::transaction::Compound;
 use crate::api::Op;
@@ -18,6 +19,9 @@ const AFTER_SUBTREE: u8 = 1;
 
 /// A command that is invalid, or names `/`, changes nothing and so locks nothing.
 pub fn add(command: &[u8], is_transaction: bool, locks: &mut Locks) {
+    if locks.is_estimate() && estimate(command, locks) {
+        return;
+    }
     let Ok(Command { op, path, options }) = Command::parse(command) else { return };
     match op.general() {
         _ if op.is_read() || path.is_root() => {}
@@ -42,6 +46,22 @@ pub fn add(command: &[u8], is_transaction: bool, locks: &mut Locks) {
         Op::Transfer { start, end, .. } => add_names(path, start, end, locks),
         _ => add_subtree(path, locks),
     }
+}
+
+/// Adds the keys of a usual write for one partition without validating it. Returns false for any other.
+fn estimate(command: &[u8], locks: &mut Locks) -> bool {
+    use OperationHeader::*;
+    let mut add =
+        |path, suffix| locks.add_up_to_suffix_with(|key| append_encoded(path, key), &[suffix]);
+    match OperationHeader::of(command).map(|(header, _)| header) {
+        Some(Mkdir(path) | Create(path) | Delete(path)) => add(path, AFTER_SUBTREE),
+        Some(Rename(from, to)) => [from, to].into_iter().for_each(|path| add(path, AFTER_SUBTREE)),
+        Some(SetAttr(path) | LeaseAcquire(path) | LeaseRenew(path) | LeaseRelease(path)) => {
+            add(path, SEPARATOR)
+        }
+        _ => return false,
+    }
+    true
 }
 
 fn add_steps(compound: &Compound<'_>, locks: &mut Locks) {
@@ -81,5 +101,9 @@ fn add_names(directory: Path<'_>, start: &str, end: Option<&str>, locks: &mut Lo
 }
 
 fn append_key(path: Path<'_>, key: &mut Vec<u8>) {
-    key.extend(path.as_str().bytes().map(|byte| if byte == b'/' { SEPARATOR } else { byte }));
+    append_encoded(path.as_str().as_bytes(), key);
+}
+
+fn append_encoded(path: &[u8], key: &mut Vec<u8>) {
+    key.extend(path.iter().map(|&byte| if byte == b'/' { SEPARATOR } else { byte }));
 }
