@@ -39,6 +39,19 @@ pub fn count_slashes(bytes: &[u8]) -> usize {
     (before.sum::<u32>() + at_end.count_ones()) as usize
 }
 
+/// How many bytes at the start are the same in both.
+#[inline]
+pub fn shared_prefix_len(one: &[u8], other: &[u8]) -> usize {
+    let words = one.as_chunks::<8>().0.iter().zip(other.as_chunks::<8>().0);
+    let start = 8 * words.take_while(|(ours, theirs)| ours == theirs).count();
+    start
+        + one[start..]
+            .iter()
+            .zip(&other[start..])
+            .take_while(|(ours, theirs)| ours == theirs)
+            .count()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -57,6 +57,20 @@ impl Layout {
         }
     }
 
+    /// Whether `path` is in a range that `partition` does not own, and is no split directory that it knows.
+    pub fn is_elsewhere(&self, path: Path<'_>, partition: PartitionId) -> bool {
+        let (mut children, mut ranges) = (self.children(EntryId::ROOT), None);
+        for name in path.names() {
+            match self.child(children, name) {
+                Some(split) => (children, ranges) = (&split.children, Some(&split.row.ranges)),
+                None => {
+                    return ranges.is_some_and(|it| it.containing(name).owner != Some(partition));
+                }
+            }
+        }
+        false
+    }
+
     /// The directory `id` and then each one above it. It is empty for the root.
     pub fn upwards(&self, id: EntryId) -> impl Iterator<Item = &SplitDirectory> {
         successors(self.get(id), |directory| self.get(directory.row.parent))

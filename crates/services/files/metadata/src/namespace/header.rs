@@ -54,6 +54,11 @@ impl<'a> OperationHeader<'a> {
         Some((header, rest))
     }
 
+    /// Whether `op` is in its general form.
+    pub fn is_general(op: &[u8]) -> bool {
+        op.first() >= Some(&FIRST_GENERAL)
+    }
+
     #[inline]
     pub fn add_prefetch_requests(self, store: &'a Store, requests: &mut Vec<PrefetchRequest<'a>>) {
         use OperationHeader::*;

@@ -28,7 +28,8 @@ impl LastWrite {
 
     pub fn had_steps(&mut self, at: Moment, steps: impl IntoIterator<Item = Aftermath>) {
         self.own = None;
-        self.steps = steps.into_iter().filter(|_| !format_3::governs(at)).collect();
+        self.steps.clear();
+        self.steps.extend(steps.into_iter().filter(|_| !format_3::governs(at)));
     }
 }
 

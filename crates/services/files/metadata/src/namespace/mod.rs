@@ -218,8 +218,7 @@ impl Transactions for Namespace {
         result: &mut Vec<u8>,
         actions: &mut Actions,
     ) {
-        let commit = |it: &mut Self| it.commit_transaction(at, transaction, actions);
-        codec::append(&self.tracking_spread(transaction.command, at.commit, commit), result);
+        codec::append(&self.commit_transaction(at, transaction, actions), result);
         self.end_stray_pauses(actions);
     }
 

@@ -69,14 +69,18 @@ impl Namespace {
         parent: DirectoryId,
         name: &'a str,
     ) -> Result<Place<'a>, Refusal> {
-        let is_owned = match self.split(parent) {
-            Some(split) => split.row.ranges.containing(name).owner == Some(self.partition),
-            None => parent != DirectoryId::ROOT || partition_of(name) == self.partition,
-        };
-        if is_owned || name == ASIDE {
+        if self.owns_name(parent, name) || name == ASIDE {
             Ok(self.store.place(parent, name))
         } else {
             Err(Redirect::Misrouted.into())
+        }
+    }
+
+    #[inline]
+    pub(super) fn owns_name(&self, parent: DirectoryId, name: &str) -> bool {
+        match self.split(parent) {
+            Some(split) => split.row.ranges.containing(name).owner == Some(self.partition),
+            None => parent != DirectoryId::ROOT || partition_of(name) == self.partition,
         }
     }
 

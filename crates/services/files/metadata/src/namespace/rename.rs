@@ -12,6 +12,7 @@ use super::ownership::Found;
 use super::{Namespace, format_3};
 use crate::api::{Answer, Error, Guard, Kind, Op};
 use crate::path::Path;
+use crate::search::{count_slashes, shared_prefix_len};
 use crate::store::{DirectoryId, Place, Record, Usage};
 
 pub struct Rename<'a> {
@@ -67,6 +68,10 @@ impl<'a> Rename<'a> {
         Rename { from, to, replace: false, guard, to_guard: Guard::default(), is_general: true }
     }
 
+    pub fn has_guards(&self) -> bool {
+        self.guard != Guard::default() || self.to_guard != Guard::default()
+    }
+
     pub fn crosses_volumes(&self) -> bool {
         self.from.volume() != self.to.volume()
     }
@@ -74,7 +79,8 @@ impl<'a> Rename<'a> {
     /// The depth of the lowest directory above both ends. Usage cannot rise there or higher up, so
     /// those quotas are not checked.
     pub fn common_depth(&self) -> usize {
-        self.from.parent().shared_depth(self.to.parent())
+        let (from, to) = (self.from.as_str().as_bytes(), self.to.as_str().as_bytes());
+        count_slashes(&from[..shared_prefix_len(from, to)]).saturating_sub(1)
     }
 
     /// Checks the rename against the entries at its ends. Returns `None` if it succeeds by doing

@@ -320,6 +320,12 @@ impl<'a> Packed<'a> {
         Some(Usage { names: 1, bytes })
     }
 
+    /// Whether it is of format 4, and is a file or a link that has no lease.
+    #[inline]
+    pub fn is_plain_file(self) -> bool {
+        self.flags().has(Flags::FORMAT_4) && !self.flags().has(Flags::LEASE) && !self.is_directory()
+    }
+
     /// Where a directory's entries are. `None` for a file.
     #[inline]
     pub fn contents(self) -> Option<DirectoryId> {

@@ -71,12 +71,12 @@ impl Namespace {
         transaction: Position,
         parent: DirectoryId,
         stop: DirectoryId,
-    ) -> Room {
+    ) -> Usage {
         let free = self.free_room(parent, stop);
         let amount = (free / ADVANCE_DIVISOR).max(LEAST_ADVANCE).min(MOST_ADVANCE).min(free);
         let amounts = self.store.upwards(parent, stop).map(|it| (it.id(), amount)).collect();
         self.pending.reserved.add(transaction, amounts);
-        Room::Reserved(amount)
+        amount
     }
 
     /// Reserves exactly `need`, in place of whatever the transaction reserved in advance.

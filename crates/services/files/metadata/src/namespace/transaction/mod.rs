@@ -14,10 +14,12 @@
 //!
 //! Each kind of write has a file, with those three steps in order: [`entry`], [`rename`] and
 //! [`directory_wide`], [`import`], [`limits`], [`split`] and [`transfer`]. A [`compound`] write combines several.
+//! [`file_move`] is a shorter way through the usual rename.
 
 mod compound;
 mod directory_wide;
 mod entry;
+mod file_move;
 mod import;
 mod layout_preconditions;
 mod limits;
@@ -31,6 +33,7 @@ mod votes;
 use gridlog_machine::{Actions, Moment, PartitionId, Position, Tally, Transaction, Voting, codec};
 
 pub use self::compound::Compound;
+use self::file_move::FileMove;
 use self::import::AtomicImport;
 use self::transfer::Transfer;
 use self::votes::{End, Evidence, Fact, Statement};
@@ -211,6 +214,9 @@ fn judge<'a>(
 }
 
 pub fn tally(at: Moment, transaction: &Transaction<'_>) -> Tally {
+    if FileMove::of(transaction).is_some() {
+        return Tally::Commit;
+    }
     let Ok(request) = Request::parse(at, transaction.command) else { return Tally::Commit };
     if let Request::Compound(compound) = &request {
         return compound.tally(at, transaction);
@@ -359,6 +365,19 @@ impl Namespace {
     }
 
     pub(super) fn commit_transaction(
+        &mut self,
+        at: Moment,
+        transaction: &Transaction<'_>,
+        actions: &mut Actions,
+    ) -> Reply {
+        if let Some(answer) = self.commit_file_move(at, transaction) {
+            return Reply::Ok(answer);
+        }
+        let commit = |it: &mut Self| it.judge_and_commit(at, transaction, actions);
+        self.tracking_spread(transaction.command, at.commit, commit)
+    }
+
+    fn judge_and_commit(
         &mut self,
         at: Moment,
         transaction: &Transaction<'_>,

@@ -20,6 +20,7 @@ use super::{Effect, Halt};
 use crate::api::{Error, Kind, MAX_CARRIED_BYTES, Redirect, Reply};
 use crate::change::Aftermath;
 use crate::namespace::Namespace;
+use crate::namespace::quota::Room;
 use crate::namespace::rename::{Move, Rename};
 use crate::store::{DirectoryId, Names, Place, Record, Subtrees, Usage};
 
@@ -69,6 +70,9 @@ impl Namespace {
         transaction: &Transaction<'_>,
         vote: &mut Statement,
     ) -> bool {
+        if self.state_file_move(at, rename, transaction, vote).is_some() {
+            return false;
+        }
         let from = self.state_path(End::Source, rename.from, transaction, vote);
         let to = self.state_path(End::Target, rename.to, transaction, vote);
         self.state_table_for_rename(at, rename, transaction, vote);
@@ -84,7 +88,7 @@ impl Namespace {
             (None, Some(to)) => {
                 let common = self.ancestor_at(rename.common_depth(), rename.to, to);
                 let room = self.reserve_in_advance(transaction.position, to.parent, common);
-                vote.say(Fact::Room(room));
+                vote.say(Fact::Room(Room::Reserved(room)));
             }
             _ => {}
         }

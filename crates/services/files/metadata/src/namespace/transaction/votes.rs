@@ -19,13 +19,13 @@ use crate::namespace::ownership::Found;
 use crate::namespace::quota::{Amounts, Room, Shortfall};
 use crate::path::Path;
 use crate::search::count_slashes;
-use crate::store::{EntryId, Place, Usage};
+use crate::store::{EntryId, Place, Record, Usage};
 
 /// Enough for the vote on a rename of a file.
 const USUAL_VOTE_BYTES: usize = 96;
 
 /// A participant's [footprint](extra_footprint) allows for about this much of an entry's details.
-const MAX_UNPACED_DETAILS_BYTES: usize = 1 << 10;
+pub const MAX_UNPACED_DETAILS_BYTES: usize = 1 << 10;
 
 /// Which of a write's paths a fact is about. Only a rename has a source.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -95,6 +95,10 @@ pub enum Fact<'a> {
     KeepsTrash(End),
     /// From a path's owner: the entry there would go to the trash.
     WouldTrash,
+    /// From the source's owner, in place of `Entry`: it has [a file](super::file_move) with this record.
+    Sends(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// From the target's owner, in place of `Entry` and `Room`: the name is free, and it has reserved this room.
+    Receives(Usage),
 }
 
 impl Fact<'_> {
@@ -411,13 +415,16 @@ impl<'a> Evidence<'a> {
             };
             match fact {
                 Fact::Growth(growth) => self.out_of_memory.push((voter, growth)),
-                Fact::Entry(end, entry) => {
-                    let owned = |found: Option<Found>| {
-                        let is_split = found.as_ref().is_some_and(|found| found.weight.is_none());
-                        Owned { owner: voter, found, is_split }
-                    };
-                    let other = self.ends[end as usize].entry.replace(entry.map(owned));
-                    self.is_unusable |= other.is_some();
+                Fact::Entry(end, entry) => self.add_entry(voter, end, entry),
+                Fact::Sends(record) => {
+                    let found =
+                        |record: Record| Some(Found { weight: Some(record.weight()), record });
+                    let entry = codec::decode(record).map(found).map_err(|_| Error::Invalid);
+                    self.add_entry(voter, End::Source, entry);
+                }
+                Fact::Receives(room) => {
+                    self.add_entry(voter, End::Target, Ok(None));
+                    self.room = Some(Room::Reserved(room));
                 }
                 Fact::Part(end, used) => {
                     self.ends[end as usize].used = self.ends[end as usize].used + used;
@@ -445,6 +452,15 @@ impl<'a> Evidence<'a> {
                 Fact::Work(_) | Fact::LargeEntry(_) => {}
             }
         }
+    }
+
+    fn add_entry(&mut self, owner: PartitionId, end: End, entry: Result<Option<Found>, Error>) {
+        let owned = |found: Option<Found>| {
+            let is_split = found.as_ref().is_some_and(|found| found.weight.is_none());
+            Owned { owner, found, is_split }
+        };
+        let other = self.ends[end as usize].entry.replace(entry.map(owned));
+        self.is_unusable |= other.is_some();
     }
 
     /// What the owner of a path said. A split directory has a weight if all its holders voted.
