@@ -108,6 +108,10 @@ impl Output {
         take(&mut self.submissions)
     }
 
+    pub fn has_submissions(&self) -> bool {
+        !self.submissions.is_empty()
+    }
+
     /// Takes the charges for this shard's large votes that the log has delivered, whoever submitted them.
     pub fn take_vote_charges(&mut self) -> Vec<VoteCharge> {
         take(&mut self.vote_charges)

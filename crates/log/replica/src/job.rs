@@ -116,6 +116,8 @@ pub enum Event {
     Damaged(Damage),
     /// Replies sent ahead of an unfinished round's `Ran`, which will not include them again.
     Replied(Vec<(NodeId, Replies)>),
+    /// The same for one lane's new votes, aborts and messages.
+    Voted(Vec<Submission>),
     Ran(Outcome),
     Saved(Saved),
     /// The files that the disk lacks, in the order in which to store them. An earlier attempt has left

@@ -301,6 +301,7 @@ impl ReplicaRole for Replica {
             Event::Audited(fault) => self.on_audited(fault, cx),
             Event::Altered(fault) => self.doubts.on_altered(&fault),
             Event::Replied(replies) => self.send_replies(replies, cx),
+            Event::Voted(submissions) => self.submit(submissions, cx),
             Event::Ran(outcome) => self.on_ran(outcome, cx),
             Event::Saved(saved) => self.on_saved(saved, cx),
             Event::Planned { attempt, files, offset } => self.on_planned(attempt, files, offset),

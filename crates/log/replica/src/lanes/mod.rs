@@ -15,7 +15,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use gridlog_execution::{
-    GlobalState, Lane, LaneConfig, MemoryBudget, Output, RecordIndex, SlotIndex, Snapshot, lane_of,
+    GlobalState, Lane, LaneConfig, MemoryBudget, Output, RecordIndex, SlotIndex, Snapshot,
+    Submission, lane_of,
 };
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::wire::value::Value;
@@ -186,18 +187,26 @@ impl<S: StateMachine> Lanes<S> {
     }
 
     /// Does one lane's part of a round.
+    ///
+    /// If there is a `submit`, it gets the lane's votes before any read is answered, since locks wait for them.
     pub fn run(
         &self,
         number: usize,
         round: &Round,
         index: &RoundIndex,
         helpers: &impl Helpers,
+        submit: Option<&dyn Fn(Vec<Submission>)>,
     ) -> Outcome {
         let mut cell = self.cells[number].write();
         let Cell { lane, output, .. } = &mut *cell;
         lane.begin_round(&round.budget, output);
         output.also_answers_for = round.also_answers_for;
         lane.apply_indexed(&round.slots, &index.slots, output);
+        if let Some(submit) =
+            submit.filter(|_| output.has_submissions() && self.alteration().is_none())
+        {
+            submit(output.take_submissions());
+        }
         lane.read_deferred(output);
         let selected = lane.select(&index.reads);
         let mut reads = &selected[..];
@@ -262,7 +271,7 @@ impl<S: StateMachine> Lanes<S> {
     /// Does a whole round on this thread.
     pub fn run_all(&self, round: &Round) -> Outcome {
         let index = self.index(round);
-        merge((0..self.count()).map(|lane| self.run(lane, round, &index, &Nobody)).collect())
+        merge((0..self.count()).map(|lane| self.run(lane, round, &index, &Nobody, None)).collect())
     }
 
     pub fn global(&self) -> GlobalState {

@@ -33,6 +33,7 @@ mod windows;
 use std::sync::Arc;
 use std::time::Duration;
 
+use gridlog_execution::Submission;
 use gridlog_execution::measurement::Measurement;
 use gridlog_protocol::memory::Restriction;
 use gridlog_protocol::wire::frontend::Refusal;
@@ -206,12 +207,7 @@ impl Replica {
         for charge in outcome.vote_charges {
             self.budgets.allocator.surcharge(charge.tenant, price::VOTE_BYTE * charge.bytes);
         }
-        // A replica that is far behind makes votes that were mostly logged long ago, so it sends
-        // only those that a repeat shows to be still missing.
-        if !outcome.submissions.is_empty() && self.is_serving(cx) {
-            let proxy = self.links.pick_proxy(cx);
-            self.submitter.submit_fresh(outcome.submissions, proxy, &self.links.proxies, cx);
-        }
+        self.submit(outcome.submissions, cx);
         let may_vote = self.state_hashes.is_sound() && !self.doubts.is_altered;
         if !outcome.late_submissions.is_empty() && may_vote {
             self.submitter.submit_late(outcome.late_submissions, &self.links.proxies, cx);
@@ -236,6 +232,15 @@ impl Replica {
         }
         if is_whole && let Some(report) = self.memory.on_measured(self.shard, measurement, cx) {
             self.submitter.report_memory(&report, cx);
+        }
+    }
+
+    /// A replica that is far behind makes votes that were mostly logged long ago, so it sends only those
+    /// that a repeat shows to be still missing.
+    pub(crate) fn submit(&mut self, submissions: Vec<Submission>, cx: &mut Context) {
+        if !submissions.is_empty() && self.is_serving(cx) {
+            let proxy = self.links.pick_proxy(cx);
+            self.submitter.submit_fresh(submissions, proxy, &self.links.proxies, cx);
         }
     }
 

@@ -42,6 +42,8 @@ pub struct Replica {
     state_hashes: Vec<StateHash>,
     /// Every vote that the oracle has cast.
     votes: BTreeSet<Vec<u8>>,
+    /// The votes that the running process has cast in rounds that have yet to be reported.
+    early_votes: Vec<Vec<u8>>,
     /// The highest slot that any process has reported as durable.
     durable: Slot,
     /// The oracle's outcome of each round that has yet to be reported.
@@ -80,6 +82,7 @@ impl Replica {
             log: Vec::new(),
             state_hashes: Vec::new(),
             votes: BTreeSet::new(),
+            early_votes: Vec::new(),
             durable: Slot(0),
             unfinished: VecDeque::new(),
             unanswered: BTreeMap::new(),
@@ -192,6 +195,7 @@ impl Replica {
         let sink = move |event| _ = sink.send(event);
         let executor = Threaded::spawn::<Store, _>(Interleaved(self.disk.clone()), setup, sink);
         self.process = Some((executor.unwrap(), events));
+        self.early_votes.clear();
         self.submit(Job::Load);
         loop {
             if let Event::Loaded(loaded) = self.next_event() {
@@ -208,6 +212,7 @@ impl Replica {
         match event {
             Event::Damaged(damage) => panic!("the disk cannot be loaded: {}", damage.why),
             Event::Replied(replies) => self.check_replies(replies),
+            Event::Voted(votes) => self.early_votes.extend(sorted(votes)),
             Event::Ran(outcome) => self.check_round(outcome),
             Event::Saved(saved) => {
                 assert!(saved.durable >= self.saved.durable, "the durable slot went back");
@@ -229,7 +234,13 @@ impl Replica {
         let missing = self.unanswered.values().flatten().find(|&&(round, _)| round <= ended);
         assert_eq!(missing, None, "a round ended without one of its replies");
         assert_eq!(outcome.state_hashes, expected.state_hashes, "the state hashes differ");
-        let votes = sorted(&outcome.submissions);
+        // A lane may have voted in later rounds already.
+        let (mut votes, mut due) = (sorted(&outcome.submissions), sorted(&expected.submissions));
+        let later = Vec::from_iter(self.unfinished.iter().flat_map(|it| sorted(&it.submissions)));
+        votes.extend(self.early_votes.extract_if(.., |vote| {
+            due.binary_search(vote).map(|index| due.remove(index)).is_ok() || !later.contains(vote)
+        }));
+        votes.sort();
         if self.is_receiving_partitions {
             // When it votes depends on timing, but what it votes does not.
             assert!(

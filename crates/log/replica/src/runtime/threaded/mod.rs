@@ -328,7 +328,8 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
     }
 
     fn run_part(&self, index: usize, running: &Running) {
-        let part = self.lanes.run(index, &running.round, &running.index, running);
+        let submit = |submissions| self.emit(Event::Voted(submissions));
+        let part = self.lanes.run(index, &running.round, &running.index, running, Some(&submit));
         let mut parts = running.parts.lock();
         parts.push((index, part));
         if parts.len() == self.lanes.count() {
