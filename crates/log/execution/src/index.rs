@@ -130,7 +130,8 @@ impl SlotIndex {
         let mut records = RecordIndex::new(buffers);
         let mut bulk = vec![Vec::new(); records.buffer_count()];
         let addressed = DecodedRecords::new(owner, |buffers| {
-            let (mut addressed, mut free) = (Vec::new(), FreeOffset::default());
+            let count = records.records.iter().filter(|(_, it)| it.partition().is_none()).count();
+            let (mut addressed, mut free) = (Vec::with_capacity(count), FreeOffset::default());
             records.records.retain(|&(buffer, ref location)| {
                 let (buffer, batch) = (buffer as usize, batch_of_buffer[buffer as usize]);
                 match location.entry_in(&buffers[buffer]) {

@@ -1,8 +1,10 @@
 //! The serializer behind [`checksum`](crate::checked::checksum). It sums a value's fields a word at a
 //! time, which is several times quicker than encoding them and hashing the bytes.
 
+use std::hash::{BuildHasher, Hasher};
+
+use foldhash::fast::FixedState;
 use serde::{Serialize, Serializer, ser};
-use xxhash_rust::xxh3::xxh3_64;
 
 type Result<T = ()> = postcard::Result<T>;
 
@@ -16,6 +18,14 @@ impl Summing {
         self.0 = (!self.0 ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
         self
     }
+}
+
+/// For paths and commands, this takes a fifth of the instructions that XXH3 does.
+#[inline]
+fn hash(bytes: &[u8]) -> u64 {
+    let mut hasher = FixedState::default().build_hasher();
+    hasher.write(bytes);
+    hasher.finish()
 }
 
 /// Implements methods that each add one word.
@@ -46,17 +56,17 @@ impl Serializer for &mut Summing {
         serialize_u16(value: u16) => value.into();
         serialize_u32(value: u32) => value.into();
         serialize_u64(value: u64) => value;
-        serialize_u128(value: u128) => xxh3_64(&value.to_le_bytes());
+        serialize_u128(value: u128) => hash(&value.to_le_bytes());
         serialize_i8(value: i8) => value as u64;
         serialize_i16(value: i16) => value as u64;
         serialize_i32(value: i32) => value as u64;
         serialize_i64(value: i64) => value as u64;
-        serialize_i128(value: i128) => xxh3_64(&value.to_le_bytes());
+        serialize_i128(value: i128) => hash(&value.to_le_bytes());
         serialize_f32(value: f32) => value.to_bits().into();
         serialize_f64(value: f64) => value.to_bits();
         serialize_char(value: char) => value.into();
-        serialize_str(text: &str) => xxh3_64(text.as_bytes());
-        serialize_bytes(bytes: &[u8]) => xxh3_64(bytes);
+        serialize_str(text: &str) => hash(text.as_bytes());
+        serialize_bytes(bytes: &[u8]) => hash(bytes);
         serialize_none() => 0;
         serialize_unit() => 0;
         serialize_unit_struct(_: &str) => 0;

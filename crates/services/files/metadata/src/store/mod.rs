@@ -261,7 +261,8 @@ impl Store {
     }
 
     pub fn ancestor(&self, directory: DirectoryId, levels: usize) -> DirectoryId {
-        (0..levels).fold(directory, |below, _| self.directory(below).parent)
+        (0..levels)
+            .fold(directory, |id, _| self.unchecked_directory(id).checked_parent().unwrap_or(id))
     }
 
     /// Makes, changes or, with `None`, deletes the entry at `place`. A directory that is deleted or
@@ -325,9 +326,10 @@ impl Store {
     }
 
     pub fn set_limits(&mut self, id: DirectoryId, limits: Usage) {
-        self.summary.remove(Summary::of_limits(self.directory(id)));
-        self.directory_mut(id).set_limits(limits);
-        self.summary.add(Summary::of_limits(self.directory(id)));
+        let mut directory = self.directories[id.0 as usize].edit();
+        self.summary.remove(Summary::of_limits(&directory));
+        directory.set_limits(limits);
+        self.summary.add(Summary::of_limits(&directory));
     }
 
     /// Exchanges `before` for `after` in the use of each directory from `id` up to, but not

@@ -113,6 +113,11 @@ impl Service {
         at.position
     }
 
+    /// The votes on a transaction that have been cast and not logged.
+    pub fn cast_votes(&self, transaction: Position) -> impl Iterator<Item = &[u8]> {
+        self.log.undecided[&transaction].cast.iter().map(|(_, vote)| &vote[..])
+    }
+
     /// Logs one of a transaction's votes. Returns false if none has been cast.
     pub fn log_vote(&mut self, transaction: Position) -> bool {
         let Some(undecided) = self.log.undecided.get_mut(&transaction) else { return false };

@@ -1,17 +1,16 @@
 //! The usual transaction, made cheap: a rename of a file to a free name that another partition owns.
 //!
-//! An owner whose end raises no question says so in one short fact, [`Fact::Sends`] or
-//! [`Fact::Receives`]. If those two are all that the votes say, and the file fits the room that is
-//! reserved, the rename succeeds. So nobody need gather evidence or judge it, and each owner looks only
-//! at its own path.
+//! An owner whose end raises no question casts a [`ShortVote`]. If two of those are all that the votes
+//! say, and the file fits the room that is reserved, the rename succeeds. So nobody need gather
+//! evidence or judge it, and each owner looks only at its own path.
 //!
-//! Invariant: each of the two facts abbreviates exactly what [`rename`](super::rename) would have
+//! Invariant: a short vote abbreviates exactly the facts that [`rename`](super::rename) would have
 //! stated, and [`Evidence`](super::votes::Evidence) expands it. So the general code can take over at
 //! any step, and gives the same outcome.
 
-use gridlog_machine::{Growth, Moment, PartitionId, Transaction, codec};
+use gridlog_machine::{Growth, Moment, PartitionId, Transaction, Voting, codec};
 
-use super::votes::{Fact, MAX_UNPACED_DETAILS_BYTES, Statement};
+use super::votes::{MAX_UNPACED_DETAILS_BYTES, Statement};
 use crate::api::Answer;
 use crate::change::Aftermath;
 use crate::namespace::header::OperationHeader;
@@ -19,7 +18,44 @@ use crate::namespace::rename::Rename;
 use crate::namespace::{Namespace, format_3};
 use crate::path::Path;
 use crate::search::{count_slashes, shared_prefix_len};
-use crate::store::{DirectoryId, Packed, Record, Usage};
+use crate::store::{DirectoryId, Record, Usage};
+
+/// Beside the owners there may be an anchor and the home partition.
+const MOST_PARTICIPANTS: usize = 4;
+
+/// A whole vote, in a layout that needs no decoding. It begins with a byte that begins no
+/// [`Fact`](super::votes::Fact), and then has an amount of room.
+pub enum ShortVote<'a> {
+    /// From the source's owner: the file has this weight and this record.
+    Sends(Usage, &'a [u8]),
+    /// From the target's owner: the name is free, and it has reserved this room.
+    Receives(Usage),
+}
+
+const SENDS: u8 = 126;
+const RECEIVES: u8 = 127;
+
+impl<'a> ShortVote<'a> {
+    #[inline]
+    pub fn parse(vote: &'a [u8]) -> Option<Self> {
+        let (&[tag, names, ref bytes @ ..], record) = vote.split_first_chunk::<10>()?;
+        let amount = Usage { names: names.into(), bytes: u64::from_le_bytes(*bytes) };
+        match tag {
+            SENDS => Some(ShortVote::Sends(amount, record)),
+            RECEIVES => Some(ShortVote::Receives(amount)),
+            _ => None,
+        }
+    }
+
+    fn cast(self) -> Voting {
+        let (tag, amount, record) = match self {
+            ShortVote::Sends(weight, record) => (SENDS, weight, record),
+            ShortVote::Receives(room) => (RECEIVES, room, &[][..]),
+        };
+        let names = amount.names.try_into().expect("few names are reserved in advance");
+        Voting::Cast([&[tag, names][..], &amount.bytes.to_le_bytes(), record].concat())
+    }
+}
 
 /// A rename whose votes show that it succeeds.
 pub struct FileMove<'a> {
@@ -33,39 +69,44 @@ pub struct FileMove<'a> {
 impl<'a> FileMove<'a> {
     pub fn of(transaction: &Transaction<'a>) -> Option<Self> {
         let (mut source, mut target) = (None, None);
-        // Beside the owners there may be an anchor and the home partition.
-        let votes = Some(transaction.votes).filter(|votes| votes.len() <= 4)?;
+        let votes = Some(transaction.votes).filter(|votes| votes.len() <= MOST_PARTICIPANTS)?;
         for vote in votes.iter().filter(|vote| !vote.bytes.is_empty()) {
-            match codec::decode(&vote.bytes) {
-                Ok(Fact::Sends(record)) if source.is_none() => source = Some((vote.voter, record)),
-                Ok(Fact::Receives(room)) if target.is_none() => target = Some((vote.voter, room)),
+            match ShortVote::parse(&vote.bytes)? {
+                ShortVote::Sends(weight, record) if source.is_none() => {
+                    source = Some((vote.voter, weight, record))
+                }
+                ShortVote::Receives(room) if target.is_none() => target = Some((vote.voter, room)),
                 _ => return None,
             }
         }
-        let ((source_owner, record), (target_owner, room)) = source.zip(target)?;
+        let ((source_owner, weight, record), (target_owner, room)) = source.zip(target)?;
         let (OperationHeader::Rename(from, to), _) = OperationHeader::of(transaction.command)?
         else {
             return None;
         };
-        let fits = Packed(record).weight_of_file()?.fits(room);
-        fits.then_some(FileMove { from, to, source_owner, target_owner, record })
+        weight.fits(room).then_some(FileMove { from, to, source_owner, target_owner, record })
     }
 }
 
 impl Namespace {
-    /// States one of the two facts, or returns `None` if this partition has anything else to say.
-    pub(super) fn state_file_move(
+    /// Casts a short vote, or returns `None` if this partition has more to say.
+    pub(super) fn vote_on_file_move(
         &mut self,
         at: Moment,
         rename: &Rename<'_>,
         transaction: &Transaction<'_>,
-        vote: &mut Statement,
-    ) -> Option<()> {
+    ) -> Option<Voting> {
         if format_3::governs(at)
+            || transaction.participants.len() > MOST_PARTICIPANTS
             || at.growth != Growth::Allowed
             || rename.has_guards()
             || rename.crosses_volumes()
         {
+            return None;
+        }
+        let mut facts = Statement::default();
+        self.state_volumes([Some(rename.from), Some(rename.to)], &mut facts);
+        if !facts.bytes().is_empty() {
             return None;
         }
         // A client names the source's owner first, unless the write has another anchor.
@@ -81,15 +122,17 @@ impl Namespace {
             (true, Some(record))
                 if record.is_plain_file() && record.0.len() <= MAX_UNPACED_DETAILS_BYTES =>
             {
-                vote.say(Fact::Sends(record.0));
+                Some(ShortVote::Sends(record.weight_of_file()?, record.0).cast())
             }
             (false, None) => {
                 let common = self.above_both(parent, path, rename.from.as_str().as_bytes());
-                vote.say(Fact::Receives(self.reserve_in_advance(at.position, parent, common)));
+                Some(
+                    ShortVote::Receives(self.reserve_in_advance(at.position, parent, common))
+                        .cast(),
+                )
             }
-            _ => return None,
+            _ => None,
         }
-        Some(())
     }
 
     /// Returns `None`, and changes nothing, unless the [preconditions](super::preconditions) hold.

@@ -252,6 +252,11 @@ impl Namespace {
                 if self.waits_for_pause(at, transaction.command) {
                     return Voting::Wait;
                 }
+                if let Request::Rename { rename, .. } = &request
+                    && let Some(short) = self.vote_on_file_move(at, rename, transaction)
+                {
+                    return short;
+                }
                 self.first_vote(at, transaction, &request).cast()
             }
             Ok(Request::Compound(compound)) => {
@@ -297,7 +302,7 @@ impl Namespace {
             }
             Request::QuotaGet(_) | Request::Reap => false,
         };
-        self.state_trash(request.ends(), &mut vote);
+        self.state_volumes(request.ends(), &mut vote);
         self.state_would_trash(request.target(), transaction, &mut vote);
         // The owner of everything knows the exact need already, which saves a trip through the log.
         if owns_every_end {
@@ -307,6 +312,11 @@ impl Namespace {
             }
         }
         vote
+    }
+
+    /// States what a home partition tells every transaction about its volumes.
+    fn state_volumes(&self, ends: [Option<Path<'_>>; 2], vote: &mut Statement) {
+        self.state_trash(ends, vote);
     }
 
     fn later_vote(

@@ -70,9 +70,6 @@ impl Namespace {
         transaction: &Transaction<'_>,
         vote: &mut Statement,
     ) -> bool {
-        if self.state_file_move(at, rename, transaction, vote).is_some() {
-            return false;
-        }
         let from = self.state_path(End::Source, rename.from, transaction, vote);
         let to = self.state_path(End::Target, rename.to, transaction, vote);
         self.state_table_for_rename(at, rename, transaction, vote);

@@ -9,6 +9,7 @@ use gridlog_machine::{Growth, PartitionId, Payload, Transaction, Vote, Voting, c
 use serde::{Deserialize, Serialize};
 
 use super::compound::Report;
+use super::file_move::ShortVote;
 use super::import::{Attempt, Verdict};
 use super::{Halt, Question};
 use crate::api::{Error, MAX_NUMBER, Redirect, partition_of};
@@ -95,10 +96,6 @@ pub enum Fact<'a> {
     KeepsTrash(End),
     /// From a path's owner: the entry there would go to the trash.
     WouldTrash,
-    /// From the source's owner, in place of `Entry`: it has [a file](super::file_move) with this record.
-    Sends(#[serde(with = "serde_bytes")] &'a [u8]),
-    /// From the target's owner, in place of `Entry` and `Room`: the name is free, and it has reserved this room.
-    Receives(Usage),
 }
 
 impl Fact<'_> {
@@ -409,6 +406,9 @@ impl<'a> Evidence<'a> {
     }
 
     pub fn add(&mut self, voter: PartitionId, vote: &'a [u8]) {
+        if let Some(short) = ShortVote::parse(vote) {
+            return self.add_short(voter, short);
+        }
         for fact in codec::decode_each(vote) {
             let Some(fact) = fact.ok().filter(Fact::is_possible) else {
                 return self.is_unusable = true;
@@ -416,16 +416,6 @@ impl<'a> Evidence<'a> {
             match fact {
                 Fact::Growth(growth) => self.out_of_memory.push((voter, growth)),
                 Fact::Entry(end, entry) => self.add_entry(voter, end, entry),
-                Fact::Sends(record) => {
-                    let found =
-                        |record: Record| Some(Found { weight: Some(record.weight()), record });
-                    let entry = codec::decode(record).map(found).map_err(|_| Error::Invalid);
-                    self.add_entry(voter, End::Source, entry);
-                }
-                Fact::Receives(room) => {
-                    self.add_entry(voter, End::Target, Ok(None));
-                    self.room = Some(Room::Reserved(room));
-                }
                 Fact::Part(end, used) => {
                     self.ends[end as usize].used = self.ends[end as usize].used + used;
                 }
@@ -450,6 +440,20 @@ impl<'a> Evidence<'a> {
                 Fact::KeepsTrash(end) => self.keeps_trash[end as usize] = true,
                 Fact::WouldTrash => self.would_trash = true,
                 Fact::Work(_) | Fact::LargeEntry(_) => {}
+            }
+        }
+    }
+
+    fn add_short(&mut self, voter: PartitionId, vote: ShortVote<'_>) {
+        match vote {
+            ShortVote::Sends(_, record) => {
+                let found = |record: Record| Some(Found { weight: Some(record.weight()), record });
+                let entry = codec::decode(record).map(found).map_err(|_| Error::Invalid);
+                self.add_entry(voter, End::Source, entry);
+            }
+            ShortVote::Receives(room) => {
+                self.add_entry(voter, End::Target, Ok(None));
+                self.room = Some(Room::Reserved(room));
             }
         }
     }

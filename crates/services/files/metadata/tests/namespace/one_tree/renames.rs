@@ -1,5 +1,6 @@
 //! Renames between partitions.
 
+use gridlog_machine::Position;
 use gridlog_machine::parts::Transactions;
 
 use super::*;
@@ -182,4 +183,33 @@ fn making_the_directory_that_a_rename_is_entering_is_known_to_fail() {
         assert!(service.is_locked(&[B], &command, false));
         assert_eq!(service.partition(B).would_fail(at, &command, false), fails, "{op:?}");
     }
+}
+
+/// With over four participants nobody casts a short vote. The idle ones add nothing else.
+#[test]
+fn short_votes_give_the_same_answer_and_state_as_full_ones() {
+    let made = ["/v/a", "/v/b", "/v/d/", "/v/d/a", "/v/e/", "/v/q/", "/v/s/", "/v/s/a", "/v/z"];
+    let mut service = spread(&made);
+    service.log.is_checked = false;
+    service.limit("/v/q", None, Some(5));
+    service.acquire("/v/b", 1000).unwrap();
+    service.split("/v/s");
+    service.transfer("/v/s", "m", None, A);
+    service.run(create("/v/s/z", 3)).unwrap();
+    let paths = Vec::from_iter(made.map(|it| it.trim_end_matches('/')).into_iter().chain([
+        "/v", "/v/c", "/v/y", "/v/d/y", "/v/q/y", "/v/s/b", "/v/s/y", "/v/s/z", "/v/y/y", "/v/z/y",
+    ]));
+    let mut short_votes = 0;
+    for (from, to) in paths.iter().flat_map(|from| paths.iter().map(move |to| (from, to))) {
+        let [short, full] = [&[A, B][..], &[A, B, C, PartitionId(4), PartitionId(5)]].map(|all| {
+            let mut service = service.clone();
+            service.log.fixed_commit = Some(Position(1 << 20));
+            let renaming = service.begin(all, rename(from, to).general());
+            let is_short = |vote: &&[u8]| vote.first() >= Some(&126);
+            short_votes += service.cast_votes(renaming).filter(is_short).count();
+            (service.finish(renaming), service.digest())
+        });
+        assert_eq!(short, full, "{from} to {to}");
+    }
+    assert!(short_votes > 50, "{short_votes}");
 }
