@@ -16,6 +16,7 @@
 //! [`directory_wide`], [`import`], [`limits`], [`split`] and [`transfer`]. A [`compound`] write combines several.
 //! [`file_move`] is a shorter way through the usual rename.
 
+mod collection;
 mod compound;
 mod directory_wide;
 mod entry;
@@ -43,7 +44,7 @@ use super::import::{FirstEntry, Import};
 use super::quota::{Amounts, Room, Shortfall};
 use super::rename::Rename;
 use super::{Namespace, format_3};
-use crate::api::{Answer, Error, MAX_CARRIED_BYTES, Op, Redirect, Reply, partition_of};
+use crate::api::{Answer, Error, MAX_CARRIED_BYTES, Op, Receipt, Redirect, Reply, partition_of};
 use crate::change::Aftermath;
 use crate::path::Path;
 use crate::store::Usage;
@@ -61,6 +62,7 @@ enum Request<'a> {
     Transfer(Transfer<'a>),
     Compound(Compound<'a>),
     Reap,
+    Forget(Path<'a>, Receipt),
 }
 
 /// What changes at the commit point.
@@ -73,6 +75,7 @@ enum Effect<'a> {
     Split(split::SplitEffect<'a>),
     Merge(split::MergeEffect<'a>),
     Transfer(transfer::TransferEffect<'a>),
+    Forget(Path<'a>, Receipt),
 }
 
 impl Effect<'_> {
@@ -128,6 +131,7 @@ impl<'a> Request<'a> {
     fn of_single(at: Moment, Command { op, path, options }: Command<'a>) -> Result<Self, Error> {
         Ok(match op.general() {
             Op::Reap => Request::Reap,
+            Op::CollectForget { receipt, .. } => Request::Forget(path, receipt),
             Op::Check { .. } => return Err(Error::Invalid),
             _ if path.is_root() => return Err(super::entry::refusal_at_root(op)),
             Op::Import { count, items, .. } if count <= at.width && options.is_atomic => {
@@ -181,6 +185,7 @@ impl<'a> Request<'a> {
             | Request::Entry(_, path)
             | Request::QuotaSet { path, .. }
             | Request::QuotaGet(path)
+            | Request::Forget(path, _)
             | Request::Split { path, .. }
             | Request::Merge(path) => *path,
         }
@@ -207,6 +212,8 @@ fn judge<'a>(
         Request::Split { path, most_split_directories: most, makes_room } => {
             split::judge_split(path, most, makes_room, evidence)?
         }
+        Request::Forget(path, it) if evidence.includes(it.queue) => Effect::Forget(path, it),
+        Request::Forget(..) => return Err(Redirect::Misrouted.into()),
         Request::Merge(path) => split::judge_merge(path, evidence)?,
         Request::Transfer(ref transfer) => transfer::judge(transfer, evidence)?,
     };
@@ -300,7 +307,7 @@ impl Namespace {
                 self.state_compound(at, compound, transaction, &mut vote);
                 false
             }
-            Request::QuotaGet(_) | Request::Reap => false,
+            Request::QuotaGet(_) | Request::Reap | Request::Forget(..) => false,
         };
         self.state_volumes(request.ends(), &mut vote);
         self.state_would_trash(request.target(), transaction, &mut vote);
@@ -317,6 +324,7 @@ impl Namespace {
     /// States what a home partition tells every transaction about its volumes.
     fn state_volumes(&self, ends: [Option<Path<'_>>; 2], vote: &mut Statement) {
         self.state_trash(ends, vote);
+        self.state_collection(ends, vote);
     }
 
     fn later_vote(
@@ -400,11 +408,13 @@ impl Namespace {
             Err(reply) => return reply,
         };
         let evidence = &Evidence::of(transaction);
-        self.tracking_trash(request.ends(), evidence, |it| match &request {
-            Request::Compound(compound) => {
-                it.commit_compound(at, compound, (transaction, evidence), promised, actions)
-            }
-            single => it.commit_single(at, single, evidence, promised, actions),
+        self.tracking_queues(at, request.ends(), evidence, actions, |it, actions| {
+            it.tracking_trash(request.ends(), evidence, |it| match &request {
+                Request::Compound(compound) => {
+                    it.commit_compound(at, compound, (transaction, evidence), promised, actions)
+                }
+                single => it.commit_single(at, single, evidence, promised, actions),
+            })
         })
     }
 
@@ -454,9 +464,13 @@ impl Namespace {
     ) -> Result<(), Error> {
         match effect {
             Effect::None => {}
-            Effect::Entry(effect) => self.apply_entry(&effect, actions)?,
+            Effect::Entry(effect) => self.apply_entry(at, &effect, actions)?,
             Effect::Import(effect) => self.apply_import(at, &effect, promised)?,
-            Effect::Rename(effect) => self.apply_rename(&effect, actions)?,
+            Effect::Rename(effect) => {
+                self.apply_rename(&effect, actions)?;
+                self.collect_replaced(at, &effect);
+            }
+            Effect::Forget(volume, receipt) => self.forget_dead(volume.name(), receipt),
             Effect::Limits(effect) => self.apply_limits(&effect)?,
             Effect::Split(effect) => self.apply_split(&effect)?,
             Effect::Merge(effect) => self.apply_merge(&effect, actions)?,

@@ -12,7 +12,7 @@ use super::compound::Report;
 use super::file_move::ShortVote;
 use super::import::{Attempt, Verdict};
 use super::{Halt, Question};
-use crate::api::{Error, MAX_NUMBER, Redirect, partition_of};
+use crate::api::{Collection, Error, MAX_NUMBER, Redirect, partition_of};
 use crate::layout::{Ledger, SplitDirectory};
 use crate::namespace::Namespace;
 use crate::namespace::command::Refusal;
@@ -96,6 +96,12 @@ pub enum Fact<'a> {
     KeepsTrash(End),
     /// From a path's owner: the entry there would go to the trash.
     WouldTrash,
+    /// From the home partition: the volume [collects](crate::namespace::collection) its dead files.
+    Collects(End, Collection),
+    /// From any holder of the source: a lease may [leave its volume](crate::namespace::departures).
+    SendsLease,
+    /// From a path's owner: it would queue any data that the write replaces.
+    KeepsOverwrites,
 }
 
 impl Fact<'_> {
@@ -200,6 +206,9 @@ impl Namespace {
                 let details = place.record().and_then(|record| record.details.encoded());
                 if let Some(large) = details.filter(|it| it.len() > MAX_UNPACED_DETAILS_BYTES) {
                     vote.say(Fact::LargeEntry(large.len() as u64));
+                }
+                if self.keeps_overwrites(path.as_str()) {
+                    vote.say(Fact::KeepsOverwrites);
                 }
                 place.contents().and_then(|contents| self.split(contents))
             }
@@ -321,7 +330,7 @@ fn facts(vote: &[u8]) -> impl Iterator<Item = Fact<'_>> {
 /// All the facts in a transaction's votes.
 #[derive(Default)]
 pub struct Evidence<'a> {
-    participants: &'a [PartitionId],
+    pub participants: &'a [PartitionId],
     /// The votes, if only the notable ones have been read.
     summarized: &'a [Vote],
     ends: [EndEvidence; 2],
@@ -346,7 +355,10 @@ pub struct Evidence<'a> {
     pub reports: Vec<(PartitionId, Report<'a>)>,
     /// For each end.
     pub keeps_trash: [bool; 2],
+    pub collects: [Option<Collection>; 2],
     pub would_trash: bool,
+    pub sends_lease: bool,
+    pub keeps_overwrites: bool,
 }
 
 #[derive(Default)]
@@ -438,6 +450,9 @@ impl<'a> Evidence<'a> {
                 Fact::Verdict(verdict) => self.verdict = Some(verdict),
                 Fact::Report(report) => self.reports.push((voter, report)),
                 Fact::KeepsTrash(end) => self.keeps_trash[end as usize] = true,
+                Fact::Collects(end, collection) => self.collects[end as usize] = Some(collection),
+                Fact::KeepsOverwrites => self.keeps_overwrites = true,
+                Fact::SendsLease => self.sends_lease = true,
                 Fact::WouldTrash => self.would_trash = true,
                 Fact::Work(_) | Fact::LargeEntry(_) => {}
             }
@@ -510,6 +525,11 @@ impl<'a> Evidence<'a> {
             Some((voter, false)) => Err(Halt::Ask(voter, Question::Payload)),
             _ => Ok(()),
         }
+    }
+
+    /// Whether `target` is a volume that collects. Its dead files would go with it, so it may not be deleted.
+    pub fn is_collecting_volume(&self, target: Path<'_>) -> bool {
+        self.collects[End::Target as usize].is_some() && target.depth() == 1
     }
 
     pub fn includes(&self, partition: PartitionId) -> bool {
