@@ -110,7 +110,8 @@ impl Service {
             Route::One(id) => {
                 assert!(!self.is_locked(&[id], bytes, false), "the write would wait for a lock");
                 let at = self.next_command();
-                let would_fail = self.partition(id).would_fail(at, bytes, false);
+                let would_fail =
+                    at.format >= LogFormat::V4 && self.partition(id).would_fail(at, bytes, false);
                 self.partition(id).apply(at, bytes, &mut result);
                 let has_failed = matches!(decode_reply(&result), Ok(Reply::Err(_)));
                 assert!(has_failed || !would_fail, "{bytes:?} would have passed a lock");
