@@ -91,6 +91,11 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
         Ok(())
     }
 
+    /// Whether [`into_checkpoint`](Self::into_checkpoint) [reports](crate::alteration) whenever the bytes
+    /// that it has written do not match [`digest`](Self::digest). A checkpoint then takes one pass over the
+    /// contents. Otherwise it takes three: the replica also sums their encoding, and audits them.
+    const AUDITS_WHILE_WRITING: bool = false;
+
     // Hints for speed, which change no result.
 
     /// Announces commands or queries that are about to run, each with its partition, so that

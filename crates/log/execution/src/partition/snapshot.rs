@@ -3,7 +3,9 @@
 use std::fmt;
 use std::io::{self, BufRead, Read, Write};
 
-use gridlog_protocol::{LogId, Moment, PartitionId, Position, Slot, StateMachine, codec};
+use gridlog_protocol::{
+    LogId, Moment, PartitionId, Position, Slot, StateMachine, alteration, codec,
+};
 
 use crate::feed::Changes;
 use crate::output::Sink;
@@ -100,7 +102,11 @@ impl<S: StateMachine> Snapshot<S> {
 
     /// Checks the state machine and the ledger against their digests and checksums.
     pub fn audit(&self) -> Result<(), String> {
-        let Partition { machine, ledger, .. } = &self.partition;
+        self.audit_ledger().and_then(|()| self.partition.machine.audit())
+    }
+
+    fn audit_ledger(&self) -> Result<(), String> {
+        let ledger = &self.partition.ledger;
         if !ledger.results.are_intact() {
             return Err("its stored results do not match their digest".into());
         }
@@ -117,7 +123,7 @@ impl<S: StateMachine> Snapshot<S> {
         if ledger.queue.is_some() && LockQueue::restore::<S>(queued()).is_none() {
             return Err("its lock queue could not be loaded".into());
         }
-        machine.audit()
+        Ok(())
     }
 
     /// As [`write_to`](Self::write_to), but fails with [`Altered`] unless the bytes are those of a
@@ -126,14 +132,23 @@ impl<S: StateMachine> Snapshot<S> {
     /// The snapshot is encoded once before the audit, only to be summed, and is summed again as it is
     /// written. So the audit finds a bit that changed before it, and the sums find one that changed
     /// later. An audit after the write could not serve, since the write frees the state as it goes.
+    /// If the machine [audits while writing](StateMachine::AUDITS_WHILE_WRITING), that is done only for
+    /// the header.
     pub fn write_audited(self, to: &mut dyn Write) -> io::Result<()> {
         let (mut before, mut written) = (Summing::new(io::sink()), Summing::new(to));
         let partition = self.partition();
         let altered = |fault| io::Error::other(Altered(format!("partition {partition}: {fault}")));
         self.write_header(&mut before)?;
-        self.partition.machine.checkpoint(&mut before)?;
-        self.audit().map_err(altered)?;
-        self.write_to(&mut written)?;
+        if S::AUDITS_WHILE_WRITING {
+            self.audit_ledger().map_err(altered)?;
+            self.write_header(&mut written)?;
+            let outcome = self.partition.machine.into_checkpoint(written.unsummed());
+            alteration::take().map_or(outcome, |fault| Err(altered(fault.into())))?;
+        } else {
+            self.partition.machine.checkpoint(&mut before)?;
+            self.audit().map_err(altered)?;
+            self.write_to(&mut written)?;
+        }
         let is_same = written.sum() == before.sum();
         if is_same { Ok(()) } else { Err(altered("it changed while it was written".into())) }
     }

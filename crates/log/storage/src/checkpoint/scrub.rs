@@ -1,9 +1,10 @@
 //! Reads a file back from the disk a piece at a time, to find damage before a restart does.
 
+use std::hash::Hasher;
 use std::io;
 
 use gridlog_protocol::wire::catch_up::FileInfo;
-use xxhash_rust::xxh3::Xxh3;
+use twox_hash::XxHash3_64;
 
 use super::Files;
 use super::files::name;
@@ -13,7 +14,7 @@ use crate::Fs;
 pub struct FileScrub {
     pub info: FileInfo,
     offset: u64,
-    hash: Box<Xxh3>,
+    hash: Box<XxHash3_64>,
 }
 
 impl FileScrub {
@@ -28,9 +29,9 @@ impl FileScrub {
         let Some(chunk) = files.chunk_from_disk(self.info, self.offset, bytes)? else {
             return Ok(false);
         };
-        self.hash.update(&chunk);
+        self.hash.write(&chunk);
         self.offset += chunk.len() as u64;
-        if self.offset == self.info.bytes && self.hash.digest() != self.info.hash {
+        if self.offset == self.info.bytes && self.hash.finish() != self.info.hash {
             let complaint = format!("the file {} is not as it was written", name(self.info.id));
             return Err(io::Error::new(io::ErrorKind::InvalidData, complaint));
         }

@@ -1,12 +1,13 @@
 //! The encoding of a checkpoint file: a header, and a stream of checksummed blocks that ends with an
 //! empty one.
 
+use std::hash::Hasher;
 use std::io::{self, BufRead, Read, Write};
 
 use gridlog_protocol::wire::catch_up::{FileId, FileInfo};
 use gridlog_protocol::{Slot, alteration, codec};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::Xxh3;
+use twox_hash::XxHash3_64;
 
 use super::{Origin, fatal};
 use crate::File;
@@ -64,7 +65,7 @@ pub type Pace<'a> = &'a mut dyn FnMut(u64) -> io::Result<()>;
 /// A file that is written from start to end, and hashed and synced as it goes.
 pub(super) struct Draft<D> {
     file: D,
-    hash: Xxh3,
+    hash: XxHash3_64,
     pub bytes: u64,
     unsynced: u64,
     stride: Stride,
@@ -74,7 +75,7 @@ pub(super) struct Draft<D> {
 
 impl<D: File> Draft<D> {
     pub fn new(file: D, stride: Stride) -> Self {
-        Draft { file, stride, hash: Xxh3::new(), bytes: 0, unsynced: 0, is_wanted: false }
+        Draft { file, stride, hash: XxHash3_64::new(), bytes: 0, unsynced: 0, is_wanted: false }
     }
 
     /// The replica serves nothing until it has this file, so slow syncs must not set its pace.
@@ -84,7 +85,7 @@ impl<D: File> Draft<D> {
 
     pub fn append(&mut self, bytes: &[u8], pace: Pace) -> io::Result<()> {
         self.file.write_at(self.bytes, bytes)?;
-        self.hash.update(bytes);
+        self.hash.write(bytes);
         self.bytes += bytes.len() as u64;
         self.unsynced += bytes.len() as u64;
         if self.unsynced >= self.stride.0 { self.sync(pace) } else { Ok(()) }
@@ -92,7 +93,7 @@ impl<D: File> Draft<D> {
 
     pub fn finish(mut self, id: FileId, slot: Slot, pace: Pace) -> io::Result<FileInfo> {
         self.sync(pace)?;
-        Ok(FileInfo { id, slot, bytes: self.bytes, hash: self.hash.digest() })
+        Ok(FileInfo { id, slot, bytes: self.bytes, hash: self.hash.finish() })
     }
 
     fn sync(&mut self, pace: Pace) -> io::Result<()> {
@@ -161,9 +162,9 @@ pub(super) struct FileWriter<'a, D> {
     block: Vec<u8>,
     framed: Vec<u8>,
     /// The sums of all that has entered `block`, left it, and entered `framed`.
-    taken: Xxh3,
-    passed_on: Xxh3,
-    sealed: Xxh3,
+    taken: XxHash3_64,
+    passed_on: XxHash3_64,
+    sealed: XxHash3_64,
 }
 
 impl<'a, D: File> FileWriter<'a, D> {
@@ -174,8 +175,9 @@ impl<'a, D: File> FileWriter<'a, D> {
         let salt = earlier.map_or(Salt::default(), |salt| Salt(salt.0.wrapping_add(1)));
         let mut framed = SNAPSHOT_FORMAT.preamble(salt);
         frame::append_value(salt, &mut framed, &header);
-        let (taken, passed_on, mut sealed) = (Xxh3::new(), Xxh3::new(), Xxh3::new());
-        sealed.update(&framed);
+        let (taken, passed_on, mut sealed) =
+            (XxHash3_64::new(), XxHash3_64::new(), XxHash3_64::new());
+        sealed.write(&framed);
         let draft = Draft::new(file, stride);
         FileWriter { draft, pace, salt, block: Vec::new(), framed, taken, passed_on, sealed }
     }
@@ -189,8 +191,8 @@ impl<'a, D: File> FileWriter<'a, D> {
         let Draft { file, bytes, stride, .. } = &self.draft;
         shrink(file, *bytes, *stride, &mut |_| (self.pace)(stride.0))?;
         self.draft.append(&self.framed, self.pace)?;
-        if self.taken.digest() != self.passed_on.digest()
-            || self.sealed.digest() != self.draft.hash.digest()
+        if self.taken.finish() != self.passed_on.finish()
+            || self.sealed.finish() != self.draft.hash.finish()
         {
             let fault = "a checkpoint file changed in memory while it was written";
             alteration::report(fault);
@@ -212,8 +214,8 @@ impl<'a, D: File> FileWriter<'a, D> {
         let start = self.framed.len();
         let salt = self.salt.at(self.draft.bytes + start as u64);
         frame::append(salt, &mut self.framed, |framed| framed.append(&mut self.block));
-        self.sealed.update(&self.framed[start..]);
-        self.passed_on.update(&self.framed[start + frame::HEADER_BYTES..]);
+        self.sealed.write(&self.framed[start..]);
+        self.passed_on.write(&self.framed[start + frame::HEADER_BYTES..]);
     }
 }
 
@@ -224,7 +226,7 @@ impl<D: File> Write for FileWriter<'_, D> {
             self.write_whole_pages()?;
         }
         let taken = bytes.len().min(BLOCK_BYTES - self.block.len());
-        self.taken.update(&bytes[..taken]);
+        self.taken.write(&bytes[..taken]);
         self.block.extend_from_slice(&bytes[..taken]);
         Ok(taken)
     }
@@ -246,14 +248,14 @@ pub struct FileReader<D> {
 struct Hashed<D> {
     file: D,
     offset: u64,
-    hash: Xxh3,
+    hash: XxHash3_64,
     met_unreadable: bool,
 }
 
 impl<D: File> FileReader<D> {
     /// Also returns the file's header. See [`Header::read`].
     pub(super) fn new(file: D, accepts_format_2: bool) -> io::Result<(Self, Option<Header>)> {
-        let mut raw = Hashed { file, offset: 0, hash: Xxh3::new(), met_unreadable: false };
+        let mut raw = Hashed { file, offset: 0, hash: XxHash3_64::new(), met_unreadable: false };
         let (header, salt) = Header::read(&mut raw, accepts_format_2)?;
         Ok((FileReader { raw, salt, block: Vec::new(), consumed: 0, ended: false }, header))
     }
@@ -280,7 +282,7 @@ impl<D: File> FileReader<D> {
         if !self.is_at_end()? {
             return Err(BadFrame::Damaged.into());
         }
-        Ok(FileInfo { id, slot, bytes: self.raw.offset, hash: self.raw.hash.digest() })
+        Ok(FileInfo { id, slot, bytes: self.raw.offset, hash: self.raw.hash.finish() })
     }
 }
 
@@ -317,7 +319,7 @@ impl<D: File> Read for Hashed<D> {
         let read = read_with_retries(&self.file, self.offset, buffer)
             .inspect_err(|error| self.met_unreadable |= is_unreadable(error))?;
         self.offset += read as u64;
-        self.hash.update(&buffer[..read]);
+        self.hash.write(&buffer[..read]);
         Ok(read)
     }
 }

@@ -8,6 +8,7 @@
 //! A partition that has none of those writes no preamble. So its checkpoint is just what release 0.1 wrote.
 
 use std::collections::BTreeSet;
+use std::hint::black_box;
 use std::io::{self, BufRead, Read, Write};
 
 use gridlog_machine::checked::Checked;
@@ -20,7 +21,7 @@ use super::quota::{Counts, Pending};
 use super::spread::SpreadHistory;
 use super::trash::Disposal;
 use crate::layout::Row;
-use crate::store::{EntryId, Store};
+use crate::store::{EntryId, Store, altered};
 
 /// It differs from the first byte of a store's checkpoint.
 const TAG: u8 = 2;
@@ -35,10 +36,26 @@ struct Preamble {
     disputed: Checked<BTreeSet<String>>,
 }
 
+/// The preamble is summed, audited, written and summed again, so no altered bit is written unreported.
 pub fn write(namespace: Namespace, to: &mut dyn Write) -> io::Result<()> {
+    let preamble = encode_preamble(&namespace).map(|bytes| (xxh3_64(&bytes), bytes));
+    namespace.audit_all_but_store().map_err(altered)?;
+    if let Some((checksum, bytes)) = preamble {
+        to.write_all(&[TAG])?;
+        to.write_all(&(bytes.len() as u64).to_le_bytes())?;
+        to.write_all(&bytes)?;
+        to.write_all(&checksum.to_le_bytes())?;
+        if xxh3_64(black_box(&bytes)) != checksum {
+            return Err(altered("its layout changed while it was written"));
+        }
+    }
+    namespace.store.into_checkpoint(to)
+}
+
+fn encode_preamble(namespace: &Namespace) -> Option<Vec<u8>> {
     let Namespace {
         partition: _,
-        store,
+        store: _,
         layout,
         pending,
         counts,
@@ -46,24 +63,20 @@ pub fn write(namespace: Namespace, to: &mut dyn Write) -> io::Result<()> {
         disputed,
         disposal,
         last_write: _,
-    } = namespace;
+    } = namespace.clone();
     let disposal = Some(disposal).filter(|it| **it != Disposal::default());
-    if !layout.is_empty()
-        || !pending.is_empty()
-        || !spread_history.is_empty()
-        || !disputed.is_empty()
-        || disposal.is_some()
+    if layout.is_empty()
+        && pending.is_empty()
+        && spread_history.is_empty()
+        && disputed.is_empty()
+        && disposal.is_none()
     {
-        let rows = layout.below(EntryId::ROOT).map(|directory| directory.row.clone()).collect();
-        let mut preamble =
-            codec::encode(&Preamble { rows, pending, counts, spread_history, disputed });
-        disposal.inspect(|it| codec::append(it, &mut preamble));
-        to.write_all(&[TAG])?;
-        to.write_all(&(preamble.len() as u64).to_le_bytes())?;
-        to.write_all(&preamble)?;
-        to.write_all(&xxh3_64(&preamble).to_le_bytes())?;
+        return None;
     }
-    store.into_checkpoint(to)
+    let rows = layout.below(EntryId::ROOT).map(|directory| directory.row.clone()).collect();
+    let mut bytes = codec::encode(&Preamble { rows, pending, counts, spread_history, disputed });
+    disposal.inspect(|it| codec::append(it, &mut bytes));
+    Some(bytes)
 }
 
 pub fn read(partition: PartitionId, from: &mut dyn BufRead) -> io::Result<Namespace> {

@@ -96,6 +96,7 @@ pub struct Namespace {
 impl StateMachine for Namespace {
     const NAME: &'static str = "metadata";
     const VERSION: u32 = 1;
+    const AUDITS_WHILE_WRITING: bool = true;
     const PARTS: Parts<Self> = Parts::NONE
         .with_transactions()
         .with_feed()
@@ -155,14 +156,7 @@ impl StateMachine for Namespace {
     }
 
     fn audit(&self) -> Result<(), String> {
-        let Namespace { pending, counts, spread_history, disputed, .. } = self;
-        if !pending.is_intact() || !counts.are_intact() {
-            return Err("its reservations or counts do not match their checksums".into());
-        }
-        if !spread_history.is_intact() || !disputed.is_intact() || !self.disposal.is_intact() {
-            return Err("its volumes' history does not match its checksum".into());
-        }
-        Ok(self.store.audit().and_then(|()| self.layout.audit())?)
+        Ok(self.audit_all_but_store().and_then(|()| self.store.audit())?)
     }
 
     fn size_bytes(&self) -> u64 {
@@ -360,6 +354,17 @@ impl Release01Replay for Namespace {
 }
 
 impl Namespace {
+    fn audit_all_but_store(&self) -> Result<(), &'static str> {
+        let Namespace { pending, counts, spread_history, disputed, .. } = self;
+        if !pending.is_intact() || !counts.are_intact() {
+            return Err("its reservations or counts do not match their checksums");
+        }
+        if !spread_history.is_intact() || !disputed.is_intact() || !self.disposal.is_intact() {
+            return Err("its volumes' history does not match its checksum");
+        }
+        self.layout.audit()
+    }
+
     /// Makes the checks of [`write`](Self::write) that depend on the entries, and changes nothing.
     /// What it refuses, that refuses too.
     fn rehearse(&self, at: Moment, command: &[u8]) -> Result<(), Refusal> {

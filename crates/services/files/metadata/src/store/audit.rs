@@ -12,10 +12,8 @@ impl Store {
     /// Visits every entry. The digest covers the names, the records and the limits. What is derived
     /// from those, and used in answers, is derived again.
     pub fn audit(&self) -> Result<(), &'static str> {
+        self.audit_root()?;
         let (mut digest, mut waiting) = (0u64, BreadthFirst::from_root());
-        if self.directory(DirectoryId::ROOT).id().0 != 0 {
-            return Err("the root has another ID");
-        }
         while let Some(id) = waiting.pop(self) {
             let (directory, mut used) = (self.directory(id), Usage::ZERO);
             digest = digest.wrapping_add(limits_digest(directory.id(), directory.limits()));
@@ -44,10 +42,15 @@ impl Store {
         if digest == self.digest() { Ok(()) } else { Err("its entries do not match their digest") }
     }
 
+    pub(super) fn audit_root(&self) -> Result<(), &'static str> {
+        let has_its_id = self.directory(DirectoryId::ROOT).id().0 == 0;
+        if has_its_id { Ok(()) } else { Err("the root has another ID") }
+    }
+
     /// Returns the entry's weight. A directory is accepted under one name only, so the walk ends.
     /// A file's record is not decoded, since the digest covers all of it.
     #[inline]
-    fn audit_entry(
+    pub(super) fn audit_entry(
         &self,
         parent: DirectoryId,
         name: &[u8],
@@ -86,6 +89,8 @@ impl Store {
 
 #[cfg(test)]
 mod tests {
+    use gridlog_machine::alteration;
+
     use super::*;
     use crate::api::Kind;
     use crate::path::Path;
@@ -108,6 +113,11 @@ mod tests {
         store
     }
 
+    fn stops_a_checkpoint(store: Store) -> bool {
+        alteration::take();
+        store.into_checkpoint(&mut std::io::sink()).is_err() && alteration::take().is_some()
+    }
+
     #[test]
     fn any_bit_that_changes_in_a_record_is_found_though_the_digest_stays() {
         let sound = store();
@@ -120,6 +130,7 @@ mod tests {
                 store.directory_mut(parent).entries.put(name.as_bytes(), &value);
                 assert_eq!(store.digest(), sound.digest());
                 assert!(store.audit().is_err(), "bit {bit} of {name}");
+                assert!(stops_a_checkpoint(store), "bit {bit} of {name}");
             }
         }
     }
@@ -134,6 +145,7 @@ mod tests {
             let place = store.locate(Path::parse(path).unwrap()).unwrap();
             store.set(&place, Some(&record(Kind::Directory, 999)));
             assert!(store.audit().is_err(), "{path}");
+            assert!(stops_a_checkpoint(store.clone()), "{path}");
         }
     }
 
@@ -152,6 +164,8 @@ mod tests {
             let mut store = store();
             change(&mut store.directory_mut(DIRECTORY));
             assert!(store.audit().is_err(), "change {index}");
+            // A checkpoint does not hold the usage.
+            assert_eq!(stops_a_checkpoint(store), index != 1, "change {index}");
         }
     }
 }

@@ -10,13 +10,15 @@
 //! Directories come breadth first, so a reader needs no ids to know whose entries are next, and no
 //! bytes can describe a cycle. Use is not written: it is counted again.
 
+use std::hint::black_box;
 use std::io::{self, Write};
 use std::ops::ControlFlow;
 
-use gridlog_machine::codec;
+use gridlog_machine::{alteration, codec};
 
 use super::breadth_first::BreadthFirst;
-use super::{Packed, Store};
+use super::{DirectoryId, EntryId, Packed, Store, entry_digest, limits_digest};
+use crate::parity::xor_of_words;
 use crate::tree::{LONGEST_WITH_ONE_BYTE_OF_LENGTH, Page, Tree, split_cell};
 
 pub const FORMAT: u8 = 1;
@@ -27,66 +29,99 @@ pub const MAX_BLOCK_BYTES: usize = 2 * BLOCK_BYTES;
 /// A directory's limits on names and bytes.
 pub type Limits = (Option<u64>, Option<u64>);
 
+/// Turns a store into blocks, and adds up the digest of what it puts in them.
+struct Encoder<'a> {
+    to: &'a mut dyn Write,
+    block: Vec<u8>,
+    waiting: BreadthFirst,
+    digest: u64,
+}
+
+/// [Reports](alteration) a fault, and returns the error with which the checkpoint ends.
+#[cold]
+pub fn altered(fault: &'static str) -> io::Error {
+    alteration::report(fault);
+    io::Error::other(fault)
+}
+
 impl Store {
-    /// Lets go of each leaf once it is written.
+    /// Lets go of each leaf once it is written. It [reports](alteration) and fails unless what it has
+    /// written matches the digest, so a checkpoint that succeeds will load.
     pub fn into_checkpoint(mut self, to: &mut dyn Write) -> io::Result<()> {
         to.write_all(&[FORMAT])?;
-        let (mut block, empty) = (Vec::new(), Tree::default());
-        let mut waiting = BreadthFirst::from_root();
-        while let Some(directory) = waiting.pop(&self) {
-            let entries =
-                std::mem::replace(&mut self.directory_mut(directory).entries, empty.clone());
+        self.audit_root().map_err(altered)?;
+        let (block, waiting, empty) = (Vec::new(), BreadthFirst::from_root(), Tree::default());
+        let mut encoder = Encoder { to, block, waiting, digest: 0 };
+        while let Some(id) = encoder.waiting.pop(&self) {
+            let mut directory = self.directory_mut(id);
+            let entries = std::mem::replace(&mut directory.entries, empty.clone());
+            let parent = (id, directory.id());
+            drop(directory);
             let scanned = entries.drain_leaves(&mut |leaf| {
-                self.write_leaf(leaf, &mut waiting, &mut block, to)
+                encoder
+                    .add_leaf(&self, parent, leaf)
                     .map_or_else(ControlFlow::Break, ControlFlow::Continue)
             });
-            if let ControlFlow::Break(error) = scanned {
-                return Err(error);
+            scanned.break_value().map_or(Ok(()), Err)?;
+            codec::append("", &mut encoder.block);
+            if encoder.block.len() >= BLOCK_BYTES || encoder.waiting.is_empty() {
+                encoder.flush()?;
             }
-            codec::append("", &mut block);
-            flush_if(block.len() >= BLOCK_BYTES || waiting.is_empty(), &mut block, to)?;
+        }
+        if encoder.digest != self.digest() {
+            return Err(altered("its entries do not match their digest"));
         }
         to.write_all(&self.digest().to_le_bytes())
     }
+}
 
+impl Encoder<'_> {
     /// The cell of a file with a short name is its item, so a run of those is copied at once.
-    fn write_leaf(
-        &self,
+    fn add_leaf(
+        &mut self,
+        store: &Store,
+        (parent, parent_id): (DirectoryId, EntryId),
         leaf: &Page,
-        waiting: &mut BreadthFirst,
-        block: &mut Vec<u8>,
-        to: &mut dyn Write,
     ) -> io::Result<()> {
+        leaf.audit_seal().map_err(altered)?;
         let (cells, ends) = leaf.cells(0..leaf.len());
         let (mut copied, mut start) = (0, 0);
         for end in ends {
             let (name, value) = split_cell(&cells[start..end]);
-            let contents = Packed(value).contents();
+            let (packed, block) = (Packed(value), &mut self.block);
+            self.digest = self.digest.wrapping_add(entry_digest(parent_id.0, name, packed));
+            let contents = packed.contents();
             if contents.is_some() || name.len() > LONGEST_WITH_ONE_BYTE_OF_LENGTH {
                 block.extend_from_slice(&cells[std::mem::replace(&mut copied, end)..start]);
                 codec::append(serde_bytes::Bytes::new(name), block);
-                block.extend_from_slice(Packed(value).logical());
+                block.extend_from_slice(packed.logical());
             }
             if let Some(contents) = contents {
-                codec::append::<Limits>(&self.directory(contents).limits().limits(), block);
-                waiting.push(contents);
+                store.audit_entry(parent, name, packed, &mut self.waiting).map_err(altered)?;
+                let directory = store.unchecked_directory(contents);
+                let limits = directory.limits();
+                codec::append::<Limits>(&limits.limits(), block);
+                self.digest = self.digest.wrapping_add(limits_digest(directory.id(), limits));
             }
             if block.len() + end - copied >= BLOCK_BYTES {
                 block.extend_from_slice(&cells[std::mem::replace(&mut copied, end)..end]);
-                flush_if(true, block, to)?;
+                self.flush()?;
             }
             start = end;
         }
-        block.extend_from_slice(&cells[copied..]);
+        self.block.extend_from_slice(&cells[copied..]);
         Ok(())
     }
-}
 
-fn flush_if(due: bool, block: &mut Vec<u8>, to: &mut dyn Write) -> io::Result<()> {
-    if due {
-        to.write_all(&(block.len() as u32).to_le_bytes())?;
-        to.write_all(block)?;
-        block.clear();
+    /// A write may pause for long, so the block is summed before it and after it.
+    fn flush(&mut self) -> io::Result<()> {
+        let checksum = xor_of_words(&self.block);
+        self.to.write_all(&(self.block.len() as u32).to_le_bytes())?;
+        self.to.write_all(&self.block)?;
+        if xor_of_words(black_box(&self.block)) != checksum {
+            return Err(altered("it changed while it was written"));
+        }
+        self.block.clear();
+        Ok(())
     }
-    Ok(())
 }

@@ -24,6 +24,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::api::{Error, Kind};
 use crate::path::Path;
 use crate::tree::ENTRY_OVERHEAD_BYTES;
+pub use checkpoint::altered;
 pub use details::StoredDetails;
 pub use directory::Directory;
 use directory::DirectoryMut;

@@ -54,10 +54,15 @@ impl Page {
     /// shows. The whole page is read, since an answer also relies on what it does not hold.
     #[inline]
     pub fn checked(&self) -> &Page {
-        if sum_of_words(&self.0) != SEALED_SUM {
-            alteration::report("a page of entries does not match its checksum");
-        }
+        self.audit_seal().unwrap_or_else(alteration::report);
         self
+    }
+
+    /// The same check, for a caller that can stop.
+    #[inline]
+    pub fn audit_seal(&self) -> Result<(), &'static str> {
+        let is_sealed = sum_of_words(&self.0) == SEALED_SUM;
+        if is_sealed { Ok(()) } else { Err("a page of entries does not match its checksum") }
     }
 
     #[inline]
