@@ -9,6 +9,7 @@ use std::ops::{Deref, DerefMut};
 use gridlog_machine::alteration;
 use gridlog_machine::cache::fetch_line;
 
+use super::table::Shared;
 use super::{DirectoryId, EntryId, Record, Usage};
 use crate::parity::xor_of_words;
 use crate::tree::Tree;
@@ -55,6 +56,13 @@ impl Clone for Directory {
         let (entries, extras) = (self.entries.clone(), self.extras.clone());
         let seal = self.seal ^ fold(address_of(&self.extras) ^ address_of(&extras)) << 4;
         Directory { entries, extras, seal, ..*self }
+    }
+}
+
+impl Shared for Directory {
+    #[inline]
+    fn prefetch_count(&self) {
+        self.entries.prefetch_count();
     }
 }
 

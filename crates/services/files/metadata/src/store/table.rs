@@ -11,6 +11,19 @@ const GROUP_CHUNKS: usize = 512;
 
 type Level<T> = Arc<[T]>;
 
+/// What a table or one of its levels holds.
+pub trait Shared: Clone {
+    /// Asks for the count of references that a clone will raise.
+    fn prefetch_count(&self);
+}
+
+impl<T> Shared for Level<T> {
+    #[inline]
+    fn prefetch_count(&self) {
+        fetch_line(self.heap_ptr());
+    }
+}
+
 /// Three levels, so that neither growing nor the first change after a clone copies more than some
 /// kilobytes, even with tens of millions of items.
 #[derive(Clone)]
@@ -19,7 +32,7 @@ pub struct Table<T> {
     len: usize,
 }
 
-impl<T: Clone> Table<T> {
+impl<T: Shared> Table<T> {
     pub fn of(first: T) -> Self {
         Table { groups: single(single(single(first))), len: 1 }
     }
@@ -74,7 +87,7 @@ impl<T> Index<usize> for Table<T> {
     }
 }
 
-impl<T: Clone> IndexMut<usize> for Table<T> {
+impl<T: Shared> IndexMut<usize> for Table<T> {
     #[inline]
     fn index_mut(&mut self, index: usize) -> &mut T {
         let (group, chunk, offset) = split(index);
@@ -86,13 +99,13 @@ fn single<T>(item: T) -> Level<T> {
     std::iter::once(item).collect()
 }
 
-fn cut_after<T: Clone>(level: &mut Level<T>, last: usize) {
+fn cut_after<T: Shared>(level: &mut Level<T>, last: usize) {
     *level = level[..=last].iter().cloned().collect();
 }
 
 /// Puts `item` at `index`, the first unused place. A full level doubles, up to `most`, and its spare
 /// places hold copies of `item`.
-fn extend<T: Clone>(level: &mut Level<T>, index: usize, item: T, most: usize) {
+fn extend<T: Shared>(level: &mut Level<T>, index: usize, item: T, most: usize) {
     if index == level.len() {
         let added = std::iter::repeat_n(item, index.min(most - index));
         *level = level.iter().cloned().chain(added).collect();
@@ -102,15 +115,17 @@ fn extend<T: Clone>(level: &mut Level<T>, index: usize, item: T, most: usize) {
 }
 
 #[inline]
-fn unshare<T: Clone>(level: &mut Level<T>) -> &mut [T] {
+fn unshare<T: Shared>(level: &mut Level<T>) -> &mut [T] {
     if !level.is_unique() {
         copy(level);
     }
     Arc::get_mut(level).expect("it was unshared or has just been copied")
 }
 
+/// An atomic addition waits for its cache miss alone, so all the counts are asked for first.
 #[cold]
-fn copy<T: Clone>(level: &mut Level<T>) {
+fn copy<T: Shared>(level: &mut Level<T>) {
+    level.iter().for_each(T::prefetch_count);
     *level = level.iter().cloned().collect();
 }
 

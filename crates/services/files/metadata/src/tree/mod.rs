@@ -19,7 +19,7 @@ mod tests;
 use std::ops::ControlFlow;
 
 use gridlog_machine::alteration;
-use gridlog_machine::cache::fetch_span;
+use gridlog_machine::cache::{fetch_line, fetch_span};
 use triomphe::Arc;
 
 pub use bulk::Removal;
@@ -53,10 +53,17 @@ pub enum Tree {
     Branch(Arc<Branch>),
 }
 
-#[derive(Clone)]
 pub struct Branch {
     separators: Separators,
     children: Vec<Child>,
+}
+
+/// An atomic addition waits for its cache miss alone, so all the counts are asked for first.
+impl Clone for Branch {
+    fn clone(&self) -> Branch {
+        self.children.iter().for_each(|child| child.get().prefetch_count());
+        Branch { separators: self.separators.clone(), children: self.children.clone() }
+    }
 }
 
 /// The right half of a node that grew too large.
@@ -89,6 +96,15 @@ impl Tree {
             Tree::Branch(branch) => {
                 fetch_span(branch.heap_ptr(), size_of::<usize>() + size_of::<Branch>());
             }
+        }
+    }
+
+    /// Prefetches only the count of references.
+    #[inline]
+    pub fn prefetch_count(&self) {
+        match self {
+            Tree::Leaf(page) => page.prefetch_count(),
+            Tree::Branch(branch) => fetch_line(branch.heap_ptr()),
         }
     }
 

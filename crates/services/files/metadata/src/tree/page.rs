@@ -16,7 +16,7 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use gridlog_machine::alteration;
-use gridlog_machine::cache::{LINE_BYTES, fetch, fetch_span};
+use gridlog_machine::cache::{LINE_BYTES, fetch, fetch_line, fetch_span};
 use triomphe::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -126,6 +126,11 @@ impl Page {
     #[inline]
     pub fn prefetch(&self) {
         fetch_span(self.0.heap_ptr(), size_of::<usize>() + self.0.len().min(MOST_FETCHED_BYTES));
+    }
+
+    #[inline]
+    pub fn prefetch_count(&self) {
+        fetch_line(self.0.heap_ptr());
     }
 
     /// Prefetches what [`prefetch_cell`](Self::prefetch_cell) will read.
