@@ -15,6 +15,7 @@
 //! Each kind of write has a file, with those three steps in order: [`entry`], [`rename`] and
 //! [`directory_wide`], [`import`], [`limits`], [`split`] and [`transfer`]. A [`compound`] write combines several.
 
+mod collection;
 mod compound;
 mod directory_wide;
 mod entry;
@@ -40,7 +41,7 @@ use super::import::{FirstEntry, Import};
 use super::quota::{Amounts, Room, Shortfall};
 use super::rename::Rename;
 use super::{Namespace, format_3};
-use crate::api::{Answer, Error, MAX_CARRIED_BYTES, Op, Redirect, Reply, partition_of};
+use crate::api::{Answer, Error, MAX_CARRIED_BYTES, Op, Receipt, Redirect, Reply, partition_of};
 use crate::change::Aftermath;
 use crate::path::Path;
 use crate::store::Usage;
@@ -58,6 +59,7 @@ enum Request<'a> {
     Transfer(Transfer<'a>),
     Compound(Compound<'a>),
     Reap,
+    Forget(Path<'a>, Receipt),
 }
 
 /// What changes at the commit point.
@@ -70,6 +72,7 @@ enum Effect<'a> {
     Split(split::SplitEffect<'a>),
     Merge(split::MergeEffect<'a>),
     Transfer(transfer::TransferEffect<'a>),
+    Forget(Path<'a>, Receipt),
 }
 
 impl Effect<'_> {
@@ -125,6 +128,7 @@ impl<'a> Request<'a> {
     fn of_single(at: Moment, Command { op, path, options }: Command<'a>) -> Result<Self, Error> {
         Ok(match op.general() {
             Op::Reap => Request::Reap,
+            Op::CollectForget { receipt, .. } => Request::Forget(path, receipt),
             Op::Check { .. } => return Err(Error::Invalid),
             _ if path.is_root() => return Err(super::entry::refusal_at_root(op)),
             Op::Import { count, items, .. } if count <= at.width && options.is_atomic => {
@@ -178,6 +182,7 @@ impl<'a> Request<'a> {
             | Request::Entry(_, path)
             | Request::QuotaSet { path, .. }
             | Request::QuotaGet(path)
+            | Request::Forget(path, _)
             | Request::Split { path, .. }
             | Request::Merge(path) => *path,
         }
@@ -204,6 +209,8 @@ fn judge<'a>(
         Request::Split { path, most_split_directories: most, makes_room } => {
             split::judge_split(path, most, makes_room, evidence)?
         }
+        Request::Forget(path, it) if evidence.includes(it.queue) => Effect::Forget(path, it),
+        Request::Forget(..) => return Err(Redirect::Misrouted.into()),
         Request::Merge(path) => split::judge_merge(path, evidence)?,
         Request::Transfer(ref transfer) => transfer::judge(transfer, evidence)?,
     };
@@ -243,6 +250,9 @@ impl Namespace {
                 Voting::Answer(codec::encode(&Reply::Ok(Answer::Done)))
             }
             Ok(request) if transaction.votes.is_empty() => {
+                if self.waits_for_pause(at, transaction.command) {
+                    return Voting::Wait;
+                }
                 self.first_vote(at, transaction, &request).cast()
             }
             Ok(Request::Compound(compound)) => {
@@ -286,15 +296,16 @@ impl Namespace {
                 self.state_compound(at, compound, transaction, &mut vote);
                 false
             }
-            Request::QuotaGet(_) | Request::Reap => false,
+            Request::QuotaGet(_) | Request::Reap | Request::Forget(..) => false,
         };
         self.state_trash(request.ends(), &mut vote);
+        self.state_collection(request.ends(), &mut vote);
         self.state_would_trash(request.target(), transaction, &mut vote);
         // The owner of everything knows the exact need already, which saves a trip through the log.
         if owns_every_end {
             let evidence = Evidence::of_one(transaction, self.partition, &vote);
             if let Err(Halt::Ask(_, Question::Reserve(need))) = judge(at, request, &evidence) {
-                vote.say(Fact::Room(self.reserve_for(transaction.position, request, need)));
+                vote.say(Fact::Room(self.reserve_for(at, request, need)));
             }
         }
         vote
@@ -323,14 +334,18 @@ impl Namespace {
                 return self.give_verdict(at, transaction, import, evidence, actions);
             }
             Err(Halt::Ask(_, Question::Reserve(need))) => {
-                vote.say(Fact::Room(self.reserve_for(transaction.position, request, need)));
+                vote.say(Fact::Room(self.reserve_for(at, request, need)));
             }
             Err(Halt::Ask(_, Question::Grant(shortfalls))) => {
                 if !shortfalls.iter().all(|it| self.has_ledger(it.directory)) {
                     vote.say(Fact::Grant(Err(Error::Invalid.into())));
                     return vote.cast();
                 }
-                match self.grant(at, transaction.position, &shortfalls, actions) {
+                let grant = match evidence.room {
+                    Some(Room::Blocked(_)) => self.refuse(at, &shortfalls, actions).map(Err),
+                    _ => self.grant(at, transaction.position, &shortfalls, actions),
+                };
+                match grant {
                     Some(grant) => vote.say(Fact::Grant(grant)),
                     None => return Voting::Wait,
                 }
@@ -341,14 +356,14 @@ impl Namespace {
         vote.cast()
     }
 
-    fn reserve_for(&mut self, transaction: Position, request: &Request<'_>, need: Usage) -> Room {
+    fn reserve_for(&mut self, at: Moment, request: &Request<'_>, need: Usage) -> Room {
         let path = request.target();
         let Ok(place) = self.locate(path) else { return Room::Refused(Error::Invalid.into()) };
         let depth = match request {
             Request::Rename { rename, .. } => rename.common_depth(),
             _ => 0,
         };
-        self.reserve(transaction, place.parent, self.ancestor_at(depth, path, &place), need)
+        self.reserve(at, place.parent, self.ancestor_at(depth, path, &place), need)
     }
 
     pub(super) fn commit_transaction(
@@ -364,11 +379,13 @@ impl Namespace {
             Err(reply) => return reply,
         };
         let evidence = &Evidence::of(transaction);
-        self.tracking_trash(request.ends(), evidence, |it| match &request {
-            Request::Compound(compound) => {
-                it.commit_compound(at, compound, (transaction, evidence), promised, actions)
-            }
-            single => it.commit_single(at, single, evidence, promised, actions),
+        self.tracking_queues(at, request.ends(), evidence, actions, |it, actions| {
+            it.tracking_trash(request.ends(), evidence, |it| match &request {
+                Request::Compound(compound) => {
+                    it.commit_compound(at, compound, (transaction, evidence), promised, actions)
+                }
+                single => it.commit_single(at, single, evidence, promised, actions),
+            })
         })
     }
 
@@ -418,9 +435,13 @@ impl Namespace {
     ) -> Result<(), Error> {
         match effect {
             Effect::None => {}
-            Effect::Entry(effect) => self.apply_entry(&effect, actions)?,
+            Effect::Entry(effect) => self.apply_entry(at, &effect, actions)?,
             Effect::Import(effect) => self.apply_import(at, &effect, promised)?,
-            Effect::Rename(effect) => self.apply_rename(&effect, actions)?,
+            Effect::Rename(effect) => {
+                self.apply_rename(&effect, actions)?;
+                self.collect_replaced(at, &effect);
+            }
+            Effect::Forget(volume, receipt) => self.forget_dead(volume.name(), receipt),
             Effect::Limits(effect) => self.apply_limits(&effect)?,
             Effect::Split(effect) => self.apply_split(&effect)?,
             Effect::Merge(effect) => self.apply_merge(&effect, actions)?,
@@ -433,5 +454,6 @@ impl Namespace {
     pub(super) fn release(&mut self, transaction: Position) {
         self.pending.release(transaction);
         self.counts.take_result(transaction);
+        self.counts.pauses.release(transaction);
     }
 }

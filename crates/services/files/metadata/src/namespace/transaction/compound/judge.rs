@@ -4,7 +4,9 @@ use gridlog_machine::{Growth, Moment, PartitionId, Position};
 
 use super::room::NetGrowth;
 use super::{Compound, Moves, Step};
-use crate::api::{Answer, Error, Fields, Guard, Op, ROOT_PARTITION, Redirect, Reply, StepAnswer};
+use crate::api::{
+    Answer, Collection, Error, Fields, Guard, Op, ROOT_PARTITION, Redirect, Reply, StepAnswer,
+};
 use crate::namespace::command::Refusal;
 use crate::namespace::entry::{check_guard, check_is_expected, check_token};
 use crate::namespace::quota::Amounts;
@@ -53,6 +55,7 @@ pub enum StepEffect<'a> {
     SetTrash {
         keep_ms: u64,
     },
+    SetCollection(Option<Collection>),
 }
 
 /// One step, with all that is known about it.
@@ -107,6 +110,12 @@ impl Compound<'_> {
         if whole.would_trash && !whole.keeps_trash[End::Target as usize] {
             whole.home(self.ends()[1])?;
         }
+        // A token must name one lease, so several cannot all have the commit point. Each takes its step's
+        // position, which is too low if another lease has come and gone while the command waited.
+        let has_several_leases = self.steps.iter().filter(|step| step.acquires()).count() > 1;
+        if has_several_leases && whole.reports.iter().any(|(_, report)| report.has_waited) {
+            return Err(Reply::Redirect(Redirect::Busy));
+        }
         let (mut effects, mut answers) = (Vec::new(), Vec::new());
         let (mut growth, mut last_to_grow) = (NetGrowth::above(self), 0);
         for (index, ((step, moves), legs)) in
@@ -116,7 +125,9 @@ impl Compound<'_> {
             let skipped = self.is_txn || matches!(step.op, Op::Exchange { .. });
             let position = Position(at.position.0 + u64::from(skipped) + index as u64);
             let spare = Position(position.0 + self.steps.len() as u64);
-            let case = Case { at: Moment { position, ..at }, spare, step, moves, legs, whole };
+            let commit = if has_several_leases && step.acquires() { position } else { at.commit };
+            let case =
+                Case { at: Moment { position, commit, ..at }, spare, step, moves, legs, whole };
             let gains = growth.gains;
             let (effect, answer) = case.judge(&mut growth).map_err(|it| self.refusal(index, it))?;
             last_to_grow = if growth.gains > gains { index } else { last_to_grow };
@@ -162,6 +173,10 @@ impl<'a> Case<'a> {
             Op::TrashSet { keep_s, .. } => {
                 evidence.entry(End::Target)?.found.ok_or(Error::NotFound)?;
                 Ok((StepEffect::SetTrash { keep_ms: keep_s * 1000 }, Answer::Done))
+            }
+            Op::CollectSet { collection, .. } => {
+                evidence.entry(End::Target)?.found.ok_or(Error::NotFound)?;
+                Ok((StepEffect::SetCollection(collection), Answer::Done))
             }
             Op::Limit { if_id, names, bytes, .. } => {
                 let judged = limits::judge(path, if_id, Usage::limited_to(names, bytes), evidence);
@@ -220,7 +235,7 @@ impl<'a> Case<'a> {
             Op::RemoveAll { is_permanent, .. } => is_volume && self.keeps_trash() && !is_permanent,
             _ => true,
         };
-        if must_be_empty && found.has_entries()? {
+        if self.whole.is_collecting_volume(path) || must_be_empty && found.has_entries()? {
             return Err(Error::NotEmpty.into());
         }
         check_guard(&found.record, guard, self.at.log_ms)?;
