@@ -87,7 +87,13 @@ impl Page {
 
     #[inline]
     pub fn entries(&self, range: Range<usize>) -> impl Iterator<Item = (&[u8], &[u8])> {
-        range.map(|index| self.entry(index))
+        self.each_cell(range).map(split_cell)
+    }
+
+    #[inline]
+    fn each_cell(&self, range: Range<usize>) -> impl Iterator<Item = &[u8]> {
+        let ((cells, ends), mut start) = (self.cells(range), 0);
+        ends.map(move |end| &cells[std::mem::replace(&mut start, end)..end])
     }
 
     pub fn all(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
@@ -109,11 +115,11 @@ impl Page {
 
     /// Whether the names rise, and each has the tag and the check by which [`get`](Self::get) finds it.
     pub fn is_well_formed(&self) -> bool {
-        let mut before = &[][..];
-        self.all().enumerate().all(|(index, (name, _))| {
+        let (mut before, (tags, checks)) = (&[][..], self.0[COUNT_BYTES..].split_at(self.len()));
+        self.each_cell(0..self.len()).zip(tags.iter().zip(checks)).all(|(cell, kept)| {
+            let (name, _) = split_cell(cell);
             compare(std::mem::replace(&mut before, name), name).is_lt()
-                && self.0[COUNT_BYTES + index] == tag(name)
-                && self.has_sound_cell(index)
+                && kept == (&tag(name), &check(cell))
         })
     }
 
@@ -177,15 +183,16 @@ impl Page {
     /// How many names are less than or equal to `name`.
     #[inline]
     pub fn rank(&self, name: &[u8]) -> usize {
-        let (mut low, mut high) = (0, self.len());
-        while low < high {
-            let middle = (low + high) / 2;
-            match compare(self.entry(middle).0, name) {
-                Ordering::Greater => high = middle,
-                _ => low = middle + 1,
-            }
-        }
-        low
+        let (_, ends_at, cells_at) = self.places(0);
+        let Some((_, later_starts)) = self.0[ends_at..cells_at].as_chunks().0.split_last() else {
+            return 0;
+        };
+        let is_counted = |&start: &[u8; 2]| {
+            let (found, _) =
+                split_cell(&self.0[cells_at + usize::from(u16::from_le_bytes(start))..]);
+            compare(found, name).is_le()
+        };
+        usize::from(is_counted(&[0; 2])) + later_starts.partition_point(is_counted)
     }
 
     /// Most pages are too small for their values to be added up.
@@ -397,7 +404,13 @@ fn allocate(parts: &[&[u8]], needed: usize) -> Arc<[u8]> {
 /// Every capacity is a whole number of words.
 #[inline]
 fn sum_of_words(bytes: &[u8]) -> u32 {
-    bytes.as_chunks().0.iter().fold(0, |sum, &word| sum.wrapping_add(u32::from_le_bytes(word)))
+    let add = |sum: u32, word: &[u8; 4]| sum.wrapping_add(u32::from_le_bytes(*word));
+    // A sum for each word of a line lets the compiler keep four vectors busy.
+    let ((lines, rest), mut sums) = (bytes.as_chunks::<LINE_BYTES>(), [0; LINE_BYTES / 4]);
+    for line in lines {
+        sums.iter_mut().zip(line.as_chunks().0).for_each(|(sum, word)| *sum = add(*sum, word));
+    }
+    rest.as_chunks().0.iter().fold(sums.into_iter().fold(0, u32::wrapping_add), add)
 }
 
 /// One wrong bit changes a cell's length, or else its words' exclusive or, by a power of two. Neither 3
@@ -407,10 +420,14 @@ fn check(cell: &[u8]) -> u8 {
     (xor_of_words(cell) % 85 * 3) as u8 + (cell.len() % 3) as u8
 }
 
-/// Byte order. Most names differ at once, and settling that here saves a call to `memcmp`.
+/// Byte order. Most names differ in their first word, and settling that here saves a call to `memcmp`.
 #[inline]
 fn compare(left: &[u8], right: &[u8]) -> Ordering {
-    left.first().cmp(&right.first()).then_with(|| left.cmp(right))
+    let first_word = |name: &[u8]| name.first_chunk().copied().map(u64::from_be_bytes);
+    match first_word(left).zip(first_word(right)) {
+        Some((left, right)) if left != right => left.cmp(&right),
+        _ => left.cmp(right),
+    }
 }
 
 /// Names of the usual lengths are covered by overlapping words, with no branch to mispredict.
