@@ -75,14 +75,19 @@ impl<S: StateMachine> Lane<S> {
                 let Some(query) = record.query() else { continue };
                 let account = out.accounts.open(query.channel());
                 if out.accounts.has_budget(account)
-                    && let Some((partition, reading)) = self.plain_reading(&query)
+                    && let Some(partition) = self.partition_of_plain(&query)
                 {
                     group.members.push(Member { query, watermark, account, partition });
-                    group.readings.push(reading);
                 } else {
                     left.push(&query, watermark);
                 }
             }
+            // A loop of its own is short enough for the processor to overlap its cache misses.
+            group.readings.extend(group.members.iter().map(|member| {
+                let partition = &*self.partitions[member.partition];
+                let (machine, log_ms) = (&partition.machine, partition.log_ms(&self.global));
+                Reading { machine, log_ms, query: member.query.bytes }
+            }));
             group.answer(&mut left, out);
         }
         left
@@ -149,15 +154,14 @@ impl<S: StateMachine> Lane<S> {
         self.holds(partition) && !self.is_pending(partition)
     }
 
-    /// The fast path: the index of the query's partition and the arguments for reading it. Returns
-    /// `None` for a feed question, or if the partition is absent.
+    /// The fast path: the index of the query's partition. Returns `None` for a feed question, or if the
+    /// partition is absent.
     #[inline]
-    fn plain_reading<'a>(&'a self, query: &Query<'a>) -> Option<(usize, Reading<'a, S>)> {
-        let (index, _, partition) = self.partitions.get_full(&query.partition)?;
+    fn partition_of_plain(&self, query: &Query<'_>) -> Option<usize> {
+        let index = self.partitions.get_index_of(&query.partition)?;
         let is_plain =
             self.can_answer_for(query.partition) && Question::decode(query.bytes).is_none();
-        let (machine, log_ms) = (&partition.machine, partition.log_ms(&self.global));
-        is_plain.then_some((index, Reading { machine, log_ms, query: query.bytes }))
+        is_plain.then_some(index)
     }
 }
 

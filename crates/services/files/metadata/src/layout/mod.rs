@@ -21,6 +21,7 @@ mod walk;
 use std::collections::BTreeMap;
 
 use foldhash::{HashMap, HashSet};
+use gridlog_machine::cache::fetch;
 use gridlog_machine::{alteration, codec};
 use serde::{Deserialize, Serialize};
 use triomphe::Arc;
@@ -82,6 +83,13 @@ struct Index {
 }
 
 impl Layout {
+    /// Asks for what tells whether a directory is split.
+    #[inline]
+    pub fn prefetch(&self) {
+        fetch(&self.0.directories);
+        fetch(&self.0.ids);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.directories.is_empty() && self.0.ids.is_empty()
     }

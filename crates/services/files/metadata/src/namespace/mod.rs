@@ -54,6 +54,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::ControlFlow;
 
+use gridlog_machine::cache::{fetch, fetch_line};
 use gridlog_machine::checked::Checked;
 use gridlog_machine::parts::{
     ChangeFeed, Costs, Parts, Release01Replay, Routing, Transactions, UnevenRepair,
@@ -153,8 +154,16 @@ impl StateMachine for Namespace {
     }
 
     fn prefetch(upcoming: &[(&Self, &[u8])]) {
+        for (namespace, _) in upcoming {
+            fetch(&namespace.store);
+            fetch(&namespace.pending.reserved);
+            fetch_line(&namespace.layout);
+            fetch_line(&namespace.disposal.with_trash);
+            fetch_line(&namespace.last_write);
+        }
         let mut requests = Vec::with_capacity(upcoming.len() + upcoming.len() / 4);
-        for (Namespace { store, .. }, command) in upcoming {
+        for (Namespace { store, layout, .. }, command) in upcoming {
+            layout.prefetch();
             if let Some((header, _)) = OperationHeader::of(command) {
                 header.add_prefetch_requests(store, &mut requests);
             }

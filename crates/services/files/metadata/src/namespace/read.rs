@@ -3,6 +3,7 @@
 
 use std::ops::ControlFlow;
 
+use gridlog_machine::cache::fetch_line;
 use gridlog_machine::{Reading, StateMachine, codec};
 
 use super::command::{Command, Refusal};
@@ -45,6 +46,10 @@ pub(super) fn read_all(
     readings: &[Reading<'_, Namespace>],
     mut answer: impl FnMut(usize, &[u8]) -> ControlFlow<()>,
 ) {
+    for Reading { machine, .. } in readings {
+        fetch_line(&machine.partition);
+        machine.store.prefetch_for_lookup();
+    }
     let mut requests = Vec::with_capacity(readings.len());
     let mut start = |&Reading { machine, query, .. }| {
         let (Namespace { store, partition, .. }, before): (&Namespace, _) =

@@ -7,7 +7,7 @@
 //! An errand for one [`Reach::Entry`] also checks the names that it passes, and so ends up with
 //! the answer.
 
-use gridlog_machine::cache::{fetch_line, fetch_span};
+use gridlog_machine::cache::{fetch, fetch_line, fetch_span};
 use smallvec::SmallVec;
 
 use super::hints::PathHash;
@@ -32,6 +32,7 @@ pub struct PrefetchRequest<'a> {
     hash: PathHash,
     name: &'a [u8],
     reach: Reach,
+    guess: Option<DirectoryId>,
     directory: Option<(DirectoryId, &'a Directory)>,
     down: Option<&'a Tree>,
     /// The next value of `down`, which cannot be checked until it has arrived.
@@ -46,6 +47,7 @@ type Busy = SmallVec<[usize; 96]>;
 
 pub fn prefetch(requests: &mut [PrefetchRequest<'_>]) {
     requests.iter_mut().for_each(PrefetchRequest::guess_directory);
+    requests.iter_mut().for_each(PrefetchRequest::begin_chains);
     let mut climbing: Busy = (0..requests.len()).collect();
     let mut descending = climbing.clone();
     for _ in 0..MOST_LEVELS {
@@ -77,6 +79,15 @@ fn advance<'a>(
     busy.truncate(kept);
 }
 
+impl Store {
+    /// Asks for the store's own fields that a lookup reads.
+    #[inline]
+    pub fn prefetch_for_lookup(&self) {
+        fetch(&self.hints);
+        fetch(&self.directories);
+    }
+}
+
 impl<'a> PrefetchRequest<'a> {
     /// For `name` in the directory at `path`. Neither need be valid.
     #[inline]
@@ -88,6 +99,7 @@ impl<'a> PrefetchRequest<'a> {
             hash,
             name,
             reach,
+            guess: None,
             directory: None,
             down: None,
             child: None,
@@ -108,7 +120,13 @@ impl<'a> PrefetchRequest<'a> {
 
     #[inline]
     fn guess_directory(&mut self) {
-        let guess = self.store.hints.guess(self.hash);
+        self.guess = self.store.hints.guess(self.hash);
+        self.guess.inspect(|id| self.store.directories.prefetch_pointer(id.0 as usize));
+    }
+
+    #[inline]
+    fn begin_chains(&mut self) {
+        let guess = self.guess;
         self.up = guess.and_then(|id| self.fetch_directory(id));
         self.directory = guess.zip(self.up.inspect(|directory| fetch_line(&directory.used)));
         self.down = self.up.map(|directory| &directory.entries);

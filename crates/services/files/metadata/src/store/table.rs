@@ -3,6 +3,7 @@
 use std::ops::{Index, IndexMut};
 
 use gridlog_machine::cache::fetch_line;
+use smallvec::{SmallVec, smallvec};
 use triomphe::Arc;
 
 /// With its count of references, a chunk of directories just fits an allocation of 16 KiB.
@@ -28,13 +29,14 @@ impl<T> Shared for Level<T> {
 /// kilobytes, even with tens of millions of items.
 #[derive(Clone)]
 pub struct Table<T> {
-    groups: Level<Level<Level<T>>>,
+    /// Nearly every table has one group, and holding that in place saves a lookup a cache miss.
+    groups: SmallVec<[Level<Level<T>>; 1]>,
     len: usize,
 }
 
 impl<T: Shared> Table<T> {
     pub fn of(first: T) -> Self {
-        Table { groups: single(single(single(first))), len: 1 }
+        Table { groups: smallvec![single(single(first))], len: 1 }
     }
 
     pub fn len(&self) -> usize {
@@ -43,10 +45,8 @@ impl<T: Shared> Table<T> {
 
     pub fn push(&mut self, item: T) {
         match split(self.len) {
-            (group, 0, 0) => extend(&mut self.groups, group, single(single(item)), usize::MAX),
-            (group, chunk, 0) => {
-                extend(&mut unshare(&mut self.groups)[group], chunk, single(item), GROUP_CHUNKS)
-            }
+            (_, 0, 0) => self.groups.push(single(single(item))),
+            (group, chunk, 0) => extend(&mut self.groups[group], chunk, single(item), GROUP_CHUNKS),
             (group, chunk, offset) => {
                 extend(self.chunk_mut(group, chunk), offset, item, CHUNK_ITEMS)
             }
@@ -58,22 +58,30 @@ impl<T: Shared> Table<T> {
     pub fn truncate(&mut self, len: usize) {
         assert!((1..=self.len).contains(&len), "a table is never empty");
         let (group, chunk, offset) = split(len - 1);
-        cut_after(&mut self.groups, group);
-        cut_after(&mut unshare(&mut self.groups)[group], chunk);
+        self.groups.truncate(group + 1);
+        cut_after(&mut self.groups[group], chunk);
         cut_after(self.chunk_mut(group, chunk), offset);
         self.len = len;
+    }
+
+    /// Asks for the pointer that leads to this item.
+    #[inline]
+    pub fn prefetch_pointer(&self, index: usize) {
+        let (group, chunk, _) = split(index);
+        fetch_line(&self.groups[group][chunk]);
     }
 
     /// Asks for the count of references that a change to this item will read.
     #[inline]
     pub fn prefetch_for_change(&self, index: usize) {
         let (group, chunk, _) = split(index);
+        fetch_line(self.groups[group].heap_ptr());
         fetch_line(self.groups[group][chunk].heap_ptr());
     }
 
     #[inline]
     fn chunk_mut(&mut self, group: usize, chunk: usize) -> &mut Level<T> {
-        &mut unshare(&mut unshare(&mut self.groups)[group])[chunk]
+        &mut unshare(&mut self.groups[group])[chunk]
     }
 }
 
