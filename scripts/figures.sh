@@ -257,6 +257,22 @@ connections() {
   last "\"batchers and unbatchers: \((resident(\"batcher\") - $few) / 30000 | round) more bytes a client\""
 }
 
+# processes COUNT: so many frontends, each a process of its own that sends 130 requests a second.
+processes() {
+  local mix=workloads/frontends.toml begin part running=()
+  start_for $mix
+  load $mix --files 200000
+  begin=$((EPOCHSECONDS + 10))
+  for ((part = 0; part < $1; part++)); do
+    "$gridlog" bench --workload $mix --files 200000 --part "$part/$1" --threads 1 --connections "$1" \
+      --rate $((130 * $1)) --seconds "${TRIAL:-5}" --start-at $begin --json >"$scratch/part-$part" 2>>"$scratch/parts.log" &
+    running+=($!)
+  done
+  for part in "${running[@]}"; do wait "$part" || { tail -n 8 "$scratch/parts.log"; exit 1; }; done
+  "$gridlog" bench merge "$scratch"/part-* --report "$scratch/last" >/dev/null
+  show "$1 processes"
+}
+
 # library: the CPU that an operation costs a program with many tasks and one Namespace, and the load
 # generator. Build the first with `cargo build --release -p gridlog-client --example concurrent`.
 library() {
@@ -491,6 +507,6 @@ roll() {
 
 case ${1:-} in
   number | hold | idle | leader | kills | connections | ablation | secure | shards | large | small_disk | rebuild) "$@" ;;
-  library | churn | restarts | catch_up | move | spread | spread_or_whole | grow | dead_shard | crossing | large_renames | roll) "$@" ;;
+  processes | library | churn | restarts | catch_up | move | spread | spread_or_whole | grow | dead_shard | crossing | large_renames | roll) "$@" ;;
   *) sed -n '2,/^# shellcheck/{/shellcheck/d;s/^# \?//p}' "$0" >&2; exit 2 ;;
 esac
