@@ -512,7 +512,9 @@ impl<'a> Evidence<'a> {
     fn add_short(&mut self, voter: PartitionId, vote: ShortVote<'_>) {
         match vote {
             ShortVote::Sends(_, record) => {
-                let found = |record: Record| Some(Found { weight: Some(record.weight()), record });
+                let found = |record: Record| {
+                    Some(Found { weight: Some(record.weight()), record, omitted_bytes: 0 })
+                };
                 let entry = codec::decode(record).map(found).map_err(|_| Error::Invalid);
                 self.add_entry(voter, End::Source, entry);
             }

@@ -8,7 +8,7 @@ use crate::api::{
     Answer, Collection, Error, Fields, Guard, Op, ROOT_PARTITION, Redirect, Reply, StepAnswer,
 };
 use crate::namespace::command::Refusal;
-use crate::namespace::entry::{check_entry, check_is_expected, check_token};
+use crate::namespace::entry::{check_entry, check_guard, check_is_expected, check_token};
 use crate::namespace::quota::Amounts;
 use crate::namespace::rename::Rename;
 use crate::namespace::transaction::rename::RenameEffect;

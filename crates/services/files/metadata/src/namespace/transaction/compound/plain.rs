@@ -13,7 +13,6 @@ use crate::namespace::entry::{answer, check_entry, growth};
 use crate::namespace::rename::Rename;
 use crate::store::{DirectoryId, Place, Record, Usage};
 
-#[expect(clippy::large_enum_variant, reason = "a box would cost each rename an allocation")]
 enum Write<'a> {
     Nothing,
     Set(Option<Record>),
