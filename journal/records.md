@@ -46,7 +46,12 @@ The price is that every use of a leaf checks all of it. A plain page of 100 entr
 
 Votes carry whole records too. We guessed that charging them by their bytes would be enough, and it was not. Sixteen tenants renamed files with 8 KiB each into a nearly full shard, and its replica took 437 MiB, where 384 are stated.
 A vote that states more than 1 KiB of details now counts them as growth, so the limiter that paces carried directories paces these too. In one run of the same load the replica then took 324 MiB.
-In 20 later runs it took 294 to 380 MiB, so little slack is left. With creates in place of renames it took 287 to 295 MiB.
+In 20 later runs it took 294 to 380 MiB. With creates in place of renames it took 287 to 295 MiB.
+
+A profile of page faults found the difference. When a target's name was taken, its owner's vote stated the whole record there, although nobody needs the data of a file that is replaced or in the way.
+A burst of such votes was copied about seven times on its way through batches and links, within 0.3 s.
+A rename's first votes now leave out a file's large details, and the source's travel as a payload, as a directory's entries do. Four runs then took 296 MiB each, against 287 to 344 MiB in seven runs just before.
+The votes of a `txn` still state whole records.
 
 ## Commands
 

@@ -43,7 +43,10 @@ pub fn explain(error: Error, op: Op<'_>, cluster: &Cluster) -> String {
 
 pub fn explain_step(failure: api::StepError) -> String {
     match failure.error {
-        api::Error::Invalid => format!("{failure}; {TXN_RULES}"),
+        api::Error::Invalid => format!(
+            "{failure}; an entry's data may take 4,096 bytes, and so may its extended attributes; \
+             {TXN_RULES}"
+        ),
         _ => failure.to_string(),
     }
 }
