@@ -7,9 +7,10 @@ use std::{panic, thread};
 use clap::{Parser, Subcommand, ValueEnum};
 use gridlog_sim::{
     Campaign, Conditions, Simulation, Size, census, current_seed, measure_growth, run_seeds,
-    simulate, simulate_collapse, simulate_healing, simulate_large, simulate_lasting,
-    simulate_outage, simulate_replacements, simulate_rolling_upgrade, simulate_service,
-    simulate_small_disks, simulate_tree, simulate_upgrade,
+    simulate, simulate_collapse, simulate_healing, simulate_large, simulate_large_healing,
+    simulate_large_outage, simulate_lasting, simulate_outage, simulate_replacements,
+    simulate_rolling_upgrade, simulate_service, simulate_small_disks, simulate_tree,
+    simulate_upgrade,
 };
 
 #[global_allocator]
@@ -44,7 +45,7 @@ struct Args {
     #[arg(long, conflicts_with_all = ["tree", "service", "replacements", "lasting"])]
     upgrade: bool,
     /// Move the nodes back and forth between two releases, and finish the upgrade during the storm
-    #[arg(long)]
+    #[arg(long, conflicts_with = "large")]
     rolling: bool,
     /// Run in three zones with spares, and with a healer that often suspects falsely
     #[arg(long, conflicts_with_all = ["tree", "service", "replacements", "lasting", "upgrade"])]
@@ -98,6 +99,10 @@ impl Args {
             _ if self.lasting => (simulate_lasting, "--lasting "),
             _ if self.rolling => (simulate_rolling_upgrade, "--rolling "),
             _ if self.upgrade => (simulate_upgrade, "--upgrade "),
+            _ if self.outages && self.large => {
+                (simulate_large_outage, "--healing --outages --large ")
+            }
+            _ if self.healing && self.large => (simulate_large_healing, "--healing --large "),
             _ if self.outages => (simulate_outage, "--healing --outages "),
             _ if self.healing => (simulate_healing, "--healing "),
             _ if self.large => (simulate_large, "--large "),

@@ -2,7 +2,9 @@
 
 use std::thread;
 
-use gridlog_sim::{Simulation, run_seeds, simulate_healing, simulate_outage};
+use gridlog_sim::{
+    Simulation, run_seeds, simulate_healing, simulate_large_healing, simulate_outage,
+};
 
 const REPAIRS: [&str; 5] =
     ["healer_passed_a_seat", "healer_shrank", "healer_grew", "healer_rebuilt", "healer_removed"];
@@ -17,6 +19,11 @@ fn assert_passes_with_every_repair(simulation: Simulation, seeds: u64) {
 #[test]
 fn a_healer_that_suspects_falsely_in_a_storm_breaks_no_promise() {
     assert_passes_with_every_repair(simulate_healing, 200);
+}
+
+#[test]
+fn a_healer_breaks_no_promise_among_relays_and_home_replicas() {
+    assert_passes_with_every_repair(simulate_large_healing, 100);
 }
 
 #[test]

@@ -8,11 +8,11 @@ mod outages;
 use std::sync::Arc;
 
 use gridlog_protocol::membership::HealingDelays;
-use gridlog_protocol::{Membership, NodeId, Role, ShardId, Time};
+use gridlog_protocol::{Membership, NodeId, Role, Settings, ShardId, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-pub use self::outages::simulate_outage;
+pub use self::outages::{simulate_large_outage, simulate_outage};
 use crate::agenda::Event;
 use crate::connections::endpoint;
 use crate::env::{Env, PATIENCE};
@@ -37,10 +37,20 @@ enum Loss {
 }
 
 pub fn simulate_healing(seed: u64, trace: bool) -> Result<Run, Violation> {
+    storm(Settings::default().fan_out, seed, trace)
+}
+
+/// The same, with nodes that behave as those of a [large](crate::large) cluster do.
+pub fn simulate_large_healing(seed: u64, trace: bool) -> Result<Run, Violation> {
+    storm(0, seed, trace)
+}
+
+fn storm(fan_out: usize, seed: u64, trace: bool) -> Result<Run, Violation> {
     // A run that panicked on this thread may have left some.
     machine::take_witnessed();
     let mut rng = SmallRng::seed_from_u64(seed);
     let mut scenario = Scenario::draw(&mut rng);
+    scenario.settings.fan_out = fan_out;
     let (rows, columns) = pick(&mut rng, [(3, 1), (3, 2), (3, 2), (3, 2), (5, 1)]);
     let mut first = layout(rows, columns, pick(&mut rng, [0, 1, 1]), &mut rng);
     let absence_ms = pick(&mut rng, [200, 200, 500]);

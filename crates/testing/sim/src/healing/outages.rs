@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_protocol::membership::HealingDelays;
-use gridlog_protocol::{NodeId, Role, Time};
+use gridlog_protocol::{NodeId, Role, Settings, Time};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
@@ -28,9 +28,18 @@ const PROMPT: Duration = Duration::from_millis(500);
 
 /// Consecutive seeds go through the kinds of outage in turn.
 pub fn simulate_outage(seed: u64, trace: bool) -> Result<Run, Violation> {
+    outage(Settings::default().fan_out, seed, trace)
+}
+
+/// The same, with nodes that behave as those of a [large](crate::large) cluster do.
+pub fn simulate_large_outage(seed: u64, trace: bool) -> Result<Run, Violation> {
+    outage(0, seed, trace)
+}
+
+fn outage(fan_out: usize, seed: u64, trace: bool) -> Result<Run, Violation> {
     // A run that panicked on this thread may have left some.
     machine::take_witnessed();
-    let mut world = world(SmallRng::seed_from_u64(seed), trace);
+    let mut world = world(fan_out, SmallRng::seed_from_u64(seed), trace);
     run_for(ABSENCE * 2, &mut world)?;
     let most_changes = match seed % 8 {
         0 => flap(&mut world)?,
@@ -104,7 +113,7 @@ fn run_for(length: Duration, world: &mut World) -> Verdict {
     world.run_until(world.env.now + length)
 }
 
-fn world(mut rng: SmallRng, trace: bool) -> World {
+fn world(fan_out: usize, mut rng: SmallRng, trace: bool) -> World {
     let mut first = layout(3, 2, 1, &mut rng);
     first.healing.delays = Some(DELAYS);
     let mut scenario = Scenario {
@@ -118,6 +127,7 @@ fn world(mut rng: SmallRng, trace: bool) -> World {
         ..Scenario::large(1, false)
     };
     scenario.settings.trim_slack /= 10;
+    scenario.settings.fan_out = fan_out;
     let mut env = Env::new(scenario, rng, trace);
     env.lasting = Some(Lasting::timing_requests(env.scenario.calm_at));
     let mut world = World::new(env);
