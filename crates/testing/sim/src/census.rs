@@ -1,9 +1,13 @@
 //! Counts what each role sends in a large cluster with no faults, to show what grows with its size.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::mem::discriminant;
 use std::time::Duration;
 
+use gridlog_protocol::wire::message::Message;
 use gridlog_protocol::{Membership, NodeId, Role, Time};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -20,7 +24,11 @@ const COUNTING: Duration = Duration::from_secs(1);
 
 /// The messages between nodes. Clients' requests and answers are not counted.
 #[derive(Default)]
-pub struct Traffic(BTreeMap<NodeId, NodeTraffic>);
+pub struct Traffic {
+    nodes: BTreeMap<NodeId, NodeTraffic>,
+    /// The name and the count of each [kind](kind_of) of message.
+    kinds: BTreeMap<u64, (String, u64)>,
+}
 
 #[derive(Default)]
 struct NodeTraffic {
@@ -32,20 +40,55 @@ struct NodeTraffic {
 }
 
 impl Traffic {
-    pub fn on_message(&mut self, from: NodeId, to: NodeId, is_bulky: bool, bytes: usize) {
+    /// Returns whether it is the first on its link.
+    pub fn on_message(
+        &mut self,
+        from: NodeId,
+        to: NodeId,
+        message: &Message,
+        bytes: usize,
+    ) -> bool {
+        self.kinds.entry(kind_of(message)).or_insert_with(|| (name_of(message), 0)).1 += 1;
+        let mut is_first = false;
         for (node, peer) in [(from, to), (to, from)] {
-            let node = self.0.entry(node).or_default();
+            let node = self.nodes.entry(node).or_default();
             node.messages += 1;
             node.bytes += bytes as u64;
-            node.links.insert((peer, is_bulky));
+            is_first = node.links.insert((peer, message.is_bulky()));
         }
+        is_first
     }
+}
+
+/// A number that is the same for all messages of one name, and is much quicker to find.
+fn kind_of(message: &Message) -> u64 {
+    let hasher = &mut DefaultHasher::new();
+    discriminant(message).hash(hasher);
+    match message {
+        Message::Batcher(inner) | Message::BulkyPong(inner) => discriminant(inner).hash(hasher),
+        Message::Leader(inner) => discriminant(inner).hash(hasher),
+        Message::Proxy(inner) => discriminant(inner).hash(hasher),
+        Message::Acceptor(inner) => discriminant(inner).hash(hasher),
+        Message::Replica(inner) => discriminant(inner).hash(hasher),
+        Message::FanOut(inner) => discriminant(inner).hash(hasher),
+        _ => {}
+    }
+    hasher.finish()
+}
+
+/// Such as `Proxy.Submit`.
+fn name_of(message: &Message) -> String {
+    let text = format!("{message:?}");
+    let variants = text.split([' ', ',', ')']).next().unwrap_or_default();
+    Vec::from_iter(variants.split('(').take(2)).join(".")
 }
 
 /// What a cluster did in a span of time.
 pub struct Census {
     pub roles: BTreeMap<Role, Busiest>,
     pub messages_per_second: u64,
+    /// The same for each kind of message, the commonest first.
+    pub kinds: Vec<(String, u64)>,
     /// All that have ever been used, since a node keeps its connections open.
     pub links: usize,
     /// The time that all event loops and lanes worked, in each second. Zero where work is free.
@@ -76,8 +119,12 @@ impl Census {
     /// Runs a world that keeps its [`Traffic`] for `span`, and counts what happens meanwhile.
     pub(crate) fn take(world: &mut World, span: Duration) -> Result<Census, Violation> {
         let traffic = world.env.traffic.as_mut().expect("this world keeps its traffic");
-        traffic.0.values_mut().for_each(|node| (node.messages, node.bytes) = (0, 0));
-        world.env.service.iter_mut().for_each(|service| service.meter.busy.clear());
+        traffic.kinds.clear();
+        traffic.nodes.values_mut().for_each(|node| (node.messages, node.bytes) = (0, 0));
+        if let Some(service) = &mut world.env.service {
+            service.meter.busy.clear();
+            service.processors.iter_mut().for_each(|it| it.busy = Duration::ZERO);
+        }
         world.run_until(world.env.now + span)?;
 
         let env = &world.env;
@@ -87,7 +134,10 @@ impl Census {
             let threads = [Resource::EventLoop(node), Resource::Lane(node)];
             threads.into_iter().filter_map(busy).sum::<Duration>().div_duration_f64(span)
         };
-        let nodes = &env.traffic.as_ref().expect("as above").0;
+        let Traffic { nodes, kinds } = env.traffic.as_ref().expect("as above");
+        let mut kinds = Vec::from_iter(kinds.values().map(|it| (it.0.clone(), per_second(it.1))));
+        kinds.sort_by_key(|&(_, rate)| Reverse(rate));
+        let shared = env.service.as_ref().and_then(|it| it.processors.as_ref());
         let mut roles = BTreeMap::<_, Busiest>::new();
         for (&id, node) in nodes {
             let most = roles.entry(role_of(id, env.oracle.log.membership())).or_default();
@@ -100,9 +150,13 @@ impl Census {
         // Each message and each link was counted at both of its ends.
         Ok(Census {
             roles,
+            kinds,
             messages_per_second: per_second(nodes.values().map(|it| it.messages).sum::<u64>() / 2),
             links: nodes.values().map(|it| it.links.len()).sum::<usize>() / 2,
-            cores: nodes.keys().copied().map(cores_of).sum(),
+            cores: match shared {
+                Some(processors) => processors.busy.div_duration_f64(span),
+                None => nodes.keys().copied().map(cores_of).sum(),
+            },
         })
     }
 }
@@ -126,6 +180,9 @@ impl fmt::Display for Census {
         }
         let nodes: usize = self.roles.values().map(|it| it.nodes).sum();
         let (messages, links, cores) = (self.messages_per_second, self.links, cores(self.cores));
-        writeln!(f, "in all   {nodes:>6}{messages:>12}{links:>18}{cores:>8}")
+        writeln!(f, "in all   {nodes:>6}{messages:>12}{links:>18}{cores:>8}")?;
+        let common = self.kinds.iter().take_while(|&&(_, rate)| rate * 200 >= messages);
+        let common = Vec::from_iter(common.map(|(name, rate)| format!("{name} {rate}")));
+        writeln!(f, "the commonest: {}", common.join(", "))
     }
 }

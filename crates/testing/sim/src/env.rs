@@ -163,8 +163,11 @@ impl Env {
         let sender = node_at_old_address(from).unwrap_or(from);
         let bytes = codec::encode(envelope);
         self.absorb(&bytes);
-        if let Some(traffic) = &mut self.traffic {
-            traffic.on_message(from, to, envelope.message.is_bulky(), bytes.len());
+        if let Some(traffic) = &mut self.traffic
+            && traffic.on_message(from, to, &envelope.message, bytes.len())
+            && let Some(Service { processors: Some(processors), .. }) = &mut self.service
+        {
+            processors.connect(self.now);
         }
         if let Some(what) = crate::large::counted_as(&envelope.message) {
             self.count(what, 1);
@@ -218,8 +221,13 @@ impl Env {
         bytes: usize,
         at: Time,
     ) -> Option<Time> {
-        let Some(lasting) = &mut self.lasting else { return Some(at) };
-        match lasting.hardware.carry(link, message.is_bulky(), bytes, at) {
+        let rough = self.service.as_mut().and_then(|it| it.rough_network.as_mut());
+        let fate = match (&mut self.lasting, rough) {
+            (Some(lasting), _) => lasting.hardware.carry(link, message.is_bulky(), bytes, at),
+            (None, Some(rough)) => rough.carry(link, message.is_bulky(), at, &mut self.rng),
+            (None, None) => Fate::Arrives(at),
+        };
+        match fate {
             Fate::Arrives(at) => return Some(at),
             Fate::Resets(at) => {
                 self.agenda.add(at, Event::Arrival(link.0, Packet::LinkDown(link.1)))

@@ -1,15 +1,17 @@
 //! When packets arrive, if they do.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use gridlog_protocol::wire::fan_out::FanOut;
 use gridlog_protocol::wire::message::{Message, ToAcceptor, ToLeader, ToProxy, ToReplica};
-use gridlog_protocol::{NodeId, Time};
+use gridlog_protocol::{Membership, NodeId, Time};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
 use crate::env::PATIENCE;
+
+const ZONE_CROSSING: Duration = Duration::from_micros(500);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Weather {
@@ -96,6 +98,8 @@ pub struct Network {
     cuts: Vec<Cut>,
     /// The pairs that share a host, in both orders. Their streams are neither delayed nor lost.
     local: BTreeSet<(NodeId, NodeId)>,
+    /// Each node's zone, if the zones are apart.
+    zones: BTreeMap<NodeId, String>,
 }
 
 impl Weather {
@@ -111,7 +115,13 @@ impl Weather {
 
 impl Network {
     pub fn new(weather: Weather) -> Network {
-        Network { weather, cuts: Vec::new(), local: BTreeSet::new() }
+        Network { weather, cuts: Vec::new(), local: BTreeSet::new(), zones: BTreeMap::new() }
+    }
+
+    /// Makes messages between the zones of these members take longer.
+    pub fn separate_zones(&mut self, membership: &Membership) {
+        let zoned = membership.nodes.iter().filter(|(_, member)| !member.zone.is_empty());
+        self.zones = zoned.map(|(&id, member)| (id, member.zone.clone())).collect();
     }
 
     pub fn put_on_one_host(&mut self, client: NodeId, node: NodeId) {
@@ -141,6 +151,7 @@ impl Network {
         if is_dropped || rng.random_bool(self.weather.loss) {
             return [None, None];
         }
+        let leaves = leaves + ZONE_CROSSING * (self.zones.get(&from) != self.zones.get(&to)).into();
         let is_duplicated = rng.random_bool(self.weather.duplication);
         [Some(leaves + self.transit(rng)), is_duplicated.then(|| leaves + self.transit(rng))]
     }

@@ -3,8 +3,18 @@
 use gridlog_protocol::Role;
 use gridlog_sim::{Census, Conditions, Growth, Size, measure_growth};
 
-const SMALL: Size =
-    Size { sidecars: 4, shards: 2, proxies: 2, columns: 1, rate: 2000, fan_out: 64 };
+const SMALL: Size = Size {
+    sidecars: 4,
+    shards: 2,
+    proxies: 2,
+    columns: 1,
+    rate: 2000,
+    fan_out: 64,
+    zones: 1,
+    cores: None,
+    warm_up_ms: 1000,
+    count_ms: 500,
+};
 
 fn measure(conditions: Conditions) -> Growth {
     measure_growth(SMALL, conditions).expect("no promise is broken")

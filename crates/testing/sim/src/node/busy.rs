@@ -17,7 +17,7 @@ use super::process::{Exit, Input, Process};
 use super::{Disk, Task};
 use crate::agenda::Packet;
 use crate::env::Env;
-use crate::service::Resource;
+use crate::service::{Resource, Service};
 
 /// A round of the event loop gives this long to other nodes' messages, and as long to clients.
 const ROUND_SHARE: Duration = Duration::from_millis(3);
@@ -26,6 +26,10 @@ const ROUND_SHARE: Duration = Duration::from_millis(3);
 pub struct Busy {
     /// When the event loop's present round ends.
     until: Time,
+    /// When its next timer is due.
+    wake: Time,
+    /// Whether it has waited for a shared processor, and gets one when `until` has come.
+    has_turn: bool,
     /// What clients have sent and the node has not yet read.
     sockets: FairQueue<Principal, Unread>,
     /// What the lane and the disk will report when they have finished.
@@ -71,6 +75,9 @@ impl Process {
         self.flush(disk, env)?;
         let meter = &env.service().meter;
         let mut took = costs.of_messages(meter.messages - messages, meter.bytes - bytes);
+        if self.must_wait_for_processor(took, env) {
+            return Ok(());
+        }
         self.set_clocks(env);
         let mut for_nodes = Duration::ZERO;
         while let Some(input) = self.inbox.pop_front_if(|_| for_nodes < ROUND_SHARE) {
@@ -82,7 +89,9 @@ impl Process {
         took += for_nodes + self.serve_sockets(env);
         let wake = self.poll_host(env);
         env.service().meter.on_busy(Resource::EventLoop(self.me()), took);
-        self.busy.until = env.now + took;
+        let now = env.now;
+        env.service().processors.iter_mut().for_each(|it| it.spend(took, now));
+        (self.busy.until, self.busy.wake) = (now + took, wake);
         let is_idle = self.inbox.is_empty() && self.busy.sockets.is_empty();
         let has_nothing_to_do = is_idle && self.host.cx.effects.is_empty();
         self.poll_at(
@@ -90,6 +99,25 @@ impl Process {
             env,
         );
         Ok(())
+    }
+
+    /// Where processors are shared, the event loop gives up its own once it has spent so long `sending`.
+    fn must_wait_for_processor(&mut self, sending: Duration, env: &mut Env) -> bool {
+        let now = env.now;
+        let Service { processors: Some(processors), meter, .. } = env.service() else {
+            return false;
+        };
+        if std::mem::take(&mut self.busy.has_turn) {
+            return false;
+        }
+        processors.spend(sending, now);
+        meter.on_busy(Resource::EventLoop(self.me()), sending);
+        let Busy { until, wake, has_turn, sockets, .. } = &mut self.busy;
+        *has_turn = *wake <= now || !self.inbox.is_empty() || !sockets.is_empty();
+        *until = if *has_turn { processors.wake(now) } else { now } + sending;
+        let next = if *has_turn { *until } else { *wake };
+        self.poll_at(next, env);
+        true
     }
 
     /// Serves clients as an endpoint does: tenants take turns, and each pays for its own.
@@ -136,7 +164,12 @@ impl Process {
         };
         self.busy.from_lane = Some(events.into_iter().map(Box::new).map(Input::Replica).collect());
         env.service().meter.on_busy(Resource::Lane(self.me()), took);
-        self.schedule(env.now + took, Task::Execute, env);
+        let mut begins = env.now;
+        if let Some(processors) = &mut env.service().processors {
+            processors.spend(took, begins);
+            begins = processors.wake(begins);
+        }
+        self.schedule(begins + took, Task::Execute, env);
         Ok(())
     }
 

@@ -8,26 +8,28 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_protocol::wire::frontend::Admin;
-use gridlog_protocol::{Epoch, Membership, NodeId, Note, Role, Settings, ShardId};
+use gridlog_protocol::{Epoch, Membership, NodeId, Note, Role, Settings, ShardId, Time};
 
 use super::costs::Costs;
 use super::frontends::{Frontend, Pace};
 use super::meter::Summary;
+use super::processors::Processors;
+use super::rough_network::RoughNetwork;
 use super::traffic::{Mix, files_on_every_shard};
 use super::{rng_for, start, world_of};
 use crate::agenda::{Event, Packet};
 use crate::census::{Census, Traffic};
 use crate::env::Env;
 use crate::network::Weather;
+use crate::node::Ending;
 use crate::oracle::{Violation, require};
 use crate::scenario::{enrol, unstaffed};
 use crate::world::World;
 
 /// Replicas of each shard, acceptors in each column, and leaders.
 const COPIES: usize = 3;
-/// Long enough for sessions to open, and for the windows of flow control to grow.
-const WARM_UP: Duration = Duration::from_secs(1);
-const COUNTING: Duration = Duration::from_millis(500);
+/// With [`Conditions::Failures`], one node in this many loses power.
+const NODES_PER_FAILURE: usize = 50;
 /// In a large cluster that is idle, pings come in bursts that are seconds apart.
 const COUNTING_IDLE: Duration = Duration::from_secs(10);
 /// The load goes on for this long after the count. A request that is then unanswered has failed.
@@ -54,6 +56,18 @@ pub struct Size {
     /// Every node's setting of that name
     #[arg(long, default_value_t = Settings::default().fan_out)]
     pub fan_out: usize,
+    /// Crossing from one to another takes 0.5 ms more
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=3))]
+    pub zones: u16,
+    /// Make all nodes share this many processors [default: each thread has its own]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    pub cores: Option<u16>,
+    /// How long the load runs before the count, for sessions to open and windows to grow
+    #[arg(long, default_value_t = 1000)]
+    pub warm_up_ms: u64,
+    /// How long the count under load lasts
+    #[arg(long, default_value_t = 500, value_parser = clap::value_parser!(u64).range(1..))]
+    pub count_ms: u64,
 }
 
 /// What a cluster is measured under.
@@ -71,6 +85,10 @@ pub enum Conditions {
     DelayAndLoss,
     /// A sidecar is added on the fair network
     Join,
+    /// With that delay, TCP loses one packet in a hundred, and a first contact takes up to 3 s
+    Rough,
+    /// On the rough network, the leader and 2% of the servers lose power as the count begins
+    Failures,
 }
 
 /// The figures of one cluster under one of the [`Conditions`].
@@ -89,6 +107,9 @@ pub fn measure_growth(size: Size, conditions: Conditions) -> Result<Growth, Viol
     let mut env = Env::new(scenario, rng_for(0, 4), false);
     env.traffic = Some(Traffic::default());
     env.service().spread_files = files_on_every_shard(&env.scenario.first.placement).into();
+    let is_rough = matches!(conditions, Conditions::Rough | Conditions::Failures);
+    env.service().rough_network = is_rough.then(RoughNetwork::default);
+    env.network.separate_zones(&env.scenario.first);
     let mut world = World::new(env);
     start(&mut world)?;
     let held_before = world.total(Note::RequestsHeld);
@@ -100,15 +121,23 @@ pub fn measure_growth(size: Size, conditions: Conditions) -> Result<Growth, Viol
     }
     env.network.weather = conditions.weather();
     env.service().costs = Costs::usual();
+    env.service().processors = size.cores.map(|cores| Processors::new(cores.into()));
+    env.service().rough_network.iter_mut().for_each(|it| it.has_begun = true);
     if conditions != Conditions::Idle {
         let rates = vec![f64::from(size.rate) / sidecars.len() as f64; sidecars.len()];
         let offer = &mut env.service().offers[0];
         (offer.mix, offer.pace) = (Mix::EveryShard, Pace::Open(rates));
     }
-    world.run_until(world.env.now + WARM_UP)?;
+    world.run_until(world.env.now + Duration::from_millis(size.warm_up_ms))?;
+    if conditions == Conditions::Failures {
+        cut_power(&mut world);
+    }
 
     let joining = (conditions == Conditions::Join).then(|| add_sidecar(&mut world.env));
-    let counting = if conditions == Conditions::Idle { COUNTING_IDLE } else { COUNTING };
+    let counting = match conditions {
+        Conditions::Idle => COUNTING_IDLE,
+        _ => Duration::from_millis(size.count_ms),
+    };
     let span = world.env.now..world.env.now + counting;
     let census = Census::take(&mut world, counting)?;
     let members = &world.env.oracle.log.membership().nodes;
@@ -121,6 +150,19 @@ pub fn measure_growth(size: Size, conditions: Conditions) -> Result<Growth, Viol
     let meter = &world.env.service().meter;
     let [writes, reads] = [false, true].map(|is_read| meter.summary_of(is_read, span.clone()));
     Ok(Growth { census, writes, reads, held })
+}
+
+/// The victims include an acceptor, a proxy and a relay. Sidecars are spared, since their frontends
+/// would go with them.
+fn cut_power(World { env, nodes, .. }: &mut World) {
+    let first = env.scenario.first.clone();
+    let roles = [Role::Acceptor, Role::Proxy, Role::Replica].into_iter();
+    let servers = roles.flat_map(|role| first.with_role(role).step_by(NODES_PER_FAILURE));
+    for victim in servers.chain([env.oracle.log.ballot.leader]) {
+        let node = nodes.get_mut(&victim).expect("a member has a machine");
+        node.stop(Ending::PowerCut, env);
+        node.off_until = Time::NEVER;
+    }
 }
 
 fn add_sidecar(env: &mut Env) -> NodeId {
@@ -148,6 +190,9 @@ impl Size {
         hire(1, &[Role::Batcher, Role::Unbatcher], None);
         hire(self.sidecars.into(), &Role::OF_SIDECAR, None);
         first.grid.columns = columns;
+        for (index, member) in first.nodes.values_mut().enumerate().filter(|_| self.zones > 1) {
+            member.zone = (index % usize::from(self.zones)).to_string();
+        }
         first
     }
 }
@@ -156,7 +201,7 @@ impl Conditions {
     fn weather(self) -> Weather {
         use Conditions::*;
         let mut weather = Weather::FAIR;
-        if matches!(self, Delay | DelayAndLoss) {
+        if matches!(self, Delay | DelayAndLoss | Rough | Failures) {
             weather.delay = Duration::from_millis(2);
         }
         if matches!(self, Loss | DelayAndLoss) {

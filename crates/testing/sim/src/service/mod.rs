@@ -14,6 +14,8 @@ mod frontends;
 mod growth;
 mod meter;
 mod oracles;
+mod processors;
+mod rough_network;
 mod traffic;
 mod trial;
 
@@ -30,6 +32,8 @@ pub use self::growth::{Conditions, Growth, Size, measure_growth};
 use self::meter::Meter;
 pub use self::meter::{Resource, Summary};
 use self::oracles::Standard;
+use self::processors::Processors;
+use self::rough_network::RoughNetwork;
 pub use self::traffic::operate;
 use self::trial::{SECOND, Trial};
 use crate::oracle::{Verdict, Violation, require};
@@ -47,6 +51,9 @@ pub struct Service {
     pub costs: Costs,
     pub links: Links,
     pub meter: Meter,
+    /// Without these, each thread has a core of its own.
+    pub processors: Option<Processors>,
+    pub rough_network: Option<RoughNetwork>,
     offers: [Offer; TENANTS],
     /// The files of [`traffic::Mix::EveryShard`]. If there are any, the operator creates no others.
     spread_files: Arc<[String]>,
