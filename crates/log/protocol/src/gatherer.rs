@@ -10,6 +10,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use crate::adaptive_timeout::AdaptiveTimeout;
 use crate::wire::message::{Message, ToAcceptor};
 use crate::{Ballot, Context, Grid, NodeId, Note, Slot, Ticket, Time, timeouts};
 
@@ -24,6 +25,8 @@ pub(crate) struct Gatherer<T> {
     /// The read quorum that finished the last round.
     quickest: Vec<NodeId>,
     last_round_took: Duration,
+    /// It takes the place of that in a large cluster.
+    timeout: AdaptiveTimeout,
     rounds_begun: u32,
     hedge_at: Time,
 }
@@ -54,8 +57,9 @@ pub(crate) struct Gathered<T> {
 
 impl<T> Default for Gatherer<T> {
     fn default() -> Self {
-        let (rounds, quickest, last_round_took, rounds_begun, hedge_at) = Default::default();
-        Gatherer { rounds, quickest, last_round_took, rounds_begun, hedge_at }
+        let (rounds, quickest, last_round_took, timeout, rounds_begun, hedge_at) =
+            Default::default();
+        Gatherer { rounds, quickest, last_round_took, timeout, rounds_begun, hedge_at }
     }
 }
 
@@ -114,6 +118,7 @@ impl<T> Gatherer<T> {
         let index = self.rounds.iter().position(|round| round.ticket == ticket)?;
         let began = self.rounds[index].began;
         self.last_round_took = cx.now.since(began);
+        self.timeout.observe(self.last_round_took, timeouts::early_hedge(cx));
         self.hedge_at = cx.now + self.hedge_delay(cx);
         // This round began after the earlier ones, so it serves them too.
         let waiting = self.rounds.drain(..=index).flat_map(|round| round.waiting).collect();
@@ -123,7 +128,7 @@ impl<T> Gatherer<T> {
     /// The newest round, each time that more nodes should be asked about it.
     pub fn take_late(&mut self, cx: &mut Context) -> Option<Ticket> {
         let newest = self.rounds.back()?.ticket;
-        let delay = self.hedge_delay(cx).max(self.waited(cx).min(timeouts::late_hedge(cx)));
+        let delay = self.hedge_delay(cx).max(self.waited(cx).min(timeouts::longest_hedge_gap(cx)));
         cx.every(&mut self.hedge_at, delay).then(|| {
             cx.note(Note::WatermarksHedged);
             newest
@@ -156,7 +161,11 @@ impl<T> Gatherer<T> {
         self.last_round_took
     }
 
-    fn hedge_delay(&self, cx: &Context) -> Duration {
+    /// How long a round may take before more nodes are asked.
+    pub fn hedge_delay(&self, cx: &Context) -> Duration {
+        if cx.has_many_members() {
+            return self.timeout.get(timeouts::early_hedge(cx));
+        }
         (self.last_round_took * 2).clamp(timeouts::early_hedge(cx), timeouts::late_hedge(cx))
     }
 }

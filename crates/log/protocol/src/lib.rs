@@ -15,6 +15,7 @@
 //! carries out the [`Effect`]s that it leaves in its [`Context`].
 
 mod acceptor;
+mod adaptive_timeout;
 mod batcher;
 mod fan_out;
 mod gatherer;

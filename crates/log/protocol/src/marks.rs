@@ -42,8 +42,9 @@ pub(crate) struct Marks {
 
 #[derive(Default)]
 struct Link {
-    /// The latest mark that has a receipt.
+    /// The latest mark that has a receipt, and when that came.
     passed: Mark,
+    passed_at: Time,
     /// The latest that was sent, and when the next may be.
     last: Mark,
     next_at: Time,
@@ -119,6 +120,11 @@ impl Context {
         false
     }
 
+    /// When `peer` last returned a receipt.
+    pub(crate) fn last_receipt_from(&mut self, peer: NodeId) -> Time {
+        self.link(peer).passed_at
+    }
+
     /// Whether `mark` has not passed, and the link has kept a mark waiting for some time.
     pub(crate) fn is_held_up(&mut self, peer: NodeId, mark: Mark) -> bool {
         let long_ago = self.now.before(timeouts::request_resend(self));
@@ -190,7 +196,7 @@ impl Context {
         let Some(link) = self.marks.links.get_mut(&from).filter(|link| mark <= link.last) else {
             return;
         };
-        link.passed = link.passed.max(mark);
+        (link.passed, link.passed_at) = (link.passed.max(mark), self.now);
         if link.awaited.take_if(|awaited| awaited.mark <= mark).is_some() {
             link.is_unmarked |= mark < link.last;
         }
@@ -205,7 +211,7 @@ impl Context {
         }
     }
 
-    fn send_mark(&mut self, peer: NodeId, padding_bytes: usize) -> Mark {
+    pub(crate) fn send_mark(&mut self, peer: NodeId, padding_bytes: usize) -> Mark {
         let (mark, sent) = (self.mark(), self.now);
         self.send(peer, Message::Mark { mark, padding: vec![0; padding_bytes].into() });
         let next_at = sent + timeouts::request_resend(self);

@@ -150,6 +150,12 @@ pub(crate) fn gap_grace(cx: &Context) -> Duration {
     cx.patience() / 5
 }
 
+/// How long it then waits after each attempt, by how many came before. A hole in the log stops all replicas
+/// at once, and hundreds must not keep asking the leader that is filling it.
+pub(crate) fn gap_retry(earlier: u32, cx: &Context) -> Duration {
+    gap_grace(cx) * if cx.has_many_members() { 1 << earlier.min(3) } else { 1 }
+}
+
 /// How long a relay may hold news that no request waits for. It is well within [`gap_grace`], so that
 /// no replica fetches what its relay holds. A request makes the relay hurry for as long.
 pub(crate) fn relay_hold(cx: &Context) -> Duration {
@@ -161,7 +167,18 @@ pub(crate) fn relay_silence(cx: &Context) -> Duration {
     cx.patience()
 }
 
-/// How long a link to or from a relay is not used after a late mark, by how many were late before.
+/// About the longest that TCP takes to send a lost packet again.
+pub(crate) fn retransmission(cx: &Context) -> Duration {
+    cx.patience() * 2
+}
+
+/// How often the first few members of a group use their links to the rest, in case they become its relay.
+/// Networks forget the route to a peer after about half a minute, and may take seconds to find it again.
+pub(crate) fn standby_relay_period(cx: &Context) -> Duration {
+    cx.settings.patience * 100
+}
+
+/// How long a link to or from a relay is not used after it fell silent, by how often it has before.
 pub(crate) fn relay_avoidance(earlier: u32, cx: &Context) -> Duration {
     cx.settings.patience * 10 * ((1 << earlier) - 1)
 }
@@ -253,6 +270,11 @@ pub(crate) fn read_quorum_outage(cx: &Context) -> Duration {
 /// The same for a shard whose replicas are all down.
 pub(crate) fn shard_outage(cx: &Context) -> Duration {
     cx.patience() * 10
+}
+
+/// In a large cluster, a batcher's clients look for another once a shard has been down for this long.
+pub(crate) fn lasting_shard_outage(cx: &Context) -> Duration {
+    shard_outage(cx) * 4
 }
 
 /// A proxy leader that has logged nothing for this long has stalled, if a batch takes `latency`.

@@ -1,5 +1,7 @@
 //! The measurement of growth counts what it says it does, and nothing grows faster than designed.
 
+use std::time::Duration;
+
 use gridlog_protocol::Role;
 use gridlog_sim::{Census, Conditions, Growth, Size, measure_growth};
 
@@ -91,4 +93,31 @@ fn no_role_of_a_large_cluster_grows_faster_than_designed() {
 fn an_idle_cluster_grows_too_fast_if_every_node_deals_with_all_directly() {
     let excess = excess_growth(Conditions::Idle, usize::MAX).join(", ");
     assert!(["sidecar", "all messages", "links"].iter().all(|it| excess.contains(it)), "{excess}");
+}
+
+/// It behaves as a large cluster does.
+const LARGE: Size =
+    Size { sidecars: 48, shards: 16, proxies: 4, columns: 2, rate: 1000, fan_out: 0, ..SMALL };
+
+#[test]
+fn a_large_cluster_that_is_short_of_processors_sends_fewer_messages_and_answers_all() {
+    let [roomy, crowded] = [64, 2].map(|cores| {
+        let size = Size { cores: Some(cores), warm_up_ms: 2000, ..LARGE };
+        measure_growth(size, Conditions::Fair).expect("no promise is broken")
+    });
+    assert!(roomy.census.cores > 2.0 * crowded.census.cores, "{roomy}{crowded}");
+    assert!(crowded.census.messages_per_second < roomy.census.messages_per_second, "{crowded}");
+    assert_eq!(crowded.reads.failed + crowded.writes.failed, 0, "{crowded}");
+    assert!(crowded.writes.p99 < Duration::from_millis(150), "{crowded}");
+}
+
+#[test]
+fn a_large_cluster_on_a_rough_network_loses_servers_and_keeps_its_clients_at_their_sidecars() {
+    let failed = measure_growth(Size { warm_up_ms: 6000, ..LARGE }, Conditions::Failures);
+    let failed = failed.expect("no promise is broken");
+    let (reads, writes) = (failed.reads, failed.writes);
+    // A few requests must wait for a first contact with another replica.
+    assert!((reads.failed + writes.failed) * 50 < reads.due + writes.due, "{failed}");
+    let messages_of = |role| failed.census.roles[&role].messages_per_second;
+    assert!(messages_of(Role::Batcher) < messages_of(Role::Sidecar), "{failed}");
 }

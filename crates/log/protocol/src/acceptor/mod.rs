@@ -31,6 +31,7 @@ use self::vouching::remember;
 use crate::disk::{DiskEvent, Record, Recovered};
 use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
+use crate::pace::Pace;
 use crate::peers::DOWN;
 use crate::rendezvous::Rendezvous;
 use crate::roster::Roster;
@@ -87,7 +88,7 @@ pub(crate) struct Acceptor {
     next_plea: Time,
     /// Payloads and assignments of this log and epoch that wait for each other.
     early: Rendezvous,
-    next_announcement: Time,
+    announcements: Pace,
 }
 
 impl Acceptor {
@@ -117,7 +118,7 @@ impl Acceptor {
             inherited: Default::default(),
             next_plea: Time::default(),
             early: Rendezvous::default(),
-            next_announcement: Time::default(),
+            announcements: Pace::default(),
         };
         match word {
             Some(word) => acceptor.resume(word, cx),

@@ -39,13 +39,17 @@ impl Acceptor {
     /// Tells every replica of the votes that have reached the disk. It then pauses in proportion to
     /// its messages, so that under load the votes share messages and the rate of those is bounded.
     pub(super) fn announce_votes(&mut self, cx: &mut Context) {
-        if !self.ledger.has_announcements() || !cx.due(self.next_announcement) {
+        // In a small cluster a pause for a busy machine would delay writes, and save few messages.
+        let mut is_ready = || match cx.has_many_members() {
+            true => self.announcements.is_ready(cx),
+            false => self.announcements.is_ready_for_urgent(cx),
+        };
+        if !self.ledger.has_announcements() || !is_ready() {
             return;
         }
         let votes = self.ledger.take_announcements();
         let committed = self.ledger.progress().committed;
         let messages = cx.tell_replicas(&ToReplica::Voted { votes, committed });
-        let message_cost = Duration::from_secs(1) / cx.settings.messages_per_second.max(1);
-        self.next_announcement = cx.now + message_cost * messages as u32;
+        self.announcements.spend(messages, Duration::ZERO, cx);
     }
 }

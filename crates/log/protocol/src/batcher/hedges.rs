@@ -13,6 +13,7 @@ use bytes::Bytes;
 use gridlog_flow::RetryBudget;
 
 use super::shards::Shards;
+use crate::adaptive_timeout::AdaptiveTimeout;
 use crate::wire::message::{Hedging, Message, ToReplica};
 use crate::{Context, NodeId, Note, ShardId, Slot, Ticket, Time, timeouts};
 
@@ -27,6 +28,11 @@ pub(super) struct Hedges {
     shards: BTreeMap<ShardId, Unconfirmed>,
     /// No batch is late before this.
     next_check: Time,
+    /// The least delay of a copy where shards have home replicas. A batcher then sends each shard too
+    /// little for that shard's median and budget to notice that all are slow.
+    timeout: AdaptiveTimeout,
+    /// The latest batches that were late, and when they were sent. They may yet be confirmed.
+    late: VecDeque<(Ticket, Time)>,
 }
 
 /// One shard's batches that have been neither confirmed nor copied, oldest first.
@@ -67,7 +73,8 @@ impl Hedges {
         let ticket = cx.ticket();
         send(replica, watermark, queries.clone(), Hedging::Original(ticket), cx);
         let waiting = self.shards.entry(shard).or_insert_with(|| Unconfirmed::new(cx));
-        waiting.least_delay = timeouts::early_hedge(cx) * shards.has_sole_home(shard).into();
+        waiting.least_delay =
+            self.timeout.get(timeouts::early_hedge(cx)) * shards.have_homes.into();
         waiting.budget.on_first_attempt(1);
         waiting.batches.push_back(Sent { ticket, replica, at: cx.now, watermark, queries });
         self.next_check = self.next_check.min(cx.now + waiting.delay());
@@ -78,8 +85,10 @@ impl Hedges {
         let shard = cx.membership.nodes.get(&replica).and_then(|member| member.shard);
         let Some(waiting) = shard.and_then(|shard| self.shards.get_mut(&shard)) else { return };
         let index = waiting.batches.iter().position(|sent| sent.ticket == ticket);
-        if let Some(sent) = index.and_then(|index| waiting.batches.remove(index)) {
-            waiting.observe(cx.now.since(sent.at), cx);
+        let on_time = index.and_then(|index| waiting.batches.remove(index)).map(|sent| sent.at);
+        on_time.inspect(|&at| waiting.observe(cx.now.since(at), cx));
+        if let Some(at) = on_time.or_else(|| Some(self.late.iter().find(|it| it.0 == ticket)?.1)) {
+            self.timeout.observe(cx.now.since(at), timeouts::early_hedge(cx));
         }
     }
 
@@ -90,6 +99,8 @@ impl Hedges {
         self.next_check = Time::NEVER;
         for (&shard, waiting) in &mut self.shards {
             while let Some(late) = waiting.pop_late(cx) {
+                self.late.push_front((late.ticket, late.at));
+                self.late.truncate(COPIES_AT_ONCE);
                 if shards.may_hedge(shard)
                     && let Some(other) = shards.pick_for_copy(shard, late.replica, cx)
                     && waiting.budget.try_spend(1, cx.now)

@@ -4,12 +4,20 @@
 //! with the work that it gives the home, on the same connection, and the pongs come back on it. So an
 //! unused shard has no link, a used one has one, and a link that loses large messages loses reports too.
 //!
-//! If a report goes unanswered or the home is slow, the batcher *doubts* it. It then pings and uses all
-//! the shard's replicas, as in a small cluster, until the home has been well for a while.
+//! If a report goes unanswered or the home is slow, the batcher *doubts* it. It then reports to all the
+//! shard's replicas and uses the quickest, until the home has been well for a while. Those reports leave
+//! with work too, so a doubt costs nothing while the shard is not used.
+//!
+//! If all homes are slow, doubts only add load. So doubts about homes that are not down have a budget,
+//! which each earns back once another replica has proved quicker.
 
 use std::time::Duration;
 
-use crate::peers::{Pool, is_fit, keeps_up};
+use gridlog_flow::RetryBudget;
+
+use crate::peers::{DOWN, Pool, is_fit, keeps_up};
+use crate::wire::grant::Usage;
+use crate::wire::message::{Message, ToReplica};
 use crate::{Context, NodeId, Role, ShardId, Time, timeouts};
 
 /// Invariant: the shard's pool holds only the home, unless that is doubted.
@@ -21,6 +29,10 @@ pub(super) struct Home {
     links: usize,
     /// When the home was last not well, for as long as it is doubted.
     doubted: Option<Time>,
+    /// Whether the budget has paid for the present doubt, and has not been repaid.
+    is_owing: bool,
+    /// Whether a doubt has begun since the last report.
+    pub must_report: bool,
 }
 
 /// Where a batcher stands among the others, so that each replica is the home of equally many.
@@ -69,7 +81,7 @@ impl Home {
         // The batchers of one home turn to different peers.
         replicas[1..].rotate_left(rank.among_all / count % (count - 1).max(1));
         let spans_hosts = cx.membership.spans_hosts(replicas.iter().copied());
-        Home { replicas, spans_hosts, links, doubted: None }
+        Home { replicas, spans_hosts, links, doubted: None, is_owing: false, must_report: false }
     }
 
     /// The pool of the home alone.
@@ -89,14 +101,42 @@ impl Home {
     /// The time between reports while no window is filling up. It is about that between the pings of
     /// a pool of all the replicas.
     pub fn report_period(&self, pool: &Pool, cx: &Context) -> Duration {
-        pool.period_in_use(cx) * self.replicas.len() as u32
+        pool.period_in_use(cx) * if self.is_doubted() { 1 } else { self.replicas.len() as u32 }
     }
 
-    pub fn review(&mut self, pool: &mut Pool, cx: &Context) {
+    /// Sends a report to each replica in use. One to a doubted home takes the connection for small
+    /// messages, which shows whether only the other connection [lags](crate::marks).
+    pub fn send_reports(&self, sent: Time, usage: Vec<Usage>, cx: &mut Context) {
+        let mut send = |to, message| cx.send(to, Message::Replica(message));
+        if !self.is_doubted() {
+            return send(self.replicas[0], ToReplica::Report { sent, usage });
+        }
+        for &other in self.others() {
+            send(other, ToReplica::Report { sent, usage: usage.clone() });
+        }
+        send(self.replicas[0], ToReplica::Ping { sent, usage });
+    }
+
+    pub fn review(&mut self, pool: &mut Pool, doubts: &mut RetryBudget, cx: &Context) {
         // The home has no peer to be compared with, so the round trip to the proxies stands in.
         let (home, usual) = (self.replicas[0], cx.round_trip);
-        if !is_fit(pool.delay(home, cx), usual, cx) || !keeps_up(pool.last_delay(home), usual, cx) {
-            self.doubt(pool, cx);
+        let delay = pool.delay(home, cx);
+        if !is_fit(delay, usual, cx) || !keeps_up(pool.last_delay(home), usual, cx) {
+            let is_quicker = |&(other, is_heard): &(NodeId, bool)| {
+                is_heard
+                    && is_fit(pool.delay(other, cx), usual, cx)
+                    && !is_fit(delay, pool.delay(other, cx), cx)
+            };
+            if self.is_owing && pool.heard(cx).iter().any(is_quicker) {
+                self.is_owing = false;
+                doubts.on_needed(1);
+            }
+            if self.is_doubted() || delay >= DOWN {
+                self.doubt(pool, cx);
+            } else if doubts.try_spend(1, cx.now) {
+                self.doubt(pool, cx);
+                self.is_owing = true;
+            }
         } else if self.doubted.take_if(|at| cx.now.since(*at) > timeouts::home_doubt(cx)).is_some()
         {
             replace(pool, self.pool(cx));
@@ -106,7 +146,7 @@ impl Home {
     pub fn doubt(&mut self, pool: &mut Pool, cx: &Context) {
         if self.doubted.replace(cx.now).is_none() {
             replace(pool, Pool::new(self.replicas.iter().copied(), self.links, cx));
-            pool.ping_soon(cx);
+            (self.is_owing, self.must_report) = (false, true);
         }
     }
 }

@@ -298,6 +298,11 @@ impl Batcher {
         log.max(self.shards.distance(unbatcher, cx))
     }
 
+    /// Whether it uses one [home replica](home) of each shard.
+    pub fn has_homes(&self) -> bool {
+        self.shards.have_homes
+    }
+
     pub fn log_delay(&self, cx: &Context) -> Duration {
         self.writes.proxies.backlog(self.writes.proxies.best(cx).0)
     }

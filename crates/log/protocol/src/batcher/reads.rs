@@ -162,7 +162,8 @@ impl Reads {
             ask_proxy(proxies.next_in_turn(), ticket, cx);
         }
         // If all batchers turned to the acceptors at the first delay, they would prolong it.
-        if !is_gathered || self.source == Source::Acceptors || waited >= timeouts::late_hedge(cx) {
+        let is_overdue = waited >= timeouts::late_hedge(cx).max(self.gatherer.hedge_delay(cx) * 3);
+        if !is_gathered || self.source == Source::Acceptors || is_overdue {
             self.gatherer.ask_again(cx);
         }
     }

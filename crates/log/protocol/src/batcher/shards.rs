@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gridlog_flow::{Cost, Shares};
+use gridlog_flow::{Cost, RetryBudget, Shares};
 
 use super::admission::{Admission, Resource, Transit};
 use super::fan_in::FanIn;
@@ -19,6 +19,9 @@ use crate::{Context, NodeId, PartitionId, Role, ShardId, Time, timeouts};
 /// How many partitions' shards are remembered. The placement keeps its pinned partitions in a tree,
 /// and searching that for each request took a twentieth of a batcher's time.
 const CACHED_PARTITIONS: usize = 4096;
+const DOUBTS_AT_ONCE: usize = 4;
+/// Where shards have homes, so many that are down stand for all while no replica is heard.
+const SILENT_SHARDS: usize = 8;
 
 /// It is made afresh for each membership, so nothing in it outlives the placement.
 pub(super) struct Shards {
@@ -35,6 +38,10 @@ pub(super) struct Shards {
     /// of many batchers has so little in flight that its own part of a window would often be too small.
     /// Together these are no more than the first windows of a few batchers.
     least_window_share: f64,
+    pub have_homes: bool,
+    /// For [doubts](super::home) about homes that are slow.
+    doubts: RetryBudget,
+    last_pong: Time,
     pub fan_in: FanIn,
     /// Whether any replica is on another host.
     pub are_remote: bool,
@@ -105,49 +112,67 @@ impl Shard {
         self.sole_home().is_some() && self.reported.is_none()
     }
 
-    /// Sends the home replica a report, if one is due.
+    /// Sends a report to the replicas in use, if the shard has a home and a report is due.
     fn report(&mut self, id: ShardId, admission: &mut Admission, cx: &mut Context) {
-        let Some(home) = self.sole_home().filter(|_| !self.replicas.awaits_pong()) else { return };
-        let period = match self.is_pressed {
+        let Some(home) = &mut self.home else { return };
+        if !home.is_doubted() && self.replicas.awaits_pong() {
+            return;
+        }
+        let is_hurried = self.is_pressed && (self.replicas.has_pong() || !home.is_doubted());
+        let period = match is_hurried {
             true => self.replicas.hurried_period(cx),
             false => home.report_period(&self.replicas, cx),
         };
         let due = self.reported.map_or(cx.now, |last| last + period);
-        if cx.now >= due || self.is_pressed && cx.due(due) {
-            // No pong will say what became of the reads that went to the others while it was doubted.
-            home.others().iter().for_each(|&other| admission.forget_reads(id, other));
+        if std::mem::take(&mut home.must_report) || cx.now >= due || is_hurried && cx.due(due) {
+            if !home.is_doubted() {
+                // No pong will say what became of the reads that went to the others while it was doubted.
+                home.others().iter().for_each(|&other| admission.forget_reads(id, other));
+            }
             let sent = *self.reported.insert(self.replicas.on_pinged(cx));
-            let usage = admission.report(Resource::Shard(id), sent);
-            self.replicas.send(Message::Replica(ToReplica::Report { sent, usage }), cx);
+            home.send_reports(sent, admission.report(Resource::Shard(id), sent), cx);
         }
     }
 
-    /// A home replica is sent a report even without work, if requests for it have been held or refused.
+    /// Where there is a home replica, a report goes without work only if requests have been held or
+    /// refused, a doubt has begun, or all the replicas seem down.
     fn ping(&mut self, id: ShardId, admission: &mut Admission, cx: &mut Context) {
         let is_asked_for = std::mem::take(&mut self.asked_for);
         if is_asked_for {
             self.replicas.touch(cx);
         }
-        if self.sole_home().is_some() {
-            // If this ends in doubt, the others are pinged at once.
-            self.review(cx);
-        }
-        if self.sole_home().is_none() {
+        let Some(home) = &self.home else {
             if self.is_pressed {
                 self.replicas.hurry(cx);
             }
-            self.replicas.poll(cx, |sent| {
+            return self.replicas.poll(cx, |sent| {
                 let usage = admission.report(Resource::Shard(id), sent);
                 Message::Replica(ToReplica::Ping { sent, usage })
             });
-        } else if is_asked_for || self.is_pressed {
+        };
+        // The longer the outage has lasted, the more rarely it looks for the end.
+        let may_be_back = self.down_since.zip(self.reported).is_some_and(|(down, reported)| {
+            cx.now.since(reported) > (reported.since(down) / 4).min(timeouts::home_doubt(cx))
+        });
+        if is_asked_for || self.is_pressed || home.must_report || may_be_back {
             self.report(id, admission, cx);
         }
     }
 
-    fn review(&mut self, cx: &Context) {
-        if let Some(home) = &mut self.home {
-            home.review(&mut self.replicas, cx);
+    /// Whether time alone can change what the batcher should do about it.
+    fn needs_review(&self) -> bool {
+        let is_unanswered = self.replicas.awaits_pong() && !self.replicas.has_pong();
+        self.home.is_none() || is_unanswered || self.down_since.is_some()
+    }
+
+    fn review(&mut self, doubts: &mut RetryBudget, cx: &Context) {
+        // What a home did long ago is no ground for a doubt.
+        let is_in_use =
+            self.reported.is_some_and(|at| cx.now.since(at) < timeouts::pool_use_memory(cx));
+        if let Some(home) = &mut self.home
+            && (is_in_use || home.is_doubted() || self.replicas.is_down(cx))
+        {
+            home.review(&mut self.replicas, doubts, cx);
         }
         // The outage began with the silence that showed it. If that is any longer, this node has
         // paused, and the answers may be waiting for it.
@@ -185,6 +210,9 @@ impl Shards {
             needs_review: true,
             picked: Vec::new(),
             least_window_share: cx.settings.fan_out as f64 / 2.0 / batchers as f64,
+            have_homes: rank.is_some(),
+            doubts: RetryBudget::new(DOUBTS_AT_ONCE),
+            last_pong: cx.now,
             fan_in: FanIn::new(cx),
             are_remote,
         }
@@ -237,7 +265,7 @@ impl Shards {
     pub fn pick(&mut self, id: ShardId, cx: &Context) -> Option<NodeId> {
         let shard = self.get(id)?;
         let replica = shard.replicas.pick_in_own_zone(cx);
-        if shard.sole_home().is_some() {
+        if shard.home.is_some() {
             shard.asked_for = false;
             self.picked.push(id);
         }
@@ -250,11 +278,6 @@ impl Shards {
             it.home.as_ref().map_or(it.replicas.spans_hosts(), |home| home.spans_hosts)
                 && !it.is_pressed
         })
-    }
-
-    /// Whether only the shard's home replica is in use.
-    pub fn has_sole_home(&mut self, id: ShardId) -> bool {
-        self.get(id).is_some_and(|shard| shard.sole_home().is_some())
     }
 
     /// The replica for a copy of the reads that `late` has not answered.
@@ -294,10 +317,17 @@ impl Shards {
     }
 
     pub fn are_all_down(&self, cx: &Context) -> bool {
-        self.shards.iter().flatten().all(|shard| shard.replicas.is_down(cx))
+        let mut are_down = self.shards.iter().flatten().map(|shard| shard.replicas.is_down(cx));
+        let is_deaf = self.have_homes && cx.now.since(self.last_pong) > timeouts::peer_silence(cx);
+        is_deaf && are_down.clone().filter(|&it| it).count() >= SILENT_SHARDS
+            || are_down.all(|it| it)
     }
 
     /// The distance to the furthest shard for a client of `unbatcher`, by way of its nearest replica.
+    ///
+    /// Among hundreds of links that are seldom used, one is always slow. If that sent clients away, they
+    /// would all crowd onto the few batchers that are no sidecars. So where shards have homes, the median
+    /// counts, unless one has long been down.
     pub fn distance(&self, unbatcher: Option<NodeId>, cx: &Context) -> Duration {
         let to_shard = |Shard { replicas, distances, .. }: &Shard| {
             let onward =
@@ -305,7 +335,19 @@ impl Shards {
             let links = replicas.links(cx);
             links.map(|(node, link)| link + onward(node).unwrap_or_default()).min()
         };
-        self.shards.iter().flatten().filter_map(to_shard).max().unwrap_or_default()
+        let all = self.shards.iter().flatten();
+        if !self.have_homes {
+            return all.filter_map(to_shard).max().unwrap_or_default();
+        }
+        let is_old = |at| cx.now.since(at) > timeouts::lasting_shard_outage(cx);
+        if all.clone().any(|shard| shard.down_since.is_some_and(is_old)) {
+            return OUT_OF_REACH;
+        }
+        let if_in_use =
+            |it: &Shard| it.reported.filter(|&at| !is_old(at)).and_then(|_| to_shard(it));
+        let mut distances = Vec::from_iter(all.map(|it| if_in_use(it).unwrap_or_default()));
+        let middle = distances.len() / 2;
+        *distances.select_nth_unstable(middle).1
     }
 
     /// Takes a replica's distances from the `log` and from its distant `unbatchers`. One batch holds
@@ -349,11 +391,13 @@ impl Shards {
     ) {
         let Some(id) = cx.membership.nodes.get(&from).and_then(|it| it.shard) else { return };
         let least_window = Cost::from_secs(grant.others.as_secs() * self.least_window_share);
-        let Some(shard) = self.get(id) else { return };
+        self.last_pong = cx.now;
+        let Some(Some(shard)) = self.shards.get_mut(usize::from(id.0)) else { return };
         shard.replicas.on_pong(from, sent, backlog, cx);
         shard.replicas.on_finished(from, sent.before(unfinished.common));
-        shard.review(cx);
-        if shard.sole_home().is_some() {
+        shard.review(&mut self.doubts, cx);
+        self.needs_review |= shard.home.as_ref().is_some_and(|home| home.must_report);
+        if shard.home.is_some() && backlog <= timeouts::keeping_up_margin(cx) {
             grant.windows.iter_mut().for_each(|(_, size)| *size = least_window.max(*size));
         }
         let replicas = &shard.replicas;
@@ -367,8 +411,9 @@ impl Shards {
 
     pub fn on_link_down(&mut self, peer: NodeId) {
         for shard in self.shards.iter_mut().flatten() {
+            let was_down = shard.replicas.is_link_down(peer);
             shard.replicas.on_link_down(peer);
-            if shard.sole_home().is_some() && shard.replicas.is_link_down(peer) {
+            if shard.home.is_some() && !was_down && shard.replicas.is_link_down(peer) {
                 (self.needs_review, self.next_review) = (true, Time::default());
             }
         }
@@ -382,9 +427,13 @@ impl Shards {
                 (Resource::Shard(id), admission.is_pressed(Resource::Shard(id)));
             let Some(shard) = shard.as_mut().filter(|_| is_review || is_pressed) else { continue };
             shard.is_pressed = is_pressed;
+            if shard.sole_home().is_some() {
+                // If this ends in doubt, the others are sent a report at once.
+                shard.review(&mut self.doubts, cx);
+            }
             shard.ping(id, admission, cx);
-            shard.review(cx);
-            self.needs_review |= shard.sole_home().is_none() || shard.replicas.awaits_pong();
+            shard.review(&mut self.doubts, cx);
+            self.needs_review |= shard.needs_review();
             // Reads that are stuck at one replica must not keep their tenants from using the others.
             shard.replicas.stuck(cx).for_each(|it| admission.forget_reads(id, it));
             if !shard.is_up {

@@ -294,6 +294,9 @@ impl Writes {
             && cx.every(&mut self.next_review, timeouts::batch_review_period(cx))
         {
             self.resend(cx);
+            if cx.has_many_members() && self.stalled_for(cx) > self.proxies.period_in_use(cx) {
+                self.proxies.touch(cx);
+            }
         }
         self.is_stuck = self.stalled_for(cx) > self.outage(cx);
         if self.should_move_on(cx) {

@@ -14,6 +14,8 @@ mod relay;
 
 use std::collections::BTreeMap;
 
+use gridlog_flow::Backoff;
+
 use self::deliveries::Deliveries;
 use self::groups::Group;
 pub(crate) use self::relay::Relay;
@@ -58,12 +60,13 @@ impl Routes {
         self.bypassed.retain(|_, until| cx.now < *until);
         let (mut messages, mut least) = (0, 0);
         for group in &self.groups {
-            let timeout = timeouts::relay_silence(cx);
-            let mut candidates = group.iter().map(|&(node, _)| node).filter(|_| group.len() > 1);
-            let relay = candidates.find(|&node| self.deliveries.get_through(node, timeout, cx));
+            let relay = choose_relay(group, &mut self.deliveries, cx);
             let (mut to, mut shards) = (Vec::new(), Vec::new());
             for &(replica, shard) in group {
-                if relay.is_some() && !self.bypassed.contains_key(&replica) {
+                // A replica that is down is worth no message of its own.
+                let is_direct = self.bypassed.contains_key(&replica)
+                    && self.deliveries.get_through(replica, timeouts::peer_silence(cx), cx);
+                if relay.is_some() && !is_direct {
                     to.push(replica);
                     shards.push(shard);
                 } else {
@@ -79,6 +82,18 @@ impl Routes {
         }
         messages.max(least.min(cx.settings.fan_out))
     }
+}
+
+/// The first member to which messages get through. Each that is merely late doubles the time that the
+/// next is given, since the cause is ever less likely to lie with them.
+fn choose_relay(group: &Group, deliveries: &mut Deliveries, cx: &mut Context) -> Option<NodeId> {
+    let (first, mut late) = (timeouts::relay_silence(cx), 0);
+    let timeout = Backoff { first, longest: first * 16 };
+    group.iter().map(|&(node, _)| node).filter(|_| group.len() > 1).find(|&node| {
+        let is_fit = deliveries.get_through(node, timeout.after(late), cx);
+        late += u32::from(!deliveries.is_link_down(node));
+        is_fit
+    })
 }
 
 impl Context {

@@ -5,23 +5,27 @@
 //! A replica can do nothing with a payload or a vote until the slot is chosen, and under a light load
 //! most slots have nothing for its shard. So the relay counts the votes too, and sends at once only when
 //! a slot is chosen, and only to the replicas that have requests waiting. The count decides only when a
-//! message leaves. Nothing is held for longer than [`timeouts::relay_hold`] and one pause.
+//! message leaves. Nothing is held for longer than [`Relay::hold`] and one pause.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::LEAST_COUNTED_MESSAGES;
 use super::deliveries::Deliveries;
+use super::groups::{self, Group};
 use crate::learner::Tally;
 use crate::pace::Pace;
 use crate::timeouts::{self, UNREACHABLE_REPORT};
 use crate::wire::fan_out::{FanOut, Forwarded};
 use crate::wire::message::{Message, ToReplica};
 use crate::wire::value::Batch;
-use crate::{Context, NodeId, Time};
+use crate::{Context, NodeId, Role, Time};
 
+/// So many members of each group keep links to all the others.
+const READY_RELAYS: usize = 3;
 /// A queue is sent at once rather than grow beyond this.
 const MAX_QUEUED_BYTES: usize = 256 << 10;
+const PAUSES_PER_HOLD: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct Relay {
@@ -33,6 +37,7 @@ pub(crate) struct Relay {
     /// The senders that have been told of those since they were last reviewed.
     told: Vec<NodeId>,
     next_review: Time,
+    next_warm_up: Time,
 }
 
 /// What waits for one replica. Invariant: `due` is set exactly if `waiting` is not empty.
@@ -46,19 +51,28 @@ struct Queue {
     /// Until then the replica probably has requests that wait for the log.
     hurried_until: Time,
     last_sent: Time,
+    hold: Duration,
 }
 
 impl Relay {
     pub fn forward(&mut self, whole: &Forwarded, to: &[NodeId], cx: &mut Context) {
         let is_chosen = self.shows_chosen_slot(whole, cx);
+        let hold = self.hold(cx);
         for &replica in to {
             let Some(shard) = cx.membership.nodes.get(&replica).and_then(|it| it.shard) else {
                 continue;
             };
             let part = Forwarded { news: whole.news.for_shards(|it| it == shard), ..*whole };
-            self.queues.entry(replica).or_default().push(replica, part, is_chosen, cx);
+            let queue = self.queues.entry(replica).or_default();
+            queue.hold = hold;
+            queue.push(replica, part, is_chosen, cx);
         }
         self.report_unreachable(whole.origin, cx);
+    }
+
+    /// How long news may wait for a replica that is not hurried. It grows on a busy machine.
+    fn hold(&self, cx: &Context) -> Duration {
+        timeouts::relay_hold(cx).max(self.pace.pause() * PAUSES_PER_HOLD)
     }
 
     fn shows_chosen_slot(&mut self, message: &Forwarded, cx: &Context) -> bool {
@@ -86,7 +100,7 @@ impl Relay {
 
     pub fn on_hurry(&mut self, replica: NodeId, cx: &Context) {
         if let Some(queue) = self.queues.get_mut(&replica) {
-            queue.hurried_until = cx.now + timeouts::relay_hold(cx);
+            queue.hurried_until = cx.now + queue.hold;
             queue.bring_forward(cx);
         }
     }
@@ -107,7 +121,22 @@ impl Relay {
         self.tally = Tally::default();
     }
 
+    /// Keeps this node's links to its group ready, if senders would soon turn to it.
+    fn warm_up_links(cx: &mut Context) {
+        let (me, groups) = (cx.me, groups::divide(&cx.membership, cx.settings.fan_out));
+        let is_candidate = |group: &&Group| group.iter().take(READY_RELAYS).any(|it| it.0 == me);
+        for &(member, _) in groups.iter().filter(is_candidate).flatten().filter(|it| it.0 != me) {
+            cx.send_mark(member, 0);
+        }
+    }
+
     pub fn poll(&mut self, cx: &mut Context) {
+        if cx.has_many_members()
+            && cx.every(&mut self.next_warm_up, timeouts::standby_relay_period(cx))
+            && cx.membership.has_role(cx.me, Role::Replica)
+        {
+            Relay::warm_up_links(cx);
+        }
         let Some(first) = self.queues.values().filter_map(|queue| queue.due).min() else { return };
         if !cx.due(first) || !self.pace.is_ready(cx) {
             return;
@@ -137,7 +166,7 @@ impl Queue {
         if self.bytes + bytes > MAX_QUEUED_BYTES && self.due.is_some() {
             self.send(replica, cx);
         }
-        let latest = cx.now + timeouts::relay_hold(cx);
+        let latest = cx.now + self.hold;
         // No vote of the next epoch counts at a replica until it has the change of membership.
         let is_change =
             matches!(&part.news, ToReplica::Chosen { value, .. } if value.membership().is_some());
@@ -155,15 +184,14 @@ impl Queue {
     fn bring_forward(&mut self, cx: &Context) {
         if self.has_chosen_slot {
             let is_hurried = cx.now < self.hurried_until;
-            let soon = if is_hurried { cx.now } else { self.last_sent + timeouts::relay_hold(cx) };
+            let soon = if is_hurried { cx.now } else { self.last_sent + self.hold };
             self.due = self.due.map(|due| due.min(soon));
         }
     }
 
     fn send(&mut self, replica: NodeId, cx: &mut Context) {
-        let empty =
-            Queue { hurried_until: self.hurried_until, last_sent: cx.now, ..Queue::default() };
-        let Queue { waiting, .. } = std::mem::replace(self, empty);
+        let waiting = std::mem::take(&mut self.waiting);
+        (self.bytes, self.due, self.has_chosen_slot, self.last_sent) = (0, None, false, cx.now);
         cx.send(replica, Message::FanOut(FanOut::Forwarded(waiting)));
     }
 }

@@ -159,7 +159,10 @@ impl<R: ReplicaRole> Host<R> {
 
     pub(super) fn welcome(&mut self, conn: ConnId, tag: Tag, unbatcher: Option<NodeId>) {
         let (cut_off, cx) = (self.is_cut_off(), &mut self.cx);
-        self.unbatcher.iter_mut().for_each(|unbatcher| unbatcher.on_hello(cx));
+        // A batcher's reports to its homes show as much as the unbatcher's pings, and need no more links.
+        if !self.batcher.as_ref().is_some_and(|batcher| batcher.has_homes()) {
+            self.unbatcher.iter_mut().for_each(|unbatcher| unbatcher.on_hello(cx));
+        }
         let leader = self.leader.as_ref().and_then(|leader| leader.leader(cx));
         let distance = |by| self.batcher.as_ref().map(|it| it.distance(by, cx)).unwrap_or_default();
         let welcome = Welcome {

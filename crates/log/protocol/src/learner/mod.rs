@@ -14,9 +14,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use self::repair::{Repair, SLOTS_PER_SURVEY};
 pub(crate) use self::tally::Tally;
+use crate::adaptive_timeout::AdaptiveTimeout;
 use crate::leader::WINDOW_SLOTS;
 use crate::rendezvous::Rendezvous;
-use crate::timeouts::{CONFIRMATION_REQUEST, commit_inquiry_period, gap_grace};
+use crate::timeouts::{CONFIRMATION_REQUEST, commit_inquiry_period, gap_grace, gap_retry};
 use crate::wire::assignment::{Assignment, PayloadId};
 use crate::wire::message::{Found, Message, ToLeader, ToProxy};
 use crate::wire::value::{Batch, Value};
@@ -46,9 +47,20 @@ pub struct Learner {
     first_heard: Option<Slot>,
     next_inquiry: Time,
     wanted: Slot,
-    /// The next slot while it is missing, and when to try to repair the gap.
-    stall: Option<(Slot, Time)>,
+    stall: Option<Stall>,
+    /// In a large cluster, how long a gap is given to close by itself.
+    grace: AdaptiveTimeout,
     repair: Repair,
+}
+
+/// The next slot is missing.
+#[derive(Clone, Copy)]
+struct Stall {
+    slot: Slot,
+    since: Time,
+    /// When to try to repair the gap, and how often that has been tried.
+    deadline: Time,
+    attempts: u32,
 }
 
 impl Learner {
@@ -69,6 +81,7 @@ impl Learner {
             next_inquiry: Time::default(),
             wanted: Slot::default(),
             stall: None,
+            grace: AdaptiveTimeout::default(),
             repair: Repair::new(shard),
         }
     }
@@ -213,6 +226,7 @@ impl Learner {
     pub fn on_found(&mut self, from: NodeId, found: Found, cx: &mut Context) {
         for vote in self.repair.on_found(from, found, cx) {
             cx.note(Note::SlotsFetched);
+            self.stall.take_if(|stall| stall.slot == vote.slot);
             self.insert(vote.ballot.epoch, vote.slot, vote.value, cx);
         }
     }
@@ -271,20 +285,27 @@ impl Learner {
             cx.tell_leaders(ToLeader::Need { slot: self.delivered });
         }
         let next = self.delivered.next();
-        if self.has_next() || next > self.known().max(self.wanted) {
+        let has_next = self.has_next();
+        if let Some(ended) = self.stall.take_if(|stall| has_next || stall.slot != next)
+            && cx.has_many_members()
+        {
+            self.grace.observe(cx.now.since(ended.since), gap_grace(cx));
+        }
+        if has_next || next > self.known().max(self.wanted) {
             self.stall = None;
             return;
         }
         if self.wanted >= next {
             cx.hurry_relay();
         }
-        let grace = gap_grace(cx);
-        let deadline = self.stall.filter(|&(slot, _)| slot == next).map(|(_, at)| at);
-        let mut deadline = deadline.unwrap_or(cx.now + grace);
+        let grace = self.grace.get(gap_grace(cx));
+        let fresh = Stall { slot: next, since: cx.now, deadline: cx.now + grace, attempts: 0 };
+        let stall = self.stall.get_or_insert(fresh);
         let far_behind = self.repair.is_urgent(next, self.committed);
-        let overdue = cx.every(&mut deadline, grace);
-        self.stall = Some((next, deadline));
-        if overdue {
+        let overdue = cx.every(&mut stall.deadline, grace.max(gap_retry(stall.attempts, cx)));
+        stall.attempts += u32::from(overdue);
+        // Acceptors find a relay that they can reach, so the replicas behind one seldom lack only votes.
+        if overdue && (stall.attempts > 2 || !cx.has_many_members()) {
             for proxy in self.early.proxies_of_payloads().collect::<BTreeSet<_>>() {
                 cx.send(proxy, Message::Proxy(ToProxy::Confirm { after: self.delivered }));
             }

@@ -46,6 +46,8 @@ pub struct Pool {
     last_used: Option<Time>,
     next_ping: Time,
     last_ping: Time,
+    /// When that was last repeated to only the peers that had not answered it.
+    repeated: Option<Time>,
     turn: usize,
     sets_patience: bool,
     spans_hosts: bool,
@@ -102,6 +104,7 @@ impl Pool {
             last_used: None,
             next_ping: cx.now,
             last_ping: cx.now,
+            repeated: None,
             turn: cx.me.0 as usize,
             sets_patience: false,
         }
@@ -132,33 +135,42 @@ impl Pool {
     }
 
     pub fn send(&self, ping: Message, cx: &mut Context) {
-        self.peers.iter().for_each(|peer| cx.send(peer.id, ping.clone()));
+        let is_due = |peer: &&Peer| self.repeated.is_none() || peer.silent_since.is_some();
+        self.peers.iter().filter(is_due).for_each(|peer| cx.send(peer.id, ping.clone()));
     }
 
     /// The time to put in a ping, if one is due. The caller must then [`send`](Self::send) it.
     pub fn take_ping(&mut self, cx: &mut Context) -> Option<Time> {
-        let in_use =
-            self.last_used.is_some_and(|at| cx.now.since(at) < timeouts::pool_use_memory(cx));
+        // In a large cluster, a pool that is seldom used pings only once for each use.
+        let in_use = self.last_used.is_some_and(|at| {
+            cx.now.since(at) < timeouts::pool_use_memory(cx)
+                && (at >= self.last_ping || !cx.has_many_members())
+        });
         let often = self.period_in_use(cx);
         // One lost ping must not be enough to give a peer up.
         let awaited =
             self.peers.iter().any(|peer| peer.silent_since.is_some() && peer.delay(cx) < DOWN);
-        let doubtful = awaited && cx.due(self.last_ping + often.min(timeouts::ping_repeat(cx)));
+        let asked = self.repeated.unwrap_or(self.last_ping);
+        let doubtful = awaited && cx.due(asked + often.min(timeouts::ping_repeat(cx)));
         let period = if in_use { often } else { often * IDLE_PING_FACTOR };
         if cx.now >= self.next_ping {
             self.own_lateness
                 .add(cx.now.since(self.next_ping).min(timeouts::longest_counted_delay(cx)));
         }
-        if doubtful {
+        if doubtful && !cx.has_many_members() {
             self.next_ping = cx.now;
         }
         self.next_ping = self.next_ping.min(self.last_ping + period);
-        cx.every(&mut self.next_ping, period).then(|| self.on_pinged(cx))
+        if cx.every(&mut self.next_ping, period) {
+            return Some(self.on_pinged(cx));
+        }
+        // A repeat needs no answer of its own. If it did, slow peers would be pinged again without end.
+        doubtful.then(|| *self.repeated.insert(cx.now))
     }
 
     /// For a caller that chooses the times of its pings itself. Returns the time to put in this one.
     pub(crate) fn on_pinged(&mut self, cx: &Context) -> Time {
-        self.last_ping = cx.now;
+        (self.last_ping, self.repeated) = (cx.now, None);
         for peer in &mut self.peers {
             peer.silent_since.get_or_insert(cx.now);
             peer.has_answered = false;
@@ -175,8 +187,9 @@ impl Pool {
         self.peers.iter().any(|peer| peer.silent_since.is_some())
     }
 
-    pub(crate) fn ping_soon(&mut self, cx: &Context) {
-        self.next_ping = cx.now;
+    /// Whether some peer has answered it.
+    pub(crate) fn has_pong(&self) -> bool {
+        self.peers.iter().any(|peer| peer.has_answered)
     }
 
     /// Brings the next ping forward, once the last one has been answered.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gridlog_flow::Backoff;
 
-use crate::Context;
+use crate::{Context, Role};
 
 /// How long after a client's hello an unbatcher that hears no replica begins to ping them.
 pub(crate) fn unbatcher_first_ping(cx: &Context) -> Duration {
@@ -30,6 +30,13 @@ pub(crate) fn early_hedge(cx: &Context) -> Duration {
 /// The limit on how long a batcher expects a read to take, when it decides to ask a second node.
 pub(crate) fn late_hedge(cx: &Context) -> Duration {
     cx.patience() / 2
+}
+
+/// The longest time between two questions about a watermark that is late. Hundreds of batchers ask less
+/// often, since their proxies keep asking for them.
+pub(crate) fn longest_hedge_gap(cx: &Context) -> Duration {
+    let is_one_of_many = cx.has_many_members() && !cx.membership.has_role(cx.me, Role::Proxy);
+    late_hedge(cx) * if is_one_of_many { 4 } else { 1 }
 }
 
 /// How often a batcher looks at which shards are up, and whether their replicas are due a ping.

@@ -102,9 +102,10 @@ pub(crate) fn least_drain(cx: &Context) -> Duration {
     cx.patience()
 }
 
-/// The longest pause between batches on a node that is short of processor time.
+/// The longest pause between batches on a node that is short of processor time. In a large cluster each
+/// batch causes more messages, so a longer pause saves more.
 pub(crate) fn longest_pause_for_cpu(cx: &Context) -> Duration {
-    cx.settings.patience / 32
+    cx.settings.patience / if cx.has_many_members() { 8 } else { 32 }
 }
 
 /// The longest pause between batches on account of a heavy load.
