@@ -107,11 +107,16 @@ impl Driver {
         has_sidecar: bool,
         env: &mut Env,
     ) -> Driver {
-        let first = env.scenario.first.nodes.values().map(|node| node.address.clone());
-        let seeds = first.chain([SERVICE_NAME.into()]).collect();
-        let directory = Directory::new(Some(CLUSTER), seeds, draw_settings(env));
-        let directory =
-            Arc::new(if has_sidecar { directory.with_sidecars(is_here) } else { directory });
+        Driver::sharing(directory(has_sidecar, env), index, caller, options, env)
+    }
+
+    pub fn sharing(
+        directory: Arc<Directory>,
+        index: usize,
+        caller: Caller,
+        options: Options,
+        env: &mut Env,
+    ) -> Driver {
         let session = Session::new(directory.clone(), options, env.rng.random());
         let session = session.acting_for(caller.acting_for());
         let (conns, done) = Default::default();
@@ -187,6 +192,14 @@ impl Driver {
         }
         unwanted.into_values().for_each(|conn| env.send_to_node(conn, None));
     }
+}
+
+/// What a client's process knows of the cluster when it starts.
+pub fn directory(has_sidecar: bool, env: &mut Env) -> Arc<Directory> {
+    let first = env.scenario.first.nodes.values().map(|node| node.address.clone());
+    let seeds = first.chain([SERVICE_NAME.into()]).collect();
+    let directory = Directory::new(Some(CLUSTER), seeds, draw_settings(env));
+    Arc::new(if has_sidecar { directory.with_sidecars(is_here) } else { directory })
 }
 
 fn is_here(sidecar_address: &str) -> bool {

@@ -12,6 +12,7 @@ const SMALL: Size = Size {
     columns: 1,
     rate: 2000,
     fan_out: 64,
+    frontends: 1,
     zones: 1,
     cores: None,
     warm_up_ms: 1000,

@@ -16,7 +16,7 @@ use super::rng_for;
 use super::traffic::Mix;
 use crate::agenda::Event;
 use crate::connections::endpoint;
-use crate::driver::{Actor, Caller, Driver, principal_of};
+use crate::driver::{Actor, Caller, Driver, directory, principal_of};
 use crate::env::Env;
 use crate::oracle::Verdict;
 
@@ -56,6 +56,8 @@ pub struct Frontend {
     replay: u64,
     /// In requests. One falls due each time that this passes zero.
     until_next: f64,
+    /// Whether its pace never changes.
+    is_steady: bool,
     kept_back: VecDeque<(Token, Vec<u8>)>,
     /// In a closed loop, the operations in flight, and those that failed and must be sent again. Without
     /// that, the mix would drift towards whatever is not refused.
@@ -71,9 +73,16 @@ impl Frontend {
         home: Option<u32>,
         env: &mut Env,
     ) -> Frontend {
-        let options = Options { window: 1 << 16, timeout: TIMEOUT, retry_refusals: false, home };
-        let own = Credentials { principal: principal_of(1 + tenant), rights: Rights::AllVolumes };
-        let mut driver = Driver::placed(index, Caller::Direct(own), options, home.is_none(), env);
+        let (caller, options) = (caller_of(tenant), options(home));
+        Frontend::with(
+            Driver::placed(index, caller, options, home.is_none(), env),
+            (tenant, rank),
+            env,
+        )
+    }
+
+    fn with(mut driver: Driver, (tenant, rank): (usize, usize), env: &mut Env) -> Frontend {
+        let index = driver.index;
         let router = Router::new(RouteCache::default(), &mut driver.session);
         let seed = env.rng.random();
         env.agenda.add(env.now + TICK.mul_f64(env.rng.random()), Event::Submit(index));
@@ -87,18 +96,39 @@ impl Frontend {
             rng,
             replay: 0,
             until_next: 0.0,
+            is_steady: false,
             kept_back,
             unfinished: BTreeMap::new(),
             failed: Vec::new(),
         }
     }
 
-    /// A frontend of the first tenant, on the host of one `sidecar`.
-    pub fn beside(sidecar: NodeId, index: usize, rank: usize, env: &mut Env) -> Frontend {
-        let mut frontend = Frontend::new(index, (0, rank), None, env);
-        frontend.driver.host = Some(sidecar);
-        env.network.put_on_one_host(endpoint(index), sidecar);
-        frontend
+    /// So many frontends of the first tenant and of one rank, on the host of a `sidecar`. They share what
+    /// they learn of the cluster, as the sessions of one process do.
+    pub fn beside(
+        sidecar: NodeId,
+        first_index: usize,
+        count: usize,
+        env: &mut Env,
+    ) -> Vec<Frontend> {
+        let directory = directory(true, env);
+        let start = |index| {
+            let mut driver =
+                Driver::sharing(directory.clone(), index, caller_of(0), options(None), env);
+            driver.host = Some(sidecar);
+            env.network.put_on_one_host(endpoint(index), sidecar);
+            Frontend { is_steady: true, ..Frontend::with(driver, (0, 0), env) }
+        };
+        (first_index..first_index + count).map(start).collect()
+    }
+
+    /// Passes over the ticks in which nothing will fall due, and returns how many there are.
+    fn skip_ticks(&mut self, pace: &Pace) -> u32 {
+        let (Pace::Open(rates), true) = (pace, self.is_steady) else { return 0 };
+        let per_tick = rates[self.rank] * TICK.as_secs_f64();
+        let ticks = ((self.until_next / per_tick) as u32).saturating_sub(1);
+        self.until_next -= per_tick * f64::from(ticks);
+        ticks
     }
 
     /// How many requests have fallen due since the last tick. In an open loop they are Poisson.
@@ -139,6 +169,14 @@ impl Frontend {
     }
 }
 
+fn caller_of(tenant: usize) -> Caller {
+    Caller::Direct(Credentials { principal: principal_of(1 + tenant), rights: Rights::AllVolumes })
+}
+
+fn options(home: Option<u32>) -> Options {
+    Options { window: 1 << 16, timeout: TIMEOUT, retry_refusals: false, home }
+}
+
 impl Actor for Frontend {
     fn on_bytes(&mut self, link: LinkId, bytes: Option<Vec<u8>>, env: &mut Env) -> Verdict {
         self.driver.on_bytes(link, bytes, env.now);
@@ -150,7 +188,8 @@ impl Actor for Frontend {
     }
 
     fn on_submit(&mut self, env: &mut Env) -> Verdict {
-        env.agenda.add(env.now + TICK, Event::Submit(self.driver.index));
+        let skipped = self.skip_ticks(&env.service().offers[self.tenant].pace);
+        env.agenda.add(env.now + TICK + TICK * skipped, Event::Submit(self.driver.index));
         let (now, service) = (env.now, env.service());
         let Offer { mix, ref pace, paused_until, replay } = service.offers[self.tenant];
         if std::mem::replace(&mut self.replay, replay) != replay {

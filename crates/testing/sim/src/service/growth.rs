@@ -38,7 +38,7 @@ const LAST_ANSWERS: Duration = Duration::from_millis(500);
 /// A cluster, and its load.
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Size {
-    /// Each has one frontend
+    /// Each has its own frontends
     #[arg(long, default_value_t = 27, value_parser = clap::value_parser!(u16).range(1..=4000))]
     pub sidecars: u16,
     /// Each has three replicas
@@ -56,6 +56,9 @@ pub struct Size {
     /// Every node's setting of that name
     #[arg(long, default_value_t = Settings::default().fan_out)]
     pub fan_out: usize,
+    /// Beside each sidecar, each with a session and a connection of its own
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=1000))]
+    pub frontends: u16,
     /// Crossing from one to another takes 0.5 ms more
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=3))]
     pub zones: u16,
@@ -116,15 +119,16 @@ pub fn measure_growth(size: Size, conditions: Conditions) -> Result<Growth, Viol
 
     let World { env, actors, .. } = &mut world;
     let sidecars: Vec<NodeId> = env.scenario.first.with_role(Role::Sidecar).collect();
-    for (rank, &sidecar) in sidecars.iter().enumerate() {
-        actors.push(Box::new(Frontend::beside(sidecar, actors.len(), rank, env)));
+    for &sidecar in &sidecars {
+        let all = Frontend::beside(sidecar, actors.len(), size.frontends.into(), env);
+        actors.extend(all.into_iter().map(|it| Box::new(it) as _));
     }
     env.network.weather = conditions.weather();
     env.service().costs = Costs::usual();
     env.service().processors = size.cores.map(|cores| Processors::new(cores.into()));
     env.service().rough_network.iter_mut().for_each(|it| it.has_begun = true);
     if conditions != Conditions::Idle {
-        let rates = vec![f64::from(size.rate) / sidecars.len() as f64; sidecars.len()];
+        let rates = vec![f64::from(size.rate) / sidecars.len() as f64 / f64::from(size.frontends)];
         let offer = &mut env.service().offers[0];
         (offer.mix, offer.pace) = (Mix::EveryShard, Pace::Open(rates));
     }
@@ -142,8 +146,8 @@ pub fn measure_growth(size: Size, conditions: Conditions) -> Result<Growth, Viol
     let census = Census::take(&mut world, counting)?;
     let members = &world.env.oracle.log.membership().nodes;
     require!(Progress, joining.is_none_or(|it| members.contains_key(&it)), "no sidecar joined");
-    if conditions != Conditions::Idle {
-        world.run_until(span.end + LAST_ANSWERS)?;
+    while world.env.now < span.end + LAST_ANSWERS && !world.env.service().meter.have_ended(&span) {
+        world.run_until(world.env.now + LAST_ANSWERS / 20)?;
     }
     let admitted = world.total(Note::ReadsAdmitted) + world.total(Note::WritesAdmitted);
     let held = (world.total(Note::RequestsHeld) - held_before) as f64 / admitted as f64;

@@ -74,7 +74,12 @@ impl Meter {
         self.summarize(|it| it.tenant == tenant && span.contains(&it.due))
     }
 
-    /// The same for all tenants' reads, or for their writes.
+    /// Whether every request that was due in the span has ended.
+    pub fn have_ended(&self, span: &Range<Time>) -> bool {
+        self.requests.iter().all(|it| it.ended.is_some() || !span.contains(&it.due))
+    }
+
+    /// A summary of all tenants' reads, or of their writes.
     pub fn summary_of(&self, is_read: bool, span: Range<Time>) -> Summary {
         self.summarize(|it| it.is_read == is_read && span.contains(&it.due))
     }
