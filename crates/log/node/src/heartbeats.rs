@@ -2,7 +2,7 @@
 //!
 //! The roles ping only the peers that they choose between, and many links carry messages one way or
 //! only under load. So once two nodes have exchanged a message, each makes sure that it sends the
-//! other something every two seconds. Silence then means that the peer is down or the link is cut.
+//! other something every few seconds. Silence then means that the peer is down or the link is cut.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,8 +22,8 @@ pub struct Heartbeats {
 
 #[derive(Default)]
 struct Peer {
-    /// Whether it has been sent anything since the last tick.
-    was_sent_to: bool,
+    /// How many ticks have passed since it was last sent anything.
+    unsent_ticks: Option<u32>,
     /// Silence is counted in ticks, so a node that was paused does not blame its peers.
     silent_ticks: u32,
     heard_at: Option<Time>,
@@ -41,9 +41,14 @@ pub fn watched_peers(cx: &Context) -> impl Fn(NodeId) -> bool {
     }
 }
 
+/// In ticks. The idle roles of a large cluster ping about every two seconds, which is then enough.
+pub fn heartbeat_period(cx: &Context) -> u32 {
+    if cx.has_many_members() { 4 } else { 2 }
+}
+
 impl Heartbeats {
     pub fn on_sent(&mut self, to: NodeId) {
-        self.peers.entry(to).or_default().was_sent_to = true;
+        self.peers.entry(to).or_default().unsent_ticks = Some(0);
     }
 
     pub fn on_received(&mut self, from: NodeId, now: Time) {
@@ -51,13 +56,14 @@ impl Heartbeats {
         (peer.silent_ticks, peer.heard_at) = (0, Some(now));
     }
 
-    /// Returns the peers that must be sent a heartbeat.
-    pub fn tick(&mut self, is_watched: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
+    /// Returns the peers that must be sent a heartbeat, if each is to be sent something every `period` ticks.
+    pub fn tick(&mut self, period: u32, is_watched: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
         self.peers.retain(|&id, _| is_watched(id));
         let mut due = Vec::new();
         for (&id, peer) in &mut self.peers {
             peer.silent_ticks = peer.silent_ticks.saturating_add(1);
-            if !std::mem::take(&mut peer.was_sent_to) {
+            peer.unsent_ticks = peer.unsent_ticks.map(|ticks| ticks + 1).filter(|&it| it < period);
+            if peer.unsent_ticks.is_none() {
                 due.push(id);
             }
         }
@@ -89,8 +95,8 @@ mod tests {
         let mut heartbeats = Heartbeats::default();
         heartbeats.on_sent(BUSY);
         heartbeats.on_received(QUIET, Time::default());
-        assert_eq!(heartbeats.tick(|_| true), [QUIET]);
-        assert_eq!(heartbeats.tick(|id| id != QUIET), [BUSY]);
+        assert_eq!(heartbeats.tick(2, |_| true), [QUIET]);
+        assert_eq!(heartbeats.tick(2, |id| id != QUIET), [BUSY]);
     }
 
     #[test]
@@ -100,7 +106,7 @@ mod tests {
         for _ in 0..=SILENT_SECONDS {
             assert_eq!(heartbeats.silent_peers(), []);
             heartbeats.on_received(BUSY, Time::default());
-            heartbeats.tick(|_| true);
+            heartbeats.tick(2, |_| true);
         }
         assert_eq!(heartbeats.silent_peers(), [QUIET]);
         heartbeats.on_received(QUIET, Time::default());

@@ -14,7 +14,7 @@ use crate::fan_out::{OwnRelay, Routes};
 use crate::latency::{Histogram, STALL, Stage, Stalls};
 use crate::marks::Marks;
 use crate::wire::frontend::Response;
-use crate::wire::message::{Envelope, Message, Relay, ToLeader};
+use crate::wire::message::{Envelope, Message, Relay, ToBatcher, ToLeader};
 use crate::wire::planner::PlannerStatus;
 use crate::wire::status::ProcessStatus;
 use crate::wire::value::Stamp;
@@ -156,6 +156,24 @@ impl Context {
         }
     }
 
+    /// Tells a batcher that its reads have been answered. In a large cluster most batches have one read, so
+    /// that is said in the same message as the answers, if those have just been sent to the same node.
+    pub fn confirm_reads(&mut self, batcher: NodeId, ticket: Ticket) {
+        if self.has_many_members() {
+            let last = self.effects.iter_mut().rev().find_map(|effect| match effect {
+                Effect::Send(to, envelope) if *to == batcher => Some(&mut envelope.message),
+                _ => None,
+            });
+            if let Some(message) = last
+                && let Message::Unbatcher(replies) = message
+            {
+                *message = Message::Answers(std::mem::take(replies), ticket);
+                return;
+            }
+        }
+        self.send(batcher, Message::Batcher(ToBatcher::Answered { ticket }));
+    }
+
     /// Makes a later membership this node's own. Corrections that would give two nodes one address are
     /// left out, since no peer would take such a membership.
     pub(crate) fn take_membership(&mut self, logged: Arc<Membership>) {
@@ -203,7 +221,7 @@ impl Context {
 
     /// Whether the members are so many that no node should send the membership to each, or be sent it
     /// by each. Its size grows with their number too.
-    pub(crate) fn has_many_members(&self) -> bool {
+    pub fn has_many_members(&self) -> bool {
         self.membership.nodes.len() / 2 > self.settings.fan_out
     }
 

@@ -242,6 +242,10 @@ impl<R: ReplicaRole> Host<R> {
                 self.replica.as_mut()?.deliver(cx, |it, cx| it.on_message(from, message, cx))
             }
             Message::Unbatcher(replies) => unbatcher::on_replies(replies, &mut self.duplicates, cx),
+            Message::Answers(replies, ticket) => {
+                self.dispatch(from, epoch, Message::Unbatcher(replies));
+                self.dispatch(from, epoch, Message::Batcher(ToBatcher::Answered { ticket }))?
+            }
             Message::AskReceipt(receipt) => {
                 cx.send(from, Message::Replica(ToReplica::Receipt(receipt)))
             }

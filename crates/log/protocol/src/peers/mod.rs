@@ -34,6 +34,7 @@ pub const OUT_OF_REACH: Duration = Duration::from_secs(DOWN.as_secs() / 2);
 const LINKS_PER_PING_STEP: usize = 64;
 /// A pool that is not in use pings this many times less often.
 const IDLE_PING_FACTOR: u32 = 10;
+const LEAST_IDLE_STEPS: u32 = 8;
 
 /// A peer that is usually this much later than the best gets half as much work. Where delays are
 /// long, a quarter of the best delay takes its place.
@@ -85,7 +86,13 @@ fn ping_steps(links: usize) -> u32 {
 
 /// The time between the pings of an idle [`Pool`] with so many `links`.
 pub(crate) fn idle_ping_period(links: usize, cx: &Context) -> Duration {
-    timeouts::ping_period(cx) * ping_steps(links) * IDLE_PING_FACTOR
+    idle_period(ping_steps(links), cx)
+}
+
+/// In a large cluster, most of all idle messages are the pings of pools that have many links.
+fn idle_period(steps: u32, cx: &Context) -> Duration {
+    let least = if steps > 1 && cx.has_many_members() { LEAST_IDLE_STEPS } else { 1 };
+    timeouts::ping_period(cx) * steps.max(least) * IDLE_PING_FACTOR
 }
 
 impl Pool {
@@ -152,7 +159,11 @@ impl Pool {
             self.peers.iter().any(|peer| peer.silent_since.is_some() && peer.delay(cx) < DOWN);
         let asked = self.repeated.unwrap_or(self.last_ping);
         let doubtful = awaited && cx.due(asked + often.min(timeouts::ping_repeat(cx)));
-        let period = if in_use { often } else { often * IDLE_PING_FACTOR };
+        let period = match in_use {
+            true => often,
+            false if self.peers.iter().all(|peer| peer.is_down(cx)) => often * IDLE_PING_FACTOR,
+            false => idle_period(self.period, cx),
+        };
         if cx.now >= self.next_ping {
             self.own_lateness
                 .add(cx.now.since(self.next_ping).min(timeouts::longest_counted_delay(cx)));

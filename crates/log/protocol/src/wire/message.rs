@@ -79,6 +79,8 @@ pub enum Message {
     FanOut(FanOut),
     /// A replica's answer to [`ToReplica::Report`]. It differs only in the connection that it takes.
     BulkyPong(ToBatcher),
+    /// [`Message::Unbatcher`] and [`ToBatcher::Answered`] in one, for a node that has both roles.
+    Answers(Replies, Ticket),
 }
 
 /// A message between two leader nodes whose own link is down. Other servers pass it on.
@@ -169,7 +171,7 @@ impl Message {
                 message,
                 ToReplica::Ping { .. } | ToReplica::Pong { .. } | ToReplica::Echo { .. }
             ),
-            Message::Unbatcher(_) | Message::AskReceipt(_) => true,
+            Message::Unbatcher(_) | Message::Answers(..) | Message::AskReceipt(_) => true,
             Message::Mark { .. } | Message::MarkReceipt { .. } => true,
             Message::Leader(_) | Message::Membership(_) | Message::Hello => false,
             Message::AskEcho { .. } | Message::Log(_) | Message::Relay(_) => false,

@@ -194,7 +194,7 @@ impl Replica {
         }
         self.send_replies(outcome.replies, cx);
         for &(batcher, ticket) in round.to_confirm.iter().filter(|_| !self.doubts.is_altered) {
-            cx.send(batcher, Message::Batcher(ToBatcher::Answered { ticket }));
+            cx.confirm_reads(batcher, ticket);
         }
         self.budgets.on_charges(outcome.charges, cx);
         self.submitter.on_round(
