@@ -8,7 +8,7 @@ use gridlog_flow::{Cost, RetryBudget, Shares};
 use super::admission::{Admission, Resource, Transit};
 use super::fan_in::FanIn;
 use super::home::{Home, Rank};
-use crate::peers::{DOWN, OUT_OF_REACH, Pool};
+use crate::peers::{DOWN, OUT_OF_REACH, Pool, keeps_up};
 
 use crate::wire::builder::MAX_COPIES_BYTES;
 use crate::wire::frontend::Refusal;
@@ -397,7 +397,7 @@ impl Shards {
         shard.replicas.on_finished(from, sent.before(unfinished.common));
         shard.review(&mut self.doubts, cx);
         self.needs_review |= shard.home.as_ref().is_some_and(|home| home.must_report);
-        if shard.home.is_some() && backlog <= timeouts::keeping_up_margin(cx) {
+        if shard.home.is_some() && keeps_up(shard.replicas.last_delay(from), cx.round_trip, cx) {
             grant.windows.iter_mut().for_each(|(_, size)| *size = least_window.max(*size));
         }
         let replicas = &shard.replicas;

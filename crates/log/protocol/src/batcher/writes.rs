@@ -60,6 +60,7 @@ pub(super) struct Writes {
     /// Until then its batches may queue at a proxy for want of that proxy's own capacity.
     queueing_until: Time,
     next_review: Time,
+    last_ping: Time,
     /// Nothing has been logged for so long that new writes are refused.
     pub is_stuck: bool,
     /// How many broadcast records it has been given.
@@ -112,6 +113,7 @@ impl Writes {
             last_full: Time::default(),
             queueing_until: Time::default(),
             next_review: cx.now,
+            last_ping: cx.now,
             is_stuck: false,
             broadcasts: 0,
         }
@@ -179,10 +181,13 @@ impl Writes {
         let batch = self.open.seal(|shard| shards.pick(shard, cx).unwrap_or(cx.me));
         let (ticket, proxy) = (cx.ticket(), self.pick_proxy(cx));
         cx.send(proxy, Message::Proxy(ToProxy::Submit { ticket, batch: batch.clone() }));
-        let messages =
-            (2 + 2 * batch.by_shard.len()).max(shards.fan_in.of_batch(batch.by_shard.len()));
+        // Behind so many batchers a busy shard gives no second answers, and the pause is long enough for
+        // the network too.
+        let is_one_of_many = shards.fan_in.are_watermarks_gathered;
+        let answers = batch.by_shard.len() * if is_one_of_many { 1 } else { 2 };
+        let messages = (2 + answers).max(shards.fan_in.of_batch(batch.by_shard.len()));
         self.pace.spend(messages, self.proxies.round_trip(), cx);
-        if shards.are_remote {
+        if shards.are_remote && !is_one_of_many {
             self.pace.spend_on_network(2 + 2 * batch.by_shard.len(), cx);
         }
         self.unlogged_bytes += batch.size_bytes();
@@ -275,10 +280,13 @@ impl Writes {
     }
 
     pub fn poll(&mut self, shards: &mut Shards, admission: &mut Admission, cx: &mut Context) {
-        if admission.is_pressed(Resource::Log) {
+        // No grant can help while nothing is logged, and hundreds of batchers would ask for one at once.
+        let is_futile = cx.has_many_members() && self.stalled_for(cx) > timeouts::ping_period(cx);
+        if admission.is_pressed(Resource::Log) && !is_futile {
             self.proxies.hurry(cx);
         }
         if let Some(sent) = self.proxies.take_ping(cx) {
+            self.last_ping = sent;
             let (asker, usage) = (Role::Batcher, admission.report(Resource::Log, sent));
             for (proxy, is_heard) in self.proxies.heard(cx) {
                 // A link that is only full lags too, and two leaders would then take turns.
@@ -294,7 +302,7 @@ impl Writes {
             && cx.every(&mut self.next_review, timeouts::batch_review_period(cx))
         {
             self.resend(cx);
-            if cx.has_many_members() && self.stalled_for(cx) > self.proxies.period_in_use(cx) {
+            if cx.has_many_members() && self.needs_news(cx) {
                 self.proxies.touch(cx);
             }
         }
@@ -304,6 +312,14 @@ impl Writes {
             self.fruitless_moves += u32::from(!self.unlogged.is_empty());
             self.take_few_proxies(cx);
         }
+    }
+
+    /// Whether a batch is so late that the proxies should be pinged, though no batch has followed it. The
+    /// longer it has waited, the more rarely that is so.
+    fn needs_news(&self, cx: &Context) -> bool {
+        let stalled = self.stalled_for(cx);
+        stalled > self.proxies.period_in_use(cx).max(self.longest_latency * 2)
+            && cx.now.since(self.last_ping) > (stalled / 2).min(timeouts::peer_silence(cx))
     }
 
     /// Once a batch has waited this long while none was logged, the log is down and not just slow.

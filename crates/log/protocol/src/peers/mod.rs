@@ -49,6 +49,8 @@ pub struct Pool {
     last_ping: Time,
     /// When that was last repeated to only the peers that had not answered it.
     repeated: Option<Time>,
+    /// Whether all are known to have answered it or to be down. This saves a scan of a large pool in each round.
+    is_settled: bool,
     turn: usize,
     sets_patience: bool,
     spans_hosts: bool,
@@ -112,6 +114,7 @@ impl Pool {
             next_ping: cx.now,
             last_ping: cx.now,
             repeated: None,
+            is_settled: false,
             turn: cx.me.0 as usize,
             sets_patience: false,
         }
@@ -155,8 +158,9 @@ impl Pool {
         });
         let often = self.period_in_use(cx);
         // One lost ping must not be enough to give a peer up.
-        let awaited =
-            self.peers.iter().any(|peer| peer.silent_since.is_some() && peer.delay(cx) < DOWN);
+        let awaited = !self.is_settled
+            && self.peers.iter().any(|peer| peer.silent_since.is_some() && peer.delay(cx) < DOWN);
+        self.is_settled = !awaited && cx.has_many_members();
         let asked = self.repeated.unwrap_or(self.last_ping);
         let doubtful = awaited && cx.due(asked + often.min(timeouts::ping_repeat(cx)));
         let period = match in_use {
@@ -181,7 +185,7 @@ impl Pool {
 
     /// For a caller that chooses the times of its pings itself. Returns the time to put in this one.
     pub(crate) fn on_pinged(&mut self, cx: &Context) -> Time {
-        (self.last_ping, self.repeated) = (cx.now, None);
+        (self.last_ping, self.repeated, self.is_settled) = (cx.now, None, false);
         for peer in &mut self.peers {
             peer.silent_since.get_or_insert(cx.now);
             peer.has_answered = false;

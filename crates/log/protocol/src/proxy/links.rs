@@ -19,6 +19,9 @@ pub(super) struct Links {
     until: Time,
     /// When a batcher last said that it was in touch with this proxy, or the proxy started.
     batcher_heard: Time,
+    /// How many shards and replicas were near at the last count, and until when that count is used.
+    near: (usize, usize),
+    next_count: Time,
 }
 
 impl Links {
@@ -30,6 +33,8 @@ impl Links {
             ballot,
             until: cx.now + timeouts::peer_silence(cx),
             batcher_heard: cx.now,
+            near: (0, 0),
+            next_count: cx.now,
         }
     }
 
@@ -62,12 +67,16 @@ impl Links {
         self.replicas.poll(cx, |sent| Message::AskEcho { asker: Role::Proxy, sent });
     }
 
-    pub fn reach(&self, cx: &Context) -> Reach {
-        let shard_of = |node| cx.membership.nodes.get(&node)?.shard;
-        let shards: BTreeSet<_> = self.replicas.near(cx).filter_map(shard_of).collect();
+    pub fn reach(&mut self, cx: &Context) -> Reach {
+        if cx.now >= self.next_count || !cx.has_many_members() {
+            let shard_of = |node| cx.membership.nodes.get(&node)?.shard;
+            let shards: BTreeSet<_> = self.replicas.near(cx).filter_map(shard_of).collect();
+            self.near = (shards.len(), self.replicas.near(cx).count());
+            self.next_count = cx.now + timeouts::ping_repeat(cx);
+        }
         let pause = idle_ping_period(cx.membership.nodes.len(), cx);
         let has_batcher = cx.now.since(self.batcher_heard) < pause + timeouts::peer_silence(cx);
-        Reach { has_batcher, shards: shards.len(), replicas: self.replicas.near(cx).count() }
+        Reach { has_batcher, shards: self.near.0, replicas: self.near.1 }
     }
 
     pub fn distance(&self, cx: &Context) -> Duration {

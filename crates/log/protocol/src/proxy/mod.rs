@@ -59,6 +59,8 @@ const SLOTS_PER_WINDOW: u32 = 4;
 /// short for the disks shrink to below it, so a log that has become slower is measured again.
 const LIGHT_LOG_QUANTA: usize = 4;
 const MAX_OPEN_ASKS: usize = 64;
+/// In a large cluster a proxy pauses for no more active proxies than this, since relays merge their slots.
+const MOST_COUNTED_PROXIES: usize = 7;
 
 pub(crate) struct Proxy {
     /// In order of arrival, but for those that [go first](Submission::goes_first).
@@ -606,7 +608,8 @@ impl Proxy {
         self.pace.spend_bytes(bytes, cx);
         self.pace.stagger(cx);
         // Every replica gets, and acknowledges, the slots of every active proxy.
-        self.pace.spend_on_network(2 * self.activity.active_count(), cx);
+        let most = if cx.has_many_members() { MOST_COUNTED_PROXIES } else { usize::MAX };
+        self.pace.spend_on_network(2 * self.activity.active_count().min(most), cx);
         // On slow disks, the rounds that it may have would otherwise all begin at once.
         self.pace.pause_for(self.light_round(cx) * 2 / self.most_rounds(cx) as u32, cx);
     }

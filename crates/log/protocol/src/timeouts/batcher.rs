@@ -55,9 +55,10 @@ pub(crate) fn proxy_use_memory(cx: &Context) -> Duration {
     cx.patience()
 }
 
-/// How often a batcher looks for batches that must be sent again.
+/// How often a batcher looks for batches that must be sent again. In a large cluster that is so rarely
+/// that a batcher seldom wakes for it.
 pub(crate) fn batch_review_period(cx: &Context) -> Duration {
-    cx.patience() / 10
+    cx.patience() / if cx.has_many_members() { 3 } else { 10 }
 }
 
 /// The shortest time between two moves of a batcher to other proxy leaders.

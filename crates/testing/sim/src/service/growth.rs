@@ -111,7 +111,10 @@ pub fn measure_growth(size: Size, conditions: Conditions) -> Result<Growth, Viol
     env.traffic = Some(Traffic::default());
     env.service().spread_files = files_on_every_shard(&env.scenario.first.placement).into();
     let is_rough = matches!(conditions, Conditions::Rough | Conditions::Failures);
-    env.service().rough_network = is_rough.then(RoughNetwork::default);
+    // Until it begins, that network only keeps each connection in order. A change of membership is quick
+    // only if it is not overtaken.
+    env.service().rough_network =
+        (is_rough || conditions == Conditions::Join).then(RoughNetwork::default);
     env.network.separate_zones(&env.scenario.first);
     let mut world = World::new(env);
     start(&mut world)?;
@@ -126,7 +129,7 @@ pub fn measure_growth(size: Size, conditions: Conditions) -> Result<Growth, Viol
     env.network.weather = conditions.weather();
     env.service().costs = Costs::usual();
     env.service().processors = size.cores.map(|cores| Processors::new(cores.into()));
-    env.service().rough_network.iter_mut().for_each(|it| it.has_begun = true);
+    env.service().rough_network.iter_mut().for_each(|it| it.has_begun = is_rough);
     if conditions != Conditions::Idle {
         let rates = vec![f64::from(size.rate) / sidecars.len() as f64 / f64::from(size.frontends)];
         let offer = &mut env.service().offers[0];
