@@ -24,6 +24,7 @@ use crate::{
 };
 
 const PATIENCE_IN_ROUND_TRIPS: u32 = 3;
+const PATIENCE_IN_LATENESSES: u32 = 32;
 const MOST_STRETCH: u32 = 20;
 
 /// Something for the driver to do.
@@ -86,6 +87,8 @@ pub struct Context {
     pub(crate) answered_bytes: usize,
     /// A moving average.
     pub(crate) round_trip: Duration,
+    /// In a large cluster, a moving average of how late this node's timers fire.
+    lateness: Duration,
     pub(crate) marks: Marks,
     pub(crate) routes: Routes,
     pub(crate) own_relay: OwnRelay,
@@ -127,6 +130,7 @@ impl Context {
             claimed_change: None,
             answered_bytes: 0,
             round_trip: Duration::ZERO,
+            lateness: Duration::ZERO,
             marks: Marks::default(),
             routes: Routes::default(),
             own_relay: OwnRelay::default(),
@@ -314,13 +318,24 @@ impl Context {
     /// Housekeeping uses the configured value, or a slow moment would put it off for minutes.
     pub fn patience(&self) -> Duration {
         let configured = self.settings.patience;
-        (self.round_trip * PATIENCE_IN_ROUND_TRIPS).clamp(configured, configured * MOST_STRETCH)
+        (self.round_trip * PATIENCE_IN_ROUND_TRIPS)
+            .max(self.lateness * PATIENCE_IN_LATENESSES)
+            .clamp(configured, configured * MOST_STRETCH)
     }
 
     /// Takes the round trip to the quickest of some peers. One long one, as after a pause of this
     /// process, has little weight.
     pub(crate) fn observe_round_trip(&mut self, quickest: Duration) {
         self.round_trip = (self.round_trip * 7 + quickest.min(self.patience())) / 8;
+    }
+
+    /// Takes the time at which this round was due. Most nodes of a large cluster ping too rarely to notice
+    /// soon that their machine is short of processors, and their timers and pings then add to its load.
+    pub(crate) fn observe_lateness(&mut self, due: Time) {
+        if self.now >= due {
+            let most = self.patience() / 8 * self.has_many_members().into();
+            self.lateness = (self.lateness * 7 + self.now.since(due).min(most)) / 8;
+        }
     }
 
     /// Whether `deadline` has come. If it has not, the role is polled again when it does.
