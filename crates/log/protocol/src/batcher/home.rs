@@ -93,6 +93,12 @@ impl Home {
         self.doubted.is_some()
     }
 
+    /// The home, for as long as it keeps up with the rest of the `pool`. Batchers that stay at their homes
+    /// spread an overload evenly, where those that all chase the quickest replica swamp each in turn.
+    pub fn if_usable(&self, pool: &Pool, cx: &Context) -> Option<NodeId> {
+        Some(self.replicas[0]).filter(|&home| pool.keeps_up(home, cx))
+    }
+
     /// The shard's other replicas. The first gets the copies of late reads.
     pub fn others(&self) -> &[NodeId] {
         &self.replicas[1..]

@@ -238,9 +238,11 @@ impl Pool {
     /// stuck, though it has no backlog.
     pub fn stuck(&self, cx: &Context) -> impl Iterator<Item = NodeId> {
         let has_room = self.best(cx).1 <= self.round_trip() + timeouts::keeping_up_margin(cx);
-        let long_ago = self
-            .last_ping
-            .before(timeouts::ping_period(cx) * self.period + timeouts::fitness_margin(cx));
+        // Many batchers that hear little news all turn to the same idle peer. If the others counted as
+        // stuck at once, each peer in turn would be given every window.
+        let margin =
+            if self.period > 1 { timeouts::peer_silence(cx) } else { timeouts::fitness_margin(cx) };
+        let long_ago = self.last_ping.before(self.period_in_use(cx) + margin);
         let is_behind = move |peer: &Peer| {
             let is_far = peer.onward + peer.lag(cx) > timeouts::fitness_margin(cx);
             (peer.finished_before < long_ago || is_far) && !self.is_fit(peer.id, cx)
