@@ -14,6 +14,8 @@ pub struct Needs {
     pub is_anchored: bool,
     /// The anchor, unless that is the home partition.
     pub anchor: Option<PartitionId>,
+    /// It is a transaction, even if it has one participant.
+    pub transaction: bool,
     /// It is a transaction that includes the home partition of each of its paths.
     pub homes: bool,
     /// The further participants of a directory-wide transaction. For an import, all its
@@ -33,6 +35,7 @@ pub fn route(table: &Table, op: Op<'_>, needs: &Needs) -> Route {
     let owner = first_owner(table, op);
     let other = match op {
         Op::QuotaGet { path } if needs.homes => return Route::many([partition_of(path)]),
+        Op::CollectList { path, .. } if needs.homes => return Route::One(partition_of(path)),
         Op::Rename { to, .. } | Op::Move { to, .. } | Op::Exchange { to, .. } => {
             entry_owner(table, to)
         }
@@ -50,13 +53,16 @@ pub fn route(table: &Table, op: Op<'_>, needs: &Needs) -> Route {
         _ => owner,
     };
     let changes_table = matches!(op, Op::Split { .. } | Op::Transfer { .. } | Op::Merge { .. });
-    let is_transaction = needs.homes || changes_table;
+    let is_transaction = needs.transaction || needs.homes || changes_table;
     if owner == other && !is_transaction && !needs.is_anchored {
         return Route::One(owner);
     }
     let home = (needs.is_anchored || changes_table).then(|| partition_of(op.path()));
-    let mut participants =
-        Participants::distinct(needs.anchor.or(home).into_iter().chain([owner, other]));
+    // A first participant that has an entry of a split directory refuses its delete without waiting.
+    let holder = needs.holders.iter().copied().find(|&it| it != owner);
+    let first =
+        needs.anchor.or(home).or(holder.filter(|_| matches!(op.general(), Op::Remove { .. })));
+    let mut participants = Participants::distinct(first.into_iter().chain([owner, other]));
     if needs.homes {
         let homes = paths_of(op).map(partition_of);
         homes.chain(needs.holders.iter().copied()).for_each(|it| participants.add(it));
@@ -93,7 +99,7 @@ fn route_of_txn(table: &Table, op: Op<'_>, needs: &Needs) -> Route {
     );
     match *all {
         [] => Route::One(home),
-        [only] if !needs.homes => Route::One(only),
+        [only] if !needs.homes && !needs.transaction => Route::One(only),
         _ => Route::Many(all),
     }
 }
@@ -160,7 +166,7 @@ fn first_owner(table: &Table, op: Op<'_>) -> PartitionId {
         Op::Routes { .. } | Op::Holders { .. } | Op::Table { .. } | Op::Holdings { .. } => {
             partition_of(op.path())
         }
-        _ => entry_owner(table, op.path()),
+        _ => op.queue().unwrap_or_else(|| entry_owner(table, op.path())),
     }
 }
 

@@ -3,7 +3,8 @@
 use std::thread;
 
 use gridlog_sim::{
-    Simulation, run_seeds, simulate_healing, simulate_large_healing, simulate_outage,
+    Simulation, run_seeds, simulate_dwindling_shard, simulate_healing, simulate_large_healing,
+    simulate_outage,
 };
 
 const REPAIRS: [&str; 5] =
@@ -29,4 +30,10 @@ fn a_healer_breaks_no_promise_among_relays_and_home_replicas() {
 #[test]
 fn a_cluster_gets_through_outages_unaided_and_with_few_changes() {
     assert_passes_with_every_repair(simulate_outage, 64);
+}
+
+#[test]
+fn a_shard_of_which_only_a_successor_is_left_is_rebuilt_and_trimmed_again() {
+    let campaign = run_seeds(simulate_dwindling_shard, 0..6, 2, |_| {});
+    assert!(campaign.failed.is_empty(), "{campaign}");
 }

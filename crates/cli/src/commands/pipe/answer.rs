@@ -1,10 +1,12 @@
 //! The lines that come out.
 
-use gridlog_metadata::api::{self, Answer, Attributes, Details, Entry, FullEntry, StepError};
+use gridlog_metadata::api::{
+    Answer, Attributes, DeadFile, DeadPage, Details, Entry, FullEntry, StepError,
+};
 use gridlog_protocol::ClientId;
 use serde_json::{Map, Value, json};
 
-use crate::errors::TXN_RULES;
+use crate::errors::explain_step;
 use crate::json;
 
 pub fn of(answer: Answer) -> Value {
@@ -33,14 +35,13 @@ pub fn of(answer: Answer) -> Value {
             json!({ "results": Vec::from_iter(steps.into_iter().map(|it| of(it.into()))) })
         }
         Answer::Txn(Err(failure @ StepError { index, error: why })) => {
-            let rules =
-                if why == api::Error::Invalid { format!("; {TXN_RULES}") } else { String::new() };
-            return join(
-                error(why.into(), &format!("{failure}{rules}")),
-                json!({ "index": index }),
-            );
+            return join(error(why.into(), &explain_step(failure)), json!({ "index": index }));
         }
         Answer::Trash(page) => json!(page),
+        Answer::Dead(DeadPage { entries, receipt }) => json!({
+            "entries": Vec::from_iter(entries.into_iter().map(of_dead_file)),
+            "receipt": receipt.map(|it| it.to_string()),
+        }),
         Answer::Quota(quota) => json!(quota),
         Answer::Imported(imported) => json!(imported),
         layout => json!(layout),
@@ -68,6 +69,17 @@ fn of_full(attributes: Attributes, details: &Details) -> Value {
         None => json!({ "data": json::bytes(&details.data), "xattrs": xattrs }),
     };
     join(of_attributes(attributes), details)
+}
+
+fn of_dead_file(DeadFile { id, size, age_ms, is_overwrite, details }: DeadFile) -> Value {
+    json!({
+        "id": id,
+        "size": size,
+        "age_ms": age_ms,
+        "overwrite": is_overwrite,
+        "data": json::bytes(&details.data),
+        "xattrs": json::xattrs(&details.xattrs),
+    })
 }
 
 fn join(first: Value, second: Value) -> Value {

@@ -11,6 +11,7 @@
 mod dead_shards;
 mod imports;
 mod leases;
+mod queues;
 mod redirects;
 mod tasks;
 mod usage;
@@ -20,9 +21,11 @@ use std::collections::VecDeque;
 use gridlog_metadata::api::{
     self, MAX_CARRIED_BYTES, MAX_SPLIT_DIRECTORIES, Op, Outcome, Reply, decode_reply, partition_of,
 };
-use gridlog_protocol::{MAX_PARTICIPANTS, Participants, Route, Seq, Time, codec};
+use gridlog_protocol::{MAX_PARTICIPANTS, Participants, PartitionId, Route, Seq, Time, codec};
 
 use self::dead_shards::Rerouting;
+pub use self::leases::Granted;
+use self::leases::LeaseSearch;
 use self::tasks::Task;
 use super::RouteCache;
 use super::anchors::may_choose_anchor;
@@ -62,6 +65,7 @@ pub struct Operation {
     is_in_doubt: bool,
     counted: Counted,
     rerouting: Rerouting,
+    lease_search: LeaseSearch,
 }
 
 /// The number that a caller gave its write. See [`Call::WriteAs`].
@@ -108,6 +112,8 @@ enum Progress {
     Usage(Participants),
     /// That read gave no answer.
     Count,
+    /// The partitions whose dead files have yet to be asked for. See [`queues`].
+    Queues(std::vec::IntoIter<PartitionId>),
 }
 
 impl Default for Limits {
@@ -161,6 +167,7 @@ impl Operation {
             is_in_doubt: false,
             counted: Counted::default(),
             rerouting: Rerouting::default(),
+            lease_search: LeaseSearch::default(),
         }
     }
 
@@ -301,6 +308,8 @@ impl Operation {
         }
         match decode_reply(&result) {
             Ok(reply) if self.is_import() => self.on_import_reply(cache, reply),
+            Ok(Reply::Queues(queues)) => self.on_queues(queues),
+            Ok(Reply::Redirect(_)) if self.is_listing_dead_files() => self.on_end_of_queue(),
             Ok(Reply::Redirect(redirect)) => self.on_redirect(cache, redirect),
             _ => self.finish(Ok(result)),
         }

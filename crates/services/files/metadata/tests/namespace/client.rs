@@ -36,6 +36,7 @@ impl Service {
                 Reply::Redirect(Redirect::Misrouted) => self.route(op),
                 Reply::Redirect(Redirect::NeedsHome) => self.route_with_homes(op),
                 Reply::Redirect(Redirect::NeedsHolders) => self.route_with_holders(op),
+                Reply::Redirect(Redirect::Paused) => Route::Many(route.partitions().into()),
                 Reply::Redirect(Redirect::KeepsTrash) => {
                     command = codec::encode(&op);
                     Options { may_trash: true, ..self.options }.append_to(&mut command);
@@ -66,6 +67,7 @@ impl Service {
     pub fn route(&mut self, op: Op<'_>) -> Route {
         let mut owners = match op {
             Op::List { path, after, .. } => vec![self.owner_in(path, after.unwrap_or(""))],
+            Op::CollectForget { receipt, .. } => vec![receipt.queue],
             Op::Transfer { path, start, to, .. } => vec![self.owner_in(path, start), to],
             _ => paths_of(op).into_iter().map(|path| self.owner(path)).collect(),
         };

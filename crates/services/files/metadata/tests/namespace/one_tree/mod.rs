@@ -3,6 +3,8 @@
 //! After every record, these tests check all invariants and restore every partition from its
 //! checkpoint. So each also shows that outcomes depend on nothing but the log.
 
+mod churn;
+mod collection;
 pub mod comparison;
 mod counts;
 mod directory_wide;
@@ -13,6 +15,7 @@ mod imports;
 mod limits;
 mod misuse;
 mod pages;
+mod pauses;
 mod ranges;
 mod renames;
 mod trash;
