@@ -157,7 +157,7 @@ pub(crate) fn gap_retry(earlier: u32, cx: &Context) -> Duration {
 }
 
 /// How long a relay may hold news that no request waits for. It is well within [`gap_grace`], so that
-/// no replica fetches what its relay holds. A write makes the relay hurry for as long.
+/// no replica fetches what its relay holds. A request makes the relay hurry for as long.
 pub(crate) fn relay_hold(cx: &Context) -> Duration {
     cx.settings.patience / 10
 }

@@ -121,7 +121,7 @@ impl Context {
             && self.due(self.own_relay.next_hurry)
             && let Some(relay) = self.own_relay.heard.take()
         {
-            self.own_relay.next_hurry = self.now + timeouts::relay_hold(self) / 2;
+            self.own_relay.next_hurry = self.now + timeouts::relay_hold(self);
             self.send(relay, Message::FanOut(FanOut::Hurry));
         }
     }

@@ -100,8 +100,7 @@ impl Relay {
 
     pub fn on_hurry(&mut self, replica: NodeId, cx: &Context) {
         if let Some(queue) = self.queues.get_mut(&replica) {
-            // The slots that a read waits for have been voted on already, so they come sooner than a payload's.
-            queue.hurried_until = queue.hurried_until.max(cx.now + queue.hold / 2);
+            queue.hurried_until = cx.now + queue.hold;
             queue.bring_forward(cx);
         }
     }
