@@ -27,7 +27,9 @@ impl Stopwatch {
     /// A round begins, which a timer wanted by `due` at the latest.
     pub fn on_woken(&mut self, due: Option<Instant>, now: Instant, cx: &mut Context) {
         if let Some(due) = due.filter(|&due| due < now) {
-            cx.time(Stage::NotRunning, now - due.max(self.ended));
+            let late = now - due.max(self.ended);
+            cx.time(Stage::NotRunning, late);
+            cx.observe_lateness(late);
         }
         if now - self.reading.1 > READING_PERIOD {
             self.reading = (cpu_time(ClockId::ThreadCPUTime), now);

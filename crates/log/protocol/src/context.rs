@@ -88,7 +88,7 @@ pub struct Context {
     /// A moving average.
     pub(crate) round_trip: Duration,
     /// In a large cluster, a moving average of how late this node's timers fire.
-    lateness: Duration,
+    pub(crate) lateness: Duration,
     pub(crate) marks: Marks,
     pub(crate) routes: Routes,
     pub(crate) own_relay: OwnRelay,
@@ -329,13 +329,11 @@ impl Context {
         self.round_trip = (self.round_trip * 7 + quickest.min(self.patience())) / 8;
     }
 
-    /// Takes the time at which this round was due. Most nodes of a large cluster ping too rarely to notice
-    /// soon that their machine is short of processors, and their timers and pings then add to its load.
-    pub(crate) fn observe_lateness(&mut self, due: Time) {
-        if self.now >= due {
-            let most = self.patience() / 8 * self.has_many_members().into();
-            self.lateness = (self.lateness * 7 + self.now.since(due).min(most)) / 8;
-        }
+    /// The driver says how long a timer has had to wait for a processor. Most nodes of a large cluster ping
+    /// too rarely to notice soon that their machine is overloaded, and their timers then add to its load.
+    pub fn observe_lateness(&mut self, late: Duration) {
+        let most = self.patience() / 8 * self.has_many_members().into();
+        self.lateness = (self.lateness * 7 + late.min(most)) / 8;
     }
 
     /// Whether `deadline` has come. If it has not, the role is polled again when it does.

@@ -80,6 +80,9 @@ impl Pace {
             self.lateness = (self.lateness * (MEMORY - 1) + late.min(longest)) / MEMORY;
         }
         let for_cpu = (self.lateness * PAUSE_IN_LATENESSES).min(longest);
+        // A send is also late if its node is busy or lacks work. A longer pause would help neither.
+        let for_timers = cx.lateness.saturating_sub(WAKING) * PAUSE_IN_LATENESSES;
+        let for_cpu = for_cpu.max(for_timers.min(timeouts::longest_pause_for_late_timers(cx)));
         let for_network = round_trip.min(timeouts::longest_pause_for_round_trip(cx));
         let cost = Duration::from_secs(messages as u64) / cx.settings.messages_per_second.max(1);
         let interval = cx.now.since(self.sent).min(longest * MEMORY);

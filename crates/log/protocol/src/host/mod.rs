@@ -71,8 +71,6 @@ pub struct Host<R: ReplicaRole> {
     gossip: Gossip,
     discovery: LogDiscovery,
     draining_since: Option<Time>,
-    /// When it has asked to be polled.
-    next_poll: Time,
 }
 
 impl<R: ReplicaRole> Host<R> {
@@ -114,7 +112,6 @@ impl<R: ReplicaRole> Host<R> {
             gossip: Gossip::default(),
             discovery: LogDiscovery::default(),
             draining_since: None,
-            next_poll: Time::NEVER,
             saved_places: BackupPlaces::default(),
             offered_places: BackupPlaces::default(),
             unserved_format: None,
@@ -368,7 +365,6 @@ impl<R: ReplicaRole> Host<R> {
     /// the monotonic clock afresh.
     pub fn poll(&mut self, read_clock: impl FnOnce() -> Time) -> Time {
         self.cx.stamp_time = read_clock();
-        self.cx.observe_lateness(self.next_poll);
         loop {
             while let Some(envelope) = self.cx.to_self.pop_front() {
                 self.on_message(self.cx.me, envelope);
@@ -388,8 +384,7 @@ impl<R: ReplicaRole> Host<R> {
             if cx.to_self.is_empty() {
                 self.gossip.push(cx);
                 self.gossip.show_fingerprint(cx);
-                self.next_poll = cx.take_wake();
-                return self.next_poll;
+                return cx.take_wake();
             }
         }
     }

@@ -102,10 +102,14 @@ pub(crate) fn least_drain(cx: &Context) -> Duration {
     cx.patience()
 }
 
-/// The longest pause between batches on a node that is short of processor time. In a large cluster each
-/// batch causes more messages, so a longer pause saves more.
+/// The longest pause between batches on a node that is short of processor time.
 pub(crate) fn longest_pause_for_cpu(cx: &Context) -> Duration {
-    cx.settings.patience / if cx.has_many_members() { 8 } else { 32 }
+    cx.settings.patience / 32
+}
+
+/// The same in a large cluster, where each batch causes more messages.
+pub(crate) fn longest_pause_for_late_timers(cx: &Context) -> Duration {
+    cx.settings.patience / 8
 }
 
 /// The longest pause between batches on account of a heavy load.

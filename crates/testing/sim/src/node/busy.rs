@@ -114,7 +114,11 @@ impl Process {
         meter.on_busy(Resource::EventLoop(self.me()), sending);
         let Busy { until, wake, has_turn, sockets, .. } = &mut self.busy;
         *has_turn = *wake <= now || !self.inbox.is_empty() || !sockets.is_empty();
-        *until = if *has_turn { processors.wake(now) } else { now } + sending;
+        let runs = if *has_turn { processors.wake(now) } else { now };
+        *until = runs + sending;
+        if *has_turn {
+            self.host.cx.observe_lateness(runs.since(now));
+        }
         let next = if *has_turn { *until } else { *wake };
         self.poll_at(next, env);
         true
