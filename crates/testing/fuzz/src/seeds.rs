@@ -87,7 +87,11 @@ pub fn messages() -> Vec<Vec<u8>> {
         let submit = |batch| Message::Proxy(ToProxy::Submit { ticket: Ticket(slot.0), batch });
         let submits: Vec<_> = value.batches().iter().cloned().map(submit).collect();
         submits.into_iter().chain([
-            Message::Acceptor(ToAcceptor::Accept { vote: vote.clone(), progress }),
+            Message::Acceptor(ToAcceptor::Accept {
+                vote: vote.clone(),
+                progress,
+                age: Default::default(),
+            }),
             Message::Replica(ToReplica::Chosen { epoch: Epoch(0), slot, value, committed: slot }),
         ])
     };

@@ -10,6 +10,7 @@ mod catch_up;
 mod enrolment;
 mod fetches;
 mod formatting;
+mod leader_signs;
 mod ledger;
 mod log_identity;
 mod recent_votes;
@@ -23,6 +24,7 @@ use std::time::Duration;
 use self::catch_up::{CatchUp, Goal, Outcome};
 use self::enrolment::Enrolment;
 use self::fetches::{Fetches, Requester, SYNC_DELAY_PER_LOAD};
+use self::leader_signs::LeaderSigns;
 use self::ledger::Ledger;
 use self::resuming::Resuming;
 use self::space::Space;
@@ -68,8 +70,7 @@ pub(crate) struct Acceptor {
     /// Set from when the disk is formatted until it has durably caught up.
     format: Option<FormatId>,
     history: DiskHistory,
-    /// When the promised ballot last showed a sign of life.
-    last_heard: Option<Time>,
+    pub(crate) leader_signs: LeaderSigns,
     space: Space,
     next_full_report: Time,
     fetches: Fetches,
@@ -108,7 +109,7 @@ impl Acceptor {
             promise_write: None,
             resuming: Resuming::new(&disk, cx),
             ledger: Ledger::new(disk),
-            last_heard: None,
+            leader_signs: LeaderSigns::default(),
             space: Space::default(),
             next_full_report: Time::default(),
             fetches: Fetches::default(),
@@ -128,10 +129,11 @@ impl Acceptor {
     }
 
     pub fn on_message(&mut self, from: NodeId, message: ToAcceptor, cx: &mut Context) {
+        self.leader_signs.on_message(from);
         match message {
-            ToAcceptor::Accept { vote, progress } => {
+            ToAcceptor::Accept { vote, progress, age } => {
                 self.on_progress(progress, cx);
-                self.on_accept(from, vote, cx);
+                self.on_accept(from, vote, cx.now.before(age), cx);
             }
             ToAcceptor::Payload { ticket, batches } => {
                 self.on_payload(PayloadId { proxy: from, ticket }, batches, cx);
@@ -144,7 +146,7 @@ impl Acceptor {
             ToAcceptor::Progress(progress) => {
                 // A leader sends this in place of its ticks while the disks are full.
                 if from == self.ledger.promised().leader {
-                    self.last_heard = Some(cx.now);
+                    self.leader_signs.on_sign(cx.now);
                 }
                 self.on_progress(progress, cx);
             }
@@ -185,6 +187,12 @@ impl Acceptor {
         }
     }
 
+    pub fn on_link_down(&mut self, peer: NodeId) {
+        if peer == self.ledger.promised().leader {
+            self.leader_signs.on_link_to_leader_down(peer);
+        }
+    }
+
     fn on_fetch(
         &mut self,
         requester: Requester,
@@ -209,15 +217,16 @@ impl Acceptor {
     }
 
     /// The reply leaves once the vote is on disk.
-    fn on_accept(&mut self, from: NodeId, vote: Vote, cx: &mut Context) {
+    fn on_accept(&mut self, from: NodeId, vote: Vote, given: Time, cx: &mut Context) {
         let Vote { ballot, slot, .. } = vote;
-        if self.try_to_vote(from, vote, cx) {
+        if self.try_to_vote(from, vote, given, cx) {
             self.ledger.reply_once_synced(from, Message::Proxy(ToProxy::Accepted { ballot, slot }));
         }
     }
 
     /// Votes if it can, and says whether it did. If a higher ballot is promised, it tells `proxy`.
-    fn try_to_vote(&mut self, proxy: NodeId, vote: Vote, cx: &mut Context) -> bool {
+    /// `given` is when the leader gave out the slot.
+    fn try_to_vote(&mut self, proxy: NodeId, vote: Vote, given: Time, cx: &mut Context) -> bool {
         let ballot = vote.ballot;
         if ballot < self.ledger.promised() {
             cx.note(Note::MessagesFenced);
@@ -233,7 +242,7 @@ impl Acceptor {
             return false;
         }
         cx.note(Note::VotesCast);
-        self.last_heard = Some(cx.now);
+        self.leader_signs.on_sign(given);
         self.ledger.vote(vote);
         true
     }
@@ -278,7 +287,7 @@ impl Acceptor {
             claimed_change: cx.claimed_change,
             promised: self.ledger.promised(),
             progress: self.ledger.progress(),
-            last_heard: self.last_heard.map(|at| cx.now.since(at)),
+            last_heard: self.leader_signs.silence_of(self.ledger.promised().leader, cx.now),
             is_syncing_promise: self.is_syncing_promise(),
         });
         let (history, roster) = (self.history.clone(), self.roster.clone());
@@ -307,7 +316,7 @@ impl Acceptor {
             cx.note(Note::MessagesFenced);
             return cx.send(from, Message::Leader(ToLeader::Fenced { promised }));
         }
-        self.last_heard = Some(cx.now);
+        self.leader_signs.on_sign(cx.now);
         self.join_election(ballot, roster, cx);
         let promise = ToLeader::Promise { ballot, incarnation: cx.incarnation };
         self.ledger.reply_once_synced(from, Message::Leader(promise));

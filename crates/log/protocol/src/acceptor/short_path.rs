@@ -30,7 +30,7 @@ impl Acceptor {
     /// The promise is checked only now, since it may have risen while the assignment waited.
     fn vote_as_assigned(&mut self, assignment: Assignment, vote: Vote, cx: &mut Context) {
         let proxy = assignment.payload.proxy;
-        if self.try_to_vote(proxy, vote, cx) {
+        if self.try_to_vote(proxy, vote, cx.now, cx) {
             self.ledger.reply_once_synced(proxy, Message::Proxy(ToProxy::Voted(assignment)));
             self.ledger.announce_once_synced(assignment);
         }

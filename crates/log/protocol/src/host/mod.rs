@@ -245,7 +245,10 @@ impl<R: ReplicaRole> Host<R> {
             Message::AskReceipt(receipt) => {
                 cx.send(from, Message::Replica(ToReplica::Receipt(receipt)))
             }
-            Message::AskEcho { asker, sent } => cx.send(from, echo(asker, sent)?),
+            Message::AskEcho { asker, sent } => {
+                self.acceptor.iter_mut().for_each(|it| it.leader_signs.on_message(from));
+                cx.send(from, echo(asker, sent)?)
+            }
             Message::Mark { mark, padding } => cx.on_mark(from, mark, padding),
             Message::MarkReceipt { mark, .. } => cx.on_mark_receipt(from, mark),
             Message::Relay(relay) if !relay.ahead.is_empty() => cx.relay(relay),
@@ -326,6 +329,7 @@ impl<R: ReplicaRole> Host<R> {
         self.batcher.iter_mut().for_each(|batcher| batcher.on_link_down(peer));
         self.leader.iter_mut().for_each(|leader| leader.on_link_down(peer, cx));
         self.proxy.iter_mut().for_each(|proxy| proxy.on_link_down(peer));
+        self.acceptor.iter_mut().for_each(|acceptor| acceptor.on_link_down(peer));
         self.replica
             .iter_mut()
             .for_each(|replica| replica.call(cx, |it, cx| it.on_link_down(peer, cx)));

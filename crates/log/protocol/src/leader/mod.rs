@@ -279,7 +279,7 @@ impl Leader {
         if !cx.membership.has_role(cx.me, Role::Leader) {
             self.drain(was_in_office, cx);
         } else if was_in_office {
-            self.stand(Motive::Invited, cx);
+            self.stand(Motive::NewEpoch, cx);
         } else {
             self.watch.hold_off(timeouts::hold_off_after_change(cx), cx);
         }

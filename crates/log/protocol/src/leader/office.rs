@@ -24,8 +24,10 @@ pub(super) enum Election {
 pub(super) enum Motive {
     /// No leader answers.
     Silence,
-    /// The last leader asked for it, or the epoch has changed.
+    /// The last leader asked for it.
     Invited,
+    /// This node led the last epoch that it knew. If it was cut off, another may lead the new one.
+    NewEpoch,
     Hole,
     /// This acceptor wants to vote again.
     Rejoin(NodeId),

@@ -207,7 +207,8 @@ impl Round {
     }
 
     fn send(&mut self, acceptor: NodeId, progress: Progress, cx: &mut Context) {
-        let accept = ToAcceptor::Accept { vote: self.vote.clone(), progress };
+        let accept =
+            ToAcceptor::Accept { vote: self.vote.clone(), progress, age: self.age(cx.now) };
         cx.send(acceptor, Message::Acceptor(accept));
         self.copies.on_sent(acceptor, cx);
     }

@@ -359,7 +359,7 @@ pub struct Report {
     pub claimed_change: Option<Fingerprint>,
     pub promised: Ballot,
     pub progress: Progress,
-    /// How long ago it last made or voted in the promised ballot, if it has in this run.
+    /// How long ago the promised ballot last showed life, unless the link to its leader has broken.
     pub last_heard: Option<Duration>,
     /// Whether its answer to a `Prepare` is waiting for its disk.
     pub is_syncing_promise: bool,
@@ -422,8 +422,8 @@ pub enum ToAcceptor {
     Admit { ballot: Ballot, incarnation: Incarnation, sources: Vec<(NodeId, Incarnation)> },
     /// From the leader: copy these columns' votes, which are all chosen, for a seat in a new grid.
     Inherit { ticket: Ticket, columns: Vec<usize>, through: Slot },
-    /// From a proxy.
-    Accept { vote: Vote, progress: Progress },
+    /// From a proxy, which got the slot `age` ago. The leader may have died since.
+    Accept { vote: Vote, progress: Progress, age: Duration },
     /// From a proxy, when more can be trimmed.
     Progress(Progress),
     /// From a proxy.

@@ -129,7 +129,8 @@ fn a_full_disk_finishes_more_than_its_reserve_would_hold() {
     c.inject("l1", "a1", Message::Acceptor(enrol));
     for slot in 0..60 {
         let vote = Vote { slot: vote.slot.plus(slot), ..vote.clone() };
-        let accept = ToAcceptor::Accept { vote, progress: Progress::default() };
+        let accept =
+            ToAcceptor::Accept { vote, progress: Progress::default(), age: Default::default() };
         c.inject(&proxy, "a1", Message::Acceptor(accept));
     }
     assert!(held_bytes(&mut c, "a1") > 60 * (200 << 10));

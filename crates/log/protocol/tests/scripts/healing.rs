@@ -1,6 +1,10 @@
 //! How the healer's attempts share the leader with the log and with an operator.
 
+use std::sync::Arc;
+
+use gridlog_protocol::Membership;
 use gridlog_protocol::membership::HealingDelays;
+use gridlog_protocol::wire::frontend::Admin;
 
 use crate::harness::{Cluster, MAJORITY, Shape};
 
@@ -51,4 +55,19 @@ fn a_repair_that_is_still_copying_ends_if_its_acceptor_returns() {
     c.heal();
     c.run_ms(20_000);
     assert!(is_seated(&mut c, "a3"));
+}
+
+#[test]
+fn a_leader_that_returns_after_a_change_does_not_depose_its_successor() {
+    let mut c = Cluster::new(MAJORITY);
+    c.isolate("l1");
+    c.run_ms(1000);
+    let mut next = Membership::clone(&c.host("l2").cx.membership);
+    next.epoch.0 += 1;
+    c.order("l2", Admin::Reconfigure(Arc::new(next))).unwrap();
+    c.run_ms(1000);
+    let ballot = c.ballot("l2");
+    c.heal();
+    c.run_ms(2000);
+    assert!(c.leads("l2") && c.ballot("l2") == ballot);
 }

@@ -312,9 +312,10 @@ fn an_acceptor_takes_neither_progress_nor_a_vote_from_another_log() {
     let (slot, log) = (Slot(1000), Some(LogId(u64::MAX)));
     let progress = Progress { committed: slot, trimmed: slot };
     let vote = Vote { slot: slot.next(), ..vote };
-    for order in
-        [ToAcceptor::Progress(progress), ToAcceptor::Accept { vote: vote.clone(), progress }]
-    {
+    for order in [
+        ToAcceptor::Progress(progress),
+        ToAcceptor::Accept { vote: vote.clone(), progress, age: Default::default() },
+    ] {
         for log in [log, None] {
             let message = Message::Acceptor(order.clone());
             c.deliver(Sent::new("p1", "a1", Envelope { log, epoch: Epoch(0), message }));
@@ -325,7 +326,7 @@ fn an_acceptor_takes_neither_progress_nor_a_vote_from_another_log() {
     assert!(status.watermark < slot && status.trimmed < slot);
 
     // It is only the log's name that has stopped them.
-    let accept = ToAcceptor::Accept { vote, progress };
+    let accept = ToAcceptor::Accept { vote, progress, age: Default::default() };
     c.inject("p1", "a1", Message::Acceptor(accept));
     assert_eq!(c.acceptor("a1").watermark, slot.next());
 }
@@ -394,7 +395,8 @@ fn a_late_proposal_for_the_first_slot_of_an_earlier_log_gets_no_vote() {
     begin_again(&mut c);
     let vote = late.proposal().expect("an accept").clone();
     let vote = Vote { ballot: Ballot { round: 1000, ..vote.ballot }, ..vote };
-    let accept = ToAcceptor::Accept { vote, progress: Progress::default() };
+    let accept =
+        ToAcceptor::Accept { vote, progress: Progress::default(), age: Default::default() };
     assert!(c.is_voter("a1") && c.log_id("a1").is_none());
     c.inject("p1", "a1", Message::Acceptor(accept));
     assert!(c.node("a1").disk.votes.is_empty());

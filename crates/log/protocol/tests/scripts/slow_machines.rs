@@ -225,13 +225,33 @@ fn a_write_waits_at_most_120_ms_for_a_leader_that_froze_between_two_slots() {
     assert!(longest_ms <= 120, "it waited for {longest_ms} ms");
 }
 
-/// The proxy leader relays the slot 50 ms later, and the acceptors take that for a sign of the leader.
+/// The proxy leader relays the slot 50 ms later, which is no sign that the leader still lives.
 #[test]
-#[should_panic(expected = "half-sent-slot-delays-failover")]
 fn a_write_waits_at_most_120_ms_for_a_leader_that_froze_in_the_middle_of_a_slot() {
     let longest_ms = longest_failover_ms(Some("a2,a3,p"));
-    assert!(longest_ms <= 175, "{longest_ms} ms is more than the known issue explains");
-    assert!(longest_ms <= 120, "half-sent-slot-delays-failover: it waited for {longest_ms} ms");
+    assert!(longest_ms <= 120, "it waited for {longest_ms} ms");
+}
+
+#[test]
+fn a_leader_whose_links_have_all_broken_is_replaced_at_once() {
+    let mut c = Cluster::new(WITH_SPARES);
+    let leader = c.id("l1");
+    c.commit("x");
+    c.crash("l1");
+    ["a1", "a2", "a3", "l2"].into_iter().for_each(|it| c.host(it).on_link_down(leader));
+    c.run_ms(10);
+    assert!(c.leads("l2"));
+}
+
+#[test]
+fn acceptors_stand_by_a_leader_again_once_it_has_called_back() {
+    let mut c = Cluster::new(WITH_SPARES);
+    let (leader, ballot) = (c.id("l1"), c.ballot("l1"));
+    ["a1", "a2", "a3"].into_iter().for_each(|it| c.host(it).on_link_down(leader));
+    c.run_ms(1000);
+    c.lose("l1 > l2");
+    c.run_ms(2000);
+    assert!(c.leads("l1") && c.ballot("l1") == ballot);
 }
 
 #[test]

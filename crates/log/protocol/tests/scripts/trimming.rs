@@ -145,7 +145,8 @@ fn an_exhausted_disk_keeps_part_of_its_reserve_however_much_is_left_to_finish() 
     c.inject("l1", "a1", Message::Acceptor(enrol));
     for slot in 0..30 {
         let vote = Vote { slot: vote.slot.plus(slot), ..vote.clone() };
-        let accept = ToAcceptor::Accept { vote, progress: Progress::default() };
+        let accept =
+            ToAcceptor::Accept { vote, progress: Progress::default(), age: Default::default() };
         c.inject(&proxy, "a1", Message::Acceptor(accept));
     }
     let taken: usize = c.node("a1").disk.votes.values().map(|vote| vote.value.size_bytes()).sum();
