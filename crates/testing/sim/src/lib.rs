@@ -57,8 +57,8 @@ pub use lasting::{simulate_lasting, simulate_small_disks};
 pub use oracle::{Promise, Violation};
 pub use rolling::simulate_rolling_upgrade;
 pub use service::{
-    Conditions, Growth, Size, Summary, measure_growth, simulate_absent_replica, simulate_collapse,
-    simulate_drill, simulate_service,
+    Conditions, Growth, Size, Summary, measure_growth, simulate_absent_replica,
+    simulate_catching_up, simulate_collapse, simulate_drill, simulate_service,
 };
 pub use stutter::{Stutter, simulate_stutter};
 pub use tree::simulate_tree;

@@ -7,9 +7,9 @@ use std::{panic, thread};
 use clap::{Parser, Subcommand, ValueEnum};
 use gridlog_sim::{
     Campaign, Conditions, Simulation, Size, census, current_seed, measure_growth, run_seeds,
-    simulate, simulate_collapse, simulate_healing, simulate_large, simulate_lasting,
-    simulate_outage, simulate_replacements, simulate_rolling_upgrade, simulate_service,
-    simulate_small_disks, simulate_tree, simulate_upgrade,
+    simulate, simulate_catching_up, simulate_collapse, simulate_healing, simulate_large,
+    simulate_lasting, simulate_outage, simulate_replacements, simulate_rolling_upgrade,
+    simulate_service, simulate_small_disks, simulate_tree, simulate_upgrade,
 };
 
 #[global_allocator]
@@ -61,6 +61,9 @@ struct Args {
     /// With --service, fail only where a third of the load is lost
     #[arg(long, requires = "service")]
     collapse: bool,
+    /// With --service, only judge it while a replica catches up
+    #[arg(long, requires = "service", conflicts_with = "collapse")]
+    catching_up: bool,
     /// Replay this seed alone
     #[arg(long, conflicts_with_all = ["seeds", "from", "threads"])]
     seed: Option<u64>,
@@ -92,6 +95,7 @@ impl Args {
         match (self.tree, self.service) {
             (true, _) => (simulate_tree, "--tree "),
             (_, true) if self.collapse => (simulate_collapse, "--service --collapse "),
+            (_, true) if self.catching_up => (simulate_catching_up, "--service --catching-up "),
             (_, true) => (simulate_service, "--service "),
             _ if self.replacements => (simulate_replacements, "--replacements "),
             _ if self.small_disks => (simulate_small_disks, "--lasting --small-disks "),

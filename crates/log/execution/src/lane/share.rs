@@ -40,8 +40,8 @@ impl<S: StateMachine> Lane<S> {
     }
 
     /// The size of the commands that each partition has run since the last call.
-    pub fn take_run_bytes(&mut self) -> impl Iterator<Item = u64> + '_ {
-        self.partitions.values_mut().map(|it| std::mem::take(&mut it.run_bytes))
+    pub fn take_run_bytes(&mut self) -> impl Iterator<Item = (PartitionId, u64)> + '_ {
+        self.partitions.iter_mut().map(|(&id, it)| (id, std::mem::take(&mut it.run_bytes)))
     }
 
     /// Takes this lane's partitions from a lane that was used only for replay. A restart may replay

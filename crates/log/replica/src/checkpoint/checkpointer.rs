@@ -15,6 +15,7 @@ use gridlog_storage::checkpoint::{
 use gridlog_storage::fs::is_out_of_space;
 
 use super::auditor::Auditor;
+use super::busy_partitions::BusyPartitions;
 use super::journal_writer::{JournalWriter, Need};
 use super::load::Loader;
 use super::plan::{Checkpoint, Haste};
@@ -24,6 +25,9 @@ use crate::job::{Damage, Event, Job, Unstored};
 use crate::lanes::Lanes;
 use crate::migration::release_memory::Release;
 use crate::migration::{Report, Task};
+
+/// A busy partition is saved on its own only for at least this fraction of the journal's floor.
+const BUSY_FLOOR_DIVISOR: u64 = 8;
 
 /// At most one of `checkpoint` and `incoming` makes progress: a state transfer cancels the
 /// checkpoint and closes the journal, and no checkpoint starts until a load reopens it.
@@ -43,6 +47,9 @@ pub(crate) struct Checkpointer<S, F: Fs> {
     earlier_replay_bytes: u64,
     /// No checkpoint step has run since the last load.
     is_fresh: bool,
+    busy: BusyPartitions,
+    /// The last step saved a busy partition, so the next is the checkpoint's.
+    has_saved_busy: bool,
     incoming: Option<(Ticket, Incoming<F>)>,
     release: Release,
     scrubber: Scrubber,
@@ -76,6 +83,8 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
             replay_bytes: 0,
             earlier_replay_bytes: 0,
             is_fresh: false,
+            busy: BusyPartitions::default(),
+            has_saved_busy: false,
             incoming: None,
             release: Release::default(),
             scrubber: Scrubber::default(),
@@ -202,7 +211,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
                 // must still read the whole journal.
                 let share =
                     journal_writer.journal_bytes() / journal_writer.tuning.load_threads as u64;
-                self.replay_bytes = share.max(lanes.take_replay_bytes());
+                self.replay_bytes = share.max(self.take_replay_bytes());
                 (self.outdated, self.is_fresh) = (outdated, true);
                 Ok(Event::Loaded(loaded))
             }
@@ -285,6 +294,10 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         self.journal_writer
             .files
             .set_recycling(has_room, &mut |bytes| pace(bytes, Haste::Leading(0)))?;
+        self.has_saved_busy = !self.has_saved_busy && self.save_busy_partition(pace)?;
+        if self.has_saved_busy {
+            return Ok(Step::Wrote);
+        }
         let Some(mut checkpoint) = self.take_due_checkpoint()? else {
             return self.scrub().map(|()| Step::Idle);
         };
@@ -300,6 +313,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
             // written.
             pace(bytes, if self.journal_writer.has_lapsed() { Haste::Utmost } else { haste })
         };
+        checkpoint.next_partition().into_iter().for_each(|it| self.busy.on_saved(it));
         match checkpoint.step(&self.lanes, &self.journal_writer, pace) {
             Ok(()) if checkpoint.is_done() => self.outdated.clear(),
             Ok(()) => self.checkpoint = Some(checkpoint),
@@ -315,6 +329,46 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         Ok(Step::Wrote)
     }
 
+    /// Estimates how many bytes of the commands run since the last call the busiest thread of a
+    /// load would replay. One partition's commands cannot be split between threads.
+    fn take_replay_bytes(&mut self) -> u64 {
+        let run_bytes = self.lanes.take_run_bytes();
+        self.busy.count(&run_bytes);
+        let sizes = run_bytes.iter().map(|&(_, bytes)| bytes);
+        let share = sizes.clone().sum::<u64>() / self.journal_writer.tuning.load_threads as u64;
+        sizes.fold(share, u64::max)
+    }
+
+    /// Returns whether it wrote a snapshot. That frees no journal, so it gives way to all that is pressing.
+    fn save_busy_partition(
+        &mut self,
+        pace: &mut dyn FnMut(u64, Haste) -> io::Result<()>,
+    ) -> io::Result<bool> {
+        let (lanes, writer) = (&*self.lanes, &*self.journal_writer);
+        if writer.are_snapshots_held() {
+            return Ok(false);
+        }
+        let least_bytes = writer.tuning.journal_floor_bytes / BUSY_FLOOR_DIVISOR;
+        let file_bytes = |it| writer.files.get(FileId::Snapshot(it)).map_or(0, |file| file.bytes);
+        let Some(partition) = self.busy.take_due(least_bytes, lanes.load_threads(), file_bytes)
+        else {
+            return Ok(false);
+        };
+        let is_pressed = writer.has_lapsed()
+            || writer.spoiled.load(Relaxed)
+            || writer.is_overdue(self.earlier_replay_bytes + self.replay_bytes)
+                && self.checkpoint.is_some()
+            || writer.room_bytes()? < 2 * writer.journal_bytes();
+        let plan = (!is_pressed).then(|| Checkpoint::of_partition(lanes, writer, partition));
+        let Some(mut plan) = plan.flatten() else { return Ok(false) };
+        writer.files.set_stride(Stride::SHORT);
+        let haste = || if writer.has_lapsed() { Haste::Utmost } else { Haste::Leading(0) };
+        match plan.step(lanes, writer, &mut |bytes| pace(bytes, haste())) {
+            Err(_) if lanes.alteration().is_some() => Ok(true),
+            written => written.map(|()| true),
+        }
+    }
+
     fn scrub(&mut self) -> io::Result<()> {
         let JournalWriter { copy_guard, tuning, .. } = &*self.journal_writer;
         _ = self.auditor.step(&self.lanes, copy_guard, tuning);
@@ -324,7 +378,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
     /// Returns the checkpoint under way or starts one, unless none is needed or it must wait.
     fn take_due_checkpoint(&mut self) -> io::Result<Option<Checkpoint>> {
         let reshuffled_at = self.lanes.lock(0).global().reshuffled_at();
-        self.replay_bytes += self.lanes.take_replay_bytes();
+        self.replay_bytes += self.take_replay_bytes();
         let need = self.journal_writer.need(reshuffled_at, self.replay_bytes)?;
         let is_late = std::mem::take(&mut self.is_fresh);
         // Continuing would replace files that a peer is copying.
@@ -354,6 +408,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         self.journal_writer.close();
         self.checkpoint = None;
         self.replay_bytes = 0;
+        self.busy = BusyPartitions::default();
         self.incoming = None;
         self.scrubber = Scrubber::default();
     }

@@ -4,7 +4,8 @@
 //! [`checkpointer`] saves a snapshot of each partition that has changed and then a new manifest, so
 //! that the older journal can be deleted. [`plan`] chooses the files, their order and the write
 //! rate. The lanes keep running meanwhile, because snapshots are copy-on-write clones, and
-//! [`copy_guard`] bounds the memory that the copies take.
+//! [`copy_guard`] bounds the memory that the copies take. The [`busy_partitions`] are also saved
+//! in between.
 //!
 //! On a restart, [`load`] reads the [`snapshots`] and replays the journal. [`outgrown`] detects a
 //! missing snapshot file, and [`replay_check`] detects a replay that gives a different state.
@@ -16,6 +17,7 @@
 //! [`gridlog_storage::checkpoint`].
 
 pub(crate) mod auditor;
+mod busy_partitions;
 pub(crate) mod checkpointer;
 pub(crate) mod copy_guard;
 pub(crate) mod doubts;

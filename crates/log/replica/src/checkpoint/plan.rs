@@ -120,6 +120,29 @@ impl Checkpoint {
         Checkpoint { files: in_order(files, journal_writer), is_repair: true, ..checkpoint }
     }
 
+    /// Plans to write the snapshot of one large partition, and no manifest. There is no such plan unless
+    /// the placement is that of the last checkpoint.
+    pub fn of_partition<S: StateMachine, F: Fs>(
+        lanes: &Lanes<S>,
+        journal_writer: &JournalWriter<F>,
+        partition: PartitionId,
+    ) -> Option<Checkpoint> {
+        let manifest_slot = journal_writer.manifest_slot();
+        let survey = lanes.survey(manifest_slot).filter(|it| {
+            it.global.reshuffled_at().max(it.global.placed_at()) <= manifest_slot
+                && it.changed.contains(&partition)
+        })?;
+        let survey = Survey { changed: vec![partition], ..survey };
+        let mut plan = Checkpoint::plan(lanes, journal_writer, survey, Vec::new());
+        plan.files.retain(|&(id, _)| id == FileId::Snapshot(partition));
+        Some(plan).filter(|it| !it.is_done())
+    }
+
+    /// The partition whose own file the next step writes.
+    pub fn next_partition(&self) -> Option<PartitionId> {
+        if let Some(&(FileId::Snapshot(it), _)) = self.files.front() { Some(it) } else { None }
+    }
+
     pub fn late(self, is_late: bool) -> Checkpoint {
         Checkpoint { is_late, ..self }
     }

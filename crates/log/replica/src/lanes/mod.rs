@@ -112,8 +112,7 @@ impl<S: StateMachine> Lanes<S> {
 
     /// Creates empty lanes for the same replica, one for each thread that a load should use.
     pub fn for_loading(&self) -> Self {
-        let lanes = self.count().max(self.setup.tuning.load_threads);
-        Lanes::new(&Setup { lanes, ..self.setup.clone() })
+        Lanes::new(&Setup { lanes: self.load_threads(), ..self.setup.clone() })
     }
 
     /// Replaces the state with that of `loaded`, which may have a different number of lanes.
@@ -125,16 +124,17 @@ impl<S: StateMachine> Lanes<S> {
         }
     }
 
-    /// Estimates how many bytes of the commands run since the last call the busiest thread of a
-    /// load would replay. One partition's commands cannot be split between threads.
-    pub fn take_replay_bytes(&self) -> u64 {
-        let (mut total, mut most) = (0, 0);
+    /// The size of the commands that each partition has run since the last call, if it has run any.
+    pub fn take_run_bytes(&self) -> Vec<(PartitionId, u64)> {
+        let mut all = Vec::new();
         for index in 0..self.count() {
-            for bytes in self.lock(index).take_run_bytes() {
-                (total, most) = (total + bytes, most.max(bytes));
-            }
+            all.extend(self.lock(index).take_run_bytes().filter(|&(_, bytes)| bytes > 0));
         }
-        most.max(total / self.setup.tuning.load_threads as u64)
+        all
+    }
+
+    pub fn load_threads(&self) -> usize {
+        self.count().max(self.setup.tuning.load_threads)
     }
 
     pub fn install(&self, snapshot: Snapshot<S>) {

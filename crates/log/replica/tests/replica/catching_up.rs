@@ -367,3 +367,22 @@ fn a_checkpoint_that_the_replica_has_passed_is_not_copied() {
     }
     assert!(shard.nodes[0].fs.list().unwrap().iter().all(|name| files.contains(name)));
 }
+
+#[test]
+fn a_busy_partition_is_saved_between_checkpoints_so_that_its_writes_need_not_be_replayed() {
+    let mut shard = Shard::new(2);
+    for index in 0..2 {
+        shard.nodes[index].tuning = Tuning { journal_floor_bytes: 1 << 20, ..Tuning::tiny() };
+        shard.restart(index);
+    }
+    for turn in 0..40 {
+        shard.log.write(Op::Put { key: b"busy", value: &[turn; 4000] });
+        shard.run_for(Duration::from_millis(100));
+    }
+    let files = shard.nodes[0].fs.list().unwrap();
+    assert!(files.iter().any(|it| it.starts_with("image")), "{files:?}");
+    assert_eq!(shard.count(0, Note::Checkpoints), 0);
+    shard.restart(0);
+    shard.churn(100);
+    shard.assert_catches_up(0);
+}

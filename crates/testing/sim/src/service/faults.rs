@@ -181,7 +181,7 @@ impl Trial {
         machine.stop(Ending::Killed, &mut self.world.env);
     }
 
-    fn restart(&mut self, node: NodeId) {
+    pub fn restart(&mut self, node: NodeId) {
         self.world.nodes.get_mut(&node).expect("a member has a machine").is_retired = false;
         self.world.env.agenda.add(self.world.env.now, Event::Start(node));
     }
@@ -209,7 +209,7 @@ impl Trial {
         self.membership().with_role(role).collect()
     }
 
-    fn any(&mut self, role: Role) -> NodeId {
+    pub fn any(&mut self, role: Role) -> NodeId {
         *self.all(role).choose(&mut self.rng).expect("every role has nodes")
     }
 

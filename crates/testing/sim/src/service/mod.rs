@@ -85,6 +85,11 @@ pub fn simulate_absent_replica(seed: u64, trace: bool) -> Result<Run, Violation>
     oracles::recovery_from(absence, seed, Standard::Promise, trace)
 }
 
+/// Runs the world of `seed`, and judges the service of the others while a replica catches up.
+pub fn simulate_catching_up(seed: u64, trace: bool) -> Result<Run, Violation> {
+    oracles::catching_up(seed, trace)
+}
+
 /// Runs the world of `seed` at the 60% load of `gridlog drill triggers`, and judges its recovery from
 /// one of that drill's triggers. Any 22 seeds in a row have them all.
 pub fn simulate_drill(seed: u64, trace: bool) -> Result<Run, Violation> {

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use gridlog_protocol::Note;
+use gridlog_protocol::{Note, Role};
 use rand::Rng;
 
 use super::costs::Narrowest;
@@ -124,6 +124,36 @@ pub fn recovery_at(
         );
     }
     Ok(trial.finish("recovery_judged"))
+}
+
+/// **Catching up:** a replica returns after 8 s, while the others are at 80% of what they alone can carry.
+/// It must serve again, and no second until then may be much worse than those without it.
+pub fn catching_up(seed: u64, trace: bool) -> Outcome {
+    let mut trial = Trial::new(seed, trace)?;
+    let replica = trial.any(Role::Replica);
+    trial.crash(replica);
+    trial.measure_capacity()?;
+    trial.offer(0, 0.8);
+    trial.run(SECOND * 4)?;
+    let twin = trial.replay_second()?;
+    trial.restart(replica);
+    let is_serving = |trial: &Trial| {
+        trial.world.nodes[&replica].status().and_then(|it| it.replica).is_some_and(|it| it.serving)
+    };
+    let mut seconds = Vec::new();
+    while !is_serving(&trial) {
+        require!(Recovery, seconds.len() < 30, "the replica does not catch up");
+        seconds.push(trial.replay_second()?);
+    }
+    seconds.extend([trial.replay_second()?, trial.replay_second()?]);
+    trial.run(STRAGGLERS)?;
+    let usual = trial.summary(0, twin.span);
+    for (index, second) in seconds.into_iter().enumerate() {
+        let during = trial.summary(0, second.span);
+        let is_harmless = Standard::Promise.is_within(2.0, during, usual);
+        require!(Recovery, is_harmless, "second {index} had {during}, against {usual}");
+    }
+    Ok(trial.finish("catching_up_judged"))
 }
 
 /// **Liveness:** faults that last, but leave a working core, cost little more than having only that

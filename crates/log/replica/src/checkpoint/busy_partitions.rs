@@ -1,0 +1,79 @@
+//! Finds the partitions whose snapshots should be rewritten between checkpoints.
+//!
+//! One thread replays all the commands of a partition, so the busiest partition sets the time of a restart,
+//! and of a rebuild from this replica's files. Replay skips the commands that a snapshot includes. A disk
+//! with one newer snapshot is like that of an interrupted checkpoint, so it needs no new manifest.
+
+use std::collections::BTreeMap;
+
+use gridlog_protocol::PartitionId;
+
+/// A snapshot is rewritten once its size is at most this many times that of the commands since. That bounds
+/// the extra writing.
+const SNAPSHOT_BYTES_PER_COMMAND_BYTE: u64 = 2;
+
+#[derive(Default)]
+pub(super) struct BusyPartitions {
+    /// The size of all the commands that have been counted.
+    total_bytes: u64,
+    unsaved: BTreeMap<PartitionId, Unsaved>,
+}
+
+/// The commands that a partition's snapshot lacks.
+struct Unsaved {
+    bytes: u64,
+    /// What `total_bytes` was before the first of them.
+    total_before: u64,
+}
+
+impl BusyPartitions {
+    pub fn count(&mut self, run_bytes: &[(PartitionId, u64)]) {
+        let total_before = self.total_bytes;
+        for &(partition, bytes) in run_bytes {
+            self.unsaved.entry(partition).or_insert(Unsaved { bytes: 0, total_before }).bytes +=
+                bytes;
+            self.total_bytes += bytes;
+        }
+    }
+
+    pub fn on_saved(&mut self, partition: PartitionId) {
+        self.unsaved.remove(&partition);
+    }
+
+    /// The busiest partition that has over `least_bytes` to replay, and more than a fair share for one of
+    /// so many `threads`. Its count begins again.
+    pub fn take_due(
+        &mut self,
+        least_bytes: u64,
+        threads: usize,
+        snapshot_bytes: impl Fn(PartitionId) -> u64,
+    ) -> Option<PartitionId> {
+        let due = self.unsaved.iter().filter(|&(&partition, it)| {
+            it.bytes >= least_bytes
+                && it.bytes * threads as u64 > self.total_bytes - it.total_before
+                && it.bytes * SNAPSHOT_BYTES_PER_COMMAND_BYTE >= snapshot_bytes(partition)
+        });
+        let (&partition, _) = due.max_by_key(|(_, it)| it.bytes)?;
+        self.on_saved(partition);
+        Some(partition)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn due_among(run_bytes: &[u64], snapshot_bytes: u64) -> Option<PartitionId> {
+        let mut busy = BusyPartitions::default();
+        busy.count(&Vec::from_iter((0..).map(PartitionId).zip(run_bytes.iter().copied())));
+        busy.take_due(100, 4, |_| snapshot_bytes)
+    }
+
+    #[test]
+    fn a_snapshot_is_due_only_if_that_shortens_a_replay_and_is_worth_the_writing() {
+        assert_eq!(due_among(&[100, 100, 500, 100], 1000), Some(PartitionId(2)));
+        assert_eq!(due_among(&[100, 100, 500, 100], 1001), None);
+        assert_eq!(due_among(&[500, 500, 500, 500], 1000), None);
+        assert_eq!(due_among(&[99], 0), None);
+    }
+}
