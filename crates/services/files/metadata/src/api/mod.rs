@@ -1,6 +1,7 @@
 //! The operations, their answers and their errors, as clients see them.
 
 mod attributes;
+mod collection;
 mod details;
 mod general;
 mod layout;
@@ -13,6 +14,7 @@ use gridlog_machine::{PartitionId, Route};
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 pub use self::attributes::*;
+pub use self::collection::*;
 pub use self::details::*;
 pub use self::general::*;
 pub use self::layout::*;
@@ -268,7 +270,14 @@ pub enum Op<'a> {
     /// A renewal or a release that [follows](Op::following) its lease.
     LeaseHeld { path: &'a str, if_id: Option<u64>, action: LeaseAction },
     /// Asks any partition where a leased file is in the volume at `path`. Answers [`Answer::Located`].
-    FindLease { path: &'a str, lease: HeldLease },
+    /// `among` has the only other volumes that the answer may name, with a `/` between them.
+    FindLease { path: &'a str, lease: HeldLease, among: Option<&'a str> },
+    /// Makes the volume at `path` report its dead files. `None` stops that, and forgets them all.
+    CollectSet { path: &'a str, collection: Option<Collection> },
+    /// Lists files of the volume at `path` that have been dead for `min_age_s`. Answers [`Answer::Dead`].
+    CollectList { path: &'a str, after: Option<Receipt>, min_age_s: u64, limit: Option<u32> },
+    /// Forgets the dead files of one page. A repeat is harmless.
+    CollectForget { path: &'a str, receipt: Receipt },
 }
 
 /// Checks a path's encoding several times faster than the standard library does.
@@ -335,11 +344,14 @@ pub enum Answer {
         created: u32,
     },
     Trash(TrashPage),
-    /// The path, if this partition has the file. The home partition names the volume's `holders` too.
+    /// The path, if this partition has the file. The home partition names the volume's `holders` too,
+    /// and the other volumes to which the file may have gone.
     Located {
         path: Option<String>,
         holders: Vec<PartitionId>,
+        departures: Vec<Departure>,
     },
+    Dead(DeadPage),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -430,6 +442,7 @@ impl<'a> Op<'a> {
                 | Op::ListFullPart { .. }
                 | Op::TrashList { .. }
                 | Op::FindLease { .. }
+                | Op::CollectList { .. }
                 | Op::NeedsReaping
         )
     }
@@ -470,6 +483,9 @@ impl<'a> Op<'a> {
             | Op::UpdateHeld { path, .. }
             | Op::LeaseHeld { path, .. }
             | Op::FindLease { path, .. }
+            | Op::CollectSet { path, .. }
+            | Op::CollectList { path, .. }
+            | Op::CollectForget { path, .. }
             | Op::Make { path, .. }
             | Op::Update { path, .. }
             | Op::Remove { path, .. }
@@ -541,8 +557,22 @@ impl<'a> Op<'a> {
         }
     }
 
+    /// The partition that its receipt names.
+    #[inline]
+    pub fn queue(&self) -> Option<PartitionId> {
+        match *self {
+            Op::CollectList { after: Some(receipt), .. } | Op::CollectForget { receipt, .. } => {
+                Some(receipt.queue)
+            }
+            _ => None,
+        }
+    }
+
     /// The partitions that it touches while its volumes are not split. A read touches one.
     pub fn route(&self) -> Route {
+        if let Some(queue) = self.queue() {
+            return Route::One(queue);
+        }
         let (path, home) = (self.path(), partition_of(self.path()));
         let other = match self.destination() {
             Some(to) => partition_of(to),
