@@ -1,4 +1,4 @@
-# half-sent-slot-delays-failover (open)
+# half-sent-slot-delays-failover
 
 **How it shows.** Promise D22 is that a standby takes over within about 120 ms. [The check of the promises](../checking-the-promises.md#the-check-of-0af7b01c) once saw a write or a read wait 149 ms for a frozen leader,
 on a nearly quiet machine. A script then froze the leader at each millisecond between two of the standby's pings. These are its times from the freeze until the standby leads. Nothing is lost in either row.
@@ -16,8 +16,9 @@ A vote does not prove that the leader lives. The leader sends a slot to each acc
 for a quorum, and then relays the value to the other acceptors. They count that as a sign of the leader. So the worst case is 50 + 90 + 30 = 170 ms, and a little more where rounds of voting take time. With that relay withheld, the script's standby
 began its ballot within 118 ms at every phase.
 
-**What a fix would be.** A proxy leader that tries a slot again could say how long ago it got that slot, and the acceptor could date the sign of life back by so much. That changes the wire protocol.
-It also changes when a standby deposes a live leader whose slots are only slow, as on thin links and slow disks. It has not been tried.
+**Fix.** A proxy leader says in each `Accept` how long ago it got the slot, and the acceptor dates the sign of life back by so much.
 
-**Tests.** The script `a_write_waits_at_most_120_ms_for_a_leader_that_froze_in_the_middle_of_a_slot` is expected to fail. It fails CI if the wait passes 175 ms.
-`a_write_waits_at_most_120_ms_for_a_leader_that_froze_between_two_slots` holds the first row to the promise.
+A killed leader also took about 100 ms to replace, although every node saw its connections reset at once, since the acceptors had heard from it within 90 ms.
+An acceptor whose link to the leader has broken now reports no sign of life until that leader calls again. One acceptor that still hears it is enough to hold a standby back.
+
+**Tests.** `a_write_waits_at_most_120_ms_for_a_leader_that_froze_in_the_middle_of_a_slot`, which was the expected failure, and `a_leader_whose_links_have_all_broken_is_replaced_at_once`.

@@ -3,8 +3,8 @@
 use std::thread;
 
 use gridlog_sim::{
-    Failed, Promise, run_seeds, simulate_absent_replica, simulate_collapse, simulate_drill,
-    simulate_service,
+    Failed, Promise, run_seeds, simulate_absent_replica, simulate_catching_up, simulate_collapse,
+    simulate_drill, simulate_service,
 };
 
 /// The oracles and the triggers that the seeds must reach between them.
@@ -73,6 +73,15 @@ fn every_cluster_keeps_the_whole_promise_of_flow_control() {
         let of_service = [Liveness, Recovery, Amplification, Overload, Fairness, WorkConservation];
         assert!(of_service.contains(&violation.promise), "seed {seed}: {violation}");
         panic!("flow-promise-is-not-kept: seed {seed}: {violation}");
+    }
+}
+
+#[test]
+fn a_replica_catches_up_without_harm_to_peers_that_are_nearly_full() {
+    for seed in 0..4 {
+        if let Err(violation) = simulate_catching_up(seed, false) {
+            panic!("seed {seed}: {violation}");
+        }
     }
 }
 

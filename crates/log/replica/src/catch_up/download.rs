@@ -11,10 +11,8 @@ use super::pace::Pace;
 use crate::job::Job;
 use crate::role::JobContext;
 
-/// How many chunks may be on their way.
+/// How many chunks may have been requested and not yet stored.
 const WINDOW: usize = 16;
-/// How many may be on their way or wait for the disk. It is more, so that the link is busy during a sync.
-const MOST_UNSTORED: usize = 2 * WINDOW;
 
 /// Downloads files. Chunks may arrive in any order, but are given to the disk in order.
 pub(crate) struct Download {
@@ -70,8 +68,7 @@ impl Download {
 
     pub fn fill_window(&mut self, asker: &mut Asker, cx: &mut Context) {
         self.pace.observe(self.received_bytes, self.total_bytes, cx);
-        while self.asked.len() < WINDOW
-            && self.asked.len() + self.storing < MOST_UNSTORED
+        while self.asked.len() + self.storing < WINDOW
             && let Some(&file) = self.files.front()
         {
             let ticket = asker.ask(Question::Chunk { file, offset: self.offset }, cx);

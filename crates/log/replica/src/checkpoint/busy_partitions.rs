@@ -61,7 +61,38 @@ impl BusyPartitions {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use gridlog_kv::{Op, Store};
+    use gridlog_protocol::{NodeId, Slot};
+    use gridlog_storage::MemFs;
+
     use super::*;
+    use crate::checkpoint::checkpointer::Checkpointer;
+    use crate::runtime::schedules::log::{Log, membership, setup};
+    use crate::{Job, Round, Tuning};
+
+    /// How many files there are a few steps after a partition was busy, and then `job` was done.
+    fn files_after(job: Job) -> usize {
+        let first = Arc::new(membership(1));
+        let tuning = Tuning { journal_floor_bytes: 1 << 20, ..Tuning::tiny() };
+        let setup = setup(NodeId(0), &first, tuning);
+        let mut checkpointer = Checkpointer::<Store, _>::new(MemFs::new(), &setup, false);
+        let mut log = Log::new(&first);
+        (0..40).for_each(|turn| log.write(Op::Put { key: b"busy", value: &[turn; 4000] }));
+        let round = Round { slots: (1..).map(Slot).zip(log.values).collect(), ..Round::default() };
+        for job in [Job::Load, Job::Run(Arc::new(round)), job] {
+            checkpointer.run(job).unwrap();
+        }
+        (0..4).for_each(|_| _ = checkpointer.checkpoint(&mut |_, _| Ok(())).unwrap());
+        checkpointer.journal_writer.files.list().len()
+    }
+
+    #[test]
+    fn a_busy_partition_is_not_saved_to_a_disk_that_has_been_wiped() {
+        shuttle::check_random(|| assert_eq!(files_after(Job::ReadVerdict), 1), 1);
+        shuttle::check_random(|| assert_eq!(files_after(Job::Wipe), 0), 1);
+    }
 
     fn due_among(run_bytes: &[u64], snapshot_bytes: u64) -> Option<PartitionId> {
         let mut busy = BusyPartitions::default();

@@ -345,7 +345,8 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         pace: &mut dyn FnMut(u64, Haste) -> io::Result<()>,
     ) -> io::Result<bool> {
         let (lanes, writer) = (&*self.lanes, &*self.journal_writer);
-        if writer.are_snapshots_held() {
+        // The lanes' state does not belong on a disk that has been wiped, or is taking a peer's files.
+        if writer.are_snapshots_held() || writer.durable_unless_damaged().is_none() {
             return Ok(false);
         }
         let least_bytes = writer.tuning.journal_floor_bytes / BUSY_FLOOR_DIVISOR;
@@ -355,7 +356,6 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
             return Ok(false);
         };
         let is_pressed = writer.has_lapsed()
-            || writer.spoiled.load(Relaxed)
             || writer.is_overdue(self.earlier_replay_bytes + self.replay_bytes)
                 && self.checkpoint.is_some()
             || writer.room_bytes()? < 2 * writer.journal_bytes();
