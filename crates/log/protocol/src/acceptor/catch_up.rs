@@ -5,11 +5,16 @@
 
 use super::ledger::Ledger;
 use super::space::Space;
-use crate::disk::Record;
+use crate::disk::{LOAD_LIMIT_BYTES, Record};
 use crate::survey::{Download, Expect, ReadAhead, Survey};
 use crate::timeouts::listing_silence;
 use crate::wire::message::{Found, Progress};
 use crate::{Ballot, Context, Incarnation, NodeId, Note, Role, Slot, Ticket};
+
+/// One answer for each round trip is no faster than a busy column grows. But the holder's own votes wait
+/// behind these loads, so they are few, and each is meant to fill only half an answer.
+const OPEN_FETCHES: usize = 4;
+const FETCH_BYTES: usize = LOAD_LIMIT_BYTES / 2;
 
 pub(super) enum Goal {
     /// Copy everything from all of these, which promised the ballot that admitted this run as `name`.
@@ -28,6 +33,8 @@ pub(super) struct CatchUp {
     goal: Goal,
     stage: Stage,
     download: Download,
+    /// The average size of the votes in the latest answer.
+    vote_bytes: Option<usize>,
     /// How many attempts in a row have failed before this one.
     failures: u32,
 }
@@ -44,7 +51,8 @@ impl CatchUp {
         let failures = failed.as_ref().map_or(0, |it| it.failures.saturating_add(1));
         let mut download = failed.map_or(Download::new(Role::Acceptor, None), |it| it.download);
         download.clear();
-        CatchUp { stage: Stage::Surveying(goal.survey(from, cx)), goal, download, failures }
+        let stage = Stage::Surveying(goal.survey(from, cx));
+        CatchUp { stage, goal, download, vote_bytes: None, failures }
     }
 
     pub fn on_found(
@@ -60,7 +68,10 @@ impl CatchUp {
             (Stage::Downloading, Found::Votes { ticket, votes }) => {
                 let trimmed = ledger.progress().trimmed;
                 let has_room = |votes: &[_]| space.admits_copies(votes, trimmed);
-                for vote in self.download.on_votes(from, ticket, votes, has_room, cx) {
+                let votes = self.download.on_votes(from, ticket, votes, has_room, cx);
+                let bytes: usize = votes.iter().map(|vote| vote.value.size_bytes()).sum();
+                self.vote_bytes = bytes.checked_div(votes.len()).or(self.vote_bytes);
+                for vote in votes {
                     cx.note(Note::VotesCopied);
                     ledger.vote(vote);
                 }
@@ -102,7 +113,9 @@ impl CatchUp {
                 let must_wait = space.is_full && ledger.has_unsynced_votes()
                     || space.has_refused_copies(ledger.progress().trimmed);
                 if !must_wait && !ledger.is_congested() {
-                    download.poll(ReadAhead::ONE_FETCH, cx);
+                    let each = self.vote_bytes.filter(|_| !space.is_full);
+                    let ahead = each.map(|it| ReadAhead::of_fetches(OPEN_FETCHES, FETCH_BYTES, it));
+                    download.poll(ahead.unwrap_or(ReadAhead::ONE_FETCH), cx);
                 }
                 return download.has_failed().then_some(Outcome::Failed);
             }

@@ -42,6 +42,12 @@ impl ReadAhead {
     pub const ONE_FETCH: ReadAhead =
         ReadAhead { through: Slot::MAX, fetches_per_holder: 1, slots_per_fetch: SLOTS_PER_FETCH };
 
+    /// So many `fetches` from each holder, of about `bytes` each, if a slot takes `slot_bytes`.
+    pub fn of_fetches(fetches: usize, bytes: usize, slot_bytes: usize) -> ReadAhead {
+        let slots_per_fetch = (bytes / slot_bytes).clamp(1, SLOTS_PER_FETCH);
+        ReadAhead { through: Slot::MAX, fetches_per_holder: fetches, slots_per_fetch }
+    }
+
     /// About `bytes` of the slots that follow `after`, if each takes `slot_bytes`.
     pub fn of_bytes(bytes: usize, after: Slot, slot_bytes: usize) -> ReadAhead {
         let slots = (bytes / slot_bytes).max(1);

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use gridlog_protocol::Membership;
 use gridlog_protocol::membership::HealingDelays;
 use gridlog_protocol::wire::frontend::Admin;
+use gridlog_protocol::wire::message::{Message, ToAcceptor};
+use gridlog_protocol::{Membership, Ticket};
 
 use crate::harness::{Cluster, MAJORITY, Shape};
 
@@ -70,4 +71,16 @@ fn a_leader_that_returns_after_a_change_does_not_depose_its_successor() {
     c.heal();
     c.run_ms(2000);
     assert!(c.leads("l2") && c.ballot("l2") == ballot);
+}
+
+#[test]
+fn an_heir_has_several_fetches_open_once_it_knows_how_large_the_votes_are() {
+    let mut c = Cluster::new(Shape { spares: 1, ..MAJORITY });
+    (0..150).for_each(|_| c.commit(&"x".repeat(50_000)));
+    c.delay("a > a4 Votes", 20);
+    let inherit =
+        ToAcceptor::Inherit { ticket: Ticket(1), columns: vec![0], through: c.applied("r1") };
+    c.inject("l1", "a4", Message::Acceptor(inherit));
+    c.run_ms(30);
+    assert_eq!(c.sent("a4 > a Fetch").len(), 1 + 4);
 }
