@@ -128,7 +128,7 @@ fn a_volume_that_is_out_of_memory_queues_no_more_overwrites() {
         .run(Op::CollectSet { path: "/v", collection })
         .and(service.run(write(Some(b"1"))))
         .unwrap();
-    service.log.out_of_memory = vec![A];
+    service.at.growth = gridlog_machine::Growth::Stopped;
     let (overwrite, txn) = (write(Some(b"2")), Txn::from_iter([write(Some(b"2"))]));
     for route in [Route::One(A), Route::many([home(), A])] {
         assert_eq!(service.follow(overwrite, route), Reply::Err(Error::NoSpace));
