@@ -34,6 +34,8 @@ pub struct Tuning {
     /// So that a small shard restarts quickly, a checkpoint is also due once one thread would have to
     /// replay this much and the journal is larger than the snapshots, or twice this much.
     pub quick_replay_bytes: u64,
+    /// A partition is saved between checkpoints only once a restart would replay this much for it.
+    pub busy_partition_bytes: u64,
     pub segment_bytes: u64,
     /// How many bytes of slots may wait for a slow disk before further slots are left out of the
     /// journal.
@@ -82,6 +84,7 @@ impl Default for Tuning {
         Tuning {
             journal_floor_bytes: 512 << 20,
             quick_replay_bytes: 32 << 20,
+            busy_partition_bytes: 64 << 20,
             segment_bytes: 32 << 20,
             backlog_bytes: 128 << 20,
             reserve_bytes: 64 << 20,

@@ -61,6 +61,7 @@ pub fn draw_tuning(env: &mut Env) -> Tuning {
     let mut usual = if rng.random_bool(scenario.tiny_share) { tiny } else { large };
     // A run is too short for a rest between two searches for damage.
     usual.scrub_rest_steps = 0;
+    usual.busy_partition_bytes = usual.journal_floor_bytes / 8;
     usual.backlog_bytes = scenario.backlog_bytes.unwrap_or(usual.backlog_bytes);
     if let Some(most) = scenario.feed_bytes {
         usual.feed_bytes = rng.random_range(most / 2..=most);
@@ -72,6 +73,7 @@ pub fn draw_tuning(env: &mut Env) -> Tuning {
     Tuning {
         journal_floor_bytes: any().journal_floor_bytes,
         quick_replay_bytes: large.quick_replay_bytes,
+        busy_partition_bytes: usual.busy_partition_bytes,
         segment_bytes: any().segment_bytes,
         backlog_bytes: any().backlog_bytes,
         reserve_bytes: any().reserve_bytes,

@@ -196,7 +196,7 @@ mod tests {
         for message in [
             Message::Found(Role::Leader, Found::Listing(listing)),
             Message::Proxy(ToProxy::Propose { vote: vote.clone(), progress }),
-            Message::Acceptor(ToAcceptor::Accept { vote, progress }),
+            Message::Acceptor(ToAcceptor::Accept { vote, progress, age: Default::default() }),
         ] {
             let frame = codec::encode(&Envelope { log: None, epoch: Default::default(), message });
             let heard = Trust::Server.take(&mut &frame[..]).unwrap().unwrap();

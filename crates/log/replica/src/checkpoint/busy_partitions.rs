@@ -75,7 +75,11 @@ mod tests {
     /// How many files there are a few steps after a partition was busy, and then `job` was done.
     fn files_after(job: Job) -> usize {
         let first = Arc::new(membership(1));
-        let tuning = Tuning { journal_floor_bytes: 1 << 20, ..Tuning::tiny() };
+        let tuning = Tuning {
+            journal_floor_bytes: 1 << 20,
+            busy_partition_bytes: 128 << 10,
+            ..Tuning::tiny()
+        };
         let setup = setup(NodeId(0), &first, tuning);
         let mut checkpointer = Checkpointer::<Store, _>::new(MemFs::new(), &setup, false);
         let mut log = Log::new(&first);

@@ -26,9 +26,6 @@ use crate::lanes::Lanes;
 use crate::migration::release_memory::Release;
 use crate::migration::{Report, Task};
 
-/// A busy partition is saved on its own only for at least this fraction of the journal's floor.
-const BUSY_FLOOR_DIVISOR: u64 = 8;
-
 /// At most one of `checkpoint` and `incoming` makes progress: a state transfer cancels the
 /// checkpoint and closes the journal, and no checkpoint starts until a load reopens it.
 pub(crate) struct Checkpointer<S, F: Fs> {
@@ -349,7 +346,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         if writer.are_snapshots_held() || writer.durable_unless_damaged().is_none() {
             return Ok(false);
         }
-        let least_bytes = writer.tuning.journal_floor_bytes / BUSY_FLOOR_DIVISOR;
+        let least_bytes = writer.tuning.busy_partition_bytes;
         let file_bytes = |it| writer.files.get(FileId::Snapshot(it)).map_or(0, |file| file.bytes);
         let Some(partition) = self.busy.take_due(least_bytes, lanes.load_threads(), file_bytes)
         else {

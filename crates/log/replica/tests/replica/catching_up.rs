@@ -372,7 +372,11 @@ fn a_checkpoint_that_the_replica_has_passed_is_not_copied() {
 fn a_busy_partition_is_saved_between_checkpoints_so_that_its_writes_need_not_be_replayed() {
     let mut shard = Shard::new(2);
     for index in 0..2 {
-        shard.nodes[index].tuning = Tuning { journal_floor_bytes: 1 << 20, ..Tuning::tiny() };
+        shard.nodes[index].tuning = Tuning {
+            journal_floor_bytes: 1 << 20,
+            busy_partition_bytes: 128 << 10,
+            ..Tuning::tiny()
+        };
         shard.restart(index);
     }
     for turn in 0..40 {
