@@ -76,7 +76,8 @@ fn a_leader_that_returns_after_a_change_does_not_depose_its_successor() {
 #[test]
 fn an_heir_has_several_fetches_open_once_it_knows_how_large_the_votes_are() {
     let mut c = Cluster::new(Shape { spares: 1, ..MAJORITY });
-    (0..150).for_each(|_| c.commit(&"x".repeat(50_000)));
+    // A fetch is for 512 slots at most.
+    (0..3000).for_each(|_| c.commit("x"));
     c.delay("a > a4 Votes", 20);
     let inherit =
         ToAcceptor::Inherit { ticket: Ticket(1), columns: vec![0], through: c.applied("r1") };
