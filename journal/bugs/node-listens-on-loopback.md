@@ -21,3 +21,5 @@ An address that the machine lacks is still an error, since it usually means the 
 
 A gateway still bound only the first address of a name. It now binds each, on one port. It takes the wildcard as a node would, but only with TLS, since `--insecure` may come from an environment
 that was meant for the nodes. The test is the variant `GATEWAY=1`, in which the earlier build answered at one address of four.
+
+The first form of that fix widened `localhost:0` too, because it found the host with a parser that refuses port 0. Trying it as a new user would showed that.

@@ -174,8 +174,9 @@ fn is_loopback(address: &SocketAddr) -> bool {
     address.ip().to_canonical().is_loopback()
 }
 
+/// It also takes port 0, which a gateway may be given.
 fn host_of(address: &str) -> &str {
-    split_address(address).unwrap_or_default().0
+    address.rsplit_once(':').unwrap_or_default().0
 }
 
 fn with_port_of(address: &str, mut places: Vec<SocketAddr>) -> Vec<SocketAddr> {
@@ -211,6 +212,12 @@ mod tests {
         let both = ["127.0.1.1:7400", "10.0.0.1:7400"];
         assert_eq!(widened(&both, Peers::OnLoopback, true), both);
         assert_eq!(widened(&both, Peers::OnLoopback, false), both[..1]);
+    }
+
+    #[test]
+    fn localhost_is_never_widened_whatever_its_port() {
+        let addresses = ["localhost:0", "localhost:7400", "[::1]:0", "db1:0"];
+        assert_eq!(addresses.map(is_deliberate), [true, true, true, false]);
     }
 
     #[tokio::test]
