@@ -19,6 +19,7 @@
 mod bucket;
 mod format_2;
 mod generations;
+mod lazy_sync;
 mod manifest;
 mod nodes;
 mod place;

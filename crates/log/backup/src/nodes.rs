@@ -1,7 +1,7 @@
 //! Makes the data folders of a new cluster's nodes from a backup.
 
 use std::path::Path;
-use std::{fs, io};
+use std::{fs, io, thread};
 
 use gridlog_cluster::Config;
 use gridlog_node::Options;
@@ -61,10 +61,15 @@ pub async fn restore<S: StateMachine>(
     }
     claim.record().await.inspect_err(|_| _ = discard(&work))?;
     let places = claim.places().await;
-    for member in members {
+    let format = &|member: &Member| {
         let checkpoint = member.shard.map(|_| checkpoint_of(member));
-        gridlog_node::format_with(config, &options_of(member), checkpoint.as_deref(), &places)?;
-    }
+        gridlog_node::format_with(config, &options_of(member), checkpoint.as_deref(), &places)
+    };
+    // Each waits for several syncs.
+    thread::scope(|scope| {
+        let all = Vec::from_iter(members.iter().map(|member| scope.spawn(move || format(member))));
+        all.into_iter().try_for_each(|it| it.join().expect("formatting has panicked").map(drop))
+    })?;
     discard(&work)?;
     Ok(disputed)
 }

@@ -4,9 +4,11 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::sync::Arc;
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use bytes::Bytes;
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use gridlog_cluster::Config;
 use gridlog_execution::release_0_1::Unfinished;
 use gridlog_execution::{GlobalState, Snapshot};
@@ -21,12 +23,19 @@ use gridlog_storage::frame::{BadFrame, Format};
 use gridlog_storage::{Fs, RealFs};
 use indicatif::ProgressBar;
 
+use crate::lazy_sync::{LazyFs, Syncer};
 use crate::manifest::ShardCopy;
 use crate::place::Part;
 use crate::{Error, Manifest, Place, format_2, release_0_1};
 
 const PARTS_AT_ONCE: usize = 8;
-const MOST_LANES: usize = 8;
+/// Each lane has a copy of the session table.
+const MOST_LANES: usize = 32;
+/// Lanes are unevenly busy, so the cores are kept busy only if there are more lanes than cores.
+const LANES_PER_CORE: usize = 4;
+/// The lanes wait for each other once in this much of the journal. A shorter stretch often has
+/// work for only one or two of them.
+const REPLAYED_AT_ONCE_BYTES: u64 = 64 << 20;
 
 /// What the shards of an uneven backup disagree about. See [`StateMachine::add_shared_state`].
 pub type Disputed = BTreeSet<String>;
@@ -82,7 +91,7 @@ pub(crate) async fn write_checkpoints<S: StateMachine>(
     scratch: &Path,
     progress: &ProgressBar,
 ) -> Result<Disputed, Error> {
-    let scratch = RealFs::new(scratch)?;
+    let (scratch, mut syncer) = (LazyFs::scratch(RealFs::new(scratch)?), Syncer::start());
     let folders = targets.iter().map(|target| Ok((target.shard, RealFs::new(&target.folder)?)));
     let folders = folders.collect::<io::Result<Vec<_>>>()?;
     folders.iter().try_for_each(|(_, folder)| claim_for(config.machine, folder))?;
@@ -90,13 +99,16 @@ pub(crate) async fn write_checkpoints<S: StateMachine>(
         config.cluster,
         config.membership(),
         config.generation(),
-        folders,
+        folders.into_iter().map(|(shard, folder)| (shard, syncer.adopt(folder))).collect(),
         scratch.folder("packs")?,
     );
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let (recipients, lanes) = (recipients.on_threads(cores), cores.min(MOST_LANES));
+    let (recipients, lanes) =
+        (recipients.on_threads(cores), MOST_LANES.min(LANES_PER_CORE * cores));
     let replay = Replay { place, manifest, old: &manifest.config(), lanes, progress };
-    replay.onto::<S, _>(recipients, &scratch.folder("shard")?).await
+    let disputed = replay.onto::<S, _>(recipients, &scratch.folder("shard")?).await?;
+    syncer.finish()?;
+    Ok(disputed)
 }
 
 /// Does all that a restore to `S` does with the backup, and keeps nothing. It holds one shard at a
@@ -179,6 +191,8 @@ impl Replay<'_> {
             let lacking = || incoherent(place, format!("lacks volumes of shard {}", copy.shard));
             let snapshots = source_shard.snapshots(owners).ok_or_else(lacking)?.map(reconciled);
             let snapshots: Vec<_> = snapshots.filter_map(|it| unfinished.sift(it)).collect();
+            // Each partition is then freed by the thread that writes it.
+            drop(source_shard);
             // The old shard's files go first, to make room for the staged ones.
             files.list()?.iter().try_for_each(|name| files.remove(name))?;
             recipients.give(snapshots)?;
@@ -233,8 +247,9 @@ async fn load<S: StateMachine, F: Fs>(
     };
     let mut source_shard =
         SourceShard::new(scratch, &setup, copy.files.iter().map(|file| file.info).collect());
-    for part in copy.files.iter().flat_map(|file| &file.parts) {
-        source_shard.receive(&place.get_part(part).await?)?;
+    let mut parts = pin!(fetch(place, copy.files.iter().flat_map(|file| &file.parts)));
+    while let Some((part, bytes)) = parts.try_next().await? {
+        source_shard.receive(&bytes)?;
         progress.inc(part.bytes);
     }
     if let Some(upgrade) = upgrade {
@@ -246,23 +261,38 @@ async fn load<S: StateMachine, F: Fs>(
         source_shard.upgrade_manifest(genesis, GlobalState::under_format_2)?;
     }
     source_shard.load()?;
-    for part in &copy.journal {
-        let bytes = place.get_part(part).await?;
+    let mut parts = pin!(fetch(place, copy.journal.iter()).peekable());
+    let (mut stretch, mut stretch_bytes) = (Vec::new(), 0);
+    while let Some((part, bytes)) = parts.try_next().await? {
         let values = match upgrade {
             Some(upgrade) => upgrade.journal(&bytes),
             None => format_2::journal(&bytes),
         };
-        let hashes = source_shard.replay(values.map_err(|bad| fault(place, part, bad))?);
+        stretch.push(values.map_err(|bad| fault(place, part, bad))?);
+        stretch_bytes += part.bytes;
+        if stretch_bytes < REPLAYED_AT_ONCE_BYTES && parts.as_mut().peek().await.is_some() {
+            continue;
+        }
+        let hashes = source_shard.replay(std::mem::take(&mut stretch));
         // A later version of a state machine may hash its state differently.
         if old.machine.version() == S::VERSION {
             check_state(copy, &hashes)?;
         }
-        progress.inc(part.bytes);
+        progress.inc(std::mem::take(&mut stretch_bytes));
     }
     if let Some(upgrade) = upgrade.filter(|_| !manifest.is_ttl_confirmed) {
         upgrade.check_ttl_refused_nothing(copy.shard, &source_shard.global())?;
     }
     Ok(source_shard)
+}
+
+/// Each part with its bytes, in order.
+fn fetch<'a>(
+    place: &'a Place,
+    parts: impl Iterator<Item = &'a Part>,
+) -> impl Stream<Item = Result<(&'a Part, Bytes), Error>> {
+    let get = move |part| async move { Ok((part, place.get_part(part).await?)) };
+    stream::iter(parts).map(get).buffered(PARTS_AT_ONCE)
 }
 
 /// Compares the state hash that the backup recorded with the replay's hash at the same slot, if

@@ -61,16 +61,19 @@ impl<S: StateMachine, F: Fs> SourceShard<S, F> {
         }
     }
 
-    /// Applies the next slots, and returns the state hashes that were due in them.
-    pub fn replay(&mut self, values: Vec<Value>) -> Vec<StateHash> {
-        let (lanes, last) = (&self.checkpointer.lanes, self.global().slot());
-        let slots: &Vec<_> = &(1..).map(|step| last.plus(step)).zip(values).collect();
-        let index = &lanes.index_slots(slots);
-        let mut parts: Vec<StateHash> = thread::scope(|scope| {
-            let spawn = |lane| scope.spawn(move || lanes.replay(lane, slots, index));
-            let threads: Vec<_> = (0..lanes.count()).map(spawn).collect();
-            threads.into_iter().flat_map(|it| it.join().expect("a lane has panicked")).collect()
-        });
+    /// Applies the next slots, which come in pages, and returns the state hashes that were due in them.
+    pub fn replay(&mut self, pages: Vec<Vec<Value>>) -> Vec<StateHash> {
+        let (lanes, mut last) = (&self.checkpointer.lanes, self.global().slot());
+        let mut number = |value| {
+            last = last.next();
+            (last, value)
+        };
+        let pages = pages.into_iter().map(|page| Vec::from_iter(page.into_iter().map(&mut number)));
+        let pages = on_threads(pages, |slots| (lanes.index_slots(&slots), slots));
+        let replay = |lane| {
+            Vec::from_iter(pages.iter().flat_map(|(index, slots)| lanes.replay(lane, slots, index)))
+        };
+        let mut parts = on_threads(0..lanes.count(), replay).concat();
         parts.sort_by_key(|part| part.slot);
         let complete =
             parts.chunk_by(|a, b| a.slot == b.slot).filter(|it| it.len() == lanes.count());
@@ -99,4 +102,14 @@ impl<S: StateMachine, F: Fs> SourceShard<S, F> {
             partitions.into_iter().map(|partition| self.checkpointer.lanes.snapshot(partition))
         })
     }
+}
+
+fn on_threads<T: Send, R: Send>(
+    items: impl Iterator<Item = T>,
+    work: impl Fn(T) -> R + Sync,
+) -> Vec<R> {
+    thread::scope(|scope| {
+        let threads = Vec::from_iter(items.map(|item| scope.spawn(|| work(item))));
+        threads.into_iter().map(|it| it.join().expect("a lane has panicked")).collect()
+    })
 }
