@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -22,6 +23,8 @@ const (
 	errorTrailer = "gridlog-error"
 	// A gateway allows 1,024 streams on a connection, and one that has just ended may still count.
 	watchesOnALink = 512
+	// Other calls wait for what these find out, since thousands may need a check at the same moment.
+	checksAtOnce = 8
 )
 
 type gateway struct {
@@ -30,6 +33,8 @@ type gateway struct {
 	cluster *cluster
 	// A write to a dead gateway would be in doubt, so one that has failed is checked first.
 	answering atomic.Bool
+	// checking has an item for each check that is in flight.
+	checking chan struct{}
 
 	mu      sync.RWMutex
 	current *link
@@ -45,10 +50,12 @@ type link struct {
 	*grpc.ClientConn
 	calls   atomic.Int64
 	sharing sharing
+	stubs   pb.NamespaceClient
 }
 
 func dial(address string, options []grpc.DialOption, cluster *cluster) (g *gateway, err error) {
 	g = &gateway{address: address, options: options, cluster: cluster, links: map[*link]bool{}}
+	g.checking = make(chan struct{}, checksAtOnce)
 	g.current, err = g.newLink()
 	return g, err
 }
@@ -66,7 +73,7 @@ func (g *gateway) newLink() (l *link, err error) {
 	if l.ClientConn, err = grpc.NewClient(g.address, slices.Concat(g.options, innermost)...); err != nil {
 		return nil, err
 	}
-	g.links[l] = true
+	l.stubs, g.links[l] = stubsOf(l), true
 	return l, nil
 }
 
@@ -144,23 +151,27 @@ func (g *gateway) close() (err error) {
 type rpc[Q, A any] func(pb.NamespaceClient, context.Context, Q, ...grpc.CallOption) (A, error)
 
 // attempt makes one call. On failure, the Code is what is known of this attempt alone.
-func attempt[Q, A any](ctx context.Context, g *gateway, method rpc[Q, A], request Q) (A, Code, error) {
+func attempt[Q, A any](ctx context.Context, deadline time.Time, g *gateway, method rpc[Q, A], request Q) (A, Code, error) {
 	var none A
-	if code, why := g.check(ctx); why != nil {
+	if code, why := g.check(ctx, deadline); why != nil {
 		return none, code, why
 	}
 	l := g.borrow()
 	defer g.giveBack(l)
-	ctx, wasSent := trackSending(ctx)
-	var header, trailer metadata.MD
-	answer, err := method(stubsOf(l), ctx, request, grpc.Header(&header), grpc.Trailer(&trailer))
-	if why := g.examine(header, trailer, err); why != nil {
+	a := beginAttempt(ctx, deadline)
+	defer a.end()
+	answer, err := method(l.stubs, a, request, a.options[:]...)
+	// Only a gateway of this cluster accepts a shared stream.
+	if err == nil && a.wasShared.Load() && g.cluster.logName() != "" {
+		return answer, "", nil
+	}
+	if why := g.examine(a.header, a.trailer, err); why != nil {
 		return none, ErrOtherCluster, why
 	}
 	if err == nil {
 		return answer, "", nil
 	}
-	code, why := g.verdict(l, trailer, err, wasSent.Load())
+	code, why := g.verdict(l, a.trailer, err, a.wasSent.Load())
 	return none, code, why
 }
 
@@ -208,18 +219,27 @@ func (g *gateway) verdict(l *link, trailer metadata.MD, err error, wasSent bool)
 }
 
 // check asks a gateway that is new, or has failed, whether it serves and for which cluster.
-func (g *gateway) check(ctx context.Context) (Code, error) {
+func (g *gateway) check(ctx context.Context, deadline time.Time) (Code, error) {
+	if g.answering.Load() {
+		return "", nil
+	}
+	a := beginAttempt(ctx, deadline)
+	defer a.end()
+	select {
+	case g.checking <- struct{}{}:
+		defer func() { <-g.checking }()
+	case <-a.Done():
+		return ErrUnavailable, fmt.Errorf("%s has not answered a health check", g.address)
+	}
 	if g.answering.Load() {
 		return "", nil
 	}
 	l := g.borrow()
 	defer g.giveBack(l)
-	ctx, wasSent := trackSending(ctx)
-	var header metadata.MD
-	report, err := health.NewHealthClient(l).Check(ctx, &health.HealthCheckRequest{}, grpc.Header(&header))
-	isServing, id := report.GetStatus() == health.HealthCheckResponse_SERVING, clusterIn(header)
+	report, err := health.NewHealthClient(l).Check(a, &health.HealthCheckRequest{}, a.options[:]...)
+	isServing, id := report.GetStatus() == health.HealthCheckResponse_SERVING, clusterIn(a.header)
 	switch {
-	case err != nil && !wasSent.Load():
+	case err != nil && !a.wasSent.Load():
 		return l.notSent(err)
 	case err != nil:
 		// The network may have forgotten the connection, and the kernel takes minutes to notice.

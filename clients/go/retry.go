@@ -69,7 +69,7 @@ func retry[Q, A any](ctx context.Context, c *Client, method rpc[Q, A], request Q
 	ownCode, ownWhy := ErrUnavailable, errors.New("no gateway of this cluster could serve")
 	for pause := shortestPause; ; pause = min(2*pause, longestPause) {
 		turn, began := c.turn.Load(), time.Now()
-		answer, code, why := attemptWithin(ctx, min(patience, p.deadline.Sub(began)), c.gateway(turn), method, request, p)
+		answer, code, why := attemptBy(ctx, began.Add(min(patience, p.deadline.Sub(began))), c.gateway(turn), method, request, p)
 		switch {
 		case code == "":
 			return answer, nil
@@ -116,20 +116,16 @@ func retry[Q, A any](ctx context.Context, c *Client, method rpc[Q, A], request Q
 	}
 }
 
-func attemptWithin[Q, A any](ctx context.Context, patience time.Duration, g *gateway, method rpc[Q, A], request Q, p policy) (none A, _ Code, _ error) {
-	limited, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	if !p.isImport {
-		return attempt(limited, g, method, request)
+func attemptBy[Q, A any](ctx context.Context, deadline time.Time, g *gateway, method rpc[Q, A], request Q, p policy) (none A, _ Code, _ error) {
+	if p.isImport {
+		// A gateway that is already frozen must not take all the time.
+		g.answering.Store(false)
+		if code, why := g.check(ctx, deadline); why != nil {
+			return none, code, why
+		}
+		deadline = p.deadline
 	}
-	// A gateway that is already frozen must not take all the time.
-	g.answering.Store(false)
-	if code, why := g.check(limited); why != nil {
-		return none, code, why
-	}
-	ctx, cancel = context.WithDeadline(ctx, p.deadline)
-	defer cancel()
-	return attempt(ctx, g, method, request)
+	return attempt(ctx, deadline, g, method, request)
 }
 
 // sleep returns false if ctx ends first.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
@@ -27,11 +26,12 @@ func checkSendable(ctx context.Context, request proto.Message) error {
 	if err := ctx.Err(); err != nil {
 		return fmt.Errorf("%w (%w)", ErrUnavailable.because("the request was not sent"), err)
 	}
-	encoded, err := proto.Marshal(request)
+	call, err := encodedCall(request)
 	if err != nil {
 		return ErrInvalid.because(err)
 	}
-	if len(encoded) > maxRequestBytes {
+	defer call.free()
+	if len(call.request) > maxRequestBytes {
 		return ErrInvalid.because("the request is over 1 MiB long")
 	}
 	return nil
@@ -53,23 +53,11 @@ func (l *link) notSent(err error) (Code, error) {
 // cannot tell: the same ones come from this process, from the network and from the gateway.
 type sendTracker struct{}
 
-type wasSentKey struct{}
-
-// trackSending returns a context for one call, and a flag that is set once its request is sent.
-func trackSending(ctx context.Context) (context.Context, *atomic.Bool) {
-	wasSent := new(atomic.Bool)
-	return context.WithValue(ctx, wasSentKey{}, wasSent), wasSent
-}
-
 func (sendTracker) HandleRPC(ctx context.Context, event stats.RPCStats) {
 	if _, isRequest := event.(*stats.OutPayload); isRequest {
-		noteSent(ctx)
-	}
-}
-
-func noteSent(ctx context.Context) {
-	if wasSent, ok := ctx.Value(wasSentKey{}).(*atomic.Bool); ok {
-		wasSent.Store(true)
+		if a := attemptOf(ctx); a != nil {
+			a.wasSent.Store(true)
+		}
 	}
 }
 

@@ -118,10 +118,9 @@ func (c *Client) closeSession() {
 
 // close makes a single attempt.
 func (c *Client) close(s *session) {
-	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
-	defer cancel()
+	ctx, deadline := context.Background(), time.Now().Add(closeTimeout)
 	request := &pb.CloseSessionRequest{Client: s.id}
-	_, _, _ = attempt(ctx, c.gateway(c.turn.Load()), pb.NamespaceClient.CloseSession, request)
+	_, _, _ = attempt(ctx, deadline, c.gateway(c.turn.Load()), pb.NamespaceClient.CloseSession, request)
 }
 
 // finish closes a session that has been replaced, once its last write has finished.

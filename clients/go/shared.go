@@ -33,6 +33,8 @@ const (
 	fullMessageBytes = 24 << 10
 	// A call takes at most this much beside its request.
 	callOverheadBytes = 48
+	// A stream looks for calls whose time has run out at most this often.
+	expiryPeriod = 5 * time.Millisecond
 )
 
 // sharing puts one link's unary calls on a few streams.
@@ -51,8 +53,12 @@ func (l *link) intercept(
 		return invoke(ctx, method, request, answer, conn, options...)
 	}
 	if call := sharedCallOf(ctx, method, request, options); call != nil {
+		defer call.free()
 		if s := l.sharing.stream(conn, l.calls.Load()); s != nil && s.make(ctx, call) {
-			noteSent(ctx)
+			if a := attemptOf(ctx); a != nil {
+				a.wasSent.Store(true)
+				a.wasShared.Store(true)
+			}
 			return call.conclude(answer.(proto.Message), options)
 		}
 	}
@@ -77,15 +83,34 @@ func (all *sharing) stream(conn *grpc.ClientConn, inFlight int64) *sharedStream 
 }
 
 type sharedCall struct {
-	pb.Call
+	id       uint64
+	method   string
+	request  []byte
 	deadline time.Time
 	// mayHaveRun is guarded by the stream's mutex.
 	mayHaveRun bool
-	// done is closed once the fields below are final.
+	// done gets an item once the fields below are final.
 	done    chan struct{}
 	outcome *pb.Outcome
 	header  metadata.MD
 	err     error
+}
+
+// The collector would otherwise take most of a busy client's time.
+var freeCalls = sync.Pool{New: func() any { return &sharedCall{done: make(chan struct{}, 1)} }}
+
+func encodedCall(request proto.Message) (call *sharedCall, err error) {
+	call = freeCalls.Get().(*sharedCall)
+	call.request, err = proto.MarshalOptions{}.MarshalAppend(call.request, request)
+	return call, err
+}
+
+// free takes back a call that no stream has.
+func (c *sharedCall) free() {
+	if len(c.request) <= fullMessageBytes {
+		*c = sharedCall{request: c.request[:0], done: c.done}
+		freeCalls.Put(c)
+	}
 }
 
 // sharedCallOf returns nil for a large call, and for one with headers or options of the program's own.
@@ -96,15 +121,11 @@ func sharedCallOf(ctx context.Context, method string, request any, options []grp
 	if hasHeaders || !hasDeadline || !isMessage || slices.ContainsFunc(options, needsOwnCall) {
 		return nil
 	}
-	if proto.Size(message) > fullMessageBytes {
+	call, err := encodedCall(message)
+	if err != nil || len(call.request) > fullMessageBytes || withoutTimer(ctx).Err() != nil {
 		return nil
 	}
-	encoded, err := proto.Marshal(message)
-	if err != nil || ctx.Err() != nil {
-		return nil
-	}
-	call := &sharedCall{deadline: deadline, done: make(chan struct{})}
-	call.Method, call.Request = path.Base(method), encoded
+	call.method, call.deadline = path.Base(method), deadline
 	return call
 }
 
@@ -143,16 +164,23 @@ type sharedStream struct {
 	mu         sync.Mutex
 	lastID     uint64
 	unanswered map[uint64]*sharedCall
-	// queued holds the calls that are yet to be sent, and any that were given up before that.
-	queued    []*sharedCall
+	// queued holds the IDs of the calls that are yet to be sent, and any that were given up before that.
+	queued    []uint64
 	hasQueued chan struct{}
 	hasEnded  atomic.Bool
+	// expiry is nil, or is set for expiresAt. That is no later than any call's deadline, but for expiryPeriod.
+	expiry    *time.Timer
+	expiresAt time.Time
 }
 
 // make waits for the call to finish. It returns false if it has not run, and never will on this stream.
 func (s *sharedStream) make(ctx context.Context, call *sharedCall) bool {
 	if !s.add(call) {
 		return false
+	}
+	if ctx = withoutTimer(ctx); ctx.Done() == nil {
+		<-call.done
+		return call.mayHaveRun
 	}
 	select {
 	case <-call.done:
@@ -173,8 +201,9 @@ func (s *sharedStream) add(call *sharedCall) bool {
 		return false
 	}
 	s.lastID++
-	call.Id, s.unanswered[s.lastID] = s.lastID, call
-	if s.queued = append(s.queued, call); len(s.queued) == 1 && len(s.hasQueued) == 0 {
+	call.id, s.unanswered[s.lastID] = s.lastID, call
+	s.expireBy(call.deadline)
+	if s.queued = append(s.queued, call.id); len(s.queued) == 1 && len(s.hasQueued) == 0 {
 		s.hasQueued <- struct{}{}
 	}
 	return true
@@ -183,9 +212,35 @@ func (s *sharedStream) add(call *sharedCall) bool {
 func (s *sharedStream) giveUp(call *sharedCall) (wasUnanswered bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_, wasUnanswered = s.unanswered[call.Id]
-	delete(s.unanswered, call.Id)
+	_, wasUnanswered = s.unanswered[call.id]
+	delete(s.unanswered, call.id)
 	return wasUnanswered
+}
+
+func (s *sharedStream) expireBy(deadline time.Time) {
+	if s.expiry == nil {
+		s.expiry, s.expiresAt = time.AfterFunc(max(time.Until(deadline), expiryPeriod), s.expire), deadline
+	} else if deadline.Before(s.expiresAt) && time.Until(s.expiresAt) > expiryPeriod {
+		s.expiresAt = deadline
+		s.expiry.Reset(max(time.Until(deadline), expiryPeriod))
+	}
+}
+
+// expire finishes the calls whose time has run out.
+func (s *sharedStream) expire() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	s.expiry = nil
+	for id, call := range s.unanswered {
+		if call.deadline.After(now) {
+			s.expireBy(call.deadline)
+			continue
+		}
+		delete(s.unanswered, id)
+		call.err = status.FromContextError(context.DeadlineExceeded).Err()
+		call.done <- struct{}{}
+	}
 }
 
 // run opens the stream and receives, until that fails. Nothing is being sent when it returns.
@@ -217,7 +272,7 @@ func (s *sharedStream) run(conn *grpc.ClientConn) error {
 		}
 		for _, call := range s.match(responses.Outcomes) {
 			call.header = header
-			close(call.done)
+			call.done <- struct{}{}
 		}
 	}
 }
@@ -253,19 +308,24 @@ func (s *sharedStream) send(ctx context.Context, stream pb.Calls_ShareClient) {
 	}
 }
 
+// takeQueued returns copies, since a call that is given up is freed at once.
 func (s *sharedStream) takeQueued() []*pb.Call {
-	now, bytes := time.Now(), 0
+	s.mu.Lock()
+	most := min(len(s.queued), fullMessageBytes/callOverheadBytes)
+	s.mu.Unlock()
+	calls, copies, requests := make([]*pb.Call, 0, most), make([]pb.Call, most), make([]byte, 0, most*callOverheadBytes)
+	now := time.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	calls := make([]*pb.Call, 0, min(len(s.queued), fullMessageBytes/callOverheadBytes))
-	for len(s.queued) > 0 && bytes < fullMessageBytes {
-		call := s.queued[0]
-		s.queued[0], s.queued = nil, s.queued[1:]
-		if s.unanswered[call.Id] != nil {
-			call.mayHaveRun = true
-			call.TimeoutMs = uint32(min(max(call.deadline.Sub(now).Milliseconds(), 1), math.MaxUint32))
-			calls, bytes = append(calls, &call.Call), bytes+callOverheadBytes+len(call.Request)
+	for len(s.queued) > 0 && len(calls) < most && len(calls)*callOverheadBytes+len(requests) < fullMessageBytes {
+		if call := s.unanswered[s.queued[0]]; call != nil {
+			it, start := &copies[len(calls)], len(requests)
+			call.mayHaveRun, requests = true, append(requests, call.request...)
+			it.Id, it.Method, it.Request = call.id, call.method, requests[start:]
+			it.TimeoutMs = uint32(min(max(call.deadline.Sub(now).Milliseconds(), 1), math.MaxUint32))
+			calls = append(calls, it)
 		}
+		s.queued = s.queued[1:]
 	}
 	return calls
 }
@@ -288,7 +348,7 @@ func (s *sharedStream) end(why error) {
 	err := status.Errorf(codes.Unavailable, "the stream of calls broke: %v", why)
 	for _, call := range s.unanswered {
 		call.err, call.mayHaveRun = err, call.mayHaveRun && why != io.EOF
-		close(call.done)
+		call.done <- struct{}{}
 	}
 	s.unanswered, s.queued = nil, nil
 }

@@ -103,3 +103,20 @@ func TestAWriteOnAStreamThatBreaksIsInDoubt(t *testing.T) {
 	time.AfterFunc(300*time.Millisecond, giveUp)
 	equal(t, errors.Is(<-outcome, gridlog.ErrUnknown), true)
 }
+
+func TestSharedCallsWithoutADeadlineLeaveAFrozenGateway(t *testing.T) {
+	c := start(t)
+	files, _ := c.sharingClient()
+	check(t, c.gateways[0].Signal(syscall.SIGSTOP))
+	must(syscall.Wait4(c.gateways[0].Pid, nil, syscall.WUNTRACED, nil))(t)
+	var all sync.WaitGroup
+	for number := range 100 {
+		all.Go(func() {
+			if _, err := files.Create(context.Background(), fmt.Sprint("/acme/", number), none); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	all.Wait()
+	check(t, c.gateways[0].Kill())
+}
