@@ -265,7 +265,8 @@ class Gateway:
                 stream, done = self.stream_on(link), threading.Lock()
                 shared = SharedCall(method, request.SerializeToString(), deadline, _release, done)
                 done.acquire()
-                if stream.add(shared) and done.acquire() and shared.may_have_run:
+                stream.add([shared])
+                if done.acquire() and shared.may_have_run:
                     return self.conclude(link, stream, shared)
             if (timeout := deadline - time.monotonic()) <= 0:
                 raise errors.Unavailable("there was no time left to send it")
@@ -289,6 +290,8 @@ class Gateway:
             self._attempts.pop()
 
     def stream_on(self, link: Link) -> SharedStream:
+        if link.shared and (stream := link.shared[0]).obsolete_at == math.inf:
+            return stream
         with link.opening:
             if not link.shared or link.shared[0].obsolete_at <= time.monotonic():
                 try:
@@ -299,7 +302,8 @@ class Gateway:
 
     def conclude(self, link: Link, stream: SharedStream, call: SharedCall) -> Any:
         """As `attempt`, for a call that has been sent on a stream."""
-        self._disbelieve_if_revoked(link)
+        if link.roots:
+            self._disbelieve_if_revoked(link)
         if (outcome := call.outcome) is None:
             raise errors.Unknown(f"{self.address}: the stream broke, or no answer came in time")
         if outcome.error:
@@ -379,8 +383,7 @@ class Gateways:
         `prepare` is told whether there have been attempts, all of which certainly had no effect.
         """
         patience, pause, in_doubt = FIRST_PATIENCE, SHORTEST_PAUSE, False
-        first_began, last, other_cluster = time.monotonic(), None, None
-        own = errors.Unavailable("no gateway of this cluster could serve")
+        first_began, last, own, other_cluster = time.monotonic(), None, None, None
         while True:
             if prepare:
                 await prepare(last is not None and not in_doubt)
@@ -418,7 +421,7 @@ class Gateways:
             # Another cluster is to blame only if no gateway of this one has spoken meanwhile.
             if self._cluster.refused_at < first_began:
                 raise other_cluster
-            last = own
+            last = own or errors.Unavailable("no gateway of this cluster could serve")
         if isinstance(last, errors.Unknown):
             raise errors.Unavailable(str(last)) from last
         raise last

@@ -32,6 +32,8 @@ EXPIRY_PERIOD = 0.02
 # A stream has threads, so it ends when it has been idle for this long. One that has been refused is
 # not asked for again within the same time.
 IDLE_TIMEOUT = 1.0
+# A call with this many seconds left is sent without a timeout.
+FOREVER = 1e6
 
 
 class SharedCall:
@@ -77,17 +79,20 @@ class SharedStream:
             thread.start()
         _STREAMS.add(self)
 
-    def add(self, call: SharedCall) -> bool:
-        """Returns False if the call is too large, or the stream has ended."""
+    def add(self, calls: list[SharedCall]) -> None:
+        """A call finishes at once, without having run, if it is too large or the stream has ended."""
         with self._lock:
-            if self._ended.is_set() or len(call.request) > FULL_MESSAGE_BYTES:
-                return False
-            self._last_id = number = self._last_id + 1
-            self._unanswered[number] = call
+            most_bytes, refused = -1 if self._ended.is_set() else FULL_MESSAGE_BYTES, []
             if not self._queued and self._is_accepted:
                 self._signals.put(True)
-            self._queued.append(number)
-        return True
+            for number, call in enumerate(calls, self._last_id + 1):
+                if len(call.request) > most_bytes:
+                    refused.append(call)
+                else:
+                    self._unanswered[number] = call
+                    self._queued.append(number)
+            self._last_id += len(calls)
+        _wake(refused)
 
     def end_if_idle(self) -> bool:
         with self._lock:
@@ -111,7 +116,8 @@ class SharedStream:
                 if call := self._unanswered.get(number := self._queued.popleft()):
                     call.may_have_run = True
                     size += CALL_OVERHEAD_BYTES + len(call.request)
-                    timeout_ms = int(min(max((call.deadline - now) * 1000, 1), 0xFFFFFFFF))
+                    left = call.deadline - now
+                    timeout_ms = 1 if left < 0.001 else int(left * 1000) if left < FOREVER else 0
                     add(id=number, method=call.method, request=call.request, timeout_ms=timeout_ms)
         return requests
 

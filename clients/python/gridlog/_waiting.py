@@ -14,15 +14,17 @@ from typing import TYPE_CHECKING, Any, Concatenate, ParamSpec, TypeVar
 from google.protobuf.message import Message
 
 from . import errors
-from ._shared import SharedCall
+from ._shared import SharedCall, SharedStream
 
 if TYPE_CHECKING:
-    from ._gateways import Gateway
+    from ._gateways import Gateway, Link
 
 Arguments = ParamSpec("Arguments")
 Result = TypeVar("Result")
 # Blocks until it has succeeded, or until the deadline that it is given.
 Preparation = Callable[[float], object]
+# The calls that one turn of a loop makes to one gateway. They join its stream together.
+Gathered = tuple["Link", SharedStream, list[SharedCall]]
 
 
 def finish(coroutine: Coroutine[Any, Any, Result]) -> Result:
@@ -67,19 +69,31 @@ class InLoop:
     def __init__(self, loop: asyncio.AbstractEventLoop):
         self.loop = loop
         self._preparing: dict[Preparation, asyncio.Future[object]] = {}
+        self._gathered: dict[Gateway, Gathered] = {}
 
     async def attempt(
         self, gateway: "Gateway", method: str, request: Message, deadline: float
     ) -> Any:
+        link, stream, calls = self._gathered.get(gateway) or await self._gather(gateway, deadline)
+        done: asyncio.Future[None] = asyncio.Future(loop=self.loop)
+        call = SharedCall(method, request.SerializeToString(), deadline, self._wake, done)
+        calls.append(call)
+        await done
+        if call.may_have_run:
+            return gateway.conclude(link, stream, call)
+        return await asyncio.to_thread(gateway.attempt, method, request, deadline)
+
+    async def _gather(self, gateway: "Gateway", deadline: float) -> Gathered:
         while not (link := gateway.checked_link()):
             await self.prepare(gateway.check, deadline)
-        done, stream = self.loop.create_future(), gateway.stream_on(link)
-        call = SharedCall(method, request.SerializeToString(), deadline, self._wake, done)
-        if stream.add(call):
-            await done
-            if call.may_have_run:
-                return gateway.conclude(link, stream, call)
-        return await asyncio.to_thread(gateway.attempt, method, request, deadline)
+        if gateway not in self._gathered:
+            self._gathered[gateway] = link, gateway.stream_on(link), []
+            self.loop.call_soon(self._send_gathered, gateway)
+        return self._gathered[gateway]
+
+    def _send_gathered(self, gateway: "Gateway") -> None:
+        _, stream, calls = self._gathered.pop(gateway)
+        stream.add(calls)
 
     async def prepare(self, work: Preparation, deadline: float) -> None:
         """Tasks that need the same work share one run of it, which has the first one's deadline."""
