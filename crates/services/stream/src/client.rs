@@ -1,8 +1,10 @@
 //! The Rust client.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use gridlog_log_client::{Call, Client, Failure, Identity};
 use gridlog_machine::{MachineId, MachineMismatch, PartitionId, Route, codec};
 use gridlog_protocol::Seq;
@@ -15,6 +17,8 @@ use crate::store::Store;
 /// A follower that has caught up asks again after the first of these, and doubles its wait up to
 /// the second for as long as nothing comes.
 const FOLLOW_WAIT: Range<Duration> = Duration::from_millis(1)..Duration::from_millis(16);
+/// A follower that is behind reads up to this many pages at once.
+const PAGES_AT_ONCE: usize = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -113,7 +117,13 @@ impl Streams {
     /// Follows a stream from a position, or else from the oldest that is kept. The stream need not
     /// exist yet.
     pub fn follow(&self, stream: &str, from: Option<u64>) -> Follower {
-        Follower { streams: self.clone(), stream: stream.into(), next: from }
+        Follower {
+            streams: self.clone(),
+            stream: stream.into(),
+            next: from,
+            backlog: None,
+            ahead: VecDeque::new(),
+        }
     }
 
     /// Drops the records before a position. It is no error if they are gone already.
@@ -198,6 +208,19 @@ impl Page {
         let records = unpack(&self.answer[self.records_at..]);
         self.positions.clone().zip(records.map(|record| record.bytes))
     }
+
+    fn starting_at(mut self, position: u64) -> Page {
+        let skipped = (self.positions.start..position).zip(unpack(&self.answer[self.records_at..]));
+        self.records_at += skipped.map(|(_, record)| record.packed.len()).sum::<usize>();
+        self.positions.start = position;
+        self
+    }
+
+    fn backlog(&self) -> Option<Backlog> {
+        let Range { start, end } = self.positions;
+        (start < end && end < self.end)
+            .then(|| Backlog { positions: end..self.end, records_in_a_page: end - start })
+    }
 }
 
 /// Gives every record of a stream once, in order. The cluster keeps nothing for it.
@@ -206,6 +229,17 @@ pub struct Follower {
     streams: Streams,
     stream: String,
     next: Option<u64>,
+    /// Set if the last page did not reach the stream's end.
+    backlog: Option<Backlog>,
+    /// Pages that have been read early, in order. They may overlap, and have gaps between them.
+    ahead: VecDeque<Page>,
+}
+
+#[derive(Debug)]
+struct Backlog {
+    positions: Range<u64>,
+    /// How many records the last page had, which was full.
+    records_in_a_page: u64,
 }
 
 impl Follower {
@@ -213,6 +247,12 @@ impl Follower {
     /// lost: call it again. It gives [`Rejection::Trimmed`] or [`Rejection::Deleted`] if records
     /// went before it had read them.
     pub async fn next(&mut self) -> Result<Page, Error> {
+        if let Some(backlog) = self.backlog.take().filter(|_| self.ahead.is_empty()) {
+            self.ahead = self.read_ahead(backlog).await;
+        }
+        if let Some(page) = self.take_ahead() {
+            return Ok(page);
+        }
         let mut wait = FOLLOW_WAIT.start;
         loop {
             if let Some(page) = self.poll().await?.filter(|page| !page.positions.is_empty()) {
@@ -232,8 +272,28 @@ impl Follower {
             Err(Error::Rejected(Rejection::Deleted { end })) if is_at(end) => (end, None),
             Err(error) => return Err(error),
         };
-        self.next = Some(next);
+        (self.next, self.backlog) = (Some(next), page.as_ref().and_then(Page::backlog));
         Ok(page)
+    }
+
+    /// Guesses where each page of the backlog begins. It ignores failures, since an ordinary read
+    /// meets them again when it gets there.
+    async fn read_ahead(
+        &self,
+        Backlog { positions, records_in_a_page }: Backlog,
+    ) -> VecDeque<Page> {
+        // A gap would cost another trip, so the pages overlap a little.
+        let starts = positions.step_by((records_in_a_page - records_in_a_page / 32) as usize);
+        let read = |from| self.streams.read(&self.stream, Some(from));
+        join_all(starts.take(PAGES_AT_ONCE).map(read)).await.into_iter().flatten().collect()
+    }
+
+    fn take_ahead(&mut self) -> Option<Page> {
+        let next = self.next?;
+        self.ahead.retain(|page| page.positions.end > next);
+        let page = self.ahead.pop_front_if(|page| page.positions.start <= next)?;
+        (self.next, self.backlog) = (Some(page.positions.end), page.backlog());
+        Some(page.starting_at(next))
     }
 
     /// The position of the next record that it will give, once that is known.
