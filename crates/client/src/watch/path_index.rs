@@ -3,9 +3,13 @@
 use std::collections::BTreeMap;
 use std::ops::Bound::{Included, Unbounded};
 
-/// Watchers by their paths, each with a `/` at its end.
 #[derive(Debug, Default)]
-pub struct PathIndex(BTreeMap<String, Vec<usize>>);
+pub struct PathIndex {
+    /// By their paths, each with a `/` at its end.
+    watchers: BTreeMap<String, Vec<usize>>,
+    /// The least and the greatest length of all the keys that it has had. They save most lookups.
+    lengths: Option<(usize, usize)>,
+}
 
 fn key_of(path: &str) -> String {
     [path.trim_end_matches('/'), "/"].concat()
@@ -13,26 +17,33 @@ fn key_of(path: &str) -> String {
 
 impl PathIndex {
     pub fn insert(&mut self, path: &str, watcher: usize) {
-        self.0.entry(key_of(path)).or_default().push(watcher);
+        let key = key_of(path);
+        let (least, most) = self.lengths.unwrap_or((usize::MAX, 0));
+        self.lengths = Some((least.min(key.len()), most.max(key.len())));
+        self.watchers.entry(key).or_default().push(watcher);
     }
 
     pub fn remove(&mut self, path: &str, watcher: usize) {
         let key = key_of(path);
-        let watchers = self.0.get_mut(&key).expect("it was inserted");
+        let watchers = self.watchers.get_mut(&key).expect("it was inserted");
         watchers.retain(|&it| it != watcher);
         if watchers.is_empty() {
-            self.0.remove(&key);
+            self.watchers.remove(&key);
         }
     }
 
     /// Calls `each` with every watcher at, above or below `path`.
-    pub fn around(&self, path: &str, each: impl FnMut(&usize)) {
+    pub fn around(&self, path: &str, mut each: impl FnMut(&usize)) {
+        let (path, (least, most)) = (path.trim_end_matches('/'), self.lengths.unwrap_or((1, 0)));
+        let ends = (least..=most.min(path.len())).filter(|end| path.as_bytes()[end - 1] == b'/');
+        ends.filter_map(|end| self.watchers.get(&path[..end])).flatten().for_each(&mut each);
+        if path.len() >= most {
+            return;
+        }
         let key = key_of(path);
-        let above = key[..key.len() - 1].match_indices('/');
-        let above = above.filter_map(|(end, _)| self.0.get(&key[..=end]));
-        let from_here = self.0.range::<str, _>((Included(&*key), Unbounded));
+        let from_here = self.watchers.range::<str, _>((Included(&*key), Unbounded));
         let within = from_here.take_while(|it| it.0.starts_with(&key)).map(|it| it.1);
-        above.chain(within).flatten().for_each(each);
+        within.flatten().for_each(each);
     }
 }
 

@@ -167,7 +167,7 @@ impl Group {
         let mut next_heartbeat = Instant::now();
         while let Some(most_bytes) = self.memory_for_changes() {
             feed.limit_memory(most_bytes / ROUNDS_KEPT);
-            let changes = feed.advance(|change| Some(Arc::from(change))).await?;
+            let changes = feed.advance_shared(Some).await?;
             let is_heartbeat = next_heartbeat <= Instant::now();
             if is_heartbeat {
                 next_heartbeat = Instant::now() + HEARTBEAT;

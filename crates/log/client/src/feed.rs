@@ -6,8 +6,7 @@
 //! every lane is always right, and the home checks every question, so neither switch can lose or
 //! repeat a change.
 
-use std::collections::BTreeMap;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use futures_util::future::try_join_all;
@@ -74,8 +73,8 @@ struct Round {
     scope: Scope,
     /// See [`Page::spread_until`](feed::Page::spread_until).
     spread_until: Position,
-    /// None of them is beyond `through`.
-    changes: BTreeMap<Position, Vec<u8>>,
+    /// After [`settle`](Self::settle) they are in order, each once, and none is beyond `through`.
+    changes: Vec<(Position, Arc<[u8]>)>,
     /// What `changes` take in memory, and the most that they may take if there are several.
     bytes: usize,
     most_bytes: usize,
@@ -159,11 +158,19 @@ impl<R: Reader> Feed<R> {
         &mut self,
         decode: impl Fn(&[u8]) -> Option<T>,
     ) -> Result<Vec<(Position, T)>, WatchError> {
+        self.advance_shared(|change| decode(&change)).await
+    }
+
+    /// As [`advance`](Self::advance), for a caller that keeps the changes encoded.
+    pub async fn advance_shared<T>(
+        &mut self,
+        decode: impl Fn(Arc<[u8]>) -> Option<T>,
+    ) -> Result<Vec<(Position, T)>, WatchError> {
         self.client.sleep_until(self.next_round).await;
         let round = self.round().await?;
         let (scope, lanes) = round.next_scope_and_lanes();
         let Round { changes, through, more, .. } = round;
-        let changes = changes.into_iter().map(|(at, change)| Some((at, decode(&change)?)));
+        let changes = changes.into_iter().map(|(at, change)| Some((at, decode(change)?)));
         let changes: Vec<_> = changes.collect::<Option<_>>().ok_or(WatchError::Unreadable)?;
 
         let stride = through.0 - self.position.0;
@@ -200,6 +207,7 @@ impl<R: Reader> Feed<R> {
             }
             lanes = round.first_unheard().into_iter().collect();
         }
+        round.settle();
         Ok(round)
     }
 }
@@ -227,7 +235,7 @@ impl Round {
         Round {
             scope,
             spread_until: Position(0),
-            changes: BTreeMap::new(),
+            changes: Vec::new(),
             bytes: 0,
             most_bytes,
             through: UNBOUNDED,
@@ -263,17 +271,24 @@ impl Round {
         // There is more to be had at once only if no lane is at its end sooner.
         let shortest = (self.through, self.more).min((page.through, page.more));
         (self.through, self.more) = shortest;
-        self.drop_excess();
+        let before_bytes = self.bytes;
         for entry in codec::decode_each(page.entries) {
             let Entry { position, change } = entry.map_err(|_| WatchError::Unreadable)?;
             if position <= after {
                 return Err(WatchError::Unreadable);
             }
-            if position <= self.through && !self.changes.contains_key(&position) {
-                self.changes.insert(position, change.to_vec());
-                self.bytes += CHANGE_OVERHEAD_BYTES + change.len();
-                self.drop_excess();
+            if position > self.through {
+                break;
             }
+            if self.bytes - before_bytes > self.most_bytes {
+                (self.through, self.more) = (Position(position.0 - 1), true);
+                break;
+            }
+            self.changes.push((position, change.into()));
+            self.bytes += CHANGE_OVERHEAD_BYTES + change.len();
+        }
+        if self.bytes > self.most_bytes {
+            self.settle();
         }
         let is_news = self.heard.iter().zip(page.partitions).any(|(old, new)| new & !old != 0);
         if is_news || self.heard.is_empty() {
@@ -283,18 +298,23 @@ impl Round {
         Ok(())
     }
 
-    /// Drops the changes beyond the round's end, and ends it sooner while it holds too much.
-    fn drop_excess(&mut self) {
-        while let Some((&last, change)) = self.changes.last_key_value() {
-            if last <= self.through {
-                if self.bytes <= self.most_bytes || self.changes.len() == 1 {
-                    return;
-                }
-                (self.through, self.more) = (Position(last.0 - 1), true);
+    /// Merges the pages, and drops the changes beyond the round's end. It ends the round sooner if that
+    /// would hold too much.
+    fn settle(&mut self) {
+        // This sort finds the pages, which are in order already.
+        self.changes.sort_by_key(|it| it.0);
+        self.changes.dedup_by_key(|it| it.0);
+        self.bytes = 0;
+        self.changes.retain(|(position, change)| {
+            let bytes = self.bytes + CHANGE_OVERHEAD_BYTES + change.len();
+            if *position <= self.through && bytes > self.most_bytes && self.bytes > 0 {
+                (self.through, self.more) = (Position(position.0 - 1), true);
             }
-            self.bytes -= CHANGE_OVERHEAD_BYTES + change.len();
-            self.changes.pop_last();
-        }
+            if *position <= self.through {
+                self.bytes = bytes;
+            }
+            *position <= self.through
+        });
     }
 
     fn first_unheard(&self) -> Option<PartitionId> {

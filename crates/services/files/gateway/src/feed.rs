@@ -49,21 +49,25 @@ impl Feed {
         let start = pb::WatchResponse { position: self.watch.position().0, ..Default::default() };
         let (sender, responses) = mpsc::channel(1);
         tokio::spawn(self.run(sender));
-        let state = (responses, is_stopping, start.position);
-        let rest =
-            stream::try_unfold(state, |(mut responses, mut is_stopping, position)| async move {
+        let state = (responses, is_stopping, Box::pin(sleep(2 * HEARTBEAT)), start.position);
+        let rest = stream::try_unfold(
+            state,
+            |(mut responses, mut is_stopping, mut silence, position)| async move {
+                // Putting a timer off takes no lock, unlike making one.
+                silence.as_mut().reset(Instant::now() + 2 * HEARTBEAT);
                 let stopped = || refusal::status(Failure::Unavailable);
                 let response = tokio::select! {
                     biased;
                     _ = is_stopping.wait_for(|&it| it) => return Err(stopped()),
                     response = responses.recv() => response.ok_or_else(stopped)??,
-                    () = sleep(2 * HEARTBEAT) => {
+                    () = &mut silence => {
                         pb::WatchResponse { changes: Vec::new(), position, waiting: true }
                     }
                 };
-                let state = (responses, is_stopping, response.position);
+                let state = (responses, is_stopping, silence, response.position);
                 Ok(Some((response, state)))
-            });
+            },
+        );
         stream::iter([Ok(start)]).chain(rest).boxed()
     }
 
@@ -98,10 +102,11 @@ impl Feed {
     /// A watch that cannot pay for a large round takes a small one, so it neither fails nor waits.
     async fn poll(&mut self) -> Result<Option<Event>, WatchError> {
         if !self.watch.has_unread() {
-            self.large_round = None;
-            if self.is_busy {
-                let bytes =
-                    if self.watch.is_sharing() { SHARED_ROUND_BYTES } else { LARGE_ROUND_BYTES };
+            let bytes =
+                if self.watch.is_sharing() { SHARED_ROUND_BYTES } else { LARGE_ROUND_BYTES };
+            self.large_round
+                .take_if(|it| !self.is_busy || it.bytes() != bytes || !self.memory.has_spare(0));
+            if self.is_busy && self.large_round.is_none() {
                 self.large_round = self.memory.reserve_spare(bytes);
             }
             let paid = self.large_round.as_ref().map(Reservation::bytes);
