@@ -33,7 +33,7 @@ pub use gridlog_log_client::{
 };
 pub use gridlog_metadata::api;
 
-pub use self::namespace::{Error, Namespace, TxnError};
+pub use self::namespace::{Error, Namespace, Terms, TxnError};
 pub use self::namespace_pipeline::NamespacePipeline;
 pub use self::watch::{Change, Event, SharedFeeds, Watch, Written};
 

@@ -1,5 +1,6 @@
 //! The metadata service, in its own types.
 
+use std::borrow::Borrow;
 use std::time::Duration;
 
 use gridlog_metadata::api::{
@@ -46,6 +47,15 @@ pub enum Error {
     /// Nothing was sent.
     #[error("the cluster {0}")]
     OtherMachine(#[from] MachineMismatch),
+}
+
+/// What may differ from one operation to the next, for a caller that serves many others.
+#[derive(Clone, Copy, Debug)]
+pub struct Terms {
+    pub timeout: Duration,
+    /// See [`Client::impatient`].
+    pub is_impatient: bool,
+    pub number: Option<CallerNumber>,
 }
 
 /// Why a transaction failed.
@@ -128,51 +138,73 @@ impl Namespace {
 
     /// As [`execute_as`](Self::execute_as), and lets the session's writes below `floor` be forgotten.
     /// Without a floor, each volume keeps its own newest answers for as long as the session lives.
-    pub async fn execute_above(
+    pub fn execute_above(
         &self,
         floor: Seq,
         identity: Option<Identity>,
         op: Op<'_>,
-    ) -> Result<Answer, Error> {
-        if let Some(machine) = self.client.machine() {
-            machine.must_be(MachineId::of::<gridlog_metadata::Namespace>())?;
-        }
-        let deadline = now() + self.client.timeout();
-        let is_plain = identity.is_none() && self.limits == Limits::default();
-        let first_route = routing::first_route(self.routes(), op).filter(|_| is_plain);
-        let result = match first_route {
-            Some(partition) => match self.attempt(op, partition, deadline).await {
-                Ok(result) if routing::is_outcome(&result) => result,
-                other => self.follow(other, op, partition, deadline).await?,
-            },
-            None => {
-                let number = identity.map(|identity| CallerNumber { identity, floor });
-                self.run(self.operation(op, number, deadline)).await?
+    ) -> impl Future<Output = Result<Answer, Error>> {
+        let number = identity.map(|identity| CallerNumber { identity, floor });
+        self.execute_on(Terms { timeout: self.client.timeout(), is_impatient: false, number }, op)
+    }
+
+    /// The general form of [`execute`](Self::execute). It saves making a client for each operation.
+    #[allow(clippy::manual_async_fn, reason = "its future would hold the operation twice")]
+    pub fn execute_on<'a>(
+        &self,
+        terms: Terms,
+        op: impl Borrow<Op<'a>>,
+    ) -> impl Future<Output = Result<Answer, Error>> {
+        async move {
+            if let Some(machine) = self.client.machine() {
+                machine.must_be(MachineId::of::<gridlog_metadata::Namespace>())?;
             }
-        };
-        match api::decode_reply(&result) {
-            Ok(Reply::Ok(answer)) => Ok(answer),
-            Ok(Reply::Err(error)) => Err(error.into()),
-            Ok(Reply::Redirect(why)) => Err(Error::Layout(why)),
-            _ => Err(Error::Unreadable),
+            let (op, deadline) = (op.borrow(), now() + terms.timeout);
+            let result = match self.sole_partition(*op, terms.number) {
+                Some(partition) => match self.attempt(*op, &terms, partition, deadline).await {
+                    Ok(result) if routing::is_outcome(&result) => result,
+                    other => self.follow(other, *op, &terms, partition, deadline).await?,
+                },
+                None => self.run(self.operation(*op, terms.number, deadline), &terms).await?,
+            };
+            match api::decode_reply(&result) {
+                Ok(Reply::Ok(answer)) => Ok(answer),
+                Ok(Reply::Err(error)) => Err(error.into()),
+                Ok(Reply::Redirect(why)) => Err(Error::Layout(why)),
+                _ => Err(Error::Unreadable),
+            }
         }
+    }
+
+    /// Where the first attempt goes, if that is all there is to sending it.
+    fn sole_partition(&self, op: Op<'_>, number: Option<CallerNumber>) -> Option<PartitionId> {
+        let owner = routing::first_route(self.routes(), op)?;
+        let anchor =
+            |it| routing::anchor_of(op, it).unwrap_or_else(|| api::partition_of(op.path()));
+        (self.limits == Limits::default() && number.is_none_or(|it| anchor(it) == owner))
+            .then_some(owner)
     }
 
     /// Most operations need only this, which costs far less than an [`Operation`].
     fn attempt(
         &self,
         op: Op<'_>,
+        terms: &Terms,
         partition: PartitionId,
         deadline: Time,
     ) -> impl Future<Output = Result<Vec<u8>, Failure>> {
-        let mut command = Vec::with_capacity(USUAL_BYTES);
+        let (mut command, route) = (Vec::with_capacity(USUAL_BYTES), Route::One(partition));
         codec::append(&op, &mut command);
-        let call = match op.is_read() {
-            true => Call::Read { partition, query: &[] },
-            false => Call::Write { route: Route::One(partition), width: 1, command: &[] },
+        let call = match terms.number {
+            _ if op.is_read() => Call::Read { partition, query: &[] },
+            None => Call::Write { route, width: 1, command: &[] },
+            Some(CallerNumber { identity, floor }) => {
+                api::Options { is_anchored: true, ..Default::default() }.append_to(&mut command);
+                Call::WriteAs { identity, floor, route, width: 1, command: &[] }
+            }
         };
         let is_tentative = self.client.retries_refusals() && op.route().first() != partition;
-        self.client.send(call, command, instant_of(deadline), is_tentative)
+        self.client.send(call, command, instant_of(deadline), is_tentative, terms.is_impatient)
     }
 
     fn operation(&self, op: Op<'_>, number: Option<CallerNumber>, deadline: Time) -> Operation {
@@ -184,20 +216,31 @@ impl Namespace {
         &self,
         outcome: Result<Vec<u8>, Failure>,
         op: Op<'_>,
+        terms: &Terms,
         partition: PartitionId,
         deadline: Time,
     ) -> impl Future<Output = Result<Vec<u8>, Failure>> {
-        let mut operation = self.operation(op, None, deadline).sent_on(Route::One(partition));
+        let mut operation =
+            self.operation(op, terms.number, deadline).sent_on(Route::One(partition));
         operation.on_outcome(self.routes(), outcome);
-        self.run(operation)
+        self.run(operation, terms)
     }
 
     /// It is boxed, so that it does not make every operation's future large.
-    fn run(&self, operation: Operation) -> impl Future<Output = Result<Vec<u8>, Failure>> {
-        Box::pin(self.take_steps(operation))
+    fn run(
+        &self,
+        operation: Operation,
+        terms: &Terms,
+    ) -> impl Future<Output = Result<Vec<u8>, Failure>> {
+        Box::pin(self.take_steps(operation, terms.is_impatient))
     }
 
-    async fn take_steps(&self, mut operation: Operation) -> Result<Vec<u8>, Failure> {
+    async fn take_steps(
+        &self,
+        mut operation: Operation,
+        is_impatient: bool,
+    ) -> Result<Vec<u8>, Failure> {
+        let client = if is_impatient { &self.client.clone().impatient() } else { &self.client };
         let deadline = operation.deadline();
         loop {
             let now = now();
@@ -205,8 +248,7 @@ impl Namespace {
             let is_tentative = matches!(step, Step::Try(_));
             match step {
                 Step::Send(call) | Step::Try(call) => {
-                    let outcome =
-                        self.client.call_within(call, deadline.since(now), is_tentative).await;
+                    let outcome = client.call_within(call, deadline.since(now), is_tentative).await;
                     operation.on_outcome(self.routes(), outcome);
                 }
                 Step::Pause(until) => tokio::time::sleep(until.since(now)).await,

@@ -11,7 +11,7 @@ use gridlog_metadata::Path;
 use gridlog_metadata::api::{Op, partition_of, volume_of};
 use gridlog_protocol::PartitionId;
 
-use super::RouteCache;
+use super::{CallerNumber, RouteCache};
 
 /// Paths that have the same best anchor.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -22,8 +22,13 @@ pub struct AnchorRange {
     pub anchor: Option<PartitionId>,
 }
 
+/// `None` is the volume's home partition.
+pub(crate) fn anchor_of(op: Op<'_>, number: CallerNumber) -> Option<PartitionId> {
+    number.identity.anchor().filter(|_| may_choose_anchor(op))
+}
+
 /// The other writes usually need the home partition anyway, and are always anchored there.
-pub(super) fn may_choose_anchor(op: Op<'_>) -> bool {
+fn may_choose_anchor(op: Op<'_>) -> bool {
     let is_about_one_entry = matches!(
         op.general(),
         Op::Make { .. }

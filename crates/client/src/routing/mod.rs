@@ -21,6 +21,7 @@ mod router;
 mod table;
 
 pub use self::anchors::AnchorRange;
+pub(crate) use self::anchors::anchor_of;
 pub use self::cache::RouteCache;
 pub use self::counts::Counts;
 pub use self::import::{ImportGroups, halves_of};

@@ -216,20 +216,22 @@ impl Client {
         is_tentative: bool,
     ) -> Result<Vec<u8>, Failure> {
         let (call, bytes) = call.with_bytes(&[]);
-        self.send(call, bytes.to_vec(), Instant::now() + timeout, is_tentative).await
+        self.send(call, bytes.to_vec(), Instant::now() + timeout, is_tentative, false).await
     }
 
-    /// Makes `call` with `bytes` in place of its own.
+    /// Makes `call` with `bytes` in place of its own. With `is_impatient` it is
+    /// [impatient](Self::impatient) even if the client is not.
     pub fn send(
         &self,
         call: Call<'static>,
         bytes: Vec<u8>,
         deadline: Instant,
         is_tentative: bool,
+        is_impatient: bool,
     ) -> impl Future<Output = Result<Vec<u8>, Failure>> {
-        let (reply, outcome) = oneshot::channel();
-        let job =
-            Job { call, bytes, deadline, is_tentative, is_impatient: self.is_impatient, reply };
+        let ((reply, outcome), is_impatient) =
+            (oneshot::channel(), is_impatient || self.is_impatient);
+        let job = Job { call, bytes, deadline, is_tentative, is_impatient, reply };
         // A timer and a job would make every call's future several times larger, so they are boxed.
         let queueing = match self.room.try_acquire() {
             Ok(permit) => {

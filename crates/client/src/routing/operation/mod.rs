@@ -25,7 +25,7 @@ use gridlog_protocol::{MAX_PARTICIPANTS, Participants, Route, Seq, Time, codec};
 use self::dead_shards::Rerouting;
 use self::tasks::Task;
 use super::RouteCache;
-use super::anchors::may_choose_anchor;
+use super::anchors::anchor_of;
 use super::cache::Permit;
 use super::counts::{Counted, Event};
 use super::destination::{self, Needs, split_directory};
@@ -137,7 +137,7 @@ impl Operation {
             api::Options { is_anchored, most_carried_bytes, ..Default::default() }
                 .append_to(&mut command);
         }
-        let anchor = number.and_then(|it| it.identity.anchor()).filter(|_| may_choose_anchor(op));
+        let anchor = number.and_then(|it| anchor_of(op, it));
         let needs = Needs { is_anchored, anchor, ..Needs::default() };
         Operation { number, limits, needs, ..Operation::encoded(command, deadline) }
     }

@@ -3,7 +3,7 @@
 //! That partition is the write's **anchor**. Only the anchor can tell a repeat, so all attempts must
 //! have the same one. It is therefore a function of the identity: one bit of the client ID marks an
 //! *anchored session*, and in such a session the low bits of each sequence number name the anchor.
-//! The cluster sees the whole sequence number, so different identities never share a result.
+//! The cluster sees the whole sequence number, so two numbers of one session never share a result.
 
 use gridlog_protocol::{ClientId, PartitionId, Seq};
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use gridlog_client::{Client, Cluster, Failure, Options, SharedFeeds};
+use gridlog_client::{Client, Cluster, Failure, Namespace, Options, SharedFeeds};
 use gridlog_metadata::api::Op;
 use gridlog_protocol::{Principal, codec};
 use gridlog_transport::tls::{Grant, Holder, Kind};
@@ -41,7 +41,8 @@ struct Upstream {
     tenant: Principal,
     metrics: Arc<Metrics>,
     client: Client,
-    calls: Arc<Semaphore>,
+    /// As [`Caller::turns`], for all of the name's connections.
+    turns: Arc<()>,
     connections: Arc<Semaphore>,
     memory: Budget,
     feeds: SharedFeeds,
@@ -54,6 +55,7 @@ pub struct Caller {
     only: Option<BTreeSet<String>>,
     is_admin: bool,
     upstream: Arc<Upstream>,
+    namespace: Namespace,
     /// Each [`Turn`] holds a clone, so the number of clones says how many calls are unfinished.
     turns: Arc<()>,
     advice: Advice,
@@ -62,7 +64,7 @@ pub struct Caller {
 
 /// Leave to make one call, which lasts until it is dropped.
 pub struct Turn {
-    _of_name: OwnedSemaphorePermit,
+    _of_name: Arc<()>,
     _of_connection: Arc<()>,
 }
 
@@ -96,6 +98,7 @@ impl Callers {
             only,
             is_admin,
             upstream: upstream.clone(),
+            namespace: upstream.client.clone().into(),
             turns: Arc::default(),
             advice: Advice::default(),
             _connection: connection,
@@ -126,7 +129,7 @@ impl Callers {
             feeds: SharedFeeds::new(client.clone()),
             followers: Followers::default(),
             client,
-            calls: Arc::new(Semaphore::new(CALLS_AT_ONCE)),
+            turns: Arc::default(),
             connections: Arc::new(Semaphore::new(self.connections_each)),
             memory: self.memory.budget_for_a_name(),
         })
@@ -137,7 +140,7 @@ impl Caller {
     /// A caller that has `client` to itself, and no connection. Without a list of volumes, it is an
     /// administrator.
     pub fn alone(client: Client, only: Option<BTreeSet<String>>) -> Caller {
-        let [calls, connections] = [CALLS_AT_ONCE, 1].map(|limit| Arc::new(Semaphore::new(limit)));
+        let connections = Arc::new(Semaphore::new(1));
         let connection = connections.clone().try_acquire_owned().expect("it is the first");
         let memory = Pool::default().budget_for_a_name();
         let (feeds, followers) = (SharedFeeds::new(client.clone()), Followers::default());
@@ -146,7 +149,7 @@ impl Caller {
             tenant,
             metrics,
             client,
-            calls,
+            turns: Arc::default(),
             connections,
             memory,
             feeds,
@@ -155,6 +158,7 @@ impl Caller {
         Caller {
             is_admin: only.is_none(),
             only,
+            namespace: upstream.client.clone().into(),
             upstream,
             turns: Arc::default(),
             advice: Advice::default(),
@@ -175,11 +179,13 @@ impl Caller {
     }
 
     pub fn turn(&self) -> Result<Turn, Failure> {
-        let permit = self.upstream.calls.clone().try_acquire_owned();
-        Ok(Turn {
-            _of_name: permit.map_err(|_| Failure::Overloaded)?,
-            _of_connection: self.turns.clone(),
-        })
+        let turn =
+            Turn { _of_name: self.upstream.turns.clone(), _of_connection: self.turns.clone() };
+        (self.calls_of_name() <= CALLS_AT_ONCE).then_some(turn).ok_or(Failure::Overloaded)
+    }
+
+    fn calls_of_name(&self) -> usize {
+        Arc::strong_count(&self.upstream.turns) - 1
     }
 
     /// Counts a call that has ended, perhaps with an `error`.
@@ -208,12 +214,21 @@ impl Caller {
         &self.upstream.client
     }
 
-    /// The client for one more call. Calls that wait for a dead shard must leave room for the others,
-    /// so a call waits only if half of the connection's calls, and of the name's calls and memory, are free.
+    pub fn namespace(&self) -> &Namespace {
+        &self.namespace
+    }
+
+    /// Calls that wait for a dead shard must leave room for the others, so a call waits only if half
+    /// of the connection's calls, and of the name's calls and memory, are free.
+    pub fn has_room_to_wait(&self) -> bool {
+        Arc::strong_count(&self.turns) <= CALLS_ON_A_CONNECTION as usize / 2
+            && self.calls_of_name() <= CALLS_AT_ONCE / 2
+            && self.memory().has_spare(0)
+    }
+
+    /// The client for one more call.
     pub fn client_for_call(&self, timeout: Duration) -> Client {
-        let has_room = Arc::strong_count(&self.turns) <= CALLS_ON_A_CONNECTION as usize / 2
-            && self.upstream.calls.available_permits() >= CALLS_AT_ONCE / 2
-            && self.memory().has_spare(0);
+        let has_room = self.has_room_to_wait();
         let client = self.client().with_timeout(timeout);
         if has_room { client } else { client.impatient() }
     }

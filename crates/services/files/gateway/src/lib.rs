@@ -15,6 +15,7 @@ mod in_process;
 mod memory;
 mod metrics;
 mod refusal;
+mod request;
 mod server;
 mod service;
 mod shared;

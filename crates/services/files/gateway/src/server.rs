@@ -25,7 +25,8 @@ use crate::door::{Connection, Door};
 use crate::pb::calls_server::CallsServer;
 use crate::pb::namespace_server::{NamespaceServer, SERVICE_NAME};
 use crate::pb::streams_server::{self, StreamsServer};
-use crate::service::{LONGEST_CALL, Service};
+use crate::request::LONGEST_CALL;
+use crate::service::Service;
 use crate::{anchors, cluster_id, memory, pb, shared, streams};
 
 const STRANGERS: usize = 512;

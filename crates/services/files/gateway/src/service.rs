@@ -1,24 +1,22 @@
 //! Each call becomes one operation, sent on its caller's behalf.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use gridlog_client::{Error, Failure, Identity, Namespace};
+use gridlog_client::routing::CallerNumber;
+use gridlog_client::{Error, Failure, Identity, Namespace, Terms};
 use gridlog_metadata::ImportBatch;
 use gridlog_metadata::api::{Answer, Op, Txn};
 use gridlog_protocol::{ClientId, Position};
 use tokio::sync::watch;
-use tonic::{Request, Response, Status};
+use tonic::{Response, Status};
 
 use crate::callers::Caller;
 use crate::cluster_id::UncheckedLog;
 use crate::feed::{self, Feed};
 use crate::pb;
 use crate::refusal::status;
+use crate::request::{Request, caller, patience};
 use crate::writes::Write;
-
-/// No operation is retried for longer, whatever its caller's deadline.
-pub const LONGEST_CALL: Duration = Duration::from_secs(10);
 
 pub struct Service {
     pub is_stopping: watch::Receiver<bool>,
@@ -42,8 +40,10 @@ macro_rules! answer {
     };
 }
 
-#[tonic::async_trait]
-impl pb::namespace_server::Namespace for Service {
+// The gRPC service and `dispatch`, which both pass calls to the handlers below.
+include!(concat!(env!("OUT_DIR"), "/Namespace.rs"));
+
+impl Service {
     async fn open_session(
         &self,
         request: Request<pb::OpenSessionRequest>,
@@ -207,8 +207,6 @@ impl pb::namespace_server::Namespace for Service {
         answer!(request, None, op, Answer::Quota(quota) => quota.into())
     }
 
-    type WatchStream = feed::Responses;
-
     async fn watch(&self, request: Request<pb::WatchRequest>) -> Reply<feed::Responses> {
         let (caller, pb::WatchRequest { path, after }) = (caller(&request), request.get_ref());
         // A watcher is shown nothing from outside the volume of its path.
@@ -241,72 +239,45 @@ fn made(answer: Answer) -> Result<(u64, u64), Status> {
     }
 }
 
-async fn execute<T>(
+/// It is not an `async fn`, whose future would hold the operation twice.
+fn execute<T>(
     request: &Request<T>,
     identity: Option<pb::Identity>,
     op: Op<'_>,
-) -> Result<Answer, Error> {
-    let (caller, began) = (caller(request), Instant::now());
-    let outcome = send(caller, request, identity, op).await;
-    let error = outcome.as_ref().map_or_else(|it| Some(it.name()), Answer::error_label);
-    caller.count(op.label(), error, began.elapsed());
-    outcome
-}
-
-async fn send<T>(
-    caller: &Caller,
-    request: &Request<T>,
-    identity: Option<pb::Identity>,
-    op: Op<'_>,
-) -> Result<Answer, Error> {
-    caller.check(op)?;
-    let _turn = caller.turn()?;
-    let mut timeout = patience(request);
-    let unchecked = request.extensions().get::<UncheckedLog>();
-    if let Some(log) = unchecked.filter(|_| identity.is_none() && !op.is_read()) {
-        // Any answer shows the log, and this read needs no shard that the write does not.
-        let began = Instant::now();
-        let read = Namespace::from(caller.client_for_call(timeout)).stat(op.path()).await;
-        if !log.is_confirmed() {
-            return Err(read.err().unwrap_or(Failure::OtherCluster.into()));
+) -> impl Future<Output = Result<Answer, Error>> {
+    let number =
+        identity.map(|it| CallerNumber { identity: it.into(), floor: it.floor_in_force() });
+    async move {
+        let (caller, began) = (caller(request), Instant::now());
+        let sending = async {
+            caller.check(op)?;
+            let _turn = caller.turn()?;
+            let mut timeout = patience(request);
+            if let Some(log) = request.unchecked_log().filter(|_| number.is_none() && !op.is_read())
+            {
+                Box::pin(confirm(log, caller, op.path(), timeout)).await?;
+                timeout = timeout.saturating_sub(began.elapsed());
+            }
+            let is_impatient = !caller.has_room_to_wait();
+            caller.namespace().execute_on(Terms { timeout, is_impatient, number }, &op).await
+        };
+        let outcome = sending.await;
+        if let Some(number) = number.filter(|it| it.identity.is_in_anchored_session()) {
+            caller.advice().review(caller.namespace(), op, number.identity.anchor());
         }
-        timeout = timeout.saturating_sub(began.elapsed());
+        let error = outcome.as_ref().map_or_else(|it| Some(it.name()), Answer::error_label);
+        caller.count(op.label(), error, began.elapsed());
+        outcome
     }
-    let namespace = Namespace::from(caller.client_for_call(timeout));
-    let Some(given) = identity else { return namespace.execute(op).await };
-    let identity = Identity::from(given);
-    let outcome = namespace.execute_above(given.floor_in_force(), Some(identity), op).await;
-    if identity.is_in_anchored_session() {
-        caller.advice().review(&namespace, op, identity.anchor());
-    }
-    outcome
 }
 
-/// Takes the place of the header `grpc-timeout` for a call on a shared stream.
-#[derive(Clone, Copy)]
-pub struct CallersTimeout(pub Duration);
-
-pub fn caller<T>(request: &Request<T>) -> &Arc<Caller> {
-    request.extensions().get().expect("every connection came through the door")
-}
-
-/// Less than the caller's deadline, so that it hears "nothing was done" while it still listens.
-pub fn patience<T>(request: &Request<T>) -> Duration {
-    let header = || parse_timeout(request.metadata().get("grpc-timeout")?.to_str().ok()?);
-    let timeout = request.extensions().get().map(|&CallersTimeout(it)| it).or_else(header);
-    timeout.map_or(LONGEST_CALL, |it| LONGEST_CALL.min(it / 5 * 4))
-}
-
-fn parse_timeout(text: &str) -> Option<Duration> {
-    let (count, unit) = text.split_at_checked(text.len().checked_sub(1)?)?;
-    let unit = match unit {
-        "H" => Duration::from_hours(1),
-        "M" => Duration::from_mins(1),
-        "S" => Duration::from_secs(1),
-        "m" => Duration::from_millis(1),
-        "u" => Duration::from_micros(1),
-        "n" => Duration::from_nanos(1),
-        _ => return None,
-    };
-    unit.checked_mul(count.parse().ok()?)
+/// Any answer shows the log, and this read needs no shard that a write to `path` does not.
+async fn confirm(
+    log: &UncheckedLog,
+    caller: &Caller,
+    path: &str,
+    timeout: Duration,
+) -> Result<(), Error> {
+    let read = Namespace::from(caller.client_for_call(timeout)).stat(path).await;
+    log.is_confirmed().then_some(()).ok_or(read.err().unwrap_or(Failure::OtherCluster.into()))
 }

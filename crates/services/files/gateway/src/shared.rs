@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::stream::{self, BoxStream, FuturesUnordered};
-use futures_util::{FutureExt, Stream, StreamExt};
+use futures_util::{FutureExt, Stream, StreamExt, future};
 use gridlog_client::Failure;
 use prost::Message;
 use tokio::sync::{Semaphore, mpsc};
@@ -18,10 +18,10 @@ use tonic::{Code, Request, Response, Status, Streaming};
 
 use crate::budget::Reservation;
 use crate::callers::Caller;
-use crate::cluster_id::{Served, UncheckedLog};
+use crate::cluster_id::Served;
 use crate::memory::{COPIES, SMALL_RESPONSE_BYTES, bytes_of_shared_call};
 use crate::refusal::{ERROR_TRAILER, named, status};
-use crate::service::{CallersTimeout, caller};
+use crate::request::{Handling, Origin};
 use crate::{pb, service, streams};
 
 pub const MAX_REQUESTS_BYTES: usize = 64 << 10;
@@ -53,7 +53,8 @@ impl pb::calls_server::Calls for Service {
         &self,
         request: Request<Streaming<pb::Requests>>,
     ) -> Result<Response<Responses>, Status> {
-        let caller = caller(&request).clone();
+        let caller = request.extensions().get().expect("every connection came through the door");
+        let caller = Arc::<Caller>::clone(caller);
         let buffers = caller.memory().reserve_spare(BUFFER_BYTES);
         let mut buffers = buffers.ok_or_else(|| status(Failure::Overloaded))?;
         let (sender, mut unsent) = mpsc::unbounded_channel();
@@ -107,13 +108,6 @@ struct SharedStream<'a> {
     end: Option<Result<(), Status>>,
 }
 
-/// One call, and what a unary call would have in its headers.
-struct Call<'a> {
-    message: pb::Call,
-    caller: &'a Arc<Caller>,
-    log: Option<UncheckedLog>,
-}
-
 struct Finished {
     id: u64,
     result: Result<Vec<u8>, Status>,
@@ -155,13 +149,13 @@ impl<'a> SharedStream<'a> {
         let (handlers, caller) = (self.handlers, self.caller);
         let admission = handlers.served.check_log(&log).and_then(|log| {
             self.in_flight.grow(calls.iter().map(bytes_of_shared_call).sum()).map_err(status)?;
-            Ok(log)
+            Ok(Arc::new(Origin { caller: caller.clone(), log }))
         });
         calls.into_iter().map(move |message| {
-            let (id, admission) = (message.id, admission.clone());
+            let id = message.id;
             let reserved_bytes = if admission.is_ok() { bytes_of_shared_call(&message) } else { 0 };
-            let call =
-                async move { handlers.serve(Call { message, caller, log: admission? }).await };
+            let call = admission.clone().and_then(|origin| handlers.serve(message, origin));
+            let call = call.unwrap_or_else(|refusal| future::err(refusal).boxed());
             call.map(move |result| Finished { id, result, reserved_bytes })
         })
     }
@@ -206,53 +200,28 @@ impl<'a> SharedStream<'a> {
 impl Handlers {
     /// A call for a page gets a task of its own. One task would convert pages more slowly than they
     /// arrive, and they are not charged for until then.
-    async fn serve(self: &Arc<Self>, call: Call<'_>) -> Result<Vec<u8>, Status> {
-        if !(call.message.method.contains("List") || call.message.method == "Read") {
-            return self.run(&call).await;
+    fn serve(
+        self: &Arc<Self>,
+        call: pb::Call,
+        origin: Arc<Origin>,
+    ) -> Result<Handling<'_>, Status> {
+        if !(call.method.contains("List") || call.method == "Read") {
+            return self.run(&call, origin);
         }
-        let (handlers, caller, Call { message, log, .. }) =
-            (self.clone(), call.caller.clone(), call);
-        let task = async move { handlers.run(&Call { message, caller: &caller, log }).await };
-        tokio::spawn(task).await.unwrap_or_else(|_| Err(status(Failure::Unknown)))
+        let handlers = self.clone();
+        let task = tokio::spawn(async move { handlers.run(&call, origin)?.await });
+        Ok(task.map(|ended| ended.unwrap_or_else(|_| Err(status(Failure::Unknown)))).boxed())
     }
 
-    async fn run(&self, call: &Call<'_>) -> Result<Vec<u8>, Status> {
-        let result = self.dispatch(call).await.unwrap_or_else(|| {
-            Err(named("invalid", Code::Unimplemented, "there is no such unary method"))
-        });
-        // This call may be the one from which the gateway has learned its log.
-        call.log.as_ref().and_then(UncheckedLog::refusal).map_or(result, Err)
-    }
-}
-
-// `Handlers::dispatch`, which passes a call to the handler of its method, if there is one.
-include!(concat!(env!("OUT_DIR"), "/dispatch.rs"));
-
-impl Call<'_> {
-    async fn pass_to<Q: Message + Default, A: Message, Handling>(
-        &self,
-        handler: impl FnOnce(Request<Q>) -> Handling,
-    ) -> Result<Vec<u8>, Status>
-    where
-        Handling: Future<Output = Result<Response<A>, Status>>,
-    {
-        let handling = handler(self.request()?);
-        Ok(handling.await?.get_ref().encode_to_vec())
-    }
-
-    fn request<Q: Message + Default>(&self) -> Result<Request<Q>, Status> {
-        let message = Q::decode(&self.message.request[..]);
-        let mut request =
-            Request::new(message.map_err(|why| named("invalid", Code::InvalidArgument, why))?);
-        let (extensions, timeout_ms) = (request.extensions_mut(), self.message.timeout_ms);
-        extensions.insert(self.caller.clone());
-        if timeout_ms > 0 {
-            extensions.insert(CallersTimeout(Duration::from_millis(timeout_ms.into())));
-        }
-        if let Some(log) = &self.log {
-            extensions.insert(log.clone());
-        }
-        Ok(request)
+    fn run<'a>(&'a self, call: &pb::Call, origin: Arc<Origin>) -> Result<Handling<'a>, Status> {
+        let unknown =
+            || Err(named("invalid", Code::Unimplemented, "there is no such unary method"));
+        let (log, handling) = (origin.log.clone(), self.namespace.dispatch(call, origin.clone()));
+        let handling =
+            handling.or_else(|| self.streams.dispatch(call, origin)).unwrap_or_else(unknown)?;
+        // This call may be the one from which the gateway learns its log.
+        let Some(log) = log else { return Ok(handling) };
+        Ok(handling.map(move |result| log.refusal().map_or(result, Err)).boxed())
     }
 }
 

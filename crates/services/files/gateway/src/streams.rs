@@ -7,11 +7,10 @@ use gridlog_stream::{
     Batch, Error, Failure, Info, ListCursor, Page, Rejection, Retention, Streams, WhenFull,
 };
 use tokio::time::{Instant, timeout_at};
-use tonic::{Code, Request, Response, Status};
+use tonic::{Code, Response, Status};
 
-use crate::cluster_id::UncheckedLog;
 use crate::followers::Followers;
-use crate::service::{caller, patience};
+use crate::request::{Request, caller, patience};
 use crate::{pb, refusal};
 
 /// Clients give a first attempt a second, and take a gateway that needs over half of that for slow.
@@ -23,8 +22,10 @@ pub struct Service;
 
 type Reply<T> = Result<Response<T>, Status>;
 
-#[tonic::async_trait]
-impl pb::streams_server::Streams for Service {
+// The gRPC service and `dispatch`, which both pass calls to the handlers below.
+include!(concat!(env!("OUT_DIR"), "/Streams.rs"));
+
+impl Service {
     async fn append(&self, request: Request<pb::AppendRequest>) -> Reply<pb::AppendResponse> {
         let pb::AppendRequest { identity, ref stream, ref records, if_end } = *request.get_ref();
         let work = |streams: Streams| async move {
@@ -119,7 +120,7 @@ async fn serve<Q, A, Work: Future<Output = Result<A, Error>>>(
             refusal::named("invalid", Code::InvalidArgument, format!("this cluster {mismatch}"))
         })
     };
-    if let Some(log) = request.extensions().get::<UncheckedLog>().filter(|_| identity.is_none()) {
+    if let Some(log) = request.unchecked_log().filter(|_| identity.is_none()) {
         // Any answer shows the log, and a write without a session must not run in another.
         let info = connect()?.info(stream).await;
         if !log.is_confirmed() {
