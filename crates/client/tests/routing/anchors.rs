@@ -2,7 +2,8 @@
 
 use gridlog_client::api::Op;
 use gridlog_client::routing::RouteCache;
-use gridlog_protocol::{PartitionId, Seq};
+use gridlog_client::{Client, Namespace};
+use gridlog_protocol::{PartitionId, Seq, codec};
 
 use crate::script::Sent::*;
 use crate::script::*;
@@ -61,4 +62,26 @@ fn advice_covers_its_own_path_and_only_paths_of_the_same_owner() {
         }
     }
     assert_eq!(advice("/v/a/z").keys, "\0v\0".into().."\0v\0c".into());
+}
+
+/// A `Namespace` makes its first attempt without an `Operation`.
+#[tokio::test]
+async fn a_numbered_write_is_the_same_command_before_and_after_its_first_redirect() {
+    let (sent, mut writes) = tokio::sync::mpsc::unbounded_channel();
+    let (client, serving) = Client::served_by(move |call| {
+        Ok(codec::encode(&match call {
+            Call::WriteAs { identity, floor, route, command, .. } => {
+                let reply = if route.partitions().len() == 1 { MISROUTED } else { DONE };
+                sent.send((identity, floor, route.first(), command.to_vec())).unwrap();
+                reply
+            }
+            _ => routes([slice("/v", &[("", 1)])]),
+        }))
+    });
+    tokio::spawn(serving);
+    let files = Namespace::from(client);
+    files.execute_above(NUMBER.floor, Some(NUMBER.identity), create("/v/a")).await.unwrap();
+    let first = writes.try_recv().unwrap();
+    assert_eq!((first.0, first.1), (NUMBER.identity, NUMBER.floor));
+    assert_eq!(writes.try_recv(), Ok(first));
 }
