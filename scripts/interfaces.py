@@ -32,6 +32,9 @@ GO_PROGRAM = ROOT / "target/go-rate"
 # Each volume has this many directories, each with a file `f` whose size is the directory's number.
 DIRECTORIES = 1000
 NEW_NAMES = itertools.count()
+RECORD = b"r" * 64
+# The stream `read` has this many records, which fit in one page.
+RECORDS_TO_READ = 16_000
 
 # It has at least `calls` and `seconds`.
 Report = dict[str, Any]
@@ -63,6 +66,11 @@ def make_volumes() -> None:
         run(PROGRAM, "pipe", "--in-flight=256", text="".join(json.dumps(it) + "\n" for it in lines))
     for first in range(DIRECTORIES // 8, DIRECTORIES, DIRECTORIES // 8):
         run(PROGRAM, "split", "/split", "--at", first)
+
+
+def make_streams() -> None:
+    run(PROGRAM, "stream", "append", "read", text=f"{RECORD.decode()}\n" * RECORDS_TO_READ)
+    run(PROGRAM, "stream", "retain", "appended", "--max-bytes", 128 << 20, "--when-full", "trim")
 
 
 def path_for(op: str, number: int) -> str:
@@ -104,6 +112,10 @@ class Interfaces:
         flags = [f"-op={op}", f"-volume={volume}", f"-callers={callers}", *more]
         gateway = f"-gateway={self.gateways[0]}"
         return json.loads(run(GO_PROGRAM, gateway, f"-seconds={self.seconds}", *flags))
+
+    def watch(self, volume: str, watchers: int, rate: int) -> Report:
+        writer = self.rust_command("touch", volume, rate)
+        return self.go("watch", volume, 1, f"-watchers={watchers}", *writer)
 
     def python_threads(self, op: str, threads: int) -> Report:
         def work(_: int) -> int:
@@ -147,7 +159,40 @@ class Interfaces:
 
         return timed(lambda: asyncio.run(all_tasks()))
 
-    def trials(self) -> Iterator[tuple[str, Callable[[], Report]]]:
+    def python(self, is_right: Callable[[gridlog.Client], bool]) -> Report:
+        def work() -> int:
+            calls, end = 0, time.monotonic() + self.seconds
+            while time.monotonic() < end:
+                assert is_right(client)
+                calls += 1
+            return calls
+
+        with gridlog.Client(self.gateways) as client:
+            return timed(work)
+
+    def stream_trials(self) -> Iterator[tuple[str, Callable[[], Report]]]:
+        def append(count: int, client: gridlog.Client) -> bool:
+            return len(client.stream("appended").append([RECORD] * count)) == count
+
+        def read(client: gridlog.Client) -> bool:
+            return sum(it == RECORD for _, it in client.stream("read").read()) == RECORDS_TO_READ
+
+        for count, callers in [(1, 1), (1, 4096), (1000, 1), (1000, 32)]:
+            trial = partial(self.go, "append", "", callers, f"-records={count}")
+            yield f"go append {count} x{callers}", trial
+        for count in [1, 1000]:
+            yield f"python append {count}", partial(self.python, partial(append, count))
+        yield f"go read {RECORDS_TO_READ} x1", partial(self.go, "read", "", 1)
+        yield f"python read {RECORDS_TO_READ}", partial(self.python, read)
+
+    def file_trials(self) -> Iterator[tuple[str, Callable[[], Report]]]:
+        def list_all(files: gridlog.Client) -> bool:
+            return len(list(files.list("/whole"))) == DIRECTORIES
+
+        for callers in [1, 32]:
+            yield f"rust list 1000 x{callers}", partial(self.rust, "list", "/whole", callers)
+            yield f"go list 1000 x{callers}", partial(self.go, "list", "/whole", callers)
+        yield "python list 1000", partial(self.python, list_all)
         for op, volume in [("stat", "/whole"), ("create", "/whole"), ("create", "/split")]:
             for callers in [1, 4096]:
                 yield f"rust {op} {volume} x{callers}", partial(self.rust, op, volume, callers)
@@ -167,9 +212,8 @@ class Interfaces:
             ("/whole", 1000, 50_000),
             ("/split", 1000, 500_000),
         ]:
-            flags = [f"-watchers={watchers}", *self.rust_command("touch", volume, rate)]
             name = f"watch {volume} x{watchers} at {rate}/s"
-            yield name, partial(self.go, "watch", volume, 1, *flags)
+            yield name, partial(self.watch, volume, watchers, rate)
 
 
 def cpu_seconds(pid: int) -> float:
@@ -186,26 +230,36 @@ def measure(trial: Callable[[], Report], gateway_pid: int) -> str:
     return f"{calls / seconds:,.0f}/s, gateway {micros:.1f} us {rest}"
 
 
+def run_trials(machine: str, args: argparse.Namespace) -> int:
+    """Returns how many have failed."""
+    interfaces, failures, is_stream = Interfaces([], args.seconds), 0, machine == "stream"
+    trials = interfaces.stream_trials() if is_stream else interfaces.file_trials()
+    if not (chosen := [it for it in trials if re.search(args.pattern, it[0])]):
+        return 0
+    with contextlib.ExitStack() as stack:
+        folder = stack.enter_context(tempfile.TemporaryDirectory())
+        os.environ["GRIDLOG_CONFIG"] = f"{folder}/cluster.toml"
+        stack.enter_context(serving("up", "--dir", folder, "--machine", machine, *args.layout))
+        gateway_pid, address = stack.enter_context(serving("gateway", "--listen", "127.0.0.1:0"))
+        interfaces.gateways.append(address)
+        (make_streams if is_stream else make_volumes)()
+        for name, trial in chosen:
+            try:
+                print(f"{name}: {measure(trial, gateway_pid)}", flush=True)
+            except Exception as error:  # noqa: BLE001 - the other trials still count.
+                print(f"{name}: failed with {type(error).__name__}", flush=True)
+                failures += 1
+    return failures
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(usage=__doc__)
     parser.add_argument("--seconds", type=float, default=2, help="the length of most trials")
     parser.add_argument("pattern", nargs="?", default="", help="run only the trials that match")
     parser.add_argument("layout", nargs="*")
-    args, failures = parser.parse_args(), 0
+    args = parser.parse_args()
     run("go", "build", "-C", ROOT / "clients/go", "-o", GO_PROGRAM, "./cmd/rate")
-    with contextlib.ExitStack() as stack:
-        folder = stack.enter_context(tempfile.TemporaryDirectory())
-        os.environ["GRIDLOG_CONFIG"] = f"{folder}/cluster.toml"
-        stack.enter_context(serving("up", "--dir", folder, *args.layout))
-        gateway_pid, address = stack.enter_context(serving("gateway", "--listen", "127.0.0.1:0"))
-        make_volumes()
-        for name, trial in Interfaces([address], args.seconds).trials():
-            if re.search(args.pattern, name):
-                try:
-                    print(f"{name}: {measure(trial, gateway_pid)}", flush=True)
-                except Exception as error:  # noqa: BLE001 - the other trials still count.
-                    print(f"{name}: failed with {type(error).__name__}", flush=True)
-                    failures += 1
+    failures = sum(run_trials(machine, args) for machine in ["metadata", "stream"])
     raise SystemExit(1 if failures else 0)
 
 

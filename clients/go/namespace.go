@@ -159,6 +159,7 @@ func (c *Client) ListFull(ctx context.Context, path string) iter.Seq2[*pb.Entry,
 
 func (c *Client) list(ctx context.Context, path string, full bool) iter.Seq2[*pb.Entry, error] {
 	return func(yield func(*pb.Entry, error) bool) {
+		var last string
 		var after *string
 		for more := true; more; {
 			page, err := read(ctx, c, pb.NamespaceClient.List, &pb.ListRequest{Path: path, After: after, Full: full})
@@ -167,8 +168,7 @@ func (c *Client) list(ctx context.Context, path string, full bool) iter.Seq2[*pb
 				return
 			}
 			for _, entry := range page.Entries {
-				name := entry.Name
-				if after = &name; !yield(entry, nil) {
+				if last, after = entry.Name, &last; !yield(entry, nil) {
 					return
 				}
 			}

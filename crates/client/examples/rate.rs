@@ -1,7 +1,7 @@
 //! Measures the rate of calls from many tasks. `scripts/interfaces.py` runs it.
 //!
 //! ```text
-//! rate CLUSTER_TOML stat|create VOLUME TASKS SECONDS
+//! rate CLUSTER_TOML stat|list|create VOLUME TASKS SECONDS
 //! rate CLUSTER_TOML touch VOLUME WRITES_A_SECOND SECONDS
 //! ```
 
@@ -18,14 +18,14 @@ const THREADS: u64 = 4;
 #[tokio::main(worker_threads = 4)]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let [_, config, op, volume, count, seconds] = &Vec::from_iter(std::env::args())[..] else {
-        return Err("usage: rate CLUSTER_TOML stat|create|touch VOLUME COUNT SECONDS".into());
+        return Err("usage: rate CLUSTER_TOML stat|list|create|touch VOLUME COUNT SECONDS".into());
     };
     let options = Options { window: 8192, ..Options::default() };
     let (cluster, count) = (Cluster::load(config)?, count.parse()?);
     let files = Namespace::from(Client::new(&cluster, options.clone()));
     let began = Instant::now();
     let end = began + Duration::from_secs_f64(seconds.parse()?);
-    let work = |task| call_until(end, files.clone(), op == "create", volume.clone(), task);
+    let work = |task| call_until(end, files.clone(), op.clone(), volume.clone(), task);
     let touch = |task| {
         let pipeline = NamespacePipeline::new(&cluster, options.clone());
         touch_until(end, pipeline, count as f64 / THREADS as f64, volume.clone(), task)
@@ -43,15 +43,17 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
 async fn call_until(
     end: Instant,
     files: Namespace,
-    creates: bool,
+    op: String,
     volume: String,
     task: u64,
 ) -> Result<u64, Error> {
     let (mut calls, process) = (0, std::process::id());
     while Instant::now() < end {
         let number = (task + calls * 7) % DIRECTORIES;
-        if creates {
+        if op == "create" {
             files.create(&format!("{volume}/{number:03}/{process}-{task}-{calls}"), 0).await?;
+        } else if op == "list" {
+            assert_eq!(files.list(&volume, None).await?.0.len() as u64, DIRECTORIES);
         } else {
             assert_eq!(files.stat(&format!("{volume}/{number:03}/f")).await?.size, number);
         }

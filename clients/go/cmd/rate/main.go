@@ -24,15 +24,17 @@ import (
 const directories = 1000
 
 var (
-	op       = flag.String("op", "stat", "stat, create or watch")
+	op       = flag.String("op", "stat", "stat, list, create or watch; or for a stream, append or read")
 	gateway  = flag.String("gateway", "127.0.0.1:50051", "")
 	volume   = flag.String("volume", "/whole", "")
 	callers  = flag.Int("callers", 1, "goroutines that make calls")
 	seconds  = flag.Float64("seconds", 2, "")
+	records  = flag.Int("records", 1, "of 64 bytes, in each append")
 	watchers = flag.Int("watchers", 1, "1 for the whole volume, or 1000 for a directory each")
 
 	ctx       = context.Background()
 	directory [directories]string
+	record    = []byte(strings.Repeat("r", 64))
 )
 
 func must[T any](value T, err error) T {
@@ -40,6 +42,12 @@ func must[T any](value T, err error) T {
 		log.Fatal(err)
 	}
 	return value
+}
+
+func require(isRight bool) {
+	if !isRight {
+		log.Fatal("an answer was wrong")
+	}
 }
 
 func main() {
@@ -55,9 +63,24 @@ func main() {
 	case "stat":
 		report = repeat(length, func(caller, call int) {
 			number := (caller + call*7) % directories
-			if must(files.Stat(ctx, directory[number]+"/f")).Size != uint64(number) {
-				log.Fatal("a stat gave another file's size")
+			require(must(files.Stat(ctx, directory[number]+"/f")).Size == uint64(number))
+		})
+	case "list":
+		report = repeat(length, func(int, int) {
+			number := 0
+			for entry, err := range files.List(ctx, *volume) {
+				require(strings.HasSuffix(directory[number], must(entry, err).Name))
+				number++
 			}
+			require(number == directories)
+		})
+	case "append":
+		batch := slices.Repeat([][]byte{record}, *records)
+		report = repeat(length, func(int, int) { must(files.Stream("appended").Append(ctx, batch...)) })
+	case "read":
+		report = repeat(length, func(int, int) {
+			page := must(files.Stream("read").Read(ctx, nil))
+			require(len(page.Records) == int(page.End) && slices.Equal(page.Records[page.End-1], record))
 		})
 	case "create":
 		process := fmt.Sprintf("/%d-", os.Getpid())
@@ -68,7 +91,7 @@ func main() {
 	case "watch":
 		report = watch(files, flag.Args())
 	default:
-		log.Fatal("-op is stat, create or watch")
+		log.Fatal("there is no such -op")
 	}
 	fmt.Println(string(must(json.Marshal(report))))
 }
@@ -109,9 +132,7 @@ func watch(files *gridlog.Client, writer []string) (report map[string]any) {
 				if err != nil {
 					return
 				}
-				if !strings.HasPrefix(change.Path, path) {
-					log.Fatal("a watcher saw another's change")
-				}
+				require(strings.HasPrefix(change.Path, path))
 				lags[number] = append(lags[number], time.Since(time.UnixMicro(int64(change.Written.GetMtimeMs()))))
 				seen[number].Add(1)
 			}
