@@ -2,7 +2,7 @@
 
 use gridlog_client::api::Op;
 use gridlog_client::routing::RouteCache;
-use gridlog_client::{Client, Namespace};
+use gridlog_client::{Call, Client, Namespace};
 use gridlog_protocol::{PartitionId, Seq, codec};
 
 use crate::script::Sent::*;
