@@ -31,6 +31,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [An operator's change is made at most once](changes-at-most-once.md)
 - [Failover, overload and full disks](failover-and-overload.md)
 - [Healing across three zones](healing.md): the design, the model checker, the simulator and lost service
+- [Rehearsing three zones between machines](three-zones-rehearsal.md)
 
 **Execution and storage**
 
@@ -54,6 +55,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Out of memory](out-of-memory.md): reports that may be late, which volumes stop first, and what they refuse
 - [Records that a store can use](records.md), and versions that no two entries share
 - [Transactions, the trash, and leases that follow renames](compound-writes.md)
+- [Telling a store which contents are dead](collecting-dead-files.md)
 - [How the namespace is stored](namespace-store.md), against RocksDB, and [how a directory is found](namespace-lookups.md)
 
 **Around the core**

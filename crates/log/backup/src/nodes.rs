@@ -61,14 +61,17 @@ pub async fn restore<S: StateMachine>(
     }
     claim.record().await.inspect_err(|_| _ = discard(&work))?;
     let places = claim.places().await;
-    let format = &|member: &Member| {
-        let checkpoint = member.shard.map(|_| checkpoint_of(member));
-        gridlog_node::format_with(config, &options_of(member), checkpoint.as_deref(), &places)
+    let source = format!("slot {} from {place}", manifest.slot);
+    let format = &|member: &Member| -> Result<(), Error> {
+        let (options, checkpoint) =
+            (options_of(member), member.shard.map(|_| checkpoint_of(member)));
+        gridlog_node::format_with(config, &options, checkpoint.as_deref(), &places)?;
+        Ok(gridlog_cluster::audit_file::append_local(&options.data, "restore", source.clone())?)
     };
     // Each waits for several syncs.
     thread::scope(|scope| {
         let all = Vec::from_iter(members.iter().map(|member| scope.spawn(move || format(member))));
-        all.into_iter().try_for_each(|it| it.join().expect("formatting has panicked").map(drop))
+        all.into_iter().try_for_each(|it| it.join().expect("formatting has panicked"))
     })?;
     discard(&work)?;
     Ok(disputed)

@@ -62,12 +62,15 @@ Operations, and their fields (? is optional):
   trash_set      path keep_s
   trash_list     path after? limit?
   undelete       id to
+  collect_set    path on overwrites?
+  collect_list   path min_age_s? after? limit?   gives dead files and a `receipt`, which is the next `after`
+  collect_forget path receipt
   open_session   gives a `client`. A write with `client` and `seq` (from 1) runs at most once,
                  and a repeat from any process gets the first answer, for the newest 1,024 writes
 
 ATTRIBUTES are mode? owner? group? mtime_ms? xattrs?. `data` is up to 4 KiB, in base64. `xattrs` is an
 object from names to values in base64, and `null` removes a name. `full` shows them and a link's `target`.
-With `id` and `token`, a write reaches that leased file even after renames within its volume.
+With `id` and `token`, a write reaches that leased file even after renames.
 
 After the errors `unknown` and `session_expired` a write may have happened, once.
 After any other it has not. A write with `client` and `seq` may be a repeat, so it gets `unknown`

@@ -52,7 +52,7 @@ struct Upstream {
 /// The far end of one connection.
 pub struct Caller {
     /// From this connection's certificate. Another of the same name may grant other volumes.
-    only: Option<BTreeSet<String>>,
+    only: Option<Arc<BTreeSet<String>>>,
     is_admin: bool,
     upstream: Arc<Upstream>,
     namespace: Namespace,
@@ -89,16 +89,16 @@ impl Callers {
         *in_use_at = Instant::now();
         let is_admin = holder.as_ref().is_none_or(|holder| holder.kind == Kind::Admin);
         let only = match holder.map(|holder| holder.kind) {
-            Some(Kind::Client(Grant::Only(volumes))) => Some(volumes),
+            Some(Kind::Client(Grant::Only(volumes))) => Some(Arc::new(volumes)),
             Some(Kind::Client(Grant::All) | Kind::Gateway | Kind::Admin) | None => None,
             Some(Kind::Node) => return None,
         };
         let connection = upstream.connections.clone().try_acquire_owned().ok()?;
         Some(Caller {
+            namespace: upstream.client.clone().granted_only(only.clone()).into(),
             only,
             is_admin,
             upstream: upstream.clone(),
-            namespace: upstream.client.clone().into(),
             turns: Arc::default(),
             advice: Advice::default(),
             _connection: connection,
@@ -155,10 +155,11 @@ impl Caller {
             feeds,
             followers,
         });
+        let only = only.map(Arc::new);
         Caller {
             is_admin: only.is_none(),
+            namespace: upstream.client.clone().granted_only(only.clone()).into(),
             only,
-            namespace: upstream.client.clone().into(),
             upstream,
             turns: Arc::default(),
             advice: Advice::default(),
@@ -169,13 +170,13 @@ impl Caller {
     /// The same test that a node puts to a client that comes directly.
     pub fn check(&self, op: Op<'_>) -> Result<(), Failure> {
         let is_permitted = self.is_admin
-            || gridlog_metadata::permits(self.only.as_ref(), &op.route(), &codec::encode(&op));
+            || gridlog_metadata::permits(self.only.as_deref(), &op.route(), &codec::encode(&op));
         is_permitted.then_some(()).ok_or(Failure::Denied)
     }
 
     /// The only volumes that its certificate covers, unless that covers all.
     pub fn volumes(&self) -> Option<&BTreeSet<String>> {
-        self.only.as_ref()
+        self.only.as_deref()
     }
 
     pub fn turn(&self) -> Result<Turn, Failure> {
@@ -228,8 +229,7 @@ impl Caller {
 
     /// The client for one more call.
     pub fn client_for_call(&self, timeout: Duration) -> Client {
-        let has_room = self.has_room_to_wait();
-        let client = self.client().with_timeout(timeout);
-        if has_room { client } else { client.impatient() }
+        let client = self.namespace.client().with_timeout(timeout);
+        if self.has_room_to_wait() { client } else { client.impatient() }
     }
 }

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use gridlog_metadata::api::{
-    Answer, Error, Fields, Guard, Kind, LeaseAction, MAX_PAGE_ENTRIES, Op, Outcome, StepAnswer,
-    StepError, TrashEntry, TrashPage, TxnOutcome,
+    Answer, Error, Fields, Guard, Kind, MAX_PAGE_ENTRIES, Op, Outcome, StepAnswer, StepError,
+    TrashEntry, TrashPage, TxnOutcome,
 };
 
 use super::paths::{ancestors, is_below, is_volume, is_well_formed, paths_of, volume};
@@ -45,14 +45,15 @@ fn may_follow(step: Op<'_>, earlier: &[Op<'_>], volume: &str) -> bool {
     };
     let is_banned = matches!(
         step,
-        Op::Txn { .. } | Op::MakeAll { .. } | Op::TrashSet { .. } | Op::Undelete { .. }
+        Op::Txn { .. }
+            | Op::MakeAll { .. }
+            | Op::TrashSet { .. }
+            | Op::Undelete { .. }
+            | Op::CollectSet { .. }
+            | Op::CollectForget { .. }
     );
-    let acquires =
-        |op: &Op<'_>| matches!(op.general(), Op::Lease { action: LeaseAction::Acquire { .. }, .. });
-    let is_second_lease = acquires(&step) && earlier.iter().any(acquires);
     is_well_formed(step)
         && !is_banned
-        && !is_second_lease
         && !step.is_read()
         && paths_of(step).all(|path| is_below(path, volume) || path == volume && !is_write(step))
         && !earlier.iter().any(|&other| covers(step, other) || covers(other, step))
@@ -133,6 +134,7 @@ impl Namespace {
         at: Circumstances,
     ) -> Outcome {
         let node = self.node(path)?;
+        refuse_if(self.is_collecting_volume(path), Error::NotEmpty)?;
         let loses_trash = is_volume(path) && self.trashes.contains_key(volume(path));
         refuse_if(
             loses_trash && !is_permanent && self.below(path).next().is_some(),
@@ -224,6 +226,17 @@ impl Namespace {
         let limit = limit.unwrap_or(MAX_PAGE_ENTRIES).min(MAX_PAGE_ENTRIES) as usize;
         let entries = all.by_ref().take(limit).collect();
         Ok(Answer::Trash(TrashPage { keep_s: trash.keep_s, entries, more: all.next().is_some() }))
+    }
+
+    /// All that can be brought back, each with the name of its volume.
+    pub(super) fn trashed(&self, log_ms: u64) -> impl Iterator<Item = (&str, &Node)> {
+        self.trashes.iter().flat_map(move |(volume, trash)| {
+            trash.kept(log_ms).flat_map(|(_, it)| &it.subtree).map(|(_, node)| (&**volume, node))
+        })
+    }
+
+    pub(super) fn is_collecting_volume(&self, path: &str) -> bool {
+        is_volume(path) && self.collecting.contains_key(volume(path))
     }
 
     pub(super) fn detach(&mut self, top: &str) -> Subtree {

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! checkpoint = preamble? │ the store's checkpoint
-//! preamble   = TAG │ length: u64 │ the layout, reservations, counts and history │ (disposal │ pauses?)? │ checksum: u64
+//! preamble   = TAG │ length: u64 │ the layout, reservations, counts and history │ (additions │ pauses?)? │ checksum: u64
 //! ```
 //!
 //! A partition that has none of those writes no preamble. So its checkpoint is just what release 0.1 wrote.
@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Namespace;
+use super::departures::Departures;
 use super::quota::{Counts, Pending};
 use super::spread::SpreadHistory;
 use super::trash::Disposal;
@@ -35,6 +36,9 @@ struct Preamble {
     disputed: Checked<BTreeSet<String>>,
 }
 
+/// What only format 4 has.
+type Additions = (Checked<Disposal>, Checked<Departures>);
+
 pub fn write(namespace: Namespace, to: &mut dyn Write) -> io::Result<()> {
     let Namespace {
         partition: _,
@@ -45,20 +49,22 @@ pub fn write(namespace: Namespace, to: &mut dyn Write) -> io::Result<()> {
         spread_history,
         disputed,
         disposal,
+        departures,
         last_write: _,
     } = namespace;
     let pauses = Some(std::mem::take(&mut counts.pauses)).filter(|it| !it.is_empty());
-    let disposal = Some(disposal).filter(|it| **it != Disposal::default() || pauses.is_some());
+    let additions =
+        Some((disposal, departures)).filter(|it| *it != Additions::default() || pauses.is_some());
     if !layout.is_empty()
         || !pending.is_empty()
         || !spread_history.is_empty()
         || !disputed.is_empty()
-        || disposal.is_some()
+        || additions.is_some()
     {
         let rows = layout.below(EntryId::ROOT).map(|directory| directory.row.clone()).collect();
         let mut preamble =
             codec::encode(&Preamble { rows, pending, counts, spread_history, disputed });
-        disposal.inspect(|it| codec::append(it, &mut preamble));
+        additions.inspect(|it| codec::append(it, &mut preamble));
         pauses.inspect(|it| codec::append(it, &mut preamble));
         to.write_all(&[TAG])?;
         to.write_all(&(preamble.len() as u64).to_le_bytes())?;
@@ -70,7 +76,7 @@ pub fn write(namespace: Namespace, to: &mut dyn Write) -> io::Result<()> {
 
 pub fn read(partition: PartitionId, from: &mut dyn BufRead) -> io::Result<Namespace> {
     let has_preamble = from.fill_buf()?.first() == Some(&TAG);
-    let (Preamble { rows, pending, counts, spread_history, disputed }, disposal) =
+    let (Preamble { rows, pending, counts, spread_history, disputed }, (disposal, departures)) =
         if has_preamble { read_preamble(from)? } else { Default::default() };
     let (layout, store) = (rows.into_iter().collect(), Store::restore(from)?);
     Ok(Namespace {
@@ -82,11 +88,12 @@ pub fn read(partition: PartitionId, from: &mut dyn BufRead) -> io::Result<Namesp
         spread_history,
         disputed,
         disposal,
+        departures,
         last_write: Default::default(),
     })
 }
 
-fn read_preamble(from: &mut dyn BufRead) -> io::Result<(Preamble, Checked<Disposal>)> {
+fn read_preamble(from: &mut dyn BufRead) -> io::Result<(Preamble, Additions)> {
     from.consume(size_of_val(&TAG));
     let (length, mut bytes) = (read_u64(from)?, Vec::new());
     from.take(length).read_to_end(&mut bytes)?;
@@ -99,13 +106,13 @@ fn read_preamble(from: &mut dyn BufRead) -> io::Result<(Preamble, Checked<Dispos
     })
 }
 
-fn decode_preamble(mut bytes: &[u8]) -> Result<(Preamble, Checked<Disposal>), codec::Malformed> {
+fn decode_preamble(mut bytes: &[u8]) -> Result<(Preamble, Additions), codec::Malformed> {
     let mut preamble: Preamble = codec::take(&mut bytes)?;
-    let disposal = if bytes.is_empty() { Checked::default() } else { codec::take(&mut bytes)? };
+    let additions = if bytes.is_empty() { Additions::default() } else { codec::take(&mut bytes)? };
     if !bytes.is_empty() {
         preamble.counts.pauses = codec::decode(bytes)?;
     }
-    Ok((preamble, disposal))
+    Ok((preamble, additions))
 }
 
 fn read_u64(from: &mut dyn BufRead) -> io::Result<u64> {

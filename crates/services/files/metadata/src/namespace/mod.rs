@@ -7,10 +7,12 @@
 //! - The rules: [`command`] validates an operation, [`entry`], [`rename`] and [`import`] are the
 //!   writes, and [`read`] and [`list`] the queries.
 //! - One tree on many partitions: [`ownership`] says what this partition may speak for, and
-//!   [`placeholders`] keeps the paths to it. [`routes`] tells clients where things are.
+//!   [`placeholders`] keeps the paths to it. [`routes`] tells clients where things are, and
+//!   [`departures`] where a leased file is.
 //! - [`transaction`] has the writes that involve several partitions, including those that split a
 //!   directory and move its ranges. [`locks`] says what each must have to itself.
 //! - [`trash`] keeps what is deleted for a while, and the [`reaper`] frees large subtrees.
+//!   [`collection`] tells a store which files have gone for good.
 //! - [`quota`] keeps nested quotas exact across partitions, and [`memory`] says whose memory is whose.
 //! - [`invariants`] states all that must hold, as a check that tests run. [`uneven`] deals with
 //!   a backup in which it does not.
@@ -22,7 +24,9 @@
 mod altered;
 mod checkpoint;
 mod claims;
+mod collection;
 mod command;
+mod departures;
 mod entry;
 mod format_3;
 mod header;
@@ -60,6 +64,7 @@ use gridlog_machine::{
 };
 
 use self::command::{Command, Refusal, is_compound};
+use self::departures::Departures;
 use self::header::OperationHeader;
 use self::import::Import;
 pub use self::invariants::check_invariants;
@@ -91,6 +96,7 @@ pub struct Namespace {
     /// The volumes about whose layout the partitions disagree. See [`uneven`].
     disputed: Checked<BTreeSet<String>>,
     disposal: Checked<Disposal>,
+    departures: Checked<Departures>,
     last_write: LastWrite,
 }
 
@@ -119,6 +125,7 @@ impl StateMachine for Namespace {
             spread_history,
             disputed,
             disposal,
+            departures: Default::default(),
             last_write,
         }
     }
@@ -163,7 +170,11 @@ impl StateMachine for Namespace {
         if !pending.is_intact() || !counts.are_intact() {
             return Err("its reservations or counts do not match their checksums".into());
         }
-        if !spread_history.is_intact() || !disputed.is_intact() || !self.disposal.is_intact() {
+        if !spread_history.is_intact()
+            || !disputed.is_intact()
+            || !self.disposal.is_intact()
+            || !self.departures.is_intact()
+        {
             return Err("its volumes' history does not match its checksum".into());
         }
         Ok(self.store.audit().and_then(|()| self.layout.audit())?)
@@ -235,7 +246,9 @@ impl Transactions for Namespace {
         message: &[u8],
         actions: &mut Actions,
     ) {
-        if !self.on_reaper_message(at, message, actions) {
+        if self.on_reaper_message(at, message, actions) {
+            self.retire_queues(at, actions);
+        } else if !self.on_retired(from, message) {
             self.on_count_message(at, from, to, message, actions);
         }
     }
@@ -376,6 +389,11 @@ impl Namespace {
         self.check_follows_lease(op, path)?;
         match op.general() {
             _ if self.is_disputed(path) => Ok(()),
+            Op::Remove { .. }
+                if path.depth() == 1 && self.collection_of(path.as_str()).is_some() =>
+            {
+                Err(Error::NotEmpty.into())
+            }
             Op::Remove { .. } if self.holds_entries_of_split(path) => Err(Error::NotEmpty.into()),
             Op::Make { .. } | Op::Update { .. } | Op::Remove { .. } | Op::Lease { .. }
                 if !path.is_root() =>
@@ -453,6 +471,7 @@ impl Namespace {
             Op::Split { .. } | Op::Transfer { .. } | Op::Merge { .. } | Op::Reap => {
                 Err(Redirect::NeedsHome.into())
             }
+            Op::CollectForget { receipt, .. } => self.forget_alone(path.name(), receipt),
             Op::Check { .. } => Err(Error::Invalid.into()),
             _ if op.is_read() => Err(Error::Invalid.into()),
             _ => self.write_entry(at, op, path),

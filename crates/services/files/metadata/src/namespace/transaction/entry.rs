@@ -11,6 +11,7 @@ use super::votes::{End, Evidence, Fact, Owned, Statement};
 use super::{Effect, Halt, Request};
 use crate::api::{Error, Imported, Op, ROOT_PARTITION, Redirect, Reply};
 use crate::namespace::Namespace;
+use crate::namespace::collection::overwrites;
 use crate::namespace::entry::{answer, check_is_held, check_space, growth, next_record};
 use crate::namespace::import::{FirstEntry, import_reply};
 use crate::path::Path;
@@ -56,6 +57,9 @@ pub fn judge<'a>(
         return Err(Redirect::Misrouted.into());
     }
     let target = evidence.entry(End::Target)?;
+    if evidence.is_collecting_volume(path) && matches!(op.general(), Op::Remove { .. }) {
+        return Err(Error::NotEmpty.into());
+    }
     let record = next_record(at, op, is_volume, target.found.as_ref())?;
     let reply = Reply::Ok(answer(op, record.as_ref()));
     Ok((check_limits(path, target, record, evidence)?, reply))
@@ -99,12 +103,16 @@ fn check_limits<'a>(
         check_space(evidence.growth(ROOT_PARTITION), old, new)?;
     }
     check_space(evidence.growth(owner), old, new)?;
+    if evidence.keeps_overwrites && overwrites(old, new) {
+        check_space(evidence.growth(owner), None, new)?;
+    }
     Ok(Effect::Entry(EntryEffect { path, owner, old_id: old.map(|old| old.id), record }))
 }
 
 impl Namespace {
     pub(super) fn apply_entry(
         &mut self,
+        at: Moment,
         effect: &EntryEffect<'_>,
         actions: &mut Actions,
     ) -> Result<(), Error> {
@@ -124,7 +132,9 @@ impl Namespace {
                 {
                     self.set_entry(path, None);
                 }
-                self.set_entry(path, record.as_ref());
+                let place = self.known_place(path);
+                self.store.set(&place, record.as_ref());
+                self.collect(at, path, place.record(), record.as_ref());
             }
             _ => {}
         }

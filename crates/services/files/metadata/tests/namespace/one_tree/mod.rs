@@ -4,6 +4,7 @@
 //! checkpoint. So each also shows that outcomes depend on nothing but the log.
 
 mod churn;
+mod collection;
 pub mod comparison;
 mod counts;
 mod directory_wide;
