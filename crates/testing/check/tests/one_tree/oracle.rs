@@ -157,11 +157,13 @@ impl Oracle {
     fn on_write(&mut self, id: OperationId, at: Moment, op: Op<'_>, outcome: Outcome) {
         let record = &mut self.operations[id as usize];
         let (followed, began) = (record.op.get().held_lease(), record.began);
-        assert!(followed.is_some() || record.op.get() == op, "#{id} ran as {op:?}");
+        let not_found = followed.filter(|_| op.held_lease() != followed);
+        let expected = following_to(op.path(), record.op.get());
+        assert!(not_found.is_some() || expected == op, "#{id} ran as {op:?}");
         let has_left_volume = volume_of(record.op.get().path()) != volume_of(op.path());
         assert!(record.callers > 0, "#{id} {op:?} ran after a definite failure");
         assert_eq!(record.outcome.replace(outcome.clone()), None, "#{id} {op:?} ran twice");
-        if let Some(lease) = followed.filter(|_| op.held_lease() != followed) {
+        if let Some(lease) = not_found {
             let lacks_it = |(model, log_ms): &(Rc<Model>, u64)| {
                 model.leases(*log_ms).all(|(_, token)| token != lease.token)
             };
@@ -317,5 +319,14 @@ impl Oracle {
         let record = &mut self.operations[id as usize];
         record.callers -= 1;
         assert!(record.callers > 0 || record.outcome.is_none(), "#{id} ran, and failed definitely");
+    }
+}
+
+/// A write that follows a lease may run at another path, and may differ in nothing else.
+fn following_to<'a>(path: &'a str, op: Op<'a>) -> Op<'a> {
+    match op {
+        Op::UpdateHeld { fields, guard, .. } => Op::UpdateHeld { path, fields, guard },
+        Op::LeaseHeld { if_id, action, .. } => Op::LeaseHeld { path, if_id, action },
+        _ => op,
     }
 }
