@@ -27,3 +27,26 @@ An uneven backup can have a file dead in one partition and alive in another. Fin
 
 An independent review found that overwrites could fill memory without bound. A `set_attr` with data of the same length passed a stopped volume's check, and then queued a row with all the file's extended attributes.
 Such a write now needs memory as a create does, and its row has only the old data.
+
+## Figures
+
+These are from the `quick` profile, on a machine that other work kept busy. The first table is two runs of `examples/disposal` with 2 million files. It times the state machine alone, without the log that paces the reaper.
+
+| | Without collection | With it |
+| --- | --: | --: |
+| The reaper, in millions of files a second | 17 to 21 | 1.3 to 1.4 |
+| Its median step | 0.2 ms | 0.7 ms |
+| Its longest step | 0.6 ms | 18 ms |
+| A delete | 0.8 µs | 1.8 µs |
+
+A dead file takes 89 bytes until it is forgotten. At first the reaper queued each file on its own, and freed 0.4 to 0.5 million a second.
+A `txn` in one partition took 5 to 6 µs while it cast votes, and takes 1.5 µs [by the rules of single writes](../crates/services/files/metadata/src/namespace/transaction/compound/plain.rs).
+
+One replica with one lane then held a volume of 2 million files in seven partitions, and was offered 50,000 operations a second.
+
+| Workload | The replica's CPU for an operation | Its busiest thread, in the last second | Transactions between partitions, in 400,000 operations |
+| --- | --: | --: | --: |
+| `one-volume`, two runs | 6.6 to 7.5 µs | 27 to 32% | 4,500 |
+| `store`, three runs | 9.3 to 9.6 µs | 55 to 63% | 9,600 |
+
+The aim is for `store` to hold 75% of the rate of `one-volume`. The highest rates have not been measured. Where lanes are the limit, these figures suggest about half.
