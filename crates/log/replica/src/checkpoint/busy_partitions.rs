@@ -1,0 +1,114 @@
+//! Finds the partitions whose snapshots should be rewritten between checkpoints.
+//!
+//! One thread replays all the commands of a partition, so the busiest partition sets the time of a restart,
+//! and of a rebuild from this replica's files. Replay skips the commands that a snapshot includes. A disk
+//! with one newer snapshot is like that of an interrupted checkpoint, so it needs no new manifest.
+
+use std::collections::BTreeMap;
+
+use gridlog_protocol::PartitionId;
+
+/// A snapshot is rewritten once its size is at most this many times that of the commands since. That bounds
+/// the extra writing.
+const SNAPSHOT_BYTES_PER_COMMAND_BYTE: u64 = 2;
+
+#[derive(Default)]
+pub(super) struct BusyPartitions {
+    /// The size of all the commands that have been counted.
+    total_bytes: u64,
+    unsaved: BTreeMap<PartitionId, Unsaved>,
+}
+
+/// The commands that a partition's snapshot lacks.
+struct Unsaved {
+    bytes: u64,
+    /// What `total_bytes` was before the first of them.
+    total_before: u64,
+}
+
+impl BusyPartitions {
+    pub fn count(&mut self, run_bytes: &[(PartitionId, u64)]) {
+        let total_before = self.total_bytes;
+        for &(partition, bytes) in run_bytes {
+            self.unsaved.entry(partition).or_insert(Unsaved { bytes: 0, total_before }).bytes +=
+                bytes;
+            self.total_bytes += bytes;
+        }
+    }
+
+    pub fn on_saved(&mut self, partition: PartitionId) {
+        self.unsaved.remove(&partition);
+    }
+
+    /// The busiest partition that has over `least_bytes` to replay, and more than a fair share for one of
+    /// so many `threads`. Its count begins again.
+    pub fn take_due(
+        &mut self,
+        least_bytes: u64,
+        threads: usize,
+        snapshot_bytes: impl Fn(PartitionId) -> u64,
+    ) -> Option<PartitionId> {
+        let due = self.unsaved.iter().filter(|&(&partition, it)| {
+            it.bytes >= least_bytes
+                && it.bytes * threads as u64 > self.total_bytes - it.total_before
+                && it.bytes * SNAPSHOT_BYTES_PER_COMMAND_BYTE >= snapshot_bytes(partition)
+        });
+        let (&partition, _) = due.max_by_key(|(_, it)| it.bytes)?;
+        self.on_saved(partition);
+        Some(partition)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use gridlog_kv::{Op, Store};
+    use gridlog_protocol::{NodeId, Slot};
+    use gridlog_storage::MemFs;
+
+    use super::*;
+    use crate::checkpoint::checkpointer::Checkpointer;
+    use crate::runtime::schedules::log::{Log, membership, setup};
+    use crate::{Job, Round, Tuning};
+
+    /// How many files there are a few steps after a partition was busy, and then `job` was done.
+    fn files_after(job: Job) -> usize {
+        let first = Arc::new(membership(1));
+        let tuning = Tuning {
+            journal_floor_bytes: 1 << 20,
+            busy_partition_bytes: 128 << 10,
+            ..Tuning::tiny()
+        };
+        let setup = setup(NodeId(0), &first, tuning);
+        let mut checkpointer = Checkpointer::<Store, _>::new(MemFs::new(), &setup, false);
+        let mut log = Log::new(&first);
+        (0..40).for_each(|turn| log.write(Op::Put { key: b"busy", value: &[turn; 4000] }));
+        let round = Round { slots: (1..).map(Slot).zip(log.values).collect(), ..Round::default() };
+        for job in [Job::Load, Job::Run(Arc::new(round)), job] {
+            checkpointer.run(job).unwrap();
+        }
+        (0..4).for_each(|_| _ = checkpointer.checkpoint(&mut |_, _| Ok(())).unwrap());
+        checkpointer.journal_writer.files.list().len()
+    }
+
+    #[test]
+    fn a_busy_partition_is_not_saved_to_a_disk_that_has_been_wiped() {
+        shuttle::check_random(|| assert_eq!(files_after(Job::ReadVerdict), 1), 1);
+        shuttle::check_random(|| assert_eq!(files_after(Job::Wipe), 0), 1);
+    }
+
+    fn due_among(run_bytes: &[u64], snapshot_bytes: u64) -> Option<PartitionId> {
+        let mut busy = BusyPartitions::default();
+        busy.count(&Vec::from_iter((0..).map(PartitionId).zip(run_bytes.iter().copied())));
+        busy.take_due(100, 4, |_| snapshot_bytes)
+    }
+
+    #[test]
+    fn a_snapshot_is_due_only_if_that_shortens_a_replay_and_is_worth_the_writing() {
+        assert_eq!(due_among(&[100, 100, 500, 100], 1000), Some(PartitionId(2)));
+        assert_eq!(due_among(&[100, 100, 500, 100], 1001), None);
+        assert_eq!(due_among(&[500, 500, 500, 500], 1000), None);
+        assert_eq!(due_among(&[99], 0), None);
+    }
+}
