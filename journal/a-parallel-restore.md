@@ -46,3 +46,20 @@ of the journal. Nothing was measured on more than four cores.
 
 A later check restored 4 million files in 1,000 volumes (224 MiB) to a virtual disk, on four cores of a machine with a load average over 100.
 It took 4.4 and 4.2 s, with 6.3 and 6.2 CPU-seconds. So a restore uses about 1.5 cores there, and not all four.
+
+## Waiting less
+
+A profile over time showed where the other cores went. The restore synced each of 250 scratch files, and then each checkpoint file, one after another.
+Its lanes met after every part of the journal, and a part often had work for one lane only. Last, it formatted its nodes in turn.
+
+Scratch files are now never synced. Checkpoint files are synced in the background through the descriptor that wrote them, since a file that is
+opened again may not report an earlier write error. Lanes meet once in 64 MiB, there are four for each core, and nodes are formatted together.
+
+4 million files in 1,000 volumes (236 MiB), to three replicas on one virtual disk, on an idle machine, before (`179eab31`) and after (`229d5bc9`):
+
+| Cores | Seconds, before | After | Cores in use, before | After |
+| --- | --- | --- | --- | --- |
+| 4 | 2.74, 2.86, 2.86 | 1.55, 1.54, 1.60 | 1.5 | 2.4 |
+| 32 | 2.75, 2.63, 2.88 | 1.34, 1.45, 1.47 | 2.0 | 3.6 to 3.9 |
+
+The changes were not timed one by one. What remains serial is the journal of the busiest volume, and the copying of files, which has one thread for each replica.

@@ -31,3 +31,14 @@ from the start of the write, so it includes the write's latency, in a Go process
 
 The writers also gained from the shared stream, so this is not the feed's gain alone. **The aim of 20 ms at 500,000 is not shown:** the writers
 could not offer that. With 4,096 in flight, their own latency accounts for 26 to 35 ms of the last row. A load from Rust would separate the two.
+
+## Half a million changes a second
+
+The changes now come from a Rust process, so the lag is that of one write and of the feed. At 50,000 a second it was 6.5 to 8.7 ms, with a p99 of 11 to 26.
+At 500,000 the median was 478, 916 and 995 ms, and the p99 hardly more. All watchers were equally late, which points at the one task that pulls the feed.
+
+That task put each change in a B-tree, copied it twice, and looked up every prefix of its path. It now sorts whole pages, copies once, and looks up
+only prefixes of a length that some watched path has. That alone gave medians of 82, 853 and 48 ms.
+
+A replica ends a page after about 1,600 changes, so a round of four uneven lanes holds under 10 ms of them. The task fetched a round, matched it and
+woke a thousand watchers, all in turn. So the next round is now fetched while the last is matched.

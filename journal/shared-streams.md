@@ -63,3 +63,31 @@ scans of 4,096 stacks. Its mutexes for the session and the streams are the other
 
 A test that never read its pages took the gateway to 642 MiB, beyond its bound. Pages were charged once, where a unary call is charged
 four times, and one task converted them all, so they could wait uncharged. Both were mended together: a page now has a task of its own.
+
+## Less memory for each call
+
+The gateway's profile had no hot function. It was led by `memmove`, the allocator and the first touch of each future, so with 4,096 calls in
+flight the cost was cache misses. A call held a gRPC request with its maps, several copies of its operation, a client of its own, and for a
+numbered write a boxed `Operation`. Handlers now take a small request, the build generates the gRPC service around them, and a numbered
+write at its anchor takes the short path of any other write.
+
+In Go, each call made a context with a timer, a channel and two encodings. A second path for clients without interceptors would have been
+cheaper still, but the tests inject their faults through interceptors, and would not have covered it. So there is one path, whose context
+makes a timer only if somebody waits for it. Encoding the stream's messages by hand was tried and dropped, since stats handlers then see no calls.
+
+In Python, the calls of one turn of the loop now join the stream together. Turning off its collector gained nothing. Of about 20 µs for a
+`stat`, 6 are in protobuf, and the rest is spread over coroutines and asyncio.
+
+The same machine and layout, with trials of 2 s, before (`179eab31`) and after (`229d5bc9`), alternately:
+
+| Thousands a second | Before | After | Gateway's µs a call, before | After |
+| --- | --- | --- | --- | --- |
+| Rust `stat` | 790, 749, 710 | 690, 634, 785 | | |
+| Rust `create`, split volume | 358, 334, 322 | 390, 325, 392 | | |
+| Go `stat` | 243, 226, 207 | 248, 259, 273 | 7.5 to 9.0 | 4.6 to 5.2 |
+| Go `create`, split volume | 143, 138, 142 | 165, 124, 170 | 16.7 to 18.2 | 8.8 to 11.5 |
+| Python `stat`, batches | 28, 34, 30 | 42, 29, 47 | 5.9 to 7.2 | 3.7 to 5.5 |
+| Python `stat`, tasks | 31, 36, 37 | 48, 43, 51 | 5.7 to 6.7 | 3.6 to 4.1 |
+| Python `create`, tasks | 19, 18, 18 | 19, 17, 25 | 10.9 to 11.6 | 4.8 to 6.5 |
+
+We had guessed that Go would double. It gained a seventh, while the gateway used only 1.3 cores.

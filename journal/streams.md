@@ -84,3 +84,24 @@ On 32 cores of a busy host, `stream bench --rate 3000000 --seconds 3` gave these
 So six writers were the first limit: each has 255 KiB in flight. With 24 the appends keep their schedule, and the follower is the next limit.
 It reads 1 MiB for each round trip, finishes late, and in two runs fell behind by all 128 MiB that the stream kept. No thread is the limit:
 on four cores the busiest took 0.18 µs a record. Reading several pages at once is still the thing to try.
+
+## Reading ahead
+
+A follower that is behind now reads up to six pages at once. It guesses where each begins from the last full page, and a plain read fills any gap.
+A query with an end position would have needed no guess at the overlap, but it would still need one at the size, and a new operation.
+Larger pages would have held up a replica's other reads.
+
+`stream bench --seconds 2` on 32 cores with `--shards 2 --lanes 2`, before (`179eab31`) and after (`229d5bc9`), alternately. Millions a second, and the p99 in ms until followed:
+
+| Offered | Data on | Before | After |
+| --- | --- | --- | --- |
+| 3 million to one stream, 16 writers | The one virtual disk | failed, failed, 2.3 (897) | 2.98 (110), 2.5 (469), 2.98 (165) |
+| | A memory file system | 2.98 (43), 2.98 (31), 2.98 (34) | 2.99 (27), 2.99 (29), 2.99 (43) |
+| 7.5 million to 16 streams, 8 writers each | The one virtual disk | 3.8, 4.2, 3.7 | 4.4, 3.5, 3.9 |
+| | A memory file system | failed, 4.9, 4.9 | 5.3, 5.4, 5.3 |
+
+A failure is a follower that fell behind all that its stream kept. The follower is now 2 to 23 ms behind the acknowledgement in the median, so the appends
+are the limit. On the disk they wait for it, since all acceptors, journals and checkpoints share it. **Both aims are missed:** the p99 of 20 ms, and 7.5 million.
+
+Followers still poll. A replica answers every read in the round in which it runs, so holding one would need a new queue in each lane, with its own bound,
+timeout and handling of moves. That would save an idle follower up to 16 ms, and a busy one nothing. It was not built.
