@@ -157,9 +157,10 @@ impl StateMachine for Namespace {
         for (namespace, _) in upcoming {
             fetch(&namespace.store);
             fetch(&namespace.pending.reserved);
+            fetch(&namespace.counts.pauses);
             fetch_line(&namespace.layout);
             fetch_line(&namespace.disposal.with_trash);
-            fetch_line(&namespace.last_write);
+            fetch(&namespace.last_write);
         }
         let mut requests = Vec::with_capacity(upcoming.len() + upcoming.len() / 4);
         for (Namespace { store, layout, .. }, command) in upcoming {

@@ -115,10 +115,17 @@ impl Directory {
     /// Reports an [`alteration`] if the directory is not as its last change left it.
     #[inline]
     pub(super) fn checked(&self) -> &Directory {
+        self.if_sound().unwrap_or(self)
+    }
+
+    /// The same check, for a climb, which must stop at a directory that fails it.
+    #[inline]
+    pub(super) fn if_sound(&self) -> Option<&Directory> {
         if self.checksum() != self.seal {
             alteration::report("a directory does not match its checksum");
+            return None;
         }
-        self
+        Some(self)
     }
 
     #[inline]

@@ -248,8 +248,8 @@ impl Store {
         stop: DirectoryId,
     ) -> impl Iterator<Item = &Directory> {
         std::iter::from_fn(move || {
-            let directory = (id != stop).then(|| self.directory(id))?;
-            id = directory.checked_parent()?;
+            let directory = (id != stop).then(|| self.unchecked_directory(id))?.if_sound()?;
+            id = directory.parent;
             Some(directory)
         })
     }
