@@ -14,11 +14,13 @@
 //!
 //! Each kind of write has a file, with those three steps in order: [`entry`], [`rename`] and
 //! [`directory_wide`], [`import`], [`limits`], [`split`] and [`transfer`]. A [`compound`] write combines several.
+//! [`file_move`] is a shorter way through the usual rename.
 
 mod collection;
 mod compound;
 mod directory_wide;
 mod entry;
+mod file_move;
 mod import;
 mod layout_preconditions;
 mod limits;
@@ -32,6 +34,7 @@ mod votes;
 use gridlog_machine::{Actions, Moment, PartitionId, Position, Tally, Transaction, Voting, codec};
 
 pub use self::compound::Compound;
+use self::file_move::FileMove;
 use self::import::AtomicImport;
 use self::transfer::Transfer;
 use self::votes::{End, Evidence, Fact, Statement};
@@ -218,6 +221,9 @@ fn judge<'a>(
 }
 
 pub fn tally(at: Moment, transaction: &Transaction<'_>) -> Tally {
+    if FileMove::of(transaction).is_some() {
+        return Tally::Commit;
+    }
     let Ok(request) = Request::parse(at, transaction.command) else { return Tally::Commit };
     if let Request::Compound(compound) = &request {
         return compound.tally(at, transaction);
@@ -252,6 +258,11 @@ impl Namespace {
             Ok(request) if transaction.votes.is_empty() => {
                 if self.waits_for_pause(at, transaction.command) {
                     return Voting::Wait;
+                }
+                if let Request::Rename { rename, .. } = &request
+                    && let Some(short) = self.vote_on_file_move(at, rename, transaction)
+                {
+                    return short;
                 }
                 self.first_vote(at, transaction, &request).cast()
             }
@@ -298,8 +309,7 @@ impl Namespace {
             }
             Request::QuotaGet(_) | Request::Reap | Request::Forget(..) => false,
         };
-        self.state_trash(request.ends(), &mut vote);
-        self.state_collection(request.ends(), &mut vote);
+        self.state_volumes(request.ends(), &mut vote);
         self.state_would_trash(request.target(), transaction, &mut vote);
         // The owner of everything knows the exact need already, which saves a trip through the log.
         if owns_every_end {
@@ -309,6 +319,12 @@ impl Namespace {
             }
         }
         vote
+    }
+
+    /// States what a home partition tells every transaction about its volumes.
+    fn state_volumes(&self, ends: [Option<Path<'_>>; 2], vote: &mut Statement) {
+        self.state_trash(ends, vote);
+        self.state_collection(ends, vote);
     }
 
     fn later_vote(
@@ -367,6 +383,19 @@ impl Namespace {
     }
 
     pub(super) fn commit_transaction(
+        &mut self,
+        at: Moment,
+        transaction: &Transaction<'_>,
+        actions: &mut Actions,
+    ) -> Reply {
+        if let Some(answer) = self.commit_file_move(at, transaction) {
+            return Reply::Ok(answer);
+        }
+        let commit = |it: &mut Self| it.judge_and_commit(at, transaction, actions);
+        self.tracking_spread(transaction.command, at.commit, commit)
+    }
+
+    fn judge_and_commit(
         &mut self,
         at: Moment,
         transaction: &Transaction<'_>,

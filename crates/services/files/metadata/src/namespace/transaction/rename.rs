@@ -20,6 +20,7 @@ use super::{Effect, Halt};
 use crate::api::{Error, Kind, MAX_CARRIED_BYTES, Redirect, Reply};
 use crate::change::Aftermath;
 use crate::namespace::Namespace;
+use crate::namespace::quota::Room;
 use crate::namespace::rename::{Move, Rename};
 use crate::store::{DirectoryId, Names, Place, Record, Subtrees, Usage};
 
@@ -87,7 +88,7 @@ impl Namespace {
             (None, Some(to)) => {
                 let common = self.ancestor_at(rename.common_depth(), rename.to, to);
                 let room = self.reserve_in_advance(transaction.position, to.parent, common);
-                vote.say(Fact::Room(room));
+                vote.say(Fact::Room(Room::Reserved(room)));
             }
             _ => {}
         }

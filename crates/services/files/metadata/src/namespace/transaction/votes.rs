@@ -9,6 +9,7 @@ use gridlog_machine::{Growth, PartitionId, Payload, Transaction, Vote, Voting, c
 use serde::{Deserialize, Serialize};
 
 use super::compound::Report;
+use super::file_move::ShortVote;
 use super::import::{Attempt, Verdict};
 use super::{Halt, Question};
 use crate::api::{Collection, Error, MAX_NUMBER, Redirect, partition_of};
@@ -19,13 +20,13 @@ use crate::namespace::ownership::Found;
 use crate::namespace::quota::{Amounts, Room, Shortfall};
 use crate::path::Path;
 use crate::search::count_slashes;
-use crate::store::{EntryId, Place, Usage};
+use crate::store::{EntryId, Place, Record, Usage};
 
 /// Enough for the vote on a rename of a file.
 const USUAL_VOTE_BYTES: usize = 96;
 
 /// A participant's [footprint](extra_footprint) allows for about this much of an entry's details.
-const MAX_UNPACED_DETAILS_BYTES: usize = 1 << 10;
+pub const MAX_UNPACED_DETAILS_BYTES: usize = 1 << 10;
 
 /// Which of a write's paths a fact is about. Only a rename has a source.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -417,20 +418,16 @@ impl<'a> Evidence<'a> {
     }
 
     pub fn add(&mut self, voter: PartitionId, vote: &'a [u8]) {
+        if let Some(short) = ShortVote::parse(vote) {
+            return self.add_short(voter, short);
+        }
         for fact in codec::decode_each(vote) {
             let Some(fact) = fact.ok().filter(Fact::is_possible) else {
                 return self.is_unusable = true;
             };
             match fact {
                 Fact::Growth(growth) => self.out_of_memory.push((voter, growth)),
-                Fact::Entry(end, entry) => {
-                    let owned = |found: Option<Found>| {
-                        let is_split = found.as_ref().is_some_and(|found| found.weight.is_none());
-                        Owned { owner: voter, found, is_split }
-                    };
-                    let other = self.ends[end as usize].entry.replace(entry.map(owned));
-                    self.is_unusable |= other.is_some();
-                }
+                Fact::Entry(end, entry) => self.add_entry(voter, end, entry),
                 Fact::Part(end, used) => {
                     self.ends[end as usize].used = self.ends[end as usize].used + used;
                 }
@@ -460,6 +457,29 @@ impl<'a> Evidence<'a> {
                 Fact::Work(_) | Fact::LargeEntry(_) => {}
             }
         }
+    }
+
+    fn add_short(&mut self, voter: PartitionId, vote: ShortVote<'_>) {
+        match vote {
+            ShortVote::Sends(_, record) => {
+                let found = |record: Record| Some(Found { weight: Some(record.weight()), record });
+                let entry = codec::decode(record).map(found).map_err(|_| Error::Invalid);
+                self.add_entry(voter, End::Source, entry);
+            }
+            ShortVote::Receives(room) => {
+                self.add_entry(voter, End::Target, Ok(None));
+                self.room = Some(Room::Reserved(room));
+            }
+        }
+    }
+
+    fn add_entry(&mut self, owner: PartitionId, end: End, entry: Result<Option<Found>, Error>) {
+        let owned = |found: Option<Found>| {
+            let is_split = found.as_ref().is_some_and(|found| found.weight.is_none());
+            Owned { owner, found, is_split }
+        };
+        let other = self.ends[end as usize].entry.replace(entry.map(owned));
+        self.is_unusable |= other.is_some();
     }
 
     /// What the owner of a path said. A split directory has a weight if all its holders voted.
