@@ -276,7 +276,9 @@ impl<S: StateMachine> Lane<S> {
     /// Whether the shard holds `partition`, whichever lane runs it.
     #[inline]
     pub(crate) fn holds(&self, partition: PartitionId) -> bool {
-        self.shard_partitions.holds(partition)
+        let is_held = self.shard_partitions.holds(partition);
+        debug_assert_eq!(is_held, self.global.placement().shard_of(partition) == self.config.shard);
+        is_held
     }
 
     /// Whether the shard holds or follows `partition`, whichever lane runs it.

@@ -112,6 +112,7 @@ impl Spy {
 impl StateMachine for Spy {
     const NAME: &str = "spy";
     const VERSION: u32 = 1;
+    const AUDITS_WHILE_WRITING: bool = Namespace::AUDITS_WHILE_WRITING;
     const PARTS: Parts<Self> = Parts::NONE
         .with_transactions()
         .with_feed()

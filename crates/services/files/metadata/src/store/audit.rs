@@ -147,6 +147,17 @@ mod tests {
         assert!(store.audit().is_err());
     }
 
+    /// The digest is a sum, and so does not show their order.
+    #[test]
+    fn names_that_are_out_of_order_are_found() {
+        let mut store = store();
+        let mut volume = store.directory_mut(DirectoryId(1));
+        let Tree::Leaf(leaf) = &mut volume.entries else { panic!("it has two entries") };
+        *leaf = [1, 0].map(|index| leaf.entry(index)).into_iter().collect();
+        drop(volume);
+        assert!(store.audit().is_err() && stops_a_checkpoint(store));
+    }
+
     /// Its entries are then summed under the wrong ID, so a load would reject their snapshot.
     #[test]
     fn an_id_that_changed_while_its_directory_was_empty_is_found() {

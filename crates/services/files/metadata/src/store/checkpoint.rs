@@ -35,6 +35,8 @@ struct Encoder<'a> {
     block: Vec<u8>,
     waiting: BreadthFirst,
     digest: u64,
+    /// The last name so far of the directory that is being written.
+    last_name: Vec<u8>,
 }
 
 /// [Reports](alteration) a fault, and returns the error with which the checkpoint ends.
@@ -46,17 +48,18 @@ pub fn altered(fault: &'static str) -> io::Error {
 
 impl Store {
     /// Lets go of each leaf once it is written. It [reports](alteration) and fails unless what it has
-    /// written matches the digest, so a checkpoint that succeeds will load.
+    /// written is in order and matches the digest, so a checkpoint that succeeds will load.
     pub fn into_checkpoint(mut self, to: &mut dyn Write) -> io::Result<()> {
         to.write_all(&[FORMAT])?;
         self.audit_root().map_err(altered)?;
         let (block, waiting, empty) = (Vec::new(), BreadthFirst::from_root(), Tree::default());
-        let mut encoder = Encoder { to, block, waiting, digest: 0 };
+        let mut encoder = Encoder { to, block, waiting, digest: 0, last_name: Vec::new() };
         while let Some(id) = encoder.waiting.pop(&self) {
             let mut directory = self.directory_mut(id);
             let entries = std::mem::replace(&mut directory.entries, empty.clone());
             let parent = (id, directory.id());
             drop(directory);
+            encoder.last_name.clear();
             let scanned = entries.drain_leaves(&mut |leaf| {
                 encoder
                     .add_leaf(&self, parent, leaf)
@@ -84,6 +87,9 @@ impl Encoder<'_> {
         leaf: &Page,
     ) -> io::Result<()> {
         leaf.audit_seal().map_err(altered)?;
+        let last = leaf.last_if_rising_from(&self.last_name);
+        let last = last.ok_or_else(|| altered("its names are out of order"))?;
+        last.clone_into(&mut self.last_name);
         let (cells, ends) = leaf.cells(0..leaf.len());
         let (mut copied, mut start) = (0, 0);
         for end in ends {

@@ -115,12 +115,19 @@ impl Page {
 
     /// Whether the names rise, and each has the tag and the check by which [`get`](Self::get) finds it.
     pub fn is_well_formed(&self) -> bool {
-        let (mut before, (tags, checks)) = (&[][..], self.0[COUNT_BYTES..].split_at(self.len()));
-        self.each_cell(0..self.len()).zip(tags.iter().zip(checks)).all(|(cell, kept)| {
-            let (name, _) = split_cell(cell);
-            compare(std::mem::replace(&mut before, name), name).is_lt()
-                && kept == (&tag(name), &check(cell))
-        })
+        let (tags, checks) = self.0[COUNT_BYTES..].split_at(self.len());
+        let mut cells = self.each_cell(0..self.len()).zip(tags.iter().zip(checks));
+        cells.all(|(cell, kept)| kept == (&tag(split_cell(cell).0), &check(cell)))
+            && self.last_if_rising_from(&[]).is_some()
+    }
+
+    /// The last name, if the first is above `before` and each other is above the one before it. An empty
+    /// page gives the empty name, and only if `before` is empty too.
+    pub fn last_if_rising_from(&self, before: &[u8]) -> Option<&[u8]> {
+        let mut names = self.all().map(|(name, _)| name);
+        let Some(first) = names.next() else { return before.is_empty().then_some(&[]) };
+        let last = names.try_fold(first, |last, name| compare(last, name).is_lt().then_some(name));
+        last.filter(|_| compare(before, first).is_lt())
     }
 
     #[inline]
