@@ -119,7 +119,10 @@ impl Watch {
             self.standbys.remove(&peer);
         }
         if self.leader.take_if(|(leader, _)| *leader == peer).is_some() {
-            self.stand_at = cx.now;
+            // All standbys see the links break together, and two ballots at once may both fail.
+            let ahead =
+                cx.membership.with_role(Role::Leader).filter(|&it| it < cx.me && it != peer);
+            self.stand_at = cx.now + timeouts::failover_stagger(cx) * ahead.count() as u32;
         }
     }
 

@@ -97,6 +97,11 @@ pub(crate) fn startup_stagger(cx: &Context) -> Duration {
     cx.patience() / 2
 }
 
+/// Standbys whose links to the leader have broken campaign in order of rank, this far apart.
+pub(crate) fn failover_stagger(cx: &Context) -> Duration {
+    cx.patience() / 4
+}
+
 /// For how long after it last heard from the leader a standby still names it.
 pub(crate) fn leader_memory(cx: &Context) -> Duration {
     cx.patience() * 2

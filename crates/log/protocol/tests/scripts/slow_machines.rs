@@ -234,13 +234,17 @@ fn a_write_waits_at_most_120_ms_for_a_leader_that_froze_in_the_middle_of_a_slot(
 
 #[test]
 fn a_leader_whose_links_have_all_broken_is_replaced_at_once() {
-    let mut c = Cluster::new(WITH_SPARES);
+    let mut c = Cluster::new(Shape { leaders: 3, ..WITH_SPARES });
     let leader = c.id("l1");
     c.commit("x");
+    c.run_ms(100);
     c.crash("l1");
-    ["a1", "a2", "a3", "l2"].into_iter().for_each(|it| c.host(it).on_link_down(leader));
+    c.delay("l > a", 1);
+    ["a1", "a2", "a3", "l2", "l3"].into_iter().for_each(|it| c.host(it).on_link_down(leader));
     c.run_ms(10);
     assert!(c.leads("l2"));
+    c.run_ms(500);
+    assert!(c.sent("l3 > a Prepare").is_empty());
 }
 
 #[test]
