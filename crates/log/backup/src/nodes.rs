@@ -1,7 +1,7 @@
 //! Makes the data folders of a new cluster's nodes from a backup.
 
 use std::path::Path;
-use std::{fs, io};
+use std::{fs, io, thread};
 
 use gridlog_cluster::Config;
 use gridlog_node::Options;
@@ -62,15 +62,17 @@ pub async fn restore<S: StateMachine>(
     claim.record().await.inspect_err(|_| _ = discard(&work))?;
     let places = claim.places().await;
     let source = format!("slot {} from {place}", manifest.slot);
-    for member in members {
-        let checkpoint = member.shard.map(|_| checkpoint_of(member));
-        gridlog_node::format_with(config, &options_of(member), checkpoint.as_deref(), &places)?;
-        gridlog_cluster::audit_file::append_local(
-            &options_of(member).data,
-            "restore",
-            source.clone(),
-        )?;
-    }
+    let format = &|member: &Member| -> Result<(), Error> {
+        let (options, checkpoint) =
+            (options_of(member), member.shard.map(|_| checkpoint_of(member)));
+        gridlog_node::format_with(config, &options, checkpoint.as_deref(), &places)?;
+        Ok(gridlog_cluster::audit_file::append_local(&options.data, "restore", source.clone())?)
+    };
+    // Each waits for several syncs.
+    thread::scope(|scope| {
+        let all = Vec::from_iter(members.iter().map(|member| scope.spawn(move || format(member))));
+        all.into_iter().try_for_each(|it| it.join().expect("formatting has panicked"))
+    })?;
     discard(&work)?;
     Ok(disputed)
 }

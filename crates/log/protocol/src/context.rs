@@ -14,7 +14,7 @@ use crate::fan_out::{OwnRelay, Routes};
 use crate::latency::{Histogram, STALL, Stage, Stalls};
 use crate::marks::Marks;
 use crate::wire::frontend::Response;
-use crate::wire::message::{Envelope, Message, Relay, ToLeader};
+use crate::wire::message::{Envelope, Message, Relay, ToBatcher, ToLeader};
 use crate::wire::planner::PlannerStatus;
 use crate::wire::status::ProcessStatus;
 use crate::wire::value::Stamp;
@@ -24,6 +24,7 @@ use crate::{
 };
 
 const PATIENCE_IN_ROUND_TRIPS: u32 = 3;
+const PATIENCE_IN_LATENESSES: u32 = 32;
 const MOST_STRETCH: u32 = 20;
 
 /// Something for the driver to do.
@@ -86,6 +87,8 @@ pub struct Context {
     pub(crate) answered_bytes: usize,
     /// A moving average.
     pub(crate) round_trip: Duration,
+    /// In a large cluster, a moving average of how late this node's timers fire.
+    pub(crate) lateness: Duration,
     pub(crate) marks: Marks,
     pub(crate) routes: Routes,
     pub(crate) own_relay: OwnRelay,
@@ -127,6 +130,7 @@ impl Context {
             claimed_change: None,
             answered_bytes: 0,
             round_trip: Duration::ZERO,
+            lateness: Duration::ZERO,
             marks: Marks::default(),
             routes: Routes::default(),
             own_relay: OwnRelay::default(),
@@ -154,6 +158,24 @@ impl Context {
             true => self.to_self.push_back(envelope),
             false => self.effects.push(Effect::Send(to, envelope)),
         }
+    }
+
+    /// Tells a batcher that its reads have been answered. In a large cluster most batches have one read, so
+    /// that is said in the same message as the answers, if those have just been sent to the same node.
+    pub fn confirm_reads(&mut self, batcher: NodeId, ticket: Ticket) {
+        if self.has_many_members() {
+            let last = self.effects.iter_mut().rev().find_map(|effect| match effect {
+                Effect::Send(to, envelope) if *to == batcher => Some(&mut envelope.message),
+                _ => None,
+            });
+            if let Some(message) = last
+                && let Message::Unbatcher(replies) = message
+            {
+                *message = Message::Answers(std::mem::take(replies), ticket);
+                return;
+            }
+        }
+        self.send(batcher, Message::Batcher(ToBatcher::Answered { ticket }));
     }
 
     /// Makes a later membership this node's own. Corrections that would give two nodes one address are
@@ -203,7 +225,7 @@ impl Context {
 
     /// Whether the members are so many that no node should send the membership to each, or be sent it
     /// by each. Its size grows with their number too.
-    pub(crate) fn has_many_members(&self) -> bool {
+    pub fn has_many_members(&self) -> bool {
         self.membership.nodes.len() / 2 > self.settings.fan_out
     }
 
@@ -296,13 +318,22 @@ impl Context {
     /// Housekeeping uses the configured value, or a slow moment would put it off for minutes.
     pub fn patience(&self) -> Duration {
         let configured = self.settings.patience;
-        (self.round_trip * PATIENCE_IN_ROUND_TRIPS).clamp(configured, configured * MOST_STRETCH)
+        (self.round_trip * PATIENCE_IN_ROUND_TRIPS)
+            .max(self.lateness * PATIENCE_IN_LATENESSES)
+            .clamp(configured, configured * MOST_STRETCH)
     }
 
     /// Takes the round trip to the quickest of some peers. One long one, as after a pause of this
     /// process, has little weight.
     pub(crate) fn observe_round_trip(&mut self, quickest: Duration) {
         self.round_trip = (self.round_trip * 7 + quickest.min(self.patience())) / 8;
+    }
+
+    /// The driver says how long a timer has had to wait for a processor. Most nodes of a large cluster ping
+    /// too rarely to notice soon that their machine is overloaded, and their timers then add to its load.
+    pub fn observe_lateness(&mut self, late: Duration) {
+        let most = self.patience() / 8 * self.has_many_members().into();
+        self.lateness = (self.lateness * 7 + late.min(most)) / 8;
     }
 
     /// Whether `deadline` has come. If it has not, the role is polled again when it does.

@@ -107,6 +107,11 @@ pub(crate) fn longest_pause_for_cpu(cx: &Context) -> Duration {
     cx.settings.patience / 32
 }
 
+/// The same in a large cluster, where each batch causes more messages.
+pub(crate) fn longest_pause_for_late_timers(cx: &Context) -> Duration {
+    cx.settings.patience / 8
+}
+
 /// The longest pause between batches on account of a heavy load.
 pub(crate) fn longest_pause_for_load(cx: &Context) -> Duration {
     (cx.settings.patience / 50).min(Duration::from_millis(2))

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_protocol::membership::HealingDelays;
-use gridlog_protocol::{NodeId, Role, ShardId, Time};
+use gridlog_protocol::{NodeId, Role, Settings, ShardId, Time};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
@@ -28,28 +28,38 @@ const PROMPT: Duration = Duration::from_millis(500);
 
 /// Consecutive seeds go through the kinds of outage in turn.
 pub fn simulate_outage(seed: u64, trace: bool) -> Result<Run, Violation> {
+    in_turn(Settings::default().fan_out, seed, trace)
+}
+
+/// The same, with nodes that behave as those of a [large](crate::large) cluster do.
+pub fn simulate_large_outage(seed: u64, trace: bool) -> Result<Run, Violation> {
+    in_turn(0, seed, trace)
+}
+
+fn in_turn(fan_out: usize, seed: u64, trace: bool) -> Result<Run, Violation> {
     let outage = match seed % 8 {
         0 => flap,
         1 => lose_two_zones,
         _ => lose_a_zone_and_a_node,
     };
-    judge(outage, seed, trace)
+    judge(outage, fan_out, seed, trace)
 }
 
 /// A shard loses its replicas one after the other, each as soon as it has a copy elsewhere.
 pub fn simulate_dwindling_shard(seed: u64, trace: bool) -> Result<Run, Violation> {
-    judge(lose_all_but_a_successor, seed, trace)
+    judge(lose_all_but_a_successor, Settings::default().fan_out, seed, trace)
 }
 
 /// `outage` returns how many changes it may cause.
 fn judge(
     outage: fn(&mut World) -> Result<u32, Violation>,
+    fan_out: usize,
     seed: u64,
     trace: bool,
 ) -> Result<Run, Violation> {
     // A run that panicked on this thread may have left some.
     machine::take_witnessed();
-    let mut world = world(SmallRng::seed_from_u64(seed), trace);
+    let mut world = world(fan_out, SmallRng::seed_from_u64(seed), trace);
     run_for(ABSENCE * 2, &mut world)?;
     let most_changes = outage(&mut world)?;
     world.run_until(world.env.scenario.calm_at + ABSENCE * 2)?;
@@ -142,7 +152,7 @@ fn run_for(length: Duration, world: &mut World) -> Verdict {
     world.run_until(world.env.now + length)
 }
 
-fn world(mut rng: SmallRng, trace: bool) -> World {
+fn world(fan_out: usize, mut rng: SmallRng, trace: bool) -> World {
     let mut first = layout(3, 2, 1, &mut rng);
     first.healing.delays = Some(DELAYS);
     let mut scenario = Scenario {
@@ -156,6 +166,7 @@ fn world(mut rng: SmallRng, trace: bool) -> World {
         ..Scenario::large(1, false)
     };
     scenario.settings.trim_slack /= 10;
+    scenario.settings.fan_out = fan_out;
     let mut env = Env::new(scenario, rng, trace);
     env.lasting = Some(Lasting::timing_requests(env.scenario.calm_at));
     let mut world = World::new(env);
