@@ -31,6 +31,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [An operator's change is made at most once](changes-at-most-once.md)
 - [Failover, overload and full disks](failover-and-overload.md)
 - [Healing across three zones](healing.md): the design, the model checker, the simulator and lost service
+- [A zone that returns under load](returning-under-load.md): where a large replica's time goes, busy partitions, and copying votes
 - [Rehearsing three zones between machines](three-zones-rehearsal.md)
 
 **Execution and storage**

@@ -110,7 +110,7 @@ A zone is down only if none of its nodes answers. Counting a zone with most node
 | Where healing is on | New layouts in three named zones, or with spares | Any layout on several hosts: on three hosts without a spare, a shrink has its price and little gain |
 
 Of the three repairs that the design expected each change to need, one was made: an absent replica no longer holds back the trim once it has been passed.
-Pools still forget who is down at a new epoch, and an heir still has one fetch in flight. Neither showed in the runs below.
+Pools still forget who is down at a new epoch, which did not show in the runs below. An heir [later got several fetches](returning-under-load.md#copying-votes).
 
 ## What the simulator showed
 
@@ -125,10 +125,13 @@ They found two older bugs, and none in the healer: [a new replica waited for eac
 [resumed old processes drew a leader out of the log](bugs/resumed-process-draws-a-leader-out-of-the-log.md). Since then 3,500 seeds of the storm and 760 of the outages have passed.
 
 The 17 planted bugs under "Healing" in `tools/mutants/bugs/protocol.toml` were each run against the healer's unit tests, or the script for trimming. All were caught.
+A second reading found [a shard that the healer left stuck](bugs/healer-waits-for-a-removal.md), [a way to trim on one zone](bugs/successor-puts-both-copies-in-one-zone.md), and seven limits without a planted bug.
+All 27 were then run, and caught. One escaped at first, because it also made the healer cancel its own attempt, and was planted afresh. With those fixes, 10,000 new seeds of the storm passed.
+A seed takes about half a second of CPU, so 100,000 need some 14 hours of one core.
 
 ## Lost service
 
-`scripts/lose-a-zone.sh` kills or freezes the leader's zone of a local cluster for 20 s, with the default settings. In each run the grid shrank and grew, and `verify` passed.
+A first version of `scripts/lose-a-zone.sh` killed or froze the leader's zone of a local cluster for 20 s, with the default settings. In each run the grid shrank and grew, and `verify` passed.
 
 | Machine | Operations a second | Killed | Frozen |
 | --- | --- | --- | --- |
@@ -137,9 +140,28 @@ The 17 planted bugs under "Healing" in `tools/mutants/bugs/protocol.toml` were e
 
 With no fault, the second lost none. The measure counts only requests that are refused or take over 100 ms, so most of a short failover is not in it.
 
+These are six runs on 32 quiet cores, three each of `c84851ec` and `6b4a58bc`, which differ in nothing that they use. They had TLS, one volume of 4 million files on two shards, and 600,000 operations a second.
+That is 60% of what a similar layout with one column holds. The healer's absence was 3 s, and a zone was away for 5.
+
+    ABSENCE=3 SPREAD=12 scripts/lose-a-zone.sh 600000 kill:zone:5:4 freeze:zone:5:4 cut:zone:5:5 \
+        kill:leader:1:1 freeze:leader:1:1 kill:replica:1:4 freeze:proxy:1:1 freeze:batcher:1:1
+
+| Fault | Service lost, s | Longest gap, ms |
+| --- | --- | --- |
+| The leader's zone is killed | 0.005 to 0.022 | 93 to 111 |
+| Frozen | 0.061 to 0.068 | 103 to 125 |
+| Cut off | 0.072 to 0.127. One run refused 13 requests | 105 to 128 |
+| The leader is killed | 0.004 to 0.013 | 100 to 111, [and less since](bugs/half-sent-slot-delays-failover.md) |
+| Frozen | 0.005 to 0.014 | 103 to 117 |
+| A replica is killed | Up to 0.001 | 5 to 11 |
+| A proxy leader is frozen | Up to 0.03 | 106 once, and otherwise up to 8, when it was probably a spare |
+| A batcher is frozen | 0.053 to 0.057 | 4 to 17 |
+
+A frozen leader cannot be replaced within 100 ms unless standbys wait less than their 105 ms, which would depose more leaders that have only stalled.
+
 ## What remains
 
-1. Catching up at the peak (`catching-up-delays-recovery`), and the time to rebuild a shard of 200 million files, which has not been measured.
+1. Catching up beside peers that are overloaded (`catching-up-delays-recovery`), and the time to rebuild a shard of 200 million files, which has not been measured.
 2. Lost service on many machines, at 60% of the highest rate. A change that must copy minutes of untrimmed log, and a restart with millions of untrimmed slots, have not been tried.
-3. Clients without a sidecar do not prefer their zone's batchers. `init` does not size gateways.
+3. Clients without a sidecar do not prefer their zone's batchers.
 4. A model that joins the healer's changes with old processes. Only the simulator has both.

@@ -18,6 +18,7 @@
 # It needs root, jq, curl and nft, and runs in a network namespace of its own.
 # shellcheck disable=SC2086
 set -euo pipefail
+(($# > 1)) || { sed -n '2,/^# shellcheck/{/shellcheck/d;s/^# \?//p}' "$0" >&2; exit 2; }
 [[ -n ${IS_ISOLATED:-} ]] || IS_ISOLATED=yes exec unshare --net "$0" "$@"
 ip link set lo up
 source scripts/cluster.sh

@@ -21,3 +21,5 @@ We looked again at twelve seeds. All seven whose replicas were narrowest missed 
 A peer could write a checkpoint for it on demand, which would help small shards. That would take time from the peers while they are overloaded, and was not built.
 
 **Test.** `service_is_normal_2_s_after_a_replica_is_back_from_a_long_absence` is expected to fail.
+
+**Where the peers can carry the load,** catching up does them no harm that we could find. [That is now judged apart](../returning-under-load.md#harm-to-the-others).

@@ -21,4 +21,7 @@ began its ballot within 118 ms at every phase.
 A killed leader also took about 100 ms to replace, although every node saw its connections reset at once, since the acceptors had heard from it within 90 ms.
 An acceptor whose link to the leader has broken now reports no sign of life until that leader calls again. One acceptor that still hears it is enough to hold a standby back.
 
+That alone made things worse. The acceptors' word had also kept two standbys apart, since each then waited for a random time. Now both campaigned at once, and could split the acceptors:
+2 of 13 kills with real processes stopped service for 455 and 488 ms. The scripts had only one standby. Standbys now go 25 ms apart, and 24 more kills had gaps of 7 to 58 ms.
+
 **Tests.** `a_write_waits_at_most_120_ms_for_a_leader_that_froze_in_the_middle_of_a_slot`, which was the expected failure, and `a_leader_whose_links_have_all_broken_is_replaced_at_once`.

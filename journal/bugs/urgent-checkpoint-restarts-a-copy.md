@@ -10,4 +10,7 @@ That checkpoint lets the acceptors trim the slots, so it ignores the hold of a p
 **What was considered.** Nothing was changed. If the source put its checkpoint off, the log might not be trimmed until the copy had ended, and on a full disk that stops all writes.
 If it kept the old files for the peer, it would need the room that it lacks, and the peer would still lack the slots. Give the disks more room.
 
+A copier could instead keep the first manifest that it was offered, take each snapshot in whatever version it finds, and keep the live log itself meanwhile. A snapshot may be later than its manifest, so that would load.
+But at 20 MB a second the log is gigabytes by the end of a large copy, which needs a second journal or a new bound on memory. It has not been built.
+
 **Test.** `a_rebuild_ends_although_its_source_keeps_running_out_of_room` is expected to fail.
