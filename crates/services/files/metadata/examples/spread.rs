@@ -133,7 +133,34 @@ fn time_directory_rename(holders: u16, files: u32) {
     println!("rename of {files} files in {holders} partitions: {each:.2?} in all of them");
 }
 
+/// Moves 2 million files to another partition, 5,000 at a time. Each directory has 20, and
+/// neighbouring directories were made far apart.
+fn time_transfers() {
+    const TRANSFERS: u32 = 400;
+    const DIRECTORIES: u32 = 100_000;
+    const FILES_EACH: u32 = 20;
+    let (mut volume, to) = (Volume::new(), PartitionId(1));
+    let home = volume.home;
+    (0..TRANSFERS).for_each(|top| volume.run(&[home], mkdir(&format!("/v/{top:03}"))));
+    for number in 0..DIRECTORIES {
+        let directory = format!("/v/{:03}/{number}", number % TRANSFERS);
+        volume.run(&[home], mkdir(&directory));
+        for file in 0..FILES_EACH {
+            volume.run(&[home], create(&format!("{directory}/part-{file:012}.parquet")));
+        }
+    }
+    volume.split("/v");
+    let began = Instant::now();
+    for top in 0..TRANSFERS {
+        let [start, end] = &[top, top + 1].map(|it| format!("{it:03}"));
+        volume.run(&[to, home], Op::Transfer { path: "/v", start, end: Some(end), to });
+    }
+    let each = began.elapsed() / (DIRECTORIES * FILES_EACH);
+    println!("transfer of a file: {each:.0?} in both partitions");
+}
+
 fn main() {
+    time_transfers();
     time_file_operations("unsplit volume", &[]);
     time_file_operations("split volume", &["/v"]);
     time_file_operations("split directory", &["/v", "/v/a", "/v/a/b", "/v/a/b/c"]);

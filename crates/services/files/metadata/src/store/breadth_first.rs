@@ -1,4 +1,4 @@
-//! The queue of a breadth-first walk over all directories. It prefetches those that are next.
+//! The queue of a breadth-first walk over directories. It prefetches those that are next.
 
 use std::collections::VecDeque;
 
@@ -10,6 +10,7 @@ use super::{DirectoryId, Store};
 /// prefetched twice as early, since it holds the pointer to them.
 const TURNS_AHEAD: usize = 2;
 
+#[derive(Default)]
 pub(super) struct BreadthFirst(VecDeque<DirectoryId>);
 
 impl BreadthFirst {

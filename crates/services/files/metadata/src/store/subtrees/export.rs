@@ -1,6 +1,5 @@
 //! Writes subtrees as bytes, and measures how many of them fit in a limit.
 
-use std::collections::VecDeque;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use gridlog_machine::codec;
@@ -8,7 +7,9 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
 
 use super::{Contents, Names, to_name};
+use crate::store::breadth_first::BreadthFirst;
 use crate::store::{Directory, DirectoryId, Packed, Store};
+use crate::tree::LONGEST_WITH_ONE_BYTE_OF_LENGTH;
 
 /// The empty name, which ends a directory.
 const END: u8 = 0;
@@ -111,13 +112,29 @@ struct TooLarge;
 
 trait Output: Default {
     fn add(&mut self, item: &impl Serialize);
+    fn add_encoded(&mut self, bytes: &[u8]);
     fn len(&self) -> usize;
+
+    /// As [`add`](Self::add), but quicker for the usual string, whose length takes one byte.
+    #[inline]
+    fn add_string(&mut self, bytes: &[u8]) {
+        if bytes.len() > LONGEST_WITH_ONE_BYTE_OF_LENGTH {
+            return self.add(&Bytes::new(bytes));
+        }
+        self.add_encoded(&[bytes.len() as u8]);
+        self.add_encoded(bytes);
+    }
 }
 
 impl Output for Vec<u8> {
     #[inline]
     fn add(&mut self, item: &impl Serialize) {
         codec::append(item, self);
+    }
+
+    #[inline]
+    fn add_encoded(&mut self, bytes: &[u8]) {
+        self.extend_from_slice(bytes);
     }
 
     fn len(&self) -> usize {
@@ -136,6 +153,11 @@ impl Output for Length {
         self.0 += counted.expect("any value can be counted");
     }
 
+    #[inline]
+    fn add_encoded(&mut self, bytes: &[u8]) {
+        self.0 += bytes.len();
+    }
+
     fn len(&self) -> usize {
         self.0
     }
@@ -148,7 +170,7 @@ struct Writer<'a, O> {
     /// All but the bytes, which `output` counts.
     size: ExportSize,
     /// The directories that have been named, and whose entries have not been written.
-    waiting: VecDeque<DirectoryId>,
+    waiting: BreadthFirst,
 }
 
 impl<'a, O: Output> Writer<'a, O> {
@@ -183,14 +205,15 @@ impl<'a, O: Output> Writer<'a, O> {
         contents: Option<DirectoryId>,
     ) -> ControlFlow<TooLarge> {
         self.size.entries += 1;
-        self.output.add(&(Bytes::new(name), Bytes::new(packed.logical())));
+        self.output.add_string(name);
+        self.output.add_string(packed.logical());
         if let Some(id) = contents {
             let directory = self.store.directory(id);
             if directory.used.names > self.most_bytes as u64 {
                 return Break(TooLarge);
             }
             self.output.add(&Contents::Follow(directory.limits().limits()));
-            self.waiting.push_back(id);
+            self.waiting.push(id);
             self.size.directories += 1;
         } else if packed.contents().is_some() {
             self.output.add(&Contents::Stay);
@@ -200,7 +223,7 @@ impl<'a, O: Output> Writer<'a, O> {
     }
 
     fn waiting_directories(&mut self) -> ControlFlow<TooLarge> {
-        while let Some(id) = self.waiting.pop_front() {
+        while let Some(id) = self.waiting.pop(self.store) {
             self.store.directory(id).entries.scan_from(&[], |name, value| {
                 self.entry(name, Packed(value), Packed(value).contents())
             })?;

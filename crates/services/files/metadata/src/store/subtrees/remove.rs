@@ -5,6 +5,7 @@ use std::mem;
 use std::ops::ControlFlow::Continue;
 
 use super::{Names, to_name};
+use crate::store::breadth_first::BreadthFirst;
 use crate::store::{Directory, DirectoryId, Packed, Store, Summary, Usage};
 use crate::tree::{Removal, Tree};
 
@@ -23,7 +24,8 @@ impl Store {
             self.directory(directory).id().0,
             mem::take(&mut self.directory_mut(directory).entries),
         );
-        let (mut weight, mut unlinked, mut split_children) = (Usage::ZERO, Vec::new(), Vec::new());
+        let (mut weight, mut unlinked, mut split_children) =
+            (Usage::ZERO, BreadthFirst::default(), Vec::new());
         entries.remove_from(names.start.as_bytes(), |name, value| {
             let packed = Packed(value);
             if names.ends_before(name) {
@@ -33,10 +35,14 @@ impl Store {
                 split_children.push(to_name(name));
                 return Removal::Keep;
             }
-            weight = weight + self.weight(&packed.unpack(), packed.contents());
+            weight = weight
+                + match packed.contents() {
+                    None => packed.weight_of_file().expect("only whole records are stored"),
+                    contents => self.weight(&packed.unpack(), contents),
+                };
             self.summary.remove(Summary::of_entry(parent_id, name, packed));
             self.leases.remove(directory, name, packed);
-            unlinked.extend(packed.contents());
+            packed.contents().into_iter().for_each(|child| unlinked.push(child));
             Removal::Remove
         });
         self.directory_mut(directory).entries = entries;
@@ -47,15 +53,15 @@ impl Store {
     }
 
     /// Frees directories that no entry names any more, and everything below them.
-    fn release_subtrees(&mut self, mut unlinked: Vec<DirectoryId>) {
+    fn release_subtrees(&mut self, mut unlinked: BreadthFirst) {
         let empty = Tree::default();
-        while let Some(id) = unlinked.pop() {
+        while let Some(id) = unlinked.pop(self) {
             let parent_id = self.directory(id).id().0;
             let entries = mem::replace(&mut self.directory_mut(id).entries, empty.clone());
             let Continue(()) = entries.drain::<Infallible>(&mut |name, value| {
                 self.summary.remove(Summary::of_entry(parent_id, name, Packed(value)));
                 self.leases.remove(id, name, Packed(value));
-                unlinked.extend(Packed(value).contents());
+                Packed(value).contents().into_iter().for_each(|child| unlinked.push(child));
                 Continue(())
             });
             self.release(id);
