@@ -44,7 +44,7 @@ pub(crate) struct Checkpointer<S, F: Fs> {
     /// No checkpoint step has run since the last load.
     is_fresh: bool,
     incoming: Option<(Ticket, Incoming<F>)>,
-    release: Release,
+    pub release: Release,
     scrubber: Scrubber,
     auditor: Auditor,
     /// The role has been told of [`Lanes::alteration`].
@@ -277,9 +277,6 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         }
         if self.lanes.free_departed() {
             self.release.schedule();
-        }
-        if self.parallel {
-            self.release.tick();
         }
         let has_room = self.journal_writer.has_room_for_spares()?;
         self.journal_writer

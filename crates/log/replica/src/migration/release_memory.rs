@@ -1,4 +1,4 @@
-//! Returns freed memory to the operating system after a migration, or after the state has shrunk
+//! Says when to return freed memory to the operating system: after a migration, or after the state has shrunk
 //! in some other way, as it does when a volume is spread to other shards.
 //!
 //! The allocator does that only during further work, and a replica that has just lost its
@@ -6,7 +6,6 @@
 
 use std::time::Duration;
 
-use crate::allocator::return_free_memory;
 use crate::sync::Instant;
 
 /// Some of a migration's memory is freed later and by other threads, so one release is not enough.
@@ -38,13 +37,13 @@ impl Release {
         }
     }
 
-    /// Gives memory back if that is due. It may be called as often as is convenient.
-    pub fn tick(&mut self) {
-        if let Some(left) = self.due.checked_sub(1)
-            && self.last.is_none_or(|last| last.elapsed() >= RELEASE_INTERVAL)
-        {
-            (self.due, self.last) = (left, Some(Instant::now()));
-            return_free_memory();
+    /// Whether the caller should give memory back now. It may ask as often as is convenient.
+    pub fn take_turn(&mut self) -> bool {
+        let is_due =
+            self.due > 0 && self.last.is_none_or(|last| last.elapsed() >= RELEASE_INTERVAL);
+        if is_due {
+            (self.due, self.last) = (self.due - 1, Some(Instant::now()));
         }
+        is_due
     }
 }

@@ -49,6 +49,9 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
             }
             if Instant::now() >= next_step {
+                if checkpointer.release.take_turn() {
+                    release_old_state(lanes);
+                }
                 let pause = self.checkpoint_step(&mut checkpointer)?;
                 checkpointer.take_alarm().into_iter().for_each(|event| self.emit(event));
                 next_step = Instant::now() + pause;
@@ -90,8 +93,8 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
     }
 }
 
-/// Returns the memory of a discarded state to the system. The load's threads could not use the pages
-/// that the lanes' threads own, so the process would otherwise hold the old state beside the new.
+/// Returns the memory of state that has been discarded or has left. No other thread can use the pages
+/// that the lanes' threads own, so a load would otherwise hold the old state beside the new.
 fn release_old_state(lanes: &Queues) {
     let (done, reports) = mpsc::channel();
     let asked = lanes.iter().filter(|lane| lane.send(Task::ReleaseMemory(done.clone())).is_ok());
