@@ -20,6 +20,9 @@ use crate::scan::Scanner;
 use crate::view::{View, Volume};
 use crate::{Limits, Observer, Writer, observe};
 
+/// Each round connects to every replica. So for each this many, a round takes its usual time once more.
+const REPLICAS_PER_ROUND: u32 = 128;
+
 /// Plans for ever, within the limits that the cluster's `auto-split` setting selects. It may be
 /// dropped at any time.
 pub async fn run(env: &impl Observer) {
@@ -30,7 +33,7 @@ pub async fn run(env: &impl Observer) {
 pub async fn run_within(env: &impl Observer, usual: Limits) {
     let (shared, mut running) = (Shared::default(), FuturesUnordered::new());
     let (mode, scanner, history, reporter, moving) = Default::default();
-    let mut planner = Planner { usual, mode, scanner, history, reporter, moving };
+    let mut planner = Planner { usual, mode, replicas: 0, scanner, history, reporter, moving };
     loop {
         let (round, ended) = alongside(&mut running, planner.round(env, &shared)).await;
         ended.into_iter().for_each(|ended| planner.on_ended(env, ended, &shared));
@@ -64,6 +67,8 @@ async fn alongside<T>(
 struct Planner {
     usual: Limits,
     mode: Option<AutoSplit>,
+    /// How many answered in the last round.
+    replicas: u32,
     scanner: Scanner,
     history: History,
     reporter: Reporter,
@@ -114,9 +119,10 @@ impl Planner {
     }
 
     async fn round(&mut self, env: &impl Observer, shared: &Shared) -> Round {
-        env.sleep(self.limits().round).await;
+        env.sleep(self.limits().round * (1 + self.replicas / REPLICAS_PER_ROUND)).await;
         let Some(statistics) = env.statistics().await else { return Round::Planned(Vec::new()) };
 
+        self.replicas = statistics.replicas.len() as u32;
         self.mode = Some(statistics.membership.settings.auto_split());
         let (limits, mut view) = (self.limits(), View::of(&statistics));
         let is_paused = self.mode == Some(AutoSplit::Paused);
