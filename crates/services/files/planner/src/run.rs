@@ -147,6 +147,7 @@ impl Planner {
         let running = self.moving.values().map(|it| it.reason).collect();
         let jobs = if is_paused { Vec::new() } else { decide::jobs(facts, shards, running) };
         let orders = jobs.into_iter().map(|job| self.start(job, &view)).collect();
+        self.moving.values().for_each(|running| running.set_pace(&view));
         let moving = self.moving.iter().map(|(path, it)| (path.clone(), it.reason)).collect();
         env.report(self.reporter.status(&view, &moving, is_paused, shared.counts.get(), now));
         self.history.keep_requests(&mut view, &limits);
@@ -172,8 +173,7 @@ impl Planner {
             abort: handle,
         };
         self.moving.insert(job.volume.clone(), running);
-        let has_room = view.shards.values().all(|shard| shard.fill() <= decide::MOST_FILL);
-        let can_wait = !matches!(reason, Reason::Busy | Reason::CutDidNotHelp) && has_room;
+        let can_wait = !matches!(reason, Reason::Busy | Reason::CutDidNotHelp) && has_room(view);
         let full_shards =
             view.shards.iter().filter(|(_, it)| it.is_full).map(|(&id, _)| id).collect();
         Order {
@@ -220,7 +220,19 @@ impl Planner {
     }
 }
 
+fn has_room(view: &View) -> bool {
+    view.shards.values().all(|shard| shard.fill() <= decide::MOST_FILL)
+}
+
 impl Running {
+    /// A cut for load hurries only while requests queue at a source, since each of its steps then does too.
+    fn set_pace(&self, view: &View) {
+        let is_overloaded = self.flows.iter().any(|flow| view.overloaded.contains(&flow.from));
+        self.progress
+            .is_gentle
+            .set(self.reason == Reason::Busy && !is_overloaded && has_room(view));
+    }
+
     /// The share of its bytes that has not moved.
     fn left(&self) -> f64 {
         let all: u64 = self.flows.iter().map(|flow| flow.bytes).sum();

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use gridlog_metadata::api::{Op, ROOT_PARTITION, decode_command};
 use gridlog_protocol::wire::load::Sample;
@@ -16,12 +17,16 @@ use crate::{Limits, Statistics};
 
 /// With several shards, a partition may fill no more than this part of one.
 const PARTITIONS_PER_SHARD: u64 = 4;
+/// A replica that keeps up is seldom this far behind.
+const LONG_BACKLOG: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Debug)]
 pub struct View {
     pub placement: Placement,
     /// Those that hold partitions, and have a replica that answered.
     pub shards: BTreeMap<ShardId, Shard>,
+    /// The shards whose replicas are all behind with their work.
+    pub overloaded: BTreeSet<ShardId>,
     /// The load of the busier partitions on one replica, as a share of a thread.
     pub loads: BTreeMap<PartitionId, f32>,
     /// The size of the larger partitions, and of those that hold part of `volumes`.
@@ -78,8 +83,9 @@ pub struct Request {
 
 impl View {
     pub fn empty(placement: Placement) -> View {
-        let (shards, loads, sizes, homes, volumes, requests, contents) = Default::default();
-        View { placement, shards, loads, sizes, homes, volumes, requests, contents }
+        let (shards, overloaded, loads, sizes, homes, volumes, requests, contents) =
+            Default::default();
+        View { placement, shards, overloaded, loads, sizes, homes, volumes, requests, contents }
     }
 
     /// The part that the replicas' statistics give.
@@ -127,6 +133,9 @@ impl View {
             self.homes.extend(&weights.with_routes);
         }
         self.shards.insert(id, shard);
+        if replicas.iter().all(|(_, replica)| replica.backlog > LONG_BACKLOG) {
+            self.overloaded.insert(id);
+        }
     }
 
     pub fn load_of(&self, partition: PartitionId) -> f32 {

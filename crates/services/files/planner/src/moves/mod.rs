@@ -59,9 +59,11 @@ pub struct Mover<'a, W> {
     pub progress: Rc<Progress>,
 }
 
-/// What one mover has done.
+/// What one mover has done, and how it should go on.
 #[derive(Default)]
 pub struct Progress {
+    /// Requests are answered promptly for now, and the move should keep them so.
+    pub is_gentle: Cell<bool>,
     pub transfers: Cell<u64>,
     pub moved_entries: Cell<u64>,
     /// The source and the destination of each transfer that has succeeded.

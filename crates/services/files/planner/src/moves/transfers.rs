@@ -6,11 +6,13 @@
 //! its contents move separately, and it is merged again at the destination. The work waits on a
 //! stack, so nothing recurses on the tree's depth and few directories are open at a time.
 //!
-//! A move has no rate. It keeps a small window of steps under way, so it goes as fast as the cluster
+//! A move has no rate. Each source partition keeps a small window of steps under way, so it goes as fast as the cluster
 //! answers. Where that would delay clients, flow control gives it a tenth of a tenant's share.
 
+use std::collections::BTreeMap;
+
 use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
+use futures_util::stream::{self, FuturesUnordered};
 use gridlog_metadata::api::{self, Answer, Op, Sizes, Survey};
 use gridlog_protocol::PartitionId;
 
@@ -25,6 +27,8 @@ use crate::table::Span;
 /// The steps that are under way may be worth this many full transfers, or one if the move can wait.
 /// Their entries wait in the home partition's lock queue, and must leave room there for clients.
 const WINDOW_TRANSFERS: u64 = 12;
+/// One source's window in a [gentle](super::Progress::is_gentle) move.
+const GENTLE_TRANSFERS: u64 = 2;
 /// Any other step counts as this fraction of a full transfer. A survey reads as much as a transfer
 /// does, so a burst of them would stall the thread too.
 const STEPS_PER_TRANSFER: u64 = 8;
@@ -95,7 +99,25 @@ impl Agenda {
 
 impl<W: Writer> Mover<'_, W> {
     /// Moves each span to its partition. It goes on past failures, and returns the last.
+    ///
+    /// The sources share the window, so that its steps do not all queue on one thread.
     pub(super) async fn transfer_all(&self, spans: Vec<(Span, PartitionId)>) -> Result<(), Error> {
+        // A window of one transfer cannot be divided.
+        let source_of = |span: &Span| (!self.can_wait).then_some(span.owner);
+        let mut sources = BTreeMap::<_, Vec<_>>::new();
+        spans.into_iter().for_each(|it| sources.entry(source_of(&it.0)).or_default().push(it));
+        let window = if self.can_wait { 1 } else { WINDOW_TRANSFERS };
+        let at_once = (sources.len() as u64).clamp(1, window);
+        let sending = stream::iter(sources.into_values())
+            .map(|spans| self.transfer_from_one(spans, window / at_once));
+        sending.buffer_unordered(at_once as usize).fold(Ok(()), async |all, one| one.and(all)).await
+    }
+
+    async fn transfer_from_one(
+        &self,
+        spans: Vec<(Span, PartitionId)>,
+        most_transfers: u64,
+    ) -> Result<(), Error> {
         let (mut agenda, mut running, mut outcome) =
             (Agenda::default(), FuturesUnordered::new(), Ok(()));
 
@@ -103,9 +125,12 @@ impl<W: Writer> Mover<'_, W> {
             agenda.add(Task { step: Step::Survey(span), to, within: None });
         }
         let (mut running_bytes, full_bytes) = (0, u64::from(self.limits.transfer_bytes));
-        let most_bytes = full_bytes * if self.can_wait { 1 } else { WINDOW_TRANSFERS };
         loop {
-            while running_bytes < most_bytes
+            let window = match self.progress.is_gentle.get() {
+                true => most_transfers.min(GENTLE_TRANSFERS),
+                false => most_transfers,
+            };
+            while running_bytes < window * full_bytes
                 && let Some(Task { step, to, within }) = agenda.waiting.pop()
             {
                 let bytes = step.bytes(full_bytes);
