@@ -19,7 +19,8 @@ pub fn permits(volumes: Option<&BTreeSet<String>>, route: &Route, request: &[u8]
 
 /// Describes a request that changes a volume's limits, which only an administrator may send.
 ///
-/// The trash counts, because no quota does. Deleting a volume counts, because the volume could then be made again without its limits.
+/// The trash and the dead files count, because no quota covers them.
+/// Deleting a volume counts, because the volume could then be made again without its limits.
 #[inline]
 pub fn change_of_limits(request: &[u8]) -> Option<String> {
     // Each of these operations begins with its path, so most requests need no more decoding.
@@ -36,6 +37,8 @@ pub fn change_of_limits(request: &[u8]) -> Option<String> {
         Op::Remove { path, .. } => format!("delete {path}"),
         Op::RemoveAll { path, .. } => format!("delete {path} and all in it"),
         Op::TrashSet { path, keep_s } => format!("keep the trash of {path} for {keep_s} s"),
+        Op::CollectSet { path, collection: Some(_) } => format!("collect the dead files of {path}"),
+        Op::CollectSet { path, collection: None } => format!("forget the dead files of {path}"),
         _ => return None,
     };
     Path::parse(op.path()).is_ok_and(|path| path.depth() == 1).then_some(change)
@@ -56,6 +59,7 @@ pub fn stays_within(volumes: &BTreeSet<String>, route: &Route, request: &[u8]) -
     let is_allowed = match op.general() {
         _ if options.makes_room => false,
         Op::Move { to, .. } | Op::Exchange { to, .. } => granted(to),
+        Op::FindLease { among, .. } => among.is_some_and(|it| it.split('/').all(granted)),
         // The client library needs these. Where data goes is up to operators and the planner.
         Op::Split { .. }
         | Op::Routes { .. }

@@ -1,7 +1,7 @@
 //! What passes between the client library and a partition, beside operations and their outcomes.
 
-use gridlog_machine::Participants;
 use gridlog_machine::codec::{self, Malformed};
+use gridlog_machine::{Participants, PartitionId};
 use serde::{Deserialize, Serialize};
 
 use super::{Answer, Entry, Error, FullEntry, Imported, MAX_CARRIED_BYTES, Op, Outcome, Quota};
@@ -148,6 +148,8 @@ pub enum Reply {
         quota: Quota,
         holders: Participants,
     },
+    /// The home partition's redirect for an [`Op::CollectList`]: ask these partitions, in this order.
+    Queues(Vec<PartitionId>),
 }
 
 impl Reply {
@@ -204,6 +206,9 @@ pub enum Redirect {
     KeepsTrash,
     /// The leased file that it follows is not at its path. Ask with [`Op::FindLease`].
     Moved,
+    /// It may free room under a full quota that is being counted. Send it as a transaction, even of one
+    /// partition, so that it can wait for the count.
+    Paused,
 }
 
 /// The entries of one range that follow a page's `after`.

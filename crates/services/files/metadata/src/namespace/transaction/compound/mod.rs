@@ -81,7 +81,6 @@ impl<'a> Step<'a> {
         matches!(self.op, Op::Check { .. })
     }
 
-    /// A token is its write's commit point, and must name one lease. So only one step may acquire.
     fn acquires(&self) -> bool {
         matches!(self.op.general(), Op::Lease { action: LeaseAction::Acquire { .. }, .. })
     }
@@ -103,7 +102,6 @@ impl<'a> Step<'a> {
         let is_inside = self.path.is_below(volume) && self.to.is_below(volume);
         (is_write && is_inside || self.is_check() && (is_inside || self.path == volume))
             && self.op.held_lease().is_none()
-            && !(self.acquires() && earlier.iter().any(Step::acquires))
             && !earlier.iter().any(|other| self.changes_for(other) || other.changes_for(self))
     }
 
@@ -131,8 +129,10 @@ impl<'a> Step<'a> {
     /// Whether it concerns the trash as a whole, which then needs all its holders.
     fn needs_whole_trash(&self) -> bool {
         let op = self.op.general();
-        matches!(op, Op::TrashSet { .. } | Op::Remove { .. } | Op::RemoveAll { .. })
-            && self.path.depth() == 1
+        matches!(
+            op,
+            Op::TrashSet { .. } | Op::CollectSet { .. } | Op::Remove { .. } | Op::RemoveAll { .. }
+        ) && self.path.depth() == 1
     }
 }
 
@@ -200,6 +200,7 @@ impl Namespace {
         let alone = &Transaction::begin(at.position, &[], &[]);
         let mut vote = Statement::default();
         self.state_trash(compound.ends().map(Some), &mut vote);
+        self.state_collection(compound.ends().map(Some), &mut vote);
         self.state_compound(at, &compound, alone, &mut vote);
         compound.judge(at, &Evidence::of_one(alone, self.partition, &vote), |plan| {
             let plan = match plan {
