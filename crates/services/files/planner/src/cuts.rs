@@ -50,7 +50,16 @@ impl Profile {
 
     /// Cuts it into at most `count` pieces of about equal weight, and returns all but the first.
     pub fn pieces(&self, count: usize) -> Vec<Interval> {
-        let mut gaps: Vec<usize> = Vec::new();
+        self.pieces_after(1.0 / count as f64, count.saturating_sub(1))
+    }
+
+    /// Leaves about `share` of the weight, and cuts what follows into at most `count` even pieces.
+    pub fn pieces_after(&self, share: f64, count: usize) -> Vec<Interval> {
+        if count == 0 {
+            return Vec::new();
+        }
+        let tolerance = self.total() * (1.0 - share) / count as f64 * TOLERANCE;
+        let mut gaps = Vec::from_iter(self.best_gap(0, self.total() * share, tolerance));
         for left in (2..=count).rev() {
             // What is left is shared anew, so that one very heavy path does not starve the rest.
             let last = gaps.last().copied().unwrap_or(0);

@@ -21,6 +21,9 @@ const FURTHER_SPLITS_AT: f32 = 0.8;
 /// The number of pieces that each lane should have if one volume had all the load. With fewer, a
 /// lane that has one piece more than its neighbours is much busier than they are.
 const PIECES_PER_LANE: f32 = 4.0;
+/// A partition that is cut keeps up to this share of a lane's fair load, so that less is moved. It is
+/// below [`FURTHER_SPLITS_AT`] by more than the usual error of a cut.
+const KEPT_LOAD: f32 = 0.7;
 /// A split must bring the busiest piece down to this share of the present load.
 const WORTHWHILE: f32 = 0.8;
 /// What a rename between two partitions costs each of them, in local renames.
@@ -69,13 +72,13 @@ pub fn for_load(facts: Facts<'_>, path: &str, volume: &Volume, shards: &Shards) 
     let expected_load = Cell::new(None);
     let cut = |partition, spare: usize| {
         let most = Some(limits.most_pieces.min(spare + 1)).filter(|_| spare > 0)?;
-        let (pieces, forecast) = cut_by_load(facts, path, partition, most)?;
+        let (cut, forecast) = cut_by_load(facts, path, partition, most)?;
         if forecast.work > COSTLY_WORK && volume.parts.len() == 1 {
             let load =
                 Some(view.load_of(partition)).filter(|&it| it > limits.busy * COSTLY_CUTS_AT)?;
             expected_load.set(Some(load * forecast.samples));
         }
-        Some(pieces)
+        Some(cut)
     };
     let job = job(facts, path, Reason::Busy, busy, cut, shards.clone())?;
     Some(Job { expected_load: expected_load.get(), ..job })
@@ -86,8 +89,17 @@ pub fn for_size(facts: Facts<'_>, path: &str, volume: &Volume, shards: &Shards) 
     let is_ours = |id: &PartitionId| view.largest_in(*id).is_some_and(|(its, _)| its == path);
     let large = view.contents.keys().copied().filter(|id| volume.parts.contains_key(id));
     let large = large.filter(|&id| view.size_of(id) > view.partition_bytes(limits));
-    let cut = |partition, _| Some(cut_by_size(facts, path, partition));
+    let cut = |partition, _| {
+        let pieces = cut_by_size(facts, path, partition);
+        Some(Cut { share_each: 1.0 / (pieces.len() + 1) as f64, pieces })
+    };
     job(facts, path, Reason::Large, large.filter(is_ours), cut, shards.clone())
+}
+
+/// The pieces that are to leave a partition, each with about this share of it.
+struct Cut {
+    pieces: Vec<Interval>,
+    share_each: f64,
 }
 
 /// Cuts each of `partitions`, and moves those of the pieces that have somewhere to go. `cut` is told
@@ -97,7 +109,7 @@ fn job(
     path: &str,
     reason: Reason,
     partitions: impl Iterator<Item = PartitionId>,
-    cut: impl Fn(PartitionId, usize) -> Option<Vec<Interval>>,
+    cut: impl Fn(PartitionId, usize) -> Option<Cut>,
     mut shards: Shards,
 ) -> Option<Job> {
     let (volume, mut job) = (&view.volumes[path], Job::new(path, reason));
@@ -108,12 +120,13 @@ fn job(
     partitions.sort_by_key(|&id| history.last_failure(Destination::Partition(id)));
     for source in partitions {
         let Some((from, _)) = view.shard_of(source) else { continue };
-        let intervals = cut(source, holders.spare()).unwrap_or_default();
-        let count = intervals.len() + 1;
+        let Some(Cut { pieces: intervals, share_each }) = cut(source, holders.spare()) else {
+            continue;
+        };
         let (bytes, load) = (volume.parts[&source].bytes, view.load_of(source));
-        let (bytes, load) = (bytes / count as u64, load / count as f32);
+        let (bytes, load) = ((bytes as f64 * share_each) as u64, load * share_each as f32);
         let piece = Flow { source, from, to: from, bytes, load };
-        let places = deal(facts, piece, count - 1, purpose, &mut holders, &mut shards);
+        let places = deal(facts, piece, intervals.len(), purpose, &mut holders, &mut shards);
         let kept = entries_outside(view, source, &intervals);
         // The places were chosen for even pieces, and a cut can be far from even. A piece that joined a
         // part with more entries than it leaves could be sent back.
@@ -178,7 +191,7 @@ fn cut_by_load(
     volume: &str,
     partition: PartitionId,
     most: usize,
-) -> Option<(Vec<Interval>, Forecast)> {
+) -> Option<(Cut, Forecast)> {
     let earlier = history.requests_before(partition, view.shard_of(partition)?.1.serial)?;
     let later = view.requests.get(&partition).filter(|later| !later.is_empty())?;
     let paths = earlier.iter().filter_map(|request| request.path_in(volume));
@@ -189,11 +202,14 @@ fn cut_by_load(
     let wanted = ((view.load_of(partition) / piece).round() as usize).clamp(2, most);
     // Renames that cross a cut can outweigh the gain of two pieces, and not that of eight.
     let more = |&count: &usize| Some(count * 2).filter(|&it| it <= most.min(view.lanes() as usize));
-    let mut choices = std::iter::successors(Some(wanted), more).map(|count| profile.pieces(count));
-    choices.find_map(|pieces| {
+    let most_kept = f64::from(view.fair_load() * KEPT_LOAD / view.load_of(partition)).min(0.5);
+    std::iter::successors(Some(wanted), more).find_map(|count| {
+        let kept = most_kept.max(1.0 / count as f64);
+        let pieces = profile.pieces_after(kept, ((1.0 - kept) * count as f64).round() as usize);
+        let share_each = (1.0 - kept) / pieces.len().max(1) as f64;
         let forecast = Forecast::of(&pieces, later, &view.volumes[volume].table, partition);
         let busiest_lane = forecast.busiest_piece.max(forecast.work / view.lanes() as f32);
-        (busiest_lane <= WORTHWHILE).then_some((pieces, forecast))
+        (busiest_lane <= WORTHWHILE).then_some((Cut { pieces, share_each }, forecast))
     })
 }
 

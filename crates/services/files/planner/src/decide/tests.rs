@@ -124,7 +124,7 @@ fn a_volume_that_fills_a_thread_is_cut_between_directories_and_dealt_over_both_s
     let mut scene = Scene::new();
     scene.load(home(), 1.3);
     let job = scene.after_sampling(|number| on(scattered(number))).unwrap();
-    assert_eq!((job.reason, job.pieces.len()), (Reason::Busy, 31));
+    assert_eq!((job.reason, job.pieces.len()), (Reason::Busy, 29));
     assert!(job.pieces.iter().all(|piece| piece.interval.start.len() == "/v/00".len()));
     let away = Destination::UnusedOn(scene.view.placement.shard_of(beside_home(1)));
     assert_eq!(job.pieces.iter().filter(|piece| piece.to == away).count(), 16);
@@ -136,6 +136,14 @@ fn a_volume_that_nearly_fills_a_thread_is_cut_into_pieces_that_are_worth_having(
     scene.load(home(), 0.88);
     let job = scene.after_sampling(|number| on(scattered(number))).unwrap();
     assert_eq!((job.reason, job.pieces.len()), (Reason::Busy, 21));
+}
+
+#[test]
+fn a_partition_with_the_load_of_two_lanes_keeps_over_a_third_of_its_entries() {
+    let mut scene = Scene::new();
+    (0..4).for_each(|step| scene.load(beside_home(step), 0.8));
+    let job = scene.after_sampling(|number| on(scattered(number))).unwrap();
+    assert_eq!((&*job.pieces[0].interval.start, job.pieces.len()), ("/v/22", 5));
 }
 
 #[test]
