@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use gridlog_metadata::api::{Op, partition_of};
 use gridlog_planner::{run, split_at};
-use gridlog_protocol::AutoSplit;
+use gridlog_protocol::wire::load::{Sample, SampleKind};
+use gridlog_protocol::{AutoSplit, codec};
 use rand::prelude::*;
 use tokio::time::{sleep, timeout};
 
@@ -169,5 +170,29 @@ async fn moves_that_keep_failing_are_reported_until_one_succeeds_or_none_is_trie
     tokio::select! {
         () = run(&world) => unreachable!(),
         () = script => {}
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cut_for_load_has_many_transfers_in_flight_only_while_its_shard_is_behind() {
+    for (backlog, expected) in [(Duration::ZERO, 2..=4), (SECOND, 6..=24)] {
+        let world = World::new(3);
+        for file in 0..40_000 {
+            let path = &format!("/v/{file:0200}");
+            create(&world, path);
+            let (partition, request) =
+                (partition_of(VOLUME), codec::encode(&Op::Stat { path }).into());
+            let sample = Sample { partition, kind: SampleKind::Read, request };
+            world.samples.borrow_mut().extend((file % 100 == 0).then_some(sample));
+        }
+        world.backlog.set(backlog);
+        _ = timeout(2 * SECOND + SECOND / 2, run(&world)).await;
+        assert!(
+            expected.contains(&world.most_writes_at_once.get()),
+            "{:?}",
+            world.most_writes_at_once
+        );
+        assert_eq!(world.table()[0].1.len(), 14);
+        world.assert_holds_the_true_tree();
     }
 }

@@ -5,6 +5,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -19,7 +20,7 @@ use gridlog_metadata::api::{
 use gridlog_metadata::{Namespace, check_invariants};
 use gridlog_planner::{Observer, Statistics, Writer};
 use gridlog_protocol::memory::{Restriction, Usage};
-use gridlog_protocol::wire::load::{Loads, Sample};
+use gridlog_protocol::wire::load::{Load, Loads, Sample};
 use gridlog_protocol::wire::planner::PlannerStatus;
 use gridlog_protocol::wire::status::{ReplicaStatus, Weight, Weights};
 use gridlog_protocol::{AutoSplit, Membership, NodeId, ShardId};
@@ -46,6 +47,13 @@ pub struct World {
     pub dead: Cell<Option<ShardId>>,
     /// When the planner last tried to change each volume, by its home.
     pub last_tried: RefCell<BTreeMap<PartitionId, Instant>>,
+    /// Samples of a load on the volume's home partition, which takes a whole thread if there are any.
+    pub samples: RefCell<Vec<Sample>>,
+    pub backlog: Cell<Duration>,
+    reports: Cell<u64>,
+    /// Every write holds a clone while it is under way.
+    writing: Rc<()>,
+    pub most_writes_at_once: Cell<usize>,
 }
 
 /// A shard's memory, as of when it was last [weighed](World::weigh).
@@ -82,6 +90,11 @@ impl World {
             broken: RefCell::default(),
             dead: Cell::default(),
             last_tried: RefCell::default(),
+            samples: RefCell::default(),
+            backlog: Cell::default(),
+            reports: Cell::default(),
+            writing: Rc::default(),
+            most_writes_at_once: Cell::default(),
         };
         let mkdir = codec::encode(&Op::Mkdir { path: VOLUME, mode: None, owner: None });
         world.transact(&[partition_of(VOLUME), ROOT_PARTITION], &mkdir);
@@ -224,6 +237,8 @@ impl Reader for World {
 
 impl Writer for World {
     async fn write(&self, route: Route, command: &[u8]) -> Result<Vec<u8>, Failure> {
+        self.most_writes_at_once.update(|most| most.max(Rc::strong_count(&self.writing)));
+        let _writing = self.writing.clone();
         self.delay().await;
         let (op, broken) = (decode_command(command).unwrap().0, self.broken.borrow().clone());
         let home = partition_of(op.path());
@@ -246,6 +261,7 @@ impl Writer for World {
 impl Observer for World {
     async fn statistics(&self) -> Option<Statistics> {
         self.weigh();
+        self.reports.update(|count| count + 1);
         let (membership, partitions) =
             (Arc::new(self.membership.borrow().clone()), self.partitions.borrow());
         let status = |shard| {
@@ -259,13 +275,22 @@ impl Observer for World {
                 ..Weights::default()
             };
             let Memory { limit_bytes, state_bytes, stopped } = self.shards.borrow()[&shard].clone();
+            let home = (partition_of(VOLUME), Load { writes: 0.0, reads: 1.0 });
+            let is_busy = self.shard_of(home.0) == shard && !self.samples.borrow().is_empty();
+            let busiest = Vec::from_iter(is_busy.then_some(home));
             ReplicaStatus {
+                backlog: self.backlog.get(),
                 serving: true,
                 state_bytes,
                 state_limit_bytes: limit_bytes,
                 is_shard_full: stopped != Restriction::None,
                 weights,
-                loads: Loads { lanes: 2, ..Loads::default() },
+                loads: Loads {
+                    lanes: 2,
+                    serial: self.reports.get(),
+                    total: busiest.iter().map(|it| it.1).sum(),
+                    busiest,
+                },
                 ..Default::default()
             }
         };
@@ -275,7 +300,7 @@ impl Observer for World {
     }
 
     async fn samples(&self, _: NodeId, _: PartitionId) -> Vec<Sample> {
-        Vec::new()
+        self.samples.borrow().clone()
     }
 
     fn report(&self, status: &PlannerStatus) {
