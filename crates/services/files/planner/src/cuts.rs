@@ -58,8 +58,8 @@ impl Profile {
         if count == 0 {
             return Vec::new();
         }
-        let tolerance = self.total() * (1.0 - share) / count as f64 * TOLERANCE;
-        let mut gaps = Vec::from_iter(self.best_gap(0, self.total() * share, tolerance));
+        let first = self.total() * share;
+        let mut gaps = Vec::from_iter(self.best_gap(0, first, first * TOLERANCE));
         for left in (2..=count).rev() {
             // What is left is shared anew, so that one very heavy path does not starve the rest.
             let last = gaps.last().copied().unwrap_or(0);

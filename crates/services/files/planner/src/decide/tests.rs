@@ -135,7 +135,7 @@ fn a_volume_that_nearly_fills_a_thread_is_cut_into_pieces_that_are_worth_having(
     let mut scene = Scene::new();
     scene.load(home(), 0.88);
     let job = scene.after_sampling(|number| on(scattered(number))).unwrap();
-    assert_eq!((job.reason, job.pieces.len()), (Reason::Busy, 21));
+    assert_eq!((job.reason, job.pieces.len()), (Reason::Busy, 20));
 }
 
 #[test]
