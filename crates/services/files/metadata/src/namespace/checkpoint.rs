@@ -8,6 +8,7 @@
 //! A partition that has none of those writes no preamble. So its checkpoint is just what release 0.1 wrote.
 
 use std::collections::BTreeSet;
+use std::hint::black_box;
 use std::io::{self, BufRead, Read, Write};
 
 use gridlog_machine::checked::Checked;
@@ -21,7 +22,7 @@ use super::quota::{Counts, Pending};
 use super::spread::SpreadHistory;
 use super::trash::Disposal;
 use crate::layout::Row;
-use crate::store::{EntryId, Store};
+use crate::store::{EntryId, Store, altered};
 
 /// It differs from the first byte of a store's checkpoint.
 const TAG: u8 = 2;
@@ -39,10 +40,26 @@ struct Preamble {
 /// What only format 4 has.
 type Additions = (Checked<Disposal>, Checked<Departures>);
 
+/// The preamble is summed, audited, written and summed again, so no altered bit is written unreported.
 pub fn write(namespace: Namespace, to: &mut dyn Write) -> io::Result<()> {
+    let preamble = encode_preamble(&namespace).map(|bytes| (xxh3_64(&bytes), bytes));
+    namespace.audit_all_but_store().map_err(altered)?;
+    if let Some((checksum, bytes)) = preamble {
+        to.write_all(&[TAG])?;
+        to.write_all(&(bytes.len() as u64).to_le_bytes())?;
+        to.write_all(&bytes)?;
+        to.write_all(&checksum.to_le_bytes())?;
+        if xxh3_64(black_box(&bytes)) != checksum {
+            return Err(altered("its layout changed while it was written"));
+        }
+    }
+    namespace.store.into_checkpoint(to)
+}
+
+fn encode_preamble(namespace: &Namespace) -> Option<Vec<u8>> {
     let Namespace {
         partition: _,
-        store,
+        store: _,
         layout,
         pending,
         mut counts,
@@ -51,27 +68,23 @@ pub fn write(namespace: Namespace, to: &mut dyn Write) -> io::Result<()> {
         disposal,
         departures,
         last_write: _,
-    } = namespace;
+    } = namespace.clone();
     let pauses = Some(std::mem::take(&mut counts.pauses)).filter(|it| !it.is_empty());
     let additions =
         Some((disposal, departures)).filter(|it| *it != Additions::default() || pauses.is_some());
-    if !layout.is_empty()
-        || !pending.is_empty()
-        || !spread_history.is_empty()
-        || !disputed.is_empty()
-        || additions.is_some()
+    if layout.is_empty()
+        && pending.is_empty()
+        && spread_history.is_empty()
+        && disputed.is_empty()
+        && additions.is_none()
     {
-        let rows = layout.below(EntryId::ROOT).map(|directory| directory.row.clone()).collect();
-        let mut preamble =
-            codec::encode(&Preamble { rows, pending, counts, spread_history, disputed });
-        additions.inspect(|it| codec::append(it, &mut preamble));
-        pauses.inspect(|it| codec::append(it, &mut preamble));
-        to.write_all(&[TAG])?;
-        to.write_all(&(preamble.len() as u64).to_le_bytes())?;
-        to.write_all(&preamble)?;
-        to.write_all(&xxh3_64(&preamble).to_le_bytes())?;
+        return None;
     }
-    store.into_checkpoint(to)
+    let rows = layout.below(EntryId::ROOT).map(|directory| directory.row.clone()).collect();
+    let mut bytes = codec::encode(&Preamble { rows, pending, counts, spread_history, disputed });
+    additions.inspect(|it| codec::append(it, &mut bytes));
+    pauses.inspect(|it| codec::append(it, &mut bytes));
+    Some(bytes)
 }
 
 pub fn read(partition: PartitionId, from: &mut dyn BufRead) -> io::Result<Namespace> {
