@@ -79,6 +79,8 @@ pub enum Message {
     FanOut(FanOut),
     /// A replica's answer to [`ToReplica::Report`]. It differs only in the connection that it takes.
     BulkyPong(ToBatcher),
+    /// [`Message::Unbatcher`] and [`ToBatcher::Answered`] in one, for a node that has both roles.
+    Answers(Replies, Ticket),
 }
 
 /// A message between two leader nodes whose own link is down. Other servers pass it on.
@@ -169,7 +171,7 @@ impl Message {
                 message,
                 ToReplica::Ping { .. } | ToReplica::Pong { .. } | ToReplica::Echo { .. }
             ),
-            Message::Unbatcher(_) | Message::AskReceipt(_) => true,
+            Message::Unbatcher(_) | Message::Answers(..) | Message::AskReceipt(_) => true,
             Message::Mark { .. } | Message::MarkReceipt { .. } => true,
             Message::Leader(_) | Message::Membership(_) | Message::Hello => false,
             Message::AskEcho { .. } | Message::Log(_) | Message::Relay(_) => false,
@@ -359,7 +361,7 @@ pub struct Report {
     pub claimed_change: Option<Fingerprint>,
     pub promised: Ballot,
     pub progress: Progress,
-    /// How long ago it last made or voted in the promised ballot, if it has in this run.
+    /// How long ago the promised ballot last showed life, unless the link to its leader has broken.
     pub last_heard: Option<Duration>,
     /// Whether its answer to a `Prepare` is waiting for its disk.
     pub is_syncing_promise: bool,
@@ -422,8 +424,8 @@ pub enum ToAcceptor {
     Admit { ballot: Ballot, incarnation: Incarnation, sources: Vec<(NodeId, Incarnation)> },
     /// From the leader: copy these columns' votes, which are all chosen, for a seat in a new grid.
     Inherit { ticket: Ticket, columns: Vec<usize>, through: Slot },
-    /// From a proxy.
-    Accept { vote: Vote, progress: Progress },
+    /// From a proxy, which got the slot `age` ago. The leader may have died since.
+    Accept { vote: Vote, progress: Progress, age: Duration },
     /// From a proxy, when more can be trimmed.
     Progress(Progress),
     /// From a proxy.

@@ -1,6 +1,11 @@
 //! How the healer's attempts share the leader with the log and with an operator.
 
+use std::sync::Arc;
+
 use gridlog_protocol::membership::HealingDelays;
+use gridlog_protocol::wire::frontend::Admin;
+use gridlog_protocol::wire::message::{Message, ToAcceptor};
+use gridlog_protocol::{Membership, Ticket};
 
 use crate::harness::{Cluster, MAJORITY, Shape};
 
@@ -51,4 +56,32 @@ fn a_repair_that_is_still_copying_ends_if_its_acceptor_returns() {
     c.heal();
     c.run_ms(20_000);
     assert!(is_seated(&mut c, "a3"));
+}
+
+#[test]
+fn a_leader_that_returns_after_a_change_does_not_depose_its_successor() {
+    let mut c = Cluster::new(MAJORITY);
+    c.isolate("l1");
+    c.run_ms(1000);
+    let mut next = Membership::clone(&c.host("l2").cx.membership);
+    next.epoch.0 += 1;
+    c.order("l2", Admin::Reconfigure(Arc::new(next))).unwrap();
+    c.run_ms(1000);
+    let ballot = c.ballot("l2");
+    c.heal();
+    c.run_ms(2000);
+    assert!(c.leads("l2") && c.ballot("l2") == ballot);
+}
+
+#[test]
+fn an_heir_has_several_fetches_open_once_it_knows_how_large_the_votes_are() {
+    let mut c = Cluster::new(Shape { spares: 1, ..MAJORITY });
+    // A fetch is for 512 slots at most.
+    (0..3000).for_each(|_| c.commit("x"));
+    c.delay("a > a4 Votes", 20);
+    let inherit =
+        ToAcceptor::Inherit { ticket: Ticket(1), columns: vec![0], through: c.applied("r1") };
+    c.inject("l1", "a4", Message::Acceptor(inherit));
+    c.run_ms(30);
+    assert_eq!(c.sent("a4 > a Fetch").len(), 1 + 4);
 }
