@@ -40,8 +40,8 @@ const ROOT: Attributes = Attributes {
 ///
 /// Prefetching for a `stat` already finds its entry, so most are answered from that without
 /// validating the path. This is safe because a path that leads to an entry consists of names that
-/// were validated when they were stored. This partition also owns the entry, unless it is a
-/// placeholder or this is the catalogue. So only the path's length remains to be checked.
+/// were validated when they were stored, but for what [`is_valid_if_found`] checks. This partition also
+/// owns the entry, unless it is a placeholder or this is the catalogue.
 pub(super) fn read_all(
     readings: &[Reading<'_, Namespace>],
     mut answer: impl FnMut(usize, &[u8]) -> ControlFlow<()>,
@@ -56,7 +56,7 @@ pub(super) fn read_all(
             (machine, requests.len());
         let (header, rest) = OperationHeader::of(query)?;
         header.add_prefetch_requests(store, &mut requests);
-        let is_stat = matches!((header, rest), (OperationHeader::Stat(path) | OperationHeader::StatFull(path), []) if path.len() <= MAX_PATH_BYTES);
+        let is_stat = matches!((header, rest), (OperationHeader::Stat(path) | OperationHeader::StatFull(path), []) if is_valid_if_found(path));
         (is_stat && *partition != ROOT_PARTITION && requests.len() > before)
             .then_some((before, matches!(header, OperationHeader::StatFull(_))))
     };
@@ -81,6 +81,12 @@ pub(super) fn read_all(
             return;
         }
     }
+}
+
+/// A rename can make a path too long, and a [hidden](crate::hidden) name is stored though it is invalid.
+#[inline]
+fn is_valid_if_found(path: &[u8]) -> bool {
+    path.len() <= MAX_PATH_BYTES && !path.starts_with(b"/\0")
 }
 
 impl Namespace {
@@ -155,4 +161,32 @@ fn append_full_stat((view, found): (View<'_>, Packed<'_>), result: &mut Vec<u8>)
 fn append_stat((view, found): (View<'_>, Packed<'_>), result: &mut Vec<u8>) {
     result.extend_from_slice(&OK_STAT);
     view.append_attributes(found, result);
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlog_machine::{Moment, Position};
+
+    use super::*;
+    use crate::api::{Reply, decode_reply, partition_of};
+    use crate::hidden::trash_of;
+    use crate::namespace::trash::entry_path;
+    use crate::store::Record;
+
+    #[test]
+    fn no_stat_reaches_a_hidden_name() {
+        let (mut namespace, trash) = (Namespace::new(partition_of("/v")), trash_of("v"));
+        let deleted = entry_path(&trash, 2);
+        namespace.open_trash(Moment::new(Position(1), 1, 0, 0), &trash, 1000);
+        namespace.set_entry(Path::of_stored(&deleted), Some(&Record::blank(Kind::File, 2)));
+        for path in [&deleted, &trash] {
+            for op in [Op::Stat { path }, Op::StatFull { path }] {
+                let query = &codec::encode(&op);
+                read_all(&[Reading { machine: &namespace, log_ms: 0, query }], |_, answer| {
+                    assert_eq!(decode_reply(answer), Ok(Reply::Err(Error::Invalid)), "{op:?}");
+                    ControlFlow::Continue(())
+                });
+            }
+        }
+    }
 }
