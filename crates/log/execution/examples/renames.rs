@@ -8,6 +8,7 @@
 
 mod common;
 
+use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use gridlog_execution::{Lane, Output, SlotIndex};
@@ -29,6 +30,8 @@ const PARTITIONS: usize = 12;
 const DIRECTORIES: usize = 100 * PARTITIONS;
 const FILES: usize = 25 * DIRECTORIES;
 const RENAMES_PER_SLOT: usize = 200;
+/// A real lane answers many reads between a vote and its commit, and those take over its caches.
+const OTHER_WORK_BYTES: usize = 8 << 20;
 const VOLUME: &str = "/the-only-volume";
 
 struct Replica {
@@ -169,6 +172,7 @@ fn main() {
     let mut numbers = std::env::args().skip(1).map(|it| it.parse().expect("arguments are numbers"));
     let renames = numbers.next().unwrap_or(16 * FILES);
     let percentages = if numbers.len() == 0 { vec![0, 10, 100] } else { numbers.collect() };
+    let mut other_work = vec![0u8; OTHER_WORK_BYTES];
     for crossing_percent in percentages {
         let mut times = Vec::new();
         for step in 0..renames {
@@ -183,6 +187,7 @@ fn main() {
             replica
                 .send(route, Op::Rename { from, to, replace: false, token: None, to_token: None });
             if (step + 1) % RENAMES_PER_SLOT == 0 {
+                black_box(&mut other_work).iter_mut().step_by(64).for_each(|byte| *byte ^= 1);
                 times.push(replica.measure_slot());
                 replica.check_replies();
             }
