@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use super::interval_tree::{Interval, Owner};
 
 /// A run that grows longer than this is halved, which bounds what an insertion moves.
-const LONGEST_RUN: usize = 64;
+const LONGEST_RUN: usize = 32;
 
 /// The locks in the order of their keys, in sorted runs. There is usually just one run, and a binary
 /// search of it compares far fewer keys than the standard map does.
@@ -38,11 +38,13 @@ impl Granted {
         }
     }
 
-    pub fn remove(&mut self, interval: &Interval) {
-        let (index, through) = self.partition_point(|start| start <= interval.start());
-        let (removed, _) = self.0[index].remove(through - 1);
-        assert!(removed == *interval, "the lock was granted");
-        if self.0[index].is_empty() {
+    /// It scans a run for the owner, which is quicker than fetching other locks' keys for a search.
+    pub fn remove(&mut self, interval: &Interval, owner: Owner) {
+        let index = self.0[1..].partition_point(|run| run[0].0.start() <= interval.start());
+        let run = &mut self.0[index];
+        let found = run.iter().position(|held| held.1 == owner && held.0 == *interval);
+        run.remove(found.expect("the lock was granted"));
+        if run.is_empty() {
             self.0.remove(index);
         }
     }
@@ -153,8 +155,8 @@ mod tests {
                 disjoint(&new).iter().for_each(|lock| granted.insert(lock, owner));
                 all.push((new, owner));
             } else if rng.random_bool(0.3) {
-                let (old, _) = all.remove(rng.random_range(0..all.len()));
-                disjoint(&old).iter().for_each(|lock| granted.remove(lock));
+                let (old, owner) = all.remove(rng.random_range(0..all.len()));
+                disjoint(&old).iter().for_each(|lock| granted.remove(lock, owner));
             }
         }
     }

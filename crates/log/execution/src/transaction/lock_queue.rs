@@ -214,7 +214,7 @@ impl LockQueue {
         }
         match self.tree_of(&entry.queued) {
             Some(tree) => entry.remove_from(tree),
-            None => entry.locks.iter().for_each(|lock| self.granted.remove(lock)),
+            None => entry.locks.iter().for_each(|lock| self.granted.remove(lock, entry.owner())),
         }
         if let Some(watched) = entry.watched {
             self.watchers.remove(&(watched, position));
