@@ -54,6 +54,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::ControlFlow;
 
+use gridlog_machine::cache::{fetch, fetch_line};
 use gridlog_machine::checked::Checked;
 use gridlog_machine::parts::{
     ChangeFeed, Costs, Parts, Release01Replay, Routing, Transactions, UnevenRepair,
@@ -103,6 +104,7 @@ pub struct Namespace {
 impl StateMachine for Namespace {
     const NAME: &'static str = "metadata";
     const VERSION: u32 = 1;
+    const AUDITS_WHILE_WRITING: bool = true;
     const PARTS: Parts<Self> = Parts::NONE
         .with_transactions()
         .with_feed()
@@ -152,8 +154,16 @@ impl StateMachine for Namespace {
     }
 
     fn prefetch(upcoming: &[(&Self, &[u8])]) {
+        for (namespace, _) in upcoming {
+            fetch(&namespace.store);
+            fetch(&namespace.pending.reserved);
+            fetch_line(&namespace.layout);
+            fetch_line(&namespace.disposal.with_trash);
+            fetch_line(&namespace.last_write);
+        }
         let mut requests = Vec::with_capacity(upcoming.len() + upcoming.len() / 4);
-        for (Namespace { store, .. }, command) in upcoming {
+        for (Namespace { store, layout, .. }, command) in upcoming {
+            layout.prefetch();
             if let Some((header, _)) = OperationHeader::of(command) {
                 header.add_prefetch_requests(store, &mut requests);
             }
@@ -166,18 +176,7 @@ impl StateMachine for Namespace {
     }
 
     fn audit(&self) -> Result<(), String> {
-        let Namespace { pending, counts, spread_history, disputed, .. } = self;
-        if !pending.is_intact() || !counts.are_intact() {
-            return Err("its reservations or counts do not match their checksums".into());
-        }
-        if !spread_history.is_intact()
-            || !disputed.is_intact()
-            || !self.disposal.is_intact()
-            || !self.departures.is_intact()
-        {
-            return Err("its volumes' history does not match its checksum".into());
-        }
-        Ok(self.store.audit().and_then(|()| self.layout.audit())?)
+        Ok(self.audit_all_but_store().and_then(|()| self.store.audit())?)
     }
 
     fn size_bytes(&self) -> u64 {
@@ -381,6 +380,21 @@ impl Release01Replay for Namespace {
 }
 
 impl Namespace {
+    fn audit_all_but_store(&self) -> Result<(), &'static str> {
+        let Namespace { pending, counts, spread_history, disputed, .. } = self;
+        if !pending.is_intact() || !counts.are_intact() {
+            return Err("its reservations or counts do not match their checksums");
+        }
+        if !spread_history.is_intact()
+            || !disputed.is_intact()
+            || !self.disposal.is_intact()
+            || !self.departures.is_intact()
+        {
+            return Err("its volumes' history does not match its checksum");
+        }
+        self.layout.audit()
+    }
+
     /// Makes the checks of [`write`](Self::write) that depend on the entries, and changes nothing.
     /// What it refuses, [`apply`](StateMachine::apply) refuses too.
     fn rehearse(&self, at: Moment, command: &[u8]) -> Result<(), Refusal> {

@@ -3,6 +3,7 @@
 use std::ops::{Index, IndexMut};
 
 use gridlog_machine::cache::fetch_line;
+use smallvec::{SmallVec, smallvec};
 use triomphe::Arc;
 
 /// With its count of references, a chunk of directories just fits an allocation of 16 KiB.
@@ -11,17 +12,31 @@ const GROUP_CHUNKS: usize = 512;
 
 type Level<T> = Arc<[T]>;
 
+/// What a table or one of its levels holds.
+pub trait Shared: Clone {
+    /// Asks for the count of references that a clone will raise.
+    fn prefetch_count(&self);
+}
+
+impl<T> Shared for Level<T> {
+    #[inline]
+    fn prefetch_count(&self) {
+        fetch_line(self.heap_ptr());
+    }
+}
+
 /// Three levels, so that neither growing nor the first change after a clone copies more than some
 /// kilobytes, even with tens of millions of items.
 #[derive(Clone)]
 pub struct Table<T> {
-    groups: Level<Level<Level<T>>>,
+    /// Nearly every table has one group, and holding that in place saves a lookup a cache miss.
+    groups: SmallVec<[Level<Level<T>>; 1]>,
     len: usize,
 }
 
-impl<T: Clone> Table<T> {
+impl<T: Shared> Table<T> {
     pub fn of(first: T) -> Self {
-        Table { groups: single(single(single(first))), len: 1 }
+        Table { groups: smallvec![single(single(first))], len: 1 }
     }
 
     pub fn len(&self) -> usize {
@@ -30,10 +45,8 @@ impl<T: Clone> Table<T> {
 
     pub fn push(&mut self, item: T) {
         match split(self.len) {
-            (group, 0, 0) => extend(&mut self.groups, group, single(single(item)), usize::MAX),
-            (group, chunk, 0) => {
-                extend(&mut unshare(&mut self.groups)[group], chunk, single(item), GROUP_CHUNKS)
-            }
+            (_, 0, 0) => self.groups.push(single(single(item))),
+            (group, chunk, 0) => extend(&mut self.groups[group], chunk, single(item), GROUP_CHUNKS),
             (group, chunk, offset) => {
                 extend(self.chunk_mut(group, chunk), offset, item, CHUNK_ITEMS)
             }
@@ -45,22 +58,30 @@ impl<T: Clone> Table<T> {
     pub fn truncate(&mut self, len: usize) {
         assert!((1..=self.len).contains(&len), "a table is never empty");
         let (group, chunk, offset) = split(len - 1);
-        cut_after(&mut self.groups, group);
-        cut_after(&mut unshare(&mut self.groups)[group], chunk);
+        self.groups.truncate(group + 1);
+        cut_after(&mut self.groups[group], chunk);
         cut_after(self.chunk_mut(group, chunk), offset);
         self.len = len;
+    }
+
+    /// Asks for the pointer that leads to this item.
+    #[inline]
+    pub fn prefetch_pointer(&self, index: usize) {
+        let (group, chunk, _) = split(index);
+        fetch_line(&self.groups[group][chunk]);
     }
 
     /// Asks for the count of references that a change to this item will read.
     #[inline]
     pub fn prefetch_for_change(&self, index: usize) {
         let (group, chunk, _) = split(index);
+        fetch_line(self.groups[group].heap_ptr());
         fetch_line(self.groups[group][chunk].heap_ptr());
     }
 
     #[inline]
     fn chunk_mut(&mut self, group: usize, chunk: usize) -> &mut Level<T> {
-        &mut unshare(&mut unshare(&mut self.groups)[group])[chunk]
+        &mut unshare(&mut self.groups[group])[chunk]
     }
 }
 
@@ -74,7 +95,7 @@ impl<T> Index<usize> for Table<T> {
     }
 }
 
-impl<T: Clone> IndexMut<usize> for Table<T> {
+impl<T: Shared> IndexMut<usize> for Table<T> {
     #[inline]
     fn index_mut(&mut self, index: usize) -> &mut T {
         let (group, chunk, offset) = split(index);
@@ -86,13 +107,13 @@ fn single<T>(item: T) -> Level<T> {
     std::iter::once(item).collect()
 }
 
-fn cut_after<T: Clone>(level: &mut Level<T>, last: usize) {
+fn cut_after<T: Shared>(level: &mut Level<T>, last: usize) {
     *level = level[..=last].iter().cloned().collect();
 }
 
 /// Puts `item` at `index`, the first unused place. A full level doubles, up to `most`, and its spare
 /// places hold copies of `item`.
-fn extend<T: Clone>(level: &mut Level<T>, index: usize, item: T, most: usize) {
+fn extend<T: Shared>(level: &mut Level<T>, index: usize, item: T, most: usize) {
     if index == level.len() {
         let added = std::iter::repeat_n(item, index.min(most - index));
         *level = level.iter().cloned().chain(added).collect();
@@ -102,15 +123,17 @@ fn extend<T: Clone>(level: &mut Level<T>, index: usize, item: T, most: usize) {
 }
 
 #[inline]
-fn unshare<T: Clone>(level: &mut Level<T>) -> &mut [T] {
+fn unshare<T: Shared>(level: &mut Level<T>) -> &mut [T] {
     if !level.is_unique() {
         copy(level);
     }
     Arc::get_mut(level).expect("it was unshared or has just been copied")
 }
 
+/// An atomic addition waits for its cache miss alone, so all the counts are asked for first.
 #[cold]
-fn copy<T: Clone>(level: &mut Level<T>) {
+fn copy<T: Shared>(level: &mut Level<T>) {
+    level.iter().for_each(T::prefetch_count);
     *level = level.iter().cloned().collect();
 }
 
