@@ -16,8 +16,9 @@ pub trait Transactions: StateMachine {
         locks.add_all();
     }
 
-    /// Whether [`apply`](StateMachine::apply) would refuse this command now, and change nothing. It is
-    /// asked when a command for one partition meets a lock, and the command then runs without waiting.
+    /// Whether [`apply`](StateMachine::apply) would refuse this command now, or find nothing to do, and
+    /// so change nothing. It is asked when a command for one partition meets a lock, and the command then
+    /// runs without waiting.
     /// That is safe because a transaction changes nothing before its commit point.
     ///
     /// The first participant of each transaction is asked too, before it takes any lock. If it says yes,

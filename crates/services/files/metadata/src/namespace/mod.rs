@@ -206,7 +206,10 @@ impl Transactions for Namespace {
         let is_rename =
             || matches!(OperationHeader::of(command), Some((OperationHeader::Rename(..), _)));
         !(is_transaction && is_rename())
-            && matches!(self.rehearse(at, command), Err(Refusal::Error(_)))
+            && match self.rehearse(at, command) {
+                Ok(()) => !is_transaction && self.makes_what_exists(command),
+                Err(refusal) => matches!(refusal, Refusal::Error(_)),
+            }
     }
 
     fn vote(&mut self, at: Moment, transaction: &Transaction<'_>, actions: &mut Actions) -> Voting {
@@ -426,6 +429,15 @@ impl Namespace {
         let (Op::UpdateHeld { .. } | Op::LeaseHeld { .. }) = op else { return Ok(()) };
         let lease = op.held_lease().filter(|_| !path.is_root()).ok_or(Error::Invalid)?;
         entry::check_is_held(lease, self.locate(path).map(|place| self.found(&place)))
+    }
+
+    /// Whether the command is a `mkdir` with parents of an entry that is here, and so changes nothing.
+    fn makes_what_exists(&self, command: &[u8]) -> bool {
+        matches!(
+            Command::parse(command),
+            Ok(Command { op: Op::MakeAll { .. }, path, .. })
+                if self.locate(path).is_ok_and(|place| place.occupant.is_some())
+        )
     }
 
     fn holds_entries_of_split(&self, path: Path<'_>) -> bool {

@@ -112,9 +112,12 @@ impl Service {
                 let at = self.next_command();
                 let would_fail =
                     at.format >= LogFormat::V4 && self.partition(id).would_fail(at, bytes, false);
+                let digest = self.partition(id).digest();
                 self.partition(id).apply(at, bytes, &mut result);
+                let may_succeed = matches!(decode_command(bytes), Ok((Op::MakeAll { .. }, _)));
                 let has_failed = matches!(decode_reply(&result), Ok(Reply::Err(_)));
-                assert!(has_failed || !would_fail, "{bytes:?} would have passed a lock");
+                let is_idle = (has_failed || may_succeed) && self.partition(id).digest() == digest;
+                assert!(is_idle || !would_fail, "{bytes:?} would have passed a lock");
                 self.end_record();
             }
             Route::Many(participants) => {

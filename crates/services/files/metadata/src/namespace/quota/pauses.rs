@@ -102,27 +102,32 @@ impl Namespace {
         let is_paused =
             |id: &EntryId| self.counts.pauses.ends_ms.get(id).is_some_and(|&end| at.log_ms < end);
         let steps = Command::parse(command).ok()?.op.steps();
-        steps.flat_map(shrinking_paths).flatten().find_map(|(path, unchanged_depth)| {
-            let above = self.layout.along(Path::parse(path).ok()?.parent());
-            above.skip(unchanged_depth).map(|split| split.row.id).find(is_paused)
-        })
+        steps.flat_map(|step| self.shrinking_paths(step)).flatten().find_map(
+            |(path, unchanged_depth)| {
+                let above = self.layout.along(Path::parse(path).ok()?.parent());
+                above.skip(unchanged_depth).map(|split| split.row.id).find(is_paused)
+            },
+        )
     }
-}
 
-/// The paths above which a step may free room, each with how many of its top directories keep their usage.
-fn shrinking_paths(step: Op<'_>) -> [Option<(&str, usize)>; 2] {
-    let common_depth = |from, to| match (Path::parse(from), Path::parse(to)) {
-        (Ok(from), Ok(to)) => from.parent().shared_depth(to.parent()),
-        _ => 0,
-    };
-    let path = step.path();
-    match step.general() {
-        Op::Remove { .. } | Op::RemoveAll { .. } => [Some((path, 0)), None],
-        Op::Update { fields, .. } if fields.size.is_some() => [Some((path, 0)), None],
-        Op::Move { to, replace, .. } => {
-            [Some((path, common_depth(path, to))), replace.then_some((to, 0))]
+    /// The paths above which a step may free room, each with how many of its top directories keep their usage.
+    fn shrinking_paths<'a>(&self, step: Op<'a>) -> [Option<(&'a str, usize)>; 2] {
+        let common_depth = |from, to| match (Path::parse(from), Path::parse(to)) {
+            (Ok(from), Ok(to)) => from.parent().shared_depth(to.parent()),
+            _ => 0,
+        };
+        let path = step.path();
+        let size_here = || Some(self.locate(Path::parse(path).ok()?).ok()?.record()?.size);
+        match step.general() {
+            Op::Remove { .. } | Op::RemoveAll { .. } => [Some((path, 0)), None],
+            Op::Update { fields, .. } if fields.size.is_some() && fields.size < size_here() => {
+                [Some((path, 0)), None]
+            }
+            Op::Move { to, replace, .. } => {
+                [Some((path, common_depth(path, to))), replace.then_some((to, 0))]
+            }
+            Op::Exchange { to, .. } => [path, to].map(|end| Some((end, common_depth(path, to)))),
+            _ => [None; 2],
         }
-        Op::Exchange { to, .. } => [path, to].map(|end| Some((end, common_depth(path, to)))),
-        _ => [None; 2],
     }
 }

@@ -37,6 +37,7 @@ fn a_pause_delays_no_write_that_fails_or_frees_nothing() {
     let (from, to) = ("/v/y", "/v/x");
     let within = Op::Rename { from, to, replace: false, token: None, to_token: None };
     assert_eq!(service.send_to(B, within), DONE);
+    assert!(matches!(service.send_to(B, resize("/v/z", 10, None)), Reply::Ok(_)));
     for freeing in [rename("/v/x", "/v/z"), resize("/v/z", 0, None), delete_all("/v/z")] {
         assert_eq!(service.send_to(B, freeing), redirect(Redirect::Paused));
     }

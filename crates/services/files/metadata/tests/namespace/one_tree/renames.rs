@@ -213,3 +213,15 @@ fn short_votes_give_the_same_answer_and_state_as_full_ones() {
     }
     assert!(short_votes > 50, "{short_votes}");
 }
+
+#[test]
+fn a_mkdir_with_parents_passes_locks_only_if_it_has_nothing_to_make() {
+    let mut service = spread(&["/v/a/", "/v/a/b/"]);
+    let make = |path| Op::MakeAll { path, fields: Fields::default() };
+    let (at, digest) = (service.at, service.digest());
+    let passes = ["/v/a/b", "/v/a/c", "/v/a/b/c/d"]
+        .map(|path| service.partition(A).would_fail(at, &codec::encode(&make(path)), false));
+    assert_eq!(passes, [true, false, false]);
+    assert!(matches!(service.send_to(A, make("/v/a/b")), Reply::Ok(_)));
+    assert_eq!(service.digest(), digest);
+}
