@@ -99,6 +99,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Tracing stalls](tracing-stalls.md)
 - [What format 4 and its fixes cost](cost-of-format-4.md)
 - [Cheaper checks of memory](cheaper-checks-of-memory.md): a check for each entry, and quicker audits and checkpoints
+- [Cheaper transactions](cheaper-transactions.md): short votes, the lock table, early votes, and what still costs
 - [Fewer packets and wake-ups](fewer-packets.md): corking, pauses that follow the load, what limits production settings, and naps that gained nothing
 
 **Checks, and what they found**

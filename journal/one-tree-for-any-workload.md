@@ -37,6 +37,7 @@ whether the write would fail, and then runs it as usual, so its result is stored
 
 A transaction's first participant is now asked the same before it takes any lock. So the home partition alone answers the `mkdir` of an existing volume, which used to stop all the volume's writes there for a trip.
 Any holder with an entry alone answers the `delete` of a split directory, and the client puts a holder first for that. It does not first list the directory to find one, so the delete still waits if that holder has nothing.
+A `mkdir` with parents locks its whole volume, so one whose directory exists now passes the locks too.
 A failure that only another participant can see also still waits, as when a numbered write is anchored away from its path. Its result must reach the anchor, and only a vote takes it there.
 
 ## A full quota
@@ -65,7 +66,9 @@ With more holders the count stays, since all who wait share its cost.
 Each step of a move waits for the busy lane, so the window sets the rate. It went from 3 transfers to 12. A survey and a claim also count a range's bytes now, where they copied them, and the claim parsed them too.
 We made both changes together. At 250,000 operations a second, 77 MB moved in 5 s where they took 9. The p99 of those 12 s rose from 1.1 to 1.4 s, and the mean rate from 236,000 to 250,000.
 
-## A rename between partitions is still dear
+## A rename between partitions was still dear
+
+[Later work](cheaper-transactions.md) has nearly halved this.
 
 `cargo run --release -p gridlog-execution --example renames` runs one replica's lanes without a network. A rename takes 3.4 µs within a partition and 37 to 39 between two.
 
