@@ -41,6 +41,19 @@ so a mixed pair of votes needs no new rule, and a test compares the two ways for
 We had guessed that the second trip sat through the log's pauses. It did not, since a proxy already skips those for votes. But a lane handed its votes over only with the round's outcome,
 after its reads and after the slowest other lane. It now submits them as soon as it has applied the slots.
 
+## On 32 cores
+
+`6a45a7ad` and `7ca14419` alternated three times on 32 AMD EPYC cores, with the production settings, 4 million files and trials of 2 or 3 s. They show all these changes together. No answer was wrong.
+
+| | Before | After |
+| --- | --- | --- |
+| The replicas' cores at a million a second | 11.9, 11.5, 11.8 | 10.8, 11.1, 11.0 |
+| The proxies' cores, which now get more batches of votes | 1.13, 1.07, 1.12 | 1.21, 1.20, 1.23 |
+| The p99 of writes at that rate, ms | 15.3, 23.5, 15.9 | 15.0, 14.5, 13.7 |
+| The highest rate within 20 ms, in millions a second | 1.13, 0.98, 1.20 | 1.20, 1.32, 1.20 |
+
+The replicas take 7% less CPU. A higher rate is likely but not shown, since the ranges touch. The host disturbed the old build's second run most.
+
 ## What still costs
 
 Each row leaves one part out of the benchmark altogether, which bounds what any design for it could gain. The figures are medians of seven alternating runs with cold caches, from 20.9 µs.

@@ -33,4 +33,7 @@ All three apply from format 4. No answer depends on a pause, so it can simply ru
 | Seven split quotas on three levels | The same, also with only the first fix | 4 | 14 | 21 |
 | Four unsplit quotas that add up to the split one around them | Not run | 1 | 17 | 31 |
 
+On real processes, `quota-churn` alone at 10,000 a second ran once for each build, on four cores of a very busy machine. In eight ranges the old build refused 762 writes in 6 s, and so had no p99.
+The new one refused none, and had a p99 of 59 ms against 11 in a whole directory.
+
 **Cost.** A delete under such a quota may take up to about seven trips, where it took one. A whole directory answers every write in one, so a split one is still several times slower at its limit.
