@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gridlog_flow::Backoff;
 
-use crate::Context;
+use crate::{Context, Role};
 
 /// How long after a client's hello an unbatcher that hears no replica begins to ping them.
 pub(crate) fn unbatcher_first_ping(cx: &Context) -> Duration {
@@ -32,6 +32,13 @@ pub(crate) fn late_hedge(cx: &Context) -> Duration {
     cx.patience() / 2
 }
 
+/// The longest time between two questions about a watermark that is late. Hundreds of batchers ask less
+/// often, since their proxies keep asking for them.
+pub(crate) fn longest_hedge_gap(cx: &Context) -> Duration {
+    let is_one_of_many = cx.has_many_members() && !cx.membership.has_role(cx.me, Role::Proxy);
+    late_hedge(cx) * if is_one_of_many { 4 } else { 1 }
+}
+
 /// How often a batcher looks at which shards are up, and whether their replicas are due a ping.
 pub(crate) fn shard_review_period(cx: &Context) -> Duration {
     cx.patience() / 4
@@ -48,9 +55,10 @@ pub(crate) fn proxy_use_memory(cx: &Context) -> Duration {
     cx.patience()
 }
 
-/// How often a batcher looks for batches that must be sent again.
+/// How often a batcher looks for batches that must be sent again. In a large cluster that is so rarely
+/// that a batcher seldom wakes for it.
 pub(crate) fn batch_review_period(cx: &Context) -> Duration {
-    cx.patience() / 10
+    cx.patience() / if cx.has_many_members() { 3 } else { 10 }
 }
 
 /// The shortest time between two moves of a batcher to other proxy leaders.
