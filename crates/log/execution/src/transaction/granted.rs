@@ -127,7 +127,7 @@ mod tests {
         let (mut granted, mut held) = (Granted::default(), std::collections::BTreeSet::new());
         for key in (0..1000).map(|step| step * 37 % 500) {
             if held.remove(&key) {
-                granted.remove(&lock(key));
+                granted.remove(&lock(key), owner(key));
             } else {
                 held.insert(key);
                 granted.insert(&lock(key), owner(key));
