@@ -51,7 +51,10 @@ pub use episodes::{
 };
 pub use faults::{simulate_restore_after_a_word, simulate_word_for_a_replaced_machine};
 pub use guest::{GuestRequest, simulate_guest};
-pub use healing::{simulate_dwindling_shard, simulate_healing, simulate_outage};
+pub use healing::{
+    simulate_dwindling_shard, simulate_healing, simulate_large_healing, simulate_large_outage,
+    simulate_outage,
+};
 pub use large::simulate_large;
 pub use lasting::{simulate_lasting, simulate_small_disks};
 pub use oracle::{Promise, Violation};

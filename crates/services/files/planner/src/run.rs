@@ -20,6 +20,9 @@ use crate::scan::Scanner;
 use crate::view::{View, Volume};
 use crate::{Limits, Observer, Writer, observe};
 
+/// Each round connects to every replica. So for each this many, a round takes its usual time once more.
+const REPLICAS_PER_ROUND: u32 = 128;
+
 /// Plans for ever, within the limits that the cluster's `auto-split` setting selects. It may be
 /// dropped at any time.
 pub async fn run(env: &impl Observer) {
@@ -30,7 +33,7 @@ pub async fn run(env: &impl Observer) {
 pub async fn run_within(env: &impl Observer, usual: Limits) {
     let (shared, mut running) = (Shared::default(), FuturesUnordered::new());
     let (mode, scanner, history, reporter, moving) = Default::default();
-    let mut planner = Planner { usual, mode, scanner, history, reporter, moving };
+    let mut planner = Planner { usual, mode, replicas: 0, scanner, history, reporter, moving };
     loop {
         let (round, ended) = alongside(&mut running, planner.round(env, &shared)).await;
         ended.into_iter().for_each(|ended| planner.on_ended(env, ended, &shared));
@@ -64,6 +67,8 @@ async fn alongside<T>(
 struct Planner {
     usual: Limits,
     mode: Option<AutoSplit>,
+    /// How many answered in the last round.
+    replicas: u32,
     scanner: Scanner,
     history: History,
     reporter: Reporter,
@@ -114,9 +119,10 @@ impl Planner {
     }
 
     async fn round(&mut self, env: &impl Observer, shared: &Shared) -> Round {
-        env.sleep(self.limits().round).await;
+        env.sleep(self.limits().round * (1 + self.replicas / REPLICAS_PER_ROUND)).await;
         let Some(statistics) = env.statistics().await else { return Round::Planned(Vec::new()) };
 
+        self.replicas = statistics.replicas.len() as u32;
         self.mode = Some(statistics.membership.settings.auto_split());
         let (limits, mut view) = (self.limits(), View::of(&statistics));
         let is_paused = self.mode == Some(AutoSplit::Paused);
@@ -141,6 +147,7 @@ impl Planner {
         let running = self.moving.values().map(|it| it.reason).collect();
         let jobs = if is_paused { Vec::new() } else { decide::jobs(facts, shards, running) };
         let orders = jobs.into_iter().map(|job| self.start(job, &view)).collect();
+        self.moving.values().for_each(|running| running.set_pace(&view));
         let moving = self.moving.iter().map(|(path, it)| (path.clone(), it.reason)).collect();
         env.report(self.reporter.status(&view, &moving, is_paused, shared.counts.get(), now));
         self.history.keep_requests(&mut view, &limits);
@@ -166,8 +173,7 @@ impl Planner {
             abort: handle,
         };
         self.moving.insert(job.volume.clone(), running);
-        let has_room = view.shards.values().all(|shard| shard.fill() <= decide::MOST_FILL);
-        let can_wait = !matches!(reason, Reason::Busy | Reason::CutDidNotHelp) && has_room;
+        let can_wait = !matches!(reason, Reason::Busy | Reason::CutDidNotHelp) && has_room(view);
         let full_shards =
             view.shards.iter().filter(|(_, it)| it.is_full).map(|(&id, _)| id).collect();
         Order {
@@ -214,7 +220,19 @@ impl Planner {
     }
 }
 
+fn has_room(view: &View) -> bool {
+    view.shards.values().all(|shard| shard.fill() <= decide::MOST_FILL)
+}
+
 impl Running {
+    /// A cut for load hurries only while requests queue at a source, since each of its steps then does too.
+    fn set_pace(&self, view: &View) {
+        let is_overloaded = self.flows.iter().any(|flow| view.overloaded.contains(&flow.from));
+        self.progress
+            .is_gentle
+            .set(self.reason == Reason::Busy && !is_overloaded && has_room(view));
+    }
+
     /// The share of its bytes that has not moved.
     fn left(&self) -> f64 {
         let all: u64 = self.flows.iter().map(|flow| flow.bytes).sum();
