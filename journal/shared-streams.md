@@ -91,3 +91,14 @@ The same machine and layout, with trials of 2 s, before (`179eab31`) and after (
 | Python `create`, tasks | 19, 18, 18 | 19, 17, 25 | 10.9 to 11.6 | 4.8 to 6.5 |
 
 We had guessed that Go would double. It gained a seventh, while the gateway used only 1.3 cores.
+
+## What holds Go back
+
+The next guess was its mutexes and wake-ups. Sessions now number writes without a mutex, calls join a stream in groups, and answered calls wake each
+other in a tree. **This has not been timed on 32 cores,** where it should matter. On four busy cores, in four alternate pairs of 2 s, the rates were
+within the noise. The CPU for a `stat` fell by 0 to 8%, and for a `create` by 0 to 11%.
+
+The collector matters more. A `stat` allocates about 1.1 KiB, and the test program has only 6 MiB of live data. So it collects once in 8,000 calls, and
+scans 4,096 stacks each time. In the same runs, `GOGC=800` took `stat` from 149, 158, 114 and 128 thousand a second to 210, 217, 143 and 214. A library
+should not change that setting for its program. Of the bytes, a quarter is decoded answers, a seventh the copy of each call that is sent, a ninth its context
+and a sixth gRPC's lists of options. Removing the last three is the next thing to try.
