@@ -41,6 +41,7 @@ That task put each change in a B-tree, copied it twice, and looked up every pref
 only prefixes of a length that some watched path has. That alone gave medians of 82, 853 and 48 ms.
 
 A replica ends a page after about 1,600 changes, so a round of four uneven lanes holds under 10 ms of them. The task fetched a round, matched it and
-woke a thousand watchers, all in turn. So the next round is now fetched while the last is matched.
+woke a thousand watchers, all in turn. So in `20fd9d57` the next round is fetched while the last is matched.
 **That has not been timed on 32 cores, so the aim is still not shown.** Four busy cores have no room for a second task, and showed no clear gain. At 180,000 a second
 the medians went from 728, 594, 1,059 and 619 ms to 661, 495, 758 and 1,029. At 100,000 they went from 16 and 16 ms to 28 and 20.
+It was reverted, and is the first thing to time on an idle machine.

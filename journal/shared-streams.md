@@ -94,9 +94,10 @@ We had guessed that Go would double. It gained a seventh, while the gateway used
 
 ## What holds Go back
 
-The next guess was its mutexes and wake-ups. Sessions now number writes without a mutex, calls join a stream in groups, and answered calls wake each
+The next guess was its mutexes and wake-ups. In `bb3c6fd7`, sessions number writes without a mutex, calls join a stream in groups, and answered calls wake each
 other in a tree. **This has not been timed on 32 cores,** where it should matter. On four busy cores, in four alternate pairs of 2 s, the rates were
-within the noise. The CPU for a `stat` fell by 0 to 8%, and for a `create` by 0 to 11%.
+within the noise. The CPU for a `stat` fell by 0 to 8%, and for a `create` by 0 to 11%. In two earlier pairs `stat` was 7 and 9% slower,
+and `create` 12 and 19% faster. That is too little for code without locks where writes are numbered, so it was reverted.
 
 The collector matters more. A `stat` allocates about 1.1 KiB, and the test program has only 6 MiB of live data. So it collects once in 8,000 calls, and
 scans 4,096 stacks each time. In the same runs, `GOGC=800` took `stat` from 149, 158, 114 and 128 thousand a second to 210, 217, 143 and 214. A library

@@ -1,6 +1,6 @@
 //! One feed for all the watchers of a volume.
 //!
-//! One task fetches the volume's changes. Another matches each against the watched paths once, and wakes the
+//! A task pulls the volume's changes, matches each against the watched paths once, and wakes the
 //! watchers that it concerns. Sharing only ever moves a watcher's own position forward. A watcher
 //! for which the shared feed is too far ahead, or has failed, asks the cluster by itself from that
 //! position. So every error that a watcher reports is its own, and a slow one holds up no other.
@@ -14,7 +14,7 @@ use gridlog_metadata::{paths_of_change, scope_of};
 use gridlog_protocol::Position;
 use parking_lot::Mutex;
 use slab::Slab;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use super::path_index::PathIndex;
@@ -65,14 +65,6 @@ struct Watcher {
     /// Its part of the memory for the group's changes.
     lent_bytes: usize,
     has_news: Arc<Notify>,
-}
-
-/// All of a volume's next changes, up to a position.
-struct Round {
-    changes: Vec<Encoded>,
-    through: Position,
-    /// The memory that the group had for changes when this was asked for.
-    most_bytes: usize,
 }
 
 /// A watch's place in its group.
@@ -167,34 +159,23 @@ impl Group {
     }
 
     /// Goes on until too few watchers are left.
-    async fn pull(self: &Arc<Group>) -> Result<(), WatchError> {
+    async fn pull(&self) -> Result<(), WatchError> {
         let (client, filter) = (self.feeds.client.clone(), self.top.clone().into_bytes());
         let mut feed = Feed::open(client, scope_of(&self.top), filter, None).await?;
         feed.set_pauses(PAUSES);
         self.state.lock().recent = Some(Recent::after(feed.position()));
         let mut next_heartbeat = Instant::now();
-        let (sender, mut rounds) = mpsc::channel(1);
-        tokio::spawn(self.clone().fetch(feed, sender));
-        while let Some(Round { changes, through, most_bytes }) = rounds.recv().await {
+        while let Some(most_bytes) = self.memory_for_changes() {
+            feed.limit_memory(most_bytes / ROUNDS_KEPT);
+            let changes = feed.advance_shared(Some).await?;
             let is_heartbeat = next_heartbeat <= Instant::now();
             if is_heartbeat {
                 next_heartbeat = Instant::now() + HEARTBEAT;
             }
-            let concerned = self.add_round(changes, through, most_bytes, is_heartbeat);
+            let concerned = self.add_round(changes, feed.position(), most_bytes, is_heartbeat);
             concerned.iter().for_each(|has_news| has_news.notify_one());
         }
         Ok(())
-    }
-
-    /// Fetches each round while the one before it is being matched. It ends after a failure.
-    async fn fetch(self: Arc<Group>, mut feed: Feed, rounds: mpsc::Sender<Round>) {
-        while let Ok(room) = rounds.reserve().await
-            && let Some(most_bytes) = self.memory_for_changes()
-        {
-            feed.limit_memory(most_bytes / ROUNDS_KEPT);
-            let Ok(changes) = feed.advance_shared(Some).await else { return };
-            room.send(Round { changes, through: feed.position(), most_bytes });
-        }
     }
 
     fn memory_for_changes(&self) -> Option<usize> {
