@@ -34,6 +34,7 @@ pub const OUT_OF_REACH: Duration = Duration::from_secs(DOWN.as_secs() / 2);
 const LINKS_PER_PING_STEP: usize = 64;
 /// A pool that is not in use pings this many times less often.
 const IDLE_PING_FACTOR: u32 = 10;
+const LEAST_IDLE_STEPS: u32 = 8;
 
 /// A peer that is usually this much later than the best gets half as much work. Where delays are
 /// long, a quarter of the best delay takes its place.
@@ -46,6 +47,10 @@ pub struct Pool {
     last_used: Option<Time>,
     next_ping: Time,
     last_ping: Time,
+    /// When that was last repeated to only the peers that had not answered it.
+    repeated: Option<Time>,
+    /// Whether all are known to have answered it or to be down. This saves a scan of a large pool in each round.
+    is_settled: bool,
     turn: usize,
     sets_patience: bool,
     spans_hosts: bool,
@@ -83,7 +88,13 @@ fn ping_steps(links: usize) -> u32 {
 
 /// The time between the pings of an idle [`Pool`] with so many `links`.
 pub(crate) fn idle_ping_period(links: usize, cx: &Context) -> Duration {
-    timeouts::ping_period(cx) * ping_steps(links) * IDLE_PING_FACTOR
+    idle_period(ping_steps(links), cx)
+}
+
+/// In a large cluster, most of all idle messages are the pings of pools that have many links.
+fn idle_period(steps: u32, cx: &Context) -> Duration {
+    let least = if steps > 1 && cx.has_many_members() { LEAST_IDLE_STEPS } else { 1 };
+    timeouts::ping_period(cx) * steps.max(least) * IDLE_PING_FACTOR
 }
 
 impl Pool {
@@ -102,6 +113,8 @@ impl Pool {
             last_used: None,
             next_ping: cx.now,
             last_ping: cx.now,
+            repeated: None,
+            is_settled: false,
             turn: cx.me.0 as usize,
             sets_patience: false,
         }
@@ -132,33 +145,47 @@ impl Pool {
     }
 
     pub fn send(&self, ping: Message, cx: &mut Context) {
-        self.peers.iter().for_each(|peer| cx.send(peer.id, ping.clone()));
+        let is_due = |peer: &&Peer| self.repeated.is_none() || peer.silent_since.is_some();
+        self.peers.iter().filter(is_due).for_each(|peer| cx.send(peer.id, ping.clone()));
     }
 
     /// The time to put in a ping, if one is due. The caller must then [`send`](Self::send) it.
     pub fn take_ping(&mut self, cx: &mut Context) -> Option<Time> {
-        let in_use =
-            self.last_used.is_some_and(|at| cx.now.since(at) < timeouts::pool_use_memory(cx));
+        // In a large cluster, a pool that is seldom used pings only once for each use.
+        let in_use = self.last_used.is_some_and(|at| {
+            cx.now.since(at) < timeouts::pool_use_memory(cx)
+                && (at >= self.last_ping || !cx.has_many_members())
+        });
         let often = self.period_in_use(cx);
         // One lost ping must not be enough to give a peer up.
-        let awaited =
-            self.peers.iter().any(|peer| peer.silent_since.is_some() && peer.delay(cx) < DOWN);
-        let doubtful = awaited && cx.due(self.last_ping + often.min(timeouts::ping_repeat(cx)));
-        let period = if in_use { often } else { often * IDLE_PING_FACTOR };
+        let awaited = !self.is_settled
+            && self.peers.iter().any(|peer| peer.silent_since.is_some() && peer.delay(cx) < DOWN);
+        self.is_settled = !awaited && cx.has_many_members();
+        let asked = self.repeated.unwrap_or(self.last_ping);
+        let doubtful = awaited && cx.due(asked + often.min(timeouts::ping_repeat(cx)));
+        let period = match in_use {
+            true => often,
+            false if self.peers.iter().all(|peer| peer.is_down(cx)) => often * IDLE_PING_FACTOR,
+            false => idle_period(self.period, cx),
+        };
         if cx.now >= self.next_ping {
             self.own_lateness
                 .add(cx.now.since(self.next_ping).min(timeouts::longest_counted_delay(cx)));
         }
-        if doubtful {
+        if doubtful && !cx.has_many_members() {
             self.next_ping = cx.now;
         }
         self.next_ping = self.next_ping.min(self.last_ping + period);
-        cx.every(&mut self.next_ping, period).then(|| self.on_pinged(cx))
+        if cx.every(&mut self.next_ping, period) {
+            return Some(self.on_pinged(cx));
+        }
+        // A repeat needs no answer of its own. If it did, slow peers would be pinged again without end.
+        doubtful.then(|| *self.repeated.insert(cx.now))
     }
 
     /// For a caller that chooses the times of its pings itself. Returns the time to put in this one.
     pub(crate) fn on_pinged(&mut self, cx: &Context) -> Time {
-        self.last_ping = cx.now;
+        (self.last_ping, self.repeated, self.is_settled) = (cx.now, None, false);
         for peer in &mut self.peers {
             peer.silent_since.get_or_insert(cx.now);
             peer.has_answered = false;
@@ -175,8 +202,9 @@ impl Pool {
         self.peers.iter().any(|peer| peer.silent_since.is_some())
     }
 
-    pub(crate) fn ping_soon(&mut self, cx: &Context) {
-        self.next_ping = cx.now;
+    /// Whether some peer has answered it.
+    pub(crate) fn has_pong(&self) -> bool {
+        self.peers.iter().any(|peer| peer.has_answered)
     }
 
     /// Brings the next ping forward, once the last one has been answered.
@@ -210,9 +238,11 @@ impl Pool {
     /// stuck, though it has no backlog.
     pub fn stuck(&self, cx: &Context) -> impl Iterator<Item = NodeId> {
         let has_room = self.best(cx).1 <= self.round_trip() + timeouts::keeping_up_margin(cx);
-        let long_ago = self
-            .last_ping
-            .before(timeouts::ping_period(cx) * self.period + timeouts::fitness_margin(cx));
+        // Many batchers that hear little news all turn to the same idle peer. If the others counted as
+        // stuck at once, each peer in turn would be given every window.
+        let margin =
+            if self.period > 1 { timeouts::peer_silence(cx) } else { timeouts::fitness_margin(cx) };
+        let long_ago = self.last_ping.before(self.period_in_use(cx) + margin);
         let is_behind = move |peer: &Peer| {
             let is_far = peer.onward + peer.lag(cx) > timeouts::fitness_margin(cx);
             (peer.finished_before < long_ago || is_far) && !self.is_fit(peer.id, cx)
