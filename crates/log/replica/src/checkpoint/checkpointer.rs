@@ -48,7 +48,7 @@ pub(crate) struct Checkpointer<S, F: Fs> {
     /// The last step saved a busy partition, so the next is the checkpoint's.
     has_saved_busy: bool,
     incoming: Option<(Ticket, Incoming<F>)>,
-    release: Release,
+    pub release: Release,
     scrubber: Scrubber,
     auditor: Auditor,
     /// The role has been told of [`Lanes::alteration`].
@@ -283,9 +283,6 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         }
         if self.lanes.free_departed() {
             self.release.schedule();
-        }
-        if self.parallel {
-            self.release.tick();
         }
         let has_room = self.journal_writer.has_room_for_spares()?;
         self.journal_writer

@@ -213,7 +213,7 @@ pub fn check_space(
 }
 
 /// Refuses to replace a record by a larger one in a partition that is out of memory.
-pub fn check_growth(growth: Growth, old: &Record, new: &Record) -> Result<(), Error> {
+fn check_growth(growth: Growth, old: &Record, new: &Record) -> Result<(), Error> {
     let is_refused = growth == Growth::Stopped && new.charged_bytes() > old.charged_bytes();
     if is_refused { Err(Error::NoSpace) } else { Ok(()) }
 }
@@ -248,6 +248,22 @@ fn next_grant(
 pub fn check_guard(record: &Record, guard: Guard, log_ms: u64) -> Result<(), Error> {
     check_is_expected(Some(record), guard)?;
     check_token(record.live_grant(log_ms), guard.token)
+}
+
+/// Judges an [`Op::Check`].
+pub fn check_entry(
+    record: Option<&Record>,
+    guard: Guard,
+    is_absent: bool,
+    log_ms: u64,
+) -> Result<(), Error> {
+    match (record, is_absent) {
+        (None, true) => Ok(()),
+        (Some(_), true) => Err(Error::Exists),
+        (None, false) => Err(Error::NotFound),
+        (Some(record), false) if guard.token.is_some() => check_guard(record, guard, log_ms),
+        (Some(_), false) => check_is_expected(record, guard),
+    }
 }
 
 /// Checks a guard's ID and version. Neither matches a name that is free.
