@@ -15,7 +15,10 @@ use gridlog_protocol::{PartitionId, StateMachine};
 use super::Lane;
 use crate::bulk::BulkCommand;
 use crate::index::{AddressedRecord, RecordId, SlotIndex};
-use crate::partition::PREFETCH_GROUP;
+
+/// How many commands have their cache misses overlapped. A command touches several times as much memory
+/// as a query, so a larger group would push its own first lines out of the nearest cache.
+const PREFETCH_GROUP: usize = 16;
 
 /// One of a shard's records that concerns this lane.
 #[derive(Clone, Copy)]

@@ -28,7 +28,7 @@ use crate::transaction::outbox::Outbox;
 use crate::transaction::queued::Queued;
 use crate::{GlobalState, Hasher, release_0_1};
 
-/// How many commands or queries have their cache misses overlapped.
+/// How many queries have their cache misses overlapped.
 pub(crate) const PREFETCH_GROUP: usize = 64;
 /// The relative costs of a query and a command, for balancing load between lanes.
 const READ_WORK: u64 = 1;
