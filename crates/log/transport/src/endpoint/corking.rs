@@ -14,7 +14,7 @@ use super::meter::Meter;
 
 /// An answer is held for this long for each piece that joined another in the last period.
 const HOLD_PER_PIECE: Duration = Duration::from_micros(5);
-const LONGEST_HOLD: Duration = Duration::from_millis(2);
+const LONGEST_HOLD: Duration = Duration::from_millis(1);
 /// With fewer in a period, most holds would save no packet.
 const BUSY_PIECES: u32 = 100;
 /// A few clients that each have a window of requests would be slowed by every hold.
@@ -94,8 +94,8 @@ mod tests {
 
     #[test]
     fn a_hold_grows_with_the_load_within_a_bound_and_stops_when_it_saves_nothing() {
-        assert_eq!(holds_us(100, 200, true), [1000, 1000, 0]);
-        assert_eq!(holds_us(100, 9000, true), [2000, 2000, 0]);
+        assert_eq!(holds_us(100, 100, true), [500, 500, 0]);
+        assert_eq!(holds_us(100, 9000, true), [1000, 1000, 0]);
     }
 
     #[test]
