@@ -101,6 +101,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [What format 4 and its fixes cost](cost-of-format-4.md)
 - [Cheaper checks of memory](cheaper-checks-of-memory.md): a check for each entry, and quicker audits and checkpoints
 - [Fewer packets and wake-ups](fewer-packets.md): corking, pauses that follow the load, what limits production settings, and naps that gained nothing
+- [What sets the peak on one machine](what-sets-the-peak.md): switches flipped within one run, a checkpoint in one pass, and frontends that are processes
 
 **Checks, and what they found**
 

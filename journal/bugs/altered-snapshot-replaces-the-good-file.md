@@ -28,7 +28,7 @@ The audits also cover more.
 
 | Other way | Why not |
 | --- | --- |
-| Each machine adds up its digest as it writes | It would save a pass. But every machine would have to do it, and it leaves out the stored results and the header |
+| Each machine adds up its digest as it writes | It would save a pass. But every machine would have to do it, and it leaves out the stored results and the header. The namespace [has since done so](../what-sets-the-peak.md#a-checkpoint-in-one-pass) |
 | Audit again after the write | The write frees the state as it goes, which is what bounds the memory of a checkpoint |
 | Load the draft before installing it | It takes a second copy of the partition, and does not see bytes that load wrongly |
 | Compare the lanes' copies of the global state | A small replica has one lane |
