@@ -79,7 +79,7 @@ impl Pace {
                 if self.is_awaited { cx.now.since(self.next + WAKING) } else { Duration::ZERO };
             self.lateness = (self.lateness * (MEMORY - 1) + late.min(longest)) / MEMORY;
         }
-        let for_cpu = (self.lateness * PAUSE_IN_LATENESSES).min(longest);
+        let for_cpu = (self.lateness * PAUSE_IN_LATENESSES).min(longest / if crate::knob(2) { 4 } else { 1 });
         let for_network = round_trip.min(timeouts::longest_pause_for_round_trip(cx));
         let cost = Duration::from_secs(messages as u64) / cx.settings.messages_per_second.max(1);
         let interval = cx.now.since(self.sent).min(longest * MEMORY);
@@ -102,7 +102,7 @@ impl Pace {
         self.bytes += ((bytes as f32).min(ENOUGH_BYTES * 2.0) - self.bytes) / MEMORY as f32;
         let rate = (self.bytes / self.interval.as_secs_f32().max(1e-6)).max(1.0);
         let share = (rate / HEAVY_BYTES_PER_SECOND).min(1.0);
-        let pause = timeouts::longest_pause_for_load(cx).mul_f32(share);
+        let pause = timeouts::longest_pause_for_load(cx).mul_f32(share * if crate::knob(1) { 0.4 } else { 1.0 });
         self.pause_for(pause.min(Duration::from_secs_f32(ENOUGH_BYTES / rate)), cx);
     }
 

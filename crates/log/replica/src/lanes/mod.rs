@@ -39,6 +39,7 @@ use crate::sync::{
 /// Read locks are used only to share a lane's reads with helpers.
 pub(crate) struct Lanes<S> {
     setup: Setup,
+ pub timed: Vec<std::sync::atomic::AtomicU64>,
     backlogs: MemoryBudget,
     cells: Vec<RwLock<Cell<S>>>,
     /// The current lane of each partition that balancing has moved. Holding this lock keeps
@@ -79,7 +80,7 @@ impl<S: StateMachine> Lanes<S> {
         let cell = |index| RwLock::new(Cell::new(setup, index, &genesis, &backlogs));
         let cells = (0..setup.lanes).map(cell).collect();
         let (moved, alteration) = Default::default();
-        Lanes { setup: setup.clone(), backlogs, cells, moved, alteration }
+        Lanes { timed: (0..setup.lanes).map(|_| Default::default()).collect(), setup: setup.clone(), backlogs, cells, moved, alteration }
     }
 
     pub fn count(&self) -> usize {
@@ -145,6 +146,13 @@ impl<S: StateMachine> Lanes<S> {
     pub fn balance(&self) {
         let mut moved = self.moved.lock();
         let work = self.cells.iter().map(|cell| cell.write().lane.take_work());
+        let by_time = gridlog_protocol::knob(7);
+        let work = work.zip(&self.timed).map(|(mut work, timed)| {
+            let nanos = timed.swap(0, std::sync::atomic::Ordering::Relaxed);
+            let total: u64 = work.iter().map(|it| it.1).sum();
+            if by_time && nanos > 0 { work.iter_mut().for_each(|it| it.1 = (it.1 * nanos / total).max(1)); }
+            work
+        });
         for Move { partition, from, to } in balance::plan(work.collect()) {
             if self.cells[from].write().lane.hand_over(partition, &mut self.cells[to].write().lane)
             {

@@ -40,7 +40,7 @@ impl Progress {
     }
 
     pub fn has_room(&self) -> bool {
-        self.rounds.len() < MAX_ROUNDS
+        self.rounds.len() < MAX_ROUNDS - usize::from(gridlog_protocol::knob(6))
     }
 
     pub fn is_idle(&self) -> bool {

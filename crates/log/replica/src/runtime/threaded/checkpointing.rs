@@ -58,6 +58,7 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
 
     /// Writes one file of a checkpoint, if one is due, and returns the pause before the next step.
     fn checkpoint_step(&self, checkpointer: &mut Checkpointer<S, F>) -> io::Result<Duration> {
+        while gridlog_protocol::knob(5) { thread::sleep(Duration::from_millis(10)); }
         let mut since = Instant::now();
         Ok(
             match checkpointer
@@ -85,6 +86,7 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
             let share = Duration::from_secs_f64(bytes as f64 / rate);
             thread::sleep(share.saturating_sub(since.elapsed()));
         }
+        while gridlog_protocol::knob(5) { thread::sleep(Duration::from_millis(10)); }
         *since = Instant::now();
         Ok(())
     }
