@@ -63,7 +63,7 @@ impl Pace {
 
     /// For what holds up other requests while it waits. Only the rate of messages limits it.
     pub fn is_ready_for_urgent(&self, cx: &mut Context) -> bool {
-        cx.due(self.paid)
+        cx.due(if crate::knob(2) { self.next } else { self.paid })
     }
 
     /// How long the pause after the last send is.
@@ -102,8 +102,8 @@ impl Pace {
         self.bytes += ((bytes as f32).min(ENOUGH_BYTES * 2.0) - self.bytes) / MEMORY as f32;
         let rate = (self.bytes / self.interval.as_secs_f32().max(1e-6)).max(1.0);
         let share = (rate / HEAVY_BYTES_PER_SECOND).min(1.0);
-        let pause = timeouts::longest_pause_for_load(cx).mul_f32(share);
-        self.pause_for(pause.min(Duration::from_secs_f32(ENOUGH_BYTES / rate)), cx);
+        let pause = timeouts::longest_pause_for_load(cx).mul_f32(share * if crate::knob(1) { 1.6 } else { 1.0 });
+        self.pause_for(pause.min(Duration::from_secs_f32(if crate::knob(1) { 1.6 } else { 1.0 } * ENOUGH_BYTES / rate)), cx);
     }
 
     /// Lengthens a long pause by a random part of up to an eighth. Two busy senders that began together

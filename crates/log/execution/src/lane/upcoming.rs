@@ -80,7 +80,7 @@ impl<'a> Upcoming<'a> {
     /// that a snapshot already includes.
     fn announce<S: StateMachine>(&mut self, lane: &Lane<S>) {
         let records = &self.index.records;
-        let (ids, later) = self.later.split_at(self.later.len().min(PREFETCH_GROUP));
+        let (ids, later) = self.later.split_at(self.later.len().min(if gridlog_protocol::knob(6) { 16 } else { PREFETCH_GROUP }));
         self.later = later;
         records.prefetch(ids);
         let (mut commands, mut decoder) =

@@ -147,6 +147,7 @@ impl Replica {
         self.progress.observe(self.learner.committed(), cx.now);
 
         while self.progress.has_room() {
+ if gridlog_protocol::knob(5) && self.progress.last_start != cx.now { let at = self.progress.last_start + Duration::from_micros(1500); if !cx.due(at) { return; } }
             let mut round = Round::default();
             let slot_bytes = self.take_slots(&mut round, cx);
             let to_confirm = self.take_reads(&mut round, cx);

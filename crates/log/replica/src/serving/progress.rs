@@ -17,6 +17,7 @@ pub(crate) struct Progress {
     pub dispatched: Slot,
     /// The last slot that every lane has applied.
     pub applied: Slot,
+ pub last_start: Time,
     rounds: VecDeque<Running>,
     /// When the lanes last went from idle to busy.
     busy_since: Time,
@@ -57,6 +58,7 @@ impl Progress {
             self.busy_since = now;
         }
         let through = self.dispatched;
+self.last_start = now;
         self.rounds.push_back(Running { through, since: now, repeats_votes, to_confirm });
     }
 

@@ -56,7 +56,7 @@ impl Corking {
         let is_wanted = cork.holds_left > 0 && pieces >= BUSY_PIECES && clients >= MANY_CLIENTS;
         *cork = Cork { holds_left: cork.holds_left.saturating_sub(1), is_held: is_wanted };
         if is_wanted {
-            self.holds.push_back((now + (HOLD_PER_PIECE * pieces).min(LONGEST_HOLD), key));
+            self.holds.push_back((now + (HOLD_PER_PIECE * pieces).min(LONGEST_HOLD * if gridlog_protocol::knob(0) { 2 } else { 1 }), key));
         }
     }
 

@@ -274,7 +274,7 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
                 Task::Run(running) => {
                     self.run_part(index, &running);
                     let longest = self.journal_writer.tuning.reply_wait.saturating_mul(UNEVENNESS);
-                    let grace = (start.elapsed() * UNEVENNESS).min(longest);
+                    let grace = (start.elapsed() * UNEVENNESS).min(longest) * if gridlog_protocol::knob(3) { 3 } else { 1 };
                     ahead.push_back((Instant::now() + grace, Arc::downgrade(&running)));
                 }
                 Task::Help(reads) => self.lanes.help(&reads, &mut output),
@@ -372,7 +372,7 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
         let latest = self.journal_writer.backlog_bytes() as f64 / elapsed.as_secs_f64().max(1e-3);
         let rate = (self.board.journal_bytes_per_second.load(Relaxed) * 3 + latest as u64) / 4;
         self.board.journal_bytes_per_second.store(rate, Relaxed);
-        Duration::from_secs_f64(SAVE_BYTES / rate.max(1) as f64)
+        Duration::from_secs_f64(if gridlog_protocol::knob(4) { 4.0 } else { 1.0 } * SAVE_BYTES / rate.max(1) as f64)
             .clamp(SHORTEST_SAVE_INTERVAL, LONGEST_SAVE_INTERVAL)
     }
 
