@@ -3,7 +3,8 @@
 use std::thread;
 
 use gridlog_sim::{
-    Simulation, run_seeds, simulate_dwindling_shard, simulate_healing, simulate_outage,
+    Simulation, run_seeds, simulate_dwindling_shard, simulate_healing, simulate_large_healing,
+    simulate_outage,
 };
 
 const REPAIRS: [&str; 5] =
@@ -19,6 +20,11 @@ fn assert_passes_with_every_repair(simulation: Simulation, seeds: u64) {
 #[test]
 fn a_healer_that_suspects_falsely_in_a_storm_breaks_no_promise() {
     assert_passes_with_every_repair(simulate_healing, 200);
+}
+
+#[test]
+fn a_healer_breaks_no_promise_among_relays_and_home_replicas() {
+    assert_passes_with_every_repair(simulate_large_healing, 100);
 }
 
 #[test]

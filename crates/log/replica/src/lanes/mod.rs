@@ -15,7 +15,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use gridlog_execution::{
-    GlobalState, Lane, LaneConfig, MemoryBudget, Output, RecordIndex, SlotIndex, Snapshot, lane_of,
+    GlobalState, Lane, LaneConfig, MemoryBudget, Output, RecordIndex, SlotIndex, Snapshot,
+    Submission, lane_of,
 };
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::wire::value::Value;
@@ -112,8 +113,7 @@ impl<S: StateMachine> Lanes<S> {
 
     /// Creates empty lanes for the same replica, one for each thread that a load should use.
     pub fn for_loading(&self) -> Self {
-        let lanes = self.count().max(self.setup.tuning.load_threads);
-        Lanes::new(&Setup { lanes, ..self.setup.clone() })
+        Lanes::new(&Setup { lanes: self.load_threads(), ..self.setup.clone() })
     }
 
     /// Replaces the state with that of `loaded`, which may have a different number of lanes.
@@ -125,16 +125,17 @@ impl<S: StateMachine> Lanes<S> {
         }
     }
 
-    /// Estimates how many bytes of the commands run since the last call the busiest thread of a
-    /// load would replay. One partition's commands cannot be split between threads.
-    pub fn take_replay_bytes(&self) -> u64 {
-        let (mut total, mut most) = (0, 0);
+    /// The size of the commands that each partition has run since the last call, if it has run any.
+    pub fn take_run_bytes(&self) -> Vec<(PartitionId, u64)> {
+        let mut all = Vec::new();
         for index in 0..self.count() {
-            for bytes in self.lock(index).take_run_bytes() {
-                (total, most) = (total + bytes, most.max(bytes));
-            }
+            all.extend(self.lock(index).take_run_bytes().filter(|&(_, bytes)| bytes > 0));
         }
-        most.max(total / self.setup.tuning.load_threads as u64)
+        all
+    }
+
+    pub fn load_threads(&self) -> usize {
+        self.count().max(self.setup.tuning.load_threads)
     }
 
     pub fn install(&self, snapshot: Snapshot<S>) {
@@ -186,18 +187,26 @@ impl<S: StateMachine> Lanes<S> {
     }
 
     /// Does one lane's part of a round.
+    ///
+    /// If there is a `submit`, it gets the lane's votes before any read is answered, since locks wait for them.
     pub fn run(
         &self,
         number: usize,
         round: &Round,
         index: &RoundIndex,
         helpers: &impl Helpers,
+        submit: Option<&dyn Fn(Vec<Submission>)>,
     ) -> Outcome {
         let mut cell = self.cells[number].write();
         let Cell { lane, output, .. } = &mut *cell;
         lane.begin_round(&round.budget, output);
         output.also_answers_for = round.also_answers_for;
         lane.apply_indexed(&round.slots, &index.slots, output);
+        if let Some(submit) =
+            submit.filter(|_| output.has_submissions() && self.alteration().is_none())
+        {
+            submit(output.take_submissions());
+        }
         lane.read_deferred(output);
         let selected = lane.select(&index.reads);
         let mut reads = &selected[..];
@@ -262,7 +271,7 @@ impl<S: StateMachine> Lanes<S> {
     /// Does a whole round on this thread.
     pub fn run_all(&self, round: &Round) -> Outcome {
         let index = self.index(round);
-        merge((0..self.count()).map(|lane| self.run(lane, round, &index, &Nobody)).collect())
+        merge((0..self.count()).map(|lane| self.run(lane, round, &index, &Nobody, None)).collect())
     }
 
     pub fn global(&self) -> GlobalState {
