@@ -282,3 +282,18 @@ fn a_dead_shard_is_refused_about_a_second_after_it_is_first_used() {
     c.heal();
     assert_eq!(c.contents(), "");
 }
+
+/// Each pong names the active proxies, so a ping for each change of those would multiply.
+#[test]
+fn proxies_that_disagree_cause_no_storm_of_pings_while_a_pong_is_overdue() {
+    let mut c = Cluster::new(LARGE);
+    c.lose("b1 > p2 Ping");
+    c.next("b1 > p2 Ping");
+    c.next("b1 > p2 Ping");
+    c.forget_sent();
+    for proxy in ["p1", "p2"].repeat(10) {
+        let active = ToBatcher::ActiveProxies(vec![c.id(proxy)]);
+        c.inject(proxy, "b1", Message::Batcher(active));
+    }
+    assert_eq!(c.sent("b1 > p Ping").len(), 0);
+}
