@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::wire::message::Message;
-use crate::{Context, Effect, Epoch, NodeId, Role, Time, timeouts};
+use crate::{Context, Effect, Epoch, Fingerprint, NodeId, Role, Time, timeouts};
 
 /// For how long, in each epoch, claims of a later one that no server has confirmed count as a server's.
 /// The cluster stalls for this long if only new members know of a change, so it does not grow with
@@ -30,6 +30,8 @@ pub(super) struct Gossip {
     /// When each node of another epoch may next be answered.
     next_answer: BTreeMap<NodeId, Time>,
     peers: BTreeMap<NodeId, Peer>,
+    /// That of the membership, once it has been needed.
+    fingerprint: Option<Fingerprint>,
     /// When each peer is next shown the fingerprint.
     next_fingerprint: BTreeMap<NodeId, Time>,
     /// How many of the servers that follow this node it passes over when it says hello.
@@ -172,7 +174,8 @@ impl Gossip {
             if *next <= cx.now {
                 *next = cx.now + timeouts::hello_period(cx);
                 if takes_part_in_elections(to, cx) {
-                    cx.send(to, Message::Fingerprint(cx.membership.fingerprint()));
+                    let own = *self.fingerprint.get_or_insert_with(|| cx.membership.fingerprint());
+                    cx.send(to, Message::Fingerprint(own));
                     cx.effects[index - 1..].rotate_right(1);
                 }
             }
