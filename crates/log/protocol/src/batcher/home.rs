@@ -93,8 +93,8 @@ impl Home {
         self.doubted.is_some()
     }
 
-    /// The home, for as long as it keeps up with the rest of the `pool`. Batchers that stay at their homes
-    /// spread an overload evenly, where those that all chase the quickest replica swamp each in turn.
+    /// The home, for as long as it keeps up with the rest of the `pool`. A doubt that proves groundless
+    /// thus moves no work.
     pub fn if_usable(&self, pool: &Pool, cx: &Context) -> Option<NodeId> {
         Some(self.replicas[0]).filter(|&home| pool.keeps_up(home, cx))
     }

@@ -265,7 +265,11 @@ impl Shards {
     pub fn pick(&mut self, id: ShardId, cx: &Context) -> Option<NodeId> {
         let shard = self.get(id)?;
         let home = shard.home.as_ref().and_then(|it| it.if_usable(&shard.replicas, cx));
-        let replica = home.unwrap_or_else(|| shard.replicas.pick_in_own_zone(cx));
+        let replica = shard
+            .replicas
+            .pick_in_overload(cx)
+            .or(home)
+            .unwrap_or_else(|| shard.replicas.pick_in_own_zone(cx));
         if shard.home.is_some() {
             shard.asked_for = false;
             self.picked.push(id);

@@ -238,11 +238,7 @@ impl Pool {
     /// stuck, though it has no backlog.
     pub fn stuck(&self, cx: &Context) -> impl Iterator<Item = NodeId> {
         let has_room = self.best(cx).1 <= self.round_trip() + timeouts::keeping_up_margin(cx);
-        // Many batchers that hear little news all turn to the same idle peer. If the others counted as
-        // stuck at once, each peer in turn would be given every window.
-        let margin =
-            if self.period > 1 { timeouts::peer_silence(cx) } else { timeouts::fitness_margin(cx) };
-        let long_ago = self.last_ping.before(self.period_in_use(cx) + margin);
+        let long_ago = self.last_ping.before(self.period_in_use(cx) + timeouts::fitness_margin(cx));
         let is_behind = move |peer: &Peer| {
             let is_far = peer.onward + peer.lag(cx) > timeouts::fitness_margin(cx);
             (peer.finished_before < long_ago || is_far) && !self.is_fit(peer.id, cx)
@@ -491,6 +487,34 @@ impl Pool {
     pub fn pick_in_own_zone(&mut self, cx: &Context) -> NodeId {
         let local = self.in_own_zone.clone();
         self.pick_preferring(&local, cx)
+    }
+
+    /// For an overload that many nodes share: the next in turn, where each peer's turns are in inverse
+    /// proportion to its delay. If all those nodes took the quickest peer, they would swamp each in turn.
+    ///
+    /// `None` if the nodes are few, or no peer that answers has a long backlog.
+    pub(crate) fn pick_in_overload(&mut self, cx: &Context) -> Option<NodeId> {
+        let margin = timeouts::fitness_margin(cx);
+        let is_usable = |peer: &Peer| {
+            peer.silence(cx).max(peer.distance(cx)) < margin
+                && peer.delay(cx) < timeouts::peer_silence(cx)
+        };
+        let is_overloaded = |peer: &Peer| is_usable(peer) && peer.reported_backlog() > margin;
+        if self.period == 1 || !self.peers.iter().any(is_overloaded) {
+            return None;
+        }
+        let (best, count) = (self.best(cx).1, self.peers.len());
+        loop {
+            self.turn += 1;
+            let peer = &mut self.peers[self.turn % count];
+            if is_usable(peer) {
+                peer.credit += (best + margin).div_duration_f32(peer.delay(cx) + margin);
+                if peer.credit >= 1.0 {
+                    peer.credit -= 1.0;
+                    return Some(peer.id);
+                }
+            }
+        }
     }
 
     /// The next in turn of all peers, for when the pings do not show which has failed.

@@ -31,3 +31,43 @@ fn a_peer_whose_answers_cannot_leave_is_stuck_beside_one_whose_can() {
     pool.set_onward(peers[1], Duration::from_secs(1));
     assert_eq!(pool.stuck(&cx).count(), 0);
 }
+
+const THREE: [NodeId; 3] = [NodeId(11), NodeId(12), NodeId(13)];
+
+/// A node of a large cluster, with a pool whose peers each have many links.
+fn one_of_many() -> (Pool, Context) {
+    let mut cx = crate::testing::two_proxies();
+    cx.settings.fan_out = 0;
+    (Pool::new(THREE, 500, &cx), cx)
+}
+
+#[test]
+fn an_overload_is_shared_by_backlog_and_does_not_all_go_to_an_idle_peer() {
+    let (mut pool, mut cx) = one_of_many();
+    for (peer, backlog_ms) in THREE.into_iter().zip([0, 75, 900]).cycle().take(6) {
+        pool.on_pong(peer, cx.now, Duration::from_millis(backlog_ms), &mut cx);
+    }
+    let picks = Vec::from_iter((0..100).filter_map(|_| pool.pick_in_overload(&cx)));
+    assert_eq!(THREE.map(|peer| picks.iter().filter(|&&it| it == peer).count()), [80, 20, 0]);
+}
+
+#[test]
+fn a_slow_peer_in_a_large_cluster_costs_one_more_ping_and_none_to_the_others() {
+    let (mut pool, mut cx) = one_of_many();
+    let (mut pings, mut pongs) = ([0; 3], Vec::new());
+    for _ in 0..100 {
+        pool.poll(&mut cx, |_| Message::Hello);
+        for effect in cx.effects.drain(..) {
+            let crate::Effect::Send(to, _) = effect else { continue };
+            let index = THREE.iter().position(|&it| it == to).unwrap();
+            pings[index] += 1;
+            pongs.push((cx.now + Duration::from_millis([1, 1, 150][index]), to, cx.now));
+        }
+        let now = cx.now + Duration::from_millis(10);
+        cx.now = now;
+        for (_, from, sent) in pongs.extract_if(.., |pong| pong.0 <= now) {
+            pool.on_pong(from, sent, Duration::ZERO, &mut cx);
+        }
+    }
+    assert_eq!(pings, [1, 1, 2]);
+}
