@@ -63,7 +63,15 @@ impl Namespace {
                 self.counts = Default::default();
             }
         }
-        if entries <= FREED_AT_ONCE {
+        if let Some(file) = place.record().filter(|it| !it.is_directory()) {
+            self.store.set(&place, None);
+            if let Some((at, queue)) = collected_at
+                .zip(self.queue_for(volume_of(path.as_str())))
+                .filter(|_| file.kind == Kind::File)
+            {
+                self.enqueue(at, queue, std::slice::from_ref(file), false);
+            }
+        } else if entries <= FREED_AT_ONCE {
             self.free(collected_at, path, place.parent, Names::only(place.name));
         } else {
             self.move_to_the_dead(&place, collected_at.and(path.volume()));
@@ -82,7 +90,7 @@ impl Namespace {
         if let Some((at, queue)) = collected_at.zip(self.queue_for(volume_of(path.as_str()))) {
             let mut files = self.store.leaves_in(parent, names);
             files.retain(|it| it.kind == Kind::File && it.version != NOTE_VERSION);
-            files.sort_by_key(|file| file.id);
+            files.sort_by_cached_key(|file| file.id);
             self.enqueue(at, queue, &files, false);
         }
         self.store.remove_subtrees(parent, names, |_| false);
