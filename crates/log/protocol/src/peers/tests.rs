@@ -1,8 +1,9 @@
 use std::time::Duration;
 
 use super::Pool;
-use crate::NodeId;
 use crate::testing::two_proxies;
+use crate::wire::message::Message;
+use crate::{Context, Effect, NodeId};
 
 #[test]
 fn one_slow_answer_moves_no_work_unless_it_is_the_first_of_a_peer_that_was_down() {
@@ -36,7 +37,7 @@ const THREE: [NodeId; 3] = [NodeId(11), NodeId(12), NodeId(13)];
 
 /// A node of a large cluster, with a pool whose peers each have many links.
 fn one_of_many() -> (Pool, Context) {
-    let mut cx = crate::testing::two_proxies();
+    let mut cx = two_proxies();
     cx.settings.fan_out = 0;
     (Pool::new(THREE, 500, &cx), cx)
 }
@@ -58,7 +59,7 @@ fn a_slow_peer_in_a_large_cluster_costs_one_more_ping_and_none_to_the_others() {
     for _ in 0..100 {
         pool.poll(&mut cx, |_| Message::Hello);
         for effect in cx.effects.drain(..) {
-            let crate::Effect::Send(to, _) = effect else { continue };
+            let Effect::Send(to, _) = effect else { continue };
             let index = THREE.iter().position(|&it| it == to).unwrap();
             pings[index] += 1;
             pongs.push((cx.now + Duration::from_millis([1, 1, 150][index]), to, cx.now));
