@@ -475,6 +475,7 @@ impl Pool {
         (self.last_used, self.own_lateness) = (earlier.last_used, earlier.own_lateness);
         // Pongs may bring news that changes the pool, so a change must not cause a ping.
         (self.last_ping, self.next_ping) = (earlier.last_ping, earlier.next_ping);
+        self.repeated = earlier.repeated;
     }
 
     /// The next in turn of those that keep up. One that is usually later than the others misses

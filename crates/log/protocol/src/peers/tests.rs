@@ -72,3 +72,14 @@ fn a_slow_peer_in_a_large_cluster_costs_one_more_ping_and_none_to_the_others() {
     }
     assert_eq!(pings, [1, 1, 2]);
 }
+
+#[test]
+fn a_change_of_pool_does_not_repeat_a_ping_again() {
+    let (mut earlier, mut cx) = one_of_many();
+    earlier.take_ping(&mut cx).expect("the first ping is due");
+    cx.now = cx.now + cx.patience();
+    earlier.take_ping(&mut cx).expect("it is repeated");
+    let mut pool = Pool::new(THREE, 500, &cx);
+    pool.inherit(earlier);
+    assert_eq!(pool.take_ping(&mut cx), None);
+}
