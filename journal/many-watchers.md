@@ -31,3 +31,17 @@ from the start of the write, so it includes the write's latency, in a Go process
 
 The writers also gained from the shared stream, so this is not the feed's gain alone. **The aim of 20 ms at 500,000 is not shown:** the writers
 could not offer that. With 4,096 in flight, their own latency accounts for 26 to 35 ms of the last row. A load from Rust would separate the two.
+
+## Half a million changes a second
+
+The changes now come from a Rust process, so the lag is that of one write and of the feed. At 50,000 a second it was 6.5 to 8.7 ms, with a p99 of 11 to 26.
+At 500,000 the median was 478, 916 and 995 ms, and the p99 hardly more. All watchers were equally late, which points at the one task that pulls the feed.
+
+That task put each change in a B-tree, copied it twice, and looked up every prefix of its path. It now sorts whole pages, copies once, and looks up
+only prefixes of a length that some watched path has. That alone gave medians of 82, 853 and 48 ms.
+
+A replica ends a page after about 1,600 changes, so a round of four uneven lanes holds under 10 ms of them. The task fetched a round, matched it and
+woke a thousand watchers, all in turn. So in `20fd9d57` the next round is fetched while the last is matched.
+**That has not been timed on 32 cores, so the aim is still not shown.** Four busy cores have no room for a second task, and showed no clear gain. At 180,000 a second
+the medians went from 728, 594, 1,059 and 619 ms to 661, 495, 758 and 1,029. At 100,000 they went from 16 and 16 ms to 28 and 20.
+It was reverted, and is the first thing to time on an idle machine.
