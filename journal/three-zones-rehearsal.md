@@ -40,3 +40,26 @@ or 67 bytes a file. Each row is one run, and pairs are for writes/reads. No answ
 5. **Every second had an answer of 60 ms or more,** even on the calmest host, whose reads had a p99 of 27 ms in that long run. We suspect renames between partitions.
 
 We also got two things wrong in the scripts. The ring that times the floor must avoid the zone that is to fail. And the first generator needs time between runs to compare the replicas.
+
+The second and third have since been addressed: see [healing](healing.md).
+
+## 129 machines of one core
+
+`3d71b830` ran with TLS for 7 minutes: 48 sidecars, 23 shards of 3 replicas, 3 proxy leaders, a grid of 3 × 2, and 3 leaders with a batcher each. All was well 4 s after the start. Each sidecar's machine also ran a generator,
+with the mix spread evenly over 1,000 volumes. **The machines were far worse than the first ones.** A machine's one core also runs its network tunnel, and the hosts withheld up to 30% of it. Each row is one run of 12 to 25 s. No answer was wrong, and the replicas agreed after each.
+
+| Offered | Conditions | Writes, reads answered a second | Median, ms | Reads' p99 | The floor's median and p99 |
+| --- | --- | --- | --- | --- | --- |
+| 40,000 | | 8,400 of 9,200; 30,800 | 231/54 | 184 | 25, 207 |
+| 400,000 | | 12,200 of 92,000; 308,000 | never/67 | 279 | 26, 86 |
+| 100,000 | A round trip of 4 ms, and 1% loss | 9,300 of 23,000; 77,000 | never/87 | 341 | 43, 130 |
+| 40,000 | `fan_out = 16` and `messages_per_second = 5000` | 8,800; 30,800 | 243/52 | 297 | 25, 93 |
+| 400,000 | The same | 17,500; 309,000 | never/40 | 273 | 24, 90 |
+| 100,000 | The same. The leader and two replicas lose power | 11,400; 77,200 | never/48 | 282 | 29, 99 |
+
+A seventh run was stopped before it reported, to change those settings. In the last run the longest gap between answers was 200 ms, and a history of 906 attempts was linearizable. Its own few clients waited up to 1.9 s.
+
+**Reads kept up, but writes stopped at 10,000 to 17,000 a second.** The proxy leader's machine was 7% idle, though the node itself got only 12% of its core. It chose about 35 slots a second, and meanwhile received over 5,000 messages
+and sent over 9,000. An acceptor cast 40 votes a second, and handled about 5,000 messages each way. A sidecar hedged a fifth of its reads. The two settings hardly changed those counts.
+
+We had ignored our own [sizing](../docs/sizing.md), which gives proxy leaders and acceptors 4 cores. The run at full size must follow it.
