@@ -2,6 +2,7 @@
 //! no part of its volume behind.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use gridlog_client::admin;
 use gridlog_cluster::Layout;
@@ -37,7 +38,14 @@ pub async fn log_start_of_move(site: &Site) {
     let mut next = Membership::clone(&now);
     next.epoch.0 += 1;
     next.placement.target.insert(now.placement.map.clone()).put(partition_of("/v"), ShardId(1));
-    admin::reconfigure(&site.cluster, &now, leader, next, LONG).await.unwrap();
+    // A leader that has just started may not have heard from a proxy. The commands repeat their order too.
+    let deadline = Instant::now() + LONG;
+    while let Err(error) = admin::reconfigure(&site.cluster, &now, leader, next.clone(), LONG).await
+    {
+        let is_early = matches!(&error, admin::Error::Refused(it) if it.contains("running proxy"));
+        assert!(is_early && Instant::now() < deadline, "{error}");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
 }
 
 /// A backup may ask any node for the membership.
