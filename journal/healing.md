@@ -126,7 +126,7 @@ They found two older bugs, and none in the healer: [a new replica waited for eac
 
 The 17 planted bugs under "Healing" in `tools/mutants/bugs/protocol.toml` were each run against the healer's unit tests, or the script for trimming. All were caught.
 A second reading found [a shard that the healer left stuck](bugs/healer-waits-for-a-removal.md), [a way to trim on one zone](bugs/successor-puts-both-copies-in-one-zone.md), and seven limits without a planted bug.
-All 27 were then run, and caught. One escaped at first, because it also made the healer cancel its own attempt, and was planted afresh. With those fixes, 10,000 new seeds of the storm passed.
+All 27 were then run, and caught. One escaped at first, because it also made the healer cancel its own attempt, and was planted afresh. With those fixes, 10,000 new seeds of the storm passed. After the later changes to failover, copying votes and checkpoints, 4,500 more did, and 600 of the outages.
 A seed takes about half a second of CPU, so 100,000 need some 14 hours of one core.
 
 ## Lost service
