@@ -15,6 +15,8 @@ const SMALL: Size = Size {
     frontends: 1,
     zones: 1,
     cores: None,
+    messages_per_second: 20_000,
+    message_micros: 10,
     warm_up_ms: 1000,
     count_ms: 500,
 };

@@ -72,6 +72,10 @@ impl Costs {
         Costs { link_byte, log_link_byte: link_byte, ..Costs::near_usual(1.0, |usual| usual) }
     }
 
+    pub fn with_message(self, message: f64) -> Costs {
+        Costs { message, ..self }
+    }
+
     pub fn draw(slowdown: f64, rng: &mut SmallRng) -> Costs {
         use Narrowest::*;
         let narrowest = pick(rng, [Lanes, Lanes, Lanes, Batchers, Disks, Links]);

@@ -56,6 +56,9 @@ pub struct Size {
     /// Every node's setting of that name
     #[arg(long, default_value_t = Settings::default().fan_out)]
     pub fan_out: usize,
+    /// Likewise
+    #[arg(long, default_value_t = Settings::default().messages_per_second)]
+    pub messages_per_second: u32,
     /// Beside each sidecar, each with a session and a connection of its own
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=1000))]
     pub frontends: u16,
@@ -65,6 +68,9 @@ pub struct Size {
     /// Make all nodes share this many processors [default: each thread has its own]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     pub cores: Option<u16>,
+    /// What a message costs at each end
+    #[arg(long, default_value_t = 10)]
+    pub message_micros: u16,
     /// How long the load runs before the count, for sessions to open and windows to grow
     #[arg(long, default_value_t = 1000)]
     pub warm_up_ms: u64,
@@ -107,6 +113,7 @@ pub struct Growth {
 pub fn measure_growth(size: Size, conditions: Conditions) -> Result<Growth, Violation> {
     let mut scenario = world_of(size.layout());
     scenario.settings.fan_out = size.fan_out;
+    scenario.settings.messages_per_second = size.messages_per_second;
     let mut env = Env::new(scenario, rng_for(0, 4), false);
     env.traffic = Some(Traffic::default());
     env.service().spread_files = files_on_every_shard(&env.scenario.first.placement).into();
@@ -127,7 +134,7 @@ pub fn measure_growth(size: Size, conditions: Conditions) -> Result<Growth, Viol
         actors.extend(all.into_iter().map(|it| Box::new(it) as _));
     }
     env.network.weather = conditions.weather();
-    env.service().costs = Costs::usual();
+    env.service().costs = Costs::usual().with_message(size.message_micros.into());
     env.service().processors = size.cores.map(|cores| Processors::new(cores.into()));
     env.service().rough_network.iter_mut().for_each(|it| it.has_begun = is_rough);
     if conditions != Conditions::Idle {
