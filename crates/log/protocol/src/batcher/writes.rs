@@ -25,6 +25,10 @@ const MAX_BATCH_QUANTA: usize = 2;
 const MAX_UNLOGGED_BYTES: usize = 16 << 20;
 /// A batcher deals with only a few proxies, so that links do not multiply as the cluster grows.
 const PROXIES_PER_BATCHER: usize = 3;
+/// Up to so many batchers may ping one proxy as often as they need.
+const FEW_BATCHERS: usize = 16;
+/// A ping makes three messages at its proxy, and all pings together may take a quarter of those.
+const PING_COST: u64 = 3 * 4;
 /// The wait before a batch moves is doubled at most this often.
 const MAX_DOUBLINGS: u32 = 5;
 
@@ -429,5 +433,14 @@ fn few_proxies(active: &[NodeId], moves: usize, cx: &Context) -> Pool {
     }
     order.append(&mut spares);
     let few = (moves * PROXIES_PER_BATCHER..).take(PROXIES_PER_BATCHER.min(order.len()));
-    Pool::new(few.map(|index| order[index % order.len()]), links, cx).setting_patience()
+    let pool = Pool::new(few.map(|index| order[index % order.len()]), links, cx);
+    pool.setting_patience().pinging_at_most_every(least_ping_period(links, cx))
+}
+
+/// A busy proxy fills its batchers' windows, and they then ping it as often as they may. So the pings of
+/// many batchers get only a share of its `messages_per_second`.
+fn least_ping_period(batchers: usize, cx: &Context) -> Duration {
+    let counted = if batchers > FEW_BATCHERS { batchers as u64 } else { 0 };
+    let period = Duration::from_secs(counted * PING_COST) / cx.settings.messages_per_second.max(1);
+    period.min(cx.settings.patience)
 }

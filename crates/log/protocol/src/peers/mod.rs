@@ -44,6 +44,8 @@ pub struct Pool {
     peers: Vec<Peer>,
     /// Between pings while the pool is in use, in multiples of [`timeouts::ping_period`].
     period: u32,
+    /// No two pings are closer than this.
+    least_period: Duration,
     last_used: Option<Time>,
     next_ping: Time,
     last_ping: Time,
@@ -110,6 +112,7 @@ impl Pool {
             own_lateness: Average::default(),
             peers,
             period: ping_steps(links),
+            least_period: Duration::ZERO,
             last_used: None,
             next_ping: cx.now,
             last_ping: cx.now,
@@ -135,6 +138,11 @@ impl Pool {
     /// Makes these peers the node's measure of how slow the whole cluster is.
     pub fn setting_patience(self) -> Pool {
         Pool { sets_patience: true, ..self }
+    }
+
+    /// Makes it ping at most once in this `period`, even when it is hurried.
+    pub fn pinging_at_most_every(self, period: Duration) -> Pool {
+        Pool { least_period: period, ..self }
     }
 
     /// Pings everyone when it is time: often while the pool is in use, and seldom otherwise.
@@ -194,7 +202,7 @@ impl Pool {
     }
 
     pub(crate) fn period_in_use(&self, cx: &Context) -> Duration {
-        timeouts::ping_period(cx) * self.period
+        self.least_period.max(timeouts::ping_period(cx) * self.period)
     }
 
     /// Whether some peer has yet to answer the last ping.
@@ -217,7 +225,8 @@ impl Pool {
 
     /// The shortest time between two pings.
     pub fn hurried_period(&self, cx: &Context) -> Duration {
-        timeouts::hurried_ping_period(cx) * self.period.pow(2).min(self.period * 4)
+        let steps = self.period.pow(2).min(self.period * 4);
+        self.least_period.max(timeouts::hurried_ping_period(cx) * steps)
     }
 
     pub fn on_finished(&mut self, node: NodeId, before: Time) {
