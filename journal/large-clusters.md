@@ -39,8 +39,7 @@ These are three alternating runs of `scripts/growth.py 250 1000 --rate 5000 --se
 
 **A thousand processes now start and stay calm, but collapse under that load.** In one run, loading the files did not end within 53 s. In the other two, the load generator had no percentile to report.
 The connections rose to 215,000 and 245,000, so nearly every home was doubted, and each leader node had 30,000 messages a second.
-We think that the machine ran out of CPU first, and that the remedies then kept it there: doubted homes, replicas that ask for overdue slots, and senders that pass over relays.
-That has not been shown, and no lower rate was tried. The next step would be to bound how many homes a batcher may doubt at once, by comparing each home with its other homes.
+[That has since been explained and fixed](bugs/large-cluster-collapses.md).
 
 ## Choices
 
@@ -62,11 +61,63 @@ Answers do not free a window either. A least window at a home that keeps up was 
 **No batcher probes unused shards.** Connections are never closed, so even a slow probe would open all 76,800 in the end.
 
 **A change of membership** made the leader of 994 nodes send and receive 61 MB a second for half a second, a proxy 24 and an acceptor 12. Those are now 4.8, 5.4 and 3.6.
-In the simulator, some joins still hold writes for about 60 ms, at any size. We guess that a probe overtakes the membership and waits for its resend.
+In the simulator, some joins held writes for about 60 ms, because a probe overtook the membership. TCP cannot do that. With connections in order, the longest write on 250 nodes takes 12 ms.
+
+## An independent review
+
+It read the relays and the gatherer against the rules for stale reads, votes of another log or epoch, and bounded queues, and found no wrong answer. It ran 3,000 fresh seeds of `--large`, 1,000 with `--healing` and 200 with `--outages` too.
+The scripts caught all four planted bugs. Both kinds of watermark assume that a process never draws a ticket twice.
+
+## The peak, and beyond
+
+Each row is one simulated run, with flow control on and a step from no load. The share held back is of all requests since that step, about a second earlier.
+
+| | Writes | Reads | Messages a second | Held back |
+| --- | --- | --- | --- | --- |
+| 512 × 150 at 3.9 million a second | 7.7/11.5 | 6.4/10.1 | 8.8 million | 0.000% |
+| 300 × 100 at 39 million, with 64 proxies and 20 columns | 9.4/14.4 | 11.2/17.5 | 13.9 million | 0.7% |
+| 512 × 150 at 6.5 million, from 100,352 clients in three zones | 9.0/12.5 | 7.9/11.5 | 15.4 million | 7.6% |
+| 512 × 150 at 39,000, in the 1.5 s after the `failures` | 14/301 | 14/128 | 1.4 million | 0.013% |
+
+The third row is from a build that still [paused for false lateness](bugs/large-cluster-collapses.md#mistakes-on-the-way). In the last, 17 of 58,405 requests were refused or had no answer half a second after the count.
+The third takes 20 minutes and 20 GB.
+
+- **Confirmations inside answers** took the peak from 11.3 to 8.7 million messages, and left its p99 at 13.4 ms. They save no packet.
+- **Shorter pauses** then took that p99 to 11.4 ms. A batcher that gathers no longer pauses for the network before a write, and a proxy pauses for at most 3.5 ms on that account. The leader's messages rose from 23,000 to 31,000 a second.
+- **Five million messages are out of reach.** A sidecar has 39 reads a second for each shard, so a message carries 1.1 of them. Reads and answers alone are 6.3 million.
+  Routing reads through the relays' groups would come near 5 million on paper, but adds two crossings and gives each router about 100,000 messages a second. It was not built.
+
+## Twice the capacity
+
+These have 66 sidecars, and about 57% of the requests are answered. Cells are reads' p50/p99 in ms. Flow control aims for a queue of 40 ms for a lone tenant, and a batcher may hold a request for 50 more.
+
+| | One shard, direct | Two shards, with homes |
+| --- | --- | --- |
+| Before | 156/360 | 142/384, and 89/119 while doubts still pinged |
+| A replica counts as stuck only after 300 ms, and a batcher stays at a home that keeps up | 142/317 | 75/166 |
+| Work in inverse proportion to delay | 62/88 | 82/114 |
+
+All batchers turned to the idle replica together, and gave it every window. Our guess that they forgot their reads at the others too soon was mostly wrong, and that margin was taken back after the last row.
+
+## Machines whose packets are dear
+
+On 129 virtual machines of one core, a packet cost about 100 µs, and writes stopped at about 10,000 a second. A proxy received 5,400 messages a second and sent 9,400.
+Only a batcher's ping has two answers, so about 4,000 of those were pings. The proxy was slow, so the windows were full, so all 48 sidecars hurried their pings.
+
+The simulator shows the same with `--message-micros 100`, at 48 × 23 with 3 proxies, 100,000 requests a second and `delay`. Cells are writes' p50/p99 in ms, or the share that failed.
+
+| `messages_per_second` | Before | Pings get a quarter of it | The rules of a large cluster | Both |
+| --- | --- | --- | --- | --- |
+| 20,000 | 100% | 85% | 79% | 147/329 |
+| 5,000 | 100% | 259/307 | 96% | 56/110 |
+| 2,500 | 100% | 40/58 | 74/131 | 38/60 |
+
+Both were kept, so those rules now begin at 65 members, and not at 130. That has not been tried on the real machines.
+The acceptors are full next, with watermarks. The setting should be about a quarter of the messages that a machine can handle, and nothing finds that by itself.
 
 ## Not done
 
-- Ten times the peak, three zones, and delay or loss at 994 nodes were not simulated, nor twice the highest rate.
-- Payloads over 256 KiB still leave the short path.
-- The planner still asks every replica for its status each second.
-- Every replica still gets the header of every batch, so its work grows with the batchers.
+- Payloads over 256 KiB still leave the short path. At ten times the peak, so few do that their messages are under 0.5% of all.
+- Every replica still gets the header of every batch, so its work grows with the batchers. At ten times the peak, a relay's event loop is nearly full.
+- At 2,000 requests a second, 250 simulated nodes send 43 messages for each. Nearly half carry the log, since each write has a slot of its own.
+- A volume still has at most 480 partitions. [That is enough for 10 billion files](../docs/sizing.md#ten-billion-files-in-one-volume), and more would need wider transactions.
