@@ -226,7 +226,7 @@ impl Context {
     /// Whether this is a *large cluster*. Its members are so many that they could swamp one node by all
     /// repeating a question, and that no node should send the membership to each, or be sent it by each.
     pub fn has_many_members(&self) -> bool {
-        self.membership.nodes.len() > self.settings.fan_out
+        self.membership.nodes.len() / 2 > self.settings.fan_out
     }
 
     /// Tells every node of the epoch that is ending about the next one, this node first. Among many
