@@ -54,6 +54,9 @@ after its reads and after the slowest other lane. It now submits them as soon as
 
 The replicas take 7% less CPU. A higher rate is likely but not shown, since the ranges touch. The host disturbed the old build's second run most.
 
+`scripts/spread-or-whole.sh` has not run on a quiet machine since. One run on four cores, at a load average of about 100, settles nothing. `rename-heavy` was not cut, and held 107,000 a second against 132,000 with the planner paused.
+`publish` held 207,000 whole. Cut into 11 partitions it held no rate, with a p99 of 42 ms even at 21,000. We did not find out whether that was the machine or the cuts.
+
 ## What still costs
 
 Each row leaves one part out of the benchmark altogether, which bounds what any design for it could gain. The figures are medians of seven alternating runs with cold caches, from 20.9 µs.
