@@ -7,7 +7,7 @@ Figures are from 32 cores, with the production settings of [the performance page
 ## What a move is made of
 
 The planner cut each partition in eight, and moved 875 MB in 3,350 transfers of 260 KB. It also made 5,500 reads, and split and merged 800 directories that were too large for one transfer.
-A file costs about 0.5 µs in its two partitions together, on each of three copies. The log's limiter on growth admits about two million files a second, so 17 million need 8.5 s whatever else is done.
+A file costs about 0.3 µs in its two partitions together, on each of three copies. The log's limiter on growth admits about two million files a second, so 17 million need 8.5 s whatever else is done.
 
 ## The window
 
@@ -39,17 +39,33 @@ A source kept a quarter of a lane's load. It now keeps 70%, which stays below th
 
 ## A cheaper transfer
 
-The walks that measure, export and remove a range now prefetch their directories, and write short strings without the codec. `--example spread` times it. On the busy machine its runs varied by a factor of two, which hid any gain.
+The walks that measure, export and remove a range now prefetch their directories, and write short strings without the codec. `--example spread` times it. A file took 296, 281 and 303 ns before, and 276, 282 and 280 after, so the gain is 5% at most.
 
 ## Memory
 
 The store's own count is 78 bytes a file after such a run, with the sessions' results. So that aim needs a smaller store, and no way of spreading can meet it. The rest is on the shard that has shrunk: it held 708 MB in 900,
 while the other held 856 in 885. What stays there is mixed with what has left, in the same pages of the allocator.
 
-The lanes now collect their pages whenever the state has shrunk. With that, two runs ended at 89 and 90 bytes a file, where earlier and longer ones had ended at 93 and 94. That is no fair comparison.
+The lanes now collect their pages whenever the state has shrunk. The comparison below shows no gain from that.
 In a local run with 8 million files, the source kept about 100 MB more than its state. Turning off mimalloc's reclaiming of pages changed nothing, and purging in units of 64 KiB left 78 MB. Copying the entries that stay would probably free the rest.
 
 ## The busiest lane
 
 At 1.6 million a second, the report showed a thread at 91 to 95% beside a mean of about two thirds. The cuts are not the cause. The 23 pieces had 3 to 11% of a thread each by the planner's estimate, and the two shards were within 10% of each other.
 The lanes of four replicas took 50 to 88% of a core over half a second, and differed as much between the replicas of one shard as within a replica. The report gives the highest of 18 lanes, and counts time in which a lane waits for a core.
+
+## All of it together
+
+`3d71b830` against `e4dd1242`, alternately, for 30 s at a million a second. Each cell has the old build first.
+
+| Pair | MB moved | The move took, s | p99 of writes, ms | Resident bytes a file | p99 of writes afterwards, at 1.4 million |
+| --- | --- | --- | --- | --- | --- |
+| 1, while the host withheld much CPU | 618, 595 | Over 27, about 27 | 227, 152 | 100, 98 | Never, 124 |
+| 2 | 847, 623 | 18, 15 | 66, 43 | 92, 94 | 31, 38 |
+| 3 | 877, 606 | 19, 15 | 84, 40 | 91, 92 | 56, 51 |
+
+The times are read from the latency of each second.
+
+**A fourth pair was worse.** It had 10 million files in one partition, which that rate overloads. In 30 s the old build moved 289 MB and refused 2.6 million requests, and the new one moved 208 and refused 3.7 million.
+Our guess is that flow control kept the replicas' backlog short, so that the move was often gentle. A source with over half a thread of load now always gets the whole window, as it did before. That has not been measured.
+Even the old build's 10 MB/s is slow. The planner has a tenth of a tenant's share there, and raising that for a cut that relieves the overload is the next thing to try.

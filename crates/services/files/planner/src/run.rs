@@ -23,6 +23,10 @@ use crate::{Limits, Observer, Writer, observe};
 /// Each round connects to every replica. So for each this many, a round takes its usual time once more.
 const REPLICAS_PER_ROUND: u32 = 128;
 
+/// A partition with this estimated load fills its thread. Flow control may then keep its queue at the
+/// batchers, where the replica's backlog does not show it.
+const SATURATED_LOAD: f32 = 0.5;
+
 /// Plans for ever, within the limits that the cluster's `auto-split` setting selects. It may be
 /// dropped at any time.
 pub async fn run(env: &impl Observer) {
@@ -227,7 +231,9 @@ fn has_room(view: &View) -> bool {
 impl Running {
     /// A cut for load hurries only while requests queue at a source, since each of its steps then does too.
     fn set_pace(&self, view: &View) {
-        let is_overloaded = self.flows.iter().any(|flow| view.overloaded.contains(&flow.from));
+        let is_overloaded = self.flows.iter().any(|flow| {
+            view.overloaded.contains(&flow.from) || view.load_of(flow.source) > SATURATED_LOAD
+        });
         self.progress
             .is_gentle
             .set(self.reason == Reason::Busy && !is_overloaded && has_room(view));

@@ -174,8 +174,12 @@ async fn moves_that_keep_failing_are_reported_until_one_succeeds_or_none_is_trie
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_cut_for_load_has_many_transfers_in_flight_only_while_its_shard_is_behind() {
-    for (backlog, expected) in [(Duration::ZERO, 2..=4), (SECOND, 6..=24)] {
+async fn a_cut_for_load_has_many_transfers_in_flight_only_while_its_source_is_overloaded() {
+    for (load, backlog, expected, pieces) in [
+        (0.4, Duration::ZERO, 2..=4, 9),
+        (0.4, SECOND, 6..=24, 9),
+        (1.0, Duration::ZERO, 6..=24, 14),
+    ] {
         let world = World::new(3);
         for file in 0..40_000 {
             let path = &format!("/v/{file:0200}");
@@ -185,6 +189,7 @@ async fn a_cut_for_load_has_many_transfers_in_flight_only_while_its_shard_is_beh
             let sample = Sample { partition, kind: SampleKind::Read, request };
             world.samples.borrow_mut().extend((file % 100 == 0).then_some(sample));
         }
+        world.load.set(load);
         world.backlog.set(backlog);
         _ = timeout(2 * SECOND + SECOND / 2, run(&world)).await;
         assert!(
@@ -192,7 +197,7 @@ async fn a_cut_for_load_has_many_transfers_in_flight_only_while_its_shard_is_beh
             "{:?}",
             world.most_writes_at_once
         );
-        assert_eq!(world.table()[0].1.len(), 14);
+        assert_eq!(world.table()[0].1.len(), pieces);
         world.assert_holds_the_true_tree();
     }
 }

@@ -47,8 +47,9 @@ pub struct World {
     pub dead: Cell<Option<ShardId>>,
     /// When the planner last tried to change each volume, by its home.
     pub last_tried: RefCell<BTreeMap<PartitionId, Instant>>,
-    /// Samples of a load on the volume's home partition, which takes a whole thread if there are any.
+    /// Samples of a load on the volume's home partition, and the share of a thread that it takes.
     pub samples: RefCell<Vec<Sample>>,
+    pub load: Cell<f32>,
     pub backlog: Cell<Duration>,
     reports: Cell<u64>,
     /// Every write holds a clone while it is under way.
@@ -91,6 +92,7 @@ impl World {
             dead: Cell::default(),
             last_tried: RefCell::default(),
             samples: RefCell::default(),
+            load: Cell::default(),
             backlog: Cell::default(),
             reports: Cell::default(),
             writing: Rc::default(),
@@ -275,7 +277,7 @@ impl Observer for World {
                 ..Weights::default()
             };
             let Memory { limit_bytes, state_bytes, stopped } = self.shards.borrow()[&shard].clone();
-            let home = (partition_of(VOLUME), Load { writes: 0.0, reads: 1.0 });
+            let home = (partition_of(VOLUME), Load { writes: 0.0, reads: self.load.get() });
             let is_busy = self.shard_of(home.0) == shard && !self.samples.borrow().is_empty();
             let busiest = Vec::from_iter(is_busy.then_some(home));
             ReplicaStatus {
