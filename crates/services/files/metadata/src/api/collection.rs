@@ -3,8 +3,9 @@
 use std::fmt;
 use std::str::FromStr;
 
-use gridlog_machine::PartitionId;
+use gridlog_machine::{PartitionId, codec};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Details, MAX_NUMBER};
 
@@ -45,6 +46,8 @@ pub struct Receipt {
     /// Whether the page took all that was due in its queue. The listing then goes on to the next
     /// queue, so that it ends even while files keep dying.
     pub(crate) ends_queue: bool,
+    /// Ties it to its volume, so that one that is mixed up or mistyped forgets nothing.
+    checksum: u32,
 }
 
 /// The position at which a file was queued, and its ID.
@@ -63,7 +66,21 @@ impl Collection {
 impl Receipt {
     /// Comes before all that a partition has.
     pub fn start_of(queue: PartitionId) -> Receipt {
-        Receipt { queue, first: [0; 2], last: [0; 2], ends_queue: false }
+        Receipt { queue, first: [0; 2], last: [0; 2], ends_queue: false, checksum: 0 }
+    }
+
+    pub(crate) fn new(
+        volume: &str,
+        queue: PartitionId,
+        [first, last]: [DeadKey; 2],
+        ends_queue: bool,
+    ) -> Receipt {
+        let checksum = xxh3_64(&codec::encode(&(volume, queue, first, last))) as u32;
+        Receipt { queue, first, last, ends_queue, checksum }
+    }
+
+    pub(crate) fn is_from(self, volume: &str, queue: PartitionId) -> bool {
+        self == Receipt::new(volume, queue, [self.first, self.last], self.ends_queue)
     }
 
     pub(crate) fn is_in_range(self) -> bool {
@@ -73,7 +90,7 @@ impl Receipt {
 
 impl fmt::Display for Receipt {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:x}-{}", self.queue.0, u8::from(self.ends_queue))?;
+        write!(f, "{:x}-{}-{:x}", self.queue.0, u8::from(self.ends_queue), self.checksum)?;
         self.first.iter().chain(&self.last).try_for_each(|number| write!(f, "-{number:x}"))
     }
 }
@@ -84,7 +101,8 @@ impl FromStr for Receipt {
     fn from_str(text: &str) -> Result<Receipt, NotAReceipt> {
         let numbers: Result<Vec<_>, _> =
             text.split('-').map(|part| u64::from_str_radix(part, 16)).collect();
-        let Ok(&[queue, ends @ (0 | 1), position, id, last_position, last_id]) = numbers.as_deref()
+        let Ok(&[queue, ends @ (0 | 1), checksum, position, id, last_position, last_id]) =
+            numbers.as_deref()
         else {
             return Err(NotAReceipt);
         };
@@ -94,7 +112,22 @@ impl FromStr for Receipt {
             first: [position, id],
             last: [last_position, last_id],
             ends_queue: ends == 1,
+            checksum: checksum.try_into().map_err(|_| NotAReceipt)?,
         };
         Some(receipt).filter(|it| it.is_in_range()).ok_or(NotAReceipt)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_receipt_is_good_only_for_its_own_volume_and_queue() {
+        let (own, other) = (PartitionId(7), PartitionId(8));
+        let text = Receipt::new("v", own, [[1, 2], [3, 4]], true).to_string();
+        let receipt: Receipt = text.parse().unwrap();
+        assert!(receipt.is_from("v", own));
+        assert!(!receipt.is_from("w", own) && !receipt.is_from("v", other));
     }
 }

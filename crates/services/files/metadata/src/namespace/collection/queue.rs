@@ -158,7 +158,7 @@ impl Namespace {
         let mut page = DeadPage::default();
         if queue == self.partition && !ends_queue {
             let limit = limit.map_or(MAX_PAGE_ENTRIES, |it| it.min(MAX_PAGE_ENTRIES)) as usize;
-            let mut bytes = 0;
+            let (mut bytes, mut keys, mut is_full) = (0, None, false);
             self.scan_queue(volume, [last[0], last[1] + 1], |last, row| {
                 let file = dead_file(row, log_ms);
                 if file.age_ms / 1000 < min_age_s {
@@ -166,11 +166,11 @@ impl Namespace {
                 }
                 page.entries.push(file);
                 bytes += row.0.len();
-                let is_full = page.entries.len() == limit || bytes >= FULL_PAGE_BYTES;
-                let first = page.receipt.map_or(last, |receipt| receipt.first);
-                page.receipt = Some(Receipt { queue, first, last, ends_queue: !is_full });
+                is_full = page.entries.len() == limit || bytes >= FULL_PAGE_BYTES;
+                keys.get_or_insert([last; 2])[1] = last;
                 if is_full { Break(()) } else { Continue(()) }
             });
+            page.receipt = keys.map(|keys| Receipt::new(volume, queue, keys, !is_full));
         }
         if page.receipt.is_some() {
             return Reply::Ok(Answer::Dead(page));
@@ -202,15 +202,16 @@ impl Namespace {
         Ok(Answer::Done)
     }
 
-    /// It does nothing unless the receipt's last row is here, within a page of its first. So a receipt
-    /// for another volume forgets nothing, and no receipt takes long.
+    /// Forgets what is left of a page, part of which another collector may have forgotten. A receipt
+    /// that covers more than a page was made up. It forgets nothing, so that none takes long.
     pub(in crate::namespace) fn forget_dead(&mut self, volume: &str, receipt: Receipt) {
         let (Receipt { first, last, .. }, mut rows) = (receipt, 0);
-        let end = self.scan_queue(volume, first, |key, _| {
-            rows += 1;
-            if key >= last || rows == MAX_PAGE_ENTRIES { Break(key) } else { Continue(()) }
+        self.scan_queue(volume, first, |key, _| {
+            rows += u32::from(key <= last);
+            if key > last || rows > MAX_PAGE_ENTRIES { Break(()) } else { Continue(()) }
         });
-        if (receipt.queue, end) == (self.partition, Some(last))
+        if receipt.is_from(volume, self.partition)
+            && (1..=MAX_PAGE_ENTRIES).contains(&rows)
             && let Some(queue) = self.queue_for(volume)
         {
             let [start, end] = [first, [last[0], last[1] + 1]].map(RowName::of);

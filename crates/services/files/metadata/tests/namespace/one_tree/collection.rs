@@ -155,11 +155,32 @@ fn a_receipt_forgets_only_its_own_page() {
     service.run(delete("/v/a")).unwrap();
     assert_eq!(service.dead_in(A, 2), DeadPage::default());
     let receipt = service.dead_in(A, 1).receipt.unwrap();
-    let too_wide = format!("{:x}-0-0-0-ffffff-0", A.0);
+    let too_wide = format!("{:x}-0-0-0-0-ffffff-0", A.0);
     for text in [receipt.to_string(), receipt.to_string(), too_wide] {
         service.run(Op::CollectForget { path: "/v", receipt: text.parse().unwrap() }).unwrap();
     }
     assert_eq!(service.collect(), [ids[0]]);
+}
+
+#[test]
+fn a_receipt_forgets_the_rest_of_a_page_whose_end_another_collector_has_forgotten() {
+    let (mut service, ids) = collecting(&["/v/a", "/v/b", "/v/c"]);
+    service.run(delete("/v/a")).unwrap();
+    service.run(delete("/v/b")).unwrap();
+    let whole = service.dead_in(A, 0);
+    let mut one_after = |after| match service
+        .send_to(A, Op::CollectList { path: "/v", after, min_age_s: 0, limit: Some(1) })
+    {
+        Reply::Ok(Answer::Dead(page)) => page,
+        other => panic!("{other:?}"),
+    };
+    let start = one_after(Some(Receipt::start_of(A)));
+    let end = one_after(start.receipt);
+    service.run(delete("/v/c")).unwrap();
+    for page in [end, whole] {
+        service.run(Op::CollectForget { path: "/v", receipt: page.receipt.unwrap() }).unwrap();
+    }
+    assert_eq!(service.collect(), [ids[2]]);
 }
 
 #[test]
