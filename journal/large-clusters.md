@@ -98,6 +98,7 @@ These have 66 sidecars, and about 57% of the requests are answered. Cells are re
 | Work in inverse proportion to delay | 62/88 | 82/114 |
 
 All batchers turned to the idle replica together, and gave it every window. Our guess that they forgot their reads at the others too soon was mostly wrong, and that margin was taken back after the last row.
+Without it, and with the rarer pings of the next section, the first column is 95/115.
 
 ## Machines whose packets are dear
 
