@@ -69,3 +69,8 @@ The times are read from the latency of each second.
 **A fourth pair was worse.** It had 10 million files in one partition, which that rate overloads. In 30 s the old build moved 289 MB and refused 2.6 million requests, and the new one moved 208 and refused 3.7 million.
 Our guess is that flow control kept the replicas' backlog short, so that the move was often gentle. A source with over half a thread of load now always gets the whole window, as it did before. That has not been measured.
 Even the old build's 10 MB/s is slow. The planner has a tenth of a tenant's share there, and raising that for a cut that relieves the overload is the next thing to try.
+
+## Two faults that a review found
+
+- **A volume of renames beside other load was never cut.** The source's larger share alone made the forecast too costly, and more pieces no longer shrank it. The planner now also tries even pieces. A test failed without that.
+- **The window was divided once,** so a large source kept a small share after the others had finished. It is now divided among those that are left. That has no test of its own, and neither fix has been timed.

@@ -203,7 +203,10 @@ fn cut_by_load(
     // Renames that cross a cut can outweigh the gain of two pieces, and not that of eight.
     let more = |&count: &usize| Some(count * 2).filter(|&it| it <= most.min(view.lanes() as usize));
     let most_kept = f64::from(view.fair_load() * KEPT_LOAD / view.load_of(partition)).min(0.5);
-    std::iter::successors(Some(wanted), more).find_map(|count| {
+    // The source keeps more than an even piece only if the cut is then still worthwhile.
+    let counts = std::iter::successors(Some(wanted), more);
+    let choices = [most_kept, 0.0].map(|kept| counts.clone().map(move |count| (kept, count)));
+    choices.into_iter().flatten().find_map(|(most_kept, count)| {
         let kept = most_kept.max(1.0 / count as f64);
         let pieces = profile.pieces_after(kept, ((1.0 - kept) * count as f64).round() as usize);
         let share_each = (1.0 - kept) / pieces.len().max(1) as f64;

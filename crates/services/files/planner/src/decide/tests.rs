@@ -235,6 +235,15 @@ fn nothing_is_cut_if_the_renames_across_the_cuts_would_cost_more_than_is_gained(
 }
 
 #[test]
+fn a_source_keeps_only_an_even_piece_if_renames_would_fill_a_larger_one() {
+    let mut scene = Scene::new();
+    scene.view.shards.values_mut().for_each(|shard| shard.lanes = 8);
+    scene.load(home(), 1.0);
+    (100..130).for_each(|number| scene.load(beside_home(number), 0.1));
+    assert_eq!(scene.after_sampling(rename).map(|job| job.reason), Some(Reason::Busy));
+}
+
+#[test]
 fn a_hot_set_that_keeps_moving_is_followed_only_so_often() {
     let mut scene = Scene::new();
     scene.load(home(), 0.9);

@@ -9,6 +9,7 @@
 //! A move has no rate. Each source partition keeps a small window of steps under way, so it goes as fast as the cluster
 //! answers. Where that would delay clients, flow control gives it a tenth of a tenant's share.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use futures_util::StreamExt;
@@ -107,16 +108,20 @@ impl<W: Writer> Mover<'_, W> {
         let mut sources = BTreeMap::<_, Vec<_>>::new();
         spans.into_iter().for_each(|it| sources.entry(source_of(&it.0)).or_default().push(it));
         let window = if self.can_wait { 1 } else { WINDOW_TRANSFERS };
-        let at_once = (sources.len() as u64).clamp(1, window);
-        let sending = stream::iter(sources.into_values())
-            .map(|spans| self.transfer_from_one(spans, window / at_once));
-        sending.buffer_unordered(at_once as usize).fold(Ok(()), async |all, one| one.and(all)).await
+        let unfinished = &Cell::new(sources.len() as u64);
+        let share = || window / unfinished.get().min(window);
+        let sending = stream::iter(sources.into_values()).map(|spans| async move {
+            let outcome = self.transfer_from_one(spans, share).await;
+            unfinished.update(|count| count - 1);
+            outcome
+        });
+        sending.buffer_unordered(window as usize).fold(Ok(()), async |all, one| one.and(all)).await
     }
 
     async fn transfer_from_one(
         &self,
         spans: Vec<(Span, PartitionId)>,
-        most_transfers: u64,
+        most_transfers: impl Fn() -> u64,
     ) -> Result<(), Error> {
         let (mut agenda, mut running, mut outcome) =
             (Agenda::default(), FuturesUnordered::new(), Ok(()));
@@ -127,8 +132,8 @@ impl<W: Writer> Mover<'_, W> {
         let (mut running_bytes, full_bytes) = (0, u64::from(self.limits.transfer_bytes));
         loop {
             let window = match self.progress.is_gentle.get() {
-                true => most_transfers.min(GENTLE_TRANSFERS),
-                false => most_transfers,
+                true => most_transfers().min(GENTLE_TRANSFERS),
+                false => most_transfers(),
             };
             while running_bytes < window * full_bytes
                 && let Some(Task { step, to, within }) = agenda.waiting.pop()
