@@ -123,11 +123,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_receipt_is_good_only_for_its_own_volume_and_queue() {
+    fn a_receipt_is_good_only_for_its_own_volume_queue_and_rows() {
         let (own, other) = (PartitionId(7), PartitionId(8));
         let text = Receipt::new("v", own, [[1, 2], [3, 4]], true).to_string();
         let receipt: Receipt = text.parse().unwrap();
         assert!(receipt.is_from("v", own));
         assert!(!receipt.is_from("w", own) && !receipt.is_from("v", other));
+        assert!(!Receipt { first: [0, 2], ..receipt }.is_from("v", own));
+        assert!(!Receipt { last: [3, 5], ..receipt }.is_from("v", own));
     }
 }

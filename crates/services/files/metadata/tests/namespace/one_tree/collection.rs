@@ -163,6 +163,23 @@ fn a_receipt_forgets_only_its_own_page() {
 }
 
 #[test]
+fn a_receipt_for_more_than_a_page_forgets_nothing_even_with_the_right_checksum() {
+    let (first, last) = ([0u64, 0], [0xffffff_u64, 0]);
+    let checksum =
+        xxhash_rust::xxh3::xxh3_64(&gridlog_machine::codec::encode(&("v", A, first, last))) as u32;
+    let receipt = format!("{:x}-0-{checksum:x}-0-0-ffffff-0", A.0).parse().unwrap();
+    let (mut service, _) = collecting(&["/v/a"]);
+    for (dead, left) in [(1000, 0), (1001, 1001)] {
+        for _ in 0..dead {
+            service.run(Op::Create { path: "/v/b", size: None, mode: None, owner: None }).unwrap();
+            service.run(delete("/v/b")).unwrap();
+        }
+        service.run(Op::CollectForget { path: "/v", receipt }).unwrap();
+        assert_eq!(service.collect().len(), left);
+    }
+}
+
+#[test]
 fn a_receipt_forgets_the_rest_of_a_page_whose_end_another_collector_has_forgotten() {
     let (mut service, ids) = collecting(&["/v/a", "/v/b", "/v/c"]);
     service.run(delete("/v/a")).unwrap();
