@@ -62,6 +62,6 @@ A seventh run was stopped before it reported, to change those settings. In the l
 **Reads kept up, but writes stopped at 10,000 to 17,000 a second.** The proxy leader's machine was 7% idle, though the node itself got only 12% of its core. It chose about 35 slots a second, and meanwhile received over 5,000 messages
 and sent over 9,000. An acceptor cast 40 votes a second, and handled about 5,000 messages each way. A sidecar hedged a fifth of its reads. The two settings hardly changed those counts.
 
-That build also had [a fault that could multiply pings](bugs/disagreeing-proxies-multiply-pings.md), which was found minutes later. We do not know whether it struck here.
+That build also had [a fault that could multiply pings](bugs/disagreeing-proxies-multiply-pings.md), which was found minutes later. We do not know whether it struck here. The simulator [puts most of those messages down to hurried pings](large-clusters.md#machines-whose-packets-are-dear), which now obey `messages_per_second`. That has not run on real machines. These 129 held 132 nodes, so they did count as a large cluster.
 
 We had ignored our own [sizing](../docs/sizing.md), which gives proxy leaders and acceptors 4 cores. The run at full size must follow it.
