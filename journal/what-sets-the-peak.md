@@ -105,3 +105,23 @@ Half a core costs three times the latency, on a machine whose cores are otherwis
 | --- | --- |
 | Decrypting TLS records in place | The copies are about 3% of a profile's samples. Saving them takes a record layer of our own, with its key updates |
 | Links within one process | They gain only on one machine, and need a second kind of link in the transport and the simulator |
+
+## Against `766c1b1c`
+
+`766c1b1c` and `17b8641b` alternated three times on 32 AMD EPYC cores, with the commands of [the page of figures](../docs/performance.md#method). The host withheld at most 0.3% of the CPU. No run is left out, and no answer was wrong.
+A search resolves only to 10%, so **only the frontends' gain is beyond the noise.**
+
+| Millions a second, with p99 within 20 ms | `766c1b1c` | `17b8641b` | Ratio of the medians |
+| --- | --- | --- | --- |
+| The mix | 2.40, 2.40, 2.88 | 2.64, 2.64, 2.64 | 1.10 |
+| Production settings | 1.10, 1.10, 1.03 | 1.32, 1.21, 1.10 | 1.10 |
+| Frontends | 0.43, 0.43, 0.43 | 0.52, 0.52, 0.52 | 1.20 |
+| The log alone | 5.00, 4.69, 5.50 | 5.50, 5.00, 5.50 | 1.10 |
+| Replicas' cores while one volume spreads at a million a second | 11.4, 11.1, 11.0 | 10.8, 11.0, 10.6 | |
+| Writes' p99 meanwhile, ms | 68, 131, 604 | 42, 53, 66 | |
+| Megabytes moved | 899, 914, 905 | 600, 607, 557 | |
+| Resident bytes a file afterwards | 97, 94, 99 | 96, 96, 96 | |
+
+The replicas of one volume no longer take 13% more CPU than they did. The old build refused 119,824 requests in its third run of spreading.
+
+An earlier pair, `42c5e3b4` and `a2a87d77`, ran one volume of 6 million files at a million a second. Writes' p99 was 15.2 to 15.5 ms in the first one's two calm runs and 27 to 31 in a disturbed one, and 15.5 to 18.6 ms in the second one's three.
