@@ -69,3 +69,8 @@ Each row leaves one part out of the benchmark altogether, which bounds what any 
 
 All three together would leave about 12.5 µs, so no tuning of these parts reaches the aim. Releasing a lock by scanning for its owner, and not by searching for its key, gained 4% and was kept.
 Prefetching a transaction's paths again at its vote gained nothing, even with cold caches.
+
+## `publish` is still worse off once it is spread
+
+One run of `scripts/spread-or-whole.sh` at `565f0fbd` used 8 cores of a busy machine, with 2 million files on one shard of two lanes. `publish` held 360,000 a second whole, and **190,000** after the planner had cut it into 6 partitions.
+The planner did not undo the cut in that time. `rename-heavy` was not cut, and held 169,000 both times.
