@@ -125,3 +125,17 @@ A search resolves only to 10%, so **only the frontends' gain is beyond the noise
 The replicas of one volume no longer take 13% more CPU than they did. The old build refused 119,824 requests in its third run of spreading.
 
 An earlier pair, `42c5e3b4` and `a2a87d77`, ran one volume of 6 million files at a million a second. Writes' p99 was 15.2 to 15.5 ms in the first one's two calm runs and 27 to 31 in a disturbed one, and 15.5 to 18.6 ms in the second one's three.
+
+## Profile-guided optimization
+
+Three programs ran in turn, three times, on 32 quiet cores: `c84851ec`, `17b8641b`, and that commit built by `scripts/optimize.sh`. Each had the layout of the production settings, 4 million files, and trials of 3 s.
+Neither workload trained the build. The generator is the same program, so its gain is included; the replicas alone took 8% and 19% less. No answer was wrong.
+
+| | `c84851ec` | `17b8641b` | Optimized |
+| --- | --- | --- | --- |
+| `deep-paths` at 250,000 a second, µs an operation | 74.7, 67.0, 66.6 | 70.5, 69.1, 68.2 | 62.9, 65.1, 62.2 |
+| `lease-heavy` at 800,000 | 24.9, 24.2, 24.6 | 24.8, 24.3, 24.2 | 21.0, 20.5, 20.4 |
+| `deep-paths` in overload, thousands answered a second | 488, 486, 510 | 470, 501, 516 | 530, 513, 576 |
+| `lease-heavy` in overload | 1,715, 1,731, 1,610 | 1,569, 1,641, 1,514 | 1,961, 1,991, 1,819 |
+
+The optimization pays. **On these workloads the plain build gained no CPU over `c84851ec`, and answered 9% fewer in the overload of leases.** We have not looked for the cause.
