@@ -165,3 +165,13 @@ A frozen leader cannot be replaced within 100 ms unless standbys wait less than 
 2. Lost service on many machines, at 60% of the highest rate. A change that must copy minutes of untrimmed log, and a restart with millions of untrimmed slots, have not been tried.
 3. Clients without a sidecar do not prefer their zone's batchers.
 4. A model that joins the healer's changes with old processes. Only the simulator has both.
+
+## A seed that fails the check of agreement
+
+7,500 more fresh seeds ran on `565f0fbd`, from 9,100,000. One failed: `--healing --seed 9104968` reports that slot 57 chose two values. **We believe that the oracle is wrong, but nobody else has checked that.**
+
+Ballot 10 of epoch 0 had one vote for that slot, and ballot 11 then chose a no-op in the other column. In epoch 1, a wiped acceptor without a seat copied the lone vote, on its way back into the grid.
+It had promised nothing, so the oracle counted the copy as a second vote in epoch 0.
+
+No node could draw that conclusion. A copy is never announced, the acceptor ignores proposals of epoch 0, and a replica that fetches a slot takes the highest vote of a read quorum.
+In a trial, the oracle left out copies of votes from past epochs, and the seed then passed every check to its end. That change has not been made, since it needs a second reader and a run of the planted bugs.
