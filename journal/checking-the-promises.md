@@ -1,7 +1,7 @@
 # Checking the promises
 
 Independent reviewers, who wrote none of the product's code, ran [the outside check](outside-check.md) against
-[the list of promises](../docs/promises.md). Every node was its own process, and each cluster had its own network. The latest check comes first.
+[the list of promises](../docs/promises.md). Every node was its own process, and each cluster had its own network. The latest check is at the end, and the others go from new to old.
 
 ## The same drivers on f739bab3
 
@@ -550,3 +550,42 @@ Three runs reported an outage that was the check's own doing, and one demand had
 - The memory bounds, except in the layout `tenants`. No troubled backup ended with an error, so only killed ones tested that a failed backup cannot be restored.
 - Real machines. A power cut is a file system that is shut down without a flush, and a reboot is a remount.
 - The promises for which the list says "None" under "Outside check". Their Rust tests exist, and some of them were read beside the promise, but none was run here.
+
+## An independent check of f377b237 and 565f0fbd
+
+No run lost an acknowledged write or ran one twice. One wrong result was found in f377b237, and is fixed. One outage remains in 565f0fbd.
+
+| Run | Calls on f377b237 | Faults | Calls on 565f0fbd | Faults |
+| --- | --: | --: | --: | --: |
+| The outside check, in shortened runs | 1,380,594 | 363 | 2,501,212 | 429 |
+| Three zones with healing | 37,004 | 21 | 178,367 | 25 |
+| Full quotas and collection | 61,887 | 107 | 108,977 | 114 |
+
+Both commits ran `upgrade-in-place` from 766c1b1c, `aimed-tls`, `aimed-tree`, `bad-memory`, `bucket`, `grid`, `imports`, `mixed-settings`, `plain`, `relays`, `resuming`, `salvage`, `sidecars`, `slow-tree`,
+`spread` and `streams`. Only f377b237 ran `bad-links`, `restored-machines`, `tenants` and `upgrade-tree`. Only 565f0fbd ran `times`, which met all 132 expectations. A killed leader cost 9 to 12 ms, and a frozen one 101 to 119 ms.
+
+The last row is a throwaway driver. Its writers raced at full and nested quotas in split directories, mostly in anchored sessions with random anchors, while nodes were killed, frozen and wiped.
+Each refusal and count had to fit the use that the overlapping writes allowed, and the judge objected whenever it was given limits that were off by one. Other clients carried leased files between
+volumes, overwrote them and deleted subtrees, while up to four collectors ran. On 565f0fbd it judged 33,875 refusals and 201,893 dead files.
+
+### Breaches
+
+- **`collect_forget` could succeed and forget nothing,** if another collector had forgotten its page's last file. aa162e1c fixed that, and both the reproduction and the driver pass on 565f0fbd.
+  By a reading of the fix, a receipt is tied to its volume's name but not to its cluster. So one from another cluster could forget up to 1,000 files that no page listed.
+- **A large rename on slow disks can outlast the 30 s that `slow-tree` allows** (D12, D17, D36). This is open. It takes the layout's worst draw, which is 500 files and syncs of 1,100 ms, and the directory stayed whole.
+  With that draw forced, 565f0fbd took 25.7, 27.3 and over 30 s, and f377b237 took 25.0, 25.3 and over 30 s. It is not new, since 766c1b1c took 24.6 s once and over 30 s twice.
+- **Recoveries took over 2 s** (D24) on f377b237, while the machine's load average was 80 to 160. `aimed-tree` failed so once, after `resume_on_recent_image`, and two restarts of a whole cluster left gaps of 13 and 16 s.
+  The load is the likely cause, but that is not proven. On 565f0fbd that fault passed, and `times` was normal 0.3 to 0.4 s after such a restart.
+  With 30 nodes on four cores the gap was still 3.2 to 4.2 s, of which 1.5 s were the outage itself.
+- `bad-links` met the known bug `lone-vote-beside-a-slow-disk`.
+
+### False alarms
+
+The driver first counted a nested directory's own name as an excess. It also gave anchored sessions to `gridlog pipe`, which refuses their IDs, and then went through gateways instead. That run is not in the table.
+
+### What this check left out
+
+- The other layouts, `lifecycle`, `interface` and `outages`. Real machines, large clusters, large shards, and a rolling upgrade to the next release.
+- Snapshots between checkpoints. Small journals made checkpoints frequent, but nothing counted such snapshots.
+- A power cut during a restore, which its background syncs would need. Backups were only restored and judged.
+- How long a full quota pauses deletes, and `min_age_s`.
