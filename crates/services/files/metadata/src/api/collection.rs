@@ -3,9 +3,9 @@
 use std::fmt;
 use std::str::FromStr;
 
-use gridlog_machine::{PartitionId, codec};
+use gridlog_machine::PartitionId;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Details, MAX_NUMBER};
 
@@ -46,9 +46,13 @@ pub struct Receipt {
     /// Whether the page took all that was due in its queue. The listing then goes on to the next
     /// queue, so that it ends even while files keep dying.
     pub(crate) ends_queue: bool,
-    /// Ties it to its volume, so that one that is mixed up or mistyped forgets nothing.
-    checksum: u32,
+    pub(crate) digest: PageDigest,
 }
+
+/// A hash of a volume's name and of every byte of a page's rows. Keys alone do not name rows: another
+/// cluster, or another history of this one, has other rows between the same keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct PageDigest(u64);
 
 /// The position at which a file was queued, and its ID.
 pub(crate) type DeadKey = [u64; 2];
@@ -63,24 +67,21 @@ impl Collection {
     }
 }
 
+impl PageDigest {
+    pub(crate) fn of_no_rows(volume: &str) -> PageDigest {
+        PageDigest(xxh3_64_with_seed(volume.as_bytes(), 0))
+    }
+
+    pub(crate) fn add_row(&mut self, [position, _]: DeadKey, row: &[u8]) {
+        // The row itself has the file's ID.
+        self.0 = xxh3_64_with_seed(row, self.0 ^ position);
+    }
+}
+
 impl Receipt {
     /// Comes before all that a partition has.
     pub fn start_of(queue: PartitionId) -> Receipt {
-        Receipt { queue, first: [0; 2], last: [0; 2], ends_queue: false, checksum: 0 }
-    }
-
-    pub(crate) fn new(
-        volume: &str,
-        queue: PartitionId,
-        [first, last]: [DeadKey; 2],
-        ends_queue: bool,
-    ) -> Receipt {
-        let checksum = xxh3_64(&codec::encode(&(volume, queue, first, last))) as u32;
-        Receipt { queue, first, last, ends_queue, checksum }
-    }
-
-    pub(crate) fn is_from(self, volume: &str, queue: PartitionId) -> bool {
-        self == Receipt::new(volume, queue, [self.first, self.last], self.ends_queue)
+        Receipt { queue, first: [0; 2], last: [0; 2], ends_queue: false, digest: PageDigest(0) }
     }
 
     pub(crate) fn is_in_range(self) -> bool {
@@ -90,7 +91,7 @@ impl Receipt {
 
 impl fmt::Display for Receipt {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:x}-{}-{:x}", self.queue.0, u8::from(self.ends_queue), self.checksum)?;
+        write!(f, "{:x}-{}-{:x}", self.queue.0, u8::from(self.ends_queue), self.digest.0)?;
         self.first.iter().chain(&self.last).try_for_each(|number| write!(f, "-{number:x}"))
     }
 }
@@ -101,7 +102,7 @@ impl FromStr for Receipt {
     fn from_str(text: &str) -> Result<Receipt, NotAReceipt> {
         let numbers: Result<Vec<_>, _> =
             text.split('-').map(|part| u64::from_str_radix(part, 16)).collect();
-        let Ok(&[queue, ends @ (0 | 1), checksum, position, id, last_position, last_id]) =
+        let Ok(&[queue, ends @ (0 | 1), digest, position, id, last_position, last_id]) =
             numbers.as_deref()
         else {
             return Err(NotAReceipt);
@@ -112,24 +113,8 @@ impl FromStr for Receipt {
             first: [position, id],
             last: [last_position, last_id],
             ends_queue: ends == 1,
-            checksum: checksum.try_into().map_err(|_| NotAReceipt)?,
+            digest: PageDigest(digest),
         };
         Some(receipt).filter(|it| it.is_in_range()).ok_or(NotAReceipt)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_receipt_is_good_only_for_its_own_volume_queue_and_rows() {
-        let (own, other) = (PartitionId(7), PartitionId(8));
-        let text = Receipt::new("v", own, [[1, 2], [3, 4]], true).to_string();
-        let receipt: Receipt = text.parse().unwrap();
-        assert!(receipt.is_from("v", own));
-        assert!(!receipt.is_from("w", own) && !receipt.is_from("v", other));
-        assert!(!Receipt { first: [0, 2], ..receipt }.is_from("v", own));
-        assert!(!Receipt { last: [3, 5], ..receipt }.is_from("v", own));
     }
 }

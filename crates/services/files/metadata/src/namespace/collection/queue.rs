@@ -3,7 +3,8 @@
 //! A queue is a [hidden](crate::hidden) directory, so digests, checkpoints and memory limits cover it as
 //! they do any other. Each dead file is a *row*, which is named by its [`DeadKey`].
 //!
-//! Invariant: rows are added only after all others. So a [`Receipt`] never covers one that its page lacked.
+//! Invariant: a [`Receipt`] forgets only rows that were listed with it. It has their [`PageDigest`], and
+//! forgets nothing unless the rows between its keys are exactly those.
 
 use std::ops::ControlFlow::{self, Break, Continue};
 
@@ -11,7 +12,7 @@ use gridlog_machine::{Moment, codec};
 
 use crate::api::{
     Answer, Collection, DeadFile, DeadKey, DeadPage, Error, FULL_PAGE_BYTES, Kind,
-    MAX_PAGE_ENTRIES, Receipt, Redirect, Reply, partition_of, volume_of,
+    MAX_PAGE_ENTRIES, PageDigest, Receipt, Redirect, Reply, partition_of, volume_of,
 };
 use crate::hidden::queue_of;
 use crate::namespace::Namespace;
@@ -44,10 +45,14 @@ impl RowName {
 
 /// A row has no size of its own, since the sum of a queue's sizes would have no bound. An overwrite's
 /// has only what the file has lost, so that a write adds little more than its own bytes.
+///
+/// Its `owner` is the wall clock. Two clusters that are given the same commands give out the same IDs,
+/// which name other contents, so their rows must differ.
 fn row_of(at: Moment, file: &Record, is_overwrite: bool) -> Record {
     let data = || StoredDetails::default().with(Some(file.details.data()), Default::default());
     Record {
         mode: is_overwrite.into(),
+        owner: at.wall_ms as u32,
         mtime_ms: file.size,
         ctime_ms: at.log_ms,
         details: if is_overwrite { data().expect("it has fitted") } else { file.details.clone() },
@@ -159,18 +164,26 @@ impl Namespace {
         if queue == self.partition && !ends_queue {
             let limit = limit.map_or(MAX_PAGE_ENTRIES, |it| it.min(MAX_PAGE_ENTRIES)) as usize;
             let (mut bytes, mut keys, mut is_full) = (0, None, false);
+            let mut digest = PageDigest::of_no_rows(volume);
             self.scan_queue(volume, [last[0], last[1] + 1], |last, row| {
                 let file = dead_file(row, log_ms);
                 if file.age_ms / 1000 < min_age_s {
                     return Break(());
                 }
                 page.entries.push(file);
+                digest.add_row(last, row.0);
                 bytes += row.0.len();
                 is_full = page.entries.len() == limit || bytes >= FULL_PAGE_BYTES;
                 keys.get_or_insert([last; 2])[1] = last;
                 if is_full { Break(()) } else { Continue(()) }
             });
-            page.receipt = keys.map(|keys| Receipt::new(volume, queue, keys, !is_full));
+            page.receipt = keys.map(|[first, last]| Receipt {
+                queue,
+                first,
+                last,
+                ends_queue: !is_full,
+                digest,
+            });
         }
         if page.receipt.is_some() {
             return Reply::Ok(Answer::Dead(page));
@@ -202,15 +215,21 @@ impl Namespace {
         Ok(Answer::Done)
     }
 
-    /// Forgets what is left of a page, part of which another collector may have forgotten. A receipt
-    /// that covers more than a page was made up. It forgets nothing, so that none takes long.
+    /// Forgets a whole page or nothing. If another collector has forgotten a part of it, the rest cannot
+    /// be checked, and is listed again. A receipt that covers more than a page was made up, and the scan
+    /// stops there so that none takes long.
     pub(in crate::namespace) fn forget_dead(&mut self, volume: &str, receipt: Receipt) {
         let (Receipt { first, last, .. }, mut rows) = (receipt, 0);
-        self.scan_queue(volume, first, |key, _| {
-            rows += u32::from(key <= last);
-            if key > last || rows > MAX_PAGE_ENTRIES { Break(()) } else { Continue(()) }
+        let mut digest = PageDigest::of_no_rows(volume);
+        self.scan_queue(volume, first, |key, row| {
+            if key > last || rows > MAX_PAGE_ENTRIES {
+                return Break(());
+            }
+            rows += 1;
+            digest.add_row(key, row.0);
+            Continue(())
         });
-        if receipt.is_from(volume, self.partition)
+        if (receipt.queue, receipt.digest) == (self.partition, digest)
             && (1..=MAX_PAGE_ENTRIES).contains(&rows)
             && let Some(queue) = self.queue_for(volume)
         {

@@ -36,6 +36,17 @@ impl Service {
         }
     }
 
+    fn one_after(&mut self, after: Option<Receipt>) -> DeadPage {
+        match self.send_to(A, Op::CollectList { path: "/v", after, min_age_s: 0, limit: Some(1) }) {
+            Reply::Ok(Answer::Dead(page)) => page,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn forget(&mut self, page: &DeadPage) {
+        self.run(Op::CollectForget { path: "/v", receipt: page.receipt.unwrap() }).unwrap();
+    }
+
     fn sources(&mut self) -> Vec<PartitionId> {
         match self.send_to(home(), list(Some(Receipt::start_of(ROOT_PARTITION)), 0)) {
             Reply::Queues(sources) => sources,
@@ -163,41 +174,81 @@ fn a_receipt_forgets_only_its_own_page() {
 }
 
 #[test]
-fn a_receipt_for_more_than_a_page_forgets_nothing_even_with_the_right_checksum() {
-    let (first, last) = ([0u64, 0], [0xffffff_u64, 0]);
-    let checksum =
-        xxhash_rust::xxh3::xxh3_64(&gridlog_machine::codec::encode(&("v", A, first, last))) as u32;
-    let receipt = format!("{:x}-0-{checksum:x}-0-0-ffffff-0", A.0).parse().unwrap();
+fn a_receipt_forgets_a_full_page_and_nothing_if_it_is_stretched() {
     let (mut service, _) = collecting(&["/v/a"]);
-    for (dead, left) in [(1000, 0), (1001, 1001)] {
-        for _ in 0..dead {
-            service.run(Op::Create { path: "/v/b", size: None, mode: None, owner: None }).unwrap();
-            service.run(delete("/v/b")).unwrap();
+    for (is_stretched, left) in [(false, 1), (true, 1001)] {
+        for _ in 0..1001 {
+            service.run(create("/v/b", 0)).and(service.run(delete("/v/b"))).unwrap();
         }
+        let text = service.dead_in(A, 0).receipt.unwrap().to_string();
+        let mut parts = Vec::from_iter(text.split('-'));
+        if is_stretched {
+            parts[5] = "ffffffff";
+        }
+        let receipt = parts.join("-").parse().unwrap();
         service.run(Op::CollectForget { path: "/v", receipt }).unwrap();
         assert_eq!(service.collect().len(), left);
     }
 }
 
 #[test]
-fn a_receipt_forgets_the_rest_of_a_page_whose_end_another_collector_has_forgotten() {
+fn the_rest_of_a_page_whose_end_another_collector_has_forgotten_is_listed_again() {
     let (mut service, ids) = collecting(&["/v/a", "/v/b", "/v/c"]);
     service.run(delete("/v/a")).unwrap();
     service.run(delete("/v/b")).unwrap();
     let whole = service.dead_in(A, 0);
-    let mut one_after = |after| match service
-        .send_to(A, Op::CollectList { path: "/v", after, min_age_s: 0, limit: Some(1) })
-    {
-        Reply::Ok(Answer::Dead(page)) => page,
-        other => panic!("{other:?}"),
-    };
-    let start = one_after(Some(Receipt::start_of(A)));
-    let end = one_after(start.receipt);
+    let start = service.one_after(Some(Receipt::start_of(A)));
+    let end = service.one_after(start.receipt);
     service.run(delete("/v/c")).unwrap();
     for page in [end, whole] {
-        service.run(Op::CollectForget { path: "/v", receipt: page.receipt.unwrap() }).unwrap();
+        service.forget(&page);
     }
-    assert_eq!(service.collect(), [ids[2]]);
+    assert_eq!(service.collect(), [ids[0], ids[2]]);
+}
+
+/// A volume in which `/v/a`, the file at `second` and `/v/d` have died, at the same positions each time.
+fn history(second: &str, wall_ms: u64) -> Service {
+    let (mut service, _) = collecting(&["/v/a", "/v/b", "/v/c", "/v/d"]);
+    service.at.wall_ms += wall_ms;
+    for path in ["/v/a", second, "/v/d"] {
+        service.run(delete(path)).unwrap();
+    }
+    service
+}
+
+#[test]
+fn a_receipt_from_another_history_forgets_nothing() {
+    for mut other in [history("/v/c", 0), history("/v/b", 1)] {
+        let mut service = history("/v/b", 0);
+        service.forget(&other.dead_in(A, 0));
+        assert_eq!(service.collect().len(), 3);
+    }
+}
+
+#[test]
+fn a_receipt_forgets_no_row_that_a_restore_has_brought_back() {
+    let mut service = history("/v/b", 0);
+    let backup = service.partition(A).clone();
+    let first = service.one_after(Some(Receipt::start_of(A)));
+    let second = service.one_after(first.receipt);
+    service.forget(&second);
+    let others = service.dead_in(A, 0);
+    *service.partition(A) = backup;
+    service.forget(&others);
+    assert!(service.collect().contains(&second.entries[0].id));
+}
+
+#[test]
+fn a_receipt_forgets_nothing_of_a_later_volume_of_the_same_name() {
+    let (mut service, _) = collecting(&["/v/a"]);
+    service.transfer("/v", "m", None, A);
+    service.run(delete("/v/a")).unwrap();
+    let page = service.dead_in(A, 0);
+    for op in [OFF, delete("/v"), mkdir("/v"), ON, create("/v/a", 0), delete("/v/a")] {
+        service.run(op).unwrap();
+    }
+    service.forget(&page);
+    assert_eq!(service.collect().len(), 1);
 }
 
 #[test]
