@@ -37,3 +37,9 @@ fn a_shard_of_which_only_a_successor_is_left_is_rebuilt_and_trimmed_again() {
     let campaign = run_seeds(simulate_dwindling_shard, 0..6, 2, |_| {});
     assert!(campaign.failed.is_empty(), "{campaign}");
 }
+
+/// In this seed an acceptor copies a lone vote of a past epoch. The oracle's own tests script that.
+#[test]
+fn a_copy_of_a_vote_that_lost_is_not_taken_for_a_second_choice() {
+    simulate_healing(9_104_968, false).expect("no promise is broken");
+}

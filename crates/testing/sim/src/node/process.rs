@@ -368,7 +368,7 @@ impl Process {
                     return Ok(());
                 }
                 env.trace(format_args!("{from} -> {me} {envelope:?}"));
-                disk.audit.on_received(&envelope.message);
+                disk.audit.on_received(&envelope.message, self.host.cx.membership.epoch);
                 self.hearing.on_message(&envelope, &self.host.cx);
                 // A deposed leader may hold a wrong belief for long before anyone asks for it.
                 let is_overtaken =
@@ -510,7 +510,7 @@ impl Process {
                 env.oracle_of(it.log).log.on_envelope(to, &it.clone().into_envelope())
             }),
             message => {
-                disk.audit.on_send(envelope, &env.oracle.log)?;
+                disk.audit.on_send(envelope, &mut env.oracle.log)?;
                 disk.replica_audit.on_send(message);
                 let oracle = env.oracle_of(envelope.log);
                 oracle.log.on_envelope(to, envelope)?;

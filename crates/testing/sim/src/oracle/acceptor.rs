@@ -8,7 +8,7 @@ use gridlog_protocol::wire::message::{
     Envelope, Found, Message, ToBatcher, ToLeader, ToProxy, ToReplica,
 };
 use gridlog_protocol::wire::vote::Vote;
-use gridlog_protocol::{Ballot, NodeId, Role, Slot, Ticket};
+use gridlog_protocol::{Ballot, Epoch, NodeId, Role, Slot, Ticket};
 
 use super::{Log, Promiser, Verdict, require};
 
@@ -18,10 +18,11 @@ pub struct AcceptorAudit {
     unsynced: VecDeque<(Ticket, Record)>,
     /// The last ballot in which this run was seen to act as a voter.
     voter_in: Option<Ballot>,
-    /// The votes that peers have sent this run to copy.
-    copies: BTreeSet<(Slot, Ballot)>,
-    /// Those of them that are synced, and do not count as this acceptor's own yet.
-    uncounted: Vec<(Slot, Ballot)>,
+    /// The votes that peers have sent this run to copy, each with this run's epoch when it first came.
+    copies: BTreeMap<(Slot, Ballot), Epoch>,
+    /// The copies on the disk that do not count as this acceptor's own votes yet. Each counts once
+    /// the acceptor is a voter in its ballot, or acknowledges it.
+    uncounted: BTreeSet<(Slot, Ballot)>,
     /// By this run.
     highest_vote_sent: Slot,
     /// Whether any run has started from an old disk.
@@ -78,14 +79,15 @@ impl AcceptorAudit {
         require!(Durability, remembers || is_excused, "node {node} has forgotten: {found:?}");
         // A vote that reached the disk helps to choose, though the run that cast it was never told.
         let mut promised = before.promised;
+        let mut uncounted = std::mem::take(&mut self.uncounted);
         for (_, record) in &self.unsynced {
             match record {
                 Record::Promise(ballot) => promised = promised.max(*ballot),
                 Record::Vote(Vote { slot, ballot, .. }) if *ballot >= promised => {
                     promised = *ballot;
-                    let counts =
-                        log.has_one_process(node) || !self.copies.contains(&(*slot, *ballot));
-                    if counts && now.whole && now.votes.get(slot) == Some(ballot) {
+                    if self.is_only_a_copy(*slot, *ballot, log) {
+                        uncounted.insert((*slot, *ballot));
+                    } else if now.whole && now.votes.get(slot) == Some(ballot) {
                         log.on_voted(node, *slot, *ballot)?;
                     }
                 }
@@ -93,8 +95,17 @@ impl AcceptorAudit {
             }
         }
         let was_rolled_back = self.was_rolled_back || is_old;
-        *self = AcceptorAudit { synced: now, was_rolled_back, ..AcceptorAudit::new(node) };
+        uncounted.retain(|(slot, ballot)| now.votes.get(slot) == Some(ballot));
+        *self =
+            AcceptorAudit { synced: now, uncounted, was_rolled_back, ..AcceptorAudit::new(node) };
         Ok(())
+    }
+
+    /// Whether a vote is a peer's, which this process should never acknowledge: either it had left
+    /// the ballot's epoch before the copy came, or the ballot may list another process.
+    fn is_only_a_copy(&self, slot: Slot, ballot: Ballot, log: &Log) -> bool {
+        let came_in = self.copies.get(&(slot, ballot));
+        came_in.is_some_and(|&epoch| ballot.epoch < epoch || !log.has_one_process(self.node))
     }
 
     pub fn on_write(&mut self, ticket: Ticket, records: &[Record], log: &mut Log) -> Verdict {
@@ -111,8 +122,8 @@ impl AcceptorAudit {
     }
 
     pub fn on_synced(&mut self, ticket: Ticket, log: &mut Log) -> Verdict {
-        let disk = &mut self.synced;
         while let Some((_, record)) = self.unsynced.pop_front_if(|(write, _)| *write <= ticket) {
+            let disk = &mut self.synced;
             match record {
                 Record::Promise(ballot) => disk.promised = disk.promised.max(ballot),
                 Record::Vote(vote) => {
@@ -120,9 +131,8 @@ impl AcceptorAudit {
                     // One below the promise is a copy of another's vote, and chooses nothing.
                     if vote.ballot >= disk.promised {
                         disk.promised = vote.ballot;
-                        let key = (vote.slot, vote.ballot);
-                        if !log.has_one_process(self.node) && self.copies.contains(&key) {
-                            self.uncounted.push(key);
+                        if self.is_only_a_copy(vote.slot, vote.ballot, log) {
+                            self.uncounted.insert((vote.slot, vote.ballot));
                             continue;
                         }
                         log.on_voted(self.node, vote.slot, vote.ballot)?;
@@ -139,22 +149,24 @@ impl AcceptorAudit {
         Ok(())
     }
 
-    pub fn on_received(&mut self, message: &Message) {
+    /// `epoch` is the one that the process is in before it reads the message.
+    pub fn on_received(&mut self, message: &Message, epoch: Epoch) {
         if let Message::Found(Role::Acceptor, Found::Votes { votes, .. }) = message {
             let is_cast = |vote: &Vote| {
                 self.unsynced.iter().any(|(_, it)| matches!(it, Record::Vote(own) if own == vote))
             };
-            let copies = votes.iter().filter(|vote| !is_cast(vote));
-            self.copies.extend(copies.map(|vote| (vote.slot, vote.ballot)));
+            for vote in votes.iter().filter(|vote| !is_cast(vote)) {
+                self.copies.entry((vote.slot, vote.ballot)).or_insert(epoch);
+            }
         }
     }
 
-    /// Of two processes, only the one that votes in a ballot can help to choose in it. So its copies
+    /// Only a process that votes in a ballot can help to choose in it. So its copies
     /// count from then on, for it would acknowledge them without another write.
     pub fn on_voter_in(&mut self, ballot: Option<Ballot>, log: &mut Log) -> Verdict {
         // One that is still being synced counts too, even if a higher promise comes first.
-        self.copies.retain(|&(_, voted)| Some(voted) != ballot);
-        let mut own = self.uncounted.extract_if(.., |&mut (_, voted)| Some(voted) == ballot);
+        self.copies.retain(|&(_, voted), _| Some(voted) != ballot);
+        let mut own = self.uncounted.extract_if(.., |&(_, voted)| Some(voted) == ballot);
         own.try_for_each(|(slot, voted)| log.on_voted(self.node, slot, voted))
     }
 
@@ -189,7 +201,7 @@ impl AcceptorAudit {
         Promiser { holds_the_change, is_whole, was_rolled_back, had_heard }
     }
 
-    pub fn on_send(&mut self, Envelope { message, .. }: &Envelope, log: &Log) -> Verdict {
+    pub fn on_send(&mut self, Envelope { message, .. }: &Envelope, log: &mut Log) -> Verdict {
         let node = self.node;
         match *message {
             Message::Leader(ToLeader::Promise { ballot, .. }) => {
@@ -221,10 +233,13 @@ impl AcceptorAudit {
         }
     }
 
-    fn on_vote_sent(&mut self, slot: Slot, ballot: Ballot, log: &Log) -> Verdict {
+    fn on_vote_sent(&mut self, slot: Slot, ballot: Ballot, log: &mut Log) -> Verdict {
         let node = self.node;
         let is_synced = self.synced.covers(slot, ballot) && self.synced.promised >= ballot;
         require!(Durability, is_synced, "node {node} voted in slot {slot} before its sync");
+        if self.uncounted.remove(&(slot, ballot)) {
+            log.on_voted(node, slot, ballot)?;
+        }
         self.highest_vote_sent = self.highest_vote_sent.max(slot);
         self.on_acting_as_voter(ballot, log)
     }
@@ -241,3 +256,6 @@ impl AcceptorAudit {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests;
