@@ -168,10 +168,17 @@ A frozen leader cannot be replaced within 100 ms unless standbys wait less than 
 
 ## A seed that fails the check of agreement
 
-7,500 more fresh seeds ran on `565f0fbd`, from 9,100,000. One failed: `--healing --seed 9104968` reports that slot 57 chose two values. **We believe that the oracle is wrong, but nobody else has checked that.**
+7,500 more fresh seeds ran on `565f0fbd`, from 9,100,000. One failed: `--healing --seed 9104968` reported that slot 57 chose two values. **The oracle was wrong.** Independent readings of the trace and of the code agreed on that.
 
-Ballot 10 of epoch 0 had one vote for that slot, and ballot 11 then chose a no-op in the other column. In epoch 1, a wiped acceptor without a seat copied the lone vote, on its way back into the grid.
-It had promised nothing, so the oracle counted the copy as a second vote in epoch 0.
+| Time, ms | What happened to slot 57 |
+| --- | --- |
+| 1,040 | Acceptor 5 voted in ballot 10 of epoch 0. Acceptors 4 and 6, of the same column, did not |
+| 1,093 | Ballot 11 chose a no-op in the other column |
+| 2,741 | Acceptor 6 was wiped. It lost its seat in epoch 1 |
+| 3,417 | Acceptor 4 copied the lone vote, as the grid shrank. It had promised ballot 15, so the oracle knew that for a copy |
+| 3,761 | Acceptor 6 copied it too, in epoch 1, on its way back into the grid. It had promised nothing, so the oracle counted a second vote in epoch 0 |
 
-No node could draw that conclusion. A copy is never announced, the acceptor ignores proposals of epoch 0, and a replica that fetches a slot takes the highest vote of a read quorum.
-In a trial, the oracle left out copies of votes from past epochs, and the seed then passed every check to its end. That change has not been made, since it needs a second reader and a run of the planted bugs.
+No node could draw that conclusion. Only acceptor 5 ever acknowledged ballot 10. A copy is never announced, an acceptor votes only in a ballot of its own epoch, and a replica that fetches a slot takes the highest vote of a read quorum.
+
+The oracle now leaves a vote out only if a peer sent it as a copy, and the process had by then left the ballot's epoch. It counts the copy after all if that disk's process, or a later one, is ever a voter in the ballot or acknowledges the vote.
+Going by the true log's epoch would have been too lax, since a process that is still in a retired epoch can acknowledge a copy without a write. The seed is a test, and three scripts test the rule itself.
