@@ -17,6 +17,7 @@ const SMALL: Size = Size {
     cores: None,
     messages_per_second: 20_000,
     message_micros: 10,
+    log_message_micros: None,
     warm_up_ms: 1000,
     count_ms: 500,
 };

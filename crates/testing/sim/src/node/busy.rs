@@ -70,7 +70,7 @@ impl Process {
             self.poll_at(self.busy.until, env);
             return Ok(());
         }
-        let (costs, meter) = (env.service().costs, &env.service().meter);
+        let (costs, meter) = (env.service().costs.at(&self.host.cx), &env.service().meter);
         let (messages, bytes) = (meter.messages, meter.bytes);
         self.flush(disk, env)?;
         let meter = &env.service().meter;

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gridlog_protocol::{Cost, NodeId, Settings, Time};
+use gridlog_protocol::{Context, Cost, NodeId, Role, Settings, Time};
 use gridlog_replica::{Outcome, Round};
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -32,6 +32,8 @@ pub struct Costs {
     /// For an event loop to send or receive a message, and each of its bytes.
     message: f64,
     message_byte: f64,
+    /// A message at a leader, a proxy leader or an acceptor, if that costs something else.
+    log_message: Option<f64>,
     /// For a batcher to read a byte of a request, even one that it refuses, and to send a request on.
     request_byte: f64,
     admission: f64,
@@ -72,8 +74,15 @@ impl Costs {
         Costs { link_byte, log_link_byte: link_byte, ..Costs::near_usual(1.0, |usual| usual) }
     }
 
-    pub fn with_message(self, message: f64) -> Costs {
-        Costs { message, ..self }
+    pub fn with_messages(self, message: f64, at_log: f64) -> Costs {
+        Costs { message, log_message: Some(at_log).filter(|&it| it != message), ..self }
+    }
+
+    /// Those of one node's event loop.
+    pub fn at(self, cx: &Context) -> Costs {
+        let has = |role| cx.membership.has_role(cx.me, role);
+        let at_log = self.log_message.filter(|_| !has(Role::Replica) && !has(Role::Batcher));
+        Costs { message: at_log.unwrap_or(self.message), ..self }
     }
 
     pub fn draw(slowdown: f64, rng: &mut SmallRng) -> Costs {
@@ -100,6 +109,7 @@ impl Costs {
         Costs {
             narrowest: Narrowest::default(),
             message,
+            log_message: None,
             sync,
             link_byte,
             message_byte: slowed(0.1),

@@ -71,6 +71,9 @@ pub struct Size {
     /// What a message costs at each end
     #[arg(long, default_value_t = 10)]
     pub message_micros: u16,
+    /// What it costs a leader, a proxy leader or an acceptor, if those have larger machines
+    #[arg(long)]
+    pub log_message_micros: Option<u16>,
     /// How long the load runs before the count, for sessions to open and windows to grow
     #[arg(long, default_value_t = 1000)]
     pub warm_up_ms: u64,
@@ -107,6 +110,8 @@ pub struct Growth {
     pub reads: Summary,
     /// The share of all requests that flow control has held back, since the load began at its full rate.
     pub held: f64,
+    /// How many were won during the count.
+    pub elections: u64,
 }
 
 /// The same size and conditions always give the same figures.
@@ -134,7 +139,8 @@ pub fn measure_growth(size: Size, conditions: Conditions) -> Result<Growth, Viol
         actors.extend(all.into_iter().map(|it| Box::new(it) as _));
     }
     env.network.weather = conditions.weather();
-    env.service().costs = Costs::usual().with_message(size.message_micros.into());
+    let at_log = size.log_message_micros.unwrap_or(size.message_micros);
+    env.service().costs = Costs::usual().with_messages(size.message_micros.into(), at_log.into());
     env.service().processors = size.cores.map(|cores| Processors::new(cores.into()));
     env.service().rough_network.iter_mut().for_each(|it| it.has_begun = is_rough);
     if conditions != Conditions::Idle {
@@ -153,7 +159,9 @@ pub fn measure_growth(size: Size, conditions: Conditions) -> Result<Growth, Viol
         _ => Duration::from_millis(size.count_ms),
     };
     let span = world.env.now..world.env.now + counting;
+    let elections_before = world.total(Note::ElectionsWon);
     let census = Census::take(&mut world, counting)?;
+    let elections = world.total(Note::ElectionsWon) - elections_before;
     let members = &world.env.oracle.log.membership().nodes;
     require!(Progress, joining.is_none_or(|it| members.contains_key(&it)), "no sidecar joined");
     while world.env.now < span.end + LAST_ANSWERS && !world.env.service().meter.have_ended(&span) {
@@ -163,7 +171,7 @@ pub fn measure_growth(size: Size, conditions: Conditions) -> Result<Growth, Viol
     let held = (world.total(Note::RequestsHeld) - held_before) as f64 / admitted as f64;
     let meter = &world.env.service().meter;
     let [writes, reads] = [false, true].map(|is_read| meter.summary_of(is_read, span.clone()));
-    Ok(Growth { census, writes, reads, held })
+    Ok(Growth { census, writes, reads, held, elections })
 }
 
 /// The victims include an acceptor, a proxy and a relay. Sidecars are spared, since their frontends
@@ -238,6 +246,6 @@ impl fmt::Display for Growth {
         if self.reads.due > 0 {
             writeln!(f, "held back: {:.3}% of requests", self.held * 100.0)?;
         }
-        Ok(())
+        writeln!(f, "elections: {}", self.elections)
     }
 }
