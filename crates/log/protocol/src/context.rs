@@ -9,6 +9,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use strum::{EnumCount, VariantArray};
 
+use crate::congestion::Congestion;
 use crate::disk::{DiskJob, ResumeRecord};
 use crate::fan_out::{OwnRelay, Routes};
 use crate::latency::{Histogram, STALL, Stage, Stalls};
@@ -25,6 +26,7 @@ use crate::{
 
 const PATIENCE_IN_ROUND_TRIPS: u32 = 3;
 const PATIENCE_IN_LATENESSES: u32 = 32;
+const PATIENCE_IN_QUEUEING_DELAYS: u32 = 12;
 const MOST_STRETCH: u32 = 20;
 
 /// Something for the driver to do.
@@ -89,6 +91,7 @@ pub struct Context {
     pub(crate) round_trip: Duration,
     /// In a large cluster, a moving average of how late this node's timers fire.
     pub(crate) lateness: Duration,
+    pub(crate) congestion: Congestion,
     pub(crate) marks: Marks,
     pub(crate) routes: Routes,
     pub(crate) own_relay: OwnRelay,
@@ -131,6 +134,7 @@ impl Context {
             answered_bytes: 0,
             round_trip: Duration::ZERO,
             lateness: Duration::ZERO,
+            congestion: Congestion::default(),
             marks: Marks::default(),
             routes: Routes::default(),
             own_relay: OwnRelay::default(),
@@ -320,6 +324,7 @@ impl Context {
         let configured = self.settings.patience;
         (self.round_trip * PATIENCE_IN_ROUND_TRIPS)
             .max(self.lateness * PATIENCE_IN_LATENESSES)
+            .max(self.congestion.delay * PATIENCE_IN_QUEUEING_DELAYS)
             .clamp(configured, configured * MOST_STRETCH)
     }
 

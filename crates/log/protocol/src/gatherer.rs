@@ -99,13 +99,17 @@ impl<T> Gatherer<T> {
         &mut self,
         ticket: Ticket,
         answer: Answer,
-        cx: &Context,
+        cx: &mut Context,
     ) -> Option<Gathered<T>> {
         let round = self.rounds.iter_mut().find(|round| round.ticket == ticket)?;
         if round.has_answer(answer.from, answer.ballot) {
             return None;
         }
         round.answers.push(answer);
+        // Any other acceptor may have been asked only later.
+        if self.quickest.contains(&answer.from) {
+            cx.observe_queueing(answer.from, cx.now.since(round.began));
+        }
         let quorum = round.quorum_in(answer.ballot, &cx.membership.grid)?;
         self.quickest = quorum.iter().map(|it| it.from).collect();
         // A new grid may have voted for nothing yet, but all up to its own entry is chosen.
@@ -163,7 +167,7 @@ impl<T> Gatherer<T> {
 
     /// How long a round may take before more nodes are asked.
     pub fn hedge_delay(&self, cx: &Context) -> Duration {
-        if cx.has_many_members() {
+        if cx.is_crowded() {
             return self.timeout.get(timeouts::early_hedge(cx));
         }
         (self.last_round_took * 2).clamp(timeouts::early_hedge(cx), timeouts::late_hedge(cx))

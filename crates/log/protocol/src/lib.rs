@@ -17,6 +17,7 @@
 mod acceptor;
 mod adaptive_timeout;
 mod batcher;
+mod congestion;
 mod fan_out;
 mod gatherer;
 mod host;

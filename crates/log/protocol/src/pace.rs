@@ -37,7 +37,7 @@ const HEAVY_BYTES_PER_SECOND: f32 = 8e6;
 const ENOUGH_BYTES: f32 = (128 << 10) as f32;
 
 /// A message between machines costs as much as this many local ones.
-const NETWORK_COST: u64 = 5;
+const NETWORK_COST: usize = 5;
 
 #[derive(Default)]
 pub(crate) struct Pace {
@@ -84,7 +84,7 @@ impl Pace {
         let for_timers = cx.lateness.saturating_sub(WAKING) * PAUSE_IN_LATENESSES;
         let for_cpu = for_cpu.max(for_timers.min(timeouts::longest_pause_for_late_timers(cx)));
         let for_network = round_trip.min(timeouts::longest_pause_for_round_trip(cx));
-        let cost = Duration::from_secs(messages as u64) / cx.settings.messages_per_second.max(1);
+        let cost = cx.cost_of(messages);
         let interval = cx.now.since(self.sent).min(longest * MEMORY);
         self.interval = (self.interval * (MEMORY - 1) + interval) / MEMORY;
         (self.sent, self.paid) = (cx.now, cx.now + cost);
@@ -95,9 +95,14 @@ impl Pace {
     /// Lengthens the pause that [`Self::spend`] has begun, for `messages` that cross the network.
     /// This only trades the median for the tail, so it has a limit.
     pub fn spend_on_network(&mut self, messages: usize, cx: &Context) {
-        let cost = Duration::from_secs(messages as u64 * NETWORK_COST)
-            / cx.settings.messages_per_second.max(1);
+        let cost = cx.cost_of(messages * NETWORK_COST);
         self.pause_for(cost.min(timeouts::longest_pause_for_network(cx)), cx);
+    }
+
+    /// The same for `messages` that all arrive at one node. There the limit is [stretched](crate::congestion) too.
+    pub fn spend_on_fan_in(&mut self, messages: usize, cx: &Context) {
+        let longest = timeouts::longest_pause_for_network(cx).mul_f64(cx.stretch().into());
+        self.pause_for(cx.cost_of(messages * NETWORK_COST).min(longest), cx);
     }
 
     /// Lengthens the pause that [`Self::spend`] has begun, in proportion to the rate at which bytes are sent.

@@ -153,7 +153,7 @@ pub(crate) fn gap_grace(cx: &Context) -> Duration {
 /// How long it then waits after each attempt, by how many came before. A hole in the log stops all replicas
 /// at once, and hundreds must not keep asking the leader that is filling it.
 pub(crate) fn gap_retry(earlier: u32, cx: &Context) -> Duration {
-    gap_grace(cx) * if cx.has_many_members() { 1 << earlier.min(3) } else { 1 }
+    gap_grace(cx) * if cx.is_crowded() { 1 << earlier.min(3) } else { 1 }
 }
 
 /// How long a relay may hold news that no request waits for. It is well within [`gap_grace`], so that

@@ -26,7 +26,7 @@ pub fn counted_as(message: &Message) -> Option<&'static str> {
     match message {
         Message::FanOut(FanOut::Forwarded(_)) => Some("news_forwarded"),
         Message::FanOut(FanOut::Unreachable(_)) => Some("relays_bypassed"),
-        Message::FanOut(FanOut::Hurry) => Some("relays_hurried"),
+        Message::FanOut(FanOut::Hurry { .. }) => Some("relays_hurried"),
         Message::Batcher(ToBatcher::Gathered { .. }) => Some("watermarks_gathered"),
         Message::BulkyPong(_) => Some("reports_to_homes"),
         _ => None,

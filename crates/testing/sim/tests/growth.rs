@@ -125,3 +125,16 @@ fn a_large_cluster_on_a_rough_network_loses_servers_and_keeps_its_clients_at_the
     let messages_of = |role| failed.census.roles[&role].messages_per_second;
     assert!(messages_of(Role::Batcher) < messages_of(Role::Sidecar), "{failed}");
 }
+
+/// Each machine can send and receive only half of the default `messages_per_second`.
+#[test]
+fn the_default_settings_serve_on_machines_whose_messages_are_dear() {
+    // The sizes are below the thresholds of a large cluster, just below them, and just above.
+    for (sidecars, shards, proxies, columns) in [(27, 8, 2, 1), (48, 21, 3, 2), (48, 23, 3, 2)] {
+        let size = Size { sidecars, shards, proxies, columns, rate: 20_000, ..SMALL };
+        let size = Size { message_micros: 100, warm_up_ms: 1500, count_ms: 300, ..size };
+        let dear = measure_growth(size, Conditions::Delay).expect("no promise is broken");
+        assert_eq!(dear.reads.failed + dear.writes.failed, 0, "{dear}");
+        assert!(dear.writes.p99 < Duration::from_millis(150) && dear.elections == 0, "{dear}");
+    }
+}

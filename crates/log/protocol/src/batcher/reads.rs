@@ -103,7 +103,12 @@ impl Reads {
     }
 
     /// Takes an acceptor's answer.
-    pub fn on_watermark(&mut self, ticket: Ticket, answer: Answer, cx: &Context) -> Option<Ready> {
+    pub fn on_watermark(
+        &mut self,
+        ticket: Ticket,
+        answer: Answer,
+        cx: &mut Context,
+    ) -> Option<Ready> {
         let ready = self.gatherer.on_answer(ticket, answer, cx)?;
         self.source = Source::Acceptors;
         Some(ready)

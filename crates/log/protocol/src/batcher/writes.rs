@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gridlog_flow::{Backoff, RetryBudget};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::admission::{Admission, Resource};
 use super::shards::Shards;
@@ -285,7 +286,7 @@ impl Writes {
 
     pub fn poll(&mut self, shards: &mut Shards, admission: &mut Admission, cx: &mut Context) {
         // No grant can help while nothing is logged, and hundreds of batchers would ask for one at once.
-        let is_futile = cx.has_many_members() && self.stalled_for(cx) > timeouts::ping_period(cx);
+        let is_futile = cx.is_crowded() && self.stalled_for(cx) > timeouts::ping_period(cx);
         if admission.is_pressed(Resource::Log) && !is_futile {
             self.proxies.hurry(cx);
         }
@@ -419,6 +420,9 @@ impl Writes {
 
 /// A batcher's few proxies: its own if it has one, then active ones, then spares. Each batcher starts
 /// at a different place among both kinds, and each of its `moves` takes it on to the next few.
+///
+/// In a large cluster the order is that of rendezvous hashing. So when one proxy leaves, only its own
+/// batchers need a new connection, and each keeps its other two.
 fn few_proxies(active: &[NodeId], moves: usize, cx: &Context) -> Pool {
     let all = || cx.membership.with_role(Role::Proxy);
     let rank = cx.membership.with_role(Role::Batcher).position(|node| node == cx.me).unwrap_or(0);
@@ -428,8 +432,12 @@ fn few_proxies(active: &[NodeId], moves: usize, cx: &Context) -> Pool {
     let batchers = cx.membership.with_role(Role::Batcher).count();
     let links = batchers * PROXIES_PER_BATCHER / order.len().max(PROXIES_PER_BATCHER);
     for kind in [&mut order, &mut spares] {
-        let first = own.unwrap_or(rank * PROXIES_PER_BATCHER) % kind.len().max(1);
-        kind.rotate_left(first);
+        if cx.has_many_members() && own.is_none() {
+            kind.sort_by_key(|proxy| xxh3_64_with_seed(&proxy.0.to_le_bytes(), cx.me.0.into()));
+        } else {
+            let first = own.unwrap_or(rank * PROXIES_PER_BATCHER) % kind.len().max(1);
+            kind.rotate_left(first);
+        }
     }
     order.append(&mut spares);
     let few = (moves * PROXIES_PER_BATCHER..).take(PROXIES_PER_BATCHER.min(order.len()));

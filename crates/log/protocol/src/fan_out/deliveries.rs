@@ -50,6 +50,7 @@ impl Deliveries {
             peer.failure = None;
             let took = cx.last_receipt_from(node).since(peer.marked.unwrap_or(cx.now));
             self.timeout.observe(took, least);
+            cx.observe_queueing(node, took);
         }
         let timeout = self.timeout.get(least);
         let waited = peer.marked.map_or(Duration::MAX, |at| cx.now.since(at));

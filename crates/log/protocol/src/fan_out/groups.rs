@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 use crate::{Membership, NodeId, ShardId};
 
 /// Replicas with their shards, in the order in which they are tried as the relay.
-pub(super) type Group = Vec<(NodeId, ShardId)>;
+pub(crate) type Group = Vec<(NodeId, ShardId)>;
 
 /// Up to `fan_out` replicas are each a group of their own. More form about as many groups as each
 /// has members, so that senders and relays have equally many messages to send.
-pub(super) fn divide(membership: &Membership, fan_out: usize) -> Vec<Group> {
+pub(crate) fn divide(membership: &Membership, fan_out: usize) -> Vec<Group> {
     let mut all = Group::new();
     for (shard, replicas) in membership.replicas_by_shard() {
         all.extend(replicas.into_iter().map(|replica| (replica, shard)));

@@ -9,7 +9,7 @@
 //! [`deliveries`] get through. It sends directly to any member that the relay says it cannot reach.
 
 mod deliveries;
-mod groups;
+pub(crate) mod groups;
 mod relay;
 
 use std::collections::BTreeMap;
@@ -27,6 +27,7 @@ use crate::{Context, Epoch, NodeId, Time};
 /// A send to or from relays [pauses](crate::pace) as for at least this many messages. Small groups would
 /// otherwise have such short pauses that their relays, which are also replicas, were twice as busy as the rest.
 const LEAST_COUNTED_MESSAGES: usize = 20;
+const MOST_HOLDS: u8 = 16;
 
 /// A node's routes to the replicas, which its proxy leader and its acceptor share.
 #[derive(Default)]
@@ -45,6 +46,8 @@ pub(crate) struct OwnRelay {
     /// The last that has forwarded anything since the replica last asked one to hurry.
     heard: Option<NodeId>,
     next_hurry: Time,
+    /// For how many holds it last asked. That grows while each request is soon followed by another.
+    holds: u8,
 }
 
 impl Routes {
@@ -121,8 +124,12 @@ impl Context {
             && self.due(self.own_relay.next_hurry)
             && let Some(relay) = self.own_relay.heard.take()
         {
-            self.own_relay.next_hurry = self.now + timeouts::relay_hold(self);
-            self.send(relay, Message::FanOut(FanOut::Hurry));
+            let (hold, own) = (timeouts::relay_hold(self), &mut self.own_relay);
+            let is_busy = self.now.since(own.next_hurry) < hold / 2;
+            own.holds = if is_busy { own.holds * 2 } else { own.holds / 2 }.clamp(1, MOST_HOLDS);
+            let holds = own.holds;
+            own.next_hurry = self.now + hold * holds.into();
+            self.send(relay, Message::FanOut(FanOut::Hurry { holds }));
         }
     }
 }

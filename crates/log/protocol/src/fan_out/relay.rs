@@ -98,9 +98,10 @@ impl Relay {
         }
     }
 
-    pub fn on_hurry(&mut self, replica: NodeId, cx: &Context) {
+    pub fn on_hurry(&mut self, replica: NodeId, holds: u8, cx: &Context) {
         if let Some(queue) = self.queues.get_mut(&replica) {
-            queue.hurried_until = cx.now + queue.hold;
+            let asked = timeouts::relay_hold(cx) * holds.into();
+            queue.hurried_until = cx.now + queue.hold.max(asked);
             queue.bring_forward(cx);
         }
     }
@@ -171,7 +172,7 @@ impl Queue {
         let is_change =
             matches!(&part.news, ToReplica::Chosen { value, .. } if value.membership().is_some());
         if is_change || batches.iter().any(|batch| !batch.by_shard.is_empty()) {
-            self.hurried_until = latest;
+            self.hurried_until = self.hurried_until.max(latest);
         }
         self.waiting.push(part);
         self.bytes += bytes;

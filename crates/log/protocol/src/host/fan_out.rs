@@ -23,7 +23,7 @@ impl<R: ReplicaRole> Host<R> {
                 }
             }
             FanOut::Unreachable(replicas) => cx.bypass_relay_for(replicas),
-            FanOut::Hurry => self.relay.on_hurry(from, cx),
+            FanOut::Hurry { holds } => self.relay.on_hurry(from, holds, cx),
         }
     }
 }

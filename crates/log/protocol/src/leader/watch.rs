@@ -156,7 +156,7 @@ impl Watch {
         let earlier = self.standbys.get(&from);
         let is_quicker = its.outdoes(own, cx);
         let is_calmer = its.usual.zip(own.usual).is_some_and(|(its, own)| {
-            own > its + its / 4 + CALMER_MARGIN && cx.membership.spans_hosts([from, cx.me])
+            own > calmer_limit(its, cx) && cx.membership.spans_hosts([from, cx.me])
         }) && its.merit() >= own.merit();
         let since = |holds: bool, before: Option<Time>| holds.then(|| before.unwrap_or(cx.now));
         let standby = Standby {
@@ -214,6 +214,15 @@ impl Watch {
         self.standbys.get(&standby).is_some_and(|standby| {
             standby.quicker_since.is_some_and(|since| cx.now.since(since) > standby.wait)
         })
+    }
+}
+
+/// The longest usual delay with which a leader stays, beside a standby that has `its`. The leader of a
+/// large cluster is far busier than its standbys, which alone makes it later than they are.
+fn calmer_limit(its: Duration, cx: &Context) -> Duration {
+    match cx.is_crowded() {
+        true => its * 2 + timeouts::quicker_margin(cx),
+        false => its + its / 4 + CALMER_MARGIN,
     }
 }
 

@@ -190,7 +190,7 @@ impl Learner {
     /// the votes for what they confirm do not come at all. Votes that are merely later do not count, or
     /// one hiccup would double the proxies' messages for good.
     pub fn on_confirmed(&mut self, proxy: NodeId, chosen: &[Assignment], cx: &mut Context) {
-        let period = CONFIRMATION_REQUEST.period(cx.settings.patience);
+        let period = CONFIRMATION_REQUEST.period(cx.settings.patience.mul_f64(cx.stretch().into()));
         self.confirmers.insert(proxy);
         if self.unheard.take_if(|(_, since)| cx.now.since(*since) >= period).is_some() {
             for proxy in std::mem::take(&mut self.confirmers) {
@@ -287,7 +287,7 @@ impl Learner {
         let next = self.delivered.next();
         let has_next = self.has_next();
         if let Some(ended) = self.stall.take_if(|stall| has_next || stall.slot != next)
-            && cx.has_many_members()
+            && cx.is_crowded()
         {
             self.grace.observe(cx.now.since(ended.since), gap_grace(cx));
         }
@@ -298,14 +298,16 @@ impl Learner {
         if self.wanted >= next {
             cx.hurry_relay();
         }
-        let grace = self.grace.get(gap_grace(cx));
+        let grace = if cx.is_crowded() { self.grace.get(gap_grace(cx)) } else { gap_grace(cx) };
         let fresh = Stall { slot: next, since: cx.now, deadline: cx.now + grace, attempts: 0 };
         let stall = self.stall.get_or_insert(fresh);
         let far_behind = self.repair.is_urgent(next, self.committed);
         let overdue = cx.every(&mut stall.deadline, grace.max(gap_retry(stall.attempts, cx)));
         stall.attempts += u32::from(overdue);
         // Acceptors find a relay that they can reach, so the replicas behind one seldom lack only votes.
-        if overdue && (stall.attempts > 2 || !cx.has_many_members()) {
+        // While the slot is not known to be chosen, all of them probably wait for it.
+        let futile_attempts = if self.committed < next { 8 } else { 2 };
+        if overdue && (stall.attempts > futile_attempts || !cx.is_crowded()) {
             for proxy in self.early.proxies_of_payloads().collect::<BTreeSet<_>>() {
                 cx.send(proxy, Message::Proxy(ToProxy::Confirm { after: self.delivered }));
             }

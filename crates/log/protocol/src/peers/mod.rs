@@ -35,6 +35,8 @@ const LINKS_PER_PING_STEP: usize = 64;
 /// A pool that is not in use pings this many times less often.
 const IDLE_PING_FACTOR: u32 = 10;
 const LEAST_IDLE_STEPS: u32 = 8;
+const FEW_LINKS: usize = 8;
+const MOST_PING_STRETCH: u32 = 4;
 
 /// A peer that is usually this much later than the best gets half as much work. Where delays are
 /// long, a quarter of the best delay takes its place.
@@ -46,6 +48,8 @@ pub struct Pool {
     period: u32,
     /// No two pings are closer than this.
     least_period: Duration,
+    /// Whether so many nodes ping the same peers that the pings could congest those.
+    is_shared: bool,
     last_used: Option<Time>,
     next_ping: Time,
     last_ping: Time,
@@ -113,6 +117,7 @@ impl Pool {
             peers,
             period: ping_steps(links),
             least_period: Duration::ZERO,
+            is_shared: links > FEW_LINKS,
             last_used: None,
             next_ping: cx.now,
             last_ping: cx.now,
@@ -180,7 +185,7 @@ impl Pool {
             self.own_lateness
                 .add(cx.now.since(self.next_ping).min(timeouts::longest_counted_delay(cx)));
         }
-        if doubtful && !cx.has_many_members() {
+        if doubtful && !cx.is_crowded() {
             self.next_ping = cx.now;
         }
         self.next_ping = self.next_ping.min(self.last_ping + period);
@@ -202,7 +207,7 @@ impl Pool {
     }
 
     pub(crate) fn period_in_use(&self, cx: &Context) -> Duration {
-        self.least_period.max(timeouts::ping_period(cx) * self.period)
+        self.stretched(timeouts::ping_period(cx) * self.period, cx)
     }
 
     /// Whether some peer has yet to answer the last ping.
@@ -226,7 +231,17 @@ impl Pool {
     /// The shortest time between two pings.
     pub fn hurried_period(&self, cx: &Context) -> Duration {
         let steps = self.period.pow(2).min(self.period * 4);
-        self.least_period.max(timeouts::hurried_ping_period(cx) * steps)
+        self.stretched(timeouts::hurried_ping_period(cx) * steps, cx)
+    }
+
+    /// Pings find failures, so [congestion](crate::congestion) makes them only a few times rarer than usual.
+    fn stretched(&self, period: Duration, cx: &Context) -> Duration {
+        let period = period.max(self.least_period);
+        if !self.is_shared || cx.stretch() == 1.0 {
+            return period;
+        }
+        let usual = self.least_period.max(timeouts::ping_period(cx) * self.period);
+        period.mul_f32(cx.stretch()).min(usual * MOST_PING_STRETCH)
     }
 
     pub fn on_finished(&mut self, node: NodeId, before: Time) {
@@ -273,6 +288,9 @@ impl Pool {
         peer.is_remote = from != cx.me;
         peer.silent_since = (sent < self.last_ping).then_some(self.last_ping);
         peer.link_down = false;
+        if peer.is_remote {
+            cx.observe_queueing(from, round_trip);
+        }
         if peer.gets_bulk {
             cx.watch_link(from, sent);
         }

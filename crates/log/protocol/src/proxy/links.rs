@@ -7,12 +7,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use crate::fan_out::groups::{Group, divide};
 use crate::peers::{OUT_OF_REACH, Pool, idle_ping_period};
 use crate::wire::message::{Message, ProxyDistances, Reach};
 use crate::{Ballot, Context, NodeId, Role, Time, timeouts};
 
 pub(super) struct Links {
     pub replicas: Pool,
+    groups: Vec<Group>,
     /// The distance that the leader of `ballot` last gave this proxy, and until when that holds.
     distance: Duration,
     ballot: Ballot,
@@ -29,6 +31,7 @@ impl Links {
         let (distance, ballot) = Default::default();
         Links {
             replicas: replicas(cx),
+            groups: divide(&cx.membership, cx.settings.fan_out),
             distance,
             ballot,
             until: cx.now + timeouts::peer_silence(cx),
@@ -41,6 +44,7 @@ impl Links {
     pub fn on_membership(&mut self, cx: &Context) {
         let earlier = std::mem::replace(&mut self.replicas, replicas(cx));
         self.replicas.inherit(earlier);
+        self.groups = divide(&cx.membership, cx.settings.fan_out);
     }
 
     pub fn on_leaders_ping(&mut self, distances: &ProxyDistances, cx: &Context) {
@@ -67,11 +71,15 @@ impl Links {
         self.replicas.poll(cx, |sent| Message::AskEcho { asker: Role::Proxy, sent });
     }
 
+    /// A whole group counts if any member could be its relay. Among hundreds of replicas a few are always
+    /// slow to answer, and chance would otherwise decide which proxies are avoided and which node leads.
     pub fn reach(&mut self, cx: &Context) -> Reach {
         if cx.now >= self.next_count || !cx.has_many_members() {
-            let shard_of = |node| cx.membership.nodes.get(&node)?.shard;
-            let shards: BTreeSet<_> = self.replicas.near(cx).filter_map(shard_of).collect();
-            self.near = (shards.len(), self.replicas.near(cx).count());
+            let near = BTreeSet::from_iter(self.replicas.near(cx));
+            let fed =
+                self.groups.iter().filter(|group| group.iter().any(|it| near.contains(&it.0)));
+            let shards = BTreeSet::from_iter(fed.clone().flatten().map(|&(_, shard)| shard));
+            self.near = (shards.len(), fed.flatten().count());
             self.next_count = cx.now + timeouts::ping_repeat(cx);
         }
         let pause = idle_ping_period(cx.membership.nodes.len(), cx);

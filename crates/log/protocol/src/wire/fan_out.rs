@@ -14,8 +14,8 @@ pub enum FanOut {
     Forwarded(Vec<Forwarded>),
     /// From a relay, now and then: its messages do not get through to these replicas.
     Unreachable(Vec<NodeId>),
-    /// From a replica to its relay: a read is waiting for the log.
-    Hurry,
+    /// From a replica to its relay: a read is waiting for the log, so hold nothing back for so many holds.
+    Hurry { holds: u8 },
 }
 
 /// A message as its origin would have sent it to one replica.

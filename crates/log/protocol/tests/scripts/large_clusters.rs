@@ -1,8 +1,10 @@
 //! Relays, gathered watermarks and home replicas. Whichever of them fails costs only time.
 
+use std::collections::BTreeSet;
+
 use gridlog_protocol::wire::fan_out::FanOut;
 use gridlog_protocol::wire::frontend::Refusal;
-use gridlog_protocol::wire::message::{Message, ToBatcher, ToProxy};
+use gridlog_protocol::wire::message::{Message, ToBatcher, ToLeader, ToProxy};
 use gridlog_protocol::{Epoch, LogId, Note, Slot};
 
 use crate::harness::{Cluster, MAJORITY, Reply, Sent, Shape};
@@ -296,4 +298,46 @@ fn proxies_that_disagree_cause_no_storm_of_pings_while_a_pong_is_overdue() {
         c.inject(proxy, "b1", Message::Batcher(active));
     }
     assert_eq!(c.sent("b1 > p Ping").len(), 0);
+}
+
+#[test]
+fn a_batcher_keeps_its_other_proxies_when_one_ceases_to_be_active() {
+    let mut c = Cluster::new(Shape { proxies: 8, ..LARGE });
+    let all = Vec::from_iter((1..=8).map(|number| format!("p{number}")));
+    let mut pinged_without = |spare: &str| {
+        let active = all.iter().filter(|&it| it != spare).map(|it| c.id(it)).collect();
+        c.inject("p1", "b2", Message::Batcher(ToBatcher::ActiveProxies(active)));
+        c.forget_sent();
+        c.run_ms(300);
+        BTreeSet::from_iter(c.sent("b2 > p Ping").into_iter().map(|it| it.to))
+    };
+    let before = pinged_without("");
+    assert_eq!(before.len(), 3);
+    for spare in &all {
+        assert!(before.difference(&pinged_without(spare)).all(|it| it == spare), "{spare}");
+    }
+}
+
+#[test]
+fn a_proxy_counts_as_reaching_every_replica_whose_group_it_reaches() {
+    for (silent, replicas) in [("r3", 4), ("r1,r3", 2)] {
+        let mut c = Cluster::new(LARGE);
+        c.lose(&format!("{silent} > p1"));
+        c.run_ms(1000);
+        let pong = c.next("p1 > l1 ProxyPong");
+        let Message::Leader(ToLeader::ProxyPong { reach, .. }) = pong.message() else { panic!() };
+        assert_eq!(reach.replicas, replicas);
+    }
+}
+
+#[test]
+fn a_replica_whose_reads_keep_waiting_seldom_asks_its_relay_to_hurry() {
+    let mut c = Cluster::new(LARGE);
+    let elsewhere = c.connect("b1", 1);
+    for _ in 0..200 {
+        let write = c.write_as(elsewhere, "x");
+        c.result(write);
+        read_within_ms(&mut c, 3);
+    }
+    assert!((1..15).contains(&c.sent("r2 > r4 Hurry").len()));
 }

@@ -281,6 +281,14 @@ fn a_leader_does_not_give_way_to_a_calmer_standby_that_cannot_be_elected() {
 }
 
 #[test]
+fn the_leader_of_a_large_cluster_stays_though_it_is_a_little_later_than_its_standby() {
+    let mut c = Cluster::new(Shape { plays_large: true, ..MAJORITY });
+    let ballot = c.ballot("l1");
+    run_with_late(&mut c, "l1", 8000);
+    assert!(c.leads("l1") && c.ballot("l1") == ballot);
+}
+
+#[test]
 fn a_leader_does_not_give_way_to_a_calmer_standby_that_reaches_no_acceptor() {
     let mut c = Cluster::new(MAJORITY);
     let ballot = c.ballot("l1");

@@ -10,7 +10,7 @@ use gridlog_protocol::{Context, Epoch, NodeId, ShardId, Time, timeouts};
 
 /// Second answers stop once all of a replica's replies take a tenth of `messages_per_second`. Under
 /// more load than that, their packets delay more requests than they rescue.
-const COST_PER_MESSAGE: u64 = 10;
+const COST_PER_MESSAGE: usize = 10;
 /// The replica may run this far ahead of its budget of messages.
 const BURST: Duration = Duration::from_millis(20);
 
@@ -24,8 +24,7 @@ pub(crate) struct SecondAnswers {
 
 impl SecondAnswers {
     pub fn on_sent(&mut self, messages: usize, cx: &Context) {
-        let cost = Duration::from_secs(messages as u64 * COST_PER_MESSAGE)
-            / cx.settings.messages_per_second.max(1);
+        let cost = cx.cost_of(messages * COST_PER_MESSAGE);
         self.paid = (self.paid.max(cx.now) + cost).min(cx.now + BURST * 2);
     }
 
