@@ -13,7 +13,7 @@ import org.apache.hadoop.security.UserGroupInformation;
 
 /** A closed loop of 23% writes and 77% reads on a NameNode. Arguments: SECONDS DEPTH... See run.sh. */
 public class Load {
-    static final int FILES = 200_000, FILES_PER_DIRECTORY = 25, CONNECTIONS = 64;
+    static final int FILES = Integer.getInteger("files"), FILES_PER_DIRECTORY = 25, CONNECTIONS = 64;
     static final long WARMUP_NS = 3_000_000_000L;
     static final FsPermission MODE = FsPermission.getFileDefault();
     static final List<ClientProtocol> connections = new ArrayList<>();

@@ -8,22 +8,25 @@
 #   DEPTHS      the numbers of outstanding requests to try (default 256)
 #   IN_PROCESS  1: run Hadoop's own NNThroughputBenchmark instead, with that many threads for each of
 #               DEPTHS. It calls a NameNode with one local journal directly, so there is no network.
+#   FILES       how many files to load (default 200000)
+#   HANDLERS    the NameNode's threads for calls (default 16)
 #   CPUS        a taskset list for servers and load, such as 0-15
 #   PORT        the first of 8 ports (default 24100)
 #   TMPDIR      where the data goes: it must be a real disk, not tmpfs
 set -euo pipefail
-seconds=${1:-15} port=${PORT:-24100}
+seconds=${1:-15} port=${PORT:-24100} files=${FILES:-200000}
 source "$(dirname "$0")/../java.sh"
 server=org.apache.hadoop.hdfs.server.namenode
 java=(java -Xms8g -Xmx8g -XX:+UseParallelGC --add-opens java.base/java.lang=ALL-UNNAMED)
 
-# configure NAME=VALUE... Permissions, access times and all logging are off, in the NameNode's favour.
+# configure NAME=VALUE... Permissions, access times, the lock's fairness and all logging are off, in the NameNode's favour.
 configure() {
   printf '%s\n' log4j.rootLogger=ERROR,out log4j.threshold=ERROR log4j.appender.out=org.apache.log4j.ConsoleAppender \
     log4j.appender.out.layout=org.apache.log4j.SimpleLayout >log4j.properties
   {
     echo '<configuration>'
     for setting in "hadoop.tmp.dir=$tmp" dfs.permissions.enabled=false dfs.namenode.accesstime.precision=0 \
+      dfs.namenode.fslock.fair=false dfs.namenode.top.enabled=false \
       "dfs.namenode.http-address=127.0.0.1:$((port + 1))" "$@"; do
       echo "<property><name>${setting%%=*}</name><value>${setting#*=}</value></property>"
     done
@@ -40,7 +43,7 @@ if ((${IN_PROCESS:-0})); then
   for threads in ${DEPTHS:-256}; do
     for op in create fileStatus rename delete; do
       format
-      "${java[@]}" $server.NNThroughputBenchmark -op $op -threads "$threads" -files 200000 >benchmark.log 2>&1
+      "${java[@]}" $server.NNThroughputBenchmark -op $op -threads "$threads" -files "$files" >benchmark.log 2>&1
       echo "system=hdfs-in-process op=$op threads=$threads ops_per_s=$(grep -oP 'Ops per sec: \K\d+' benchmark.log)"
     done
   done
@@ -60,4 +63,4 @@ format
 serve namenode "${java[@]}" $server.NameNode
 await_port "$port"
 # shellcheck disable=SC2086
-"${java[@]}" "$here/Load.java" "$seconds" ${DEPTHS:-256}
+"${java[@]}" "-Dfiles=$files" "$here/Load.java" "$seconds" ${DEPTHS:-256}
