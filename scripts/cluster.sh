@@ -25,6 +25,7 @@ stop_cluster() {
   fi
   started=()
   for folder in "$cluster"/*/; do ! mountpoint -q "$folder" || umount "$folder"; done
+  [[ ! -f $GRIDLOG_CONFIG ]] || rm -f "/dev/shm/gridlog-$(printf %u "0x$(sed -n 's/^cluster = "\(.*\)"/\1/p' "$GRIDLOG_CONFIG")")"-*
   rm -rf "$cluster"
 }
 

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::process::{Child, ChildStdin, ChildStdout, Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
+use gridlog_cluster::{CONFIG_FILE, Config, resume_records};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -42,9 +43,9 @@ impl Shell {
 
     /// Removes what the acceptors' processes have left in the machine's memory, as a reboot does.
     pub fn forget_resume_records(&self) {
-        let config = gridlog_cluster::Config::load(self.path("gridlog-data/cluster.toml")).unwrap();
+        let config = Config::load(self.path("gridlog-data/cluster.toml")).unwrap();
         for acceptor in config.membership().grid.acceptors() {
-            fs::remove_file(format!("/dev/shm/gridlog-{}-{acceptor}", config.cluster)).unwrap();
+            fs::remove_file(resume_records::path(config.cluster, acceptor)).unwrap();
         }
     }
 
@@ -145,6 +146,12 @@ impl Drop for Shell {
     fn drop(&mut self) {
         if self.up.is_some() {
             self.end_up(Signal::TERM);
+        }
+        let below = fs::read_dir(&self.folder).into_iter().flatten().flatten().map(|it| it.path());
+        for folder in below.chain([self.path("")]) {
+            if let Ok(config) = Config::load(folder.join(CONFIG_FILE)) {
+                resume_records::remove(config.cluster);
+            }
         }
     }
 }

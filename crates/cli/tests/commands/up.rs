@@ -2,8 +2,9 @@
 
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 
+use gridlog_cluster::{CONFIG_FILE, Config, resume_records};
 use rustix::process::{Signal, kill_process};
 use serde_json::{Value, json};
 
@@ -103,11 +104,15 @@ fn init_says_what_is_tolerated_and_overwrites_nothing() {
 #[test]
 fn the_demo_survives_its_leader_and_cleans_up() {
     let shell = Shell::new();
-    let output = shell
-        .command("demo --seconds 2 --rate 1000")
-        .env("TMPDIR", shell.path(""))
-        .output()
-        .unwrap();
+    let mut demo = shell.command("demo --seconds 2 --rate 1000");
+    demo.env("TMPDIR", shell.path("")).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let (demo, mut config) = (demo.spawn().unwrap(), None);
+    eventually("the demo has made its cluster", || {
+        let mut folders = shell.path("").read_dir().unwrap().flatten();
+        config = folders.find_map(|folder| Config::load(folder.path().join(CONFIG_FILE)).ok());
+        config.is_some()
+    });
+    let output = demo.wait_with_output().unwrap();
     let said = String::from_utf8_lossy(&output.stdout);
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     assert!(
@@ -115,6 +120,7 @@ fn the_demo_survives_its_leader_and_cleans_up() {
         "{said}"
     );
     assert_eq!(shell.path("").read_dir().unwrap().count(), 0);
+    assert_eq!(resume_records::list(config.unwrap().cluster), Vec::<PathBuf>::new());
 }
 
 #[test]

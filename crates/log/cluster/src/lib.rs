@@ -19,6 +19,7 @@ pub mod memory;
 mod ports;
 mod process;
 mod purchase;
+pub mod resume_records;
 mod sizing;
 mod spelling;
 pub mod stock;

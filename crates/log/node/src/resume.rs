@@ -10,6 +10,7 @@ use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
+use gridlog_cluster::resume_records;
 use gridlog_protocol::codec;
 use gridlog_protocol::disk::ResumeRecord;
 use gridlog_storage::VoteLogOwner;
@@ -17,7 +18,6 @@ use rustix::fs::OFlags;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
-const FOLDER: &str = "/dev/shm";
 const TMPFS_MAGIC: u64 = 0x0102_1994;
 /// Every write lies within one page, so a killed process leaves no part of one.
 const FILE_BYTES: usize = 4096;
@@ -73,7 +73,7 @@ impl Stamp {
 impl ResumeFile {
     /// Returns the file, and the record that the last process left in it. An acceptor can do without.
     pub fn claim(owner: VoteLogOwner) -> (Option<ResumeFile>, Option<ResumeRecord>) {
-        let path = Path::new(FOLDER).join(format!("gridlog-{}-{}", owner.cluster, owner.node));
+        let path = resume_records::path(owner.cluster, owner.node);
         let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id");
         match boot_id.and_then(|boot_id| ResumeFile::open(&path, boot_id)) {
             Ok((file, record)) => (Some(file), record),
@@ -150,7 +150,7 @@ mod tests {
 
     /// A file with a record, and the process's handle on it.
     fn written() -> (TempDir, PathBuf, ResumeFile) {
-        let folder = tempfile::tempdir_in(FOLDER).unwrap();
+        let folder = tempfile::tempdir_in(resume_records::FOLDER).unwrap();
         let path = folder.path().join("record");
         let (file, found) = ResumeFile::open(&path, "boot".into()).unwrap();
         assert_eq!(found, None);

@@ -22,9 +22,10 @@ use self::folder::Folder;
 use crate::hosts::split_address;
 use crate::ports::{loopback, probe};
 use crate::process::{POLL, Process, open_log, terminate};
-use crate::{Config, ConfigError, Layout, LayoutError, Ports, certificates};
+use crate::{Config, ConfigError, Layout, LayoutError, Ports, certificates, resume_records};
 
-/// Dropping it kills its nodes. Methods that take a name panic on one that is not a member's.
+/// Dropping it kills its nodes, and removes their [`resume_records`] if it made the cluster.
+/// Methods that take a name panic on one that is not a member's.
 #[derive(Debug)]
 pub struct LocalCluster {
     // First, so that the nodes are gone before their ports and their folder are given up.
@@ -35,6 +36,7 @@ pub struct LocalCluster {
     membership: Arc<Membership>,
     ports: Ports,
     folder: Folder,
+    keeps_resume_records: bool,
 }
 
 /// What [`LocalCluster::follow`] did.
@@ -89,8 +91,16 @@ impl LocalCluster {
         let config = Config::load(folder.config_path())?;
         let membership = folder.members(&config)?;
         let (running, extra_args, program) = (BTreeMap::new(), BTreeMap::new(), program.into());
-        let mut cluster =
-            LocalCluster { running, program, extra_args, config, membership, ports, folder };
+        let mut cluster = LocalCluster {
+            running,
+            program,
+            extra_args,
+            config,
+            membership,
+            ports,
+            folder,
+            keeps_resume_records: resumed,
+        };
         if resumed {
             cluster.check_resumable(layout, base_port)?;
         }
@@ -155,6 +165,11 @@ impl LocalCluster {
     /// Whether some launcher has the cluster in `dir` open.
     pub fn is_open(dir: &Path) -> bool {
         Folder::is_locked(dir)
+    }
+
+    /// Leaves the resume records when this is dropped, for a cluster that may be started again.
+    pub fn keep_resume_records(&mut self) {
+        self.keeps_resume_records = true;
     }
 
     pub fn config(&self) -> &Config {
@@ -355,6 +370,9 @@ impl LocalCluster {
 impl Drop for LocalCluster {
     fn drop(&mut self) {
         self.kill_all();
+        if !self.keeps_resume_records {
+            resume_records::remove(self.config.cluster);
+        }
     }
 }
 

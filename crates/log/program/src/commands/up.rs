@@ -64,6 +64,7 @@ pub fn run(mut args: Args, machines: &Machines) -> anyhow::Result<()> {
             (std::env::current_exe()?, |new: &mut Config| new.machine = machine);
         let mut local =
             LocalCluster::open_with(program, &args.dir, &args.layout, args.base_port, choose)?;
+        local.keep_resume_records();
         machines.find(local.config().machine)?;
         let cluster = Cluster::new(local.config())?;
         cluster.directory().learn(local.membership().clone());
