@@ -482,6 +482,31 @@ move() {
   done
 }
 
+# reap FILES [on]: a directory of so many files, all in one partition, is deleted while a client writes
+# beside it. With `on`, the volume collects dead files. The freeing ends when the state stops changing.
+reap() {
+  local began answered ended size was=''
+  start_cluster --replicas 2 --lanes 2
+  "$gridlog" split --pause &>/dev/null
+  seq 0 $(($1 - 1)) | awk '{ print "/v/d/" int($1 / 1000) "/file-" $1 }' | "$gridlog" import --newlines - &>/dev/null
+  "$gridlog" create /v/beside >/dev/null
+  "$gridlog" collect "${2:-off}" /v >/dev/null
+  yes '{"op":"set_attr","path":"/v/beside"}' | "$gridlog" pipe > >(jq --unbuffered 'select(.ok) | now' >"$scratch/answers") &
+  started+=($!)
+  sleep 2
+  began=$EPOCHREALTIME
+  "$gridlog" rm -r /v/d >/dev/null
+  answered=$EPOCHREALTIME ended=$answered
+  while ((EPOCHSECONDS < ${ended%.*} + 3)); do
+    size=$(ask '[.nodes[].replica.state_bytes] | add')
+    [[ $size == "$was" ]] || was=$size ended=$EPOCHREALTIME
+    sleep 0.1
+  done
+  jq -sr "[range(1; length) as \$at | .[\$at] - .[\$at - 1]] | \"$1 files deleted in \(($answered - $began) * 1000 | round) ms,\"
+    + \" freed at \($1 / ($ended - $began) / 1000 | round)k/s, leaving \($size / $1 | round) bytes a file;\"
+    + \" the slowest write beside them took \(max * 1000 | round) ms\"" "$scratch/answers"
+}
+
 # roll RATE SECONDS: under load, a third of the nodes at a time get the program that
 # `tools/next-release/build.py --optimized` makes, and then the upgrade is finished.
 roll() {
@@ -507,6 +532,6 @@ roll() {
 
 case ${1:-} in
   number | hold | idle | leader | kills | connections | ablation | secure | shards | large | small_disk | rebuild) "$@" ;;
-  processes | library | churn | restarts | catch_up | move | spread | spread_or_whole | grow | dead_shard | crossing | large_renames | roll) "$@" ;;
+  processes | library | churn | restarts | catch_up | move | spread | spread_or_whole | grow | dead_shard | crossing | large_renames | reap | roll) "$@" ;;
   *) sed -n '2,/^# shellcheck/{/shellcheck/d;s/^# \?//p}' "$0" >&2; exit 2 ;;
 esac
