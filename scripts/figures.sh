@@ -498,7 +498,7 @@ reap() {
   "$gridlog" rm -r /v/d >/dev/null
   answered=$EPOCHREALTIME ended=$answered
   while ((EPOCHSECONDS < ${ended%.*} + 3)); do
-    size=$(ask '[.nodes[].replica.state_bytes] | add')
+    size=$(ask '[.nodes[].replica.state_bytes] | max')
     [[ $size == "$was" ]] || was=$size ended=$EPOCHREALTIME
     sleep 0.1
   done

@@ -24,8 +24,10 @@ pub const FREED_AT_ONCE: u64 = 256;
 const STEP_ENTRIES: u64 = 4096;
 /// A move or a single delete takes as long as freeing this many entries in bulk.
 const SINGLE_WRITE_ENTRIES: u64 = 16;
-/// Queueing a file for a collector and freeing it takes as long as freeing this many.
-const COLLECTED_FILE_ENTRIES: u64 = 4;
+/// Files are queued for a collector this many at a time, so that a step ends early if they are large.
+const QUEUED_AT_ONCE: u64 = 1024;
+/// Queueing this many bytes of data and extended attributes counts as freeing one more entry.
+const QUEUED_BYTES_PER_ENTRY: u64 = 128;
 /// Begins the reaper's messages. No message about a count does.
 const TAG: u8 = 0x7f;
 
@@ -79,22 +81,27 @@ impl Namespace {
         self.prune(top.map(|(_, parent)| parent));
     }
 
-    /// Frees some children of `parent`, which are below the same top-level name as `path`.
+    /// Frees some children of `parent`, which are below the same top-level name as `path`. Returns the
+    /// bytes of data and extended attributes that it has queued.
     fn free(
         &mut self,
         collected_at: Option<Moment>,
         path: Path,
         parent: DirectoryId,
         names: Names,
-    ) {
+    ) -> u64 {
+        let mut bytes = 0;
         if let Some((at, queue)) = collected_at.zip(self.queue_for(volume_of(path.as_str()))) {
             let mut files = self.store.leaves_in(parent, names);
             files.retain(|it| it.kind == Kind::File && it.version != NOTE_VERSION);
             files.sort_by_cached_key(|file| file.id);
             self.enqueue(at, queue, &files, false);
+            bytes =
+                files.iter().filter_map(|it| it.details.encoded()).map(|it| it.len() as u64).sum();
         }
         self.store.remove_subtrees(parent, names, |_| false);
         self.store.free_unused_memory();
+        bytes
     }
 
     /// Its files will go to the queue for the top-level name `collected_with`.
@@ -181,8 +188,8 @@ impl Namespace {
         let mut left = STEP_ENTRIES;
         while left > 0 {
             let done = if let Some(dead) = self.first_dead() {
-                let cost = self.queue_for(&dead[1..]).map_or(1, |_| COLLECTED_FILE_ENTRIES);
-                cost * self.free_some(at, Path::of_stored(&dead), left.div_ceil(cost))
+                let most = self.queue_for(&dead[1..]).map_or(left, |_| left.min(QUEUED_AT_ONCE));
+                self.free_some(at, Path::of_stored(&dead), most)
             } else if let Some((trash, note)) = self.next_expired(at.log_ms) {
                 self.expire(at, &trash, note.id, actions)
             } else {
@@ -192,7 +199,7 @@ impl Namespace {
         }
     }
 
-    /// Frees about `most` entries of a dead directory, and says how many. A child that is too large
+    /// Frees about `most` entries of a dead directory, and returns the work. A child that is too large
     /// becomes a dead directory of its own, so no step descends.
     fn free_some(&mut self, at: Moment, dead: Path<'_>, most: u64) -> u64 {
         let (directory, mut entries) = (self.known_directory(dead), 0);
@@ -205,14 +212,15 @@ impl Namespace {
             entries += 1 + below;
             Continue(())
         });
-        match scanned {
+        let queued_bytes = match scanned {
             Continue(()) => self.free(Some(at), dead, DirectoryId::ROOT, Names::only(dead.name())),
             Break(first) if entries == 0 => {
-                self.move_to_the_dead(&self.store.place(directory, &first), dead.volume())
+                self.move_to_the_dead(&self.store.place(directory, &first), dead.volume());
+                0
             }
             Break(end) => self.free(Some(at), dead, directory, Names::range("", Some(&end))),
-        }
-        entries
+        };
+        entries + queued_bytes / QUEUED_BYTES_PER_ENTRY
     }
 
     /// Returns the work that it took. It needs no lock: an undelete that is undecided will find at its
