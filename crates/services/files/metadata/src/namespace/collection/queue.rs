@@ -239,3 +239,29 @@ impl Namespace {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use gridlog_machine::{Position, StateMachine};
+
+    use super::*;
+
+    #[test]
+    fn a_receipt_for_more_than_a_page_forgets_nothing_even_with_the_right_digest() {
+        for (dead, is_forgotten) in [(1000, true), (1001, false)] {
+            let (queue, at) = (partition_of("v"), Moment::new(Position(9), 1, 0, 0));
+            let mut namespace = Namespace::new(queue);
+            namespace.set_entry(Path::of_stored("/v"), Some(&Record::blank(Kind::Directory, 1)));
+            namespace.open_queue("v", Collection::Files);
+            let files = Vec::from_iter((1..=dead).map(|id| Record::blank(Kind::File, id)));
+            namespace.enqueue(at, namespace.queue_for("v").unwrap(), &files, false);
+            let (first, last, mut digest) = ([9, 1], [9, dead], PageDigest::of_no_rows("v"));
+            namespace.scan_queue::<()>("v", first, |key, row| {
+                digest.add_row(key, row.0);
+                Continue(())
+            });
+            namespace.forget_dead("v", Receipt { queue, first, last, ends_queue: true, digest });
+            assert_eq!(namespace.has_dead_files("v"), !is_forgotten);
+        }
+    }
+}

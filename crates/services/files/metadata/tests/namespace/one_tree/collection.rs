@@ -176,6 +176,7 @@ fn a_receipt_forgets_only_its_own_page() {
 #[test]
 fn a_receipt_forgets_a_full_page_and_nothing_if_it_is_stretched() {
     let (mut service, _) = collecting(&["/v/a"]);
+    service.log.is_checked = false;
     for (is_stretched, left) in [(false, 1), (true, 1001)] {
         for _ in 0..1001 {
             service.run(create("/v/b", 0)).and(service.run(delete("/v/b"))).unwrap();
