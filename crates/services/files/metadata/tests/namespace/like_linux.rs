@@ -1,6 +1,6 @@
 //! The same random calls on the namespace and on a real directory.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -10,9 +10,12 @@ use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
 use gridlog_machine::codec;
-use gridlog_metadata::api::{Answer, Error, Fields, Kind, Op, volume_of};
+use gridlog_metadata::api::{Answer, Error, Fields, Guard, Kind, Op, Xattrs, volume_of};
 use rand::prelude::*;
-use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::fs::{
+    CWD, RenameFlags, XattrFlags, lgetxattr, llistxattr, lremovexattr, lsetxattr, renameat_with,
+};
+use rustix::io::Errno;
 
 use crate::one_tree::comparison::change_layout;
 use crate::random::Chooser;
@@ -20,6 +23,7 @@ use crate::service::*;
 
 /// Names and sizes. A directory has no size, and a link has the length of its target.
 type Seen = Vec<(String, Option<u64>)>;
+type XattrValues = BTreeMap<String, Vec<u8>>;
 
 struct Linux<'a>(&'a Path);
 
@@ -65,7 +69,7 @@ impl Linux<'_> {
     }
 
     /// Where volumes forbid what Linux has just allowed, undoes it and gives the error to expect.
-    fn enforce_volumes(&self, op: Op<'_>, replaced_something: bool) -> Result<(), Error> {
+    fn enforce_volumes(&self, op: Op<'_>, replaced: Option<XattrValues>) -> Result<(), Error> {
         let is_volume = |path: &str| path.rfind('/') == Some(0);
         match op {
             Op::Create { path, .. } | Op::Make { path, .. } if is_volume(path) => {
@@ -78,8 +82,11 @@ impl Linux<'_> {
                     return Ok(());
                 }
                 fs::rename(self.real(to), self.real(from)).unwrap();
-                if replaced_something {
+                if let Some(xattrs) = replaced {
                     fs::create_dir(self.real(to)).unwrap();
+                    for (name, value) in xattrs {
+                        self.change_xattr(to, &name, Some(&value)).unwrap();
+                    }
                 }
                 Err(if is_directory { Error::CrossVolume } else { Error::Invalid })
             }
@@ -91,18 +98,42 @@ impl Linux<'_> {
         }
     }
 
+    /// Removing a name that an entry lacks is no error in the namespace.
+    fn change_xattr(&self, path: &str, name: &str, value: Option<&[u8]>) -> io::Result<()> {
+        let result = match value {
+            Some(value) => lsetxattr(self.real(path), name, value, XattrFlags::empty()),
+            None => lremovexattr(self.real(path), name),
+        };
+        if result == Err(Errno::NODATA) { Ok(()) } else { Ok(result?) }
+    }
+
+    fn xattrs(&self, path: &str) -> io::Result<XattrValues> {
+        let (path, mut names, mut value) = (self.real(path), [0; 1024], [0; 64]);
+        let length = llistxattr(&path, &mut names)?;
+        let names = str::from_utf8(&names[..length]).unwrap().split('\0');
+        let read = |name: &str| {
+            let length = lgetxattr(&path, name, &mut value)?;
+            Ok((name.into(), value[..length].into()))
+        };
+        names.filter(|name| name.starts_with("user.")).map(read).collect()
+    }
+
     fn expect(&self, op: Op<'_>) -> Result<Seen, Error> {
-        let replaces = matches!(op, Op::Rename { to, .. } if self.real(to).exists());
-        let seen = self.run(op).map_err(|error| match error.kind() {
-            ErrorKind::NotFound => Error::NotFound,
-            ErrorKind::AlreadyExists => Error::Exists,
-            ErrorKind::NotADirectory => Error::NotADirectory,
-            ErrorKind::IsADirectory => Error::IsADirectory,
-            ErrorKind::DirectoryNotEmpty => Error::NotEmpty,
-            ErrorKind::InvalidInput => Error::Invalid,
-            _ => panic!("{op:?}: {error}"),
-        })?;
-        self.enforce_volumes(op, replaces).map(|()| seen)
+        let replaced = op.destination().and_then(|to| self.xattrs(to).ok());
+        let seen = self.run(op).map_err(error_of)?;
+        self.enforce_volumes(op, replaced).map(|()| seen)
+    }
+}
+
+fn error_of(error: io::Error) -> Error {
+    match error.kind() {
+        ErrorKind::NotFound => Error::NotFound,
+        ErrorKind::AlreadyExists => Error::Exists,
+        ErrorKind::NotADirectory => Error::NotADirectory,
+        ErrorKind::IsADirectory => Error::IsADirectory,
+        ErrorKind::DirectoryNotEmpty => Error::NotEmpty,
+        ErrorKind::InvalidInput => Error::Invalid,
+        _ => panic!("the namespace has no such error: {error}"),
     }
 }
 
@@ -136,11 +167,11 @@ fn they_do_so_while_the_tree_is_split_moved_and_merged() {
 }
 
 fn compare(seeds: Range<u64>, mut before_each: impl FnMut(&mut Chooser, &mut Service)) {
-    let mut cases = HashSet::new();
+    let (mut cases, mut xattrs_seen) = (HashSet::new(), 0);
     for seed in seeds {
         let folder = tempfile::tempdir().unwrap();
         let (linux, mut service) = (Linux(folder.path()), Service::new());
-        let mut chooser = Chooser::new(seed);
+        let (mut chooser, mut xattr_rng) = (Chooser::new(seed), StdRng::seed_from_u64(seed));
         // Linux follows links. One to a file ends a path as any link does in the namespace.
         let target = tempfile::NamedTempFile::new().unwrap();
         let fields =
@@ -167,9 +198,42 @@ fn compare(seeds: Range<u64>, mut before_each: impl FnMut(&mut Chooser, &mut Ser
             assert_eq!(outcome, linux.expect(op), "seed {seed}, step {step}: {op:?}");
             let tag = codec::encode(&op)[0];
             cases.insert((tag, outcome.err()));
+            xattrs_seen += compare_xattrs(&linux, &mut service, [path, to], &mut xattr_rng);
         }
         service.audit("/");
     }
     // Success and every error that each call can give: 4 + 5 + 5 + 5 + 4 + 8 + 3 + 3 + 5 + 3 + 3.
     assert_eq!(cases.len(), 48);
+    assert!(xattrs_seen > 1000, "only {xattrs_seen} extended attributes were compared");
+}
+
+/// Compares the extended attributes at the paths of an operation, may change some, and counts them.
+fn compare_xattrs(
+    linux: &Linux,
+    service: &mut Service,
+    paths: [&str; 2],
+    rng: &mut StdRng,
+) -> usize {
+    let mut count = 0;
+    for path in paths {
+        let found = service.run(Op::StatFull { path }).map(|answer| match answer {
+            Answer::FullStat(_, details) => {
+                details.xattrs.iter().map(|(name, value)| (name.clone(), value.to_vec())).collect()
+            }
+            other => panic!("{other:?}"),
+        });
+        assert_eq!(found, linux.xattrs(path).map_err(error_of), "{path}");
+        count += found.map_or(0, |it| it.len());
+        // Linux gives a link none, and the namespace gives `/` none.
+        if rng.random_bool(0.1) && path != "/" && !linux.real(path).is_symlink() {
+            let name = *["user.a", "user.b", "user.é"].choose(rng).unwrap();
+            let value = rng.random_bool(0.7).then(|| vec![rng.random(); rng.random_range(0..20)]);
+            let expected = linux.change_xattr(path, name, value.as_deref()).map_err(error_of);
+            let changes = Xattrs::from_iter([(name, value)]);
+            let fields = Fields { xattrs: changes.changes(), ..Fields::default() };
+            let op = Op::Update { path, fields, guard: Guard::default() };
+            assert_eq!(service.run(op).map(drop), expected, "{op:?}");
+        }
+    }
+    count
 }
