@@ -82,4 +82,6 @@ pub enum Note {
     // Unbatcher
     RepliesSent,
     DuplicateResultsDropped,
+    // Replica
+    CopiesContinued,
 }

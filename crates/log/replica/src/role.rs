@@ -547,6 +547,14 @@ impl Replica {
         self.reload(cx);
     }
 
+    /// Loads a peer's checkpoint, and keeps the slots that came during the copy. Neither the peer nor
+    /// the acceptors need have those any more.
+    pub(crate) fn load_copy(&mut self, cx: &mut JobContext) {
+        let tail = self.learner.take_tail();
+        self.load(cx);
+        (self.learner, self.tail_log) = (tail, self.log.own());
+    }
+
     /// Loads the disk as it is, even if it is damaged.
     pub(crate) fn reload(&mut self, cx: &mut JobContext) {
         self.state = State::Loading;

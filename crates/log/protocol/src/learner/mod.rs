@@ -90,14 +90,33 @@ impl Learner {
     /// governs the next slot. The buffered slots after it are kept, unless they are void.
     pub fn skip_to(&mut self, applied: Slot, epoch: Epoch) {
         assert!(applied >= self.delivered, "a learner never goes back");
-        while let Some(first) = self.buffer.first_entry().filter(|first| *first.key() <= applied) {
-            self.buffered_bytes -= first.remove().1.size_bytes();
-        }
+        self.forget_through(applied);
         self.delivered = applied;
         self.enter_epoch(epoch);
         // The replica has caught up only once it reaches what was committed after this.
         self.first_heard = None;
         self.repair = Repair::new(self.shard);
+    }
+
+    /// Drops the buffered slots up to `slot`.
+    pub fn forget_through(&mut self, slot: Slot) {
+        while let Some(first) = self.buffer.first_entry().filter(|first| *first.key() <= slot) {
+            self.buffered_bytes -= first.remove().1.size_bytes();
+        }
+    }
+
+    /// Whether every slot after `after` is buffered, up to `through`.
+    pub fn holds(&self, after: Slot, through: Slot) -> bool {
+        (after.0..through.0).all(|before| self.buffer.contains_key(&Slot(before).next()))
+    }
+
+    /// Moves the buffered slots to a new learner, which has delivered nothing.
+    pub fn take_tail(&mut self) -> Learner {
+        Learner {
+            buffer: std::mem::take(&mut self.buffer),
+            buffered_bytes: std::mem::take(&mut self.buffered_bytes),
+            ..Learner::new(self.shard, Slot::default(), Epoch::default())
+        }
     }
 
     /// Drops the values that earlier epochs chose after the reconfigurations that ended them.

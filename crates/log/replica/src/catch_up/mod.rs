@@ -11,11 +11,13 @@
 //! attempt through those stages, and [`source`] is the peer's side.
 //!
 //! An attempt may be abandoned at any point. The disk stays loadable, and the next attempt keeps
-//! the files that have already arrived, and the first part of one that the peer still has.
+//! the files that have already arrived, and the first part of one that the peer still has. If the peer
+//! must write a checkpoint meanwhile, the copy goes on with the newer files ([`offer`]).
 
 mod asker;
 mod download;
 mod log;
+mod offer;
 pub(crate) mod pace;
 pub(crate) mod presence;
 pub(crate) mod source;
@@ -26,20 +28,21 @@ use gridlog_protocol::timeouts::{
     STATE_TRANSFER_HOLD, full_disk_transfer_pause, next_source_pause, slow_catch_up, source_stall,
     source_start,
 };
-use gridlog_protocol::wire::catch_up::{Answer, FileId, FileInfo, Question};
+use gridlog_protocol::wire::catch_up::{Answer, FileInfo, Question};
 use gridlog_protocol::wire::message::{Message, ToReplica};
-use gridlog_protocol::{Context, NodeId, Note, Slot, Ticket};
-use gridlog_storage::checkpoint::Floors;
+use gridlog_protocol::{Context, Learner, NodeId, Note, Slot, Ticket};
 
 use self::asker::Asker;
 use self::download::Download;
 use self::log::{LogCatchUp, Page};
+use self::offer::{Offer, PartialCopy};
 use self::pace::Pace;
 use super::job::{Job, Unstored};
 use crate::role::{JobContext, Replica, State, peers};
 
 /// How often one attempt asks for a newer checkpoint. A peer that must write one during the copy replaces
-/// files both before and after it is asked again, so that one checkpoint costs two restarts.
+/// files both before and after it is asked again, so that one checkpoint costs up to two restarts.
+/// One that follows a completed file, and wastes none, is not counted.
 const MOST_RESTARTS: u32 = 2;
 
 /// One attempt to catch up from one peer. A replica has at most one at a time.
@@ -60,20 +63,10 @@ enum Stage {
     /// they are finishing the slots that they have.
     Draining(Offer),
     /// The executor is working out which of the peer's files are needed.
-    Planning {
-        chunk_bytes: u32,
-    },
+    Planning(Offer),
     StateTransfer(Download),
     /// The peer replaced a file during the transfer, and has been asked for its checkpoint again.
-    Restarting,
-}
-
-/// See [`Answer::Files`].
-struct Offer {
-    files: Vec<FileInfo>,
-    chunk_bytes: u32,
-    placed_at: Slot,
-    floors: Floors,
+    Restarting(Option<PartialCopy>),
 }
 
 impl CatchUp {
@@ -89,12 +82,35 @@ impl CatchUp {
     /// Asks for the checkpoint again, unless the peer keeps replacing its files. Another peer's files
     /// are of other slots, so to turn to it would waste all that has been copied.
     fn restart(self, cx: &mut Context) -> Option<CatchUp> {
-        let CatchUp { mut asker, restarts, .. } = self;
+        let CatchUp { mut asker, restarts, stage, .. } = self;
+        let copied = match stage {
+            Stage::StateTransfer(download) => download.into_partial_copy(),
+            _ => None,
+        };
         (restarts < MOST_RESTARTS).then(|| {
             asker.abandon_all();
             asker.ask(Question::Checkpoint, cx);
-            CatchUp { id: cx.ticket(), asker, stage: Stage::Restarting, restarts: restarts + 1 }
+            CatchUp {
+                id: cx.ticket(),
+                asker,
+                stage: Stage::Restarting(copied),
+                restarts: restarts + 1,
+            }
         })
+    }
+
+    /// Takes an offer, and keeps what it can of a copy that the peer's checkpoint interrupted.
+    fn accept(&mut self, mut offer: Offer, learner: &Learner, cx: &mut Context) {
+        if let Stage::Restarting(copied) = &mut self.stage
+            && let Some(copied) = copied.take_if(|it| it.can_go_on_with(&offer, learner))
+        {
+            cx.note(Note::CopiesContinued);
+            self.restarts -= u32::from(copied.has_advanced);
+            offer = copied.go_on_with(offer);
+        }
+        // The pages of the journal that are still on their way will be ignored.
+        self.asker.abandon_all();
+        self.stage = Stage::Draining(offer);
     }
 
     /// Whether the lanes must be given no more of the learner's slots.
@@ -113,7 +129,7 @@ impl Replica {
             }
             Stage::Asking => format!("far behind the log, {gap}; asking {peer} for help"),
             Stage::LogCatchUp(_) => format!("catching up from the journal of {peer}: {gap}"),
-            Stage::Draining(_) | Stage::Planning { .. } | Stage::Restarting => {
+            Stage::Draining(_) | Stage::Planning(_) | Stage::Restarting(_) => {
                 format!("copying the checkpoint of {peer}")
             }
             Stage::StateTransfer(download) => {
@@ -180,13 +196,13 @@ impl Replica {
             Stage::Draining(_) if self.progress.is_idle() && self.from_peer.is_empty() => {
                 return self.begin_transfer(cx);
             }
-            Stage::Draining(_) | Stage::Planning { .. } | Stage::Restarting => {}
+            Stage::Draining(_) | Stage::Planning(_) | Stage::Restarting(_) => {}
             Stage::StateTransfer(download) if download.is_done() => {
                 cx.note(Note::Rebuilds);
                 self.doubts.copied_from = Some(asker.peer);
                 // The peer's journal is the quickest way on from its checkpoint.
                 self.next_shortcut = cx.now;
-                return self.load(cx);
+                return self.load_copy(cx);
             }
             Stage::StateTransfer(download) => download.fill_window(asker, cx),
         }
@@ -275,7 +291,8 @@ impl Replica {
                 });
             }
             (_, Answer::Files { files, chunk_bytes, placed_at, floors }, _) => {
-                self.on_offer(Offer { files, chunk_bytes, placed_at, floors }, cx);
+                let manifest = Vec::new();
+                self.on_offer(Offer { files, chunk_bytes, placed_at, floors, manifest }, cx);
             }
             // The peer knows no quicker way than its journal.
             (Question::QuickestAfter(_), _, Stage::LogCatchUp(_)) => {}
@@ -342,11 +359,7 @@ impl Replica {
         let is_accepted = is_wanted && self.may_take(&offer);
         self.has_declined_transfer = !self.state_hashes.is_sound();
         match &mut self.catch_up {
-            Some(catch_up) if is_accepted => {
-                // The pages of the journal that are still on their way will be ignored.
-                catch_up.asker.abandon_all();
-                catch_up.stage = Stage::Draining(offer);
-            }
+            Some(catch_up) if is_accepted => catch_up.accept(offer, &self.learner, cx),
             Some(CatchUp { stage: Stage::LogCatchUp(_), .. }) => {}
             _ => self.catch_up = None,
         }
@@ -358,8 +371,7 @@ impl Replica {
     /// So the disk must never come to hold less: the checkpoint has to be later than that slot, and
     /// the disk may be emptied for it only if the log has already been trimmed past this replica.
     fn may_take(&self, offer: &Offer) -> bool {
-        let manifest = offer.files.iter().find(|file| file.id == FileId::Manifest);
-        let is_later = manifest.is_some_and(|manifest| manifest.slot > self.learner.delivered());
+        let is_later = offer.manifest_slot().is_some_and(|slot| slot > self.learner.delivered());
         // Files of an earlier placement cannot be replaced one at a time. See [`Job::Plan`].
         let keeps_disk = self.is_trusted()
             && !matches!(self.state, State::Damaged(_))
@@ -384,9 +396,11 @@ impl Replica {
             }
             cx.assign(Job::WipeSnapshots);
         }
-        let Offer { files, chunk_bytes, placed_at, floors } = offer;
-        let stage = Stage::Planning { chunk_bytes };
-        self.catch_up = Some(CatchUp { id, asker, stage, restarts });
+        // That leaves the learner's room for the slots that follow the checkpoint.
+        self.learner.forget_through(offer.manifest_slot().unwrap_or_default());
+        let (files, floors, placed_at) =
+            (offer.files.clone(), offer.floors.clone(), offer.placed_at);
+        self.catch_up = Some(CatchUp { id, asker, stage: Stage::Planning(offer), restarts });
         self.transfers += u32::from(matches!(self.state, State::Loaded));
         self.state = State::Overtaken;
         cx.assign(Job::Plan { attempt: id, files, placed_at, floors });
@@ -394,10 +408,10 @@ impl Replica {
 
     pub(crate) fn on_planned(&mut self, attempt: Ticket, files: Vec<FileInfo>, offset: u64) {
         if let Some(catch_up) = self.catch_up.as_mut().filter(|catch_up| catch_up.id == attempt)
-            && let Stage::Planning { chunk_bytes } = catch_up.stage
+            && let Stage::Planning(offer) = &mut catch_up.stage
         {
             catch_up.stage =
-                Stage::StateTransfer(Download::new(attempt, files, offset, chunk_bytes));
+                Stage::StateTransfer(Download::new(attempt, std::mem::take(offer), files, offset));
         }
     }
 
