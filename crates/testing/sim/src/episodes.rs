@@ -51,12 +51,17 @@ pub fn simulate_full_session_table(seed: u64) -> Result<Run, Violation> {
 
 /// A replica loses its disk, and freezes until the files that a peer has offered it are replaced.
 pub fn simulate_overtaken_copy(seed: u64) -> Result<Run, Violation> {
-    freeze_a_copy(warmed_up(seed, FEW_CLIENTS)?, is_asking_a_peer)
+    freeze_a_copy(warmed_up(seed, FEW_CLIENTS)?, &[is_asking_a_peer])
 }
 
 /// The same, once some of the files have arrived. So the next attempt finds them on the disk.
 pub fn simulate_overtaken_half_copy(seed: u64) -> Result<Run, Violation> {
-    freeze_a_copy(warmed_up(seed, MANY_CLIENTS)?, has_part_of_a_checkpoint)
+    freeze_a_copy(warmed_up(seed, MANY_CLIENTS)?, &[has_part_of_a_checkpoint])
+}
+
+/// Both, one after the other. The second time, the replica has the slots after its manifest, and keeps that.
+pub fn simulate_twice_overtaken_copy(seed: u64) -> Result<Run, Violation> {
+    freeze_a_copy(warmed_up(seed, MANY_CLIENTS)?, &[is_asking_a_peer, has_part_of_a_checkpoint])
 }
 
 /// Every change of membership that a node learns of sets off another, up to `last_epoch`.
@@ -198,17 +203,19 @@ pub fn simulate_replacements(seed: u64, trace: bool) -> Result<Run, Violation> {
     World::new(Env::new(scenario, SmallRng::seed_from_u64(seed), trace)).run_to_end()
 }
 
-fn freeze_a_copy(mut world: World, is_time: fn(&Node) -> bool) -> Result<Run, Violation> {
+fn freeze_a_copy(mut world: World, moments: &[fn(&Node) -> bool]) -> Result<Run, Violation> {
     let id = world.env.scenario.first.with_role(Role::Replica).next().expect("there are replicas");
     let node = world.nodes.get_mut(&id).expect("a member has a machine");
     node.stop(Ending::PowerCut, &mut world.env);
     node.disk.fs.restore(Default::default());
     node.disk.is_harmed = true;
-    while !is_time(&world.nodes[&id]) {
-        require!(Progress, !world.env.is_calm(), "the copy never got that far");
-        world.run_until(world.env.now + Duration::from_micros(100))?;
+    for is_time in moments {
+        while !is_time(&world.nodes[&id]) {
+            require!(Progress, !world.env.is_calm(), "the copy never got that far");
+            world.run_until(world.env.now + Duration::from_micros(100))?;
+        }
+        world.nodes.get_mut(&id).expect("as above").pause(world.env.now + ABSENCE);
     }
-    world.nodes.get_mut(&id).expect("as above").pause(world.env.now + ABSENCE);
     world.run_to_end()
 }
 

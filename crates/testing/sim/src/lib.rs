@@ -47,7 +47,7 @@ pub use episodes::{
     TransactionOverload, simulate_draining_of_transactions, simulate_end_of_transaction_overload,
     simulate_full_session_table, simulate_lapsed_sessions, simulate_overtaken_backup,
     simulate_overtaken_copy, simulate_overtaken_half_copy, simulate_replacements, simulate_revival,
-    simulate_runaway_changes, simulate_transaction_overload,
+    simulate_runaway_changes, simulate_transaction_overload, simulate_twice_overtaken_copy,
 };
 pub use faults::{simulate_restore_after_a_word, simulate_word_for_a_replaced_machine};
 pub use guest::{GuestRequest, simulate_guest};

@@ -8,18 +8,20 @@ use gridlog_sim::{
     Run, Violation, run_seeds, simulate, simulate_full_session_table, simulate_lapsed_sessions,
     simulate_late_new_log, simulate_overtaken_backup, simulate_overtaken_copy,
     simulate_overtaken_half_copy, simulate_replacements, simulate_revival,
-    simulate_rolling_upgrade, simulate_runaway_changes, simulate_upgrade, simulate_upkeep,
+    simulate_rolling_upgrade, simulate_runaway_changes, simulate_twice_overtaken_copy,
+    simulate_upgrade, simulate_upkeep,
 };
 
 /// Replicas that disagree fail a seed before they could note it.
 const UNREACHABLE: [&str; 1] = ["divergences"];
 /// Paths that 2,000 seeds often miss by chance, each with a script that leads there.
-const RARE: [(&str, Script); 5] = [
+const RARE: [(&str, Script); 6] = [
     ("backup_files_replaced", simulate_overtaken_backup),
     ("client_without_session", simulate_full_session_table),
     ("client_session_expired", simulate_lapsed_sessions),
     ("copies_restarted", simulate_overtaken_copy),
     ("copies_restarted", simulate_overtaken_half_copy),
+    ("copies_continued", simulate_twice_overtaken_copy),
 ];
 
 /// These are counted only when they happen, so a campaign that missed them would not list them.
