@@ -42,6 +42,14 @@ An heir that hardly gains makes the leader pause the log, and the attempt fails.
 
 On one machine, with 64 MB a second in one column, growing took 0.63 s before and 0.36 s after, in one run each. That machine could not delay packets, so the gain between zones is unmeasured.
 
+### When to pause
+
+At the full rate on 94 machines, with 70 MB a second in a column, growing failed after 8 s of copying: the last slots did not fit in the pause of 0.2 s. The logs do not show the rounds, so the cause comes from the code.
+The leader paused as soon as one round gained less than an eighth, however far behind the heirs were, and one stall of any of three heirs is enough for that. An operator's change then measures the time and tries again, but a repair has only one pause.
+
+A repair now also waits for a round that took at most half of its pause. It gives that up after eight rounds that have not gained at all, since where rounds are always slow only a failure earns a longer pause.
+A longer first pause would have hidden the fault, and cost every client that time. The gain between machines is unmeasured.
+
 ## Harm to the others
 
     cargo run --release -p gridlog-sim -- --service --catching-up --seeds 60

@@ -33,6 +33,9 @@ use crate::{
 
 /// The log pauses once the copies are within this many slots of it, or have stopped gaining on it.
 const CLOSE_ENOUGH_SLOTS: u64 = 128;
+/// A repair gets only one pause, so it also waits for a round of copying that takes half of that or
+/// less. It stops waiting after this many rounds that have not gained on the log.
+const MOST_ROUNDS_WITHOUT_GAIN: u32 = 8;
 
 pub(super) struct Change {
     pub next: Arc<Membership>,
@@ -47,6 +50,8 @@ pub(super) struct Change {
     phase: Phase,
     /// How long the next pause may last.
     pause: Duration,
+    /// What is left of [`MOST_ROUNDS_WITHOUT_GAIN`]. Zero unless this is a repair.
+    rounds_left: u32,
     resend: Time,
     /// When to ask the replicas that stay how far they are.
     next_roll_call: Time,
@@ -117,6 +122,7 @@ impl Change {
             target,
             phase: Phase::FIRST,
             pause: timeouts::change_pause(cx),
+            rounds_left: 0,
             resend: now,
             next_roll_call: now,
             advanced: now,
@@ -144,7 +150,8 @@ impl Change {
         cx: &mut Context,
     ) -> Change {
         let change = Change::new(next, copies, Asker::Healer(repair), cx);
-        Change { pause: change.pause * (1 << doublings), ..change }
+        let pause = change.pause * (1 << doublings);
+        Change { pause, rounds_left: MOST_ROUNDS_WITHOUT_GAIN, ..change }
     }
 
     pub fn repair(&self) -> Option<&Repair> {
@@ -175,8 +182,8 @@ impl Change {
         }
         self.unelectable_since = None;
         if self.slow_heir(self.target).is_none() {
-            self.advanced = cx.now;
-            self.set_next_target(term, cx);
+            let began = std::mem::replace(&mut self.advanced, cx.now);
+            self.set_next_target(cx.now.since(began), term, cx);
         }
         let step = match self.phase {
             Phase::Copying { .. } => Step::Wait,
@@ -191,13 +198,16 @@ impl Change {
         step
     }
 
-    /// The heirs have reached their target. This pauses the log if they are close to it.
-    fn set_next_target(&mut self, term: &Term, cx: &Context) {
+    /// The heirs have reached their target, in a round that `took` so long. This pauses the log if they
+    /// are close to it.
+    fn set_next_target(&mut self, took: Duration, term: &Term, cx: &Context) {
         let committed = term.committed();
         if let Phase::Copying { gap_slots: before } = self.phase {
             let gap_slots = committed.since(self.target);
             let is_close = gap_slots < CLOSE_ENOUGH_SLOTS || gap_slots > before - before / 8;
-            self.phase = match is_close || self.heirs.is_empty() {
+            self.rounds_left = self.rounds_left.saturating_sub((gap_slots >= before).into());
+            let may_fit = took <= self.pause / 2 || self.rounds_left == 0;
+            self.phase = match is_close && may_fit || self.heirs.is_empty() {
                 true => Phase::Paused { since: cx.now, copied: None },
                 false => Phase::Copying { gap_slots },
             };

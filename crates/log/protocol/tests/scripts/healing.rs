@@ -44,6 +44,23 @@ fn a_repair_pauses_the_log_once_and_for_longer_only_after_a_wait() {
 }
 
 #[test]
+fn a_repair_does_not_spend_its_pause_while_copying_is_slow_for_a_moment() {
+    let mut c = losing_an_acceptor();
+    c.hold("a4 > l Inherited");
+    while c.sent("l > a4 Inherit").is_empty() {
+        c.run_ms(10);
+    }
+    for _ in 0..4 {
+        c.write("x");
+        c.run_ms(300);
+        c.release("a4 > l Inherited");
+    }
+    c.heal();
+    c.run_ms(1000);
+    assert!(is_seated(&mut c, "a4"));
+}
+
+#[test]
 fn an_operators_change_cancels_a_repair_that_is_still_copying() {
     assert_eq!(copying_slowly().reconfigure(|next| next.healing.delays = None), Ok(()));
 }
