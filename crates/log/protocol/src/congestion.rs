@@ -17,7 +17,8 @@ use crate::{Context, NodeId, Role, Time, timeouts};
 /// A smaller cluster has no stretch.
 const FEWEST_MEMBERS: u32 = 24;
 /// A smaller cluster tolerates more queueing in proportion, since fewer senders share each peer.
-const MEMBERS_FOR_LEAST_QUEUEING: u32 = 128;
+const MEMBERS_FOR_LEAST_QUEUEING: u32 = 512;
+const MOST_STRETCH: u32 = 24;
 const CROWDED_STRETCH: f32 = 2.0;
 /// The estimate of a median moves towards each sample by at most this fraction of itself.
 const MEDIAN_STEP: u32 = 8;
@@ -26,18 +27,20 @@ const FORGETTING: u32 = 10_000;
 
 #[derive(Default)]
 pub(crate) struct Congestion {
-    shortest_round_trips: HashMap<NodeId, Estimate>,
+    /// Each peer's shortest round trip, and when the peer last answered.
+    shortest: HashMap<NodeId, (Duration, Time)>,
     /// By the peers' first role.
-    queueing: BTreeMap<Role, Estimate>,
-    /// By how much the stretch exceeds one.
+    medians: BTreeMap<Role, Median>,
+    /// By how much the stretch exceeds one, and until when that holds if no peer answers.
     excess: f32,
-    /// The longest of the medians.
-    pub delay: Duration,
+    until: Time,
 }
 
-struct Estimate {
-    value: Duration,
+struct Median {
+    queueing: Duration,
     updated: Time,
+    /// One peer never raises it twice in a row.
+    raised_by: NodeId,
 }
 
 impl Context {
@@ -45,30 +48,28 @@ impl Context {
     pub(crate) fn observe_queueing(&mut self, peer: NodeId, round_trip: Duration) {
         let members = (self.membership.nodes.len() as u32).min(MEMBERS_FOR_LEAST_QUEUEING);
         let role = self.membership.nodes.get(&peer).and_then(|it| it.roles.first());
-        let Some(&role) = role.filter(|_| members >= FEWEST_MEMBERS) else {
-            return self.congestion = Congestion::default();
-        };
-        let harmless = timeouts::harmless_queueing(self) * MEMBERS_FOR_LEAST_QUEUEING / members;
-        let most = timeouts::longest_counted_queueing(self);
+        let Some(&role) = role.filter(|_| members >= FEWEST_MEMBERS) else { return };
         let (now, memory) = (self.now, timeouts::congestion_memory(self));
-        let Congestion { shortest_round_trips, queueing, excess, delay } = &mut self.congestion;
+        let unit = timeouts::queueing_per_stretch(self);
+        let tolerated = unit * MEMBERS_FOR_LEAST_QUEUEING / members;
+        let Congestion { shortest, medians, excess, until } = &mut self.congestion;
 
-        let new = |value| Estimate { value, updated: now };
-        let shortest = shortest_round_trips.entry(peer).or_insert(new(round_trip));
-        *shortest = new(round_trip.min(shortest.value + now.since(shortest.updated) / FORGETTING));
-        let median = queueing.entry(role).or_insert(new(harmless));
-        let (sample, step) = (round_trip - shortest.value, median.value / MEDIAN_STEP);
-        *median =
-            new(sample.clamp(median.value - step, median.value + step).clamp(harmless / 2, most));
+        let (shortest, heard) = shortest.entry(peer).or_insert((round_trip, now));
+        let forgotten = now.since(std::mem::replace(heard, now)) / FORGETTING;
+        *shortest = round_trip.min(*shortest + forgotten);
+        let most = tolerated + unit * (MOST_STRETCH - 1);
+        let sample = (round_trip - *shortest).clamp(tolerated / 2, most);
+        let first = Median { queueing: tolerated, updated: now, raised_by: peer };
+        medians.entry(role).or_insert(first).add(peer, sample, now);
 
-        queueing.retain(|_, it| now.since(it.updated) < memory);
-        *delay = queueing.values().map(|it| it.value).fold(harmless, Duration::max);
-        *excess = delay.div_duration_f32(harmless) - 1.0;
+        medians.retain(|_, it| now.since(it.updated) < memory);
+        let longest = medians.values().map(|it| it.queueing).fold(tolerated, Duration::max);
+        (*excess, *until) = ((longest - tolerated).div_duration_f32(unit), now + memory);
     }
 
     /// How many times longer than usual this node waits between messages. It is at least one.
     pub fn stretch(&self) -> f32 {
-        1.0 + self.congestion.excess
+        if self.now < self.congestion.until { 1.0 + self.congestion.excess } else { 1.0 }
     }
 
     /// Whether the remedies for a late answer could overload the cluster, if many nodes applied them at once.
@@ -80,6 +81,16 @@ impl Context {
     pub fn cost_of(&self, messages: usize) -> Duration {
         let rate = self.settings.messages_per_second as f32 / self.stretch();
         Duration::from_secs(messages as u64) / (rate as u32).max(1)
+    }
+}
+
+impl Median {
+    fn add(&mut self, peer: NodeId, sample: Duration, now: Time) {
+        let step = self.queueing / MEDIAN_STEP;
+        if sample <= self.queueing || std::mem::replace(&mut self.raised_by, peer) != peer {
+            self.queueing = sample.clamp(self.queueing - step, self.queueing + step);
+            self.updated = now;
+        }
     }
 }
 
@@ -112,6 +123,22 @@ mod tests {
     }
 
     #[test]
+    fn the_answers_that_one_paused_peer_has_held_back_do_not_count() {
+        let cx = &mut proxies(500);
+        after_round_trips(cx, [1; 3]);
+        (0..99).for_each(|_| cx.observe_queueing(NodeId(2), Duration::from_millis(900)));
+        assert_eq!(cx.stretch(), 1.0);
+    }
+
+    #[test]
+    fn the_stretch_ends_if_no_peer_answers() {
+        let cx = &mut proxies(500);
+        assert_eq!([2, 10].map(|it| after_round_trips(cx, [it; 3])), [1, 8]);
+        cx.now = cx.now + Duration::from_secs(3);
+        assert_eq!(cx.stretch(), 1.0);
+    }
+
+    #[test]
     fn a_route_that_has_grown_longer_ceases_to_count() {
         let cx = &mut proxies(500);
         after_round_trips(cx, [1; 3]);
@@ -121,11 +148,11 @@ mod tests {
 
     #[test]
     fn fewer_members_stretch_less() {
-        let stretches = [16, 32, 64].map(|members| {
+        let stretches = [16, 64, 128].map(|members| {
             let cx = &mut proxies(members);
             after_round_trips(cx, [2; 3]);
             after_round_trips(cx, [10; 3])
         });
-        assert_eq!(stretches, [1, 2, 4]);
+        assert_eq!(stretches, [1, 1, 5]);
     }
 }

@@ -26,7 +26,7 @@ use crate::{
 
 const PATIENCE_IN_ROUND_TRIPS: u32 = 3;
 const PATIENCE_IN_LATENESSES: u32 = 32;
-const PATIENCE_IN_QUEUEING_DELAYS: u32 = 12;
+const STRETCH_PER_PATIENCE: u32 = 8;
 const MOST_STRETCH: u32 = 20;
 
 /// Something for the driver to do.
@@ -324,7 +324,7 @@ impl Context {
         let configured = self.settings.patience;
         (self.round_trip * PATIENCE_IN_ROUND_TRIPS)
             .max(self.lateness * PATIENCE_IN_LATENESSES)
-            .max(self.congestion.delay * PATIENCE_IN_QUEUEING_DELAYS)
+            .max(configured / STRETCH_PER_PATIENCE * self.stretch() as u32)
             .clamp(configured, configured * MOST_STRETCH)
     }
 

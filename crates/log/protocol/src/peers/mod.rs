@@ -288,15 +288,15 @@ impl Pool {
         peer.is_remote = from != cx.me;
         peer.silent_since = (sent < self.last_ping).then_some(self.last_ping);
         peer.link_down = false;
-        if peer.is_remote {
-            cx.observe_queueing(from, round_trip);
-        }
         if peer.gets_bulk {
             cx.watch_link(from, sent);
         }
 
         // The pongs that one pause held back come together, and are evidence of one slow moment.
         let is_news = !std::mem::replace(&mut peer.has_answered, true);
+        if peer.is_remote && is_news {
+            cx.observe_queueing(from, round_trip);
+        }
         // One slow shard must not make a batcher patient with everything.
         if self.sets_patience && is_news {
             cx.observe_round_trip(self.round_trip());

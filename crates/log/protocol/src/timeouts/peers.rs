@@ -127,14 +127,9 @@ pub(crate) fn longest_pause_for_network(cx: &Context) -> Duration {
     cx.settings.patience / 20
 }
 
-/// A node of a large cluster [stretches](crate::congestion) its pauses once small messages queue for longer.
-pub(crate) fn harmless_queueing(cx: &Context) -> Duration {
+/// Each so much of queueing delay adds one to a node's [stretch](crate::congestion).
+pub(crate) fn queueing_per_stretch(cx: &Context) -> Duration {
     cx.settings.patience / 100
-}
-
-/// Longer queueing stretches them no further.
-pub(crate) fn longest_counted_queueing(cx: &Context) -> Duration {
-    harmless_queueing(cx) * 24
 }
 
 /// How long the queueing at the peers of one role counts, once none of them answers.
