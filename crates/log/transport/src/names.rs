@@ -50,7 +50,9 @@ impl Names {
         &SYSTEM
     }
 
-    fn new(f: impl Fn(&str) -> io::Result<Vec<SocketAddr>> + Send + Sync + 'static) -> Names {
+    pub(crate) fn new(
+        f: impl Fn(&str) -> io::Result<Vec<SocketAddr>> + Send + Sync + 'static,
+    ) -> Names {
         Names { state: Arc::default(), look_up: Arc::new(f) }
     }
 
@@ -153,7 +155,7 @@ impl State {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use std::sync::mpsc::{self, Sender};
 
     use super::*;
@@ -178,7 +180,7 @@ mod tests {
     }
 
     /// Waits for the lookup under way, and makes its answer due for another.
-    fn finish_and_age(names: &Names, host: &str) {
+    pub fn finish_and_age(names: &Names, host: &str) {
         let age = |since: &mut Instant| *since -= FRESH;
         while names.lock().hosts.get_mut(host).unwrap().idle_since.as_mut().map(age).is_none() {
             thread::yield_now();

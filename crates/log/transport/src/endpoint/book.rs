@@ -20,6 +20,7 @@ pub enum Lookup {
 
 pub struct AddressBook {
     entries: HashMap<NodeId, Entry>,
+    names: Names,
     answers: Arc<Answers>,
 }
 
@@ -45,14 +46,16 @@ impl Wake for Answers {
 impl AddressBook {
     pub fn new(endpoint: Waker) -> AddressBook {
         let answers = Arc::new(Answers { has_any: AtomicBool::new(false), endpoint });
-        AddressBook { entries: HashMap::default(), answers }
+        AddressBook { entries: HashMap::default(), names: Names::system().clone(), answers }
     }
 
     pub fn update(&mut self, me: NodeId, membership: &Membership) {
         let own_zone = membership.nodes.get(&me).map(|member| &member.zone);
         let entries = membership.nodes.iter().map(|(&id, member)| {
             // A peer that is first dialled in a failover may find the name service down as well.
-            Names::system().prefetch(&member.address);
+            if self.entries.get(&id).is_none_or(|known| known.address != member.address) {
+                self.names.prefetch(&member.address);
+            }
             (
                 id,
                 Entry {
@@ -76,7 +79,7 @@ impl AddressBook {
     /// Never blocks. A host with several addresses has them tried in turn, by `attempt`.
     pub fn look_up(&self, node: NodeId, attempt: u32) -> Lookup {
         let Some(entry) = self.entries.get(&node) else { return Lookup::Nowhere };
-        match Names::system().poll(&entry.address, &self.answers.clone().into()) {
+        match self.names.poll(&entry.address, &self.answers.clone().into()) {
             Poll::Pending => Lookup::Pending,
             Poll::Ready(Err(_)) => Lookup::Nowhere,
             Poll::Ready(Ok(found)) => Lookup::At(found[attempt as usize % found.len()]),
@@ -87,5 +90,32 @@ impl AddressBook {
     pub fn take_news(&self) -> bool {
         let has_any = &self.answers.has_any;
         has_any.load(Ordering::Relaxed) && has_any.swap(false, Ordering::Acquire)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use gridlog_protocol::testing::proxies;
+
+    use super::*;
+    use crate::endpoint::poller::Poller;
+    use crate::names::tests::finish_and_age;
+
+    /// Otherwise each change would cost the name service as many lookups as the members, squared.
+    #[test]
+    fn a_change_of_membership_looks_up_only_the_new_members() {
+        let (record, lookups) = mpsc::channel();
+        let names = Names::new(move |host| {
+            record.send(host.to_owned()).unwrap();
+            Ok(vec!["10.0.0.1:0".parse().unwrap()])
+        });
+        let mut book = AddressBook { names, ..AddressBook::new(Poller::new().unwrap().waker()) };
+        for count in [1, 2] {
+            book.update(NodeId(1), &proxies(count).membership);
+            (1..=count).for_each(|id| finish_and_age(&book.names, &format!("p{id}")));
+        }
+        assert_eq!(Vec::from_iter(lookups.try_iter()), ["p1", "p2"]);
     }
 }
