@@ -233,6 +233,9 @@ impl Learner {
 
     pub fn on_membership(&mut self) {
         self.repair.cancel();
+        // The node drops the votes of an epoch that is not its own, so a gap may now be for good.
+        self.grace = AdaptiveTimeout::default();
+        self.stall = None;
     }
 
     pub fn pop(&mut self) -> Option<(Slot, Value)> {
