@@ -8,6 +8,7 @@
 mod activity;
 mod columns;
 mod copies;
+mod grant_waits;
 mod light_rounds;
 mod links;
 mod recoveries;
@@ -22,6 +23,7 @@ use gridlog_flow::Queue;
 
 use self::activity::Activity;
 use self::columns::Columns;
+use self::grant_waits::GrantWaits;
 use self::light_rounds::LightRounds;
 use self::links::Links;
 use self::recoveries::Recovery;
@@ -71,6 +73,7 @@ pub(crate) struct Proxy {
     asks: VecDeque<(Ticket, Option<SentAhead>)>,
     /// When to ask again, if the last ask has not been answered.
     ask_again: Option<Time>,
+    grant_waits: GrantWaits,
     leader: Option<NodeId>,
     pace: Pace,
     /// Whether a replica's batch has come since the last ask. Partitions are held until it is logged.
@@ -124,6 +127,7 @@ impl Proxy {
             queued_bytes: 0,
             asks: VecDeque::new(),
             ask_again: None,
+            grant_waits: GrantWaits::default(),
             leader: None,
             pace: Pace::default(),
             has_transaction_votes: false,
@@ -247,6 +251,7 @@ impl Proxy {
         let Some(index) = self.asks.iter().position(|&(open, _)| open == ask) else { return };
         let (_, sent_ahead) = self.asks.remove(index).expect("just found");
         self.ask_again = None;
+        self.grant_waits.on_grant(cx);
         let SentAhead { batches, orders, route } =
             sent_ahead.unwrap_or_else(|| self.payload_for(ask, cx));
         let queue = std::mem::take(&mut self.queue).into_iter();
@@ -343,7 +348,7 @@ impl Proxy {
         self.light_rounds.on_chosen(took, is_light, cx);
         // A span with fewer pauses than the window has slots could only shrink the window.
         // Nor could one of two syncs, since a slot that has waited for room just misses a sync.
-        let pauses = self.pace.pause() * SLOTS_PER_WINDOW * 2;
+        let pauses = self.pace.pause().max(self.grant_waits.mean()) * SLOTS_PER_WINDOW * 2;
         let span = (timeouts::window_span(cx) + self.service(cx) * 2).max(pauses);
         // One long sync chooses many values at once, but did not get through them within the span.
         let bytes = vote.value.size_bytes() as f32 * span.div_duration_f32(took.max(span));
@@ -553,7 +558,10 @@ impl Proxy {
     /// How long a batch is here when there is no queue. A disk takes longer when it is given more, so
     /// only light rounds count. A window that followed the others would grow without end.
     fn service(&self, cx: &Context) -> Duration {
-        self.columns.pool.round_trip() * 2 + self.light_round(cx) * 2
+        let trips = self.columns.pool.round_trip() * 2;
+        // A batch waits for the ask that is under way, and then for its own.
+        let grants = self.grant_waits.mean().saturating_sub(timeouts::keeping_up_margin(cx)) * 2;
+        trips.max(grants) + self.light_round(cx) * 2
     }
 
     /// Even a light round may queue on a link. So it counts as long only if the disks explain that.
@@ -598,6 +606,7 @@ impl Proxy {
         }
         let bytes = sent_ahead.iter().flat_map(|it| &it.batches).map(Batch::size_bytes).sum();
         self.asks.push_back((ticket, sent_ahead));
+        self.grant_waits.on_ask(cx);
         self.has_transaction_votes = false;
         cx.every(self.ask_again.insert(cx.now), timeouts::request_resend(cx));
         self.pace.spend(

@@ -21,6 +21,8 @@ use crate::service::{Resource, Service};
 
 /// A round of the event loop gives this long to other nodes' messages, and as long to clients.
 const ROUND_SHARE: Duration = Duration::from_millis(3);
+/// A [starved](Service::starved) node runs for the last twentieth of each such period.
+const STARVED_PERIOD: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct Busy {
@@ -66,6 +68,11 @@ impl Process {
 
     /// Sends what the last round made, and begins another if there is anything to do.
     pub(super) fn busy_round(&mut self, disk: &mut Disk, env: &mut Env) -> Result<(), Exit> {
+        if env.service().starved.contains(&self.me()) {
+            let into_period = Duration::from_micros(env.now.0 % STARVED_PERIOD.as_micros() as u64);
+            let withheld = (STARVED_PERIOD * 19 / 20).saturating_sub(into_period);
+            self.busy.until = self.busy.until.max(env.now + withheld);
+        }
         if env.now < self.busy.until {
             self.poll_at(self.busy.until, env);
             return Ok(());

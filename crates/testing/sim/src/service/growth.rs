@@ -101,6 +101,10 @@ pub enum Conditions {
     Rough,
     /// On the rough network, the leader and 2% of the servers lose power as the count begins
     Failures,
+    /// With that delay, the leader runs for only 2.5 ms in every 50 of the count
+    SlowLeader,
+    /// The same for every sixth proxy leader
+    SlowProxies,
 }
 
 /// The figures of one cluster under one of the [`Conditions`].
@@ -149,8 +153,16 @@ pub fn measure_growth(size: Size, conditions: Conditions) -> Result<Growth, Viol
         (offer.mix, offer.pace) = (Mix::EveryShard, Pace::Open(rates));
     }
     world.run_until(world.env.now + Duration::from_millis(size.warm_up_ms))?;
-    if conditions == Conditions::Failures {
-        cut_power(&mut world);
+    match conditions {
+        Conditions::Failures => cut_power(&mut world),
+        Conditions::SlowLeader => {
+            world.env.service().starved = vec![world.env.oracle.log.ballot.leader]
+        }
+        Conditions::SlowProxies => {
+            let proxies = world.env.scenario.first.with_role(Role::Proxy).step_by(6).collect();
+            world.env.service().starved = proxies;
+        }
+        _ => {}
     }
 
     let joining = (conditions == Conditions::Join).then(|| add_sidecar(&mut world.env));
@@ -223,7 +235,7 @@ impl Conditions {
     fn weather(self) -> Weather {
         use Conditions::*;
         let mut weather = Weather::FAIR;
-        if matches!(self, Delay | DelayAndLoss | Rough | Failures) {
+        if matches!(self, Delay | DelayAndLoss | Rough | Failures | SlowLeader | SlowProxies) {
             weather.delay = Duration::from_millis(2);
         }
         if matches!(self, Loss | DelayAndLoss) {

@@ -22,7 +22,7 @@ mod trial;
 use std::sync::Arc;
 
 use gridlog_protocol::wire::message::{Message, ToBatcher};
-use gridlog_protocol::{Cost, Membership, Role, Settings, ShardId, Time};
+use gridlog_protocol::{Cost, Membership, NodeId, Role, Settings, ShardId, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -54,6 +54,8 @@ pub struct Service {
     /// Without these, each thread has a core of its own.
     pub processors: Option<Processors>,
     pub rough_network: Option<RoughNetwork>,
+    /// The nodes whose event loops seldom get a processor.
+    pub starved: Vec<NodeId>,
     offers: [Offer; TENANTS],
     /// The files of [`traffic::Mix::EveryShard`]. If there are any, the operator creates no others.
     spread_files: Arc<[String]>,
