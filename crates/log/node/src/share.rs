@@ -17,6 +17,7 @@ const STATE_PERCENT: u64 = 70;
 const LEAST_REST_BYTES: u64 = 256 << 20;
 
 pub struct Share {
+    pub cores: f32,
     pub lanes: usize,
     pub io_threads: usize,
     pub state_bytes: u64,
@@ -30,7 +31,7 @@ impl Share {
         let here: Vec<_> = membership.nodes.values().filter(|it| host(it) == mine).collect();
         let replicas = here.iter().filter(|it| it.shard.is_some() || it.is_blank()).count().max(1);
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        let lanes = if here.len() == 1 { cores } else { cores / 2 / replicas };
+        let parts = if here.len() == 1 { 1 } else { 2 * replicas };
         let is_sidecar = |member: &Member| member.roles.contains(&Role::Sidecar);
         let sidecars = here.iter().filter(|member| is_sidecar(member)).count().max(1);
         let io_threads = if is_sidecar(&membership.nodes[&me]) { cores / 4 / sidecars } else { 0 };
@@ -42,7 +43,8 @@ impl Share {
             membership.nodes.values().filter(is_here).filter(|it| it.shard.is_some()).count();
         Share {
             io_threads: io_threads.min(MOST_IO_THREADS),
-            lanes: lanes.clamp(1, MOST_LANES),
+            cores: cores as f32 / parts as f32,
+            lanes: (cores / parts).clamp(1, MOST_LANES),
             state_bytes: state_within(memory_in_force() / sharers.max(1) as u64),
         }
     }

@@ -179,9 +179,10 @@ pub fn load_certificate(config: &Config, name: &str) -> Result<Option<Tls>, Node
 
 /// Without a configured limit on memory, the node takes its share of the machine's.
 fn settings(config: &Config, me: NodeId, membership: &Membership) -> Settings {
-    let mut settings = config.settings();
+    let share = Share::of(me, membership);
+    let mut settings = Settings { cores: share.cores, ..config.settings() };
     if config.tuning.memory_limit_mib.is_none() {
-        settings.state_limit_bytes = Share::of(me, membership).state_bytes;
+        settings.state_limit_bytes = share.state_bytes;
     }
     settings
 }

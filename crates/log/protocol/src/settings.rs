@@ -34,6 +34,8 @@ pub struct Settings {
     pub is_only_copy: bool,
     /// A shard refuses to grow once a replica's state takes this much memory.
     pub state_limit_bytes: u64,
+    /// A replica's share of its machine's cores, which it reports with its load.
+    pub cores: f32,
     /// How much of one tenant's answers may be on the way from a replica to an unbatcher.
     /// Other tenants' answers may wait for that much to cross the link.
     pub answer_window_bytes: u64,
@@ -90,6 +92,7 @@ impl Default for Settings {
             is_disk_trusted: false,
             is_only_copy: false,
             state_limit_bytes: u64::MAX,
+            cores: f32::INFINITY,
             answer_window_bytes: 2 << 20,
         }
     }

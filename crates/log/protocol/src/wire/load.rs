@@ -22,6 +22,8 @@ pub struct Loads {
     pub serial: u64,
     /// The number of threads that share the load.
     pub lanes: u32,
+    /// How many of them can run at once. It is less than `lanes` on a machine with too few cores.
+    pub cores: f32,
     pub total: Load,
     /// The busiest first.
     pub busiest: Vec<(PartitionId, Load)>,

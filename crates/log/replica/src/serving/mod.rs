@@ -225,6 +225,7 @@ impl Replica {
         self.shard_limit_bytes = memory::shard_limit_bytes(&measurement.logged, cx);
         self.is_shard_full = *measurement.logged.in_force() != Restriction::None;
         self.load.loads.lanes = measurement.clients.lanes as u32;
+        self.load.loads.cores = cx.settings.cores.min(measurement.clients.lanes as f32);
         let is_whole = self.is_sound() && self.has_caught_up() && !self.pending_imports.is_lacking;
         self.tenants.on_measured(&measurement.clients, cx);
         if is_whole {

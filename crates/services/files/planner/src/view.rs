@@ -48,6 +48,8 @@ pub struct Shard {
     pub replica: NodeId,
     pub serial: u64,
     pub lanes: u32,
+    /// How many of its lanes can run at once, on the replica that has the fewest cores.
+    pub cores: f32,
     pub load: f32,
     pub state_bytes: u64,
     pub limit_bytes: u64,
@@ -115,6 +117,7 @@ impl View {
             replica,
             serial,
             lanes,
+            cores: f32::INFINITY,
             load: 0.0,
             state_bytes: 0,
             limit_bytes,
@@ -123,6 +126,7 @@ impl View {
         };
         for (_, ReplicaStatus { loads, weights, state_bytes, state_limit_bytes, .. }) in replicas {
             shard.lanes = shard.lanes.min(loads.lanes);
+            shard.cores = shard.cores.min(loads.cores);
             shard.load += loads.total.sum() / count;
             shard.state_bytes = shard.state_bytes.max(*state_bytes);
             shard.limit_bytes = shard.limit_bytes.min(*state_limit_bytes);
@@ -176,6 +180,11 @@ impl View {
 
     pub fn lanes(&self) -> u32 {
         self.shards.values().map(|shard| shard.lanes).sum()
+    }
+
+    /// How many lanes can run at once.
+    pub fn cores(&self) -> f32 {
+        self.shards.values().map(|shard| shard.cores.min(shard.lanes as f32)).sum()
     }
 
     /// The load that each lane would have if all had the same.

@@ -26,8 +26,9 @@ const PIECES_PER_LANE: f32 = 4.0;
 const KEPT_LOAD: f32 = 0.7;
 /// A split must bring the busiest piece down to this share of the present load.
 const WORTHWHILE: f32 = 0.8;
-/// What a rename between two partitions costs each of them, in local renames.
-const TRANSACTION_COST: f32 = 3.5;
+/// What a rename between two partitions costs each of them, in local renames. Beside its work, this
+/// allows for its second trip through the log, which keeps within the latency limit only on lanes with time to spare.
+const TRANSACTION_COST: f32 = 8.0;
 /// A cut is *costly* if the renames that cross it would multiply the work by more than this. It then waits
 /// for this many times the usual load, since it makes those renames slower, and is put [on trial](super::trial).
 const COSTLY_WORK: f32 = 1.75;
@@ -211,7 +212,7 @@ fn cut_by_load(
         let pieces = profile.pieces_after(kept, ((1.0 - kept) * count as f64).round() as usize);
         let share_each = (1.0 - kept) / pieces.len().max(1) as f64;
         let forecast = Forecast::of(&pieces, later, &view.volumes[volume].table, partition);
-        let busiest_lane = forecast.busiest_piece.max(forecast.work / view.lanes() as f32);
+        let busiest_lane = forecast.busiest_piece.max(forecast.work / view.cores());
         (busiest_lane <= WORTHWHILE).then_some((Cut { pieces, share_each }, forecast))
     })
 }

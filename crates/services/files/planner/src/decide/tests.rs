@@ -39,6 +39,7 @@ impl Scene {
             replica,
             serial: 0,
             lanes: 4,
+            cores: f32::INFINITY,
             load: 0.0,
             state_bytes: 0,
             limit_bytes,
@@ -167,9 +168,25 @@ fn rename(number: u32) -> Request {
     Request { target: Some(scattered(number * 7 + 3)), ..on(scattered(number)) }
 }
 
-/// Every other request is a rename, nearly always to another directory.
-fn renames_and_reads(number: u32) -> Request {
-    if number.is_multiple_of(2) { rename(number) } else { on(scattered(number)) }
+/// One request in `period` is a rename, nearly always to another directory.
+fn a_rename_in(period: u32) -> impl Fn(u32) -> Request {
+    move |number| if number.is_multiple_of(period) { rename(number) } else { on(scattered(number)) }
+}
+
+/// The shares of renames are those sampled from the shipped workloads.
+#[test]
+fn a_volume_is_cut_only_if_the_replicas_have_the_cores_for_the_renames_that_would_cross() {
+    for (workload, period, cut_from_cores) in
+        [("one-volume", 40, 2.0), ("publish", 8, 4.0), ("rename-heavy", 2, 16.0)]
+    {
+        for cores in [1.0, 2.0, 4.0, 8.0, 16.0] {
+            let mut scene = Scene::new();
+            scene.view.shards.values_mut().for_each(|it| (it.lanes, it.cores) = (8, cores / 2.0));
+            scene.load(home(), 0.9);
+            let is_cut = scene.after_sampling(a_rename_in(period)).is_some();
+            assert_eq!(is_cut, cores >= cut_from_cores, "{workload} on {cores} cores");
+        }
+    }
 }
 
 #[test]
@@ -177,7 +194,7 @@ fn a_cut_that_many_renames_would_cross_waits_until_half_a_thread_is_in_use() {
     for (load, is_split) in [(0.4, false), (0.6, true)] {
         let mut scene = Scene::new();
         scene.load(home(), load);
-        assert_eq!(scene.after_sampling(renames_and_reads).is_some(), is_split);
+        assert_eq!(scene.after_sampling(a_rename_in(4)).is_some(), is_split);
     }
 }
 
@@ -188,7 +205,7 @@ fn jobs_under_steady_renames(whole: f32, spread: f32) -> Vec<Reason> {
     let (unsplit, others) = (scene.volume().clone(), || (1..16).map(beside_home));
     scene.load(home(), whole);
     for _ in 0..4 * 60 {
-        scene.sample(renames_and_reads);
+        scene.sample(a_rename_in(4));
         let Some(job) = scene.after(MINUTE) else { continue };
         scene.history.on_job_ended(&job, 0.9, &Limits::USUAL, scene.now);
         let each = if job.reason == Reason::Busy { spread / 16.0 } else { 0.0 };
@@ -226,7 +243,7 @@ fn a_busy_piece_is_not_charged_again_for_the_renames_that_leave_it_already() {
 
 #[test]
 fn nothing_is_cut_if_the_renames_across_the_cuts_would_cost_more_than_is_gained() {
-    for (lanes, is_split) in [(1, false), (8, true)] {
+    for (lanes, is_split) in [(1, false), (8, false), (16, true)] {
         let mut scene = Scene::new();
         scene.view.shards.values_mut().for_each(|shard| shard.lanes = lanes);
         scene.load(home(), 0.9);
@@ -237,9 +254,9 @@ fn nothing_is_cut_if_the_renames_across_the_cuts_would_cost_more_than_is_gained(
 #[test]
 fn a_source_keeps_only_an_even_piece_if_renames_would_fill_a_larger_one() {
     let mut scene = Scene::new();
-    scene.view.shards.values_mut().for_each(|shard| shard.lanes = 8);
+    scene.view.shards.values_mut().for_each(|shard| shard.lanes = 16);
     scene.load(home(), 1.0);
-    (100..130).for_each(|number| scene.load(beside_home(number), 0.1));
+    (100..170).for_each(|number| scene.load(beside_home(number), 0.1));
     assert_eq!(scene.after_sampling(rename).map(|job| job.reason), Some(Reason::Busy));
 }
 

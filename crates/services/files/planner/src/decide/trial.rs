@@ -1,7 +1,7 @@
 //! Undoes a cut that has made a volume slower.
 //!
-//! A cut that many renames cross adds work, so it helps only if the machines have cores to spare. No
-//! statistic says whether they have. So the first such cut of a volume is put on trial: the volume must
+//! A cut that many renames cross adds work, so it helps only if the machines have cores to spare. A replica
+//! does not know what else runs on its machine. So the first such cut of a volume is put on trial: the volume must
 //! soon carry about as much as it did whole, or it is gathered at its home again.
 
 use std::time::Instant;

@@ -289,6 +289,7 @@ impl Observer for World {
                 weights,
                 loads: Loads {
                     lanes: 2,
+                    cores: 2.0,
                     serial: self.reports.get(),
                     total: busiest.iter().map(|it| it.1).sum(),
                     busiest,
