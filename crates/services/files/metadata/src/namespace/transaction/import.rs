@@ -31,6 +31,9 @@ use crate::store::{DirectoryId, EntryId, Usage};
 
 /// About the memory that a new entry takes beside its name and details, as the log reckons for a bulk command.
 const ENTRY_BYTES: u64 = 64;
+/// An owner that lacks escrow wishes for this many more imports of the same size, which would fill a
+/// partition. A volume runs only one of these transactions at a time, so a load must need few.
+const IMPORTS_WISHED_FOR: u64 = 4096;
 
 /// The entries stay encoded, since a tally does not need them.
 pub struct AtomicImport<'a> {
@@ -106,10 +109,15 @@ impl Namespace {
     /// There are no more of them than the transaction's [footprint](super::extra_footprint) allows for.
     fn wishes_after(&self, trial: &Trial<'_>) -> Amounts {
         let split = trial.growth.iter().filter(|&(&id, _)| self.layout.get(id).is_some());
-        let shortfalls =
-            split.map(|(_, &(id, need))| self.shortfall(self.store.directory(id), need));
-        let short = shortfalls.filter(|it| it.lacking != Usage::ZERO);
-        short.map(|it| (it.directory, it.wish)).take(MAX_SPLIT_DEPTH).collect()
+        let wishes = split.filter_map(|(_, &(id, need))| {
+            let Shortfall { directory, lacking, wish } =
+                self.shortfall(self.store.directory(id), need);
+            let [names, bytes] =
+                [need.names, need.bytes].map(|it| it.saturating_mul(IMPORTS_WISHED_FOR));
+            let wish = wish.max(Usage { names, bytes }).min(Usage::MOST);
+            (lacking != Usage::ZERO).then_some((directory, wish))
+        });
+        wishes.take(MAX_SPLIT_DEPTH).collect()
     }
 }
 

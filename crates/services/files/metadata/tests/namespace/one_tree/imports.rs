@@ -87,6 +87,23 @@ impl Service {
 }
 
 #[test]
+fn one_transaction_brings_the_escrow_for_a_whole_load() {
+    let mut service = spread(&["/v/b"]);
+    let mut transactions = 0;
+    for round in 0..200 {
+        let paths = Vec::from_iter((0..100).map(|file| format!("/v/a{round}.{file}")));
+        let files = batch(&Vec::from_iter(paths.iter().map(String::as_str)));
+        let mut reply = service.send_import(Route::One(A), &files);
+        if reply == redirect(Redirect::NeedsHome) {
+            transactions += 1;
+            reply = service.send_import(Route::many([home(), A]), &files);
+        }
+        assert_eq!(reply, imported(100, 0, None));
+    }
+    assert_eq!(transactions, 1);
+}
+
+#[test]
 fn nothing_of_an_import_shows_before_its_commit_point() {
     let mut service = spread(&["/v/b"]);
     let all = batch(&["/v/a", "/v/x/", "/v/b", "/v/x/1", "/v/c", "/v/a"]);
