@@ -47,6 +47,24 @@ impl RouteCache {
         }
         ImportGroups { first, groups: groups.into_values().collect() }
     }
+
+    /// Cuts a batch wherever the owner changes, by the cached routes. Sent one after the other, the
+    /// parts keep the batch's order and need no transaction. That suits [`ImportGroups::first`].
+    pub fn cut_by_owner(&self, batch: &ImportBatch) -> Vec<ImportBatch> {
+        let Op::Import { path: volume, items, .. } = batch.op() else { unreachable!() };
+        let table = self.table();
+        let owned = Vec::from_iter(entries(volume, items).map(|(directory, entry)| {
+            (child_owner(&table, directory, entry.name), directory, entry)
+        }));
+        let parts = owned.chunk_by(|one, next| one.0 == next.0).map(|run| {
+            let mut part = ImportBatch::new(volume);
+            for &(_, directory, entry) in run {
+                assert!(part.push(directory, entry), "part of a batch fits in a batch");
+            }
+            part
+        });
+        parts.collect()
+    }
 }
 
 /// The first half of a batch's entries, and the rest. A loader that needs no atomicity sends these, one

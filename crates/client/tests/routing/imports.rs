@@ -156,6 +156,13 @@ fn grouping_keeps_each_entry_behind_its_directory() {
 }
 
 #[test]
+fn cutting_by_owner_keeps_the_order() {
+    let parts = cache().cut_by_owner(&batch(&["/v/a/", "/v/a/z", "/v/z", "/v/s/a"]));
+    let expected = [&["/v/a/", "/v/a/z"][..], &["/v/z"], &["/v/s/a"]].map(batch);
+    assert!(parts.iter().map(ImportBatch::op).eq(expected.iter().map(ImportBatch::op)));
+}
+
+#[test]
 fn an_import_in_no_order_takes_one_transaction() {
     let paths = Vec::from_iter((0..16_000).map(|it| format!("/v/{}{it}", ["a", "x"][it % 2])));
     let all = batch(&Vec::from_iter(paths.iter().map(String::as_str)));

@@ -136,7 +136,9 @@ impl Loader {
     /// In a split volume, each partition's entries go in a command of their own.
     async fn import_by_owner(&self, batch: &ImportBatch) -> Result<()> {
         let ImportGroups { first, groups } = self.files.routes().group_by_owner(batch);
-        self.import(first).await?;
+        for part in self.files.routes().cut_by_owner(&first) {
+            self.import(part).await?;
+        }
         try_join_all(groups.into_iter().map(|group| self.import(group))).await?;
         Ok(())
     }

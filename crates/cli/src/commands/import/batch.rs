@@ -85,7 +85,10 @@ impl Batch {
 /// many entries it created.
 async fn import_by_owner(namespace: &Namespace, batch: &ImportBatch) -> anyhow::Result<u64> {
     let ImportGroups { first, groups } = namespace.routes().group_by_owner(batch);
-    let created = import_all(namespace, first).await?;
+    let mut created = 0;
+    for part in namespace.routes().cut_by_owner(&first) {
+        created += import_all(namespace, part).await?;
+    }
     let groups = groups.into_iter().map(|group| import_all(namespace, group));
     Ok(created + try_join_all(groups).await?.iter().sum::<u64>())
 }
