@@ -119,6 +119,7 @@ impl<'a> Upcoming<'a> {
             self.announced.extend(step.map(|step| (records.buffer_of(id), step)));
         }
         // A loop of its own is short enough for the processor to overlap its cache misses.
+        commands.iter().for_each(|&(_, _, client, _)| lane.global.sessions.prefetch(client));
         let mut group = Vec::with_capacity(commands.len());
         for (slot, partition, client, command) in commands {
             if partition.restored.slot < slot {

@@ -21,6 +21,7 @@ pub(crate) mod window;
 use std::collections::{BTreeSet, HashMap};
 use std::hash::BuildHasher;
 
+use gridlog_machine::cache::fetch;
 use gridlog_protocol::log_format::REVIEWS_PER_SLOT;
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::value::Command;
@@ -174,6 +175,12 @@ impl Sessions {
                 session.reserved.get_or_insert(at);
             }
         });
+    }
+
+    /// Starts to load the session that [`judge`](Self::judge) will need.
+    #[inline]
+    pub fn prefetch(&self, client: ClientId) {
+        self.table.get(&client.into()).inspect(|session| fetch(*session));
     }
 
     /// Checks that `command` belongs to a live session of its sender, and may store its result in
