@@ -97,9 +97,13 @@ impl Results {
     pub fn digest(&self, floor: impl Fn(ClientId) -> Option<Seq>) -> u64 {
         let mut ahead = self.windows.values();
         ahead.by_ref().take(PREFETCHED_WINDOWS).for_each(fetch);
-        let digests = self.windows.iter().filter_map(|(&Key { client, .. }, window)| {
+        // In a loop of their own, the cache misses in the session table overlap.
+        let floors = Vec::from_iter(self.windows.iter().map(|(&Key { client, .. }, window)| {
             ahead.next().into_iter().for_each(fetch);
-            let digest = window.digest_from(floor(client)?);
+            (client, window, floor(client))
+        }));
+        let digests = floors.into_iter().filter_map(|(client, window, floor)| {
+            let digest = window.digest_from(floor?);
             (digest != 0).then(|| xxh3_64_with_seed(&digest.to_le_bytes(), client.0))
         });
         digests.fold(0, u64::wrapping_add)
