@@ -9,7 +9,7 @@
 #   IN_PROCESS  1: run Hadoop's own NNThroughputBenchmark instead, with that many threads for each of
 #               DEPTHS. It calls a NameNode with one local journal directly, so there is no network.
 #   FILES       how many files to load (default 200000)
-#   HANDLERS    the NameNode's threads for calls (default 16)
+#   HANDLERS    the NameNode's threads for calls (default 4: more contend for its one lock)
 #   CPUS        a taskset list for servers and load, such as 0-15
 #   PORT        the first of 8 ports (default 24100)
 #   TMPDIR      where the data goes: it must be a real disk, not tmpfs
@@ -52,7 +52,7 @@ fi
 
 journals="127.0.0.1:$((port + 2));127.0.0.1:$((port + 3));127.0.0.1:$((port + 4))"
 configure "fs.defaultFS=hdfs://127.0.0.1:$port" "dfs.namenode.edits.dir=qjournal://$journals/peers" \
-  "dfs.namenode.handler.count=${HANDLERS:-16}" ipc.server.read.threadpool.size=4 ipc.server.handler.queue.size=1000 \
+  "dfs.namenode.handler.count=${HANDLERS:-4}" ipc.server.read.threadpool.size=4 ipc.server.handler.queue.size=1000 \
   ipc.server.listen.queue.size=4096 dfs.journalnode.enable.sync=false
 for i in 0 1 2; do
   serve journal-$i java org.apache.hadoop.hdfs.qjournal.server.JournalNode "-Ddfs.journalnode.edits.dir=$tmp/journal-$i" \
