@@ -72,6 +72,29 @@ Two traps of the shell have tests in `.ci/gate_test.py`. Background jobs ignore 
 The test programs take 4.4 GB, and most of that is line tables. With its debug sections compressed, `seeds` shrank from 181 to 52 MB, and without them to 21 MB. Neither is in use: the linker's flag
 makes every checkout compile everything again, and backtraces need the tables. CI does turn off incremental builds.
 
+## At release 0.2.0: the aim is missed
+
+The gate takes 21 minutes in CI. The tests have grown since the figures above. One run on 32 cores, with everything already compiled, took:
+
+| Stage | Seconds | Processor time, s | Cores in use |
+| --- | --: | --: | --: |
+| `check` | 9 | 4 | |
+| `test` | 596 | 7,349 | 12 |
+| `faults` | 332 | 3,832 | 12 |
+
+That is 15.6 minutes before any compiling, which takes the other five. The longest test programs, each on eight cores, were `seeds` with 242 s, `faults` with 173, the Python client's with 166,
+`service` with 160, the Go client's with 117, `data` with 113, the model checker with 109 and `census` with 104.
+
+The four groups were busy for 91% of the stage, so a better order would gain under a minute. Even with all 32 cores full the stage would take 230 s, and the gate about 15 minutes. The tests with real processes
+cannot fill their cores, because they have deadlines.
+
+| Option | Verdict |
+| --- | --- |
+| Eight groups of four cores | The tests with deadlines would have half the cores, and twice as many neighbours on the disk |
+| The fault suite beside the tests | Cases that judge a rate have failed on a busy machine |
+| Fewer seeds or cases | Weaker tests |
+| The programs that read no clock, all at once on all cores, and then the rest in groups | Not tried. By calculation it gains about two minutes. Several sweeps of 32 threads each would then share the memory, and their peak has not been measured |
+
 ## Chance in the tests
 
 - [The plain leader's case](bugs/plain-leader-keeps-a-bad-link.md) failed in 2 of 8 runs, because its fault often began late. That was by far the largest risk found.
