@@ -25,7 +25,7 @@ strip -o "$top/bin/gridlog" "$GRIDLOG"
 "$top/bin/gridlog" completions zsh >"$top/share/zsh/site-functions/_gridlog"
 "$top/bin/gridlog" completions fish >"$top/share/fish/vendor_completions.d/gridlog.fish"
 cp "$root"/deploy/systemd/*.service "$top/lib/systemd/system"
-cp -r "$root"/{README.md,CHANGELOG.md,LICENSE,docs,deploy,proto,workloads} "$top/share/doc/gridlog"
+cp -r "$root"/{README.md,CHANGELOG.md,CONTRIBUTING.md,LICENSE,docs,deploy,proto,workloads} "$top/share/doc/gridlog"
 install -D -t "$top/share/doc/gridlog/scripts" "$root/scripts/from-hdfs.py"
 
 mkdir -p "$scratch/made" "$scratch/python"
