@@ -127,6 +127,7 @@ They found two older bugs, and none in the healer: [a new replica waited for eac
 The 17 planted bugs under "Healing" in `tools/mutants/bugs/protocol.toml` were each run against the healer's unit tests, or the script for trimming. All were caught.
 A second reading found [a shard that the healer left stuck](bugs/healer-waits-for-a-removal.md), [a way to trim on one zone](bugs/successor-puts-both-copies-in-one-zone.md), and seven limits without a planted bug.
 All 27 were then run, and caught. One escaped at first, because it also made the healer cancel its own attempt, and was planted afresh. With those fixes, 10,000 new seeds of the storm passed. After the later changes to failover, copying votes and checkpoints, 4,500 more did, and 600 of the outages.
+Five more limits have since got planted bugs. All 32 were run again, and caught by the unit tests or the scripts.
 A seed takes about half a second of CPU, so 100,000 need some 14 hours of one core.
 
 ## Lost service
@@ -182,3 +183,18 @@ No node could draw that conclusion. Only acceptor 5 ever acknowledged ballot 10.
 
 The oracle now leaves a vote out only if a peer sent it as a copy, and the process had by then left the ballot's epoch. It counts the copy after all if that disk's process, or a later one, is ever a voter in the ballot or acknowledges the vote.
 Going by the true log's epoch would have been too lax, since a process that is still in a retired epoch can acknowledge a copy without a write. The seed is a test, and three scripts test the rule itself.
+
+We then planted 22 bugs of fencing, enrolment and inheritance, of which `no-epoch-fencing` and `votes-in-a-past-epoch` are new. The simulator caught ten within 135 seeds, four of them on agreement.
+The other twelve passed those seeds under the old rule too, and each failed a script.
+
+## Tried as a new operator would
+
+A local cluster of three zones lost a zone and then a wiped acceptor, got both back, drained a host, and rebuilt a replica of 8 million files under 30,000 operations a second. That rebuild took 7 s from the decision to the removal, in one run on four busy cores.
+
+| What we met | What changed |
+| --- | --- |
+| The manual's `sleep 12` ended just before the grid shrank, and a second acceptor's death then stopped the cluster until the zone returned | A call is judged a second after it is made, and a standby's word is up to two calls old. So an absence of 10 s is known after 11 to 13. The manual now says so |
+| `health --may-stop` took only nodes, though an operator stops a machine | It takes hosts and zones too |
+| `health` told the operator to replace a dead replica that the healer was about to | The remedy mentions healing |
+| `status` could name a spare, which has no role, as the busiest role | Spares are left out |
+| `healing` showed a `--rebuild-after` below `--absence`, which the healer does not obey | It shows the delay that is in force |

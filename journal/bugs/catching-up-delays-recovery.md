@@ -20,6 +20,10 @@ We looked again at twelve seeds. All seven whose replicas were narrowest missed 
 4.5 s after its return, while its two peers were nearly full. A replica that returns must either run the writes that it missed or load a state that includes them. Neither has a bound, and any read that it answered sooner could be stale.
 A peer could write a checkpoint for it on demand, which would help small shards. That would take time from the peers while they are overloaded, and was not built.
 
+A third look, at the test's own 20 seeds, found 12 misses: all ten whose replicas are narrowest, and both whose links are. We traced three. In seeds 1 and 4 the replica had its missing slots at once, and applied
+about 550 a second while the log grew by 300 to 350. An absence of 8 s then takes 10 s or more, and 2 s would need a replica that writes about three times as fast. In seed 9 it took 3.7 s.
+A checkpoint on demand might pass this test, but only because the simulator charges nothing for writing or loading one.
+
 **Test.** `service_is_normal_2_s_after_a_replica_is_back_from_a_long_absence` is expected to fail.
 
 **Where the peers can carry the load,** catching up does them no harm that we could find. [That is now judged apart](../returning-under-load.md#harm-to-the-others).

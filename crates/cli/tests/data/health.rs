@@ -121,6 +121,9 @@ async fn a_zone_may_stop_and_is_then_one_trouble_during_which_no_other_acceptor_
     zone.iter().for_each(|name| _ = site.run(&format!("member move {name} --zone east")));
     expect_stop(&site, "acceptor-9", 2, "no node named acceptor-9").await;
     expect_stop(&site, &zone.join(" "), 0, "Safe to stop").await;
+    expect_stop(&site, "east", 0, "Safe to stop").await;
+    expect_stop(&site, "east acceptor-0-1", 2, "no working quorum of acceptors").await;
+    expect_stop(&site, "127.0.0.1", 2, "Not safe to stop").await;
 
     zone.iter().for_each(|name| site.nodes.kill(name));
     expect(&site, 1, &[("zone_down", "zone east")]).await;

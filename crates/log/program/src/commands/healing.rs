@@ -65,7 +65,8 @@ impl Order {
 
 pub fn summary(membership: &Membership) -> String {
     let Some(delays) = membership.healing.delays else { return "Healing is off.".into() };
-    let [absence, rebuild] = [delays.absence_ms, delays.rebuild_ms].map(|ms| ms as f64 / 1e3);
+    let [absence, rebuild] =
+        [delays.absence_ms, delays.rebuild_ms.max(delays.absence_ms)].map(|ms| ms as f64 / 1e3);
     let acceptors = edit::spares(membership).count();
     let blanks = membership.nodes.values().filter(|member| member.is_blank()).count();
     format!(

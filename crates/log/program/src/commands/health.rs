@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use gridlog_log_client::admin;
 use gridlog_log_client::admin::health::{
     Health, Severity, StopVerdict, Trouble, some_of, untested_without,
 };
+use gridlog_protocol::{Membership, NodeId};
 use tokio::time::sleep;
 
 use crate::common::{ConfigPath, block_on, eprintln, say};
@@ -26,8 +27,9 @@ pub struct Args {
     /// Print one JSON object
     #[arg(long)]
     json: bool,
-    /// Say instead whether these nodes can be stopped now, and started again, without an outage or
-    /// an operator. Exits 0 if so, 1 if writes would stop once the log is full, and otherwise 2
+    /// Say instead whether these nodes, hosts or zones can be stopped now, and started again, without
+    /// an outage or an operator. Exits 0 if so, 1 if writes would stop once the log is full, and
+    /// otherwise 2
     #[arg(long, value_name = "NAME", num_args = 1..)]
     may_stop: Vec<String>,
 }
@@ -75,13 +77,7 @@ async fn judge_stop(names: &[String], config: &ConfigPath) -> anyhow::Result<Sto
     loop {
         let age = asked.elapsed();
         let survey = admin::status(&cluster).await?;
-        let id = |name: &String| {
-            let id = survey.membership.id_of(name);
-            id.with_context(|| {
-                format!("there is no node named {name}; `gridlog status` lists them")
-            })
-        };
-        let stopped = names.iter().map(id).collect::<anyhow::Result<BTreeSet<_>>>()?;
+        let stopped = nodes_named(names, &survey.membership)?;
         let verdict = StopVerdict::of(&survey, &stopped);
         let untested = untested_without(&survey, &stopped, age);
         let Some(untested) = untested.filter(|_| verdict.severity < Severity::Critical) else {
@@ -91,6 +87,23 @@ async fn judge_stop(names: &[String], config: &ConfigPath) -> anyhow::Result<Sto
         admin::greet(&cluster, &survey.membership, untested.links).await;
         sleep(POLL).await;
     }
+}
+
+/// A name stands for every node that has it as its own name, as its host or as its zone.
+fn nodes_named(names: &[String], membership: &Membership) -> anyhow::Result<BTreeSet<NodeId>> {
+    let mut all = BTreeSet::new();
+    for name in names {
+        let members = membership.nodes.iter();
+        let named =
+            members.filter(|(_, it)| [&it.name, it.host(), &it.zone].contains(&name.as_str()));
+        let named = Vec::from_iter(named.map(|(&id, _)| id));
+        ensure!(
+            !name.is_empty() && !named.is_empty(),
+            "there is no node named {name}, nor such a host or zone; `gridlog status --json` lists them"
+        );
+        all.extend(named);
+    }
+    Ok(all)
 }
 
 /// The summary, and then at most `most` troubles. Those of one kind share a remedy, which follows

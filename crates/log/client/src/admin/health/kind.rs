@@ -168,7 +168,8 @@ impl Kind {
             Kind::NodeDown => {
                 "Read its log and start it again. If its machine is lost, use `gridlog member \
                  replace`, or 'New addresses' in docs/operating.md if no leader or no proxy leader \
-                 is left."
+                 is left. If `gridlog healing` is on and shows spares, an acceptor or a replica is \
+                 replaced unasked."
             }
             Kind::LinkCut => {
                 "Check the network and the firewalls between these nodes, and their logs for a \

@@ -46,6 +46,7 @@ fn roles_of(member: &Member) -> String {
 /// The node that is nearest its limit, and so names the role to add more of.
 fn busiest(survey: &Survey) -> Option<(&Member, &Status)> {
     let nodes = survey.up().map(|(_, member, status)| (member, status));
+    let nodes = nodes.filter(|(member, _)| !member.is_blank());
     nodes.max_by(|(_, one), (_, other)| one.process.busy.total_cmp(&other.process.busy))
 }
 
