@@ -3,6 +3,8 @@
 
 use std::cmp::Ordering;
 
+use gridlog_metadata::api::MAX_NAME_BYTES;
+
 pub fn tree_order(left: &str, right: &str) -> Ordering {
     left.split('/').cmp(right.split('/'))
 }
@@ -14,6 +16,14 @@ pub fn split_last(path: &str) -> (&str, &str) {
 
 pub fn join(directory: &str, name: &str) -> String {
     format!("{directory}/{name}")
+}
+
+/// The first boundary after `name`. A boundary is no longer than a name, so the very last name has none.
+pub fn successor(name: &str) -> Option<String> {
+    let raised = name.char_indices().rev().filter_map(|(at, last)| {
+        Some(format!("{}{}", &name[..at], (last..=char::MAX).skip(1).find(|&it| it != '/')?))
+    });
+    std::iter::once(format!("{name}\u{1}")).chain(raised).find(|it| it.len() <= MAX_NAME_BYTES)
 }
 
 /// The directories above `path`, from its volume down.

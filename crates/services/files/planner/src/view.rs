@@ -81,6 +81,7 @@ pub struct Request {
     pub path: Option<String>,
     /// A rename's target.
     pub target: Option<String>,
+    pub is_list: bool,
 }
 
 impl View {
@@ -249,7 +250,9 @@ impl Shard {
 
 impl Request {
     pub fn of(sample: &Sample) -> Request {
-        let (path, target) = match decode_command(&sample.request) {
+        let command = decode_command(&sample.request);
+        let is_list = matches!(command, Ok((Op::List { .. } | Op::ListFull { .. }, _)));
+        let (path, target) = match command {
             Ok((op, _)) if op.is_about_layout() => (None, None),
             Ok((Op::List { path, after, .. } | Op::ListFull { path, after, .. }, _)) => {
                 (Some(join(path, after.unwrap_or(""))), None)
@@ -263,7 +266,7 @@ impl Request {
             gridlog_metadata::Path::parse(plain).is_ok_and(|it| !it.is_root())
                 && volume_path(path) != path
         };
-        Request { path: path.filter(is_usable), target: target.filter(is_usable) }
+        Request { path: path.filter(is_usable), target: target.filter(is_usable), is_list }
     }
 
     pub fn path_in(&self, volume: &str) -> Option<&str> {

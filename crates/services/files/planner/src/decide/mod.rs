@@ -1,6 +1,6 @@
 //! The planner's decisions, as pure functions of a [`View`] and of the [`History`] before it.
 //!
-//! - [`split`] cuts partitions that are too large or too busy.
+//! - [`split`] cuts partitions that are too large or too busy, and [`directories`] groups their samples.
 //! - [`even`] moves pieces off a shard that has too much.
 //! - [`merge`] undoes splits that are no longer of use.
 //! - [`trial`] undoes a cut that has made a volume slower.
@@ -10,6 +10,7 @@
 //! the volume and reason that have waited longest come first, and a move that has failed is tried
 //! again only after its alternatives. Only the relief of a shard that is nearly full takes no turns.
 
+mod directories;
 mod even;
 mod history;
 mod merge;

@@ -5,10 +5,11 @@ use std::cell::Cell;
 use gridlog_metadata::api::partition_of;
 use gridlog_protocol::{PartitionId, ShardId};
 
+use super::directories::Directories;
 use super::shards::{CROWDED_FILL, Flow, Holders, MOST_FILL, Purpose, Shards};
 use super::{Destination, Facts, Job, Piece, Reason};
 use crate::Limits;
-use crate::cuts::{Point, Profile};
+use crate::cuts::Profile;
 use crate::interval::Interval;
 use crate::table::Table;
 use crate::view::{Request, View, Volume};
@@ -18,6 +19,12 @@ use crate::view::{Request, View, Volume};
 const FIRST_SPLIT_AT: f32 = 1.25;
 /// Once a volume is spread, further cuts cost little, and smaller pieces pack better.
 const FURTHER_SPLITS_AT: f32 = 0.8;
+/// A part of a spread volume is cut from this share of [`Limits::busy`], since its load counts each
+/// transaction as a plain write. It is above the load at which parts are merged.
+const FURTHER_BUSY_SHARE: f32 = 0.6;
+/// Hot directories are cut out unless they have over this share of the load. They may then be most of the
+/// partition, which an ordinary cut leaves partly in place.
+const MOST_HOT_SHARE: f64 = 0.9;
 /// The number of pieces that each lane should have if one volume had all the load. With fewer, a
 /// lane that has one piece more than its neighbours is much busier than they are.
 const PIECES_PER_LANE: f32 = 4.0;
@@ -41,7 +48,7 @@ const RISING_SHARE: f64 = 0.9;
 
 /// The partitions whose samples a decision may need.
 pub fn too_busy(view: &View, limits: &Limits) -> Vec<PartitionId> {
-    let least = limits.busy.max(view.fair_load() * FURTHER_SPLITS_AT);
+    let least = (limits.busy * FURTHER_BUSY_SHARE).max(view.fair_load() * FURTHER_SPLITS_AT);
     let busy = view.loads.iter().filter(|&(_, &load)| load > least && view.lanes() > 1);
     busy.map(|(&partition, _)| partition).collect()
 }
@@ -61,19 +68,23 @@ pub fn too_large(facts: Facts<'_>, shards: &Shards) -> impl Iterator<Item = Part
     large.map(|(&id, _)| id).filter(move |&id| can_shed(id).is_some())
 }
 
+/// Hot directories move first, in a job of their own. They are usually small, so that takes seconds,
+/// where an even cut moves most of a partition's entries.
 pub fn for_load(facts: Facts<'_>, path: &str, volume: &Volume, shards: &Shards) -> Option<Job> {
     let Facts { view, history, limits, .. } = facts;
-    let threshold = if volume.parts.len() > 1 { FURTHER_SPLITS_AT } else { FIRST_SPLIT_AT };
+    let least = limits.busy.max(view.fair_load() * FIRST_SPLIT_AT);
     let is_busy = |id: &PartitionId| {
-        volume.parts.contains_key(id) && view.load_of(*id) > view.fair_load() * threshold
+        volume.parts.contains_key(id) && (volume.parts.len() > 1 || view.load_of(*id) > least)
     };
     let has_rows = volume.table.directories.len() < limits.most_split_directories as usize;
     let busy = too_busy(view, limits).into_iter().filter(is_busy);
     let busy = busy.filter(|_| has_rows && history.may_move_for_load(path, facts.now));
     let expected_load = Cell::new(None);
-    let cut = |partition, spare: usize| {
+    let cut = |partition, spare: usize, is_even: bool| {
         let most = Some(limits.most_pieces.min(spare + 1)).filter(|_| spare > 0)?;
-        let (cut, forecast) = cut_by_load(facts, path, partition, most)?;
+        let busy = Busy::of(facts, path, partition, most)?;
+        let (cut, forecast) =
+            if is_even { busy.cut_evenly() } else { busy.cut_out_hot_directories() }?;
         if forecast.work > COSTLY_WORK && volume.parts.len() == 1 {
             let load =
                 Some(view.load_of(partition)).filter(|&it| it > limits.busy * COSTLY_CUTS_AT)?;
@@ -81,7 +92,10 @@ pub fn for_load(facts: Facts<'_>, path: &str, volume: &Volume, shards: &Shards) 
         }
         Some(cut)
     };
-    let job = job(facts, path, Reason::Busy, busy, cut, shards.clone())?;
+    let job = [false, true].into_iter().find_map(|is_even| {
+        let cut = |partition, spare| cut(partition, spare, is_even);
+        job(facts, path, Reason::Busy, busy.clone(), cut, shards.clone())
+    })?;
     Some(Job { expected_load: expected_load.get(), ..job })
 }
 
@@ -185,36 +199,75 @@ fn deal(
     (0..count).map(place_one).collect()
 }
 
-/// Chooses cuts from the last round's samples, and judges them by this round's. So a load that
-/// moves on, as rising names do, is seen not to be divided by any cut, and is left alone.
-fn cut_by_load(
-    Facts { view, history, limits, .. }: Facts<'_>,
-    volume: &str,
+/// A busy partition. Its cuts are chosen from the last round's samples, and judged by this round's. So a
+/// load that moves on, as rising names do, is seen not to be divided by any cut, and is left alone.
+struct Busy<'a> {
+    view: &'a View,
+    table: &'a Table,
     partition: PartitionId,
-    most: usize,
-) -> Option<(Cut, Forecast)> {
-    let earlier = history.requests_before(partition, view.shard_of(partition)?.1.serial)?;
-    let later = view.requests.get(&partition).filter(|later| !later.is_empty())?;
-    let paths = earlier.iter().filter_map(|request| request.path_in(volume));
-    let profile =
-        Profile::new(paths.map(|path| Point { path: path.into(), weight: 1.0 }).collect());
+    earlier: Directories<'a>,
+    earlier_samples: usize,
+    later: &'a [Request],
+    /// Its load, in pieces of the usual size.
+    load_in_pieces: f32,
+    most_pieces: usize,
+}
 
-    let piece = limits.least_piece.max(view.fair_load() / PIECES_PER_LANE);
-    let wanted = ((view.load_of(partition) / piece).round() as usize).clamp(2, most);
-    // Renames that cross a cut can outweigh the gain of two pieces, and not that of eight.
-    let more = |&count: &usize| Some(count * 2).filter(|&it| it <= most.min(view.lanes() as usize));
-    let most_kept = f64::from(view.fair_load() * KEPT_LOAD / view.load_of(partition)).min(0.5);
-    // The source keeps more than an even piece only if the cut is then still worthwhile.
-    let counts = std::iter::successors(Some(wanted), more);
-    let choices = [most_kept, 0.0].map(|kept| counts.clone().map(move |count| (kept, count)));
-    choices.into_iter().flatten().find_map(|(most_kept, count)| {
-        let kept = most_kept.max(1.0 / count as f64);
-        let pieces = profile.pieces_after(kept, ((1.0 - kept) * count as f64).round() as usize);
-        let share_each = (1.0 - kept) / pieces.len().max(1) as f64;
-        let forecast = Forecast::of(&pieces, later, &view.volumes[volume].table, partition);
-        let busiest_lane = forecast.busiest_piece.max(forecast.work / view.cores());
+impl<'a> Busy<'a> {
+    fn of(
+        Facts { view, history, limits, .. }: Facts<'a>,
+        volume: &'a str,
+        partition: PartitionId,
+        most_pieces: usize,
+    ) -> Option<Self> {
+        let earlier = history.requests_before(partition, view.shard_of(partition)?.1.serial)?;
+        let table = &view.volumes[volume].table;
+        let piece = limits.least_piece.max(view.fair_load() / PIECES_PER_LANE);
+        Some(Busy {
+            view,
+            table,
+            partition,
+            later: view.requests.get(&partition).filter(|later| !later.is_empty())?,
+            earlier: Directories::of(earlier, volume, table, partition),
+            earlier_samples: earlier.len(),
+            load_in_pieces: view.load_of(partition) / piece,
+            most_pieces,
+        })
+    }
+
+    fn cut_out_hot_directories(&self) -> Option<(Cut, Forecast)> {
+        let count = self.load_in_pieces.min(self.most_pieces as f32);
+        let (pieces, samples) = self.earlier.hot_pieces(self.earlier_samples as f32 / count);
+        let share = samples as f64 / self.earlier_samples as f64;
+        let is_fit = (1..self.most_pieces).contains(&pieces.len()) && share <= MOST_HOT_SHARE;
+        is_fit.then(|| self.if_worthwhile(pieces, share))?
+    }
+
+    fn cut_evenly(&self) -> Option<(Cut, Forecast)> {
+        let &Busy { view, partition, most_pieces: most, .. } = self;
+        let profile = self.earlier.profile();
+        let wanted = (self.load_in_pieces.round() as usize).clamp(2, most);
+        // Renames that cross a cut can outweigh the gain of two pieces, and not that of eight.
+        let more =
+            |&count: &usize| Some(count * 2).filter(|&it| it <= most.min(view.lanes() as usize));
+        let most_kept = f64::from(view.fair_load() * KEPT_LOAD / view.load_of(partition)).min(0.5);
+        // The source keeps more than an even piece only if the cut is then still worthwhile.
+        let counts = std::iter::successors(Some(wanted), more);
+        let choices = [most_kept, 0.0].map(|kept| counts.clone().map(move |count| (kept, count)));
+        choices.into_iter().flatten().find_map(|(most_kept, count)| {
+            let kept = most_kept.max(1.0 / count as f64);
+            let pieces = profile.pieces_after(kept, ((1.0 - kept) * count as f64).round() as usize);
+            self.if_worthwhile(pieces, 1.0 - kept)
+        })
+    }
+
+    /// `share` is how much of the load the pieces have together.
+    fn if_worthwhile(&self, pieces: Vec<Interval>, share: f64) -> Option<(Cut, Forecast)> {
+        let share_each = share / pieces.len().max(1) as f64;
+        let forecast = Forecast::of(&pieces, self.later, self.table, self.partition);
+        let busiest_lane = forecast.busiest_piece.max(forecast.work / self.view.cores());
         (busiest_lane <= WORTHWHILE).then_some((Cut { pieces, share_each }, forecast))
-    })
+    }
 }
 
 /// What a partition's requests would come to after a cut, in proportion to what they come to now.
@@ -243,7 +296,7 @@ impl Forecast {
             None => Some(pieces.len()),
         };
         let (mut loads, mut before, mut samples) = (vec![0.0; pieces.len() + 1], 0.0, 0.0);
-        for Request { path, target } in requests {
+        for Request { path, target, .. } in requests {
             let source = piece_of(path);
             let ends = [source, if target.is_some() { piece_of(target) } else { source }];
             let (cost, ends) = match ends[0] == ends[1] {

@@ -111,7 +111,7 @@ impl Scene {
 }
 
 fn on(path: String) -> Request {
-    Request { path: Some(path), target: None }
+    Request { path: Some(path), target: None, is_list: false }
 }
 
 /// A file in one of 64 directories.
@@ -161,6 +161,48 @@ fn rising_names_and_a_single_hot_file_are_not_chased() {
         let mut scene = Scene::new();
         scene.load(home(), 0.9);
         assert_eq!(scene.after_sampling(|number| on(path(number))), None);
+    }
+}
+
+#[test]
+fn a_hot_directory_leaves_before_any_cold_entries_do() {
+    let mut scene = Scene::new();
+    scene.load(home(), 0.4);
+    let hot = |number: u32| format!("/v/30/hot/{}", number / 2 % 10);
+    let path = |number: u32| if number.is_multiple_of(2) { hot(number) } else { scattered(number) };
+    let pieces = scene.after_sampling(|number| on(path(number))).unwrap().pieces;
+    let having = |path: String| pieces.iter().filter(|it| it.interval.contains(&path)).count();
+    assert_eq!(pieces.len(), 5);
+    assert!((0..2000).all(|number| (having(hot(number)), having(scattered(number))) == (1, 0)));
+}
+
+#[test]
+fn a_directory_that_is_mostly_listed_is_cut_only_if_it_has_many_pages() {
+    for (pages, is_cut) in [(2, false), (50, true)] {
+        let mut scene = Scene::new();
+        scene.load(home(), 0.9);
+        let request = |number| match number % 20 {
+            0 => on(format!("/v/30/listed/{}", number % 99)),
+            1..3 => {
+                Request { is_list: true, ..on(format!("/v/30/listed/{}", number / 20 % pages)) }
+            }
+            _ => on(scattered(number)),
+        };
+        let pieces = scene.after_sampling(request).unwrap().pieces;
+        assert_eq!(pieces.iter().any(|it| it.interval.start.starts_with("/v/30/listed/")), is_cut);
+    }
+}
+
+#[test]
+fn a_part_of_a_spread_volume_is_cut_at_a_lower_load_than_a_whole_volume() {
+    for is_spread in [false, true] {
+        let mut scene = Scene::new();
+        if is_spread {
+            scene.split(VOLUME, &[("", home()), ("x", beside_home(1))]);
+            scene.hold(beside_home(1), MIB, &[VOLUME]);
+        }
+        scene.load(home(), 0.2);
+        assert_eq!(scene.after_sampling(|number| on(scattered(number))).is_some(), is_spread);
     }
 }
 

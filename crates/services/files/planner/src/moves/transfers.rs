@@ -20,7 +20,7 @@ use gridlog_protocol::PartitionId;
 use super::Mover;
 
 use crate::Writer;
-use crate::interval::{Interval, Names, ancestors, join};
+use crate::interval::{Interval, Names, ancestors, join, successor};
 use crate::limits::MAX_CUT_DEPTH;
 use crate::requests::{self, Error};
 use crate::table::Span;
@@ -286,7 +286,8 @@ fn cut(span: &Span, name: &str) -> (Option<Span>, Option<Span>) {
 /// The steps for a span whose first child is too large and cannot be split, because it is a file
 /// or its path is too long or deep. That child is sent alone, and may yet fit in the largest transfer.
 fn alone(span: &Span) -> Vec<Step> {
-    let (child, rest) = cut(span, &format!("{}\u{1}", span.names.start));
+    let (child, rest) =
+        successor(&span.names.start).map_or((Some(span.clone()), None), |next| cut(span, &next));
     let survey = Survey { end: None, bytes: 0, entries: 1, first_is_too_large: true };
     let child = child.map(|child| Step::Transfer(child, survey));
     rest.map(Step::Survey).into_iter().chain(child).collect()

@@ -201,3 +201,28 @@ async fn a_cut_for_load_has_many_transfers_in_flight_only_while_its_source_is_ov
         world.assert_holds_the_true_tree();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_hot_directory_moves_without_its_neighbours_and_is_not_merged_back() {
+    for (name, end) in
+        [("5-hot".into(), "5-hot\u{1}".into()), ("5".repeat(254) + ".", "5".repeat(254) + "0")]
+    {
+        let (world, hot) = (World::new(3), format!("/v/{name}"));
+        mkdir(&world, &hot);
+        for file in 0..400 {
+            let path = &if file % 4 == 0 { format!("{hot}/only") } else { format!("/v/{file}") };
+            create(&world, path);
+            let (partition, request) =
+                (partition_of(VOLUME), codec::encode(&Op::Stat { path }).into());
+            world.samples.borrow_mut().push(Sample { partition, kind: SampleKind::Read, request });
+        }
+        world.load.set(0.4);
+        let relieve = async {
+            sleep(2 * SECOND + SECOND / 2).await;
+            world.load.set(0.1);
+        };
+        _ = tokio::join!(timeout(60 * SECOND, run(&world)), relieve);
+        assert_eq!(world.table()[0].1, ["", &name, &end]);
+        world.assert_holds_the_true_tree();
+    }
+}
