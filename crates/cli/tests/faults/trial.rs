@@ -14,7 +14,7 @@ use gridlog_protocol::wire::status::Status;
 
 pub const GRIDLOG: &str = env!("CARGO_BIN_EXE_gridlog");
 const CORES_PER_CLUSTER: usize = 4;
-const LOAD: Size = Size { teams: 2, counters: 2, splits: false };
+const LOAD: Size = Size { teams: 2, counters: 2, uploaders: 0, splits: false };
 
 static CLUSTERS: Mutex<usize> = Mutex::new(0);
 static CLUSTER_ENDED: Condvar = Condvar::new();

@@ -58,7 +58,7 @@ pub fn run(args: Args, program: &Path) -> Result<()> {
     let dir = tempfile::TempDir::with_prefix_in(format!("gridlog-chaos-{seed}-"), parent)?;
     let plan = Plan {
         layout,
-        load: load::Size { teams: 3, counters: 4, splits: args.split },
+        load: load::Size { teams: 3, counters: 4, uploaders: 2, splits: args.split },
         seed,
         relayed: true,
         memory_limit_mib: None,
@@ -81,6 +81,7 @@ fn torment(program: &Path, dir: &Path, plan: &Plan, duration: Duration) -> Resul
         nemesis.settle()
     })?;
     eprintln!("the nodes counted: {}", rig.describe_counts());
+    eprintln!("{} files died, and each was reported once", rig.dead_files());
     if plan.load.splits {
         eprintln!("{}", rig.layout_changes());
     }

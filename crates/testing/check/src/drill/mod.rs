@@ -68,7 +68,7 @@ impl TestCluster {
     fn plan(&self) -> Plan {
         Plan {
             layout: self.layout.clone(),
-            load: load::Size { teams: 1, counters: 0, splits: false },
+            load: load::Size { teams: 1, counters: 0, uploaders: 0, splits: false },
             seed: rand::random(),
             relayed: false,
             memory_limit_mib: None,

@@ -71,8 +71,12 @@ pub fn run(args: Args, config: impl FnOnce() -> Result<Config>) -> Result<()> {
 fn record(args: &Record, cluster: &Cluster) -> Result<()> {
     std::fs::File::create_new(&args.out)
         .with_context(|| format!("cannot make {}; choose another --out", args.out.display()))?;
-    let size =
-        Size { teams: args.teams.into(), counters: args.counters.into(), splits: args.split };
+    let size = Size {
+        teams: args.teams.into(),
+        counters: args.counters.into(),
+        uploaders: 0,
+        splits: args.split,
+    };
     tokio::runtime::Runtime::new()?.block_on(async {
         let mut load = Load::start(cluster, size, args.seed.unwrap_or_else(rand::random));
         tokio::time::sleep(Duration::from_secs(args.seconds)).await;

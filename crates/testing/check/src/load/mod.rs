@@ -5,6 +5,7 @@ mod counters;
 mod read_back;
 mod shuffling;
 mod team;
+mod uploads;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
@@ -21,6 +22,7 @@ use caller::{Caller, Manner};
 use counters::Counters;
 pub use shuffling::LayoutChanges;
 use team::Team;
+use uploads::Uploader;
 
 /// How long a cluster without faults may take over anything. It is far more than it needs.
 pub const PATIENCE: Duration = Duration::from_secs(60);
@@ -31,6 +33,8 @@ pub struct Size {
     pub teams: usize,
     /// Writers of bulky commands, which make the log long enough to be trimmed and compacted.
     pub counters: usize,
+    /// Clients that upload under leases and collect dead files. They fail in an outage of [`PATIENCE`].
+    pub uploaders: usize,
     /// Whether each team's volumes are split, moved and merged beneath it all the time.
     pub splits: bool,
 }
@@ -43,6 +47,8 @@ pub struct Load {
     pulses: Vec<Arc<AtomicU64>>,
     callers: JoinSet<()>,
     counters: JoinSet<anyhow::Result<Counters>>,
+    uploaders: JoinSet<anyhow::Result<usize>>,
+    dead_files: usize,
 }
 
 /// What the clients of one load share.
@@ -67,6 +73,8 @@ impl Load {
             pulses: Vec::new(),
             callers: JoinSet::new(),
             counters: JoinSet::new(),
+            uploaders: JoinSet::new(),
+            dead_files: 0,
         };
         for number in 0..size.teams {
             let team = Arc::new(Team::new(format!("check-{run:08x}-{number}"), rng.random()));
@@ -86,6 +94,11 @@ impl Load {
             let pulse = load.new_pulse();
             load.counters.spawn(counters.run(load.tape.clone(), pulse));
         }
+        for number in 0..size.uploaders {
+            let (volume, pulse) = (format!("/upload-{run:08x}-{number}"), load.new_pulse());
+            let (cluster, tape) = (cluster.clone(), load.tape.clone());
+            load.uploaders.spawn(Uploader::run(cluster, volume, rng.random(), tape, pulse));
+        }
         load
     }
 
@@ -103,6 +116,9 @@ impl Load {
                 if let Some(ended) = self.counters.try_join_next() {
                     ended??;
                 }
+                if let Some(ended) = self.uploaders.try_join_next() {
+                    ended??;
+                }
                 ensure!(Instant::now() < deadline, "client {client} got no answer in {PATIENCE:?}");
                 tokio::time::sleep(Duration::from_millis(10)).await;
             }
@@ -116,6 +132,9 @@ impl Load {
         while let Some(ended) = self.callers.join_next().await {
             ended?;
         }
+        while let Some(collected) = self.uploaders.join_next().await {
+            self.dead_files += collected??;
+        }
         read_back::read_back(&self.cluster, &self.tape).await?;
         while let Some(counters) = self.counters.join_next().await {
             counters??.audit().await?;
@@ -127,6 +146,11 @@ impl Load {
     /// What has been recorded so far. It is a whole history only once the load has finished.
     pub fn records(&self) -> Vec<Record> {
         self.tape.records.lock().unwrap().clone()
+    }
+
+    /// How many dead files the uploaders have judged. It is 0 until the load has finished.
+    pub fn dead_files(&self) -> usize {
+        self.dead_files
     }
 
     pub fn layout_changes(&self) -> LayoutChanges {

@@ -189,6 +189,10 @@ impl Rig {
         totals
     }
 
+    pub fn dead_files(&self) -> usize {
+        self.load.dead_files()
+    }
+
     pub fn layout_changes(&self) -> LayoutChanges {
         self.load.layout_changes()
     }
