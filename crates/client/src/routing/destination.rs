@@ -94,14 +94,37 @@ fn route_of_txn(table: &Table, op: Op<'_>, needs: &Needs) -> Route {
     // The home partition refuses a step in another volume.
     let inside = paths_of(op).filter(|path| volume_of(path) == volume_of(op.path()));
     let owners = inside.map(|path| entry_owner(table, path));
-    let all = Participants::distinct(
+    let mut all = Participants::distinct(
         first.into_iter().chain(owners).chain(needs.holders.iter().copied()),
     );
+    if all.len() > 1 && !all.contains(&home) && grows_a_split_directory(table, op) {
+        all.add(home);
+    }
     match *all {
         [] => Route::One(home),
         [only] if !needs.homes && !needs.transaction => Route::One(only),
         _ => Route::Many(all),
     }
+}
+
+/// Whether a `txn` will probably add to a split directory. With several owners it then needs the home
+/// partition's grant, and an attempt without the home would waste two trips through the log.
+fn grows_a_split_directory(table: &Table, op: Op<'_>) -> bool {
+    let enters_one = |from: &str, to: &str| {
+        let (Ok(from), Ok(to)) = (Path::parse(from), Path::parse(to)) else { return false };
+        let shared = from.names().zip(to.names()).take_while(|(one, other)| one == other);
+        table.walk(to).split_depth > shared.count()
+    };
+    let (mut enters, mut net_names) = (false, 0);
+    for step in op.steps() {
+        match step.general() {
+            Op::Make { .. } => net_names += 1,
+            Op::Remove { .. } | Op::RemoveAll { .. } => net_names -= 1,
+            Op::Move { from, to, .. } => enters |= enters_one(from, to),
+            _ => {}
+        }
+    }
+    enters || net_names > 0
 }
 
 pub fn paths_of(op: Op<'_>) -> impl Iterator<Item = &str> {

@@ -1,7 +1,7 @@
 //! The route cache, and the steps after each redirect.
 
 use gridlog_client::api::{
-    DirectoryRoutes, MAX_EXTRA_ROUTE_BYTES, MAX_SPLIT_DIRECTORIES, Op, Redirect, Reply,
+    DirectoryRoutes, MAX_EXTRA_ROUTE_BYTES, MAX_SPLIT_DIRECTORIES, Op, Redirect, Reply, Txn,
 };
 use gridlog_client::routing::RouteCache;
 use gridlog_protocol::PartitionId;
@@ -36,6 +36,19 @@ fn a_path_belongs_to_a_range_of_the_deepest_split_directory_above_it() {
     assert_eq!([None, Some("l"), Some("m")].map(list), [Read(1), Read(1), Read(2)]);
     assert_eq!(first_attempt(cache, rename("/v/a", "/v/b")), Write(1));
     assert_eq!(first_attempt(cache, rename("/v/a", "/v/z")), Transaction(vec![1, 2]));
+}
+
+#[test]
+fn a_txn_of_several_owners_includes_the_home_only_if_it_grows_a_split_directory() {
+    let sent =
+        |steps: &[Op]| first_attempt(&two_levels(), Txn::from_iter(steps.iter().copied()).op());
+    let delete = Op::Delete { path: "/v/z", if_version: None, token: None };
+    assert_eq!(sent(&[create("/v/a"), create("/v/b")]), Write(1));
+    assert_eq!(sent(&[create("/v/a"), create("/v/z")]), Transaction(vec![1, 2, home()]));
+    assert_eq!(sent(&[create("/v/a"), delete]), Transaction(vec![1, 2]));
+    assert_eq!(sent(&[rename("/v/a", "/v/z")]), Transaction(vec![1, 2]));
+    assert_eq!(sent(&[rename("/v/a", "/v/d/a")]), Transaction(vec![1, 3, home()]));
+    assert_eq!(sent(&[rename("/v/d/a", "/v/a")]), Transaction(vec![3, 1]));
 }
 
 #[test]
