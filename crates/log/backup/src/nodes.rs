@@ -6,7 +6,7 @@ use std::{fs, io, thread};
 use gridlog_cluster::Config;
 use gridlog_node::Options;
 use gridlog_protocol::{MachineId, Member, Role, StateMachine};
-use gridlog_storage::RealFs;
+use gridlog_storage::{Fs, RealFs};
 use indicatif::ProgressBar;
 
 use crate::generations::{Claim, Grounds};
@@ -16,6 +16,8 @@ use crate::{Error, Manifest, Place};
 /// The folder in which checkpoints are built. They move to their nodes' folders only once all are
 /// complete.
 const WORK_FOLDER: &str = ".restoring";
+/// This file is in the work folder until all the nodes' folders are durable.
+const UNFINISHED_FILE: &str = "unfinished";
 
 /// Makes a folder `dir/NAME` for each of `members`, which are nodes in `config`. That must be the
 /// configuration of a new cluster that runs `S`, to which [`Manifest::bequeath`] has been applied.
@@ -53,9 +55,10 @@ pub async fn restore<S: StateMachine>(
 
     let _lock = Lock::on(dir)?;
     check_all_vacant()?;
+    discard(&work)?;
+    RealFs::new(&work)?.replace_file(UNFINISHED_FILE, &[])?;
     let mut disputed = Disputed::new();
     if !targets.is_empty() {
-        discard(&work)?;
         let made = write_checkpoints::<S>(place, manifest, config, &targets, &work, progress).await;
         disputed = made.inspect_err(|_| _ = discard(&work))?;
     }
@@ -66,7 +69,8 @@ pub async fn restore<S: StateMachine>(
         let (options, checkpoint) =
             (options_of(member), member.shard.map(|_| checkpoint_of(member)));
         gridlog_node::format_with(config, &options, checkpoint.as_deref(), &places)?;
-        Ok(gridlog_cluster::audit_file::append_local(&options.data, "restore", source.clone())?)
+        gridlog_cluster::audit_file::append_local(&options.data, "restore", source.clone())?;
+        Ok(RealFs::existing(&options.data).sync_dir()?)
     };
     // Each waits for several syncs.
     thread::scope(|scope| {
@@ -74,7 +78,13 @@ pub async fn restore<S: StateMachine>(
         all.into_iter().try_for_each(|it| it.join().expect("formatting has panicked"))
     })?;
     discard(&work)?;
+    RealFs::existing(dir).sync_dir()?;
     Ok(disputed)
+}
+
+/// Whether a [`restore`] into `dir` is running or was interrupted, so that some nodes may lack their data.
+pub fn is_unfinished(dir: &Path) -> bool {
+    dir.join(WORK_FOLDER).join(UNFINISHED_FILE).exists()
 }
 
 /// Keeps other restores out of a folder, since each begins by deleting the work folder.

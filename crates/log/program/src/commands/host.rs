@@ -70,6 +70,12 @@ pub fn run(args: Args, path: &ConfigPath, machines: &Machines) -> anyhow::Result
         names.len() == 1 || !args.node_args.iter().any(names_a_port),
         "--listen and --http-listen would give every node the same port; use --interface"
     );
+    ensure!(
+        !gridlog_backup::is_unfinished(&args.data),
+        "a restore into {} has not finished; wait for it, or if it was interrupted, delete that \
+         folder and restore again",
+        args.data.display()
+    );
     make_folder(&args.data).with_context(|| format!("cannot make {}", args.data.display()))?;
 
     if args.format {
