@@ -8,7 +8,8 @@ import asyncio
 import contextlib
 import functools
 import time
-from collections.abc import Callable, Coroutine
+from collections import deque
+from collections.abc import Awaitable, Callable, Coroutine
 from typing import TYPE_CHECKING, Any, Concatenate, ParamSpec, TypeVar
 
 from google.protobuf.message import Message
@@ -25,6 +26,14 @@ Result = TypeVar("Result")
 Preparation = Callable[[float], object]
 # The calls that one turn of a loop makes to one gateway. They join its stream together.
 Gathered = tuple["Link", SharedStream, list[SharedCall]]
+# Makes a call, with its retries, until the deadline that it is given.
+Calling = Callable[["InLoop", str, Message, float], Awaitable[Any]]
+
+# Further calls wait for their turn. A loop that began many more at once would not get to their answers
+# before their attempts timed out, and would then spend all its time on retries.
+CALLS_IN_FLIGHT = 1024
+# If none of them ends for this long, they are waiting for the cluster, and no longer hold up others.
+STALL = 0.1
 
 
 def finish(coroutine: Coroutine[Any, Any, Result]) -> Result:
@@ -70,6 +79,44 @@ class InLoop:
         self.loop = loop
         self._preparing: dict[Preparation, asyncio.Future[object]] = {}
         self._gathered: dict[Gateway, Gathered] = {}
+        # The turns of the calls that count as in flight, and of those that wait.
+        self._running: set[object] = set()
+        self._queued: deque[asyncio.Future[None]] = deque()
+        self._ended_calls, self._looks_for_stall = 0, False
+
+    async def in_turn(self, call: Calling, method: str, request: Message, timeout: float) -> Any:
+        turn = object()
+        try:
+            if len(self._running) < CALLS_IN_FLIGHT:
+                self._running.add(turn)
+            else:
+                await (turn := self._queue())
+            return await call(self, method, request, time.monotonic() + timeout)
+        finally:
+            self._running.discard(turn)
+            self._ended_calls += 1
+            if self._queued:
+                self._give_turns()
+
+    def _queue(self) -> asyncio.Future[None]:
+        self._queued.append(turn := self.loop.create_future())
+        if not self._looks_for_stall:
+            self._look_for_stall(None)
+        return turn
+
+    def _give_turns(self) -> None:
+        while self._queued and len(self._running) < CALLS_IN_FLIGHT:
+            if not (turn := self._queued.popleft()).cancelled():
+                self._running.add(turn)
+                turn.set_result(None)
+
+    def _look_for_stall(self, ended_before: int | None) -> None:
+        if self._ended_calls == ended_before:
+            self._running.clear()
+            self._give_turns()
+        self._looks_for_stall = bool(self._queued)
+        if self._queued:
+            self.loop.call_later(STALL, self._look_for_stall, self._ended_calls)
 
     async def attempt(
         self, gateway: "Gateway", method: str, request: Message, deadline: float

@@ -9,8 +9,7 @@ from typing import Any
 from . import errors
 from ._gateways import PASSING
 from ._operations import Operations
-
-CALLS_IN_FLIGHT = 1024
+from ._waiting import CALLS_IN_FLIGHT
 
 Planned = tuple[Callable[..., Any], tuple[Any, ...], dict[str, Any]]
 

@@ -146,12 +146,12 @@ class Client:
         return Operations(read, write, self._leased)
 
     def _read_in_loop(self, method: str, request: Message) -> Awaitable[Any]:
-        deadline = time.monotonic() + self.timeout
-        return self._gateways.call_with(self._waiting_in_loop(), method, request, deadline)
+        call = self._gateways.call_with
+        return self._waiting_in_loop().in_turn(call, method, request, self.timeout)
 
     def _write_in_loop(self, method: str, request: Message) -> Awaitable[Any]:
-        deadline = time.monotonic() + self.timeout
-        return self._sessions.write_with(self._waiting_in_loop(), method, request, deadline)
+        call = self._sessions.write_with
+        return self._waiting_in_loop().in_turn(call, method, request, self.timeout)
 
     def _waiting_in_loop(self) -> InLoop:
         loop, waiting = asyncio.get_running_loop(), self._in_loop

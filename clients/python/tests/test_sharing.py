@@ -12,6 +12,7 @@ import gridlog
 from gridlog import errors
 from gridlog._gateways import Gateway
 from gridlog._shared import SharedStream
+from gridlog._waiting import CALLS_IN_FLIGHT, InLoop
 from gridlog.v1 import namespace_pb2 as pb
 
 
@@ -69,6 +70,41 @@ def test_a_process_may_fork_right_after_a_batch(files):
     create_and_stat(files, "after", 100)
     for child in children:
         join(child)
+
+
+def test_tasks_that_begin_together_take_turns(cluster, monkeypatch):
+    sent_together, add = [], SharedStream.add
+
+    def counting(stream, calls):
+        sent_together.append(len(calls))
+        add(stream, calls)
+
+    async def main():
+        async with async_client(cluster, cluster.addresses) as files:
+            volume = await files.stat("/acme")
+            answers = await asyncio.gather(*(files.stat("/acme") for _ in range(5000)))
+            assert answers == [volume] * 5000
+
+    monkeypatch.setattr(SharedStream, "add", counting)
+    monkeypatch.setattr("gridlog._waiting.STALL", LONG)
+    asyncio.run(main())
+    assert max(sent_together) == CALLS_IN_FLIGHT
+
+
+def test_calls_that_are_stuck_or_cancelled_keep_no_other_from_its_turn():
+    async def call(_waiting, method, _request, _deadline):
+        return await asyncio.Future() if method == "Stuck" else method
+
+    async def main():
+        waiting = InLoop(asyncio.get_running_loop())
+        begin = lambda method: asyncio.create_task(waiting.in_turn(call, method, None, LONG))
+        stuck, last = [begin("Stuck") for _ in range(4 * CALLS_IN_FLIGHT)], begin("Stat")
+        await asyncio.sleep(0)
+        for task in stuck[::3]:
+            task.cancel()
+        assert await asyncio.wait_for(last, LONG) == "Stat"
+
+    asyncio.run(main())
 
 
 def test_tasks_list_and_lease(cluster):
