@@ -107,7 +107,9 @@ impl Group {
             }
             // A restore from there may be racing with this one. Each reads after it has written.
             let latest = records.latest().await;
-            if latest.as_ref().is_ok_and(|&latest| latest >= generation) {
+            // A write that has failed, as in its sync, may still have left this restore's own record.
+            let is_own = records.has(&name, owner).await.unwrap_or(false);
+            if latest.as_ref().is_ok_and(|&it| it > generation || it == generation && !is_own) {
                 return Err(Error::GenerationUsed(generation));
             }
             let looks_here =
