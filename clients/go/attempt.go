@@ -44,9 +44,13 @@ var ended = func() *timedContext {
 
 type attemptKey struct{}
 
+// freeAttempts has contexts that neither gRPC nor the program has seen.
+var freeAttempts = sync.Pool{New: func() any { return new(attemptContext) }}
+
 // beginAttempt returns a context that must be given to end.
 func beginAttempt(parent context.Context, deadline time.Time) *attemptContext {
-	a := &attemptContext{parent: parent, deadline: deadline}
+	a := freeAttempts.Get().(*attemptContext)
+	*a = attemptContext{parent: parent, deadline: deadline}
 	a.options = [...]grpc.CallOption{grpc.Header(&a.header), grpc.Trailer(&a.trailer)}
 	return a
 }

@@ -79,7 +79,7 @@ func New(config Config) (*Client, error) {
 		c.cluster.id.Store(&id)
 	}
 	for _, address := range config.Gateways {
-		g, err := dial(address, options, &c.cluster)
+		g, err := dial(address, options, len(config.DialOptions) == 0, &c.cluster)
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("gridlog: %s: %w", address, err), c.Close())
 		}

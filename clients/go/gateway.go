@@ -31,6 +31,8 @@ type gateway struct {
 	address string
 	options []grpc.DialOption
 	cluster *cluster
+	// isPrivate is set if the program gave no options, and so has no interceptor or handler that sees calls.
+	isPrivate bool
 	// A write to a dead gateway would be in doubt, so one that has failed is checked first.
 	answering atomic.Bool
 	// checking has an item for each check that is in flight.
@@ -53,8 +55,8 @@ type link struct {
 	stubs   pb.NamespaceClient
 }
 
-func dial(address string, options []grpc.DialOption, cluster *cluster) (g *gateway, err error) {
-	g = &gateway{address: address, options: options, cluster: cluster, links: map[*link]bool{}}
+func dial(address string, options []grpc.DialOption, isPrivate bool, cluster *cluster) (g *gateway, err error) {
+	g = &gateway{address: address, options: options, isPrivate: isPrivate, cluster: cluster, links: map[*link]bool{}}
 	g.checking = make(chan struct{}, checksAtOnce)
 	g.current, err = g.newLink()
 	return g, err
@@ -68,8 +70,11 @@ func (g *gateway) newLink() (l *link, err error) {
 	) (grpc.ClientStream, error) {
 		return open(g.cluster.naming(ctx), description, conn, method, options...)
 	}
-	l = &link{sharing: sharing{cluster: g.cluster}}
-	innermost := []grpc.DialOption{grpc.WithChainUnaryInterceptor(l.intercept), grpc.WithChainStreamInterceptor(naming)}
+	l = &link{sharing: sharing{cluster: g.cluster, isPrivate: g.isPrivate}}
+	innermost := []grpc.DialOption{grpc.WithChainStreamInterceptor(naming)}
+	if !g.isPrivate {
+		innermost = append(innermost, grpc.WithChainUnaryInterceptor(l.intercept))
+	}
 	if l.ClientConn, err = grpc.NewClient(g.address, slices.Concat(g.options, innermost)...); err != nil {
 		return nil, err
 	}
@@ -159,7 +164,11 @@ func attempt[Q, A any](ctx context.Context, deadline time.Time, g *gateway, meth
 	l := g.borrow()
 	defer g.giveBack(l)
 	a := beginAttempt(ctx, deadline)
-	defer a.end()
+	defer func() {
+		if a.end(); g.isPrivate && a.wasShared.Load() {
+			freeAttempts.Put(a)
+		}
+	}()
 	answer, err := method(l.stubs, a, request, a.options[:]...)
 	// Only a gateway of this cluster accepts a shared stream.
 	if err == nil && a.wasShared.Load() && g.cluster.logName() != "" {

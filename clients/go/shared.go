@@ -40,8 +40,17 @@ const (
 // sharing puts one link's unary calls on a few streams.
 type sharing struct {
 	cluster    *cluster
+	isPrivate  bool
 	streams    [streamsOnALink]atomic.Pointer[sharedStream]
 	unaryCalls atomic.Uint64
+}
+
+// Invoke leaves out gRPC's chain of interceptors if the program has none, since it allocates for each call.
+func (l *link) Invoke(ctx context.Context, method string, request, answer any, options ...grpc.CallOption) error {
+	if l.sharing.isPrivate {
+		return l.intercept(ctx, method, request, answer, l.ClientConn, grpc.Invoke, options...)
+	}
+	return l.ClientConn.Invoke(ctx, method, request, answer, options...)
 }
 
 // intercept is a link's innermost interceptor, so the program's own still see each call.
@@ -75,7 +84,7 @@ func (all *sharing) stream(conn *grpc.ClientConn, inFlight int64) *sharedStream 
 	if all.unaryCalls.Add(1)%callsBeforeSharing != 0 {
 		return nil
 	}
-	s := &sharedStream{cluster: all.cluster, unanswered: map[uint64]*sharedCall{}, hasQueued: make(chan struct{}, 1)}
+	s := &sharedStream{sharing: all, unanswered: map[uint64]*sharedCall{}, hasQueued: make(chan struct{}, 1)}
 	if slot.CompareAndSwap(old, s) {
 		go func() { s.end(s.run(conn)) }()
 	}
@@ -159,7 +168,9 @@ func (c *sharedCall) conclude(answer proto.Message, options []grpc.CallOption) e
 
 // A sharedStream is one stream of calls.proto. Whoever takes a call out of unanswered finishes it.
 type sharedStream struct {
-	cluster *cluster
+	*sharing
+	// outgoing is the sender's memory for one message.
+	outgoing outgoing
 
 	mu         sync.Mutex
 	lastID     uint64
@@ -171,6 +182,11 @@ type sharedStream struct {
 	// expiry is nil, or is set for expiresAt. That is no later than any call's deadline, but for expiryPeriod.
 	expiry    *time.Timer
 	expiresAt time.Time
+}
+
+type outgoing struct {
+	calls    []*pb.Call
+	requests []byte
 }
 
 // make waits for the call to finish. It returns false if it has not run, and never will on this stream.
@@ -310,24 +326,28 @@ func (s *sharedStream) send(ctx context.Context, stream pb.Calls_ShareClient) {
 
 // takeQueued returns copies, since a call that is given up is freed at once.
 func (s *sharedStream) takeQueued() []*pb.Call {
-	s.mu.Lock()
-	most := min(len(s.queued), fullMessageBytes/callOverheadBytes)
-	s.mu.Unlock()
-	calls, copies, requests := make([]*pb.Call, 0, most), make([]pb.Call, most), make([]byte, 0, most*callOverheadBytes)
-	now := time.Now()
+	if !s.isPrivate {
+		// A stats handler may have kept the last message.
+		s.outgoing = outgoing{}
+	}
+	out, count, now := &s.outgoing, 0, time.Now()
+	out.requests = out.requests[:0]
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for len(s.queued) > 0 && len(calls) < most && len(calls)*callOverheadBytes+len(requests) < fullMessageBytes {
+	for len(s.queued) > 0 && count*callOverheadBytes+len(out.requests) < fullMessageBytes {
 		if call := s.unanswered[s.queued[0]]; call != nil {
-			it, start := &copies[len(calls)], len(requests)
-			call.mayHaveRun, requests = true, append(requests, call.request...)
-			it.Id, it.Method, it.Request = call.id, call.method, requests[start:]
+			if count == len(out.calls) {
+				out.calls = append(out.calls, new(pb.Call))
+			}
+			it, start := out.calls[count], len(out.requests)
+			call.mayHaveRun, out.requests = true, append(out.requests, call.request...)
+			it.Id, it.Method, it.Request = call.id, call.method, out.requests[start:]
 			it.TimeoutMs = uint32(min(max(call.deadline.Sub(now).Milliseconds(), 1), math.MaxUint32))
-			calls = append(calls, it)
+			count++
 		}
 		s.queued = s.queued[1:]
 	}
-	return calls
+	return out.calls[:count]
 }
 
 func (s *sharedStream) noteUnsent(calls []*pb.Call) {
