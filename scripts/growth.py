@@ -34,6 +34,8 @@ clients = { in_flight = 1024, requests_per_packet = 1 }
 """
 SENT, RECEIVED = "network_sent_messages_total", "network_received_messages_total"
 WARM_UP_SECONDS = 3
+REMEDIES = ["slots_overdue", "handovers_for_speed", "active_proxies_changed", "slots_relayed"]
+REMEDIES += ["slots_fetched", "batches_resent", "reads_hedged", "requests_held", "link_failures"]
 
 Metrics = dict[str, float]
 Column = dict[str, str]
@@ -180,6 +182,8 @@ def count(cluster: Cluster, phase: str, column: Column) -> None:
         requests = total["reads_admitted_total"] + total["writes_admitted_total"]
         column["Load: requests/s"] = f"{requests:,.0f}"
         column["Load: messages a request"] = f"{total[SENT] / requests:.1f}"
+        counts = (f"{name.replace('_', ' ')} {total[f'{name}_total']:.1f}" for name in REMEDIES)
+        column["Load: remedies/s"] = ", ".join(counts)
 
 
 def load(cluster: Cluster, column: Column) -> None:
