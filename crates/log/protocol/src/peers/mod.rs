@@ -36,6 +36,7 @@ const LINKS_PER_PING_STEP: usize = 64;
 const IDLE_PING_FACTOR: u32 = 10;
 const LEAST_IDLE_STEPS: u32 = 8;
 const FEW_LINKS: usize = 8;
+const FEW_PEERS: usize = 16;
 const MOST_PING_STRETCH: u32 = 4;
 
 /// A peer that is usually this much later than the best gets half as much work. Where delays are
@@ -294,7 +295,8 @@ impl Pool {
 
         // The pongs that one pause held back come together, and are evidence of one slow moment.
         let is_news = !std::mem::replace(&mut peer.has_answered, true);
-        if peer.is_remote && is_news {
+        // The pings of a large pool queue behind each other, however idle the cluster is.
+        if peer.is_remote && is_news && self.peers.len() <= FEW_PEERS {
             cx.observe_queueing(from, round_trip);
         }
         // One slow shard must not make a batcher patient with everything.
@@ -598,7 +600,7 @@ impl Peer {
     }
 
     fn is_silent(&self, cx: &Context) -> bool {
-        self.silence(cx) > timeouts::peer_silence(cx)
+        self.silent_since.is_some_and(|since| cx.now.since(since) > timeouts::peer_silence(cx))
     }
 
     fn is_down(&self, cx: &Context) -> bool {
