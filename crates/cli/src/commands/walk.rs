@@ -4,9 +4,11 @@ use std::io::{self, BufWriter, Write};
 use std::vec;
 
 use anyhow::ensure;
+use clap::{Args, FromArgMatches};
 use gridlog_client::{Cluster, Error, Namespace};
 use gridlog_cluster::stock;
 use gridlog_metadata::api::{Attributes, Details, FullEntry, Kind, Op};
+use indicatif::HumanBytes;
 
 use super::import::write_record;
 use crate::common::{ConfigPath, Timeout, block_on, eprintln};
@@ -20,20 +22,26 @@ pub enum Command {
     Find {
         #[command(flatten)]
         top: Top,
-        /// Only those whose last name matches, such as '*.log'
-        #[arg(long, value_name = "PATTERN")]
-        name: Option<glob::Pattern>,
-        /// Only files, directories or links
-        #[arg(long = "type", value_name = "f|d|l", value_parser = kind)]
-        kind: Option<Kind>,
-        /// End each path with NUL instead of a newline, and do not escape it
-        #[arg(short = '0', long)]
-        zero: bool,
+        #[command(flatten)]
+        search: Search,
+        /// The same options as find(1) spells them: -name, -type and -print0. They come last
+        #[arg(allow_hyphen_values = true)]
+        expression: Vec<String>,
     },
     /// Show the bytes and the number of entries below a directory, or in each volume
     ///
     /// The numbers are exact, and take no longer for a large directory.
-    Du(Top),
+    #[command(disable_help_flag = true)]
+    Du {
+        #[command(flatten)]
+        top: Top,
+        /// Show the bytes with a unit, as in 1.50 GiB
+        #[arg(short, long)]
+        human_readable: bool,
+        /// Print help
+        #[arg(long, action = clap::ArgAction::HelpLong)]
+        help: Option<bool>,
+    },
     /// Write a tree to standard output, as a listing that `import` reads
     ///
     /// It has every entry's attributes, data and extended attributes. It has no IDs, versions, leases
@@ -49,6 +57,38 @@ pub struct Top {
     timeout: Timeout,
 }
 
+#[derive(Args)]
+pub struct Search {
+    /// Only those whose last name matches, such as '*.log'
+    #[arg(long, value_name = "PATTERN")]
+    name: Option<glob::Pattern>,
+    /// Only files, directories or links
+    #[arg(long = "type", value_name = "f|d|l", value_parser = kind)]
+    kind: Option<Kind>,
+    /// End each path with NUL instead of a newline, and do not escape it
+    #[arg(short = '0', long)]
+    zero: bool,
+}
+
+impl Search {
+    /// Adds options that are spelled as in find(1).
+    fn and(&self, expression: &[String]) -> anyhow::Result<Search> {
+        let words = expression.iter().map(|word| match &**word {
+            "-name" => "--name",
+            "-type" => "--type",
+            "-print0" => "--zero",
+            other => other,
+        });
+        let parser = Search::augment_args(clap::Command::new("find").no_binary_name(true));
+        let typed = Search::from_arg_matches(&parser.get_matches_from(words))?;
+        Ok(Search {
+            name: typed.name.or_else(|| self.name.clone()),
+            kind: typed.kind.or(self.kind),
+            zero: typed.zero || self.zero,
+        })
+    }
+}
+
 fn kind(letter: &str) -> Result<Kind, &'static str> {
     match letter {
         "f" => Ok(Kind::File),
@@ -60,12 +100,13 @@ fn kind(letter: &str) -> Result<Kind, &'static str> {
 
 pub fn run(command: Command, config: &ConfigPath) -> anyhow::Result<()> {
     let cluster: Cluster = config.cluster_of(stock::METADATA)?;
-    let (Command::Find { top, .. } | Command::Du(top) | Command::Export(top)) = &command;
+    let (Command::Find { top, .. } | Command::Du { top, .. } | Command::Export(top)) = &command;
     let mut out = BufWriter::new(io::stdout());
     let outcome = block_on(async {
         let walker = Walker { files: top.timeout.client(&cluster).into(), cluster: &cluster };
         match &command {
-            Command::Find { name, kind, zero, .. } => {
+            Command::Find { search, expression, .. } => {
+                let Search { name, kind, zero } = search.and(expression)?;
                 let print = |path: &str, found: &Attributes, _: &Details| {
                     let last_name = path.rsplit('/').next().unwrap_or_default();
                     let is_wanted = name.as_ref().is_none_or(|name| name.matches(last_name))
@@ -78,7 +119,9 @@ pub fn run(command: Command, config: &ConfigPath) -> anyhow::Result<()> {
                 };
                 walker.walk(&top.path, print).await
             }
-            Command::Du(_) => walker.du(&top.path, &mut out).await,
+            &Command::Du { human_readable, .. } => {
+                walker.du(&top.path, human_readable, &mut out).await
+            }
             Command::Export(_) => walker.export(&top.path, &mut out).await,
         }
     });
@@ -153,7 +196,7 @@ impl Walker<'_> {
         self.walk(top, write).await
     }
 
-    async fn du(&self, top: &str, out: &mut impl Write) -> anyhow::Result<()> {
+    async fn du(&self, top: &str, has_units: bool, out: &mut impl Write) -> anyhow::Result<()> {
         let (mut paths, mut more) =
             (Vec::from_iter((top != "/").then(|| top.to_owned())), top == "/");
         while more {
@@ -165,6 +208,7 @@ impl Walker<'_> {
         }
         for path in &paths {
             let (bytes, names) = self.usage(path).await.map_err(|it| self.explain(it, path))?;
+            let bytes = if has_units { HumanBytes(bytes).to_string() } else { bytes.to_string() };
             writeln!(out, "{bytes}\t{names}\t{}", escape::line(path))?;
         }
         Ok(())

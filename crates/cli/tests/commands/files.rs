@@ -158,6 +158,14 @@ fn the_shell_takes_what_people_type() {
     shell.run("quota set /v --bytes 10KB");
     assert!(shell.run("quota get /v").ends_with("limit 10000"));
     shell.fail("find /v/none", "[not_found]");
+    assert_eq!(shell.run("find /v -type d -name a"), "/v/a");
+    shell.fail("find /v -delete", "unexpected argument");
+    assert_eq!(shell.run("du -h /v"), "10.00 KiB\t3\t/v");
+    for _ in 0..2 {
+        shell.run("rm -rf /v/a");
+    }
+    shell.fail("rm -f /v", "[not_empty]");
+    assert_eq!(shell.run("find /v"), "/v\n/v/c");
 }
 
 #[test]

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use gridlog_client::{Error, Namespace};
 use gridlog_cluster::stock;
-use gridlog_metadata::api::{Answer, Fields, Kind, LeaseAction, Op, Xattrs};
+use gridlog_metadata::api::{self, Answer, Fields, Kind, LeaseAction, Op, Xattrs};
 
 use self::collect::CollectCommand;
 use self::fields::{AttributeArgs, DataArgs, Followed, GuardArgs, IfId, TargetGuardArgs};
@@ -101,6 +101,9 @@ pub enum Command {
         /// Delete all that is below it too, at once
         #[arg(short, short_alias = 'R', long)]
         recursive: bool,
+        /// Succeed if there is no such entry
+        #[arg(short, long, conflicts_with_all = ["if_id", "if_version", "token"])]
+        force: bool,
         /// Keep it out of the volume's trash
         #[arg(long, requires = "recursive")]
         permanent: bool,
@@ -311,7 +314,7 @@ impl Command {
                 let (guard, to_guard) = (guard.into(), to_guard.into());
                 (Op::Move { from, to: without_last_slash(to), replace, guard, to_guard }, timeout)
             }
-            Command::Rm { ref target, recursive: true, permanent: is_permanent, guard } => {
+            Command::Rm { ref target, recursive: true, permanent: is_permanent, guard, .. } => {
                 target.with(|path| Op::RemoveAll { path, guard: guard.into(), is_permanent })
             }
             Command::Rm { ref target, guard, .. } => {
@@ -393,6 +396,10 @@ pub fn run(command: Command, config: &ConfigPath) -> anyhow::Result<()> {
                 let op = Op::Move { from, to, replace, guard, to_guard };
                 explained(op, namespace.execute(op).await)
             }
+            (Command::Rm { force: true, .. }, _) => match namespace.execute(op).await {
+                Err(Error::Rejected(api::Error::NotFound)) => Ok(Answer::Done),
+                outcome => explained(op, outcome),
+            },
             _ => explained(op, namespace.execute(op).await),
         };
         // No write follows.

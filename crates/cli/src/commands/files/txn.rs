@@ -76,6 +76,9 @@ fn add_step(words: &[String], txn: &mut Txn) -> anyhow::Result<()> {
             if matches!(&*command, Command::Mv { to, exchange: false, .. } if to.ends_with('/')) {
                 bail!("give the whole new path, without a slash at its end");
             }
+            if matches!(&*command, Command::Rm { force: true, .. }) {
+                bail!("a step cannot ignore a missing entry: leave out --force");
+            }
             txn.push(command.followed_op(&command.xattrs()).0);
         }
     }
