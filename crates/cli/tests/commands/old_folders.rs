@@ -1,5 +1,5 @@
-//! What commit 766c1b1c wrote in format 3 opens with every write that it acknowledged: the folders of a
-//! cluster that was killed under load, and two backups. `crates/log/backup/samples/README.md` describes them.
+//! What was stored in formats 3 and 4 opens with every write that was acknowledged: the folders of a
+//! cluster that was killed, and two backups. `crates/log/backup/samples/README.md` describes them.
 //!
 //! If this fails, leave the sample as it is: users have folders like it. A replica that reports "another
 //! state" has run an old slot under a new rule, or hashed it in a new way. Put that change behind the
@@ -21,11 +21,12 @@ use crate::old_backups::compare_answers;
 
 const REPLICAS: [&str; 4] = ["replica-0-0", "replica-0-1", "replica-1-0", "replica-1-1"];
 
-fn unpack() -> Shell {
+fn unpack(format: u8) -> Shell {
     let shell = Shell::new();
     let samples = Path::new(env!("CARGO_MANIFEST_DIR")).join("../log/backup/samples");
     let mut tar = Command::new("tar");
-    tar.args(["--no-same-owner", "-xf"]).arg(samples.join("format-3/sample.tar.xz"));
+    tar.args(["--no-same-owner", "-xf"])
+        .arg(samples.join(format!("format-{format}/sample.tar.xz")));
     assert!(tar.current_dir(shell.path("")).status().unwrap().success(), "it needs tar and xz");
     shell
 }
@@ -107,7 +108,7 @@ fn restore(from: &Path) -> Shell {
 
 #[test]
 fn folders_of_format_3_that_were_killed_under_load_open_and_serve() {
-    let mut shell = unpack();
+    let mut shell = unpack(3);
     let _ports = move_to_free_ports(&shell);
     start(&mut shell);
     assert_no_file_seemed_damaged(&shell);
@@ -131,7 +132,7 @@ fn folders_of_format_3_that_were_killed_under_load_open_and_serve() {
 
 #[test]
 fn a_folder_is_left_to_the_old_release_while_a_node_of_that_release_runs() {
-    let shell = unpack();
+    let shell = unpack(3);
     let _ports = move_to_free_ports(&shell);
     let first = Config::load(shell.path("gridlog-data/cluster.toml")).unwrap().first;
     let address = &first.nodes[&first.id_of("leader-1").unwrap()].address;
@@ -152,7 +153,7 @@ fn a_folder_is_left_to_the_old_release_while_a_node_of_that_release_runs() {
 
 #[test]
 fn a_backup_whose_journal_spans_the_seam_restores() {
-    let mut old = unpack();
+    let mut old = unpack(3);
     let _ports = move_to_free_ports(&old);
     let bases = |old: &Shell| {
         let base = |name| old.path(&format!("gridlog-data/{name}/replica/base"));
@@ -174,9 +175,43 @@ fn a_backup_whose_journal_spans_the_seam_restores() {
 #[test]
 fn backups_of_format_3_restore_into_format_4() {
     for backup in ["backup-of-journals", "backup-of-checkpoints"] {
-        let sample = unpack();
+        let sample = unpack(3);
         let restored = restore(&sample.path(backup));
         compare_answers(&restored, &sample.read("backups.jsonl"));
         go_on_writing(&restored);
+    }
+}
+
+/// Uses a lease, the trash and a receipt of the sample of format 4.
+fn go_on_storing(shell: &Shell) {
+    let mut pipe = shell.pipe("--timeout 60");
+    pipe.refused(json!({"op": "delete", "path": "/wide/late/leased"}), "lease_held");
+    let id = pipe.ok(json!({"op": "trash_list", "path": "/wide"}))["entries"][0]["id"].clone();
+    pipe.ok(json!({"op": "undelete", "id": id, "to": "/wide/back"}));
+    assert_eq!(pipe.ok(json!({"op": "stat", "path": "/wide/back"}))["id"], id);
+    let list = json!({"op": "collect_list", "path": "/wide"});
+    let receipt = pipe.ok(list.clone())["receipt"].clone();
+    pipe.ok(json!({"op": "collect_forget", "path": "/wide", "receipt": receipt}));
+    assert_ne!(pipe.ok(list)["receipt"], receipt);
+    shell.run("verify");
+}
+
+#[test]
+fn folders_of_format_4_that_were_killed_in_a_transaction_open_and_serve() {
+    let mut shell = unpack(4);
+    let _ports = move_to_free_ports(&shell);
+    start(&mut shell);
+    assert_no_file_seemed_damaged(&shell);
+    compare(&shell, "folders.jsonl");
+    go_on_storing(&shell);
+}
+
+#[test]
+fn backups_of_format_4_restore() {
+    for backup in ["backup-of-journals", "backup-of-checkpoints"] {
+        let sample = unpack(4);
+        let restored = restore(&sample.path(backup));
+        compare_answers(&restored, &sample.read("backups.jsonl"));
+        go_on_storing(&restored);
     }
 }
