@@ -50,3 +50,42 @@ One replica with one lane then held a volume of 2 million files in seven partiti
 | `store`, three runs | 9.3 to 9.6 µs | 55 to 63% | 9,600 |
 
 The aim is for `store` to hold 75% of the rate of `one-volume`. The highest rates have not been measured. Where lanes are the limit, these figures suggest about half.
+
+## On a quiet machine, `store` held a fifth
+
+That guess was wrong. `c9f9cac3` ran the two workloads alternately, three times each, on 32 quiet AMD EPYC cores. No answer was wrong.
+
+```sh
+TRIAL=2 scripts/figures.sh spread one-volume 20 800000 1400000 --files 4000000
+TRIAL=2 scripts/figures.sh spread store 20 800000 900000 --files 4000000
+```
+
+| | `one-volume` | `store` |
+| --- | --- | --- |
+| Millions a second, with p99 within 20 ms | 1.68, 2.02, 2.02 | Two searches were stopped after 68 s without a result, and the third gave 0.38 |
+| The last refusal, of 20 s at 800,000 a second while the volume spread | At 3.7, 4.5 and 3.8 s | At the end, in all three |
+
+At 411,000 a second the p99 of writes was 20.2 ms, that of reads 5.9 ms, and no thread of a replica was over 55% busy. So trips through the log set that rate, and not the CPU.
+A `txn` of several owners needs the home's grant if it grows a split directory. The client learned that from a redirect, which made five trips, and over 1% of writes went that way.
+It now sends such a `txn` to the home at once, which makes three. In one run each of 700,000 operations on a busy machine, those redirects fell from 2,740 to 58.
+**The highest rate has not been measured again.** We do not expect that change alone to reach 75%.
+
+These were not tried:
+
+- Let each owner spend its own escrow, as a plain rename does. That would make two trips, and take the home out of these transactions. It changes the votes, and so needs a new format.
+- Give a `txn` of files with two owners a short way, as one with a single owner has. A profile of the replica is flat, with 10% in the allocator and 9% in encoding and decoding.
+- Let a collector list all queues at once. One pass over 37 partitions took 350 ms, and collectors that overlap list the same pages.
+
+## The reaper on a cluster
+
+`scripts/figures.sh reap 5000000` ran after each of those runs. It deletes a directory that one partition holds.
+
+| | Without collection | With it |
+| --- | --- | --- |
+| `gridlog rm -r` took, ms | 21, 17, 15 | 17, 16, 17 |
+| Millions of files freed a second | 2.14, 2.29, 2.18 | 0.49, 0.48, 0.50 |
+| The slowest write beside them, ms | 8, 6, 7 | 9, 8, 9 |
+
+With collection a step freed only 1,024 files, and most of its 2.1 ms was the trip through the log. A step now frees up to 4,096, or fewer if their data is large.
+On four cores of a very busy machine, with 2 million files, the old and new programs ran alternately: 0.22 and 0.19 million a second before, and 0.45 and 0.46 million after. The new program had other changes too, none of them to the reaper.
+That ratio would give just over a million on the quiet machine, where it has not been measured.
