@@ -83,3 +83,5 @@ Runs one after another varied by more than the difference. So the old and new pr
 
 Two changes lie between those rows, and were not measured apart. An `Op` has grown to over 128 bytes, so decoding is now inlined to save copies of it. And a page's common record is now recognized by one comparison.
 These are times of the store alone. The mix has not been measured on a cluster.
+
+Just before release 0.2.0, `examples/measure 4` gave 65.9 resident bytes a file, and 70.2 after three turnovers. With `--data=16` it gave 87.5 and 93.5.
