@@ -27,6 +27,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Batches size themselves by who must receive them](fan-in.md)
 - [Growth to a thousand nodes](growth.md): the simulated baseline, and the first steps
 - [Large clusters](large-clusters.md): relays, gathered watermarks and home replicas
+- [Congestion control](congestion.md): fewer messages on machines whose packets are dear
 - [Nothing outside the log may change a result](settings-in-the-log.md): the audit of every setting and constant
 - [An operator's change is made at most once](changes-at-most-once.md)
 - [Failover, overload and full disks](failover-and-overload.md)

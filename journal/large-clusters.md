@@ -116,7 +116,7 @@ The simulator shows the same with `--message-micros 100`, at 48 × 23 with 3 pro
 The share for pings was kept. It has not been tried on the real machines.
 `407bdb2f` also began those rules at 65 members, and not at 130, but failed the census test and was taken back. The busiest replica of 100 nodes then had only 17,374 messages a second,
 while that of 200 stayed at 24,198, which is more growth than the test allows. A lower `fan_out` has the same effect.
-The acceptors are full next, with watermarks. The setting should be about a quarter of the messages that a machine can handle, and nothing finds that by itself.
+The acceptors are full next, with watermarks. The setting should be about a quarter of the messages that a machine can handle, and [congestion control](congestion.md) has since made that unnecessary.
 
 ## Not done
 

@@ -26,6 +26,7 @@ With that mended, and forced on, 2 of the same seeds miss, which is as many as w
 
 **What is left.** The resource must hear of a flood before it can close a window. A flood that begins at hundreds of batchers in the same moment still gets one request through each, and the quiet tenant waits once for all of those.
 A flood can repeat that after a pause. To prevent it, every idle batcher would have to ask before its first request, which would add a round trip to most requests of a lightly loaded cluster.
+Asking only for large requests would not do. Those of the test have the usual list price, and prove dear only when they run, so the start of that flood looks just like a step to the peak, which must not be held back.
 A tenant that arrives beside a lone flood waits once in the same way.
 
 **Tests.** `writes_that_need_turns_at_two_resources_keep_them_busy`, `large_requests_delay_a_quiet_tenant_no_longer_through_hundreds_of_batchers_than_through_few`, `batchers_that_take_turns_keep_the_queue_short_and_the_resource_busy`,
