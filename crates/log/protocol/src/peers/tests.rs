@@ -89,7 +89,7 @@ fn pings_that_queue_behind_each_other_are_no_sign_of_congestion() {
     for (peers, is_stretched) in [(3, true), (70, false)] {
         let mut cx = crate::testing::proxies(160);
         let mut pool = Pool::new((1..=peers).map(NodeId), 1, &cx);
-        for millis in [1, 10] {
+        for millis in [1, 10, 10, 10] {
             let sent = pool.on_pinged(&cx);
             cx.now = cx.now + Duration::from_millis(millis);
             (1..=peers).for_each(|id| pool.on_pong(NodeId(id), sent, Duration::ZERO, &mut cx));
