@@ -27,7 +27,9 @@ They were made before the final thresholds, which differ little at this size.
 | 200,000; 2 | `failures` | 48/466 | 39/196 | 26 of 300,182 |
 | 200,000; 2 | `join` | 43/474 | 24/441 | 295 of 200,178 |
 
-The relays are then 96 to 99% busy, because only a queue lengthens the pauses. Twice the gain gave the third row 47/90 and 32/61, and left the relays as full. We kept the lower gain, since real hosts add queueing of their own.
+The final code gave the third row 36/105 and 25/44. At the peak, with messages of 10 µs, the build before the last fix below gave writes 7.6/10.9 and reads 6.2/9.3, with 8.7 million messages a second.
+
+The relays are 96 to 99% busy, because only a queue lengthens the pauses. Twice the gain gave the third row 47/90 and 32/61, and left the relays as full. We kept the lower gain, since real hosts add queueing of their own.
 
 ## Choices
 
