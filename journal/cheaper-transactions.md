@@ -74,3 +74,4 @@ Prefetching a transaction's paths again at its vote gained nothing, even with co
 
 One run of `scripts/spread-or-whole.sh` at `565f0fbd` used 8 cores of a busy machine, with 2 million files on one shard of two lanes. `publish` held 360,000 a second whole, and **190,000** after the planner had cut it into 6 partitions.
 The planner did not undo the cut in that time. `rename-heavy` was not cut, and held 169,000 both times.
+On 32 quiet cores it [carries 1.7 to 1.9 times as much spread](spread-or-whole.md).

@@ -22,3 +22,42 @@ No answer was wrong, and the replicas agreed.
 | `quota-churn` | 1,008 | Out of time | | | |
 
 We had expected `publish` to fail, and had not suspected `long-pages`.
+
+**None of the changes below has been timed on a quiet machine.** Their figures are from four cores of a busy one, with a build that has no link-time optimization.
+
+## The price of a crossing rename
+
+In the planner's samples, about 2% of the load of `one-volume` would cross a cut, 10% of `publish` and 41% of `rename-heavy`. At 3.5 local renames on each side, `rename-heavy` was forecast to carry twice as much on eight lanes.
+The replicas' CPU above gives about 6.3 on each side. Its lanes also missed the latency limit when 75% busy, where a whole volume's lane reaches 95%. The price is now 8, so that workload should stay whole on eight lanes.
+
+The forecast also took every lane to have a core. A replica now reports its share of its machine's cores.
+
+| Option for a machine with few cores | Outcome |
+| --- | --- |
+| Rely on the trial | Rejected: it sees only whether the present demand is carried, and not at what latency |
+| Measure the idle cores | Rejected on paper: a cut is made well below the peak, and the other roles' CPU grows until then |
+| Use the share of cores from which the default number of lanes comes | Chosen. It does not know of other programs, which is a [known issue](../docs/known-issues.md) |
+
+## Listed directories stay whole
+
+Once spread, `long-pages` took twice the CPU, much of it in the client. A page that spans a cut is built once in vain, and then goes through the log. The planner now takes a directory as one point if lists are over half of its load,
+unless they start at 16 or more names. In 9 s at 150,000 a second, 7,898 pages spanned ranges before, and none after. The replicas took 0.99 cores before and 0.73 after, and so did the generator.
+The p99 over the move was worse in that one pair of runs: 343 ms before, and 911 after.
+
+## Hot directories go first
+
+Between machines, 200 million files on 12 shards had four lanes at 100% beside others at 10 to 25%. The planner cut the busy partitions evenly, and moved 1.27 GB in 5,600 transfers.
+It then stopped while lanes were still 80 to 86% busy. Their partitions' estimated loads were 0.19 to 0.25, and it cut only above 0.25.
+
+- A directory that has a whole piece's load is now cut out alone, in a job of its own, if that relieves its partition by a fifth. An even cut follows if it is still needed.
+- A part of a spread volume is now cut from 0.15.
+- A rename from another partition counted for its source path, where no cut of this partition could act. It now counts for its target.
+
+We first took half a piece's load as hot. That picked 24 of 64 equally busy directories.
+
+On real processes, `long-pages` had its hottest directory cut out, and an even cut 3 s later. With the mix at a Zipf exponent of 1.3 the first job was still an even cut, of 40 MB against 46. Probably the crossing renames took back too much of the relief.
+The window of twelve transfers is unchanged. One that grows with the time of a trip through the log is the next thing to try.
+
+## `deep-paths` is never cut
+
+Every forecast left all of its load in one piece. A sample keeps only 512 bytes of a request, which is the likely cause.

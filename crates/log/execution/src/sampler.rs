@@ -76,6 +76,17 @@ mod tests {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "long-paths-are-not-spread-for-load")]
+    fn samples_tell_apart_requests_that_differ_only_after_a_long_prefix() {
+        let [first, second] = [b'a', b'b'].map(|last| {
+            let mut sampler = Sampler::default();
+            sampler.on_command(PartitionId(1), &[&[0; 600][..], &[last]].concat());
+            sampler.samples.remove(0)
+        });
+        assert!(first != second, "long-paths-are-not-spread-for-load");
+    }
+
+    #[test]
     fn samples_are_in_proportion_to_the_work_even_if_requests_take_turns() {
         let mut sampler = Sampler::default();
         for _ in 0..100_000 {
