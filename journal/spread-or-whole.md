@@ -61,3 +61,16 @@ The window of twelve transfers is unchanged. One that grows with the time of a t
 ## `deep-paths` is never cut
 
 Every forecast left all of its load in one piece. A sample keeps only 512 bytes of a request, which is the likely cause.
+
+## Joining a page as bytes
+
+Both ends allocate and encode every entry of a page that spans ranges. `0d6d3e54`, on the branch `tree-pages`, copies the entries instead. It came too late to be measured with the release.
+We listed 900 names in three ranges 2,000 times a second, in three alternating runs.
+
+| | Median, ms | The replicas' cores | The client's cores |
+| --- | --- | --- | --- |
+| Before | 29, 28, 27 | 0.64, 0.67, 0.65 | 0.75, 0.77, 0.75 |
+| After | 8, 6, 12 | 0.38, 0.39, 0.31 | 0.50, 0.46, 0.45 |
+| The directory whole, before and after | 1, 2 | 0.19, 0.20 | 0.33, 0.34 |
+
+The other roles took more CPU afterwards, so the total fell in only one run of the three.
