@@ -198,3 +198,23 @@ A local cluster of three zones lost a zone and then a wiped acceptor, got both b
 | `health` told the operator to replace a dead replica that the healer was about to | The remedy mentions healing |
 | `status` could name a spare, which has no role, as the busiest role | Spares are left out |
 | `healing` showed a `--rebuild-after` below `--absence`, which the healer does not obey | It shows the delay that is in force |
+
+## The seeds and model checks of release 0.2.0
+
+With the mended oracle, 78,100 more fresh seeds of the healing storm passed, and none failed. That makes over 100,000. 62,100 of them ran on `13092cfb`, and the rest on builds just before it.
+
+These fresh seeds of the other modes ran on `13092cfb`, from 53,000,000.
+
+| Mode | Seeds | Failed |
+| --- | --- | --- |
+| The storm; `--tree`; `--replacements` | 4,800; 3,200; 2,400 | None |
+| `--upgrade`, `--rolling`, `--large`, `--healing --large` | 1,600 each | None |
+| `--healing --outages`; with `--large` | 800; 400 | None |
+| `--lasting`; with `--small-disks`; `--service --collapse` | 420; 420; 252 | None |
+| `--service` | 168 | 6, which is the usual share of `flow-promise-is-not-kept`. They were not traced |
+| `--service --catching-up` | 84 | 5, whose replica did not serve within 30 s |
+
+We traced two of those five, 53029003 and 53044006, which also fail without the latest changes to copying. Their load is renames, which every replica must run. The returning replica applied about 450 slots a second against 400 of growth,
+so it was gaining, and was about 3 s behind at the end. The others are 53059010, 53074002 and 53074003.
+
+`gridlog-model --large` **did not finish** in its 50 minutes on four busy cores. The 115 cases that it ran gave the expected results. They are all those of the main model, and the second model's sound cases up to `twin-word-row-213-2x2q2`.
