@@ -114,3 +114,12 @@ Four tests had each failed once on an overloaded machine:
 | The set-up of `short-lease` | It passed 20 of 20. It had failed to make a file, with a client whose first request opens a session. So the cause may have been `brief-outage-refuses-sessions`, which is fixed, but that is a guess. The case now prints the answer that it got |
 | `a_planned_stop_answers_the_calls_that_it_has_begun` | It passed 200 of 200. The cause is not known |
 | `a_large_directory_is_renamed_between_partitions_to_a_very_deep_path` | It passed 60 of 60. The cause is not known |
+
+## A replica that caught up too slowly
+
+`one_volume_cannot_take_all_of_256_mib` once timed out waiting for a replica, at a load average of 175 on 32 cores.
+We reproduced that in its first run on one core beside six busy loops, built with `opt-level = 1` to save compiling time.
+Nothing was stuck. The replica that had been down was replaying the whole import from its peer's journal, and had reached slot 1,437 of 4,475 when the test's 60 s ended.
+
+In that build the test takes about 61 s of CPU. Loops that sum pages took about a third of it, and one that fills a new page with zeros took 6 to 17%.
+Explicit vectors for the sums (`09397d21`) brought it to 43 s. The starved test still failed in 2 of 2 runs, and we did not measure a release build, so that change was not kept. The test is unchanged.
