@@ -123,3 +123,7 @@ Nothing was stuck. The replica that had been down was replaying the whole import
 
 In that build the test takes about 61 s of CPU. Loops that sum pages took about a third of it, and one that fills a new page with zeros took 6 to 17%.
 Explicit vectors for the sums (`09397d21`) brought it to 43 s. The starved test still failed in 2 of 2 runs, and we did not measure a release build, so that change was not kept. The test is unchanged.
+
+We had guessed that only such a build could fail. That was wrong. Built as the gate builds it, the test takes about 42 s of CPU. It passed 4 of 4 runs on two cores of a busy machine,
+and failed 1 of 2 on one core beside six busy loops, with the replica at slot 1,434 of 3,260 and gaining. So its wait hides a demand on the processor, and it can still fail on a starved machine.
+A wait that ends only when the replica stops gaining would remove that demand. It is not built.
