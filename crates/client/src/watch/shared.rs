@@ -1,9 +1,7 @@
 //! One feed for all the watchers of a volume.
 //!
-//! A task pulls the volume's changes, matches each against the watched paths once, and notes the
-//! watchers that it concerns. A second task wakes those, so that the first never waits behind them.
-//!
-//! Sharing only ever moves a watcher's own position forward. A watcher
+//! A task pulls the volume's changes, matches each against the watched paths once, and wakes the
+//! watchers that it concerns. Sharing only ever moves a watcher's own position forward. A watcher
 //! for which the shared feed is too far ahead, or has failed, asks the cluster by itself from that
 //! position. So every error that a watcher reports is its own, and a slow one holds up no other.
 
@@ -35,9 +33,6 @@ const PAUSES: (Duration, Duration) = (Duration::from_millis(2), Duration::from_m
 /// Watchers that have no changes are woken this often, to move their positions on. A feed that has
 /// ended is not started again any sooner.
 const HEARTBEAT: Duration = Duration::from_millis(250);
-/// After waking watchers, a group pauses this long for each. Waking one costs as much as giving it
-/// several changes, so a thousand busy watchers would otherwise take all the time from the feed.
-const PAUSE_PER_WAKE: Duration = Duration::from_micros(6);
 
 /// Lets [watches](super::Watch::sharing) of one volume share their reads. Clones share them too.
 #[derive(Clone, Debug)]
@@ -54,7 +49,6 @@ struct Group {
     /// It is locked before `state`, and from when a round is matched until it has been added there.
     index: Mutex<PathIndex>,
     state: Mutex<State>,
-    has_round: Notify,
 }
 
 #[derive(Debug, Default)]
@@ -70,8 +64,6 @@ struct Watcher {
     matches: Matches,
     /// Its part of the memory for the group's changes.
     lent_bytes: usize,
-    /// Whether a round has concerned it since it was last woken.
-    is_due: bool,
     has_news: Arc<Notify>,
 }
 
@@ -93,12 +85,8 @@ impl SharedFeeds {
 
     pub(super) fn join(&self, path: &str) -> Member {
         let (group, has_news) = (self.group_of(format!("/{}", volume_of(path))), Arc::default());
-        let watcher = Watcher {
-            matches: Matches::default(),
-            lent_bytes: 0,
-            is_due: false,
-            has_news: Arc::clone(&has_news),
-        };
+        let watcher =
+            Watcher { matches: Matches::default(), lent_bytes: 0, has_news: Arc::clone(&has_news) };
         let mut index = group.index.lock();
         let key = group.state.lock().watchers.insert(watcher);
         index.insert(path, key);
@@ -109,8 +97,8 @@ impl SharedFeeds {
         let mut groups = self.groups.lock();
         let known = groups.entry(top.clone()).or_default();
         let group = known.upgrade().unwrap_or_else(|| {
-            let (index, state, has_round) = Default::default();
-            Arc::new(Group { feeds: self.clone(), top, index, state, has_round })
+            let (index, state) = Default::default();
+            Arc::new(Group { feeds: self.clone(), top, index, state })
         });
         *known = Arc::downgrade(&group);
         group
@@ -163,10 +151,8 @@ impl Drop for Member {
 
 impl Group {
     async fn run(self: Arc<Group>) {
-        let waker = tokio::spawn(self.clone().wake_watchers());
         // If the cause lasts, each watcher will meet it by itself.
         _ = self.pull().await;
-        waker.abort();
         self.state.lock().end_feed();
         sleep(HEARTBEAT).await;
         self.state.lock().has_task = false;
@@ -186,23 +172,10 @@ impl Group {
             if is_heartbeat {
                 next_heartbeat = Instant::now() + HEARTBEAT;
             }
-            self.add_round(changes, feed.position(), most_bytes, is_heartbeat);
-            self.has_round.notify_one();
+            let concerned = self.add_round(changes, feed.position(), most_bytes, is_heartbeat);
+            concerned.iter().for_each(|has_news| has_news.notify_one());
         }
         Ok(())
-    }
-
-    async fn wake_watchers(self: Arc<Group>) {
-        loop {
-            self.has_round.notified().await;
-            let due = self.state.lock().take_due();
-            due.iter().for_each(|has_news| has_news.notify_one());
-            // The timer would round a shorter pause up to a millisecond.
-            let pause = PAUSE_PER_WAKE * due.len() as u32;
-            if pause >= Duration::from_millis(1) {
-                sleep(pause).await;
-            }
-        }
     }
 
     fn memory_for_changes(&self) -> Option<usize> {
@@ -211,13 +184,14 @@ impl Group {
         (watchers.len() >= LEAST_WATCHERS).then_some(lent_bytes.min(MOST_RECENT_BYTES))
     }
 
+    /// Returns the watchers to wake.
     fn add_round(
         &self,
         changes: Vec<Encoded>,
         through: Position,
         most_bytes: usize,
         wakes_all: bool,
-    ) {
+    ) -> Vec<Arc<Notify>> {
         // The watchers can go on reading meanwhile.
         let (index, mut found) = (self.index.lock(), Vec::<Vec<usize>>::new());
         for (offset, (_, change)) in changes.iter().enumerate() {
@@ -231,12 +205,14 @@ impl Group {
         }
         let State { watchers, recent, .. } = &mut *self.state.lock();
         let recent = recent.as_mut().expect("only this task takes it away");
-        for (key, Watcher { matches, is_due, .. }) in watchers {
+        let mut concerned = Vec::new();
+        for (key, Watcher { matches, has_news, .. }) in watchers {
             let offsets = found.get(key).map_or(&[][..], Vec::as_slice);
             offsets.iter().for_each(|&it| matches.push(changes[it].0, recent.next_number() + it));
-            *is_due |= wakes_all || !offsets.is_empty();
+            concerned.extend((wakes_all || !offsets.is_empty()).then(|| has_news.clone()));
         }
         recent.extend(changes, through, most_bytes);
+        concerned
     }
 }
 
@@ -251,11 +227,6 @@ impl Drop for Group {
 }
 
 impl State {
-    fn take_due(&mut self) -> Vec<Arc<Notify>> {
-        let take = |it: &mut Watcher| std::mem::take(&mut it.is_due).then(|| it.has_news.clone());
-        self.watchers.iter_mut().filter_map(|(_, watcher)| take(watcher)).collect()
-    }
-
     fn end_feed(&mut self) {
         self.recent = None;
         for (_, watcher) in &mut self.watchers {
