@@ -14,3 +14,4 @@ The work folder itself could not be the sign: earlier releases left one behind o
 
 **A failed sync of the generation's record was taken for a race.** The restore found its own record, blamed a rival, and tried the next
 generation without a word. A disk that kept failing in that way could have used up all 31. The restore now reports the error.
+It also reports a failure to record an acceptor, which `restore --dir` had ignored.

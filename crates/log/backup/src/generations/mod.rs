@@ -211,6 +211,9 @@ impl<'a> Claim<'a> {
                 (Err(error), Grounds::Recorded) => {
                     return Err(Error::RestoreInDoubt(error.to_string()));
                 }
+                (Err(error), Grounds::Reserved(it)) if it.choice == GenerationChoice::Next => {
+                    return Err(self.records.ask_for_generation(error));
+                }
                 _ => {}
             }
         }
