@@ -48,9 +48,8 @@ def has_all_data(image: Image) -> bool:
         return all(len(cluster.run("ls", volume).splitlines()) == files for volume, files in FILES.items())
 
 
-def of_nodes(image: Image) -> dict[str, int]:
-    """The size of each file that a cluster uses. Two restores differ in their bytes."""
-    return {path: len(it or b"") for path, it in image.items() if not path.startswith(".restoring")}
+def of_nodes(image: Image) -> Image:
+    return {path: it for path, it in image.items() if not path.startswith(".restoring")}
 
 
 def starts_in_part(image: Image, whole: Image) -> bool:
@@ -91,7 +90,10 @@ def scenario() -> tuple[bool, str]:
             need(bad.syncs >= number, f"a restore ended before its sync {number}: {short(done.stderr)}")
             if done.returncode != 1 or "Input/output error" not in done.stderr:
                 return True, f"after its sync {number} failed, the restore said: {short(done.stdout + done.stderr)}"
-            if starts_in_part(below("new", bad.live()), whole):
+            # Each restore draws its own IDs, so only the paths can be compared with the first one's.
+            left = below("new", bad.image(all_names=True))
+            is_whole = left.keys() == whole.keys() and has_all_data(left)
+            if not is_whole and any(starts_in_part(it, whole) for it in [left, below("new", bad.live())]):
                 return True, f"`{START[0]}` starts after the restore's sync {number} failed"
     return False, f"all is synced, and nothing starts in part after {len(cuts)} crashes and {disk.syncs} failed syncs"
 
