@@ -126,3 +126,13 @@ pub(crate) fn longest_pause_for_round_trip(cx: &Context) -> Duration {
 pub(crate) fn longest_pause_for_network(cx: &Context) -> Duration {
     cx.settings.patience / 20
 }
+
+/// Each so much of queueing delay adds one to a node's [stretch](crate::congestion).
+pub(crate) fn queueing_per_stretch(cx: &Context) -> Duration {
+    cx.settings.patience / 100
+}
+
+/// How long the queueing at the peers of one role counts, once none of them answers.
+pub(crate) fn congestion_memory(cx: &Context) -> Duration {
+    cx.settings.patience * 30
+}

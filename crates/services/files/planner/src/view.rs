@@ -48,6 +48,8 @@ pub struct Shard {
     pub replica: NodeId,
     pub serial: u64,
     pub lanes: u32,
+    /// How many of its lanes can run at once, on the replica that has the fewest cores.
+    pub cores: f32,
     pub load: f32,
     pub state_bytes: u64,
     pub limit_bytes: u64,
@@ -79,6 +81,7 @@ pub struct Request {
     pub path: Option<String>,
     /// A rename's target.
     pub target: Option<String>,
+    pub is_list: bool,
 }
 
 impl View {
@@ -115,6 +118,7 @@ impl View {
             replica,
             serial,
             lanes,
+            cores: f32::INFINITY,
             load: 0.0,
             state_bytes: 0,
             limit_bytes,
@@ -123,6 +127,7 @@ impl View {
         };
         for (_, ReplicaStatus { loads, weights, state_bytes, state_limit_bytes, .. }) in replicas {
             shard.lanes = shard.lanes.min(loads.lanes);
+            shard.cores = shard.cores.min(loads.cores);
             shard.load += loads.total.sum() / count;
             shard.state_bytes = shard.state_bytes.max(*state_bytes);
             shard.limit_bytes = shard.limit_bytes.min(*state_limit_bytes);
@@ -176,6 +181,11 @@ impl View {
 
     pub fn lanes(&self) -> u32 {
         self.shards.values().map(|shard| shard.lanes).sum()
+    }
+
+    /// How many lanes can run at once.
+    pub fn cores(&self) -> f32 {
+        self.shards.values().map(|shard| shard.cores.min(shard.lanes as f32)).sum()
     }
 
     /// The load that each lane would have if all had the same.
@@ -240,7 +250,9 @@ impl Shard {
 
 impl Request {
     pub fn of(sample: &Sample) -> Request {
-        let (path, target) = match decode_command(&sample.request) {
+        let command = decode_command(&sample.request);
+        let is_list = matches!(command, Ok((Op::List { .. } | Op::ListFull { .. }, _)));
+        let (path, target) = match command {
             Ok((op, _)) if op.is_about_layout() => (None, None),
             Ok((Op::List { path, after, .. } | Op::ListFull { path, after, .. }, _)) => {
                 (Some(join(path, after.unwrap_or(""))), None)
@@ -254,7 +266,7 @@ impl Request {
             gridlog_metadata::Path::parse(plain).is_ok_and(|it| !it.is_root())
                 && volume_path(path) != path
         };
-        Request { path: path.filter(is_usable), target: target.filter(is_usable) }
+        Request { path: path.filter(is_usable), target: target.filter(is_usable), is_list }
     }
 
     pub fn path_in(&self, volume: &str) -> Option<&str> {

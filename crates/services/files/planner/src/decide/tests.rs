@@ -39,6 +39,7 @@ impl Scene {
             replica,
             serial: 0,
             lanes: 4,
+            cores: f32::INFINITY,
             load: 0.0,
             state_bytes: 0,
             limit_bytes,
@@ -110,7 +111,7 @@ impl Scene {
 }
 
 fn on(path: String) -> Request {
-    Request { path: Some(path), target: None }
+    Request { path: Some(path), target: None, is_list: false }
 }
 
 /// A file in one of 64 directories.
@@ -163,13 +164,71 @@ fn rising_names_and_a_single_hot_file_are_not_chased() {
     }
 }
 
+#[test]
+fn a_hot_directory_leaves_before_any_cold_entries_do() {
+    let mut scene = Scene::new();
+    scene.load(home(), 0.4);
+    let hot = |number: u32| format!("/v/30/hot/{}", number / 2 % 10);
+    let path = |number: u32| if number.is_multiple_of(2) { hot(number) } else { scattered(number) };
+    let pieces = scene.after_sampling(|number| on(path(number))).unwrap().pieces;
+    let having = |path: String| pieces.iter().filter(|it| it.interval.contains(&path)).count();
+    assert_eq!(pieces.len(), 5);
+    assert!((0..2000).all(|number| (having(hot(number)), having(scattered(number))) == (1, 0)));
+}
+
+#[test]
+fn a_directory_that_is_mostly_listed_is_cut_only_if_it_has_many_pages() {
+    for (pages, is_cut) in [(2, false), (50, true)] {
+        let mut scene = Scene::new();
+        scene.load(home(), 0.9);
+        let request = |number| match number % 20 {
+            0 => on(format!("/v/30/listed/{}", number % 99)),
+            1..3 => {
+                Request { is_list: true, ..on(format!("/v/30/listed/{}", number / 20 % pages)) }
+            }
+            _ => on(scattered(number)),
+        };
+        let pieces = scene.after_sampling(request).unwrap().pieces;
+        assert_eq!(pieces.iter().any(|it| it.interval.start.starts_with("/v/30/listed/")), is_cut);
+    }
+}
+
+#[test]
+fn a_part_of_a_spread_volume_is_cut_at_a_lower_load_than_a_whole_volume() {
+    for is_spread in [false, true] {
+        let mut scene = Scene::new();
+        if is_spread {
+            scene.split(VOLUME, &[("", home()), ("x", beside_home(1))]);
+            scene.hold(beside_home(1), MIB, &[VOLUME]);
+        }
+        scene.load(home(), 0.2);
+        assert_eq!(scene.after_sampling(|number| on(scattered(number))).is_some(), is_spread);
+    }
+}
+
 fn rename(number: u32) -> Request {
     Request { target: Some(scattered(number * 7 + 3)), ..on(scattered(number)) }
 }
 
-/// Every other request is a rename, nearly always to another directory.
-fn renames_and_reads(number: u32) -> Request {
-    if number.is_multiple_of(2) { rename(number) } else { on(scattered(number)) }
+/// One request in `period` is a rename, nearly always to another directory.
+fn a_rename_in(period: u32) -> impl Fn(u32) -> Request {
+    move |number| if number.is_multiple_of(period) { rename(number) } else { on(scattered(number)) }
+}
+
+/// The shares of renames are those sampled from the shipped workloads.
+#[test]
+fn a_volume_is_cut_only_if_the_replicas_have_the_cores_for_the_renames_that_would_cross() {
+    for (workload, period, cut_from_cores) in
+        [("one-volume", 40, 2.0), ("publish", 8, 4.0), ("rename-heavy", 2, 16.0)]
+    {
+        for cores in [1.0, 2.0, 4.0, 8.0, 16.0] {
+            let mut scene = Scene::new();
+            scene.view.shards.values_mut().for_each(|it| (it.lanes, it.cores) = (8, cores / 2.0));
+            scene.load(home(), 0.9);
+            let is_cut = scene.after_sampling(a_rename_in(period)).is_some();
+            assert_eq!(is_cut, cores >= cut_from_cores, "{workload} on {cores} cores");
+        }
+    }
 }
 
 #[test]
@@ -177,7 +236,7 @@ fn a_cut_that_many_renames_would_cross_waits_until_half_a_thread_is_in_use() {
     for (load, is_split) in [(0.4, false), (0.6, true)] {
         let mut scene = Scene::new();
         scene.load(home(), load);
-        assert_eq!(scene.after_sampling(renames_and_reads).is_some(), is_split);
+        assert_eq!(scene.after_sampling(a_rename_in(4)).is_some(), is_split);
     }
 }
 
@@ -188,7 +247,7 @@ fn jobs_under_steady_renames(whole: f32, spread: f32) -> Vec<Reason> {
     let (unsplit, others) = (scene.volume().clone(), || (1..16).map(beside_home));
     scene.load(home(), whole);
     for _ in 0..4 * 60 {
-        scene.sample(renames_and_reads);
+        scene.sample(a_rename_in(4));
         let Some(job) = scene.after(MINUTE) else { continue };
         scene.history.on_job_ended(&job, 0.9, &Limits::USUAL, scene.now);
         let each = if job.reason == Reason::Busy { spread / 16.0 } else { 0.0 };
@@ -226,7 +285,7 @@ fn a_busy_piece_is_not_charged_again_for_the_renames_that_leave_it_already() {
 
 #[test]
 fn nothing_is_cut_if_the_renames_across_the_cuts_would_cost_more_than_is_gained() {
-    for (lanes, is_split) in [(1, false), (8, true)] {
+    for (lanes, is_split) in [(1, false), (8, false), (16, true)] {
         let mut scene = Scene::new();
         scene.view.shards.values_mut().for_each(|shard| shard.lanes = lanes);
         scene.load(home(), 0.9);
@@ -237,9 +296,9 @@ fn nothing_is_cut_if_the_renames_across_the_cuts_would_cost_more_than_is_gained(
 #[test]
 fn a_source_keeps_only_an_even_piece_if_renames_would_fill_a_larger_one() {
     let mut scene = Scene::new();
-    scene.view.shards.values_mut().for_each(|shard| shard.lanes = 8);
+    scene.view.shards.values_mut().for_each(|shard| shard.lanes = 16);
     scene.load(home(), 1.0);
-    (100..130).for_each(|number| scene.load(beside_home(number), 0.1));
+    (100..170).for_each(|number| scene.load(beside_home(number), 0.1));
     assert_eq!(scene.after_sampling(rename).map(|job| job.reason), Some(Reason::Busy));
 }
 
