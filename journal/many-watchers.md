@@ -45,3 +45,18 @@ woke a thousand watchers, all in turn. So in `20fd9d57` the next round is fetche
 **That has not been timed on 32 cores, so the aim is still not shown.** Four busy cores have no room for a second task, and showed no clear gain. At 180,000 a second
 the medians went from 728, 594, 1,059 and 619 ms to 661, 495, 758 and 1,029. At 100,000 they went from 16 and 16 ms to 28 and 20.
 It was reverted, and is the first thing to time on an idle machine.
+
+## On quiet cores
+
+We guessed that the pulling task waited behind the watchers that it had woken. In `8e049ffb` a second task wakes them, and then pauses for each. Lags in ms at 500,000
+changes a second, on 32 quiet cores, in trials of 1.5 s. Every change was delivered.
+
+| | Median | p99 |
+| --- | --- | --- |
+| **One task** (`1d427fa9`) | 34, 20, 16 | 217, 149, 102 |
+| A second task, no pause | 19, 17, 16 | 176, 114, 128 |
+| With 3 µs for each watcher | 20, 18, 16 | 83, 184, 103 |
+| With 6 µs | 20, 21, 20 | 173, 155, 135 |
+
+That is no gain beyond the noise, so it was reverted. On a quiet host one task keeps up, and the earlier medians probably showed a busy host. The median is about at the aim, and the
+p99 is far from it. Its cause was not measured: the next step is to time the writes themselves. At 50,000 a second the median was 5.8 to 6.6 ms, and the p99 10 to 14.

@@ -103,3 +103,26 @@ The collector matters more. A `stat` allocates about 1.1 KiB, and the test progr
 scans 4,096 stacks each time. In the same runs, `GOGC=800` took `stat` from 149, 158, 114 and 128 thousand a second to 210, 217, 143 and 214. A library
 should not change that setting for its program. Of the bytes, a quarter is decoded answers, a seventh the copy of each call that is sent, a ninth its context
 and a sixth gRPC's lists of options. Removing the last three is the next thing to try.
+
+## On quiet cores
+
+A client without dial options now bypasses gRPC's chain of interceptors, and reuses its contexts and its copies of calls. No code of the program
+can have kept those. We timed that alone, and then with `bb3c6fd7` on top, on 32 quiet cores with the same layout and trials of 1.5 s. The script is
+`exp/run.py` in `dea8d653`. Thousands a second, from 4,096 callers:
+
+| | `stat` | `create`, split volume |
+| --- | --- | --- |
+| Before (`1d427fa9`) | 250, 256, 285 | 155, 163, 166 |
+| Fewer allocations | 309, 274, 300 | 209, 192, 192 |
+| The same, with `GOGC=800` | 388, 367, 371 | 268, 224, 268 |
+| The same, with `GOMAXPROCS=6` instead | 379, 345, 390 | 248, 256, 264 |
+| **Fewer allocations, and no mutexes** | 310, 293, 307 | 223, 220, 228 |
+| The same, with `GOGC=800` | 416, 367, 396 | 265, 254, 276 |
+| Rust | 636, 698, 812 | 356, 310, 360 |
+
+So the mutexes did cost writes a seventh on 32 cores, and both changes are kept. The gateway took 4.8 to 5.5 µs for a `stat`, and 7.6 to 8.2 for a `create`.
+**Missed:** 500,000 at 4 µs, and 90% of Rust's writes, of which Go reaches 63 to 71%. The collector accounts for under half of the gap. The rest was not
+measured. Decoding outcomes without a message for each, and encoding a request once where it is now encoded twice, have not been tried.
+
+In the same runs Python did 37, 40 and 43 thousand with tasks, and 35, 31 and 41 in batches. That is below the earlier runs, which were on another host and before calls
+[took turns](bugs/gathered-calls-never-end.md). The cost of the turns was not timed by itself. `pipe` did 220, 216 and 227 thousand.

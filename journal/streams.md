@@ -105,3 +105,15 @@ are the limit. On the disk they wait for it, since all acceptors, journals and c
 
 Followers still poll. A replica answers every read in the round in which it runs, so holding one would need a new queue in each lane, with its own bound,
 timeout and handling of moves. That would save an idle follower up to 16 ms, and a busy one nothing. It was not built.
+
+## On quiet cores
+
+The same commands on a quiet host, with `dea8d653` on the disk and `1d427fa9` in memory, which have the same code for streams:
+
+| Offered | On the disk | In memory |
+| --- | --- | --- |
+| 3 million to one stream | 2.98 (154), 2.98 (152), 2.98 (132) | 2.90 (234), 2.99 (41), 2.99 (43) |
+| 7.5 million to 16 streams | 3.9, 3.9, 4.0 | 3.8, 5.1, 4.8 |
+
+The disk took 1.5 to 1.6 GB a second of synced writes from `dd`. Three million records are 0.2 GB a second for each copy, and all the votes, journals and
+checkpoints share that disk. It explains most of the p99, but both aims are missed in memory too. Aeron was not run beside it.
