@@ -38,8 +38,8 @@ type gateway struct {
 	// checking has an item for each check that is in flight.
 	checking chan struct{}
 
-	mu      sync.Mutex
-	current atomic.Pointer[link]
+	mu      sync.RWMutex
+	current *link
 	// watching takes new watches, which would otherwise leave no stream for other calls. It may be nil.
 	watching *link
 	// links holds those two, and those that have been replaced and still have calls.
@@ -58,8 +58,7 @@ type link struct {
 func dial(address string, options []grpc.DialOption, isPrivate bool, cluster *cluster) (g *gateway, err error) {
 	g = &gateway{address: address, options: options, isPrivate: isPrivate, cluster: cluster, links: map[*link]bool{}}
 	g.checking = make(chan struct{}, checksAtOnce)
-	first, err := g.newLink()
-	g.current.Store(first)
+	g.current, err = g.newLink()
 	return g, err
 }
 
@@ -85,13 +84,10 @@ func (g *gateway) newLink() (l *link, err error) {
 
 // borrow returns the current link. Only closing the client closes it before it is given back.
 func (g *gateway) borrow() *link {
-	for {
-		l := g.current.Load()
-		if l.calls.Add(1); l == g.current.Load() {
-			return l
-		}
-		g.giveBack(l)
-	}
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	g.current.calls.Add(1)
+	return g.current
 }
 
 func (g *gateway) giveBack(l *link) {
@@ -100,7 +96,7 @@ func (g *gateway) giveBack(l *link) {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if l.calls.Load() == 0 && l != g.current.Load() && l != g.watching {
+	if l.calls.Load() == 0 && l != g.current && l != g.watching {
 		delete(g.links, l)
 		l.Close()
 	}
@@ -137,12 +133,12 @@ func (g *gateway) retire(l *link) {
 func (g *gateway) replace(l *link) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if l != g.current.Load() || g.isClosed {
+	if l != g.current || g.isClosed {
 		return
 	}
 	// The same address and options have been accepted before.
 	if next, err := g.newLink(); err == nil {
-		g.current.Store(next)
+		g.current = next
 	}
 }
 
