@@ -38,8 +38,8 @@ type gateway struct {
 	// checking has an item for each check that is in flight.
 	checking chan struct{}
 
-	mu      sync.RWMutex
-	current *link
+	mu      sync.Mutex
+	current atomic.Pointer[link]
 	// watching takes new watches, which would otherwise leave no stream for other calls. It may be nil.
 	watching *link
 	// links holds those two, and those that have been replaced and still have calls.
@@ -58,7 +58,8 @@ type link struct {
 func dial(address string, options []grpc.DialOption, isPrivate bool, cluster *cluster) (g *gateway, err error) {
 	g = &gateway{address: address, options: options, isPrivate: isPrivate, cluster: cluster, links: map[*link]bool{}}
 	g.checking = make(chan struct{}, checksAtOnce)
-	g.current, err = g.newLink()
+	first, err := g.newLink()
+	g.current.Store(first)
 	return g, err
 }
 
@@ -84,10 +85,13 @@ func (g *gateway) newLink() (l *link, err error) {
 
 // borrow returns the current link. Only closing the client closes it before it is given back.
 func (g *gateway) borrow() *link {
-	g.mu.RLock()
-	defer g.mu.RUnlock()
-	g.current.calls.Add(1)
-	return g.current
+	for {
+		l := g.current.Load()
+		if l.calls.Add(1); l == g.current.Load() {
+			return l
+		}
+		g.giveBack(l)
+	}
 }
 
 func (g *gateway) giveBack(l *link) {
@@ -96,7 +100,7 @@ func (g *gateway) giveBack(l *link) {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if l.calls.Load() == 0 && l != g.current && l != g.watching {
+	if l.calls.Load() == 0 && l != g.current.Load() && l != g.watching {
 		delete(g.links, l)
 		l.Close()
 	}
@@ -133,12 +137,12 @@ func (g *gateway) retire(l *link) {
 func (g *gateway) replace(l *link) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if l != g.current || g.isClosed {
+	if l != g.current.Load() || g.isClosed {
 		return
 	}
 	// The same address and options have been accepted before.
 	if next, err := g.newLink(); err == nil {
-		g.current = next
+		g.current.Store(next)
 	}
 }
 

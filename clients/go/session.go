@@ -16,29 +16,35 @@ const closeTimeout = time.Second
 // The client asks the cluster to remember a write until this many later ones have begun.
 const remembered = 8192
 
-// A session numbers writes, so that the replicas can tell a repeat.
+// finished marks the number of a write that has ended.
+const finished = 1 << 63
+
+// A session numbers writes, so that the replicas can tell a repeat. It has no mutex, for which
+// thousands of goroutines would queue.
 type session struct {
-	id, count uint64
-	// unfinished has the numbers of the writes from the oldest unfinished one on, with 0 for each
-	// that has finished.
-	unfinished []uint64
-	// floor is the first of those, which can be read without the lock.
-	floor atomic.Uint64
-	idle  time.Duration
-	// touched is no later than when the cluster last heard of the session.
-	touched time.Time
+	id     uint64
+	idle   time.Duration
+	opened time.Time
+	// touched, as a duration after opened, is no later than when the cluster last heard of the session.
+	touched atomic.Int64
+	// begun counts its writes, and all of the first settled of them have finished.
+	begun, settled atomic.Uint64
+	// numbers has those of the writes between, by their counts modulo its length.
+	numbers [remembered]atomic.Uint64
+	// users counts its unfinished writes, and one more while it is current. It is closed at zero.
+	users   atomic.Int64
+	closing sync.Once
 }
 
 type sessions struct {
 	// opening is held while one is opened. Unlike a mutex, a caller can give up waiting for it.
 	opening chan struct{}
-	mu      sync.Mutex
-	current *session
+	current atomic.Pointer[session]
 }
 
 // number gives a write its identity, in a new session if need be.
 func (c *Client) number(ctx context.Context, deadline time.Time, anchor uint32) (*session, uint64, error) {
-	if s, seq := c.sessions.next(anchor); s != nil {
+	if s, seq := c.numberInCurrent(anchor); s != nil {
 		return s, seq, nil
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
@@ -49,7 +55,7 @@ func (c *Client) number(ctx context.Context, deadline time.Time, anchor uint32) 
 	case <-ctx.Done():
 		return nil, 0, errors.Join(ErrUnavailable.because("no session was opened in time"), ctx.Err())
 	}
-	if s, seq := c.sessions.next(anchor); s != nil {
+	if s, seq := c.numberInCurrent(anchor); s != nil {
 		return s, seq, nil
 	}
 	began := time.Now()
@@ -57,61 +63,78 @@ func (c *Client) number(ctx context.Context, deadline time.Time, anchor uint32) 
 	if err != nil {
 		return nil, 0, err
 	}
-	s := &session{id: opened.Client, idle: time.Duration(opened.IdleMs) * time.Millisecond, touched: began}
-	c.sessions.mu.Lock()
-	defer c.sessions.mu.Unlock()
-	if old := c.sessions.current; old != nil && len(old.unfinished) == 0 {
-		go c.close(old)
+	s := &session{id: opened.Client, idle: time.Duration(opened.IdleMs) * time.Millisecond, opened: began}
+	s.users.Store(2)
+	seq := s.begin(anchor)
+	if old := c.sessions.current.Swap(s); old != nil {
+		c.release(old)
 	}
-	c.sessions.current = s
-	return s, s.begin(anchor), nil
+	return s, seq, nil
 }
 
-// next returns nil if the session may soon expire, or if one more write would make it forget an
-// unfinished one. That one carries on in the old session.
-func (all *sessions) next(anchor uint32) (*session, uint64) {
-	now := time.Now()
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	s := all.current
-	if s == nil || now.Sub(s.touched) > s.idle/2 {
+// numberInCurrent returns nil if the session may soon expire, or if one more write would make it forget
+// an unfinished one. That one carries on in the old session.
+func (c *Client) numberInCurrent(anchor uint32) (*session, uint64) {
+	s := c.sessions.current.Load()
+	if s == nil || time.Since(s.opened)-time.Duration(s.touched.Load()) > s.idle/2 {
 		return nil, 0
 	}
-	if len(s.unfinished) >= remembered {
-		return nil, 0
+	// If it is still current after this, it cannot have been closed.
+	if s.users.Add(1); s == c.sessions.current.Load() {
+		if seq := s.begin(anchor); seq != 0 {
+			return s, seq
+		}
 	}
-	return s, s.begin(anchor)
+	c.release(s)
+	return nil, 0
 }
 
+// begin returns 0 if the oldest unfinished write is too far behind.
 func (s *session) begin(anchor uint32) (seq uint64) {
-	s.count++
-	seq = s.count<<anchorBits | uint64(anchor)
-	s.unfinished = append(s.unfinished, seq)
-	s.floor.Store(s.unfinished[0])
-	return seq
+	for {
+		count := s.begun.Load() + 1
+		if count > s.settled.Load()+remembered {
+			return 0
+		}
+		if s.begun.CompareAndSwap(count-1, count) {
+			seq = count<<anchorBits | uint64(anchor)
+			s.numbers[count%remembered].Store(seq)
+			return seq
+		}
+	}
 }
 
 func (s *session) end(seq uint64) {
-	s.unfinished[seq>>anchorBits-s.unfinished[0]>>anchorBits] = 0
-	for len(s.unfinished) > 0 && s.unfinished[0] == 0 {
-		s.unfinished = s.unfinished[1:]
+	s.numbers[seq>>anchorBits%remembered].Store(seq | finished)
+	for oldest, hasFinished := s.oldest(); hasFinished; oldest, hasFinished = s.oldest() {
+		s.settled.CompareAndSwap(oldest>>anchorBits-1, oldest>>anchorBits)
 	}
-	if len(s.unfinished) > 0 {
-		s.floor.Store(s.unfinished[0])
+}
+
+// oldest returns the number of the first write that is not settled, or the least that it can have.
+func (s *session) oldest() (seq uint64, hasFinished bool) {
+	count := s.settled.Load() + 1
+	if number := s.numbers[count%remembered].Load(); number&^finished>>anchorBits == count {
+		return number &^ finished, number&finished != 0
 	}
+	return count << anchorBits, false
 }
 
 // identity names an unfinished write, and says which answers the cluster may forget by now.
 func (s *session) identity(seq uint64) *pb.Identity {
-	return &pb.Identity{Client: s.id, Seq: seq, Floor: s.floor.Load(), Remembered: remembered}
+	floor, _ := s.oldest()
+	return &pb.Identity{Client: s.id, Seq: seq, Floor: floor, Remembered: remembered}
+}
+
+func (c *Client) release(s *session) {
+	if s.users.Add(-1) == 0 {
+		go s.closing.Do(func() { c.close(s) })
+	}
 }
 
 // closeSession frees the present session, if there is one.
 func (c *Client) closeSession() {
-	c.sessions.mu.Lock()
-	s := c.sessions.current
-	c.sessions.mu.Unlock()
-	if s != nil {
+	if s := c.sessions.current.Load(); s != nil {
 		c.close(s)
 	}
 }
@@ -125,17 +148,12 @@ func (c *Client) close(s *session) {
 
 // finish closes a session that has been replaced, once its last write has finished.
 func (c *Client) finish(s *session, seq uint64, began time.Time, err error) {
-	all := &c.sessions
-	all.mu.Lock()
-	defer all.mu.Unlock()
 	s.end(seq)
-	if s != all.current && len(s.unfinished) == 0 {
-		go c.close(s)
+	if at := int64(began.Sub(s.opened).Truncate(time.Millisecond)); err == nil && at > s.touched.Load() {
+		s.touched.Store(at)
 	}
-	if err == nil && began.After(s.touched) {
-		s.touched = began
+	if errors.Is(err, ErrSessionExpired) && c.sessions.current.CompareAndSwap(s, nil) {
+		c.release(s)
 	}
-	if errors.Is(err, ErrSessionExpired) && all.current == s {
-		all.current = nil
-	}
+	c.release(s)
 }

@@ -33,6 +33,8 @@ const (
 	fullMessageBytes = 24 << 10
 	// A call takes at most this much beside its request.
 	callOverheadBytes = 48
+	// A goroutine wakes at most this many calls, which wake the rest.
+	wakesByACall = 8
 	// A stream looks for calls whose time has run out at most this often.
 	expiryPeriod = 5 * time.Millisecond
 )
@@ -103,6 +105,10 @@ type sharedCall struct {
 	outcome *pb.Outcome
 	header  metadata.MD
 	err     error
+	// earlier is the call that arrived at the stream before this one.
+	earlier *sharedCall
+	// dependants have been answered too, and this call must wake them.
+	dependants []*sharedCall
 }
 
 // The collector would otherwise take most of a busy client's time.
@@ -171,6 +177,9 @@ type sharedStream struct {
 	*sharing
 	// outgoing is the sender's memory for one message.
 	outgoing outgoing
+	// arrived is the latest of the calls that are yet to be admitted. Whoever finds it nil admits them
+	// all, so that thousands of goroutines do not queue for the mutex.
+	arrived atomic.Pointer[sharedCall]
 
 	mu         sync.Mutex
 	lastID     uint64
@@ -191,43 +200,67 @@ type outgoing struct {
 
 // make waits for the call to finish. It returns false if it has not run, and never will on this stream.
 func (s *sharedStream) make(ctx context.Context, call *sharedCall) bool {
-	if !s.add(call) {
-		return false
-	}
+	s.add(call)
 	if ctx = withoutTimer(ctx); ctx.Done() == nil {
 		<-call.done
-		return call.mayHaveRun
-	}
-	select {
-	case <-call.done:
-	case <-ctx.Done():
-		if s.giveUp(call) {
-			call.err = status.FromContextError(ctx.Err()).Err()
-		} else {
-			<-call.done
+	} else {
+		select {
+		case <-call.done:
+		case <-ctx.Done():
+			if s.giveUp(call) {
+				call.err = status.FromContextError(ctx.Err()).Err()
+			} else {
+				<-call.done
+			}
 		}
 	}
+	wake(call.dependants)
 	return call.mayHaveRun
 }
 
-func (s *sharedStream) add(call *sharedCall) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.hasEnded.Load() {
-		return false
+// wake finishes calls by way of a tree, since each wake-up may cost its goroutine a system call.
+func wake(calls []*sharedCall) {
+	for part := range slices.Chunk(calls, len(calls)/wakesByACall+1) {
+		part[0].dependants = part[1:]
+		part[0].done <- struct{}{}
 	}
-	s.lastID++
-	call.id, s.unanswered[s.lastID] = s.lastID, call
-	s.expireBy(call.deadline)
-	if s.queued = append(s.queued, call.id); len(s.queued) == 1 && len(s.hasQueued) == 0 {
+}
+
+func (s *sharedStream) add(call *sharedCall) {
+	earlier := s.arrived.Load()
+	for call.earlier = earlier; !s.arrived.CompareAndSwap(earlier, call); call.earlier = earlier {
+		earlier = s.arrived.Load()
+	}
+	if earlier == nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.admit()
+	}
+}
+
+// admit queues the calls that have arrived, or finishes them if the stream has ended.
+func (s *sharedStream) admit() {
+	first := len(s.queued)
+	for next := s.arrived.Swap(nil); next != nil; {
+		call := next
+		if next = call.earlier; s.hasEnded.Load() {
+			call.done <- struct{}{}
+			continue
+		}
+		s.lastID++
+		call.id, s.unanswered[s.lastID], s.queued = s.lastID, call, append(s.queued, s.lastID)
+		s.expireBy(call.deadline)
+	}
+	slices.Reverse(s.queued[first:])
+	if first == 0 && len(s.hasQueued) == 0 {
 		s.hasQueued <- struct{}{}
 	}
-	return true
 }
 
 func (s *sharedStream) giveUp(call *sharedCall) (wasUnanswered bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.admit()
 	_, wasUnanswered = s.unanswered[call.id]
 	delete(s.unanswered, call.id)
 	return wasUnanswered
