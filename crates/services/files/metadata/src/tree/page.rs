@@ -18,6 +18,8 @@ use std::ops::Range;
 use gridlog_machine::alteration;
 use gridlog_machine::cache::{LINE_BYTES, fetch, fetch_line, fetch_span};
 use triomphe::Arc;
+use wide::bytemuck::cast;
+use wide::u32x16;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::spares::{self, capacity_for};
@@ -286,7 +288,7 @@ impl Page {
     fn seal(&mut self) {
         let bytes = Arc::get_mut(&mut self.0).expect("it has just been changed");
         let (rest, seal) = bytes.split_last_chunk_mut().expect("it was allocated with a seal");
-        *seal = SEALED_SUM.wrapping_sub(sum_of_words(rest)).to_le_bytes();
+        *seal = SEALED_SUM.wrapping_sub(sum_of_words(rest)).to_ne_bytes();
     }
 
     /// A bit for each entry that has the tag of `name`.
@@ -411,13 +413,13 @@ fn allocate(parts: &[&[u8]], needed: usize) -> Arc<[u8]> {
 /// Every capacity is a whole number of words.
 #[inline]
 fn sum_of_words(bytes: &[u8]) -> u32 {
-    let add = |sum: u32, word: &[u8; 4]| sum.wrapping_add(u32::from_le_bytes(*word));
-    // A sum for each word of a line lets the compiler keep four vectors busy.
-    let ((lines, rest), mut sums) = (bytes.as_chunks::<LINE_BYTES>(), [0; LINE_BYTES / 4]);
-    for line in lines {
-        sums.iter_mut().zip(line.as_chunks().0).for_each(|(sum, word)| *sum = add(*sum, word));
+    // The vectors are spelled out, so that a lightly optimized build uses them too.
+    let ((lines, rest), mut sums) = (bytes.as_chunks::<LINE_BYTES>(), u32x16::ZERO);
+    for &line in lines {
+        sums += cast::<_, u32x16>(line);
     }
-    rest.as_chunks().0.iter().fold(sums.into_iter().fold(0, u32::wrapping_add), add)
+    let rest = rest.as_chunks().0.iter().map(|&word| u32::from_ne_bytes(word));
+    sums.to_array().into_iter().chain(rest).fold(0, u32::wrapping_add)
 }
 
 /// One wrong bit changes a cell's length, or else its words' exclusive or, by a power of two. Neither 3
