@@ -87,3 +87,16 @@ pub use placement::{PartitionSet, Placement, ShardMap};
 pub use readdressing::Readdressing;
 pub use request_counters::RequestCounters;
 pub use settings::Settings;
+
+/// An experiment's switch, which all processes flip together twice a second.
+pub fn knob(index: u64) -> bool {
+    static ON: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("KNOBS").is_ok());
+    if !*ON { return false; }
+    let ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let mut x = (ms / 500) * 16 + index;
+    for _ in 0..3 {
+        x = x.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        x ^= x >> 32;
+    }
+    x & 1 == 1
+}

@@ -318,5 +318,5 @@ impl Replica {
 /// A round takes about this many bytes of reads, and twice as many of slots. The limits are separate,
 /// so that neither kind of work starves the other.
 fn round_read_bytes(cx: &Context) -> usize {
-    cx.settings.quantum / price::WIRE_BYTE
+    (cx.settings.quantum / price::WIRE_BYTE) << usize::from(gridlog_protocol::knob(9))
 }

@@ -97,7 +97,7 @@ type Ahead = VecDeque<(Instant, Weak<Running>)>;
 
 impl Helpers for Running {
     fn are_free(&self) -> bool {
-        !self.parts.lock().is_empty()
+        !gridlog_protocol::knob(8) && !self.parts.lock().is_empty()
     }
 
     fn call(&self, reads: &Arc<SharedReads>) {
@@ -300,6 +300,14 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
     /// Waits for a lane's next task. Replies are held so that those of several lanes can share
     /// messages, but this sends them early if a slower lane delays them by more than `reply_wait`.
     fn next_task(&self, tasks: &Receiver<Task>, ahead: &mut Ahead) -> Option<Task> {
+        if gridlog_protocol::knob(7) {
+            let began = Instant::now();
+            while began.elapsed() < Duration::from_micros(400) {
+                if let Some(task) = tasks.try_iter().next() { return Some(task); }
+                std::thread::yield_now();
+                (0..200).for_each(|_| std::hint::spin_loop());
+            }
+        }
         loop {
             while ahead.pop_front_if(|(_, running)| running.strong_count() == 0).is_some() {}
             let Some((since, _)) = ahead.front() else { return tasks.recv().ok() };
