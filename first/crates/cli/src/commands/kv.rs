@@ -1,0 +1,51 @@
+use std::io::{self, Write};
+
+use anyhow::{anyhow, bail};
+use gridlog_cluster::Machine;
+use gridlog_kv::{Answer, MAX_ENTRY_BYTES, Op, partition_of};
+
+use crate::common::{ConfigPath, Timeout, block_on};
+use crate::errors::explain_failure;
+
+/// Use a key-value cluster, as made by `gridlog up --machine kv`
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    order: Order,
+    #[command(flatten)]
+    timeout: Timeout,
+}
+
+#[derive(clap::Subcommand)]
+enum Order {
+    /// Print a key's value. Fails if it has none
+    Get { key: String },
+    /// Set a key's value
+    Put { key: String, value: String },
+    /// Remove a key
+    Delete { key: String },
+}
+
+pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
+    let cluster = config.cluster_of(Machine::Kv)?;
+    let op = match &args.order {
+        Order::Get { key } => Op::Get { key: key.as_bytes() },
+        Order::Put { key, value } => Op::Put { key: key.as_bytes(), value: value.as_bytes() },
+        Order::Delete { key } => Op::Delete { key: key.as_bytes() },
+    };
+    let result = block_on(async {
+        let client = args.timeout.client(&cluster);
+        let outcome = match op {
+            Op::Get { key } => client.read(partition_of(key), &op.encode()).await,
+            _ => client.write(op.route(), &op.encode()).await,
+        };
+        outcome.map_err(|failure| anyhow!(explain_failure(failure, &cluster)))
+    })?;
+    match Answer::decode(&result)? {
+        Answer::Done => Ok(()),
+        Answer::Value(Some(value)) => Ok(io::stdout().write_all(&[value, b"\n"].concat())?),
+        Answer::Value(None) => bail!("there is no such key"),
+        Answer::NoRoom => bail!("the shard is short of memory; delete something first"),
+        _ => bail!("the store refused it; a key or value has at most {MAX_ENTRY_BYTES} bytes"),
+    }
+}

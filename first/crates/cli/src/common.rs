@@ -1,0 +1,106 @@
+//! What many commands share.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use gridlog_client::{Client, Cluster, Options};
+use gridlog_cluster::{CONFIG_FILE, Config, Machine};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Where a bare `gridlog up` keeps its cluster.
+pub const DEFAULT_DIR: &str = "gridlog-data";
+
+/// `println!`, but a reader that has gone away is an error and not a panic.
+macro_rules! say {
+    ($($format:tt)*) => {{
+        use std::io::Write;
+        writeln!(std::io::stdout(), $($format)*)
+    }};
+}
+pub(crate) use say;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Global options")]
+pub struct ConfigPath {
+    /// The cluster's configuration [default: gridlog-data/cluster.toml, as `gridlog up` makes]
+    #[arg(long, global = true, env = "GRIDLOG_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// Whose certificate to show, if the cluster uses TLS [default: admin]
+    #[arg(long = "as", global = true, env = "GRIDLOG_AS", value_name = "NAME")]
+    holder: Option<String>,
+}
+
+impl ConfigPath {
+    pub fn path(&self) -> PathBuf {
+        self.config.clone().unwrap_or_else(|| Path::new(DEFAULT_DIR).join(CONFIG_FILE))
+    }
+
+    pub fn load(&self) -> anyhow::Result<Config> {
+        let mut config = Config::load(self.path())?;
+        match (&mut config.tls, &self.holder) {
+            (Some(tls), Some(holder)) => tls.client = Some(holder.clone()),
+            (None, Some(_)) => bail!("--as names a certificate, and this cluster does not use TLS"),
+            (_, None) => {}
+        }
+        Ok(config)
+    }
+
+    pub fn cluster(&self) -> anyhow::Result<Cluster> {
+        Ok(Cluster::new(&self.load()?)?)
+    }
+
+    /// The cluster, provided that it runs `machine`: another would misread the commands.
+    pub fn cluster_of(&self, machine: Machine) -> anyhow::Result<Cluster> {
+        let config = self.load()?;
+        ensure!(
+            config.machine == machine,
+            "this command is for a {machine} cluster, and {} is of a {} cluster; \
+             make one with `gridlog up --machine {machine} --dir DIR`",
+            self.path().display(),
+            config.machine,
+        );
+        Ok(Cluster::new(&config)?)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Timeout {
+    /// How long to retry a request
+    #[arg(long, global = true, value_name = "SECONDS", default_value = "10", value_parser = seconds)]
+    timeout: Duration,
+}
+
+impl Timeout {
+    pub fn client(&self, cluster: &Cluster) -> Client {
+        Client::new(cluster, Options { timeout: self.timeout, ..Options::default() })
+    }
+}
+
+/// Parses a flag that is a length of time.
+pub fn seconds(text: &str) -> Result<Duration, &'static str> {
+    let number = text.parse().ok().filter(|seconds| (1e-3..=1e9).contains(seconds));
+    number.map(Duration::from_secs_f64).ok_or("give a number of seconds above zero, such as 2.5")
+}
+
+/// Runs a command's asynchronous part on this thread.
+pub fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let outcome = runtime.block_on(work);
+    // A name lookup that hangs must not keep the program alive.
+    runtime.shutdown_background();
+    outcome
+}
+
+/// Catches SIGINT and SIGTERM from now on, and resolves at the first.
+pub fn interrupted() -> io::Result<impl Future<Output = ()>> {
+    let (mut interrupt, mut terminate) =
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}

@@ -1,0 +1,234 @@
+//! Drives one [`Session`] with real sockets and time, inside its owner's task.
+
+use std::cell::Cell;
+use std::future::poll_fn;
+use std::io;
+use std::mem::MaybeUninit;
+use std::ops::{Deref, DerefMut};
+use std::pin::Pin;
+use std::sync::LazyLock;
+use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
+
+use futures_util::future::BoxFuture;
+use gridlog_protocol::{PartitionId, Route, Time};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::Sleep;
+
+use crate::cluster::Stream;
+use crate::core::{Link, LinkId, OnDone, Session};
+use crate::{Call, Cluster, Failure, Full, Options, Token};
+
+const READ_BYTES: usize = 256 << 10;
+/// Reading stops after this many buffers, so that a flood of answers does not hold up requests.
+const READS_PER_TURN: usize = 4;
+const LONGEST_SLEEP: Duration = Duration::from_secs(60);
+
+/// Sessions that share a directory must share a clock.
+static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+
+thread_local! {
+    /// One for the thread, so that tens of thousands of sessions stay small.
+    static READ_BUFFER: Cell<Option<Box<[MaybeUninit<u8>]>>> = const { Cell::new(None) };
+}
+
+/// Many requests in flight from one task. Submit some, then [`drive`](Self::drive).
+///
+/// Nothing happens while it is not being driven. It dereferences to its [`Session`].
+pub struct Pipeline {
+    session: Session,
+    cluster: Cluster,
+    sockets: Vec<(LinkId, Socket)>,
+    timer: Pin<Box<Sleep>>,
+    timer_set_for: Time,
+}
+
+enum Socket {
+    Connecting(BoxFuture<'static, io::Result<Box<dyn Stream>>>),
+    Open(Box<dyn Stream>),
+}
+
+impl Pipeline {
+    /// It must be made inside a tokio runtime.
+    pub fn new(cluster: &Cluster, options: Options) -> Pipeline {
+        Pipeline {
+            session: Session::new(cluster.directory().clone(), options, rand::random()),
+            cluster: cluster.clone(),
+            sockets: Vec::new(),
+            timer: Box::pin(tokio::time::sleep(LONGEST_SLEEP)),
+            timer_set_for: Time::NEVER,
+        }
+    }
+
+    #[inline]
+    pub fn submit_write(
+        &mut self,
+        route: Route,
+        width: u32,
+        command: &[u8],
+        token: Token,
+    ) -> Result<(), Full> {
+        self.session.submit(Call::Write { route, width, command }, token)
+    }
+
+    #[inline]
+    pub fn submit_read(
+        &mut self,
+        partition: PartitionId,
+        query: &[u8],
+        token: Token,
+    ) -> Result<(), Full> {
+        self.session.submit(Call::Read { partition, query }, token)
+    }
+
+    /// Sends what has been submitted, and returns once `on_done` has had at least one outcome.
+    ///
+    /// With nothing in flight it never returns, but keeps the session alive. It may be cancelled
+    /// at any point without loss.
+    pub async fn drive(&mut self, mut on_done: impl FnMut(Token, Result<&[u8], Failure>)) {
+        poll_fn(|cx| self.poll_drive(cx, &mut on_done)).await;
+    }
+
+    /// Connects and opens the session for writes, for as long as that takes.
+    /// Nothing may be in flight.
+    pub async fn prepare(&mut self) {
+        assert_eq!(self.session.in_flight(), 0, "outcomes would be lost");
+        self.session.prepare_to_write();
+        poll_fn(|cx| {
+            let _ = self.poll_drive(cx, |_, _| ());
+            self.session.client().map_or(Poll::Pending, |_| Poll::Ready(()))
+        })
+        .await;
+    }
+
+    /// As [`drive`](Self::drive). Whatever it returns, the task is woken when there is more to do.
+    pub fn poll_drive(
+        &mut self,
+        cx: &mut Context<'_>,
+        mut on_done: impl FnMut(Token, Result<&[u8], Failure>),
+    ) -> Poll<()> {
+        let mut progress = Poll::Pending;
+        let mut on_done = |token, outcome: Result<&[u8], Failure>| {
+            progress = Poll::Ready(());
+            on_done(token, outcome);
+        };
+        loop {
+            // Reading comes first, so that time which this task lost is not blamed on a node.
+            let now = Time(ORIGIN.elapsed().as_micros() as u64);
+            self.read(now, cx, &mut on_done);
+            let wake = self.session.poll(now, &mut on_done);
+            let is_settled = self.write(cx) && !self.session.has_more_to_send();
+            if is_settled && self.poll_timer(now, wake, cx).is_pending() {
+                return progress;
+            }
+        }
+    }
+
+    fn read(&mut self, now: Time, cx: &mut Context<'_>, on_done: &mut impl OnDone) {
+        let mut buffer = READ_BUFFER.take().unwrap_or_else(|| Box::new_uninit_slice(READ_BYTES));
+        for (id, socket) in &mut self.sockets {
+            let on_bytes = |bytes: &[u8]| self.session.on_bytes(now, *id, bytes, &mut *on_done);
+            if let Poll::Ready(Err(error)) = socket.poll_receive(cx, &mut buffer, on_bytes) {
+                self.session.on_closed(*id, error);
+            }
+        }
+        READ_BUFFER.set(Some(buffer));
+    }
+
+    /// Makes the sockets match the links, and sends. Returns false if a socket came or went.
+    fn write(&mut self, cx: &mut Context<'_>) -> bool {
+        let session = &mut self.session;
+        self.sockets.retain(|(id, _)| session.links().any(|link| link.id() == *id));
+        let (mut is_settled, mut failures) = (true, Vec::new());
+        for link in session.links() {
+            match self.sockets.iter_mut().find(|(id, _)| *id == link.id()) {
+                Some((id, Socket::Open(stream))) => {
+                    if let Poll::Ready(Err(error)) = poll_send(stream, link, cx) {
+                        failures.push((*id, error));
+                    }
+                }
+                Some((_, Socket::Connecting(_))) => {}
+                None => {
+                    self.sockets.push((link.id(), Socket::to(link, self.cluster.clone())));
+                    is_settled = false;
+                }
+            }
+        }
+        for (id, error) in failures {
+            session.on_closed(id, error);
+            self.sockets.retain(|(socket, _)| *socket != id);
+            is_settled = false;
+        }
+        is_settled
+    }
+
+    /// The timer is only ever brought forward: an early wake costs less than resetting it for
+    /// every request.
+    fn poll_timer(&mut self, now: Time, wake: Time, cx: &mut Context<'_>) -> Poll<()> {
+        let wake = wake.min(now + LONGEST_SLEEP);
+        if wake < self.timer_set_for {
+            self.timer_set_for = wake;
+            self.timer.as_mut().reset((*ORIGIN + Duration::from_micros(wake.0)).into());
+        }
+        ready!(self.timer.as_mut().poll(cx));
+        self.timer_set_for = Time::NEVER;
+        Poll::Ready(())
+    }
+}
+
+impl Socket {
+    fn to(link: &Link, cluster: Cluster) -> Socket {
+        let address = link.address().to_owned();
+        Socket::Connecting(Box::pin(async move { cluster.connect(&address).await }))
+    }
+
+    fn poll_receive(
+        &mut self,
+        cx: &mut Context<'_>,
+        buffer: &mut [MaybeUninit<u8>],
+        mut on_bytes: impl FnMut(&[u8]),
+    ) -> Poll<io::Result<()>> {
+        if let Socket::Connecting(connecting) = self {
+            *self = Socket::Open(ready!(connecting.as_mut().poll(cx))?);
+        }
+        let Socket::Open(stream) = self else { return Poll::Pending };
+        for _ in 0..READS_PER_TURN {
+            let mut buffer = ReadBuf::uninit(buffer);
+            ready!(Pin::new(&mut *stream).poll_read(cx, &mut buffer))?;
+            if buffer.filled().is_empty() {
+                return Poll::Ready(Err(io::Error::other("the node closed the connection")));
+            }
+            on_bytes(buffer.filled());
+        }
+        cx.waker().wake_by_ref();
+        Poll::Pending
+    }
+}
+
+fn poll_send(
+    stream: &mut Box<dyn Stream>,
+    link: &mut Link,
+    cx: &mut Context<'_>,
+) -> Poll<io::Result<()>> {
+    while !link.output().is_empty() {
+        match ready!(Pin::new(&mut *stream).poll_write(cx, link.output()))? {
+            0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+            sent => link.advance(sent),
+        }
+    }
+    Pin::new(stream).poll_flush(cx)
+}
+
+impl Deref for Pipeline {
+    type Target = Session;
+
+    fn deref(&self) -> &Session {
+        &self.session
+    }
+}
+
+impl DerefMut for Pipeline {
+    fn deref_mut(&mut self) -> &mut Session {
+        &mut self.session
+    }
+}

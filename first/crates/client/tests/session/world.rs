@@ -1,0 +1,341 @@
+//! Scripted nodes, and a driver that polls the session only when it must.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use gridlog_client::core::{Directory, LinkId, Session};
+use gridlog_client::{Call, Failure, Options, Token};
+use gridlog_cluster::Layout;
+use gridlog_protocol::frontend::{MAX_REQUEST_FRAME_BYTES, Refusal, Request, Response, Welcome};
+use gridlog_protocol::*;
+use gridlog_transport::frame;
+use gridlog_transport::handshake::{Greeting, Identity, Reply};
+
+const CLUSTER: ClusterId = ClusterId(7);
+pub const READ: Call = Call::Read { partition: PartitionId(1), query: b"query" };
+pub const WRITE: Call =
+    Call::Write { route: Route::One(PartitionId(1)), width: 1, command: b"command" };
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Health {
+    #[default]
+    Well,
+    Dead,
+    Frozen,
+    /// It answers pings, but hears nothing from the rest of the cluster.
+    CutOff,
+    Leaving,
+    Slow(u64),
+}
+
+/// What becomes of a read or a write.
+#[derive(Clone, Copy)]
+pub enum Fate {
+    /// After this many milliseconds.
+    Answered(u64),
+    Refused(Refusal, u64),
+    Lost,
+}
+
+/// A read or a write, as a batcher got it.
+#[derive(Clone, Copy, Debug)]
+pub struct Attempt {
+    pub at_ms: u64,
+    pub batcher: NodeId,
+    pub client: ClientId,
+    pub seq: u64,
+    pub floor: u64,
+}
+
+struct Conn {
+    node: NodeId,
+    results_to: Option<LinkId>,
+}
+
+pub struct World {
+    pub session: Session,
+    pub membership: Arc<Membership>,
+    pub health: BTreeMap<NodeId, Health>,
+    pub redirect: Option<NodeId>,
+    /// The fates of the next attempts, and of those after them.
+    pub script: VecDeque<Fate>,
+    pub otherwise: Fate,
+    pub now_ms: u64,
+    pub attempts: Vec<Attempt>,
+    pub outcomes: BTreeMap<Token, Result<Vec<u8>, Failure>>,
+    pub dials: usize,
+    pub pings: usize,
+    pub renewals: usize,
+    pub sessions: u64,
+    conns: BTreeMap<LinkId, Conn>,
+    /// By when they arrive, and then in the order sent.
+    deliveries: BTreeMap<(u64, usize), (LinkId, Vec<u8>)>,
+    sent: usize,
+    wake: Time,
+    tokens: Token,
+}
+
+pub fn directory(membership: &Membership) -> Arc<Directory> {
+    let seeds = membership.nodes.values().map(|node| node.address.clone()).collect();
+    Arc::new(Directory::new(Some(CLUSTER), seeds, Settings::default()))
+}
+
+impl World {
+    /// The default cluster, with the session attached.
+    pub fn new() -> World {
+        World::with(Layout::default(), Options::default(), 0)
+    }
+
+    pub fn with(layout: Layout, options: Options, seed: u64) -> World {
+        let membership = layout.membership().unwrap();
+        let mut world = World::sharing(directory(&membership), membership.into(), options, seed);
+        world.run_until(|world| world.session.attachment().is_some());
+        world
+    }
+
+    pub fn sharing(
+        directory: Arc<Directory>,
+        membership: Arc<Membership>,
+        options: Options,
+        seed: u64,
+    ) -> World {
+        World {
+            session: Session::new(directory, options, seed),
+            membership,
+            health: BTreeMap::new(),
+            redirect: None,
+            script: VecDeque::new(),
+            otherwise: Fate::Answered(1),
+            now_ms: 0,
+            attempts: Vec::new(),
+            outcomes: BTreeMap::new(),
+            dials: 0,
+            pings: 0,
+            renewals: 0,
+            sessions: 0,
+            conns: BTreeMap::new(),
+            deliveries: BTreeMap::new(),
+            sent: 0,
+            wake: Time(0),
+            tokens: 0,
+        }
+    }
+
+    pub fn batcher(&self) -> NodeId {
+        self.session.attachment().unwrap().0
+    }
+
+    pub fn unbatcher(&self) -> NodeId {
+        self.session.attachment().unwrap().1
+    }
+
+    pub fn set_all(&mut self, health: Health) {
+        self.health = self.membership.nodes.keys().map(|&node| (node, health)).collect();
+    }
+
+    /// Makes a node leave, and say so unasked.
+    pub fn drain(&mut self, node: NodeId) {
+        self.health.insert(node, Health::Leaving);
+        let links: Vec<_> =
+            self.conns.iter().filter(|(_, conn)| conn.node == node).map(|(&id, _)| id).collect();
+        links.into_iter().for_each(|link| self.welcome(link, Tag::UNASKED));
+    }
+
+    pub fn submit(&mut self, call: Call<'_>) -> Token {
+        self.tokens += 1;
+        self.session.submit(call, self.tokens).unwrap();
+        self.wake = Time(0);
+        self.tokens
+    }
+
+    /// Returns the outcome, and how many milliseconds it took.
+    pub fn call(&mut self, call: Call<'_>) -> (Result<Vec<u8>, Failure>, u64) {
+        let (token, began) = (self.submit(call), self.now_ms);
+        self.run_until(|world| world.outcomes.contains_key(&token));
+        (self.outcomes[&token].clone(), self.now_ms - began)
+    }
+
+    /// Reads one after another, all of which must succeed. Returns the longest that one took.
+    pub fn read_for(&mut self, ms: u64) -> u64 {
+        let (end, mut longest) = (self.now_ms + ms, 0);
+        while self.now_ms < end {
+            let (outcome, took) = self.call(READ);
+            outcome.unwrap();
+            longest = longest.max(took);
+        }
+        longest
+    }
+
+    pub fn run_for(&mut self, ms: u64) {
+        (0..ms).for_each(|_| self.step());
+    }
+
+    pub fn run_until(&mut self, is_done: impl Fn(&World) -> bool) {
+        let limit = self.now_ms + 120_000;
+        while !is_done(self) {
+            assert!(self.now_ms < limit, "it never happened");
+            self.step();
+        }
+    }
+
+    fn health_of(&self, node: NodeId) -> Health {
+        let is_member = self.membership.nodes.contains_key(&node);
+        if is_member { self.health.get(&node).copied().unwrap_or_default() } else { Health::Dead }
+    }
+
+    /// One millisecond.
+    fn step(&mut self) {
+        self.now_ms += 1;
+        let now = Time(0) + Duration::from_millis(self.now_ms);
+        let dead = self.conns.iter().filter(|(_, conn)| self.health_of(conn.node) == Health::Dead);
+        for link in dead.map(|(&link, _)| link).collect::<Vec<_>>() {
+            self.session.on_closed(link, "connection refused");
+            self.wake = now;
+        }
+        let mut on_done = |token, outcome: Result<&[u8], Failure>| {
+            let earlier = self.outcomes.insert(token, outcome.map(<[u8]>::to_vec));
+            assert_eq!(earlier, None, "request {token} finished twice");
+        };
+        while let Some(delivery) =
+            self.deliveries.first_entry().filter(|it| it.key().0 <= self.now_ms)
+        {
+            let (link, bytes) = delivery.remove();
+            self.session.on_bytes(now, link, &bytes, &mut on_done);
+            self.wake = now;
+        }
+        if now >= self.wake || self.session.has_more_to_send() {
+            self.wake = self.session.poll(now, on_done);
+            assert!(self.wake > now, "a driver would spin");
+            self.exchange();
+        }
+    }
+
+    fn exchange(&mut self) {
+        let outputs: Vec<_> = self
+            .session
+            .links()
+            .map(|link| (link.id(), link.address().to_owned(), link.output().to_vec()))
+            .collect();
+        self.conns.retain(|link, _| outputs.iter().any(|(id, ..)| id == link));
+        for (link, address, output) in outputs {
+            let found = self.membership.nodes.iter().find(|(_, node)| node.address == address);
+            let node = found.map_or(NodeId(0), |(&id, _)| id);
+            let is_new = !self.conns.contains_key(&link);
+            self.conns.entry(link).or_insert(Conn { node, results_to: None });
+            self.dials += usize::from(is_new);
+            self.session.links().find(|it| it.id() == link).unwrap().advance(output.len());
+            let mut bytes = &output[..];
+            if is_new {
+                let identity = Identity { cluster: CLUSTER, node };
+                let greeting = Greeting::take(&mut bytes).unwrap().unwrap();
+                let mut reply = Vec::new();
+                Reply(greeting.check(identity).map(|()| identity)).append(&mut reply);
+                self.deliver(link, reply, 1);
+            }
+            while let Some(payload) = frame::take(&mut bytes, MAX_REQUEST_FRAME_BYTES).unwrap() {
+                codec::decode_each(payload).for_each(|request| self.serve(link, request.unwrap()));
+            }
+        }
+    }
+
+    fn serve(&mut self, link: LinkId, request: Request<'_>) {
+        let (batcher, at_ms) = (self.conns[&link].node, self.now_ms);
+        if matches!(self.health_of(batcher), Health::Dead | Health::Frozen) {
+            return;
+        }
+        match request {
+            Request::Hello { tag } => {
+                self.pings += 1;
+                self.welcome(link, tag);
+            }
+            Request::Membership { tag } => {
+                self.respond(
+                    link,
+                    &Response::Membership { tag, membership: self.membership.clone() },
+                    1,
+                );
+            }
+            Request::Attach { conn, .. } => {
+                self.conns.get_mut(&link).unwrap().results_to = Some(LinkId(conn.0))
+            }
+            Request::OpenSession { tag } => {
+                self.sessions += 1;
+                self.result(
+                    link,
+                    &Response::SessionOpened { tag, client: ClientId(self.sessions) },
+                    1,
+                );
+            }
+            Request::Renew { .. } => self.renewals += 1,
+            Request::Read { tag, query, .. } => {
+                self.attempts.push(Attempt {
+                    at_ms,
+                    batcher,
+                    client: ClientId(0),
+                    seq: 0,
+                    floor: 0,
+                });
+                self.execute(link, tag, query);
+            }
+            Request::Write { tag, client, seq, floor, command, .. } => {
+                self.attempts.push(Attempt { at_ms, batcher, client, seq: seq.0, floor: floor.0 });
+                self.execute(link, tag, command);
+            }
+            Request::Admin { .. } => panic!("a session gives no orders"),
+        }
+    }
+
+    /// A result echoes its request.
+    fn execute(&mut self, link: LinkId, tag: Tag, result: &[u8]) {
+        match self.script.pop_front().unwrap_or(self.otherwise) {
+            Fate::Answered(ms) => self.result(link, &Response::Result { tag, result }, ms),
+            Fate::Refused(why, ms) => self.respond(link, &Response::Refused { tag, why }, ms),
+            Fate::Lost => {}
+        }
+    }
+
+    fn welcome(&mut self, link: LinkId, tag: Tag) {
+        let node = self.conns[&link].node;
+        let welcome = Welcome {
+            node,
+            conn: ConnId(link.0),
+            epoch: self.membership.epoch,
+            redirect: self.redirect.filter(|&target| target != node),
+            leave: self.health_of(node) == Health::Leaving,
+        };
+        self.respond(link, &Response::Welcome { tag, welcome }, 1);
+    }
+
+    fn result(&mut self, batcher: LinkId, response: &Response<'_>, ms: u64) {
+        let unbatcher = self.conns[&batcher].results_to.expect("it attaches before it asks");
+        let health =
+            |link| self.conns.get(&link).map_or(Health::Dead, |conn| self.health_of(conn.node));
+        match (health(batcher), health(unbatcher)) {
+            (Health::CutOff, _) | (_, Health::CutOff | Health::Dead) => {}
+            (Health::Slow(delay), _) => self.respond(unbatcher, response, ms + delay),
+            _ => self.respond(unbatcher, response, ms),
+        }
+    }
+
+    fn respond(&mut self, link: LinkId, response: &Response<'_>, ms: u64) {
+        let mut bytes = Vec::new();
+        frame::append(&codec::encode(response), &mut bytes);
+        self.deliver(link, bytes, ms);
+    }
+
+    pub fn garble(&mut self) {
+        let link = *self.conns.keys().next().unwrap();
+        self.deliver(link, vec![0xff; 64], 1);
+    }
+
+    fn deliver(&mut self, link: LinkId, bytes: Vec<u8>, ms: u64) {
+        let delay = match self.health_of(self.conns[&link].node) {
+            Health::Dead | Health::Frozen => return,
+            Health::Slow(delay) => delay,
+            _ => 0,
+        };
+        self.sent += 1;
+        self.deliveries.insert((self.now_ms + ms + delay, self.sent), (link, bytes));
+    }
+}

@@ -1,0 +1,234 @@
+//! How many nodes of each role there are, and what they are called.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::str::FromStr;
+
+use clap::value_parser;
+use gridlog_protocol::membership::Unsound;
+use gridlog_protocol::{Epoch, Grid, Member, Membership, NodeId, Placement, Role, ShardId, Slot};
+use strum::VariantArray;
+
+use crate::{Config, Machine};
+
+/// Two of a role that keeps nothing on disk are enough to lose one.
+const DEFAULT_COUNT: u16 = 2;
+const DEFAULT_SHAPE: Shape = Shape { rows: 3, columns: 1 };
+const MAX_NODES: usize = 10_000;
+
+/// The default survives the loss of any one node, and runs on two cores.
+#[derive(Clone, Debug, Default, PartialEq, Eq, clap::Args)]
+#[command(next_help_heading = "Layout", about = None, long_about = None)]
+pub struct Layout {
+    /// Batchers, which take clients' requests [default: 2]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
+    pub batchers: Option<u16>,
+    /// Leaders: one gives out slots, and the rest stand by [default: 2]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
+    pub leaders: Option<u16>,
+    /// Proxy leaders, which get slots voted [default: 2]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
+    pub proxies: Option<u16>,
+    /// Rows and columns of acceptors [default: 3x1]
+    #[arg(long, value_name = "RxC")]
+    pub grid: Option<Shape>,
+    /// Votes in one column that choose a slot [default: a majority of the rows]
+    #[arg(long, value_name = "Q", value_parser = value_parser!(u16).range(1..))]
+    pub write_quorum: Option<u16>,
+    /// Groups of replicas, which split the data between them [default: 1]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
+    pub shards: Option<u16>,
+    /// Replicas of each shard [default: Q + 1]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
+    pub replicas: Option<u16>,
+    /// Unbatchers, which answer clients; 0 puts one in each batcher's process [default: 2]
+    #[arg(long, value_name = "N")]
+    pub unbatchers: Option<u16>,
+    /// Plain MultiPaxos: a node for each seat in the grid, each hosting every role
+    #[arg(long, conflicts_with_all = ["batchers", "leaders", "proxies", "shards", "replicas", "unbatchers"])]
+    pub plain: bool,
+    /// The service to replicate [default: metadata]
+    #[arg(long, value_enum)]
+    pub machine: Option<Machine>,
+    /// Threads on which each replica applies commands [default: by its cores]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=256))]
+    pub lanes: Option<u16>,
+    /// Use mutual TLS, with new certificates in a folder `certs` beside the configuration
+    #[arg(long)]
+    pub tls: bool,
+}
+
+/// The rows and columns of a grid, written `RxC`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shape {
+    pub rows: u16,
+    pub columns: u16,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LayoutError {
+    #[error(transparent)]
+    Unsound(#[from] Unsound),
+    #[error("that layout has {0} nodes; ask for at most {MAX_NODES}")]
+    TooLarge(usize),
+    #[error("the ports would run past 65535; choose a lower --base-port")]
+    PortsExhausted,
+    #[error("no host may run {0}; add a host for its role, or name fewer roles in the hosts file")]
+    NoHost(String),
+}
+
+impl Layout {
+    /// The configuration of a new cluster, in which `place` gives every member its addresses.
+    pub fn config<E: From<LayoutError>>(
+        &self,
+        place: impl FnOnce(&mut Membership) -> Result<(), E>,
+    ) -> Result<Config, E> {
+        let mut first = self.membership()?;
+        place(&mut first)?;
+        first.check().map_err(LayoutError::from)?;
+        let mut config = Config::new(first, self.machine.unwrap_or_default());
+        config.tuning.lanes = self.lanes.map(usize::from);
+        config.tls = self.tls.then(|| crate::Tls { dir: "certs".into(), client: None });
+        Ok(config)
+    }
+
+    /// The first membership, with each node on an imaginary host of its own name.
+    pub fn membership(&self) -> Result<Membership, LayoutError> {
+        if self.node_count() > MAX_NODES {
+            return Err(LayoutError::TooLarge(self.node_count()));
+        }
+        let mut roster = Roster::default();
+        let columns =
+            if self.plain { self.plain_nodes(&mut roster) } else { self.nodes(&mut roster) };
+        let membership = Membership {
+            epoch: Epoch::default(),
+            since: Slot::default(),
+            next_id: roster.next_id(),
+            nodes: roster.0,
+            grid: Grid::new(columns, self.write_quorum().into()),
+            placement: Placement::even(self.shards.unwrap_or(1)),
+            plain: self.plain,
+        };
+        membership.check()?;
+        Ok(membership)
+    }
+
+    /// Whether a cluster with this configuration is one that these flags could have made.
+    pub fn describes(&self, config: &Config) -> bool {
+        let outline = |membership: &Membership| {
+            let names: Vec<_> = membership.nodes.values().map(|node| node.name.clone()).collect();
+            (names, membership.grid.clone())
+        };
+        let counts = Layout { machine: None, lanes: None, tls: false, ..self.clone() };
+        let same_nodes =
+            self.membership().is_ok_and(|asked| outline(&asked) == outline(&config.first));
+        (counts == Layout::default() || same_nodes)
+            && self.machine.is_none_or(|machine| machine == config.machine)
+            && (!self.tls || config.tls.is_some())
+            && self.lanes.is_none_or(|lanes| Some(lanes.into()) == config.tuning.lanes)
+    }
+
+    fn nodes(&self, roster: &mut Roster) -> Vec<Vec<NodeId>> {
+        let front: &[Role] = match self.unbatchers {
+            Some(0) => &[Role::Batcher, Role::Unbatcher],
+            _ => &[Role::Batcher],
+        };
+        roster.add_numbered(self.batchers, front);
+        roster.add_numbered(self.leaders, &[Role::Leader]);
+        roster.add_numbered(self.proxies, &[Role::Proxy]);
+        let columns = self.shape().seat(|column, row| {
+            roster.add(format!("acceptor-{column}-{row}"), &[Role::Acceptor], None)
+        });
+        for shard in (0..self.shards.unwrap_or(1)).map(ShardId) {
+            for copy in 0..self.replicas() {
+                roster.add(format!("replica-{shard}-{copy}"), &[Role::Replica], Some(shard));
+            }
+        }
+        roster.add_numbered(self.unbatchers, &[Role::Unbatcher]);
+        columns
+    }
+
+    fn plain_nodes(&self, roster: &mut Roster) -> Vec<Vec<NodeId>> {
+        self.shape().seat(|_, _| {
+            roster.add(format!("node-{}", roster.0.len()), Role::VARIANTS, Some(ShardId(0)))
+        })
+    }
+
+    fn node_count(&self) -> usize {
+        let product = |a: u16, b: u16| usize::from(a) * usize::from(b);
+        let seats = product(self.shape().rows, self.shape().columns);
+        if self.plain {
+            return seats;
+        }
+        let stateless = [self.batchers, self.leaders, self.proxies, self.unbatchers];
+        let stateless = stateless.map(|count| usize::from(count.unwrap_or(DEFAULT_COUNT)));
+        seats + product(self.shards.unwrap_or(1), self.replicas()) + stateless.iter().sum::<usize>()
+    }
+
+    fn shape(&self) -> Shape {
+        self.grid.unwrap_or(DEFAULT_SHAPE)
+    }
+
+    fn write_quorum(&self) -> u16 {
+        self.write_quorum.unwrap_or(self.shape().majority())
+    }
+
+    /// Trimming waits for `Q` replicas, so it takes one more to go on while one is down.
+    fn replicas(&self) -> u16 {
+        self.replicas.unwrap_or(self.write_quorum().saturating_add(1))
+    }
+}
+
+#[derive(Default)]
+struct Roster(BTreeMap<NodeId, Member>);
+
+impl Roster {
+    fn next_id(&self) -> NodeId {
+        NodeId(self.0.len() as u32 + 1)
+    }
+
+    fn add(&mut self, name: String, roles: &[Role], shard: Option<ShardId>) -> NodeId {
+        let id = self.next_id();
+        let (address, http) = (format!("{name}:1"), format!("{name}:2"));
+        let roles = roles.iter().copied().collect();
+        self.0.insert(id, Member { name, address, http, zone: String::new(), roles, shard });
+        id
+    }
+
+    fn add_numbered(&mut self, count: Option<u16>, roles: &[Role]) {
+        for index in 0..count.unwrap_or(DEFAULT_COUNT) {
+            self.add(format!("{}-{index}", roles[0]), roles, None);
+        }
+    }
+}
+
+impl Shape {
+    pub fn majority(self) -> u16 {
+        self.rows / 2 + 1
+    }
+
+    /// Fills the grid, column by column, with what `seat` gives for each column and row.
+    pub fn seat<T>(self, mut seat: impl FnMut(u16, u16) -> T) -> Vec<Vec<T>> {
+        (0..self.columns)
+            .map(|column| (0..self.rows).map(|row| seat(column, row)).collect())
+            .collect()
+    }
+}
+
+impl FromStr for Shape {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Shape, Self::Err> {
+        let side = |text: &str| text.parse().ok().filter(|&length| length > 0);
+        let shape = text
+            .split_once(['x', 'X'])
+            .and_then(|(rows, columns)| Some(Shape { rows: side(rows)?, columns: side(columns)? }));
+        shape.ok_or("write rows and columns as RxC, each at least 1, such as 3x2")
+    }
+}
+
+impl fmt::Display for Shape {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}x{}", self.rows, self.columns)
+    }
+}

@@ -1,0 +1,407 @@
+//! A whole cluster on this machine, a process for each node.
+
+mod folder;
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::fs::File;
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::path::{Path, PathBuf};
+use std::process::ExitStatus;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use gridlog_protocol::{Member, Membership, Role};
+use rustix::process::Signal;
+
+pub use self::folder::CONFIG_FILE;
+use self::folder::{Folder, at};
+use crate::hosts::split_address;
+use crate::ports::loopback;
+use crate::process::Process;
+use crate::{Config, ConfigError, Layout, LayoutError, Ports, certificates};
+
+/// How long a node that was asked to stop may take before it is killed.
+const GRACE: Duration = Duration::from_secs(5);
+const POLL: Duration = Duration::from_millis(10);
+
+/// Dropping it kills its nodes. Methods that take a name panic on one that is not a member's.
+#[derive(Debug)]
+pub struct LocalCluster {
+    // First, so that the nodes are gone before their ports and their folder are given up.
+    running: BTreeMap<String, Process>,
+    program: PathBuf,
+    extra_args: BTreeMap<String, Vec<OsString>>,
+    config: Config,
+    membership: Arc<Membership>,
+    ports: Ports,
+    folder: Folder,
+}
+
+/// What [`LocalCluster::follow`] did.
+#[derive(Debug, Default)]
+pub struct Changes {
+    pub started: Vec<String>,
+    pub stopped: Vec<String>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum LocalError {
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error(transparent)]
+    Layout(#[from] LayoutError),
+    #[error("cannot use {path}: {cause}")]
+    Io { path: PathBuf, cause: io::Error },
+    #[error("{0} is in use by a running cluster; stop that, or choose another --dir")]
+    Locked(PathBuf),
+    #[error("{0} has files in it but no {CONFIG_FILE}; choose a new or empty --dir")]
+    NotEmpty(PathBuf),
+    #[error(
+        "{0} holds a cluster made with other flags; leave them out to resume it (and change it \
+         with `gridlog member`), or choose another --dir"
+    )]
+    OtherLayout(PathBuf),
+    #[error(
+        "cannot listen on {address} for {name}: {cause}; stop what is using that port, \
+         or give a new cluster another --base-port"
+    )]
+    Port { name: String, address: String, cause: io::Error },
+    #[error("could not format {name}: {said}")]
+    Format { name: String, said: String },
+    #[error("{name} stopped as it started ({status}), saying:\n{said}")]
+    Exited { name: String, status: ExitStatus, said: String },
+    #[error("{name} is still not listening; see {log}")]
+    Silent { name: String, log: PathBuf },
+}
+
+impl LocalCluster {
+    /// [Opens](Self::open) a cluster on free ports and starts every node.
+    pub fn launch(
+        program: impl AsRef<Path>,
+        dir: impl AsRef<Path>,
+        layout: &Layout,
+    ) -> Result<LocalCluster, LocalError> {
+        let mut cluster = LocalCluster::open(program, dir, layout, None)?;
+        cluster.start_all()?;
+        Ok(cluster)
+    }
+
+    /// Formats `dir` if it is new, and otherwise takes up the cluster in it. Starts nothing.
+    /// `program` is the `gridlog` executable.
+    pub fn open(
+        program: impl AsRef<Path>,
+        dir: impl AsRef<Path>,
+        layout: &Layout,
+        base_port: Option<u16>,
+    ) -> Result<LocalCluster, LocalError> {
+        LocalCluster::open_with(program, dir, layout, base_port, |_| ())
+    }
+
+    /// As [`open`](Self::open), but `adjust` may edit a new configuration before it is written.
+    pub fn open_with(
+        program: impl AsRef<Path>,
+        dir: impl AsRef<Path>,
+        layout: &Layout,
+        base_port: Option<u16>,
+        adjust: impl FnOnce(&mut Config),
+    ) -> Result<LocalCluster, LocalError> {
+        let (program, folder) = (program.as_ref(), Folder::lock(dir.as_ref())?);
+        let mut ports = Ports::default();
+        let resumed = folder.config_path().exists();
+        if !resumed {
+            let mut config = layout.config(|first| assign_ports(first, &mut ports, base_port))?;
+            config.first.nodes.values().try_for_each(check_ports_free)?;
+            adjust(&mut config);
+            folder.format(program, &config)?;
+        }
+        let config = Config::load(folder.config_path())?;
+        let membership = folder.members().map_or_else(|| config.membership(), Arc::new);
+        let (running, extra_args, program) = (BTreeMap::new(), BTreeMap::new(), program.into());
+        let mut cluster =
+            LocalCluster { running, program, extra_args, config, membership, ports, folder };
+        if resumed {
+            cluster.check_resumable(layout, base_port)?;
+        }
+        cluster.certify(cluster.names())?;
+        Ok(cluster)
+    }
+
+    fn certify(&self, nodes: Vec<String>) -> Result<(), ConfigError> {
+        if let Some(tls) = &self.config.tls {
+            certificates::issue_missing(
+                &tls.dir,
+                nodes,
+                certificates::days(certificates::DEFAULT_DAYS),
+            )?;
+        }
+        Ok(())
+    }
+
+    fn check_resumable(
+        &mut self,
+        layout: &Layout,
+        base_port: Option<u16>,
+    ) -> Result<(), LocalError> {
+        let first = self.config.first.nodes.values().next().map(|member| &member.address);
+        let same_ports = base_port.is_none_or(|port| first == Some(&loopback(port)));
+        if !(same_ports && layout.describes(&self.config)) {
+            return Err(LocalError::OtherLayout(self.folder.path.clone()));
+        }
+        self.local_members().try_for_each(check_ports_free)?;
+        let addresses = self.membership.nodes.values().flat_map(|node| [&node.address, &node.http]);
+        for (_, port) in addresses.filter_map(|address| split_address(address)) {
+            self.ports.reclaim(port);
+        }
+        Ok(())
+    }
+
+    /// Whether some launcher has the cluster in `dir` open.
+    pub fn is_open(dir: &Path) -> bool {
+        Folder::is_locked(dir)
+    }
+
+    pub fn config(&self) -> &Config {
+        &self.config
+    }
+
+    pub fn config_path(&self) -> PathBuf {
+        self.folder.config_path()
+    }
+
+    /// The first membership, or the last one [followed](Self::follow).
+    pub fn membership(&self) -> &Arc<Membership> {
+        &self.membership
+    }
+
+    pub fn data_dir(&self, name: &str) -> PathBuf {
+        self.folder.data_dir(name)
+    }
+
+    pub fn log_path(&self, name: &str) -> PathBuf {
+        self.folder.log_path(name)
+    }
+
+    /// For the addresses of more nodes.
+    pub fn ports(&mut self) -> &mut Ports {
+        &mut self.ports
+    }
+
+    pub fn names(&self) -> Vec<String> {
+        self.local_members().map(|member| member.name.clone()).collect()
+    }
+
+    pub fn names_with(&self, role: Role) -> Vec<String> {
+        let members = self.local_members().filter(|member| member.roles.contains(&role));
+        members.map(|member| member.name.clone()).collect()
+    }
+
+    pub fn pid(&self, name: &str) -> Option<u32> {
+        self.running.get(name).map(Process::pid)
+    }
+
+    /// More arguments for `gridlog node`, whenever this node starts from now on.
+    pub fn set_args(&mut self, name: &str, args: impl IntoIterator<Item: Into<OsString>>) {
+        self.extra_args.insert(name.into(), args.into_iter().map(Into::into).collect());
+    }
+
+    /// Starts every node that is not running, and waits until all of them listen.
+    /// Requests succeed a little later, once a leader is elected.
+    pub fn start_all(&mut self) -> Result<(), LocalError> {
+        self.names().iter().try_for_each(|name| self.start(name))?;
+        self.names().iter().try_for_each(|name| self.wait_listening(name, Duration::from_secs(60)))
+    }
+
+    /// Starts a node unless it is running. Does not wait for it.
+    pub fn start(&mut self, name: &str) -> Result<(), LocalError> {
+        if self.process(name).is_some_and(|process| process.exit_status().is_none()) {
+            return Ok(());
+        }
+        self.certify(vec![name.into()])?;
+        let log_path = self.log_path(name);
+        let log =
+            File::options().create(true).append(true).open(&log_path).map_err(at(&log_path))?;
+        let mut command = self.folder.command(&self.program, "node", &self.config_path(), name);
+        command.args(self.extra_args.get(name).into_iter().flatten());
+        self.running.insert(name.into(), Process::spawn(command, log).map_err(at(&self.program))?);
+        Ok(())
+    }
+
+    pub fn wait_listening(&mut self, name: &str, patience: Duration) -> Result<(), LocalError> {
+        let (deadline, address) = (Instant::now() + patience, self.member(name).address.clone());
+        while TcpStream::connect(&address).is_err() {
+            if let Some(status) = self.process(name).and_then(Process::exit_status) {
+                return Err(LocalError::Exited {
+                    name: name.into(),
+                    status,
+                    said: self.last_words(name),
+                });
+            }
+            if Instant::now() > deadline {
+                return Err(LocalError::Silent { name: name.into(), log: self.log_path(name) });
+            }
+            thread::sleep(POLL);
+        }
+        Ok(())
+    }
+
+    /// The last lines that a node logged.
+    pub fn last_words(&self, name: &str) -> String {
+        self.folder.last_words(name)
+    }
+
+    /// SIGKILL. The process is gone when this returns.
+    pub fn kill(&mut self, name: &str) {
+        self.member(name);
+        self.running.remove(name);
+    }
+
+    /// Kills every node, as nearly at once as it can.
+    pub fn kill_all(&mut self) {
+        self.running.values_mut().for_each(|process| process.signal(Signal::KILL));
+        self.running.clear();
+    }
+
+    pub fn restart(&mut self, name: &str) -> Result<(), LocalError> {
+        self.kill(name);
+        self.start(name)
+    }
+
+    pub fn pause(&mut self, name: &str) {
+        self.process(name).into_iter().for_each(|process| process.signal(Signal::STOP));
+    }
+
+    pub fn resume(&mut self, name: &str) {
+        self.process(name).into_iter().for_each(|process| process.signal(Signal::CONT));
+    }
+
+    /// A planned stop: SIGTERM, and SIGKILL if that takes too long.
+    pub fn stop(&mut self, name: &str) {
+        self.member(name);
+        terminate(self.running.remove(name).into_iter().collect());
+    }
+
+    pub fn stop_all(&mut self) {
+        terminate(std::mem::take(&mut self.running).into_values().collect());
+    }
+
+    /// The nodes that have exited by themselves since the last call.
+    pub fn reap(&mut self) -> Vec<(String, ExitStatus)> {
+        let exited = self.running.extract_if(.., |_, process| process.exit_status().is_some());
+        exited.filter_map(|(name, mut process)| Some((name, process.exit_status()?))).collect()
+    }
+
+    /// Takes up a later membership: stops the nodes that have left it or moved, and starts those
+    /// that have joined it or moved, if their addresses are on this machine.
+    pub fn follow(&mut self, next: &Arc<Membership>) -> Result<Changes, LocalError> {
+        if next.epoch <= self.membership.epoch {
+            return Ok(Changes::default());
+        }
+        let only_in = |one: &Membership, other: &Membership| -> Vec<String> {
+            let differing =
+                one.nodes.iter().filter(|&(id, node)| other.nodes.get(id) != Some(node));
+            differing
+                .filter(|(_, node)| is_local(node))
+                .map(|(_, node)| node.name.clone())
+                .collect()
+        };
+        let changes = Changes {
+            stopped: only_in(&self.membership, next),
+            started: only_in(next, &self.membership),
+        };
+        self.folder.save_members(next)?;
+        self.add_seeds(next)?;
+        self.membership = next.clone();
+        terminate(changes.stopped.iter().filter_map(|name| self.running.remove(name)).collect());
+        changes.started.iter().try_for_each(|name| self.start(name))?;
+        Ok(changes)
+    }
+
+    /// Keeps the cluster findable from its file, even once every first member has been replaced.
+    fn add_seeds(&mut self, next: &Membership) -> Result<(), LocalError> {
+        let known = self.config.seeds();
+        let addresses = next.nodes.values().map(|member| &member.address);
+        let new: Vec<_> = addresses.filter(|&address| !known.contains(address)).cloned().collect();
+        if new.is_empty() {
+            return Ok(());
+        }
+        // Read as written, so that relative paths stay relative.
+        let path = self.config_path();
+        let text = std::fs::read_to_string(&path).map_err(at(&path))?;
+        let invalid = |fault| ConfigError::Invalid { path: path.clone(), fault };
+        let mut on_disk = Config::from_toml(&text).map_err(invalid)?;
+        on_disk.extra_seeds.extend(new.iter().cloned());
+        self.config.extra_seeds.extend(new);
+        Ok(on_disk.save(&path)?)
+    }
+
+    fn local_members(&self) -> impl Iterator<Item = &Member> {
+        self.membership.nodes.values().filter(|member| is_local(member))
+    }
+
+    fn member(&self, name: &str) -> &Member {
+        let id = self.membership.id_of(name).unwrap_or_else(|| panic!("no node is named {name}"));
+        &self.membership.nodes[&id]
+    }
+
+    fn process(&mut self, name: &str) -> Option<&mut Process> {
+        self.member(name);
+        self.running.get_mut(name)
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        self.kill_all();
+    }
+}
+
+fn terminate(mut processes: Vec<Process>) {
+    for process in &mut processes {
+        process.signal(Signal::TERM);
+        process.signal(Signal::CONT);
+    }
+    let deadline = Instant::now() + GRACE;
+    while !processes.is_empty() && Instant::now() < deadline {
+        thread::sleep(POLL);
+        processes.retain_mut(|process| process.exit_status().is_none());
+    }
+}
+
+/// Whether a launcher on this machine would run it.
+pub fn is_local(member: &Member) -> bool {
+    member.address.parse().is_ok_and(|address: SocketAddr| address.ip().is_loopback())
+        || member.address.starts_with("localhost:")
+}
+
+fn assign_ports(
+    membership: &mut Membership,
+    ports: &mut Ports,
+    base_port: Option<u16>,
+) -> Result<(), LocalError> {
+    let mut fixed = base_port.map(|base| base..=u16::MAX);
+    for member in membership.nodes.values_mut() {
+        for address in [&mut member.address, &mut member.http] {
+            *address = match &mut fixed {
+                Some(range) => loopback(range.next().ok_or(LayoutError::PortsExhausted)?),
+                None => ports.take().map_err(|cause| LocalError::Port {
+                    name: member.name.clone(),
+                    address: "any port".into(),
+                    cause,
+                })?,
+            };
+        }
+    }
+    Ok(())
+}
+
+fn check_ports_free(member: &Member) -> Result<(), LocalError> {
+    [&member.address, &member.http].into_iter().try_for_each(|address| {
+        TcpListener::bind(address).map(drop).map_err(|cause| LocalError::Port {
+            name: member.name.clone(),
+            address: address.clone(),
+            cause,
+        })
+    })
+}

@@ -1,0 +1,201 @@
+//! The first words on a connection: the caller's [`Greeting`], and the listener's [`Reply`].
+//!
+//! Each is the magic, the wire version and one small frame. The magic and the version keep their
+//! place for ever, so that any two releases can tell each other why they cannot talk. The caller
+//! need not wait for the reply: frames may follow the greeting at once.
+
+use gridlog_protocol::codec::{self, Malformed};
+use gridlog_protocol::message::MAX_MESSAGE_BYTES;
+use gridlog_protocol::{ClusterId, NodeId};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::frame::{self, Deframer, FrameError};
+
+pub const MAGIC: [u8; 8] = *b"gridlog\0";
+/// Goes up whenever the meaning of any bytes on the wire changes.
+pub const WIRE_VERSION: u16 = 1;
+/// No frame that a node sends, to a node or to a client, is larger.
+pub const MAX_NODE_FRAME_BYTES: usize = MAX_MESSAGE_BYTES + (1 << 20);
+
+const MAX_BODY_BYTES: usize = 128;
+/// The first byte of a TLS handshake record, and of a TLS alert.
+const TLS_RECORDS: [u8; 2] = [0x16, 0x15];
+
+/// Two nodes keep a connection of each class, so that nothing urgent waits behind a payload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Class {
+    Urgent,
+    Bulky,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Speaker {
+    Node { id: NodeId, class: Class },
+    Client,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Greeting {
+    /// A client that has only seed addresses does not know it yet. A node must say.
+    pub cluster: Option<ClusterId>,
+    pub speaker: Speaker,
+    /// Whom the caller means to reach, if it cares. Addresses are reused and node IDs never are.
+    pub callee: Option<NodeId>,
+}
+
+/// A node of a cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    pub cluster: ClusterId,
+    pub node: NodeId,
+}
+
+/// The listener says who it is, or why it is about to close the connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reply(pub Result<Identity, Rejection>);
+
+/// Worded for the caller.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Rejection {
+    #[error("the node could not read the greeting; run matching releases of gridlog")]
+    Unreadable,
+    #[error("the node belongs to another cluster ({0}); check the addresses in the configuration")]
+    OtherCluster(ClusterId),
+    #[error("another node ({0}) listens at that address; check the addresses in the configuration")]
+    OtherNode(NodeId),
+    #[error("the node has as many connections as it can hold; try another")]
+    Full,
+    #[error("the node requires TLS; give this side a certificate from `gridlog certs`")]
+    TlsRequired,
+    #[error("the certificate does not allow its holder to speak as that node")]
+    WrongCertificate,
+}
+
+/// Why a connection's bytes cannot be used.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WireError {
+    #[error("the other side does not speak gridlog's protocol; check the address")]
+    NotGridlog,
+    #[error("the other side speaks TLS and this side does not")]
+    UnexpectedTls,
+    #[error(
+        "the other side speaks wire version {0} and this side {WIRE_VERSION}; \
+         run matching releases of gridlog"
+    )]
+    Version(u16),
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    #[error(transparent)]
+    Frame(#[from] FrameError),
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
+}
+
+impl Greeting {
+    pub fn client(cluster: Option<ClusterId>, callee: Option<NodeId>) -> Greeting {
+        Greeting { cluster, speaker: Speaker::Client, callee }
+    }
+
+    pub fn append(&self, out: &mut Vec<u8>) {
+        append(self, out);
+    }
+
+    /// Takes a greeting off the front of `bytes`, if all of it is there.
+    pub fn take(bytes: &mut &[u8]) -> Result<Option<Greeting>, WireError> {
+        take(bytes)
+    }
+
+    /// Whether the caller has reached the cluster and the node that it meant to.
+    pub fn check(&self, listener: Identity) -> Result<(), Rejection> {
+        let may_be_unsure = self.speaker == Speaker::Client;
+        if self.cluster.map_or(!may_be_unsure, |cluster| cluster != listener.cluster) {
+            return Err(Rejection::OtherCluster(listener.cluster));
+        }
+        if self.callee.map_or(!may_be_unsure, |callee| callee != listener.node) {
+            return Err(Rejection::OtherNode(listener.node));
+        }
+        Ok(())
+    }
+}
+
+impl Reply {
+    pub fn append(&self, out: &mut Vec<u8>) {
+        append(self, out);
+    }
+
+    /// Takes a reply off the front of `bytes`, if all of it is there.
+    pub fn take(bytes: &mut &[u8]) -> Result<Option<Reply>, WireError> {
+        take(bytes)
+    }
+}
+
+fn append(body: &impl Serialize, out: &mut Vec<u8>) {
+    out.extend_from_slice(&MAGIC);
+    out.extend_from_slice(&WIRE_VERSION.to_le_bytes());
+    frame::append(&codec::encode(body), out);
+}
+
+fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<Option<T>, WireError> {
+    if bytes.first().is_some_and(|first| TLS_RECORDS.contains(first)) {
+        return Err(WireError::UnexpectedTls);
+    }
+    let (magic, rest) = bytes.split_at(MAGIC.len().min(bytes.len()));
+    if !MAGIC.starts_with(magic) {
+        return Err(WireError::NotGridlog);
+    }
+    let Some((&version, mut rest)) = rest.split_first_chunk() else { return Ok(None) };
+    let version = u16::from_le_bytes(version);
+    if version != WIRE_VERSION {
+        return Err(WireError::Version(version));
+    }
+    let Some(body) = frame::take(&mut rest, MAX_BODY_BYTES)? else { return Ok(None) };
+    *bytes = rest;
+    Ok(Some(codec::decode(body)?))
+}
+
+/// The caller's reading half of a connection: the reply, and then frames.
+#[derive(Debug)]
+pub struct CallerReader {
+    listener: Option<Identity>,
+    partial_reply: Vec<u8>,
+    frames: Deframer,
+}
+
+impl Default for CallerReader {
+    fn default() -> CallerReader {
+        let frames = Deframer::new(MAX_NODE_FRAME_BYTES);
+        CallerReader { listener: None, partial_reply: Vec::new(), frames }
+    }
+}
+
+impl CallerReader {
+    /// Who has accepted the connection, once the reply is in.
+    pub fn listener(&self) -> Option<Identity> {
+        self.listener
+    }
+
+    /// Calls `on_frame` with each payload that `bytes` completes. Any error ends the connection.
+    pub fn feed(
+        &mut self,
+        bytes: &[u8],
+        on_frame: impl FnMut(&[u8]) -> Result<(), WireError>,
+    ) -> Result<(), WireError> {
+        if self.listener.is_some() {
+            return self.frames.feed(bytes, on_frame);
+        }
+        let mut held = std::mem::take(&mut self.partial_reply);
+        held.extend_from_slice(bytes);
+        let mut rest = &held[..];
+        match Reply::take(&mut rest)? {
+            Some(Reply(outcome)) => {
+                self.listener = Some(outcome?);
+                self.frames.feed(rest, on_frame)
+            }
+            None => {
+                self.partial_reply = held;
+                Ok(())
+            }
+        }
+    }
+}

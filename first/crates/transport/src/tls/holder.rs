@@ -1,0 +1,96 @@
+//! What a certificate says of its holder.
+//!
+//! It says so in URI subject alternative names, which any certificate authority can issue: one of
+//! `gridlog:node:NAME`, `gridlog:admin:NAME` and `gridlog:client:NAME`, and for a client either
+//! `gridlog:volumes:all` or any number of `gridlog:volume:NAME`. Names are percent-encoded.
+
+use std::collections::BTreeSet;
+
+use gridlog_protocol::Principal;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+use rustls::pki_types::CertificateDer;
+use xxhash_rust::xxh3::xxh3_64;
+
+const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Holder {
+    pub name: String,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// May speak as the member of that name, and do all that an administrator may.
+    Node,
+    /// May inspect and change the cluster, and use every volume.
+    Admin,
+    Client(Grant),
+}
+
+/// The volumes that a client may use.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Grant {
+    All,
+    Only(BTreeSet<String>),
+}
+
+impl Holder {
+    /// Sessions belong to this. It outlives a renewal, and is never the zero of a cluster without
+    /// TLS.
+    pub fn principal(&self) -> Principal {
+        Principal(xxh3_64(self.title().as_bytes()).max(1))
+    }
+
+    /// `None` unless the certificate names exactly one holder. It is not verified here.
+    pub fn of(certificate: &CertificateDer<'_>) -> Option<Holder> {
+        let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
+        Holder::from_uris(certificate.valid_uri_names())
+    }
+
+    fn from_uris<'a>(uris: impl Iterator<Item = &'a str>) -> Option<Holder> {
+        let (mut titles, mut volumes, mut all) = (Vec::new(), BTreeSet::new(), false);
+        for claim in uris.filter_map(|uri| uri.strip_prefix("gridlog:")) {
+            let (key, value) = claim.split_once(':')?;
+            let value = percent_decode_str(value).decode_utf8().ok()?.into_owned();
+            match key {
+                "volumes" => all = value == "all",
+                "volume" => _ = volumes.insert(value),
+                _ => titles.push((key, value)),
+            }
+        }
+        let [(key, name)] = titles.try_into().ok()?;
+        let kind = match key {
+            "node" => Kind::Node,
+            "admin" => Kind::Admin,
+            "client" => Kind::Client(if all { Grant::All } else { Grant::Only(volumes) }),
+            _ => return None,
+        };
+        Some(Holder { name, kind })
+    }
+
+    pub(super) fn uris(&self) -> Vec<String> {
+        let mut uris = vec![self.title()];
+        match &self.kind {
+            Kind::Node | Kind::Admin => {}
+            Kind::Client(Grant::All) => uris.push(uri("volumes", "all")),
+            Kind::Client(Grant::Only(names)) => {
+                uris.extend(names.iter().map(|name| uri("volume", name)));
+            }
+        }
+        uris
+    }
+
+    fn title(&self) -> String {
+        let key = match self.kind {
+            Kind::Node => "node",
+            Kind::Admin => "admin",
+            Kind::Client(_) => "client",
+        };
+        uri(key, &self.name)
+    }
+}
+
+fn uri(key: &str, value: &str) -> String {
+    format!("gridlog:{key}:{}", utf8_percent_encode(value, ESCAPED))
+}

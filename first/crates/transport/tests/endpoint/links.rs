@@ -1,0 +1,180 @@
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::time::{Duration, Instant};
+
+use gridlog_protocol::NodeId;
+use gridlog_protocol::message::MAX_MESSAGE_BYTES;
+use gridlog_transport::Limits;
+use gridlog_transport::handshake::{Identity, Reply};
+use socket2::{SockFilter, SockRef};
+
+use crate::harness::*;
+
+fn pair() -> (Node, Node) {
+    let (mut a, b) = (Node::new(1), Node::new(2));
+    a.knows(b.id, b.address);
+    (a, b)
+}
+
+#[test]
+fn a_node_that_is_not_in_the_book_is_heard_and_answered() {
+    let (mut a, mut b) = pair();
+    a.endpoint.send(b.id, &urgent(1));
+    both_until(&mut a, &mut b, |_, b| !b.heard.messages.is_empty());
+    b.endpoint.send(a.id, &urgent(2));
+    both_until(&mut a, &mut b, |a, _| !a.heard.messages.is_empty());
+    assert_eq!(b.heard.messages, [(a.id, urgent(1))]);
+    assert_eq!(a.heard.messages, [(b.id, urgent(2))]);
+}
+
+#[test]
+fn a_host_name_is_looked_up_without_losing_the_first_message() {
+    let (mut a, mut b) = pair();
+    // A form of 127.0.0.1 that only the system's resolver understands.
+    a.knows(b.id, format!("127.1:{}", b.address.port()));
+    a.endpoint.send(b.id, &urgent(1));
+    both_until(&mut a, &mut b, |_, b| b.heard.messages.len() == 1);
+}
+
+#[test]
+fn a_round_of_messages_takes_one_write() {
+    let (mut a, mut b) = pair();
+    a.endpoint.send(b.id, &urgent(0));
+    both_until(&mut a, &mut b, |_, b| b.heard.messages.len() == 1);
+    let before = a.endpoint.traffic().writes;
+    (1..=1000).for_each(|number| a.endpoint.send(b.id, &urgent(number)));
+    both_until(&mut a, &mut b, |_, b| b.heard.messages.len() == 1001);
+    assert_eq!(a.endpoint.traffic().writes, before + 1);
+    assert!(b.heard.messages.iter().map(|(_, envelope)| envelope.epoch.0).eq(0..=1000));
+}
+
+#[test]
+fn an_urgent_message_overtakes_the_largest_bulky_one() {
+    let (mut a, mut b) = pair();
+    let largest = bulky(1, MAX_MESSAGE_BYTES - 16);
+    a.endpoint.send(b.id, &largest);
+    a.endpoint.send(b.id, &urgent(2));
+    both_until(&mut a, &mut b, |_, b| b.heard.messages.len() == 2);
+    assert!(b.heard.messages == [(a.id, urgent(2)), (a.id, largest)]);
+}
+
+#[test]
+fn nodes_that_call_each_other_at_once_lose_nothing() {
+    let (mut a, mut b) = pair();
+    b.knows(a.id, a.address);
+    for number in 0..20 {
+        a.endpoint.send(b.id, &urgent(number));
+        b.endpoint.send(a.id, &urgent(number));
+        a.turn();
+        b.turn();
+    }
+    both_until(&mut a, &mut b, |a, b| a.heard.messages.len() + b.heard.messages.len() == 40);
+    assert!(a.heard.down.is_empty() && b.heard.down.is_empty());
+}
+
+#[test]
+fn a_full_link_drops_whole_messages_and_then_carries_on() {
+    let mut a = Node::with(1, Limits { bulky_queue_bytes: 1 << 20, ..limits() }, None);
+    let mut b = Node::new(2);
+    a.knows(b.id, b.address);
+    a.until(|a| {
+        a.endpoint.send(b.id, &bulky(1, 100_000));
+        a.endpoint.traffic().messages_dropped > 0
+    });
+    let queued = a.endpoint.traffic().messages_out as usize;
+    both_until(&mut a, &mut b, |_, b| b.heard.messages.len() == queued);
+    a.endpoint.send(b.id, &bulky(2, 1));
+    both_until(&mut a, &mut b, |_, b| b.heard.messages.len() == queued + 1);
+}
+
+#[test]
+fn a_dead_peer_is_reported_and_found_again_where_the_membership_says() {
+    let (mut a, mut b) = pair();
+    a.endpoint.send(b.id, &urgent(1));
+    both_until(&mut a, &mut b, |_, b| b.heard.messages.len() == 1);
+    drop(b);
+    a.until(|a| a.heard.down == [NodeId(2)]);
+
+    let mut b = Node::new(2);
+    a.knows(b.id, b.address);
+    a.endpoint.send(b.id, &urgent(2));
+    both_until(&mut a, &mut b, |_, b| b.heard.messages.len() == 1);
+}
+
+#[test]
+fn a_restarted_peer_replaces_its_half_open_connection() {
+    let (mut old, mut b) = pair();
+    old.endpoint.send(b.id, &urgent(1));
+    both_until(&mut old, &mut b, |_, b| b.heard.messages.len() == 1);
+
+    let mut new = Node::new(1);
+    new.knows(b.id, b.address);
+    new.endpoint.send(b.id, &urgent(2));
+    both_until(&mut new, &mut b, |_, b| b.heard.messages.len() == 2);
+    b.endpoint.send(new.id, &urgent(3));
+    both_until(&mut new, &mut b, |new, _| new.heard.messages.len() == 1);
+    assert!(b.heard.down.is_empty());
+}
+
+#[test]
+fn another_node_at_the_same_address_gets_none_of_the_messages() {
+    let (mut a, mut other) = (Node::new(1), Node::new(3));
+    a.knows(NodeId(2), other.address);
+    a.endpoint.send(NodeId(2), &urgent(1));
+    both_until(&mut a, &mut other, |a, _| !a.heard.down.is_empty());
+    assert!(other.heard.messages.is_empty());
+}
+
+/// Has the kernel discard every packet for a socket, as a partition would.
+fn deafen(socket: SockRef<'_>) {
+    const RETURN: u16 = 0x06;
+    socket.attach_filter(&[SockFilter::new(RETURN, 0, 0, 0)]).unwrap();
+}
+
+fn pick_up(listener: &TcpListener, caller: &mut Node) -> TcpStream {
+    let mut socket = None;
+    caller.until(|caller| {
+        caller.endpoint.send(NodeId(2), &urgent(0));
+        socket = listener.accept().ok();
+        socket.is_some()
+    });
+    socket.unwrap().0
+}
+
+#[test]
+fn a_link_whose_packets_vanish_is_dialled_afresh_until_they_get_through() {
+    let (connect, stall) = (Duration::from_millis(100), Duration::from_millis(300));
+    let mut a = Node::with(1, Limits { connect, stall, ..limits() }, None);
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    listener.set_nonblocking(true).unwrap();
+    a.knows(NodeId(2), listener.local_addr().unwrap());
+    let mut first = pick_up(&listener, &mut a);
+    let mut reply = Vec::new();
+    Reply(Ok(Identity { cluster: CLUSTER, node: NodeId(2) })).append(&mut reply);
+    first.write_all(&reply).unwrap();
+
+    deafen(SockRef::from(&first));
+    deafen(SockRef::from(&listener));
+    // Once for the stall, and then for calls that nobody picks up. TCP alone would take minutes.
+    a.until(|a| {
+        a.endpoint.send(NodeId(2), &urgent(0));
+        a.heard.down.len() >= 3
+    });
+
+    SockRef::from(&listener).detach_filter().unwrap();
+    let mut second = pick_up(&listener, &mut a);
+    second.set_nonblocking(true).unwrap();
+    a.until(|_| second.read(&mut [0]).is_ok());
+}
+
+#[test]
+fn a_wait_without_a_deadline_ends_when_another_thread_says_so() {
+    let mut node = Node::new(1);
+    for _ in 0..3 {
+        let waker = node.endpoint.waker();
+        std::thread::spawn(move || waker.wake());
+        let long = Instant::now() + Duration::from_secs(30);
+        node.endpoint.wait(Some(long)).unwrap();
+        assert!(Instant::now() < long);
+    }
+}
