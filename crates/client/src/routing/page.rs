@@ -5,11 +5,11 @@
 //! and then only for the ranges that the page needs.
 
 use gridlog_metadata::api::{
-    Answer, COUNTED_PAGES, FullEntry, ListedRange, MAX_PAGE_ENTRIES, Op, Outcome, Reply, Wanted,
-    decode_reply,
+    Answer, COUNTED_PAGES, FullEntry, ListedRange, MAX_PAGE_ENTRIES, Op, Reply, Wanted,
+    decode_reply, encode_page, split_page_part,
 };
 use gridlog_protocol::Participants;
-use gridlog_protocol::codec::Malformed;
+use gridlog_protocol::codec::{self, Malformed};
 
 use super::Limits;
 use crate::decode_parts;
@@ -34,8 +34,8 @@ pub enum Extent {
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Joined {
-    /// The answer, and how many of the parts, counted from the first, it took.
-    Whole(Outcome, usize),
+    /// The encoded outcome, and how many of the parts, counted from the first, it took.
+    Whole(Vec<u8>, usize),
     /// The parts were counts.
     Counted(Extent),
     /// None of the parts has the range that holds this name, and the page needs it.
@@ -83,15 +83,18 @@ pub fn join(result: &[u8], listing: Listing<'_>) -> Result<Joined, Malformed> {
     let Listing { after, limit, is_full, .. } = listing;
     let (mut listed, mut listed_fully, mut counted) = (Vec::new(), Vec::new(), Vec::new());
     for (part, number) in decode_parts(result)?.into_iter().zip(1..) {
+        if let Some(ranges) = split_page_part(part)? {
+            listed.extend(ranges.into_iter().map(|it| (it, number)));
+            continue;
+        }
         match decode_reply(part)? {
-            Reply::Ok(answer) => return Ok(Joined::Whole(Ok(answer), number)),
-            Reply::Err(error) => return Ok(Joined::Whole(Err(error), number)),
-            Reply::PagePart(ranges) => listed.extend(ranges.into_iter().map(|it| (it, number))),
+            Reply::Ok(_) | Reply::Err(_) => return Ok(Joined::Whole(part.into(), number)),
             Reply::FullPagePart(ranges) => {
                 listed_fully.extend(ranges.into_iter().map(|it| (it, number)))
             }
             Reply::PageCounts(ranges) => counted.extend(ranges.into_iter().map(|it| (it, number))),
             Reply::Redirect(_)
+            | Reply::PagePart(_)
             | Reply::PartlyImported(..)
             | Reply::QuotaPart { .. }
             | Reply::Unfinished { .. }
@@ -104,11 +107,12 @@ pub fn join(result: &[u8], listing: Listing<'_>) -> Result<Joined, Malformed> {
     Ok(match counted.is_empty() {
         true if is_full => {
             let places = |entry: &FullEntry| entry.places(limit);
-            let page = |entries, more| Answer::FullPage { entries, more };
+            let page =
+                |entries, more| codec::encode(&Reply::Ok(Answer::FullPage { entries, more }));
             join_entries(consecutive(listed_fully, after), after, limit, places, page)
         }
         true => {
-            let page = |entries, more| Answer::Page { entries, more };
+            let page = |entries: Vec<_>, more| encode_page(&entries, more);
             join_entries(consecutive(listed, after), after, limit, |_| 1, page)
         }
         false => find_extent(consecutive(counted, after), after, limit),
@@ -128,13 +132,13 @@ fn consecutive<Entries>(mut ranges: Ranges<Entries>, after: &str) -> Ranges<Entr
     ranges
 }
 
-/// `places` says how many entries one counts for, and `page` makes the answer.
+/// `places` says how many entries one counts for, and `page` encodes the answer.
 fn join_entries<E>(
     ranges: Ranges<Vec<E>>,
     after: &str,
     limit: usize,
     places: impl Fn(&E) -> usize,
-    page: impl FnOnce(Vec<E>, bool) -> Answer,
+    page: impl FnOnce(Vec<E>, bool) -> Vec<u8>,
 ) -> Joined {
     let (mut entries, mut taken, mut parts_used) = (Vec::new(), 0, 0);
     let mut cursor = after.to_owned();
@@ -148,7 +152,7 @@ fn join_entries<E>(
         let more = taken > limit;
         match range.end {
             Some(end) if !more => cursor = end,
-            _ => return Joined::Whole(Ok(page(entries, more)), parts_used),
+            _ => return Joined::Whole(page(entries, more), parts_used),
         }
     }
     Joined::Gap(cursor)

@@ -135,7 +135,7 @@ impl Operation {
                 if let Some(directory) = split_directory(&cache.table(), path) {
                     directory.hints.note_owners_per_page(owners);
                 }
-                self.answer(outcome);
+                self.finish(Ok(outcome));
             }
             Ok(Joined::Counted(extent)) => page.extent = Some(extent),
             Ok(Joined::Gap(start)) if !was_counted => self.on_gap(cache, path.to_owned(), start),

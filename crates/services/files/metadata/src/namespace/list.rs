@@ -13,16 +13,13 @@ use super::Namespace;
 use super::command::{Command, Refusal};
 use super::old_versions::View;
 use crate::api::{
-    Answer, COUNTED_PAGES, Entry, FullEntry, ListedRange, MAX_PAGE_ENTRIES, Op, ROOT_PARTITION,
-    Redirect, Reply, Wanted,
+    Answer, COUNTED_PAGES, FullEntry, ListedRange, MAX_PAGE_ENTRIES, OK_PAGE, Op, PAGE_PART,
+    ROOT_PARTITION, Redirect, Reply, Wanted,
 };
 use crate::layout::NameRange;
 use crate::path::Path;
 use crate::store::{DirectoryId, Packed};
 use crate::tree::{LONGEST_WITH_ONE_BYTE_OF_LENGTH, Page, Tree, split_cell};
-
-/// The encoded prefix of `Ok(Answer::Page { .. })`. Every test that decodes that answer checks it.
-const OK_PAGE: [u8; 2] = [0, 5];
 
 /// A page is checked whole when it is used, at about this many bytes a nanosecond.
 const CHECKED_BYTES_PER_NS: usize = 10;
@@ -100,8 +97,13 @@ impl Namespace {
         Ok((directory, range.and_then(|range| range.end)))
     }
 
-    /// This partition's part of a page, if the query is for one and it knows the directory to be split.
-    pub(super) fn page_part(&self, log_ms: u64, query: Command<'_>) -> Option<Reply> {
+    /// Appends this partition's part of a page, if the query is for one and it knows the directory to be split.
+    pub(super) fn append_page_part(
+        &self,
+        log_ms: u64,
+        query: Command<'_>,
+        result: &mut Vec<u8>,
+    ) -> Option<()> {
         let (after, limit, wanted) = match query.op {
             Op::List { after, limit, .. } | Op::ListFull { after, limit, .. } => {
                 (after, limit, None)
@@ -121,32 +123,27 @@ impl Namespace {
                 && !matches!(wanted, Some(Wanted::RangesBefore(name)) if range.start >= name)
         };
         let ranges = self.split(directory)?.row.ranges.iter().filter(is_wanted);
-        Some(if wanted == Some(Wanted::Counts) {
+        if wanted == Some(Wanted::Counts) {
             let count = |count: &mut usize, name: &[u8], packed: Packed<'_>| {
                 let places = if is_full { full_entry(name, packed, view).places(limit) } else { 1 };
                 *count += places;
                 places
             };
-            Reply::PageCounts(gather(tree, ranges, after, COUNTED_PAGES * most, count))
+            let counts = gather(tree, ranges, after, COUNTED_PAGES * most, count);
+            codec::append(&Reply::PageCounts(counts), result);
         } else if is_full {
-            Reply::FullPagePart(gather(tree, ranges, after, most, list_full(view, limit)))
+            let part = gather(tree, ranges, after, most, list_full(view, limit));
+            codec::append(&Reply::FullPagePart(part), result);
         } else {
-            let list = |entries: &mut Vec<Entry>, name: &[u8], packed: Packed<'_>| {
-                entries.push(entry(name, packed, view));
-                1
-            };
-            Reply::PagePart(gather(tree, ranges, after, most, list))
-        })
+            append_part(tree, ranges, after, most, view, result);
+        }
+        Some(())
     }
 }
 
-fn entry(name: &[u8], packed: Packed<'_>, view: &View<'_>) -> Entry {
-    let name = str::from_utf8(name).expect("names are checked before they are kept");
-    Entry { name: name.into(), attributes: view.attributes(packed) }
-}
-
 fn full_entry(name: &[u8], packed: Packed<'_>, view: &View<'_>) -> FullEntry {
-    let Entry { name, attributes } = entry(name, packed, view);
+    let name = str::from_utf8(name).expect("names are checked before they are kept").into();
+    let attributes = view.attributes(packed);
     let details = codec::decode(packed.details()).expect("only sound details are stored");
     FullEntry { name, attributes, details }
 }
@@ -203,8 +200,52 @@ fn append_page(
     result: &mut Vec<u8>,
 ) -> bool {
     result.extend_from_slice(&OK_PAGE);
-    let count_at = result.len();
-    result.push(0);
+    let count_at = reserve_count(result);
+    let (count, has_more) = append_between(entries, (after, end), limit, view, result);
+    codec::append(&has_more, result);
+    set_count(count_at, count, result);
+    has_more
+}
+
+/// Appends a [`Reply::PagePart`], which stops once it has `most` entries.
+fn append_part<'a>(
+    tree: &Tree,
+    ranges: impl Iterator<Item = NameRange<'a>>,
+    after: &str,
+    mut most: usize,
+    view: &View<'_>,
+    result: &mut Vec<u8>,
+) {
+    result.push(PAGE_PART);
+    let (ranges_at, mut listed) = (reserve_count(result), 0);
+    for NameRange { start, end, .. } in ranges {
+        codec::append(&(start, end), result);
+        let (count_at, mut count) = (reserve_count(result), 0);
+        if start > after
+            && let Some(value) = tree.get(start.as_bytes())
+        {
+            append_entry(start.as_bytes(), Packed(value), view, result);
+            count += 1;
+        }
+        count += append_between(tree, (start.max(after), end), most - count, view, result).0;
+        set_count(count_at, count, result);
+        (most, listed) = (most - count, listed + 1);
+        if most == 0 {
+            break;
+        }
+    }
+    set_count(ranges_at, listed, result);
+}
+
+/// Appends up to `limit` entries between two names, both excluded. Returns their number, and whether more follow.
+#[inline]
+fn append_between(
+    entries: &Tree,
+    (after, end): (&str, Option<&str>),
+    limit: usize,
+    view: &View<'_>,
+    result: &mut Vec<u8>,
+) -> (usize, bool) {
     let mut count = 0;
     let scanned = entries.scan_leaves(after.as_bytes(), &mut |page, first| {
         let in_range = end.map_or(page.len(), |end| count_before(page, end.as_bytes()));
@@ -213,17 +254,29 @@ fn append_page(
         append_entries(page.cells(first..last), view, result);
         if last < page.len() { Break(last < in_range) } else { Continue(()) }
     });
-    let has_more = scanned == Break(true);
-    codec::append(&has_more, result);
+    (count, scanned == Break(true))
+}
 
-    // The count precedes the entries but is known only now. One byte was reserved for it, which is
-    // usually enough.
+/// A count precedes its items, but is known only after them. One byte is usually enough for it.
+fn reserve_count(result: &mut Vec<u8>) -> usize {
+    result.push(0);
+    result.len() - 1
+}
+
+#[inline]
+fn set_count(at: usize, count: usize, result: &mut Vec<u8>) {
     let mut buffer = [0; 5];
     match postcard::to_slice(&count, &mut buffer).expect("a count fits in five bytes") {
-        &mut [byte] => result[count_at] = byte,
-        bytes => drop(result.splice(count_at..=count_at, bytes.iter().copied())),
+        &mut [byte] => result[at] = byte,
+        bytes => drop(result.splice(at..=at, bytes.iter().copied())),
     }
-    has_more
+}
+
+#[inline]
+fn append_entry(name: &[u8], packed: Packed<'_>, view: &View<'_>, result: &mut Vec<u8>) {
+    codec::append(serde_bytes::Bytes::new(name), result);
+    view.append_attributes(packed, result);
+    charge_for_details(packed);
 }
 
 /// How many names in `page` are less than `name`.
@@ -244,9 +297,7 @@ fn append_entries(
         let (name, value) = split_cell(&cells[start..end]);
         if name.len() > LONGEST_WITH_ONE_BYTE_OF_LENGTH || !view.can_copy(Packed(value)) {
             result.extend_from_slice(&cells[copied..start]);
-            codec::append(serde_bytes::Bytes::new(name), result);
-            view.append_attributes(Packed(value), result);
-            charge_for_details(Packed(value));
+            append_entry(name, Packed(value), view, result);
             copied = end;
         }
         start = end;

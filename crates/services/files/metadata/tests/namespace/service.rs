@@ -43,6 +43,9 @@ pub fn decode_exactly(result: &[u8]) -> Reply {
     let has_old_layout = match &reply {
         Reply::Ok(Answer::Stat(attributes) | Answer::FullStat(attributes, _)) => is_old(attributes),
         Reply::Ok(Answer::Page { entries, .. }) => entries.iter().any(|it| is_old(&it.attributes)),
+        Reply::PagePart(ranges) => {
+            ranges.iter().flat_map(|it| &it.entries).any(|it| is_old(&it.attributes))
+        }
         _ => false,
     };
     assert!(has_old_layout || codec::encode(&reply) == result, "{reply:?} was {result:?}");
