@@ -589,3 +589,51 @@ The driver first counted a nested directory's own name as an excess. It also gav
 - Snapshots between checkpoints. Small journals made checkpoints frequent, but nothing counted such snapshots.
 - A power cut during a restore, which its background syncs would need. Backups were only restored and judged.
 - How long a full quota pauses deletes, and `min_age_s`.
+
+## An independent check of 442d5617, for release 0.2.0
+
+No run lost an acknowledged write, ran one twice, or gave a client a wrong answer. One bug was found, in `gridlog restore`.
+The standard was [the list of promises](../docs/promises.md), B1 to B8 and D1 to D110. The runs shared eight cores of a machine whose load average was 17 to 150.
+
+| Run | Promises | Calls | Faults |
+| --- | --- | --: | --: |
+| The outside check, in shortened runs | B1 to B8, and those that the list gives for its layouts | 1,012,157 | 214 |
+| Streams, with TLS | D88 to D92 | 30,521 | 53 |
+| Three zones of 30 nodes with healing, transactions, the trash and `pipe --in-flight` | D95, D96, D101 to D105 | 167,371 | 29 |
+| Full quotas beside imports, and dead files, on 21 nodes and on 30 with `fan_out = 0` | D13, D16, D99, D106, D110 | 10,541 | 44 |
+| Copies from replicas whose disks keep filling | B7, D31 | 27,628 | 59 |
+| Python's event loop, and 25 watchers of one volume | D18, D45, D107 | 133,320 | 21 |
+| Receipts between two clusters, two volumes and a restored copy | D110 | 3,691 | 0 |
+
+The layouts were `upgrade-in-place` from 766c1b1c, `aimed-tls`, `aimed-tree`, `grid`, `imports`, `mixed-settings`, `relays`, `resuming`, `salvage`, `sidecars` and `spread`.
+The aimed ones include the Go and Python libraries. The last five rows are throwaway drivers.
+
+- **Quotas.** 393 imports stopped at a quota, and each stop fitted the use that the overlapping writes allowed. The judge objected to every set of limits that was off by one. All 47,590 dead files were reported.
+- **Copies.** Nine rebuilds went on across a source's checkpoint 18 times, by `copies_continued`. With its peers frozen, each copy then listed every acknowledged file, and `gridlog verify` passed.
+- **Python.** It gathered up to 10,000 creates at once, and 6,854 calls were cancelled. The watchers got 402,486 changes, which were exactly the files that existed, in order.
+- **Receipts.** None of 1,011 from elsewhere forgot a file that its page had not listed.
+
+### Breaches
+
+- **A restore succeeded although a sync had failed.** The case `restore-is-cut-short` failed so, and its variant for a host passed. Failing the syncs one by one showed two that are ignored, in each of three rounds: that of the record
+  of a restored acceptor, and that of its folder. A power cut might then lose that record, which was not tried. 52dc48cb is the fix, and this check did not run it.
+- `aimed-tls` met the known outage `one-down-one-rebooted` once.
+
+### Seen, and not explained
+
+- The runs with imports at full quotas were slow. They had about 2,400 writes acknowledged in 45 s of faults, and 387 and 515 attempts were in doubt, with a timeout of 1 s.
+  In 15 s without faults the driver made 2,071 writes with imports and 3,209 without, and 2,874 with imports on 565f0fbd. Those are single runs on a busy machine, so they neither show a regression nor rule one out.
+- After a restart of all 30 nodes, health was `ok` again only after 12 to 15 s. When service returned was not timed.
+
+### Changes to the drivers
+
+The manual now says that `collect_forget` forgets a whole page or nothing. So the driver demands that a page goes only if no different page with one of its files was also given, which excused 38 of 579 calls.
+It still demands that every dead file was in a page that was given, and that the queues end empty. Nobody else has read that change. Two runs did not start, because the driver wrote a setting twice.
+
+### What this check left out
+
+- Every commit after 442d5617. Those change how pages are joined, how shared watchers are woken, how pings count as congestion, and the restore.
+- All promises of time, and the memory bounds. The other layouts, `lifecycle`, `interface` and `outages`.
+- The planner's new choice of cuts at real sizes. Ranges moved only by `auto-split stress` and by hand.
+- Real machines, more than 30 nodes, and a rolling upgrade to the next release.
+- A power cut during a copy that mixes checkpoints, and two clusters whose dead files have the very same positions.
