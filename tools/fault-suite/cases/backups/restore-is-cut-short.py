@@ -43,9 +43,13 @@ def has_all_data(image: Image) -> bool:
     with Cluster() as cluster:
         write_image(image, cluster.dir)
         cluster.env["GRIDLOG_CONFIG"] = CONFIG if ON_A_HOST else cluster.config
-        cluster.spawn(*START, cluster.dir)
+        launcher = cluster.spawn(*START, cluster.dir)
         wait_for(60, cluster.is_whole, "the restored cluster does not start")
-        return all(len(cluster.run("ls", volume).splitlines()) == files for volume, files in FILES.items())
+        found = {volume: len(cluster.run("ls", volume).splitlines()) for volume in FILES}
+        # Nodes outlive a launcher that is killed, and the next cluster needs their ports.
+        launcher.terminate()
+        launcher.wait()
+        return found == FILES
 
 
 def of_nodes(image: Image) -> Image:
