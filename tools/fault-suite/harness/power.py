@@ -82,6 +82,7 @@ class WatchedDisk:
                 self.syncs += 1
                 if not self.failing:
                     self.cuts += [self.image(), self.image(all_names=True), self.live()]
+                if self.syncs != self.failing:
                     self.sync(inode)
                 link.send(bytes([errno.EIO if self.syncs == self.failing else 0]))
 
