@@ -34,6 +34,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Healing across three zones](healing.md): the design, the model checker, the simulator and lost service
 - [A zone that returns under load](returning-under-load.md): where a large replica's time goes, busy partitions, and copying votes
 - [Rehearsing three zones between machines](three-zones-rehearsal.md)
+- [Proving it at scale](proving-it-at-scale.md)
 
 **Execution and storage**
 

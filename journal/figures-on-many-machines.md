@@ -287,3 +287,44 @@ The runs above had no TLS, and gave `init` these counts, with `--unbatchers 0 --
 | Plain (`--plain`) | | | 3x1, 5x1, 9x1 | | | |
 
 The smaller ones ran `workloads/frontends.toml`, with `--connections` at the rate over 130.
+
+## The peak in one volume, with two replicas, on `82774d6`
+
+### The machines
+
+They were 74 shared virtual machines (AMD EPYC) with a round trip of 1.3 to 3 ms, whose hosts withheld 7% of the CPU on average and 36% at most.
+A bare message passed round five of them, which is [the floor](../docs/benchmarking.md#the-floor), took 12 ms at the median and 31 ms at p99.
+
+| Machines | Cores | Nodes | Cores that the nodes used |
+| --- | --- | --- | --- |
+| 24 | 144 | 12 shards of 2 replicas, with 4 lanes each | 38 |
+| 8 | 32 | 8 proxy leaders | 2.6 |
+| 9 | 36 | A grid of 3 × 3 acceptors | 3.2 |
+| 3 | 9 | 3 leaders, and 3 batchers to stand in for sidecars | 0.4 |
+| 30 | 180 | 30 [sidecars](../docs/sidecars.md), and the load | 40, and 61 for the load |
+
+The load was `workloads/frontends-one-tree.toml`: 30,000 connections with one request to a packet, and 2 billion files in one volume. TLS and the planner were on.
+
+### Figures
+
+Pairs are for writes/reads. No answer was wrong, the replicas agreed, and the histories that were recorded during the faults were linearizable.
+
+| | Measured |
+| --- | --- |
+| Requests a second, for 10 minutes | 896,974/3,002,964, with 0.0064% refused |
+| Median; p99 | 43/35 ms; 115/110 ms |
+| Loading the files | 316 s |
+| Resident bytes a file | 70 |
+| Refused in the 10 s after a proxy leader or an acceptor is killed | 0.05% |
+| The same for a sidecar; for the leader | 0.001%; 0.4% |
+| The same when the leader and 3 of the proxy leaders freeze for 3 s | 8.5% |
+| Refused after a replica is killed and started again | 2.3% for the remaining 65 s, by when it had not caught up |
+| The longest gap between answers, during those faults | 308/14 ms |
+
+![Ten minutes at the peak in one volume](results/cluster/one-tree/timeline.svg)
+
+These runs do not show three things:
+
+- **Ranges on the move at the peak.** No move began after the warm-up. A run in which ranges did move refused 3.7%.
+- **Three replicas a shard,** which [a production cluster needs](../docs/sizing.md).
+- **Hundreds of machines.** On 129 of one core each, with a floor of 25 ms at the median, reads kept up with 308,000 a second. Writes stopped below 20,000, because the proxy leaders' machines were full.

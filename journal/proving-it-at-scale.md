@@ -70,3 +70,47 @@ The price is that a load takes a larger part of a tight quota, so that other par
 We first guessed that commands miss the cache, and prefetched their sessions. But most lookups come from the state hash and the sweep, which visit every session of every partition.
 We then gave the hash's lookups a loop of their own. With 30,000 sessions and both builds running side by side, lookups took 1,554 samples against 1,645 with the first change, and 1,771 against 1,739 with the second.
 Of their time, 87% is in two loads, which evidently do not overlap. A table that can be prefetched without reading it has not been tried.
+
+## The peak at full size, which failed
+
+`3567bb8e` ran the same layout with 2 billion files, and with 6 lanes on 8 cores for each replica: 94 machines with 652 cores. Loading took 513 s, or 3.9 million files a second.
+**The hosts were far worse than 80 minutes before.** They withheld 14% of the replicas' CPU on average, 18% of the frontends' and 21% of the acceptors'. The worst frontend's host and the worst replica each lost 64% for the whole ten minutes.
+We had no time for another set of machines.
+
+| 3.9 million a second | Answered a second | Median, ms | The floor's median and p99 | Refused | Refused or over 100 ms | Longest gap in writes |
+| --- | --- | --- | --- | --- | --- | --- |
+| 600 s, while 44 ranges move | 655,000/2,909,000 | 226/95 | 11, 51 | **8.7%** | 56% | 279 ms |
+| 50 s. A proxy leader is killed. Later two leader nodes and three proxy leaders freeze for 3 s | 718,000/2,889,000 | 163/81 | 22, 78 | 7.6% | 49% | 177 ms |
+| 150 s. A zone loses power for 25 s | 681,000/2,655,000 | 205/97 | 16, 68 | 14.5% | 57% | 51 ms |
+| 190 s. A replica is killed, to be rebuilt on a spare. 29 of 30 generators reported | 204,000/2,830,000 | never/65 | 18, 65 | 19.5% | 48% | **74 s, until the end** |
+
+No answer was wrong, and the four histories, with 76,923 attempts, were linearizable. **The replicas' digests could not be compared** after any run, since some shard had too few that were up to date. The nodes took 112 cores in the first run, in which they did not carry the whole load.
+The service that a zone costs cannot be told from the overload.
+
+- **Starved machines harmed everybody.** About 1,500 clients moved to the three batchers that stand in, which were then full. Every generator had over 1% of its writes refused, also on calm hosts. We do not know through which queue that spread.
+- **There were 41 new ballots in the ten minutes.**
+- **Two replicas fell behind and stayed there.** Their hosts withheld 59 and 66% when we looked.
+- **The grid grew again 116 s after the healer began,** through eleven new ballots.
+- **The last run stopped all writes, partly by our own mistake.** The replica to be killed was chosen beforehand, and its shard also had the one that was furthest behind. With one copy left, the log could not be trimmed.
+  The acceptors had 24 GB of free disk where [our sizing](../docs/sizing.md) asks for over 100, and were full after about 115 s. Reads went on. Two replicas were copying from the same source, and the spare had 7.6 of 7.8 thousand MiB after about 3 minutes. So the rebuild missed its 3 minutes, and we did not see writes resume.
+- Our test of which node leads read its log, and matched two. That is why two froze.
+
+## 1,000 nodes on 500 machines
+
+Only 500 machines were to be had. `3567bb8e` ran 474 sidecars and 166 shards of 3 replicas on 474 machines of 2 cores. Sixteen proxy leaders, 6 acceptors, and 3 leaders with a batcher each had machines of 4 cores.
+TLS was on, and each replica had one lane. All was well 30 s after the start. The load came from 466 generators, evenly over 1,000 volumes with 200,000 files. The hosts withheld 10 to 14% of the small machines' CPU on average, and 68% at most.
+
+| Offered | Median, ms | p99, ms | The floor's median and p99 | Refused | Longest gap | Simulated at 200,000: median; p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 18,000 for 20 s. It should have been 100,000, but 382 generators missed their start | 24/20 | 104/84 | 8, 28 | 0 | 20 ms | |
+| 200,000 for 15 s | 39/31 | 196/194 | 10, 41 | 56 of 3 million | 11 ms | 36/25; 105/44 |
+| 100,000 for 15 s, with a round trip of 4 ms and 1% loss | 49/43 | 164/159 | 17, 101 | 0 | 2 ms | 44/34; 340/340 |
+| The same for 40 s. The leader freezes for good, and ten machines are destroyed | 59/41 | 260/161 | 19, 53 | 0 | 164 ms | 48/39; 466/196, over the first 1.5 s |
+
+The last two predictions are of a slightly earlier build, and all are for 512 sidecars and 150 shards. The simulator has the medians to within a quarter. It withholds no CPU, which probably explains the longer real tail without loss.
+
+The ten machines had an acceptor, a proxy leader, 8 replicas and 8 idle sidecars. The first successor was elected within 170 ms, and our script then froze it too. The third leader took over 190 ms later, and the healer shrank the grid.
+No answer was wrong, and the four histories were linearizable. All 498 replicas agreed after the first two runs. On the lossy network not every shard could be compared, and one survey got no answer in time from 45 nodes, of which 22 were dead or frozen.
+The p99 of writes was 3.7, 4.8, 1.6 and 4.9 floors, against an aim of 3.
+
+The four clusters took 808 core-hours.

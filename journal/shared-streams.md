@@ -120,8 +120,8 @@ can have kept those. We timed that alone, and then with `bb3c6fd7` on top, on 32
 | The same, with `GOGC=800` | 416, 367, 396 | 265, 254, 276 |
 | Rust | 636, 698, 812 | 356, 310, 360 |
 
-So the mutexes did cost writes a seventh on 32 cores, and both changes are kept. The gateway took 4.8 to 5.5 µs for a `stat`, and 7.6 to 8.2 for a `create`.
-**Missed:** 500,000 at 4 µs, and 90% of Rust's writes, of which Go reaches 63 to 71%. The collector accounts for under half of the gap. The rest was not
+So the mutexes did cost writes a seventh on 32 cores, but only the first change is kept. The second (`392219bf`) renumbers writes, and came too late for an independent review. The gateway took 4.8 to 5.5 µs for a `stat`, and 7.6 to 8.2 for a `create`.
+**Missed:** 500,000 at 4 µs, and 90% of Rust's writes, of which Go reaches 53 to 62%, or 63 to 71% without the mutexes. The collector accounts for under half of the gap. The rest was not
 measured. Decoding outcomes without a message for each, and encoding a request once where it is now encoded twice, have not been tried.
 
 In the same runs Python did 37, 40 and 43 thousand with tasks, and 35, 31 and 41 in batches. That is below the earlier runs, which were on another host and before calls
