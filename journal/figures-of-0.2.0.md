@@ -26,3 +26,24 @@ Neither build keeps 20 ms in the 70 s in which one volume is spread under a mill
 | --- | --- | --- | --- | --- | --- |
 | Old | 40.3, 35.3, 31.6 | 30.3, 21.9, 20.4 | 13, 45, 15 | 902, 895, 894 | 93.2, 93.6, 93.2, which are two thirds of what its script prints |
 | 0.2.0 | 33.9, 33.1, 31.0 | 21.6, 18.6, 18.8 | 45, 40, 35 | 602, 617, 604 | 95.7, 95.7, 95.5 |
+
+## Against other systems
+
+Three rounds were planned, and there was time for one. Its script is `others.sh` in commit `bab940f2`. The host withheld at most 0.5% of the CPU. Each entry is k/s, with the p99 in ms.
+
+| System | Trials, in order |
+| --- | --- |
+| 0.2.0, the mix | 2640 (17.3) held, 2880 (23.5) did not |
+| `766c1b1c` | 2400 (16.1) held, 2640 (25.8) did not |
+| `331305f` | 1870 (17.1) held, 2040 did not |
+| etcd, at depths of 256, 384, 512, 768 and 1,536 | 44.5 (13.3), 55.9 (14.5), 66.6 (17.7), 77.9 (24.4), 91.3 (34.7) |
+| ZooKeeper, at 1,536 four times, then 1,024, 768, 512, 384 and 256 | 89.7 (67.9), 56.6 (76.1), 108.4 (29.1), 110.9 (25.4), 96.6 (21.9), 86.1 (20.0), 78.3 (14.4), 65.6 (13.9), 56.5 (10.6) |
+| The NameNode, at 256 twice, 384 and 512 | 36.2 (11.4), 43.9 (10.2), 42.7 (14.1), 43.8 (16.9) |
+| NNThroughputBenchmark | create 11.4, fileStatus 556, rename 16.2, delete 19.3 |
+| Aeron, offered 1, 0.5, 1, 1.5, 2 and 3 million | 987 (36.8), 492 (53.3), 994 (36.3), 1488 (27.4), 1954 (75.8), 2022 (959) |
+| The same, spinning | 987 (50.7), 476 (84.9), 951 (47.4), 1490 (83.5), 1857 (161), 1805 (1312) |
+| 0.2.0, one stream | 498 (8.7), 996 (9.6), 1493 (12.2), 1991 (15.2), 2982 (31.0) |
+| 0.2.0, the log alone, twice | 5000 (13.7 and 13.0) held, 5500 (23.3 and 26.2) did not |
+
+**Tuning.** The NameNode carried 14,000 calls a second with a fair lock, 16 handlers and 200,000 files. With an unfair lock and 30,000 files it carried 27,000, and then 50,000 with four handlers. Fewer were not tried.
+ZooKeeper needs about 20 s to warm up. On a host that withheld much CPU, etcd carried 16,000 to 24,000. Aeron's median of 20 ms at every rate is unexplained, so better tuning may exist.
