@@ -637,3 +637,5 @@ It still demands that every dead file was in a page that was given, and that the
 - The planner's new choice of cuts at real sizes. Ranges moved only by `auto-split stress` and by hand.
 - Real machines, more than 30 nodes, and a rolling upgrade to the next release.
 - A power cut during a copy that mixes checkpoints, and two clusters whose dead files have the very same positions.
+
+Most of that check was then repeated on a build with the last fixes to pings and restores. It found no breach in 1,694,267 calls, and `restore` reported each of 111 failed syncs.
