@@ -17,6 +17,7 @@ class Programs:
 
     # The kernel may share the processor equally between sessions, and then within each.
     new_sessions = True
+    program = PROGRAM
 
     def __init__(self):
         self.root, self.env, self.started = tempfile.mkdtemp(), dict(os.environ), []
@@ -24,11 +25,11 @@ class Programs:
     def path(self, *names):
         return os.path.join(self.root, *names)
 
-    def spawn(self, *args, program=PROGRAM, env=None, **more):
+    def spawn(self, *args, program=None, env=None, **more):
         """Starts a command in the background. `env` adds to its environment."""
         quiet = subprocess.DEVNULL
         more = dict(stdout=quiet, stderr=quiet, start_new_session=self.new_sessions) | more
-        command, env = [program, *map(str, args)], self.env | (env or {})
+        command, env = [program or self.program, *map(str, args)], self.env | (env or {})
         self.started.append(subprocess.Popen(command, env=env, text=True, **more))
         return self.started[-1]
 
@@ -38,7 +39,7 @@ class Programs:
         With `seconds`, a command that takes longer has failed, with the status 124. Without, a
         command that hangs is a failure of the set-up.
         """
-        command = [PROGRAM, *(["--config", config] if config else []), *map(str, args)]
+        command = [self.program, *(["--config", config] if config else []), *map(str, args)]
         more = dict(env=env or self.env, text=True, capture_output=True) | more
         try:
             return subprocess.run(command, timeout=seconds or 170, **more)

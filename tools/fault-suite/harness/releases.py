@@ -1,4 +1,7 @@
-"""A cluster whose nodes run this release or the stand-in for the next, which tools/next-release builds."""
+"""A cluster whose nodes run two releases: the last one, which tools/old-releases builds, and this one.
+
+With NEXT=1 they are this one and the stand-in for the next, which tools/next-release builds.
+"""
 
 import os
 import subprocess
@@ -10,16 +13,21 @@ from .case import need, say, short, wait_for
 from .cluster import THREE_HOSTS, Hosts
 from .programs import PROGRAM
 
-OLD = PROGRAM
-NEW = os.path.abspath(os.environ.get("GRIDLOG_NEXT", "target/next-release/gridlog"))
-# The next release adds this to the version that `set_attr` gives.
+LAST = os.path.abspath(os.environ.get("GRIDLOG_LAST", "target/old-releases/format-4"))
+NEXT = os.path.abspath(os.environ.get("GRIDLOG_NEXT", "target/next-release/gridlog"))
+IS_TO_NEXT = os.environ.get("NEXT") == "1"
+OLD, NEW, NEW_FORMAT = (PROGRAM, NEXT, 6) if IS_TO_NEXT else (LAST, PROGRAM, 5)
+# The stand-in adds this to the version that `set_attr` gives.
 NEW_VERSIONS = 1 << 52
 
 
 class Releases(Hosts):
     """Hosts with TLS. Clients and commands are of the old release unless told otherwise."""
 
+    program = OLD
+
     def __init__(self, flags: str = "--shards 2", hosts: list[str] = THREE_HOSTS) -> None:
+        need(os.path.exists(OLD), "run tools/old-releases/build first")
         need(os.path.exists(NEW), "run tools/next-release/build.py first")
         layout = f"--tls --lanes 1 {flags}".split()
         super().__init__(*layout, hosts=hosts, settings={"journal_floor_kib": 256, "memory_limit_mib": 1024})
@@ -53,6 +61,10 @@ class Releases(Hosts):
         said = " ".join(process.communicate(timeout=170)[0].split())
         say(*args, "said:", short(said))
         return process.returncode == 0, said
+
+    def is_upgraded(self, client: "Steady") -> bool:
+        """Whether the new format is in force, and with the stand-in, whether the client has seen its results."""
+        return self.status()["format"] == NEW_FORMAT and (not IS_TO_NEXT or client.versions[-1] >= NEW_VERSIONS)
 
     def files(self, name: str) -> dict[Path, bytes]:
         """All that a node's folder holds. A running node may delete a file meanwhile."""

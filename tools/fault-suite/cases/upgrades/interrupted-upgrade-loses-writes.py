@@ -17,9 +17,9 @@ from pathlib import Path
 
 from harness.case import main, need, wait_for, within
 from harness.programs import site
-from harness.releases import NEW, NEW_VERSIONS, OLD, Releases, Steady
+from harness.releases import NEW, NEW_FORMAT, OLD, Releases, Steady
 
-UPGRADED, LATER_FOLDER = "has been upgraded to log format 5", "a later release of gridlog wrote it"
+UPGRADED, LATER_FOLDER = f"has been upgraded to log format {NEW_FORMAT}", "a later release of gridlog wrote it"
 
 
 class Breach(Exception):
@@ -62,7 +62,7 @@ def before_the_order(cluster):
     replica = cluster.named("replica")[0]
     cluster.install(OLD, replica)
     cluster.wait_until_well()
-    expect(cluster, NEW, "upgrade finish", f"{replica} cannot serve format 5")
+    expect(cluster, NEW, "upgrade finish", f"{replica} cannot serve format {NEW_FORMAT}")
     cluster.stop(replica)
     expect(cluster, NEW, "upgrade finish", f"{replica} did not say")
     cluster.install(NEW, replica)
@@ -70,7 +70,7 @@ def before_the_order(cluster):
     expect(cluster, OLD, "upgrade finish", "with the newer release")
     expect(cluster, NEW, f"backup --to {site.path('before')}")
     expect(cluster, OLD, f"restore --check --from {site.path('before')}")
-    need(cluster.status()["format"] == 4, "a refused order has raised the format")
+    need(cluster.status()["format"] == NEW_FORMAT - 1, "a refused order has raised the format")
 
 
 def stop_after_one_vote(cluster):
@@ -121,12 +121,13 @@ def after_the_others_are_done(cluster):
     cluster.wait_until_well()
     for _ in range(2):
         expect(cluster, NEW, "upgrade finish")
-    wait_for(60, lambda: all(it.get("format") == 5 for it in cluster.nodes().values()), "some node did not follow")
+    have_followed = lambda: all(it.get("format") == NEW_FORMAT for it in cluster.nodes().values())
+    wait_for(60, have_followed, "some node did not follow")
     cluster.wait_until_well()
     expect(cluster, OLD, "settings set session-ttl 77s", UPGRADED)
     expect(cluster, OLD, f"backup --to {site.path('after')}", UPGRADED)
     expect(cluster, NEW, f"backup --to {site.path('after')}")
-    expect(cluster, OLD, f"restore --check --from {site.path('after')}", "version 5")
+    expect(cluster, OLD, f"restore --check --from {site.path('after')}", f"version {NEW_FORMAT}")
     expect(cluster, NEW, f"restore --check --from {site.path('after')}")
 
     for name, file in zip(stragglers, ["identity", "copy-of-identity"]):
@@ -170,7 +171,7 @@ def scenario():
         except Breach as breach:
             return True, str(breach)
         failure = client.finish()
-        need(failure or client.versions[-1] >= NEW_VERSIONS, "the new format is not in force")
+        need(failure or cluster.is_upgraded(client), "the new format is not in force")
         return bool(failure), failure or f"every refusal named its cause, and all {len(client.ids)} files are there"
 
 

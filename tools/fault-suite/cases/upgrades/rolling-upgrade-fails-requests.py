@@ -1,7 +1,7 @@
-"""A cluster rolls forward to the next release, back, and forward again. The upgrade is then finished
+"""A cluster rolls forward to a new release, back, and forward again. The upgrade is then finished
 while the leader is killed. Clients and a gateway of the old release run throughout.
 
-No request may fail, and the outside check must accept its record. The new message, record, result and
+No request may fail, and the outside check must accept its record. The stand-in's new message, record, result and
 snapshot must appear only after `upgrade finish`, and the new result from one position on. Last, every
 host restarts, and so reads them from its disk.
 
@@ -15,7 +15,7 @@ import time
 
 from harness.case import CONTROL, main, need, say, short, wait_for
 from harness.languages import gridlog
-from harness.releases import NEW, NEW_VERSIONS, OLD, Releases, Steady
+from harness.releases import IS_TO_NEXT, NEW, NEW_FORMAT, NEW_VERSIONS, OLD, Releases, Steady
 
 CHECK = [sys.executable, "tools/outside-check/run"]
 
@@ -37,10 +37,10 @@ def through_gateway(cluster):
 def novelties(cluster, clients):
     nodes = cluster.nodes().values()
     seen = {
-        "message": any(node.get("counts", {}).get("messages_of_format5") for node in nodes),
-        "record": cluster.holders(b"RECORD_5", "acceptor"),
+        "message": any(node.get("counts", {}).get("messages_of_format6") for node in nodes),
+        "record": cluster.holders(b"RECORD_6", "acceptor"),
         "result": any(client.versions[-1] >= NEW_VERSIONS for client in clients),
-        "snapshot": cluster.holders(b"HEADER_5", "replica"),
+        "snapshot": cluster.holders(b"HEADER_6", "replica"),
     }
     return [what for what, is_seen in seen.items() if is_seen]
 
@@ -49,7 +49,8 @@ def finish_while_the_leader_dies(cluster, program):
     """The kill comes as the leader takes the order, or within a few milliseconds of that."""
     leader = cluster.leader()
     finish = cluster.begin(program, "upgrade", "finish")
-    wait_for(60, lambda: "log format 5" in cluster.log(leader) or finish.poll() is not None, "no order", pause=0.0005)
+    has_order = lambda: f"log format {NEW_FORMAT}" in cluster.log(leader) or finish.poll() is not None
+    wait_for(60, has_order, "no order", pause=0.0005)
     time.sleep(random.choice([0, 0.002, 0.01]))
     cluster.kill(leader)
     said = finish.communicate(timeout=120)[0]
@@ -87,7 +88,7 @@ def scenario():
         recorder.terminate()
         if failures := [failure for client in clients if (failure := client.finish())]:
             return True, f"a request failed: {failures[0]}"
-        need(len(seen) == (0 if CONTROL else 4), f"of the next release's changes, these showed: {seen}")
+        need(len(seen) == (4 if IS_TO_NEXT and not CONTROL else 0), f"of the stand-in's changes, these showed: {seen}")
         by_position = sorted((it for client in clients for it in client.versions), key=lambda it: it % NEW_VERSIONS)
         if by_position != sorted(by_position):
             return True, "an old result came after a new one"

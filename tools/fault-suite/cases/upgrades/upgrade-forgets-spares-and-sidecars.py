@@ -5,7 +5,7 @@ A host then dies for good. The spares must take over in the new format, and no r
 """
 
 from harness.case import main, need, wait_for, within
-from harness.releases import NEW, NEW_VERSIONS, OLD, Releases, Steady
+from harness.releases import NEW, NEW_FORMAT, OLD, Releases, Steady
 
 HOSTS = [*(f"127.0.1.{number} {zone}" for number, zone in enumerate("abcabc", 1)), "127.0.1.7 a sidecar"]
 SIDECAR, SPARES = "sidecar-0", ["acceptor-spare-0", "spare-0"]
@@ -28,12 +28,13 @@ def scenario() -> tuple[bool, str]:
         for name in SIDECAR, *SPARES:
             cluster.install(OLD, name)
             cluster.wait_until_well()
-            if f"{name} cannot serve format 5" not in (said := cluster.give(NEW, "upgrade", "finish")[1]):
+            if f"{name} cannot serve format {NEW_FORMAT}" not in (said := cluster.give(NEW, "upgrade", "finish")[1]):
                 return True, f"while {name} was old, `upgrade finish` said: {said}"
             cluster.install(NEW, name)
         cluster.wait_until_well()
         is_finished, said = cluster.give(NEW, "upgrade", "finish")
-        if not is_finished or not within(60, lambda: all(it.get("format") == 5 for it in cluster.nodes().values())):
+        have_followed = lambda: all(it.get("format") == NEW_FORMAT for it in cluster.nodes().values())
+        if not is_finished or not within(60, have_followed):
             return True, f"some node is not in the new format, and `upgrade finish` said: {said}"
         if not exits_when_old(cluster, SIDECAR, "release"):
             return True, f"an old sidecar said: {cluster.last_words(SIDECAR)}"
@@ -49,7 +50,7 @@ def scenario() -> tuple[bool, str]:
         wait_for(60, lambda: cluster.serve(SPARES[1]), "the spare did not come back")
         client.go_on()
         failure = client.finish()
-        need(failure or client.versions[-1] >= NEW_VERSIONS, "the new format is not in force")
+        need(failure or cluster.is_upgraded(client), "the new format is not in force")
         return bool(failure), failure or f"the spares have taken over, and all {len(client.ids)} files are there"
 
 
