@@ -20,7 +20,7 @@ marks and the commits, so one stretch of damage cannot take a mark and a commit 
 
 One case cannot be decided by a single node (Alagappan et al., *Protocol-Aware Recovery for Consensus-Based Storage*): the last mark is lost,
 *and* the commit that it covers is damaged by a second fault. That disk is an old disk, by one commit. The protocol tolerates it unless
-somebody vouches for it, so `vouch` warns of it.
+somebody vouches for it. A vote [now waits for its mark](damaged-last-commit-passes-for-torn.md), so a power cut no longer loses that mark.
 
 **Test.** Storage's `a_ruined_last_page_is_damage_and_not_a_torn_write`, and 3,000 random histories each in
 `no_stretch_of_ruined_pages_is_ever_read_as_not_having_voted` and

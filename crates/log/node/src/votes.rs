@@ -86,19 +86,27 @@ fn write(
             post(News::Disk(events, began.elapsed()));
         }
     };
+    let mut jobs = Vec::new();
     loop {
-        match queue.recv_timeout(TEND_PERIOD) {
-            // All that came during the last sync shares the next.
-            Ok(first) => {
-                let began = Instant::now();
-                let events = log.run(first.into_iter().chain(queue.try_iter().flatten()))?;
-                if events.iter().any(|event| matches!(event, DiskEvent::Synced(_))) {
-                    log.observe_commit_time(began.elapsed());
-                }
-                report(began, events);
+        if jobs.is_empty() {
+            match queue.recv_timeout(TEND_PERIOD) {
+                Ok(round) => jobs = round,
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return log.close(),
             }
-            Err(RecvTimeoutError::Timeout) => {}
-            Err(RecvTimeoutError::Disconnected) => return log.close(),
+        }
+        // All that came during the last sync shares the next.
+        jobs.extend(queue.try_iter().flatten());
+        let (began, commits) = (Instant::now(), jobs.iter().any(DiskJob::is_write));
+        let events = log.run_pipelined(jobs.drain(..))?;
+        if commits && log.has_unmarked_write() {
+            log.observe_commit_time(began.elapsed());
+        }
+        report(began, events);
+        // The commit's mark gets a sync to itself only if no other commit is waiting.
+        jobs.extend(queue.try_iter().flatten());
+        if !jobs.iter().any(DiskJob::is_write) {
+            report(Instant::now(), log.run([])?);
         }
         log.leave_room_for_file(neighbours.needed_bytes());
         report(Instant::now(), log.tend()?);

@@ -89,6 +89,10 @@ pub enum DiskJob {
 }
 
 impl DiskJob {
+    pub fn is_write(&self) -> bool {
+        matches!(self, DiskJob::Write(..))
+    }
+
     /// The memberships that the job stores votes for.
     pub fn proposed_memberships(&self) -> impl Iterator<Item = &Arc<Membership>> {
         let records = if let DiskJob::Write(_, records) = self { &records[..] } else { &[] };
@@ -103,8 +107,9 @@ pub const LOAD_LIMIT_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Debug)]
 pub enum DiskEvent {
-    /// This write and all before it are durable.
+    /// This write and all before it are durable, and damage to them would be noticed.
     Synced(Ticket),
+    /// It may come before the `Synced` of the writes whose votes it has.
     Loaded(Ticket, Vec<Vote>),
     /// The log may grow no further, or may again. Room remains to finish what is under way.
     Full(bool),

@@ -90,3 +90,22 @@ fn a_passing_read_error_costs_nothing() {
     assert_eq!(read_with_retries(&file, 0, &mut buffer).unwrap(), 192);
     assert_eq!(buffer, [1; 192]);
 }
+
+#[test]
+fn a_failed_sync_may_forget_a_size_until_the_last_page_is_written_again() {
+    for (is_written_again, sizes) in [(false, vec![192, 256]), (true, vec![256])] {
+        let mut seen = BTreeSet::new();
+        for seed in 0..50 {
+            let (fs, file) = disk(seed);
+            file.append(&[2; 64]).unwrap();
+            fs.fail_sync_after(Some(0));
+            file.sync().unwrap_err();
+            file.write_at(if is_written_again { 192 } else { 0 }, &[3; 64]).unwrap();
+            file.sync().unwrap();
+            assert_eq!(file.size().unwrap(), 256);
+            fs.crash(&mut SmallRng::seed_from_u64(seed));
+            seen.insert(fs.open("file").unwrap().size().unwrap());
+        }
+        assert_eq!(Vec::from_iter(seen), sizes);
+    }
+}

@@ -8,9 +8,7 @@ use crate::operator::id_of;
 ///
 /// An old disk looks as healthy as a current one, so after too many acceptors of a column have
 /// restarted, the cluster waits for all of them. With this promise it needs only a quorum.
-/// Vouching for a disk that WAS restored from an image can lose acknowledged writes. So can
-/// vouching for a disk whose last write before a power cut was damaged afterwards: to the acceptor
-/// that looks like a write that was never finished.
+/// Vouching for a disk that WAS restored from an image can lose acknowledged writes.
 ///
 /// Do not vouch for a machine that has been replaced since it last ran: its disk lacks what its
 /// successor acknowledged. If another acceptor knows of a successor, the promise does not count, and
@@ -41,11 +39,6 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     let cluster = config.cluster()?;
     block_on(async {
         let membership = admin::status(&cluster).await?.membership;
-        eprintln!(
-            "note: a disk that lost power and then had its last write damaged also counts as \
-             rolled back, and its acceptor cannot tell. If a drive reports errors, wait for the \
-             other acceptors instead"
-        );
         for name in &args.acceptors {
             let id = id_of(&membership, name)?;
             let failed = || format!("cannot vouch for {name}");

@@ -116,6 +116,7 @@ pub trait File: Send + Sync + 'static {
 
     /// After an error nothing is known about unsynced writes, and trying again proves nothing.
     /// They may stay readable for a time, even to the next process, and yet never become durable.
+    /// The same goes for the size that they gave the file, until its last page is written again.
     fn sync(&self) -> io::Result<()>;
 
     /// Waits for a passing fault to end, before a read that failed is tried again.

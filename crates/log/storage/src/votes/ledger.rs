@@ -11,7 +11,7 @@ use gridlog_protocol::{Ballot, FormatId, Incarnation, LogId, Membership, Slot};
 use serde::{Deserialize, Serialize};
 
 /// All that must outlive the segment that it was written in.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
     pub whole: bool,
     pub format: Option<FormatId>,

@@ -8,15 +8,18 @@
 //! ```
 //!
 //! A *mark* says how far a segment has been synced, and lies apart from the commits that it speaks
-//! of. A bad frame before the mark is damage, and one beyond it is a write that was never
-//! acknowledged. Sound records beyond the mark may have been acknowledged, or may be only in the
-//! cache after a failed sync, so a start copies them to a new segment before it reports them. On
-//! a full disk the copy goes to the unused pages of the same segment.
+//! of. A write is acknowledged only once a durable mark covers it. So a bad frame before the mark is
+//! damage, and one beyond it is a write that was never acknowledged.
+//!
+//! Sound records beyond the mark are kept, since a later mark may have been damaged. They may be only
+//! in the cache after a failed sync, so a start copies them to a new segment before it reports them.
+//! On a full disk the copy goes to the unused pages of the same segment.
 //!
 //! A *head* sums up all that came before it and lists the older segments, so any of them can be
 //! dropped once trimmed, and none can go missing unseen. If an older segment turns out to hold more than
 //! the head says, because its damage has passed, a start writes that again too.
 
+mod false_alarm;
 mod ledger;
 mod overlap;
 mod recovery;
@@ -110,6 +113,10 @@ pub struct VoteLog<F: Fs> {
     backlog: VecDeque<DiskJob>,
     /// The last write that awaits a sync.
     staged: Option<Ticket>,
+    /// The last write that is synced, if its mark awaits the next sync.
+    unmarked: Option<Ticket>,
+    /// The last write whose mark is durable, if it has yet to be acknowledged.
+    marked: Option<Ticket>,
     written_since_tending: bool,
     /// See [`leave_room_for_file`](Self::leave_room_for_file).
     neighbours_file_bytes: u64,
@@ -189,6 +196,8 @@ impl<F: Fs> VoteLog<F> {
             commit_bytes: 0,
             backlog: VecDeque::new(),
             staged: None,
+            unmarked: None,
+            marked: None,
             written_since_tending: false,
             neighbours_file_bytes: 0,
             most_slots: space::MAX_UNTRIMMED_SLOTS,
@@ -204,9 +213,24 @@ impl<F: Fs> VoteLog<F> {
         Ok((log, found.recovered))
     }
 
-    /// Does the jobs in order, with one sync for each unbroken run of writes. If even the reserve
-    /// is used up they wait, and a later call or [`tend`](Self::tend) reports them.
+    /// Does the jobs in order, with one sync for each unbroken run of writes, and one more for the
+    /// last mark. If even the reserve is used up they wait, and a later call or [`tend`](Self::tend)
+    /// reports them.
     pub fn run(
+        &mut self,
+        jobs: impl IntoIterator<Item = DiskJob>,
+    ) -> Result<Vec<DiskEvent>, VoteLogError> {
+        let mut events = self.run_pipelined(jobs)?;
+        if self.has_unmarked_write() {
+            self.sync()?;
+        }
+        events.extend(self.acknowledge());
+        Ok(events)
+    }
+
+    /// As [`run`](Self::run), but leaves the last mark to the sync of the next commit, and so leaves
+    /// the last writes unacknowledged. If no more writes are waiting, call `run` next.
+    pub fn run_pipelined(
         &mut self,
         jobs: impl IntoIterator<Item = DiskJob>,
     ) -> Result<Vec<DiskEvent>, VoteLogError> {
@@ -235,18 +259,24 @@ impl<F: Fs> VoteLog<F> {
         Ok(events)
     }
 
+    /// Whether a write has been synced, and needs one more sync before it is acknowledged.
+    pub fn has_unmarked_write(&self) -> bool {
+        self.unmarked.is_some()
+    }
+
     /// Does what no vote should wait for: recycles trimmed segments, prepares part of the next,
-    /// watches the free space, and makes the last mark durable once writes pause. Call it after
+    /// watches the free space, and does the deferred syncs once writes pause. Call it after
     /// passing on the events of each [`run`](Self::run), and some ten times a second when idle.
     pub fn tend(&mut self) -> Result<Vec<DiskEvent>, VoteLogError> {
         self.leave_trimmed_segment()?;
         self.begin_overlap_if_due()?;
         self.recycle()?;
-        let mut events = self.run([])?;
+        let mut events = if self.backlog.is_empty() { Vec::new() } else { self.run([])? };
         let is_idle = !std::mem::take(&mut self.written_since_tending);
         if is_idle && self.owes_a_sync() {
             self.sync()?;
         }
+        events.extend(self.acknowledge());
         self.spares.shed(is_idle, self.is_short_of_space()?)?;
         self.yield_next_segment()?;
         self.spares.prepare(self.next_segment_due_bytes())?;
@@ -254,7 +284,7 @@ impl<F: Fs> VoteLog<F> {
         Ok(events)
     }
 
-    /// Makes the last mark durable, so that damage to the last commit cannot pass for a torn write.
+    /// Does the deferred syncs, so that the next start has nothing to copy.
     pub fn close(mut self) -> Result<(), VoteLogError> {
         while self.owes_a_sync() {
             self.sync()?;
@@ -289,9 +319,15 @@ impl<F: Fs> VoteLog<F> {
         Ok(())
     }
 
+    /// Syncs the staged writes, and acknowledges the earlier ones whose mark shared that sync.
     fn commit(&mut self) -> io::Result<Option<DiskEvent>> {
         self.sync_staged()?;
-        Ok(self.staged.take().map(DiskEvent::Synced))
+        self.unmarked = self.staged.take().or(self.unmarked);
+        Ok(self.acknowledge())
+    }
+
+    fn acknowledge(&mut self) -> Option<DiskEvent> {
+        self.marked.take().map(DiskEvent::Synced)
     }
 
     fn sync_staged(&mut self) -> io::Result<()> {
@@ -324,6 +360,8 @@ impl<F: Fs> VoteLog<F> {
         let files = Vec::from_iter(open.iter().map(|(_, segment)| &segment.file).chain(spares));
         self.fs.sync_together(&files, is_renaming || has_unsynced_names)?;
         self.spares.on_synced();
+        // If that write lies in a segment that has been closed since, the next head covers it.
+        self.marked = self.unmarked.take().or(self.marked);
         open.into_iter().try_for_each(|(has_commit, segment)| segment.on_synced(has_commit))?;
         self.advance_overlap()
     }

@@ -9,6 +9,7 @@ use gridlog_protocol::disk::{Record, Recovered};
 use gridlog_protocol::wire::vote::VoteHeader;
 
 use super::VoteLogError;
+use super::false_alarm::FalseAlarm;
 use super::ledger::{Ledger, Place, Summary};
 use super::scan::Opened;
 use super::segment::{Manifest, Name, Segment, Tail, VoteLogOwner};
@@ -57,6 +58,7 @@ pub fn recover<F: Fs>(fs: &F, owner: VoteLogOwner) -> Result<Found<F::File>, Vot
     // A process that was killed leaves names that can be read but are not yet durable.
     fs.sync_dir()?;
     let last_head = opened.iter().rev().find_map(|segment| segment.head.clone());
+    let false_alarm = FalseAlarm::find(&opened, newest)?;
     let mut replay = Replay::new();
     for segment in opened {
         match &last_head {
@@ -71,6 +73,9 @@ pub fn recover<F: Fs>(fs: &F, owner: VoteLogOwner) -> Result<Found<F::File>, Vot
             _ if segment.number < newest => replay.older_segment(segment, None)?,
             _ => replay.newest_segment(segment)?,
         }
+    }
+    if let Some(alarm) = false_alarm {
+        replay.withdraw(&alarm);
     }
     let unusable = numbers.into_iter().filter(|number| !replay.segments.contains_key(number));
     let unusable = unusable.map(|number| Name::Segment.numbered(number)).collect();
@@ -120,28 +125,24 @@ impl<F: File> Replay<F> {
     fn newest_segment(&mut self, opened: Opened<F>) -> io::Result<()> {
         let (mut scan, file_bytes) = (opened.scan(u64::MAX)?, opened.file.size()?);
         if let Some(head) = &opened.head
-            && head.size_bytes <= file_bytes
-            // A power cut can ruin only the one that is being written.
             && let Some(&(_, newer)) = scan.marks.last()
-            && scan.synced_end <= scan.unbroken_end
+            && scan.reaches_its_mark()
         {
             scan.records.retain(|(place, _)| place.offset < scan.unbroken_end);
             self.expected = Some(head.older.clone());
-            let mut own = Ledger::default();
-            own.resume(&head.summary);
-            scan.records.iter().for_each(|(place, record)| own.enter(record, *place));
-            self.unsummed = self.ledger.summary.beyond(&own.summary);
+            self.unsummed = self.ledger.summary.beyond(&scan.summary(head));
             // Later commits could join up with whatever a tear has left.
             let are_both_marks_sound = scan.marks.len() == 2;
             self.is_clean = scan.used_end <= scan.synced_end
                 && are_both_marks_sound
+                && !scan.is_short
                 && self.unsummed.is_empty();
             // The marks have the second and third pages. An only one must not be written over.
             let other = 3 * opened.file.page_bytes() - newer;
             let marks = if are_both_marks_sound { [newer, other] } else { [other, newer] };
             let end = scan.used_end.max(scan.synced_end);
-            self.tail =
-                Some(Tail { end, size_bytes: head.size_bytes, marks, are_both_marks_sound });
+            let size_bytes = head.size_bytes.min(file_bytes);
+            self.tail = Some(Tail { end, size_bytes, marks, are_both_marks_sound });
         }
         self.segment(opened, scan.synced_end, scan.records, scan.has_bad_page);
         Ok(())
@@ -173,11 +174,29 @@ impl<F: File> Replay<F> {
 
     /// Whether everything that was ever synced, and is not trimmed, has been read.
     fn is_intact(&self) -> bool {
-        let is_there = |wanted: &Manifest| {
+        self.expected.as_ref().is_some_and(|older| self.has_read(older))
+    }
+
+    fn has_read(&self, segments: &[Manifest]) -> bool {
+        segments.iter().all(|wanted| {
             wanted.highest <= self.ledger.summary.progress.trimmed
                 || self.segments.get(&wanted.number).is_some_and(|found| found.manifest == *wanted)
+        })
+    }
+
+    /// Makes the log whole again, if it has all that it held before the alarm and has taken since.
+    fn withdraw(&mut self, alarm: &FalseAlarm) {
+        let is_kept = |vote: &VoteHeader| {
+            vote.slot <= self.ledger.summary.progress.trimmed
+                || self.votes.get(&vote.slot).is_some_and(|kept| kept.ballot >= vote.ballot)
         };
-        self.expected.as_ref().is_some_and(|older| older.iter().all(is_there))
+        let lacks_nothing =
+            self.is_intact() && self.has_read(&alarm.older) && alarm.votes.iter().all(is_kept);
+        if lacks_nothing && !self.ledger.summary.whole {
+            tracing::info!("the vote log was taken for damaged, but lacks nothing");
+            (self.ledger.summary.whole, self.is_clean) = (true, false);
+            self.unsummed.push(Record::Whole);
+        }
     }
 
     fn finish(mut self, newest: u64, unusable: Vec<String>) -> io::Result<Found<F>> {

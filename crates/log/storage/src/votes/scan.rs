@@ -5,7 +5,7 @@ use std::io;
 use gridlog_protocol::codec;
 use gridlog_protocol::disk::Record;
 
-use super::ledger::Place;
+use super::ledger::{Ledger, Place, Summary};
 use super::segment::{Entry, FORMAT, Head, PAGES_BEFORE_HEAD, entry_at};
 use crate::File;
 use crate::checkpoint::is_damage;
@@ -34,6 +34,8 @@ pub struct Scan {
     /// What each sound mark says, and where it lies. The older comes first.
     pub marks: Vec<(u64, u64)>,
     pub has_bad_page: bool,
+    /// The file is shorter than its head says.
+    pub is_short: bool,
 }
 
 /// An [`Entry::Copy`] and the unbroken records after it, which count only once they are closed.
@@ -41,6 +43,25 @@ struct Copying {
     from: u64,
     end: u64,
     records: Vec<(Place, Record)>,
+}
+
+impl Scan {
+    /// Whether the marks show that all acknowledged commits were read.
+    ///
+    /// A power cut can ruin only the mark that is being written. A short file has had one fault
+    /// already, so it needs both: the missing one could have covered what was cut off.
+    pub fn reaches_its_mark(&self) -> bool {
+        let needed_marks = if self.is_short { 2 } else { 1 };
+        self.marks.len() >= needed_marks && self.synced_end <= self.unbroken_end
+    }
+
+    /// What `head` and the records add up to.
+    pub fn summary(&self, head: &Head) -> Summary {
+        let mut ledger = Ledger::default();
+        ledger.resume(&head.summary);
+        self.records.iter().for_each(|(place, record)| ledger.enter(record, *place));
+        ledger.summary
+    }
 }
 
 impl<F: File> Opened<F> {
@@ -56,6 +77,12 @@ impl<F: File> Opened<F> {
         Ok(Some(Opened { number, file, salt, head }))
     }
 
+    /// Whether the file is shorter than its head says.
+    pub fn is_short(&self) -> io::Result<bool> {
+        let file_bytes = self.file.size()?;
+        Ok(self.head.as_ref().is_some_and(|head| file_bytes < head.size_bytes))
+    }
+
     /// Reads up to `end`. Lengths cannot be trusted after a bad frame, so from there every offset
     /// is tried. An unreadable page counts as a garbled one.
     pub fn scan(&self, end: u64) -> io::Result<Scan> {
@@ -66,6 +93,7 @@ impl<F: File> Opened<F> {
             unbroken_end: PAGES_BEFORE_HEAD * page_bytes,
             used_end: bad_pages.last().map_or(0, |page| page.end),
             has_bad_page: !bad_pages.is_empty(),
+            is_short: self.is_short()?,
             ..Scan::default()
         };
         let (mut offset, mut copy) = (page_bytes, None::<Copying>);

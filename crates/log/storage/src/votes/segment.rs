@@ -196,10 +196,22 @@ impl<F: File> Segment<F> {
         }
         segment.write_staged()?;
         segment.start = segment.manifest.end;
+        segment.write_last_page()?;
         // The marks may share the first sync, since nobody reads a spare.
         segment.write_mark()?;
         segment.write_mark()?;
         Ok((segment, places))
+    }
+
+    /// Has the next sync save the file's size. If a sync failed while the spare grew, XFS shows the
+    /// larger size until a reboot, but stores only as much of it as later writes reach.
+    fn write_last_page(&self) -> io::Result<()> {
+        let page_bytes = self.file.page_bytes();
+        let offset = (self.size_bytes - 1) / page_bytes * page_bytes;
+        if offset < self.manifest.end {
+            return Ok(());
+        }
+        self.file.write_at(offset, &vec![0; (self.size_bytes - offset) as usize])
     }
 
     /// A segment that takes no more records.

@@ -1,6 +1,8 @@
 //! The vote log against a plain model, on a disk that crashes, rots and fills.
 
 mod faults;
+mod marks;
+mod sizes;
 mod slow;
 mod space;
 
@@ -334,13 +336,13 @@ fn a_log_from_another_release_is_refused() {
 }
 
 #[test]
-fn many_writes_share_one_sync_and_a_failed_one_acknowledges_none() {
+fn many_writes_share_one_commit_and_a_failed_one_acknowledges_none() {
     let fs = formatted();
     let (mut log, _) = open(&fs);
     let jobs = || (1..=4).map(|n| DiskJob::Write(Ticket(n), vec![vote(n, 1, 1)]));
     let before = fs.syncs();
     assert!(matches!(log.run(jobs()).unwrap()[..], [DiskEvent::Synced(Ticket(4))]));
-    assert_eq!(fs.syncs(), before + 1);
+    assert_eq!(fs.syncs(), before + 2, "one for the commit, and one for its mark");
     fs.fail_after(Some(1));
     assert!(matches!(log.run(jobs().take(1)), Err(VoteLogError::Io(_))));
 }

@@ -188,7 +188,7 @@ impl Process {
     pub(super) fn sync_busily(&mut self, env: &mut Env) -> Result<(), Exit> {
         self.inbox.extend(self.busy.from_disk.take().into_iter().flatten());
         let votes = self.votes.as_mut().expect("only an acceptor votes");
-        if votes.jobs.is_empty() {
+        if !votes.has_work() {
             return Ok(());
         }
         let took = env.service().costs.of_sync(votes.jobs.iter().map(size_bytes).sum());

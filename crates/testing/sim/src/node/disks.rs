@@ -96,8 +96,16 @@ impl Votes {
         Ok((Votes { log, jobs: Vec::new() }, recovered))
     }
 
+    /// Commits the waiting writes, or else syncs the last commit's mark.
     pub fn run(&mut self) -> Result<Vec<DiskEvent>, Exit> {
-        Ok(self.log.run(self.jobs.drain(..))?)
+        Ok(match self.jobs.iter().any(DiskJob::is_write) {
+            true => self.log.run_pipelined(self.jobs.drain(..))?,
+            false => self.log.run(self.jobs.drain(..))?,
+        })
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.jobs.is_empty() || self.log.has_unmarked_write()
     }
 
     /// Tells the log what a node finds out about its disk, and about a replica on it.

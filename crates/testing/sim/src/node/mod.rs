@@ -75,7 +75,7 @@ pub struct Disk {
     pub is_harmed: bool,
     /// And what is wrong with it cannot be seen from inside.
     pub is_old: bool,
-    /// The mark of the vote log's last commit may have been lost since the last start.
+    /// A start that failed may have ruined the mark of the vote log's last commit.
     pub may_lack_mark: bool,
     /// Folders that have been given another node's files, and have not been read since.
     pub misplaced: BTreeSet<String>,
@@ -202,7 +202,7 @@ impl Node {
         let keeps_memory =
             env.rng.clone().random_ratio(1, if ending == Ending::Killed { 2 } else { 4 });
         self.disk.resume_record.take_if(|_| !keeps_memory);
-        self.disk.may_lack_mark |= ending == Ending::PowerCut || self.doom.is_some();
+        self.disk.may_lack_mark |= self.doom.is_some();
         self.lift_doom();
         self.last_ending = ending;
         let restart = env.fault_end();

@@ -222,6 +222,9 @@ impl Process {
             Task::SyncVotes => {
                 self.work_on(Thread::VoteLog, disk, env, |it, _, _| it.use_votes(Votes::run))?;
                 self.work_on(Thread::VoteLog, disk, env, |it, _, _| it.use_votes(Votes::tend))?;
+                if self.votes.as_ref().is_some_and(Votes::has_work) {
+                    self.schedule_work(task, env);
+                }
             }
             Task::Execute => self.work_on(Thread::Checkpointer, disk, env, Process::execute)?,
             Task::Report => self.release_reports(env.now),

@@ -28,6 +28,9 @@ pub struct Inode {
     unsynced: Vec<Edit>,
     /// Pages that a failed sync left clean in the cache. No sync writes them unless they change.
     forgotten: BTreeSet<usize>,
+    /// A failed sync forgot that the file had grown. As on XFS, the medium's size then rises only as
+    /// far as later writes reach.
+    is_size_forgotten: bool,
     /// Pages that the medium cannot read.
     unreadable: BTreeSet<usize>,
 }
@@ -84,13 +87,18 @@ impl Inode {
         let doubtful = self.forgotten.union(&self.unreadable).copied();
         let mended: Vec<usize> = doubtful.filter(|&page| self.is_written(page)).collect();
         self.unsynced.drain(..).for_each(|edit| edit.apply(&mut self.durable));
-        self.durable.resize(self.bytes.len(), 0);
+        self.is_size_forgotten &= self.durable.len() < self.bytes.len();
+        if !self.is_size_forgotten {
+            self.durable.resize(self.bytes.len(), 0);
+        }
         mended.into_iter().for_each(|page| self.write_back(page));
     }
 
     /// As on Linux, every dirty page is clean afterwards, whatever became of its write.
     pub fn fail_sync(&mut self, rng: &mut impl Rng) {
-        let landing = [0.0, 0.0, 0.5, 1.0][rng.random_range(0..4)];
+        let outcomes = [(0.0, false), (0.0, true), (0.5, true), (1.0, false)];
+        let (landing, forgets_size) = outcomes[rng.random_range(0..4)];
+        self.is_size_forgotten |= forgets_size;
         let dirty = self.dirty_pages();
         let resizes = self.unsynced.drain(..).filter(|edit| matches!(edit, Edit::Resize(_)));
         resizes.for_each(|edit| edit.apply(&mut self.durable));

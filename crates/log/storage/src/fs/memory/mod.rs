@@ -63,8 +63,8 @@ impl MemFs {
     }
 
     /// From now on the disk is as unkind as a sound one may be. A failed sync leaves its pages
-    /// clean and readable, but perhaps not durable. A power cut may garble any dirty page, or make
-    /// it unreadable, whatever else that page holds.
+    /// clean and readable, but perhaps not durable, and the same goes for the file's size. A power
+    /// cut may garble any dirty page, or make it unreadable, whatever else that page holds.
     pub fn make_harsh(&self, seed: u64) {
         lock(&self.disk).harsh = Some(SmallRng::seed_from_u64(seed));
     }

@@ -1,0 +1,26 @@
+# damaged-last-commit-passes-for-torn
+
+**Who found it.** It was the known remainder of [damaged-last-sector-passes-for-torn](damaged-last-sector-passes-for-torn.md). An independent test showed it on real processes.
+
+**How it showed.** The power failed just after a write was acknowledged, and one bit of that write's vote was then flipped. No acceptor noticed. After a truthful `vouch`,
+or with the same damage on both voters, the file was gone and `health` found nothing wrong.
+
+**Cause.** A vote was acknowledged after its own sync, and its mark became durable only with the next one. So a busy log always had an acknowledged commit beyond its last durable mark,
+where recovery takes a bad frame for a torn write. We had called this undecidable, which is true only if a vote may wait for just one sync.
+
+**Fix.** `VoteLog` reports a write as synced only once a sync has covered its mark. While more writes are waiting, the next commit's sync does that (`run_pipelined`). Otherwise the mark gets a sync at once.
+There is no switch. The fix only delays replies, so no rule of voting changes, and neither does any format. Loads do not wait for the mark, since nothing counts a loaded vote as an acknowledgement.
+
+| Other option | Why not |
+| --- | --- |
+| Count every torn tail as damage | One power cut under load would stop the cluster for good |
+| Report the last commit as in doubt | A true tear would then sometimes need an operator |
+| A second sync for every commit | It halves the commits that a disk can take |
+
+**Tests.** `tests/vote_log/marks.rs`. The simulator pipelines its commits as a node does, and no longer excuses damage after a power cut as a rollback.
+Two tests counted one sync for each acknowledgement. One now counts two for a lone commit, and the other one for each pipelined commit.
+
+**Cost.** Every vote and promise waits for two syncs.
+COSTS
+
+**What remains.** Damage to both the last commit and its mark still passes for a torn write. A start writes the newer mark again, so a power cut or a failed sync at that moment can be one of those two faults.
