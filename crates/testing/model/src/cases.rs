@@ -23,6 +23,7 @@ pub fn quick() -> Vec<(&'static str, Scenario)> {
             grid(3, 1, 2).ballots(1).then(&[&[0, 1, 3]], 2, 1).faults(1, &[OldDisk]).reads(),
         ),
         ("replace-2x1q2", grid(2, 1, 2).then(&[&[0, 2]], 2, 1).faults(1, &[OldDisk]).reads()),
+        ("replace-reformatted-3x1q2", reformatted_heir()),
         ("merge-1x2q1", grid(1, 2, 1).then(&[&[0, 1]], 2, 1).reads()),
         ("short-3x1q2", grid(3, 1, 2).short_path().reads()),
         ("short-2x2q2", grid(2, 2, 2).short_path()),
@@ -36,6 +37,12 @@ pub fn quick() -> Vec<(&'static str, Scenario)> {
             two_old_disks().faults_after_the_change().tolerating(PresentGrid),
         ),
     ]
+}
+
+/// An heir's disk is formatted again, and a second disk is emptied. Neither is old, so the log must stop.
+fn reformatted_heir() -> Scenario {
+    let replace = Scenario::grid(3, 1, 2).ballots(1).then(&[&[0, 1, 3]], 2, 2).coarse();
+    replace.faults(2, &[SecondFormat, EmptyDisk]).faults_after_the_change().tolerating(NoGrid)
 }
 
 /// Three rows become two, with so many ballots before and after the change.
@@ -136,6 +143,7 @@ pub fn weakened() -> Vec<(Defence, Scenario)> {
         (Inheritance, grow(shrink(1, 1), 0).coarse().reads()),
         (HeirIsNamed, shrink(1, 0).faults(1, &[OldDisk]).reads()),
         (HeirIsNamed, replace().faults(1, &[OldDisk])),
+        (BlankHeirIsLost, reformatted_heir()),
         (KeeperIsNamed, grid(2, 1, 2).then(&[&[0, 2]], 2, 1).faults(1, &[OldDisk]).reads()),
         (ReadNamesItsEpoch, grid(3, 1, 2).ballots(1).then(&[&[0, 3, 4]], 2, 1).reads()),
         (GathererSharesEpoch, grid(3, 1, 2).ballots(1).then(&[&[0, 3, 4]], 2, 1).reads()),

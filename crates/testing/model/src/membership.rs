@@ -102,6 +102,8 @@ impl Scenario {
         if is_voter {
             acceptor.standing = Standing::Voter;
             acceptor.bad[..=usize::from(epoch)].fill(false);
+        } else if acceptor.disk.is_reformatted && self.has(Defence::BlankHeirIsLost) {
+            acceptor.standing = Standing::Lost;
         } else if acceptor.standing == Standing::Voter {
             acceptor.standing = Standing::Restarted;
         }
@@ -121,7 +123,7 @@ impl Scenario {
         self.grid_of(epoch).inheritance(self.grid_of(epoch + 1), NodeId(id as u32))
     }
 
-    fn is_heir(&self, id: Acceptor, epoch: Epoch) -> bool {
+    pub(crate) fn is_heir(&self, id: Acceptor, epoch: Epoch) -> bool {
         let seat = self.column_of(id, epoch + 1);
         seat.is_some()
             && (seat != self.column_of(id, epoch) || !self.inheritance(id, epoch).is_empty())

@@ -25,6 +25,10 @@ impl Scenario {
             Fault::RecentDisk => {
                 (Standing::Restarted, Some(Disk { promised: last_vote, ..acceptor.disk }))
             }
+            Fault::SecondFormat => {
+                only_if(acceptor.disk.epoch > 0 && self.is_heir(id, 0))?;
+                (Standing::Restarted, Some(Disk { is_reformatted: true, ..Disk::default() }))
+            }
             Fault::EmptyDisk => (Standing::Lost, Some(Disk::default())),
         };
         if let Some(disk) = disk {

@@ -49,6 +49,8 @@ pub enum Fault {
     RecentDisk,
     /// It restarts with an empty disk, and knows it.
     EmptyDisk,
+    /// An heir of the first change restarts on a disk that has been formatted again, and so looks whole.
+    SecondFormat,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,6 +83,8 @@ pub enum Defence {
     Inheritance,
     /// Only the run that made that copy takes the seat as a voter.
     HeirIsNamed,
+    /// A formatted disk counts as lost once it learns that its seat was given for a copy that it lacks.
+    BlankHeirIsLost,
     /// Only a run that is older than the new epoch keeps its seat as a voter.
     KeeperIsNamed,
     /// A replica sends back a read whose watermark is from a past epoch.

@@ -70,6 +70,8 @@ pub struct Disk {
     pub epoch: Epoch,
     pub promised: Option<Ballot>,
     pub votes: Votes,
+    /// It was formatted after its acceptor had copied votes for a seat.
+    pub is_reformatted: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -34,6 +34,8 @@ const ONLY_COPY_THEN_REPLACED: &[Fault] = &[Resume(0, &[1]), VouchForOnlyCopy(0)
 const ONLY_COPY_THEN_RESTORED: &[Fault] = &[Resume(0, &[1]), VouchForOnlyCopy(0), Restore(0)];
 const RESTORED_BESIDE_A_TWIN: &[Fault] = &[Replace(2), Resume(0, &[2, 3]), Restore(0)];
 const MOVED_ON_A_GRID: &[Fault] = &[Move(0, &[2, 3]), Vouch(4), Restore(0)];
+const REVERTED: &[Fault] = &[Snapshot(0, &[1]), Revert(0)];
+const BOTH_COPIES_VOUCHED: &[Fault] = &[CopyFolder(0), PlainVouch(3), PlainVouch(0)];
 
 fn word(order: &'static [u8]) -> Scenario {
     majority(VOUCHED_THEN_REPLACED).in_order(order).with_pauses()
@@ -86,6 +88,8 @@ pub fn quick() -> Vec<(&'static str, Scenario)> {
         ("twin-back-213-3x1q2", back(&[2, 1, 3])),
         ("twin-moved-3x1q2", majority(MOVED).ballots(3).in_turns()),
         ("twin-restored-3x1q2", majority(RESTORED).ballots(3).in_turns()),
+        ("twin-reverted-3x1q2", majority(REVERTED)),
+        ("twin-copied-3x1q2", majority(BOTH_COPIES_VOUCHED).ballots(3).in_turns()),
         ("twin-home-3x1q2", majority(VOUCHED_THEN_RESTORED).ballots(3).in_turns()),
     ]
 }
@@ -131,6 +135,9 @@ pub fn large() -> Vec<(&'static str, Scenario)> {
         ("twin-back-row-2x2q2", grid(2, 2, 2, REPLACED_ROW_THEN_VOUCHED).in_order(&[1, 2])),
         ("twin-back-change-3x1q2", majority(REPLACED_THEN_VOUCHED).then_change(1)),
         ("twin-back-successor-3x1q2", majority(SUCCESSOR_VOUCHED).then_change(1)),
+        ("twin-reverted-any-order-3x1q2", majority(REVERTED).ballots(3)),
+        ("twin-copied-any-order-3x1q2", majority(BOTH_COPIES_VOUCHED).ballots(3)),
+        ("twin-copied-change-3x1q2", majority(BOTH_COPIES_VOUCHED).then_change(1)),
         ("twin-moved-any-order-3x1q2", majority(MOVED).ballots(3).with_pauses()),
         ("twin-moved-1234-3x1q2", majority(MOVED).in_order(&[1, 2, 3, 4])),
         ("twin-moved-213-3x1q2", majority(MOVED).in_order(&[2, 1, 3]).with_pauses().at_once(2)),
@@ -232,6 +239,9 @@ pub fn weakened() -> Vec<(Defence, Scenario)> {
         (PlainWordIgnoresPromise, back(&[1, 2, 3])),
         (PlainWordIgnoresChange, majority(REPLACED_THEN_VOUCHED).then_change(1).in_turns()),
         (ChangeListsVouchedName, majority(SUCCESSOR_VOUCHED).then_change(1)),
+        (CopiedFolderNeedsColumn, majority(BOTH_COPIES_VOUCHED).ballots(3).in_turns()),
+        (EchoEndsRevertedProcess, majority(REVERTED)),
+        (RevertClearsRecord, majority(REVERTED)),
         (Inheritance, shrink(majority(&[BadDisk(0)]))),
     ]
 }

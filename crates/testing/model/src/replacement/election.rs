@@ -173,7 +173,7 @@ impl Scenario {
     pub(super) fn finish_copying(&self, state: &mut State, id: usize) -> Option<()> {
         let process = &mut state.processes[id];
         (process.standing, process.sources, process.has_bad_disk) = (Standing::Voter, None, false);
-        process.partners = Set(0);
+        (process.partners, process.column_of_copy) = Default::default();
         if self.faults.iter().any(|it| it.gives_word()) {
             process.disk.voter_name = process.name.unwrap_or(process.disk.voter_name);
         }

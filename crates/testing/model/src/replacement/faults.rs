@@ -59,6 +59,12 @@ impl Scenario {
             }
             Fault::Move(id, partners) => self.move_disk(state, id, second, partners)?,
             Fault::Restore(id) => self.restore(state, id)?,
+            Fault::CopyFolder(id) => self.copy_folder(state, id, second)?,
+            Fault::Snapshot(id, partners) => {
+                let process = state.processes[id];
+                state.running_snapshot = Some((process, self.word_left_by(process, partners)?));
+            }
+            Fault::Revert(id) => self.revert(state, id)?,
             Fault::Retire(id) => {
                 let old = state.processes[id];
                 let succeeds = |it: &Process| it.standing == Standing::Voter && it.seat == old.seat;

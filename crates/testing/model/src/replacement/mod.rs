@@ -82,6 +82,12 @@ pub enum Fault {
     Move(usize, &'static [usize]),
     /// Its machine starts a process from the disk and the record that it had at the last `Resume` or `Move`.
     Restore(usize),
+    /// It stops with no partners, and is started both on its folder and on a copy of that.
+    CopyFolder(usize),
+    /// A snapshot is taken of its machine while it runs, with these partners.
+    Snapshot(usize, &'static [usize]),
+    /// Its machine goes back to that snapshot. The first peer that it meets has heard from it since.
+    Revert(usize),
     /// It ends for good, once its replacement is a voter.
     Retire(usize),
     /// All restart at once, except perhaps process 0, whose machine may keep its power.
@@ -152,6 +158,12 @@ pub enum Defence {
     PlainWordIgnoresChange,
     /// A word for a name of the first epoch counts in the second only if the change lists that name.
     ChangeListsVouchedName,
+    /// A plain word for a copy of a folder counts only together with the whole column.
+    CopiedFolderNeedsColumn,
+    /// A process ends when a peer echoes a pulse that it has yet to send.
+    EchoEndsRevertedProcess,
+    /// It first clears its machine's record.
+    RevertClearsRecord,
     /// A process copies the chosen votes before it keeps its seat in a grid of another shape.
     Inheritance,
 }
@@ -163,7 +175,8 @@ impl Fault {
     }
 
     fn starts_second_process(self) -> bool {
-        matches!(self, Fault::Replace(_) | Fault::ResumeBeside(..) | Fault::Move(..))
+        use Fault::*;
+        matches!(self, Replace(_) | ResumeBeside(..) | Move(..) | CopyFolder(_))
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! A voter's partners are only its guess at who is up, so a fault may name any, whatever has happened.
 
+use gridlog_protocol::NodeId;
 use gridlog_protocol::grid::Standing;
 
 use super::state::{Process, State, Vouch};
@@ -73,6 +74,28 @@ impl Scenario {
         [id, copy].into_iter().for_each(|id| self.restart(state, id, Standing::Restarted));
         state.alive.remove(id);
         state.alive.insert(copy)
+    }
+
+    pub(super) fn copy_folder(&self, state: &mut State, id: usize, copy: usize) -> Option<()> {
+        self.restart(state, id, Standing::Restarted);
+        state.processes[copy] = state.processes[id];
+        if self.has(Defence::CopiedFolderNeedsColumn) {
+            let column = self.grid.column_of(NodeId(state.processes[id].seat.into()))?;
+            let seats = self.grid.columns[column].iter().map(|node| node.0 as usize);
+            state.processes[copy].column_of_copy = Set::of(seats);
+        }
+        state.alive.insert(copy)
+    }
+
+    pub(super) fn revert(&self, state: &mut State, id: usize) -> Option<()> {
+        let (process, word) = state.running_snapshot.take()?;
+        state.processes[id] = Process { has_bad_disk: true, ..process };
+        if !self.has(Defence::RevertClearsRecord) {
+            self.start_with_word(state, id, word);
+        } else if self.has(Defence::EchoEndsRevertedProcess) {
+            self.restart(state, id, Standing::Restarted);
+        }
+        Some(())
     }
 
     pub(super) fn restore(&self, state: &mut State, id: usize) -> Option<()> {

@@ -39,6 +39,8 @@ pub struct State {
     pub paused: Option<Paused>,
     /// A stopped machine's disk, and the word that its record gives. It is kept only if it is needed.
     pub snapshot: Option<(Disk, Vouch)>,
+    /// The same for a machine whose process was running.
+    pub running_snapshot: Option<(Process, Vouch)>,
     /// The ballots that have been given up, and of which no message is still on its way.
     pub ended: Set,
     pub broken: Option<Promise>,
@@ -83,6 +85,8 @@ pub struct Process {
     pub sources: Option<Set>,
     /// The partners on its disk, until it is a voter again and so may take others.
     pub partners: Set,
+    /// The seats of its column, if its folder is a copy on which no process has yet been a voter.
+    pub column_of_copy: Set,
     /// Only the bound on faults looks at this.
     pub has_bad_disk: bool,
 }
@@ -149,6 +153,7 @@ impl Process {
             enrolled: Some(first),
             sources: None,
             partners: Set(0),
+            column_of_copy: Set(0),
             has_bad_disk: false,
         }
     }

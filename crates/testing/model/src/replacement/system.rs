@@ -160,6 +160,7 @@ impl Model for Scenario {
             change: None,
             paused: None,
             snapshot: None,
+            running_snapshot: None,
             ended: Set(0),
             broken: None,
         }]

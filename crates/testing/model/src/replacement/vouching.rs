@@ -67,7 +67,9 @@ impl State {
     fn give_word(&mut self, id: usize, through: Ballot, ballots: Set) -> Option<()> {
         let process = &mut self.processes[id];
         only_if(process.standing.relies_on_disk() && !process.has_bad_disk)?;
-        let word = Vouch { through, ballots, partners: process.partners, is_machines: false };
+        let partners =
+            if process.partners.len() > 0 { process.partners } else { process.column_of_copy };
+        let word = Vouch { through, ballots, partners, is_machines: false };
         (process.standing, process.vouch) = (Standing::Vouched, Some(word));
         Some(())
     }
