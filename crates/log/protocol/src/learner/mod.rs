@@ -45,6 +45,8 @@ pub struct Learner {
     highest_chosen: Slot,
     /// The committed slot in the first report that this learner received.
     first_heard: Option<Slot>,
+    /// See [`known_when_trimmed`](Self::known_when_trimmed).
+    known_when_trimmed: Slot,
     next_inquiry: Time,
     wanted: Slot,
     stall: Option<Stall>,
@@ -78,6 +80,7 @@ impl Learner {
             committed: Slot::default(),
             highest_chosen: Slot::default(),
             first_heard: None,
+            known_when_trimmed: Slot::default(),
             next_inquiry: Time::default(),
             wanted: Slot::default(),
             stall: None,
@@ -153,9 +156,9 @@ impl Learner {
         self.repair.trimmed > self.delivered && !self.has_next()
     }
 
-    /// The furthest that an acceptor is known to have trimmed.
-    pub fn trimmed(&self) -> Slot {
-        self.repair.trimmed
+    /// How far the log was known to be chosen when the learner last found that more of it was trimmed.
+    pub fn known_when_trimmed(&self) -> Slot {
+        self.known_when_trimmed
     }
 
     /// Whether more slots are left to deliver than one survey covers.
@@ -301,7 +304,11 @@ impl Learner {
     pub fn poll(&mut self, cx: &mut Context) {
         self.expire(cx);
         let is_buffered = |slot| self.buffer.contains_key(&slot);
+        let trimmed = self.repair.trimmed;
         self.repair.poll(self.delivered, self.committed, is_buffered, cx);
+        if self.repair.trimmed > trimmed {
+            self.known_when_trimmed = self.known().max(self.repair.trimmed);
+        }
         if self.first_heard.is_none() && cx.every(&mut self.next_inquiry, commit_inquiry_period(cx))
         {
             cx.tell_leaders(ToLeader::Need { slot: self.delivered });

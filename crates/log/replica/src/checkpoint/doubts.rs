@@ -123,15 +123,18 @@ impl Replica {
     /// The slot that a peer must have on its disk to replace the files that could not be loaded, if
     /// there are any. That disk and the log then have all that those files may hold.
     ///
+    /// Once the log is being trimmed, it may drop more at any time. So the peer must have every slot that
+    /// had been chosen when this replica found that out, and not only those that were trimmed by then.
+    ///
     /// A slot counts as on a disk only with every partition that had begun to move there by then. No
     /// move began after the last change of membership.
     pub(crate) fn source_must_have_saved(&self, cx: &Context) -> Option<Slot> {
-        let (delivered, trimmed) = (self.learner.delivered(), self.learner.trimmed());
+        let (delivered, chosen) = (self.learner.delivered(), self.learner.known_when_trimmed());
         let is_damaged = matches!(self.state, State::Damaged(_));
         let has_unused_snapshots = is_damaged || delivered < self.whole_at;
         let beyond_log = match has_unused_snapshots && self.has_imports(cx) != Some(false) {
-            true => trimmed.max(cx.membership.since),
-            false => trimmed,
+            true => chosen.max(cx.membership.since),
+            false => chosen,
         };
         if is_damaged {
             return Some(beyond_log);

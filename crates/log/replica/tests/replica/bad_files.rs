@@ -523,6 +523,24 @@ fn a_peer_that_does_not_know_that_it_is_behind_the_trimmed_log_is_no_copy() {
 }
 
 #[test]
+fn a_peer_that_is_behind_is_no_copy_though_the_log_passes_it_only_later() {
+    let mut shard = Shard::new(2);
+    shard.churn(300);
+    settle(&mut shard);
+    shard.nodes[1].is_cut_off = true;
+    shard.churn(300);
+    shard.run_until(|shard| shard.replica(0).durable == shard.log.end());
+    shard.crash(0);
+
+    let files = damage_a_bundle(&shard);
+    shard.nodes[1].stalled = true;
+    shard.start(0);
+    shard.run_until(|shard| says(shard, 0, "trimmed past"));
+    (shard.trimmed, shard.nodes[1].stalled) = (shard.log.end(), false);
+    assert_keeps(&mut shard, &files);
+}
+
+#[test]
 fn the_rest_of_a_damaged_journal_is_not_given_up_for_a_peer_that_is_behind_the_trimmed_log() {
     let mut shard = Shard::new(2);
     shard.nodes.iter_mut().for_each(|node| node.checkpoints = false);
