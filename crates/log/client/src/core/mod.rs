@@ -207,7 +207,7 @@ impl Session {
         link.heard = now;
         let mut reader = std::mem::take(&mut link.reader);
         let (mut log, mut is_of_other_log) = (link.welcome.and_then(|welcome| welcome.log), false);
-        let in_flight = self.requests.in_flight();
+        let (in_flight, mut is_outdated) = (self.requests.in_flight(), false);
         // Only a new link needs it, and all the sessions of a process share its reference count.
         let directory = reader.listener().is_none().then(|| self.steering.scout.directory.clone());
         let check = |listener| directory.map_or(Ok(()), |it| it.check_listener(listener));
@@ -216,7 +216,10 @@ impl Session {
             for response in codec::decode_each(frame) {
                 let response = response?;
                 is_of_other_log = is_of_other_log || !self.is_of_own_log(&response, &mut log);
-                if !is_of_other_log {
+                if let Response::Welcome { welcome, .. } = &response {
+                    is_outdated |= self.steering.scout.is_outdated(welcome);
+                }
+                if !is_of_other_log && !is_outdated {
                     self.on_response(now, id, response, &mut on_done);
                 }
             }
@@ -228,6 +231,10 @@ impl Session {
         if is_of_other_log {
             self.steering.scout.directory.note_other_cluster();
             return self.on_closed(id, "its log has begun again, without this client's data");
+        }
+        if is_outdated {
+            return self
+                .on_closed(id, "its membership is older than one that this client has seen");
         }
         if let Err(WireError::Rejected(Rejection::OtherCluster(_))) = fed {
             self.steering.scout.directory.note_other_cluster();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use gridlog_flow::{Backoff, jittered};
-use gridlog_protocol::wire::frontend::Request;
+use gridlog_protocol::wire::frontend::{Request, Welcome};
 use gridlog_protocol::{Epoch, Membership, Time};
 use rand::rngs::SmallRng;
 
@@ -45,6 +45,14 @@ impl Scout {
 
     pub fn hear_of(&mut self, epoch: Epoch) {
         self.rumoured = self.rumoured.max(epoch);
+    }
+
+    /// Whether a node is in an epoch that is known to have ended. It may only lag, but it may also serve a
+    /// past grid that has come back on old disks, and that lacks acknowledged writes.
+    pub fn is_outdated(&self, welcome: &Welcome) -> bool {
+        let known = self.view.as_ref().map(|view| &view.membership);
+        known
+            .is_some_and(|it| it.log.is_some() && welcome.log == it.log && welcome.epoch < it.epoch)
     }
 
     /// Takes one answer to each question. A thief could send others without pause, so that one has

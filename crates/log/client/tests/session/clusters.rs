@@ -74,6 +74,26 @@ fn no_answer_is_taken_from_a_log_that_has_begun_again() {
 }
 
 #[test]
+fn nothing_is_sent_to_a_past_grid_that_has_come_back() {
+    let past = Membership { log: Some(LogId(1)), ..Layout::default().membership().unwrap() };
+    let present = Arc::new(Membership { epoch: Epoch(1), ..past.clone() });
+    let directory = directory(&past);
+    directory.learn(present.clone());
+    let mut world = World::sharing(directory, present.clone(), Options::default(), 0);
+    world.call(WRITE).0.unwrap();
+
+    world.membership = past.into();
+    world.restart_all(Health::Well);
+    let attempts = world.attempts.len();
+    assert_eq!(world.call(READ).0, Err(Failure::Unavailable));
+    assert_eq!(world.call(WRITE).0, Err(Failure::Unavailable));
+    assert_eq!(world.attempts.len(), attempts);
+
+    world.membership = present;
+    world.call(WRITE).0.unwrap();
+}
+
+#[test]
 fn a_log_that_has_given_no_result_does_not_become_the_sessions_own() {
     let mut world = World::new();
     world.move_to_log(Some(LogId(2)));
