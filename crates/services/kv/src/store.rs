@@ -2,6 +2,7 @@
 
 use std::io;
 
+use gridlog_machine::checked::Checked;
 use gridlog_machine::parts::{Parts, Release01Replay, Transactions};
 use gridlog_machine::{
     Actions, Growth, Locks, Moment, Participant, PartitionId, Route, StateMachine, Transaction,
@@ -18,7 +19,7 @@ const ENTRY_OVERHEAD_BYTES: u64 = 128;
 
 #[derive(Clone)]
 pub struct Store {
-    partition: PartitionId,
+    partition: Checked<PartitionId>,
     entries: Table,
     totals: Totals,
 }
@@ -66,7 +67,11 @@ impl StateMachine for Store {
     const PARTS: Parts<Self> = Parts::NONE.with_transactions().with_release_0_1_replay();
 
     fn new(partition: PartitionId) -> Store {
-        Store { partition, entries: Table::new(), totals: Totals::default() }
+        Store {
+            partition: Checked::new(partition),
+            entries: Table::new(),
+            totals: Totals::default(),
+        }
     }
 
     fn apply(&mut self, at: Moment, command: &[u8], result: &mut Vec<u8>) {
@@ -180,13 +185,17 @@ impl Release01Replay for Store {
 impl Store {
     /// The request, if it really is for this partition alone. The client chose the route.
     fn own<'a>(&self, request: &'a [u8]) -> Option<Op<'a>> {
-        Op::parse(request).filter(|op| op.route() == Route::One(self.partition))
+        Op::parse(request).filter(|op| op.route() == Route::One(*self.partition.checked()))
     }
 
     /// Which of a swap's two participants this is. The client chose them, so there may be others.
     fn role_in(&self, swap: &Transaction<'_>) -> Option<Participant> {
         let &[first, _] = swap.participants else { return None };
-        Some(if first == self.partition { Participant::First } else { Participant::Second })
+        Some(if first == *self.partition.checked() {
+            Participant::First
+        } else {
+            Participant::Second
+        })
     }
 
     /// An encoded [`Offer`]. A participant that finds the command invalid says nothing, which vetoes it.
@@ -218,7 +227,7 @@ impl Store {
         };
         let (key, partition) =
             if participant == Participant::First { (first, one) } else { (second, other) };
-        (partition == self.partition).then_some(key)
+        (partition == *self.partition.checked()).then_some(key)
     }
 
     fn write(&mut self, op: Op<'_>, growth: Growth) -> Answer<'static> {

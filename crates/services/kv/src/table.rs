@@ -1,12 +1,17 @@
 //! A hash map that clones in constant time, and finds most keys with one cache miss.
+//!
+//! Each entry has checksums, which are for memory only. The table [reports](alteration) a mismatch in any
+//! key that a search passes over, and in any value that it gives out.
 
 use std::hash::BuildHasher;
 use std::num::NonZeroU64;
 
 use foldhash::quality::RandomState;
+use gridlog_machine::alteration;
 use gridlog_machine::cache::fetch_span;
 use smallvec::SmallVec;
 use triomphe::Arc;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Short keys and values live in the map itself, so that writing them allocates nothing.
 pub(crate) type Blob = SmallVec<[u8; 16]>;
@@ -36,6 +41,42 @@ struct Entry {
     hash: NonZeroU64,
     key: Blob,
     value: Blob,
+    key_sum: u32,
+    value_sum: u32,
+}
+
+impl Entry {
+    fn new(hash: NonZeroU64, key: &[u8], value: Blob) -> Entry {
+        let (key_sum, value_sum) = (checksum(key, hash), checksum(&value, hash));
+        Entry { hash, key: Blob::from_slice(key), value, key_sum, value_sum }
+    }
+
+    fn key(&self) -> &Blob {
+        self.check(&self.key, self.key_sum);
+        &self.key
+    }
+
+    fn value(&self) -> &Blob {
+        self.check(&self.value, self.value_sum);
+        &self.value
+    }
+
+    fn replace_value(&mut self, value: Blob) -> Blob {
+        self.check(&self.value, self.value_sum);
+        self.value_sum = checksum(&value, self.hash);
+        std::mem::replace(&mut self.value, value)
+    }
+
+    fn check(&self, bytes: &[u8], sum: u32) {
+        if checksum(bytes, self.hash) != sum {
+            alteration::report("an entry does not match its checksum");
+        }
+    }
+}
+
+/// It covers the entry's hash too.
+fn checksum(bytes: &[u8], hash: NonZeroU64) -> u32 {
+    xxh3_64_with_seed(bytes, hash.get()) as u32
 }
 
 impl Table {
@@ -47,7 +88,7 @@ impl Table {
     pub fn get(&self, key: &[u8]) -> Option<&Blob> {
         let (page, hash) = self.locate(key);
         let page = &self.pages[page];
-        page.cells[page.find(hash, key)].as_ref().map(|entry| &entry.value)
+        page.cells[page.find(hash, key)].as_ref().map(Entry::value)
     }
 
     pub fn prefetch(&self, key: &[u8]) {
@@ -62,9 +103,9 @@ impl Table {
         let page = &mut self.pages[page];
         let at = page.find(hash, key);
         match (&mut page.cells_mut()[at], value.map(Blob::from_slice)) {
-            (Some(entry), Some(value)) => return Some(std::mem::replace(&mut entry.value, value)),
+            (Some(entry), Some(value)) => return Some(entry.replace_value(value)),
             (Some(_), None) => return page.remove(at),
-            (None, Some(value)) => page.insert(Entry { hash, key: Blob::from_slice(key), value }),
+            (None, Some(value)) => page.insert(Entry::new(hash, key, value)),
             (None, None) => {}
         }
         None
@@ -85,7 +126,7 @@ impl Table {
         let mut entries = Vec::with_capacity(self.len());
         entries.extend(self.pages.iter().flat_map(|page| page.cells.iter().flatten()));
         entries.sort_unstable_by_key(|&entry: &&Entry| &entry.key);
-        entries.into_iter().map(|entry| (&entry.key, &entry.value))
+        entries.into_iter().map(|entry| (entry.key(), entry.value()))
     }
 
     /// The key's page, and its hash within it.
@@ -103,7 +144,9 @@ impl Page {
     /// The cell that has `key`, or else the free one that would.
     fn find(&self, hash: NonZeroU64, key: &[u8]) -> usize {
         let mut at = self.wrap(hash.get() as usize);
-        while self.cells[at].as_ref().is_some_and(|it| it.hash != hash || it.key[..] != *key) {
+        let is_other = |it: &&Entry| it.hash != hash || it.key[..] != *key;
+        while let Some(other) = self.cells[at].as_ref().filter(is_other) {
+            other.check(&other.key, other.key_sum);
             at = self.wrap(at + 1);
         }
         at
@@ -113,7 +156,7 @@ impl Page {
         if (self.len + 1) * 3 > self.cells.len() * 2 {
             self.resize(self.cells.len() * 2);
         }
-        let at = self.find(entry.hash, &entry.key);
+        let at = self.find(entry.hash, entry.key());
         self.cells_mut()[at] = Some(entry);
         self.len += 1;
     }
@@ -121,10 +164,11 @@ impl Page {
     /// The entries that follow move up, where they would otherwise be cut off from their homes.
     fn remove(&mut self, at: usize) -> Option<Blob> {
         let removed = self.cells_mut()[at].take()?;
+        removed.check(&removed.value, removed.value_sum);
         self.len -= 1;
         let mut next = self.wrap(at + 1);
         while let Some(entry) = self.cells_mut()[next].take() {
-            let nearer = self.find(entry.hash, &entry.key);
+            let nearer = self.find(entry.hash, entry.key());
             self.cells_mut()[nearer] = Some(entry);
             next = self.wrap(next + 1);
         }
@@ -200,6 +244,31 @@ mod tests {
         for (table, plain) in clones {
             assert_eq!((table.len(), table.iter().count()), (plain.len(), plain.len()));
             assert!(plain.iter().all(|(key, value)| table.get(key) == Some(value)));
+        }
+    }
+
+    #[test]
+    fn whatever_uses_an_altered_entry_reports_it() {
+        let alterations: [fn(&mut Entry); 3] = [
+            |it| it.value[0] ^= 1,
+            |it| it.key[0] ^= 1,
+            |it| it.hash = NonZeroU64::new(it.hash.get() ^ 2).unwrap(),
+        ];
+        let uses: [fn(&mut Table); 4] = [
+            |it| _ = it.get(b"key"),
+            |it| _ = it.replace(b"key", Some(b"other")),
+            |it| _ = it.replace(b"key", None),
+            |it| it.iter().for_each(drop),
+        ];
+        for (alter, use_it) in alterations.into_iter().flat_map(|it| uses.map(|other| (it, other)))
+        {
+            let mut table = Table::new();
+            table.replace(b"key", Some(b"value"));
+            use_it(&mut table.clone());
+            assert_eq!(alteration::take(), None);
+            table.pages.iter_mut().flat_map(Page::cells_mut).flatten().for_each(alter);
+            use_it(&mut table);
+            assert!(alteration::take().is_some());
         }
     }
 

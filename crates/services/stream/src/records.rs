@@ -3,9 +3,14 @@
 //! Where a chunk ends depends only on the records, and a checkpoint holds whole chunks. So every
 //! replica has the same chunks, and the digest may cover records that are trimmed but still held.
 //! A trim then only moves a mark and drops chunks, and never hashes a record again.
+//!
+//! Each chunk also has a checksum, which is for memory only. Whatever reads a chunk checks it first, and
+//! [reports](alteration) a mismatch.
 
 use std::sync::Arc;
 
+use gridlog_machine::alteration;
+use gridlog_machine::checked::checksum;
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -17,6 +22,9 @@ use crate::batch::{Record, unpack};
 pub const CHUNK_BYTES: usize = 16 << 10;
 /// About what a chunk takes beside its bytes: its fields, and its node in the tree.
 const CHUNK_OVERHEAD_BYTES: u64 = 160;
+/// A chunk's checksum is a sum over blocks of this size, so that an append hashes only the last again.
+const BLOCK_BYTES: usize = 1 << 10;
+const FAULT: &str = "a chunk of a stream does not match its checksum or its key";
 
 /// A place between two records: how many records come before it, and how many packed bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,18 +39,41 @@ impl Mark {
     }
 }
 
-#[derive(Clone, Default, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 struct Chunk {
     start: Mark,
     end: Mark,
     packed: Vec<u8>,
     /// The wrapping sum of its records' hashes, each seeded with its position.
     digest: u64,
+    /// Of its marks and its bytes. The digest would take far longer to check if the records are small.
+    checksum: u64,
+}
+
+impl Default for Chunk {
+    fn default() -> Chunk {
+        Chunk::empty(Mark::default())
+    }
 }
 
 impl Chunk {
     fn empty(at: Mark) -> Chunk {
-        Chunk { start: at, end: at, packed: Vec::new(), digest: 0 }
+        Chunk { start: at, end: at, packed: Vec::new(), digest: 0, checksum: checksum(&(at, at)) }
+    }
+
+    /// The part of the checksum that covers the marks, and the blocks from the one with byte `index` on.
+    fn sum_from(&self, index: usize) -> u64 {
+        let first = index / BLOCK_BYTES;
+        let blocks = self.packed[first * BLOCK_BYTES..].chunks(BLOCK_BYTES).zip(first as u64..);
+        let hashes = blocks.map(|(block, number)| xxh3_64_with_seed(block, number));
+        hashes.fold(checksum(&(self.start, self.end)), u64::wrapping_add)
+    }
+
+    fn checked(&self) -> &Chunk {
+        if self.sum_from(0) != self.checksum {
+            alteration::report(FAULT);
+        }
+        self
     }
 
     #[inline]
@@ -102,19 +133,24 @@ impl Records {
 
     pub fn append(&mut self, packed: &[u8]) {
         let tail = Arc::make_mut(&mut self.tail);
+        // Taking the old sum off, and adding the new one, lets a mismatch outlast the append.
+        let mut summed_bytes = tail.packed.len();
+        tail.checksum = tail.checksum.wrapping_sub(tail.sum_from(summed_bytes));
         for record in unpack(packed) {
             if tail.packed.len() + record.packed.len() > CHUNK_BYTES && !tail.packed.is_empty() {
+                tail.checksum = tail.checksum.wrapping_add(tail.sum_from(summed_bytes));
                 // The copy takes no more memory than it needs, and the tail's buffer stays in the cache.
                 let full = tail.clone();
                 tail.packed.clear();
                 tail.packed.shrink_to(2 * CHUNK_BYTES);
-                (tail.start, tail.digest) = (tail.end, 0);
+                (tail.start, tail.digest, tail.checksum, summed_bytes) = (tail.end, 0, 0, 0);
                 self.sealed_digest = self.sealed_digest.wrapping_add(full.digest);
                 self.sealed_size_bytes += full.size_bytes();
                 self.sealed.insert_mut(full.end.position, full);
             }
             tail.push(record);
         }
+        tail.checksum = tail.checksum.wrapping_add(tail.sum_from(summed_bytes));
     }
 
     /// Drops the records before `mark`, which must be from `first` to `end`.
@@ -158,7 +194,7 @@ impl Records {
     pub fn between(&self, from: Mark, to: Mark) -> impl Iterator<Item = &[u8]> {
         let chunks = self.chunks_from(from.position);
         let chunks = chunks.take_while(move |chunk| chunk.start.position < to.position);
-        chunks.map(move |chunk| chunk.between(from, to))
+        chunks.map(move |chunk| chunk.checked().between(from, to))
     }
 
     pub fn digest(&self) -> u64 {
@@ -176,6 +212,7 @@ impl Records {
             again.packed.clear();
             (again.start, again.digest) = (again.end, 0);
             unpack(&chunk.packed).for_each(|record| again.push(record));
+            again.checksum = again.sum_from(0);
             if again != *chunk {
                 return false;
             }
@@ -184,9 +221,16 @@ impl Records {
         digest == self.digest() && self.sealed.iter().all(|(&end, it)| end == it.end.position)
     }
 
-    /// The chunk that has `position`, and all later ones.
-    fn chunks_from(&self, position: u64) -> impl Iterator<Item = &Chunk> {
-        self.sealed.range(position + 1..).map(|(_, chunk)| chunk).chain([&*self.tail])
+    /// The chunk that has `position`, and all later ones. A gap is reported, since an altered key or mark
+    /// could otherwise have a chunk passed over unchecked.
+    fn chunks_from(&self, mut position: u64) -> impl Iterator<Item = &Chunk> {
+        let chunks = self.sealed.range(position + 1..).map(|(_, chunk)| chunk).chain([&*self.tail]);
+        chunks.inspect(move |chunk| {
+            if !(chunk.start.position..=chunk.end.position).contains(&position) {
+                alteration::report(FAULT);
+            }
+            position = chunk.end.position;
+        })
     }
 
     /// The last mark that is not past something, and the first that is, looking on from `from`.
@@ -194,7 +238,7 @@ impl Records {
     fn search(&self, from: Mark, is_past: impl Fn(Mark) -> bool) -> [Mark; 2] {
         if let Some(chunk) = self.chunks_from(from.position).find(|chunk| is_past(chunk.end)) {
             let mut mark = if from.position > chunk.start.position { from } else { chunk.start };
-            for record in unpack(chunk.between(mark, chunk.end)) {
+            for record in unpack(chunk.checked().between(mark, chunk.end)) {
                 if is_past(mark.after(record)) {
                     return [mark, mark.after(record)];
                 }
@@ -224,6 +268,36 @@ mod tests {
         Arc::make_mut(&mut in_tail.tail).packed[5] ^= 1;
         in_sealed.sealed.get_mut(&512).unwrap().packed[64] ^= 1;
         assert!(!in_tail.is_sound() && !in_sealed.is_sound());
+    }
+
+    /// The whole stream from position 300 on, unless an alteration was reported.
+    fn page(records: &Records) -> Option<Vec<u8>> {
+        let from = records.mark_at(300);
+        let pieces = records.between(from, records.end_of_page(from, 1 << 20));
+        let page = Vec::from_iter(pieces).concat();
+        alteration::take().is_none().then_some(page)
+    }
+
+    #[test]
+    fn no_page_is_read_from_an_altered_chunk_without_a_report_even_after_an_append() {
+        let alterations: [fn(&mut Records); 5] = [
+            |it| *Arc::make_mut(&mut it.tail).packed.last_mut().unwrap() ^= 1,
+            |it| it.sealed.get_mut(&512).unwrap().packed[0] ^= 64,
+            |it| it.sealed.get_mut(&768).unwrap().packed[70] ^= 1,
+            |it| it.sealed.get_mut(&768).unwrap().start.position ^= 1 << 20,
+            |it| {
+                let chunk = it.sealed[&512].clone();
+                it.sealed = it.sealed.remove(&512).insert(0, chunk);
+            },
+        ];
+        for (index, alter) in alterations.into_iter().enumerate() {
+            let mut records = records(1000);
+            assert_eq!(page(&records).unwrap().len(), 700 * 64);
+            alter(&mut records);
+            assert_eq!(page(&records), None, "alteration {index}");
+            records.append(Batch::of(vec![[8; 63]; 100]).unwrap().packed());
+            assert_eq!(page(&records), None, "alteration {index}, after an append");
+        }
     }
 
     #[test]

@@ -3,8 +3,11 @@
 use std::io;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
+use gridlog_machine::checked::Checked;
 use gridlog_machine::parts::{Costs, Labels, Parts};
-use gridlog_machine::{Growth, MAX_COMMAND_BYTES, Moment, PartitionId, StateMachine, codec};
+use gridlog_machine::{
+    Growth, MAX_COMMAND_BYTES, Moment, PartitionId, StateMachine, alteration, codec,
+};
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -26,7 +29,7 @@ const DELETED: &[u8] = &[1];
 /// The state machine. A deleted stream keeps its end, so that a position never names two records.
 #[derive(Clone)]
 pub struct Store {
-    partition: PartitionId,
+    partition: Checked<PartitionId>,
     streams: RedBlackTreeMapSync<String, Stream>,
     /// Sums over the streams.
     digest: u64,
@@ -39,6 +42,8 @@ struct Stream {
     retention: Retention,
     records: Records,
     is_deleted: bool,
+    /// Its digest after the last change, which is checked at each use.
+    checksum: u64,
 }
 
 /// What a checkpoint has before each stream's chunks.
@@ -57,6 +62,7 @@ impl StateMachine for Store {
     const PARTS: Parts<Self> = Parts::NONE.with_costs().with_labels();
 
     fn new(partition: PartitionId) -> Store {
+        let partition = Checked::new(partition);
         Store { partition, streams: Default::default(), digest: 0, size_bytes: 0 }
     }
 
@@ -153,7 +159,11 @@ impl Store {
     /// The request, if it really is for this partition. The client chose the route.
     fn own<'a>(&self, request: &'a [u8]) -> Result<Request<'a>, Rejection> {
         let request = Request::parse(request)?;
-        if request.belongs_in(self.partition) { Ok(request) } else { Err(Rejection::Invalid) }
+        if request.belongs_in(*self.partition.checked()) {
+            Ok(request)
+        } else {
+            Err(Rejection::Invalid)
+        }
     }
 
     fn write(
@@ -162,7 +172,7 @@ impl Store {
         growth: Growth,
     ) -> Result<Answer<'static>, Rejection> {
         let (name, may_grow) = (request.stream, growth == Growth::Allowed);
-        let before = self.streams.get(name).map(Stream::info);
+        let before = self.get(name).map(Stream::info);
         match request.op {
             Op::Append { if_end, packed } => {
                 let first = admit(before, if_end, packed, may_grow)?;
@@ -200,8 +210,25 @@ impl Store {
         }
     }
 
+    /// Looks a stream up, and [reports](alteration) if the answer may come from altered memory.
+    fn get(&self, name: &str) -> Option<&Stream> {
+        let found = self.streams.get(name);
+        match found {
+            Some(stream) => stream.check(name),
+            None => self.check_neighbours(name),
+        }
+        found
+    }
+
+    /// A search that an altered name has misled ends next to that name.
+    fn check_neighbours(&self, name: &str) {
+        let before = self.streams.range::<str, _>((Unbounded, Included(name))).next_back();
+        let after = self.streams.range::<str, _>((Excluded(name), Unbounded)).next();
+        before.into_iter().chain(after).for_each(|(name, stream)| stream.check(name));
+    }
+
     fn find(&self, name: &str) -> Result<&Stream, Rejection> {
-        match self.streams.get(name).ok_or(Rejection::NotFound)? {
+        match self.get(name).ok_or(Rejection::NotFound)? {
             stream if stream.is_deleted => Err(Rejection::Deleted { end: stream.info().end }),
             stream => Ok(stream),
         }
@@ -212,8 +239,13 @@ impl Store {
     fn change(&mut self, name: &str, change: impl FnOnce(&mut Stream)) -> Info {
         if !self.streams.contains_key(name) {
             let (name_hash, records) = (xxh3_64(name.as_bytes()), Records::default());
-            let stream =
-                Stream { name_hash, retention: Retention::DEFAULT, records, is_deleted: false };
+            let stream = Stream {
+                name_hash,
+                retention: Retention::DEFAULT,
+                records,
+                is_deleted: false,
+                checksum: 0,
+            };
             self.digest = self.digest.wrapping_add(stream.digest());
             self.size_bytes +=
                 STREAM_OVERHEAD_BYTES + name.len() as u64 + stream.records.size_bytes();
@@ -226,7 +258,8 @@ impl Store {
         if stream.retention.when_full == WhenFull::Trim {
             stream.records.trim_to_fit(stream.retention.max_bytes);
         }
-        self.digest = self.digest.wrapping_sub(old_digest).wrapping_add(stream.digest());
+        stream.checksum = stream.digest();
+        self.digest = self.digest.wrapping_sub(old_digest).wrapping_add(stream.checksum);
         self.size_bytes = self.size_bytes - old_bytes + stream.records.size_bytes();
         stream.info()
     }
@@ -250,7 +283,9 @@ impl Store {
     fn list(&self, top: &str, after: Option<&str>, result: &mut Vec<u8>) {
         let prefix = if top.is_empty() { String::new() } else { format!("{top}/") };
         let start = after.filter(|&it| *it >= *prefix).map_or(Included(&*prefix), Excluded);
+        self.check_neighbours(after.unwrap_or_default().max(&prefix));
         let below = self.streams.range::<str, _>((start, Unbounded));
+        let below = below.inspect(|(name, stream)| stream.check(name));
         let itself = self.streams.get_key_value(top).filter(|_| after.is_none());
         let mut all = itself.into_iter().chain(below.take_while(|it| it.0.starts_with(&prefix)));
         let (mut streams, mut last) = (Vec::new(), None);
@@ -289,6 +324,12 @@ fn admit(
 }
 
 impl Stream {
+    fn check(&self, name: &str) {
+        if self.name_hash != xxh3_64(name.as_bytes()) || self.checksum != self.digest() {
+            alteration::report("a stream does not match its checksum");
+        }
+    }
+
     fn info(&self) -> Info {
         let (first, end) = (self.records.first().position, self.records.end().position);
         Info { first, end, bytes: self.records.kept_bytes(), retention: self.retention }
@@ -349,4 +390,34 @@ fn read_piece<'a>(from: &mut dyn io::BufRead, piece: &'a mut Vec<u8>) -> io::Res
 
 fn invalid(why: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, why)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_answer_relies_on_a_streams_altered_name_or_retention() {
+        let alterations: [fn(&mut Store); 3] = [
+            |it| it.streams.get_mut("orders").unwrap().retention.max_bytes ^= 1,
+            |it| it.streams.get_mut("orders").unwrap().is_deleted = true,
+            |it| {
+                let stream = it.streams["orders"].clone();
+                it.streams = it.streams.remove("orders").insert("nrders".into(), stream);
+            },
+        ];
+        for (index, alter) in alterations.into_iter().enumerate() {
+            let mut store = Store::new(PartitionId(1));
+            ["a", "orders", "z"].into_iter().for_each(|name| _ = store.change(name, |_| {}));
+            let reports = |store: &Store| {
+                [("orders", Op::Info), ("", Op::List { after: None })].map(|(stream, op)| {
+                    _ = store.answer(Request { stream, op }, &mut Vec::new());
+                    alteration::take().is_some()
+                })
+            };
+            assert_eq!(reports(&store), [false; 2]);
+            alter(&mut store);
+            assert_eq!(reports(&store), [true; 2], "alteration {index}");
+        }
+    }
 }

@@ -63,7 +63,8 @@ impl Granted {
         let last = self.0.get(index).map_or(&[][..], |run| &run[..before]);
         let starting_before = self.0[..index].iter().flatten().chain(last);
         let reaches = move |held: &Interval| held.range().end.is_none_or(|end| range.start < end);
-        starting_before.rev().take_while(move |(held, _)| reaches(held)).map(|&(_, owner)| owner)
+        let checked = starting_before.rev().inspect(|(held, _)| held.check());
+        checked.take_while(move |(held, _)| reaches(held)).map(|&(_, owner)| owner)
     }
 
     /// The run that has the last lock whose start `is_before`, and how many of its locks do. If no lock
@@ -72,7 +73,11 @@ impl Granted {
     fn partition_point(&self, is_before: impl Fn(&[u8]) -> bool) -> (usize, usize) {
         let Some((_, later)) = self.0.split_first() else { return (0, 0) };
         let index = later.partition_point(|run| is_before(run[0].0.start()));
-        (index, self.0[index].partition_point(|(held, _)| is_before(held.start())))
+        let before = self.0[index].partition_point(|(held, _)| is_before(held.start()));
+        // A search that an altered key has misled ends next to that key.
+        let neighbours = self.0[index..].iter().flatten().skip(before.saturating_sub(1)).take(2);
+        neighbours.for_each(|(held, _)| held.check());
+        (index, before)
     }
 }
 

@@ -9,8 +9,9 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use gridlog_machine::KeyRange;
+use gridlog_machine::{KeyRange, alteration};
 use gridlog_protocol::Position;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Once a search has a result, it visits at most this many more nodes for a newer one.
 const VISITS_FOR_A_NEWER_OWNER: u32 = 48;
@@ -22,6 +23,8 @@ pub(super) struct Interval {
     keys: Arc<[u8]>,
     start_len: u32,
     end_offset: u32,
+    /// Of the other fields. A search checks the intervals that decide its result.
+    checksum: u64,
 }
 
 /// The command that an interval belongs to. Both fields rise in log order.
@@ -55,13 +58,23 @@ struct Node {
 impl Interval {
     pub fn new(range: KeyRange<'_>) -> Interval {
         let (start_len, end) = (range.start.len() as u32, range.end.unwrap_or_default());
-        match end.starts_with(range.start) {
-            true => Interval { keys: end.into(), start_len, end_offset: 0 },
-            false => Interval {
-                keys: [range.start, end].concat().into(),
-                start_len,
-                end_offset: start_len,
-            },
+        let (keys, end_offset) = match end.starts_with(range.start) {
+            true => (end.into(), 0),
+            false => ([range.start, end].concat().into(), start_len),
+        };
+        let interval = Interval { keys, start_len, end_offset, checksum: 0 };
+        Interval { checksum: interval.sum(), ..interval }
+    }
+
+    fn sum(&self) -> u64 {
+        xxh3_64(&self.keys) ^ (u64::from(self.start_len) << 32 | u64::from(self.end_offset))
+    }
+
+    /// [Reports](alteration) if it has been altered in memory.
+    #[inline]
+    pub fn check(&self) {
+        if self.sum() != self.checksum {
+            alteration::report("a lock does not match its checksum");
         }
     }
 
@@ -140,6 +153,7 @@ impl<F: Fn(Owner) -> bool> Search<'_, F> {
             return;
         }
         self.visits_left -= u32::from(self.found.is_some());
+        node.interval.check();
         let own = node.interval.range();
         if (self.is_old_enough)(node.owner) && own.overlaps(&self.range) {
             self.found = self.found.max(Some(node.owner));
@@ -154,6 +168,7 @@ impl<F: Fn(Owner) -> bool> Search<'_, F> {
 
 fn count(link: &Link, range: KeyRange<'_>, most: usize) -> usize {
     let Some(node) = link.as_ref().filter(|it| most > 0 && it.reaches(range)) else { return 0 };
+    node.interval.check();
     let (own, [left, right]) = (node.interval.range(), &node.children);
     let mut found = usize::from(own.overlaps(&range));
     found += count(left, range, most - found);
@@ -238,6 +253,7 @@ impl Node {
 
     /// Whether anything here or below ends after `range` starts.
     fn reaches(&self, range: KeyRange<'_>) -> bool {
+        self.ends_last.check();
         self.ends_last.range().end.is_none_or(|end| range.start < end)
     }
 
@@ -332,5 +348,26 @@ mod tests {
             assert!(questions.get() < 300, "{questions:?} before {before}");
         }
         assert_eq!(tree.find(hot.range(), |_| true), Some(owner(8000)));
+    }
+
+    #[test]
+    fn a_search_that_an_altered_lock_misleads_reports_it() {
+        let keys = Vec::from_iter((0..100).map(|key| [key * 2, 1]));
+        let range = |index: usize| KeyRange { start: &keys[index][..1], end: Some(&keys[index]) };
+        for (victim, flipped) in (0..100).flat_map(|it| [0, 1].map(|bit| (it, bit))) {
+            let mut granted = crate::transaction::granted::Granted::default();
+            let mut tree = IntervalTree::default();
+            for index in 0..100 {
+                let mut interval = Interval::new(range(index));
+                Arc::make_mut(&mut interval.keys)[0] ^= if index == victim { flipped } else { 0 };
+                let owner = Owner { position: Position(index as u64), log_ms: 0 };
+                granted.insert(&interval, owner);
+                tree.insert(&interval, owner);
+            }
+            let judge = |is_found| assert_ne!(is_found, alteration::take().is_some(), "{victim}");
+            judge(granted.overlaps(range(victim)));
+            judge(tree.find(range(victim), |_| true).is_some());
+            judge(tree.count(range(victim), 9) == 1);
+        }
     }
 }

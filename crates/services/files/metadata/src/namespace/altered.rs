@@ -96,10 +96,9 @@ fn no_answer_relies_on_a_directorys_altered_usage() {
 }
 
 #[test]
-#[should_panic(expected = "altered-memory-is-read-before-its-audit")]
 fn no_answer_relies_on_a_partitions_altered_number() {
     let (op, mut altered) = (Op::Stat { path: "/v/d/file-1" }, namespace());
     altered.partition.0 ^= 1;
     let (right, given) = (answer(namespace(), op), answer(altered, op));
-    assert!(given.is_none() || given == right, "altered-memory-is-read-before-its-audit");
+    assert!(given.is_none() || given == right);
 }

@@ -59,6 +59,7 @@ pub fn write(namespace: Namespace, to: &mut dyn Write) -> io::Result<()> {
 fn encode_preamble(namespace: &Namespace) -> Option<Vec<u8>> {
     let Namespace {
         partition: _,
+        copy_of_partition: _,
         store: _,
         layout,
         pending,
@@ -94,6 +95,7 @@ pub fn read(partition: PartitionId, from: &mut dyn BufRead) -> io::Result<Namesp
     let (layout, store) = (rows.into_iter().collect(), Store::restore(from)?);
     Ok(Namespace {
         partition,
+        copy_of_partition: partition,
         store,
         layout,
         pending,

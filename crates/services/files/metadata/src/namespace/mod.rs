@@ -61,7 +61,7 @@ use gridlog_machine::parts::{
 };
 use gridlog_machine::{
     Actions, Locks, LogFormat, Moment, Participant, Participants, PartitionId, Position, Reading,
-    StateMachine, Tally, Transaction, Voting, codec,
+    StateMachine, Tally, Transaction, Voting, alteration, codec,
 };
 
 use self::command::{Command, Refusal, is_compound};
@@ -89,6 +89,8 @@ use crate::store::{self, EntryId, Store, Usage};
 #[derive(Clone)]
 pub struct Namespace {
     partition: PartitionId,
+    /// Each request compares the two, so that a bit which changes in either is noticed.
+    copy_of_partition: PartitionId,
     store: Store,
     layout: Layout,
     pending: Pending,
@@ -120,6 +122,7 @@ impl StateMachine for Namespace {
         let store = Store::new();
         Namespace {
             partition,
+            copy_of_partition: partition,
             store,
             layout,
             pending,
@@ -133,6 +136,7 @@ impl StateMachine for Namespace {
     }
 
     fn apply(&mut self, at: Moment, command: &[u8], result: &mut Vec<u8>) {
+        self.check_partition();
         match &self.write(at, command).unwrap_or_else(Reply::from) {
             Reply::Redirect(why) => codec::append(&self.error_or(*why, at, command), result),
             reply => codec::append(reply, result),
@@ -140,6 +144,7 @@ impl StateMachine for Namespace {
     }
 
     fn read(&self, log_ms: u64, query: &[u8], result: &mut Vec<u8>) {
+        self.check_partition();
         let query = Command::parse(query).map_err(Refusal::from);
         if let Err(refusal) = query.and_then(|query| self.query(log_ms, query, result)) {
             codec::append(&Reply::from(refusal), result);
@@ -214,6 +219,7 @@ impl Transactions for Namespace {
     }
 
     fn vote(&mut self, at: Moment, transaction: &Transaction<'_>, actions: &mut Actions) -> Voting {
+        self.check_partition();
         self.before_next_round(at, actions, |it, actions| it.cast_vote(at, transaction, actions))
     }
 
@@ -397,6 +403,13 @@ impl Namespace {
             return Err("its volumes' history does not match its checksum");
         }
         self.layout.audit()
+    }
+
+    #[inline]
+    fn check_partition(&self) {
+        if self.partition != self.copy_of_partition {
+            alteration::report("a partition's number does not match its copy");
+        }
     }
 
     /// Makes the checks of [`write`](Self::write) that depend on the entries, and changes nothing.

@@ -5,7 +5,10 @@
 
 use std::collections::BTreeMap;
 
+use gridlog_machine::alteration;
+use gridlog_machine::checked::checksum;
 use triomphe::Arc;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{DirectoryId, Packed, Record, Store};
 
@@ -20,6 +23,34 @@ struct Leased {
     key: Key,
     parent: DirectoryId,
     name: Box<[u8]>,
+    checksum: u32,
+}
+
+// It counts towards the state's size, which must be the same in every release.
+const _: () = assert!(size_of::<Leased>() == 40);
+
+impl Leased {
+    fn new(key: Key, parent: DirectoryId, name: &[u8]) -> Leased {
+        let leased = Leased { key, parent, name: name.into(), checksum: 0 };
+        Leased { checksum: leased.sum(), ..leased }
+    }
+
+    fn sum(&self) -> u32 {
+        xxh3_64_with_seed(&self.name, checksum(&(self.key, self.parent.0))) as u32
+    }
+
+    fn check(&self) {
+        if self.sum() != self.checksum {
+            alteration::report("an entry of the index of leases does not match its checksum");
+        }
+    }
+
+    /// A mismatch of the checksum outlasts this.
+    fn move_to(&mut self, parent: DirectoryId) {
+        let mismatch = self.checksum ^ self.sum();
+        self.parent = parent;
+        self.checksum = mismatch ^ self.sum();
+    }
 }
 
 /// Sorted chunks, each under the least key that it may hold. A clone takes constant time, and the first
@@ -82,7 +113,7 @@ impl LeaseIndex {
             self.bytes -= bytes_with(name);
         }
         if let Some(key) = new.filter(|_| old != new) {
-            self.put(Leased { key, parent, name: name.into() });
+            self.put(Leased::new(key, parent, name));
             self.bytes += bytes_with(name);
         }
     }
@@ -125,6 +156,7 @@ impl LeaseIndex {
         self.chunks
             .range(start..)
             .flat_map(|(_, chunk)| chunk.iter())
+            .inspect(|it| it.check())
             .skip_while(move |it| it.key < first)
     }
 }
@@ -162,14 +194,15 @@ impl Store {
             if chunk.iter().any(|it| new_place(it).is_some()) {
                 Arc::make_mut(chunk)
                     .iter_mut()
-                    .for_each(|it| it.parent = new_place(it).unwrap_or(it.parent));
+                    .for_each(|it| it.move_to(new_place(it).unwrap_or(it.parent)));
             }
         }
     }
 
     /// Whether each entry of the index leads to its record.
     pub(super) fn are_leases_sound(&self) -> bool {
-        self.leases.from(Key::default()).all(|&Leased { key, parent, ref name }| {
+        let mut all = self.leases.chunks.values().flat_map(|chunk| chunk.iter());
+        all.all(|&Leased { key, parent, ref name, .. }| {
             let directory =
                 ((parent.0 as usize) < self.directories.len()).then(|| self.directory(parent));
             directory.and_then(|it| key_of(&Packed(it.entries.get(name)?).unpack())) == Some(key)
@@ -210,5 +243,36 @@ mod tests {
             assert_eq!(store.find_lease("v", id / 2, Some(id), 100), path);
             assert_eq!(store.find_lease("w", id / 2, None, 100), None);
         }
+    }
+
+    /// Whether the lease with token 20 of 100 is found, unless an alteration was reported.
+    fn is_found_after(alter: fn(&mut BTreeMap<Key, Arc<Vec<Leased>>>)) -> Option<bool> {
+        let mut index = LeaseIndex::default();
+        (0..100).for_each(|token| index.put(Leased::new((token, 1), DirectoryId::ROOT, b"f")));
+        alter(Arc::make_mut(&mut index.chunks));
+        let is_found = index.from((20, 0)).next().is_some_and(|it| it.key.0 == 20);
+        alteration::take().is_none().then_some(is_found)
+    }
+
+    #[test]
+    fn a_search_reports_an_altered_entry_of_the_index() {
+        fn entry(chunks: &mut BTreeMap<Key, Arc<Vec<Leased>>>) -> &mut Leased {
+            &mut Arc::make_mut(chunks.values_mut().next().unwrap())[20]
+        }
+        assert_eq!(is_found_after(|_| {}), Some(true));
+        assert_eq!(is_found_after(|it| entry(it).key.0 ^= 16), None);
+        assert_eq!(is_found_after(|it| entry(it).key.0 ^= 1 << 40), None);
+        assert_eq!(is_found_after(|it| entry(it).name[0] ^= 1), None);
+        assert_eq!(is_found_after(|it| entry(it).parent.0 ^= 1), None);
+    }
+
+    #[test]
+    #[should_panic(expected = "altered-memory-is-read-before-its-audit")]
+    fn no_search_relies_on_an_altered_key_of_the_map_of_chunks() {
+        let is_found = is_found_after(|chunks| {
+            let second = chunks.remove(&(24, 1)).unwrap();
+            chunks.insert((24 ^ 8, 1), second);
+        });
+        assert_ne!(is_found, Some(false), "altered-memory-is-read-before-its-audit");
     }
 }
