@@ -102,7 +102,7 @@ fn restore(from: &Path) -> Shell {
     let layout = "--shards 3 --replicas 2 --lanes 1 --generation 1";
     shell.run(&format!("restore --from {from} --dir gridlog-data {layout}"));
     shell.up("");
-    assert_eq!(shell.status()["format"], 4);
+    assert_eq!(shell.status()["format"], 5);
     shell
 }
 
@@ -114,13 +114,14 @@ fn folders_of_format_3_that_were_killed_under_load_open_and_serve() {
     assert_no_file_seemed_damaged(&shell);
     let version = env!("CARGO_PKG_VERSION");
     assert!(shell.run("status").contains(&format!("log format 4, version {version}")));
-    assert_eq!(shell.run("--version"), format!("gridlog {version} (log format 4)"));
-    assert_eq!(shell.run("upgrade finish"), "the log is in format 4");
+    assert_eq!(shell.run("--version"), format!("gridlog {version} (log formats 4 to 5)"));
     compare(&shell, "folders.jsonl");
     go_on_writing(&shell);
     assert!(!shell.run("shard finish").contains("nothing is moving"));
+    assert_eq!(shell.run("upgrade finish"), "the log is in format 5");
+    compare(&shell, "folders.jsonl");
 
-    // Journals now span the seam. A replica with an empty disk begins in format 3 too.
+    // Journals now span both seams. A replica with an empty disk begins in format 3 too.
     let nodes = Vec::from_iter(shell.nodes().iter().map(Watched::node));
     shell.end_up(Signal::KILL);
     eventually("the nodes have ended", || !nodes.iter().any(Watched::is_running));
@@ -173,7 +174,7 @@ fn a_backup_whose_journal_spans_the_seam_restores() {
 }
 
 #[test]
-fn backups_of_format_3_restore_into_format_4() {
+fn backups_of_format_3_restore() {
     for backup in ["backup-of-journals", "backup-of-checkpoints"] {
         let sample = unpack(3);
         let restored = restore(&sample.path(backup));
@@ -198,12 +199,19 @@ fn go_on_storing(shell: &Shell) {
 
 #[test]
 fn folders_of_format_4_that_were_killed_in_a_transaction_open_and_serve() {
-    let mut shell = unpack(4);
-    let _ports = move_to_free_ports(&shell);
-    start(&mut shell);
-    assert_no_file_seemed_damaged(&shell);
-    compare(&shell, "folders.jsonl");
-    go_on_storing(&shell);
+    for is_upgraded in [false, true] {
+        let mut shell = unpack(4);
+        let _ports = move_to_free_ports(&shell);
+        start(&mut shell);
+        assert_no_file_seemed_damaged(&shell);
+        assert_eq!(shell.status()["format"], 4);
+        compare(&shell, "folders.jsonl");
+        if is_upgraded {
+            assert_eq!(shell.run("upgrade finish"), "the log is in format 5");
+            compare(&shell, "folders.jsonl");
+        }
+        go_on_storing(&shell);
+    }
 }
 
 #[test]

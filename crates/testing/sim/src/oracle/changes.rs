@@ -30,7 +30,7 @@ impl Changes {
     /// not refused, unless it only raises the format, or is within the healer's limits.
     pub fn check(&self, log: &Log) -> Verdict {
         for (before, made) in log.memberships().iter().zip(&log.memberships()[1..]) {
-            let (format, epoch) = (LogFormat::LATEST, made.epoch);
+            let (format, epoch) = (LogFormat(before.format.0 + 1), made.epoch);
             let upgrade = Membership { format, epoch, ..Membership::clone(before) };
             let is_allowed = match made.format == before.format {
                 true if kind_of_repair(before, made).is_some() => true,
