@@ -46,4 +46,4 @@ A leaf of the longest names is about six times as large as one of usual names, a
 - The rest of the state is [checked only by audits, or not at all](altered-memory-passes-verify.md#what-remains). Directories, branches and routes [got checks later](altered-directory-is-answered.md).
 - A bit can change between the check and the use. If that happens during a change, the new checksum covers the wrong bit, and only the audit finds it.
 - An operation that carries on with a garbled page may panic. The node then ends without having answered, and must be started again.
-- The key-value store makes no such checks.
+- Streams and the key-value store [got such checks later](altered-stream-is-answered.md).

@@ -28,10 +28,10 @@ since a sidecar's key must not be able to keep replicas busy. It also fails whil
 
 ## What remains
 
-`altered-memory-is-read-before-its-audit` is open, and metadata's `no_answer_relies_on_a_partitions_altered_number` shows it.
+`altered-memory-is-read-before-its-audit` is open, and metadata's `no_search_relies_on_an_altered_key_of_the_map_of_chunks` shows it.
 
 **Checked when used,** so that no answer relies on a changed bit: [names and attributes](altered-entry-is-answered.md), [directories, branches and routes](altered-directory-is-answered.md),
-[stored results and recorded changes](altered-result-is-repeated.md), [sessions, quota counts and the shard's partitions](altered-session-is-believed.md), and [a transaction's command, logged votes and reserved room](altered-transaction-is-saved.md).
+[stored results and recorded changes](altered-result-is-repeated.md), [sessions, quota counts and the shard's partitions](altered-session-is-believed.md), [streams, keys, leases, locks and a partition's number](altered-memory-is-read-before-its-audit.md), and [a transaction's command, logged votes and reserved room](altered-transaction-is-saved.md).
 
 **Checked only by an audit.** A replica can give wrong answers between the change and the audit. If one of them is a vote or a message, it is logged, and takes effect on every replica. No checkpoint keeps the bit itself.
 
@@ -43,8 +43,9 @@ since a sidecar's key must not be able to keep replicas busy. It also fails whil
 **Not checked.** The state hashes find a change here once it alters the state, if the shard has a second replica. A checkpoint can keep its effect.
 
 - Pointers and lengths inside vectors, maps and the table of directories. A change to one usually ends the process.
-- Indexes: a lock queue's locks, waiters, numbers and shares, the keys of reserved totals, the keys of a directory's split children when all are walked, and the map from topics to their changes.
-- A partition's own number, its slots, its counts of bytes and its free list, and the list of a replica's files.
+- Indexes: a lock queue's owners, waiters, numbers and shares, the keys of reserved totals, the keys of a directory's split children when all are walked, and the map from topics to their changes.
+- The keys by which the index of leases finds a chunk.
+- A partition's slots, its counts of bytes and its free list, and the list of a replica's files.
 - Records that wait for a moving partition, buffers, and messages on their way.
 - A global counter that changes in the middle of a run of slots, and two changes that cancel in a sum.
 - The contents of a state machine that does not implement `audit`.

@@ -18,5 +18,19 @@ ends a move on the same evidence. A replica that has loaded part of its files as
 **Cost.** One more question in wire version 6. In a cluster that has had several shards, a damaged replica waits until a peer has saved the last change of membership. During a move to its shard, that is when the peer has saved
 the moving partitions, or the move has been cancelled. A replica with an empty folder waits for none of this.
 
-**What is left.** The replica goes by the highest trim point that it has heard of. If it reaches only an acceptor that lags in trimming, a peer that is behind can still pass. The replicas on whose word the log was trimmed
-then have what it gives up, unless more disks are bad than the grid tolerates. This was found by reading.
+## The trim point could be of any age
+
+**Who found it.** An independent test of the known issues.
+
+**How it showed.** A replica restarted with a damaged snapshot while the log was waiting for a peer that was cut off. The log was then trimmed far past that peer. When the two met, the damaged replica gave up its files, and an acknowledged file was no longer in its folder.
+
+**Cause.** The replica asks a read quorum for the trim point, but only once. We had suspected a lagging acceptor instead, which does no harm.
+
+**Fix.** The peer must have saved every slot that was known to be chosen when the replica found the log trimmed. The files were written before that, so it no longer matters how far the log is trimmed later.
+Asking for the trim point again would only have narrowed the window. Keeping the old files beside the copy would need room for both, and would add nothing once a peer has all that they held.
+
+**Test.** `a_peer_that_is_behind_is_no_copy_though_the_log_passes_it_only_later`.
+
+**Cost.** A damaged replica waits for its peer's next save. If every peer's disk is full or hung, it waits until one can save again. No message changes.
+
+**What is left.** If a replica's only news of the log is from a leader that has been cut off for a while, it may ask for less than its files held. It never asks for less than a read quorum had trimmed.

@@ -56,3 +56,16 @@ forged message stop every recovery from a power cut, even after its key had been
 
 **The cost.** The holder of a sidecar's key, who could already stop the service, can keep a column that has lost its voters from recovering. So can the holder of a node's key that was issued and never added.
 `gridlog status` says so, and revoking the key or `gridlog vouch` ends it. A removed node's key [cannot](removed-key-stalls-recovery.md). Reports have three more fields, and the fingerprint is a new message.
+
+## A running client followed the past grid
+
+**Who found it.** A review of this page, by reading.
+
+**Cause.** A running client is memory outside the cluster, and it went unused. A client took a node's epoch only as a hint that there might be a later membership.
+
+**Fix, in part.** A session closes a connection whose welcome is of its own log and of an earlier epoch than its membership's, and takes no further answer from it. That only withholds requests, and changes no rule of voting and no message.
+Gateways use the same library. The test is `nothing_is_sent_to_a_past_grid_that_has_come_back`.
+
+**Cost.** Just after a change, a session may leave a batcher that has yet to hear of it, and send its requests again elsewhere.
+
+**What is left.** A client that starts after the revival is not protected. Nor is any once the past grid has made as many changes as the true one.

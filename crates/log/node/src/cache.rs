@@ -1,5 +1,5 @@
-//! Keeps the latest membership, the places of backups and the audit records on disk, without
-//! holding up the loop.
+//! Keeps the latest membership, the places of backups, the audit records and the folder's location
+//! on disk, without holding up the loop.
 
 use std::io;
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use std::thread::{self, JoinHandle};
 use gridlog_cluster::audit_file;
 use gridlog_protocol::audit_trail::AuditRecord;
 use gridlog_protocol::{BackupPlaces, Context, Effect, Formats, LogFormat, Membership};
-use gridlog_storage::DataDir;
+use gridlog_storage::{DataDir, Location};
 
 use crate::NodeError;
 use crate::inbox::{News, Post};
@@ -27,6 +27,7 @@ enum Update {
     Membership(Arc<Membership>),
     Places(BackupPlaces),
     Audit(AuditRecord),
+    Location(Location),
 }
 
 impl Cache {
@@ -41,6 +42,12 @@ impl Cache {
                 Update::Audit(record) => {
                     if let Err(error) = audit_file::append(dir.fs().path(), &record) {
                         tracing::warn!(%error, "could not save an audit record");
+                    }
+                    Ok(())
+                }
+                Update::Location(location) => {
+                    if let Err(error) = dir.save_location(&location) {
+                        tracing::warn!(%error, "could not save the folder's location");
                     }
                     Ok(())
                 }
@@ -89,6 +96,10 @@ impl Cache {
 
     pub fn add_audit_record(&self, record: AuditRecord) {
         self.send(Update::Audit(record));
+    }
+
+    pub fn keep_location(&self, location: Location) {
+        self.send(Update::Location(location));
     }
 
     fn send(&self, update: Update) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gridlog_protocol::access::Credentials;
 
-use gridlog_protocol::wire::message::Envelope;
+use gridlog_protocol::wire::message::{Envelope, Message};
 use gridlog_protocol::wire::trust::Trust;
 use gridlog_protocol::{ConnId, Cost, NodeId, Note, Served, Stage};
 use gridlog_replica::Host;
@@ -13,11 +13,13 @@ use gridlog_transport::tls::Holder;
 
 use crate::gauges::Gauges;
 use crate::heartbeats::Heartbeats;
+use crate::pulses::Pulses;
 
 pub struct Edge {
     pub host: Host,
     pub gauges: Gauges,
     pub heartbeats: Heartbeats,
+    pub pulses: Pulses,
 }
 
 impl Handler for Edge {
@@ -31,6 +33,12 @@ impl Handler for Edge {
     }
 
     fn on_message(&mut self, from: NodeId, envelope: Envelope) {
+        if let Message::Pulse { own, echo } = envelope.message {
+            return self.pulses.on_pulse(from, own, echo, &self.host.cx);
+        }
+        if envelope.log.is_none() {
+            self.pulses.forget(from);
+        }
         self.heartbeats.on_received(from, self.host.cx.now);
         self.host.on_message(from, envelope);
     }

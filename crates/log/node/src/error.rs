@@ -81,6 +81,13 @@ pub enum NodeError {
         "the vote for slot {0} is damaged on disk, so the node must start again; check the disk"
     )]
     MustRestart(Slot),
+    /// The program should start afresh, as after a reboot.
+    #[error(
+        "this process has gone back in time, since {0} has heard more from it than it remembers \
+         sending. Its machine was probably reverted to a snapshot, so do not vouch for its disk. \
+         The node must start again"
+    )]
+    Reverted(String),
     #[error("this spare has been made a replica, so it must start again")]
     GivenAShard,
     #[error(transparent)]

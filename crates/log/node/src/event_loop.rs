@@ -9,9 +9,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use gridlog_protocol::disk::{DiskEvent, ResumeRecord};
 use gridlog_protocol::wire::message::Message;
-use gridlog_protocol::{Effect, Member, Membership, Stage, Time};
+use gridlog_protocol::{Effect, LogFormat, Member, Membership, Stage, Time};
 use gridlog_replica::Threaded;
-use gridlog_storage::VoteLogError;
+use gridlog_storage::{Location, VoteLogError};
 use gridlog_transport::Endpoint;
 use gridlog_transport::tls::Tls;
 
@@ -63,6 +63,8 @@ pub struct EventLoop {
     pub inbox: Receiver<News>,
     pub votes: Option<VoteWriter>,
     pub resume: Option<ResumeFile>,
+    /// Where the data folder is, if it does not say so yet.
+    pub unsaved_location: Option<Location>,
     pub executor: Option<Threaded>,
     /// Last, so that the folder stays locked while anything else may write to it.
     pub cache: Cache,
@@ -81,6 +83,7 @@ impl EventLoop {
             let has_more_news = self.read_inbox(now)?;
             self.pass_on_revocations(&mut revoked_count);
             self.endpoint.receive(&mut self.edge);
+            self.act_on_pulses()?;
             let next = self.edge.host.poll(|| Time::default() + self.started.elapsed());
             self.carry_out_effects(now)?;
             self.endpoint.flush();
@@ -127,6 +130,20 @@ impl EventLoop {
         cx.requests.sweep(cx.now);
         cx.process.revoked =
             self.tls.as_ref().map(|tls| tls.revoked().in_file()).unwrap_or_default();
+    }
+
+    /// Ends a process that has gone back in time, before anything of this round is sent or stored.
+    fn act_on_pulses(&mut self) -> Result<(), NodeError> {
+        let Edge { pulses, host, .. } = &mut self.edge;
+        if let Some(peer) = pulses.known_later_by {
+            let error = NodeError::Reverted(host.cx.membership.name_of(peer).into());
+            // The record went back too, and would have the next process believed.
+            return self.keep_resume_record(None).and(Err(error));
+        }
+        for (peer, opening) in pulses.take_openings(&host.cx) {
+            self.endpoint.set_opening(peer, opening);
+        }
+        Ok(())
     }
 
     /// `told` is how many revoked names the host knows of.
@@ -189,6 +206,10 @@ impl EventLoop {
                 Effect::Send(to, envelope) => {
                     self.edge.heartbeats.on_sent(to);
                     self.endpoint.send(to, &envelope);
+                    let Edge { pulses, host, .. } = &mut self.edge;
+                    if let Some(pulse) = pulses.on_sent(to, &envelope.message, &host.cx) {
+                        self.endpoint.send(to, &pulse);
+                    }
                 }
                 Effect::Answer(conn, responses) => self.endpoint.answer(conn, &responses),
                 Effect::Disk(job) => self.votes.as_mut().expect("only acceptors vote").push(job),
@@ -203,6 +224,7 @@ impl EventLoop {
         self.edge.host.cx.effects = effects;
         self.votes.iter_mut().for_each(VoteWriter::flush);
         self.save_new_places();
+        self.save_location();
         self.auditor.save(&mut self.edge.host.cx, self.tls.as_ref(), &self.cache);
         Ok(())
     }
@@ -219,6 +241,15 @@ impl EventLoop {
 
     fn keep_resume_record(&self, record: Option<ResumeRecord>) -> Result<(), NodeError> {
         Ok(self.resume.as_ref().map_or(Ok(()), |file| file.keep(record))?)
+    }
+
+    /// A folder stops counting as a copy once its acceptor votes.
+    fn save_location(&mut self) {
+        let host = &self.edge.host;
+        let is_due = host.voter_in().is_some() && host.cx.membership.format >= LogFormat::V5;
+        if let Some(location) = self.unsaved_location.take_if(|_| is_due) {
+            self.cache.keep_location(location);
+        }
     }
 
     fn save_new_places(&mut self) {

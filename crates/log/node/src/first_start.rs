@@ -36,6 +36,8 @@ pub enum FirstStart {
 pub enum Evidence {
     #[error("{0} remembers that it has run before")]
     RememberedBy(String),
+    #[error("the membership shows that it has copied votes and taken a seat")]
+    Seated,
     #[error("{0} shows that the cluster has run, and no acceptor confirms that this one never has")]
     LogOnNode(String),
     #[error("{0} shows that the cluster has run, and no acceptor confirms that this one never has")]
@@ -69,6 +71,9 @@ fn judge(
 ) -> Result<FirstStart, Evidence> {
     if let Some(node) = node_that(survey, |status| acceptors_seen(status).contains(&me)) {
         return Err(Evidence::RememberedBy(node));
+    }
+    if survey.membership.grid.seated.contains_key(&me) {
+        return Err(Evidence::Seated);
     }
     if has_seen_an_election(survey) {
         return Ok(FirstStart::Late);

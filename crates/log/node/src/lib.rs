@@ -25,6 +25,7 @@ mod listening;
 mod monitor;
 mod neighbours;
 mod planning;
+mod pulses;
 mod recent;
 mod resident;
 mod resume;

@@ -13,7 +13,7 @@ use gridlog_protocol::{
     StateMachine,
 };
 use gridlog_replica::{Host, ReadLimits, Setup, Threaded, Tuning};
-use gridlog_storage::{DataDir, Fs, VoteLogOwner, checkpoint};
+use gridlog_storage::{DataDir, Fs, Location, VoteLogOwner, checkpoint};
 use gridlog_transport::handshake::Identity;
 use gridlog_transport::tls::{Holder, Kind, Tls, TlsFiles};
 use gridlog_transport::{Endpoint, Limits};
@@ -117,6 +117,9 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     let mut settings = settings(config, me, &membership);
     settings.is_disk_trusted = options.trust_disk;
     settings.is_only_copy = options.is_only_copy;
+    let (location, saved_location) = (Location::of(dir.fs().path())?, dir.location()?);
+    let unsaved_location = Some(location).filter(|it| Some(it) != saved_location.as_ref());
+    settings.is_folder_copied = saved_location.is_some() && unsaved_location.is_some();
     if member.shard.is_some() && settings.state_limit_bytes > memory_in_force() {
         let mib = memory_in_force() >> 20;
         tracing::warn!(
@@ -144,6 +147,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
             host: host.with_gate(options.gate),
             gauges: Gauges::new(started),
             heartbeats: Default::default(),
+            pulses: Default::default(),
         },
         next_tick: started,
         recent_requests: Default::default(),
@@ -153,6 +157,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
         inbox,
         votes,
         resume,
+        unsaved_location,
         executor: executor.map_err(NodeError::Replica)?,
         cache: Cache::spawn(dir, places, post)?,
     })

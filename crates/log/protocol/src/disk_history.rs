@@ -12,8 +12,9 @@
 //! 3. Acceptors report their histories too. A formatted disk that any of them contradicts counts as
 //!    lost, exactly as an empty one does.
 //!
-//! An acceptor votes only after a ballot has admitted it. So before its first vote, a whole election
-//! quorum has its first disk in their histories, durably.
+//! An acceptor of the first grid votes only after a ballot has admitted it. So before its first vote, a
+//! whole election quorum has its first disk in their histories, durably. One that a change has seated
+//! needs no ballot, and is remembered by [`Grid::seated`](crate::Grid::seated) instead.
 
 use std::collections::BTreeMap;
 

@@ -32,6 +32,8 @@ pub struct Settings {
     pub is_disk_trusted: bool,
     /// The operator's word that no copy of this folder, and no saved image of this machine, will ever start.
     pub is_only_copy: bool,
+    /// The driver has found that the acceptor last voted in another folder, or on another machine.
+    pub is_folder_copied: bool,
     /// A shard refuses to grow once a replica's state takes this much memory.
     pub state_limit_bytes: u64,
     /// A replica's share of its machine's cores, which it reports with its load.
@@ -91,6 +93,7 @@ impl Default for Settings {
             trust_disks: false,
             is_disk_trusted: false,
             is_only_copy: false,
+            is_folder_copied: false,
             state_limit_bytes: u64::MAX,
             cores: f32::INFINITY,
             answer_window_bytes: 2 << 20,

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::frame::{BadFrame, Format};
 use crate::fs::{is_out_of_space, read_around_errors};
-use crate::{File, Fs, RealFs};
+use crate::{File, Fs, Location, RealFs};
 
 const IDENTITY_FILE: &str = "identity";
 /// No peer can say whose a folder is, so the identity is kept twice, to outlast a bad sector.
@@ -23,6 +23,8 @@ const FIRST_MEMBERSHIP_FILE: &str = "first-membership";
 const MEMBERSHIP: Format = Format { kind: *b"members ", version: 3 };
 const PLACES_FILE: &str = "backup-places";
 const PLACES: Format = Format { kind: *b"places  ", version: 1 };
+const LOCATION_FILE: &str = "location";
+const LOCATION: Format = Format { kind: *b"location", version: 1 };
 /// What a new file system holds, and what a crash while claiming a folder leaves.
 const DEBRIS: [&str; 3] = ["lost+found", "identity.draft", "copy-of-identity.draft"];
 
@@ -252,6 +254,15 @@ impl DataDir {
 
     pub fn save_backup_places(&self, places: &BackupPlaces) -> io::Result<()> {
         self.fs.replace_file(PLACES_FILE, &PLACES.encode(places))
+    }
+
+    /// Where this folder was when its acceptor last voted, unless that is not recorded or is damaged.
+    pub fn location(&self) -> io::Result<Option<Location>> {
+        Ok(self.read(LOCATION_FILE)?.and_then(|file| LOCATION.decode(&file).ok()))
+    }
+
+    pub fn save_location(&self, location: &Location) -> io::Result<()> {
+        self.fs.replace_file(LOCATION_FILE, &LOCATION.encode(location))
     }
 
     /// The whole of a small file, if it exists. A page that cannot be read counts as a garbled one.

@@ -7,8 +7,10 @@ pub mod checkpoint;
 pub mod data_dir;
 pub mod frame;
 pub mod fs;
+mod location;
 mod votes;
 
 pub use data_dir::{DataDir, DataDirError, Identity};
 pub use fs::{File, Fs, MemFs, RealFs, make_folder};
+pub use location::Location;
 pub use votes::{VoteLog, VoteLogError, VoteLogOptions, VoteLogOwner};

@@ -23,7 +23,7 @@ pub fn quick() -> Vec<(&'static str, Scenario)> {
             grid(3, 1, 2).ballots(1).then(&[&[0, 1, 3]], 2, 1).faults(1, &[OldDisk]).reads(),
         ),
         ("replace-2x1q2", grid(2, 1, 2).then(&[&[0, 2]], 2, 1).faults(1, &[OldDisk]).reads()),
-        ("replace-reformatted-3x1q2", reformatted_heir()),
+        ("replace-reformatted-2x1q2", reformatted_heir()),
         ("merge-1x2q1", grid(1, 2, 1).then(&[&[0, 1]], 2, 1).reads()),
         ("short-3x1q2", grid(3, 1, 2).short_path().reads()),
         ("short-2x2q2", grid(2, 2, 2).short_path()),
@@ -41,7 +41,7 @@ pub fn quick() -> Vec<(&'static str, Scenario)> {
 
 /// An heir's disk is formatted again, and a second disk is emptied. Neither is old, so the log must stop.
 fn reformatted_heir() -> Scenario {
-    let replace = Scenario::grid(3, 1, 2).ballots(1).then(&[&[0, 1, 3]], 2, 2).coarse();
+    let replace = Scenario::grid(2, 1, 2).ballots(1).then(&[&[0, 2]], 2, 2).coarse();
     replace.faults(2, &[SecondFormat, EmptyDisk]).faults_after_the_change().tolerating(NoGrid)
 }
 

@@ -44,6 +44,7 @@ pub fn draw_settings(env: &mut Env) -> Settings {
         answer_window_bytes: pick(rng, [16, 512 << 10]),
         is_disk_trusted: false,
         is_only_copy: false,
+        is_folder_copied: false,
     }
 }
 

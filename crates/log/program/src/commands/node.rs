@@ -94,7 +94,10 @@ pub fn run(args: Args, config: &ConfigPath, machines: &Machines) -> anyhow::Resu
         ..Options::new(args.node.name, args.node.data)
     };
     let outcome = machines.find(config.machine)?.run_node(&config, options);
-    if let Err(error @ (NodeError::MustRestart(_) | NodeError::GivenAShard)) = &outcome {
+    if let Err(
+        error @ (NodeError::MustRestart(_) | NodeError::Reverted(_) | NodeError::GivenAShard),
+    ) = &outcome
+    {
         remark!("{error}");
         let Err(cause) = restart();
         remark!("cannot restart the node: {cause}");

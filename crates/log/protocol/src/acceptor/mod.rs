@@ -366,10 +366,12 @@ impl Acceptor {
         }
     }
 
-    /// The run in whose name this one copies. Only that name can make a lost disk whole, and an entry
-    /// with an earlier run's name may already be chosen, so such a disk keeps the name that it has.
+    /// The run in whose name this one copies. Only that name shows that a lost or formatted disk has
+    /// its seat's votes. An entry with an earlier run's name may already be chosen, so such a disk keeps
+    /// the name that it has.
     fn copier(&self, cx: &Context) -> Incarnation {
-        self.heir.filter(|_| self.standing == Standing::Lost).unwrap_or(cx.incarnation)
+        let needs_proof = self.standing == Standing::Lost || self.format.is_some();
+        self.heir.filter(|_| needs_proof).unwrap_or(cx.incarnation)
     }
 
     fn report_inherited(&self, cx: &Context) -> Message {
@@ -466,6 +468,7 @@ impl Acceptor {
             self.ledger.record(Record::Whole);
             self.made_whole = self.ledger.flush(cx);
         }
+        self.distrust_second_format(cx);
         self.ledger.record(Record::Membership(cx.membership.clone()));
         // The name goes last. A torn write must not leave it on a disk that is still in the old epoch,
         // where a word for that name would cover every other.
@@ -505,6 +508,7 @@ impl Acceptor {
                 cx.note(Note::Rejoins);
                 tracing::info!(was = %self.standing, "caught up, and voting again");
                 (self.format, self.voter_name) = (None, self.name());
+                self.resuming.is_copied = false;
                 (self.standing, self.vouch) = (Standing::Voter, None);
             }
             Outcome::Inherited { leader, through } => {

@@ -22,6 +22,8 @@ pub(super) struct Resuming {
     can_keep_record: bool,
     /// The operator's word that no copy of this disk, and no saved image of this machine, will ever start.
     pub is_only_copy: bool,
+    /// The folder is a copy on which no process has yet caught up. `trust_disks` ignores that.
+    pub is_copied: bool,
     /// The last that were recorded on this disk, and the write that did so if it was this process's.
     partners: Option<Partners>,
     partners_write: Option<Ticket>,
@@ -38,6 +40,7 @@ impl Resuming {
         Resuming {
             can_keep_record: disk.can_keep_record,
             is_only_copy: cx.settings.is_only_copy,
+            is_copied: cx.settings.is_folder_copied && !cx.settings.trust_disks,
             partners: disk.partners.clone(),
             ..Resuming::default()
         }
@@ -54,9 +57,17 @@ impl Resuming {
 
     /// The acceptors without which an operator's word does not count. A machine may still vouch for a copy
     /// of this disk: the one that the folder came from, or this one after it is restored with its memory.
+    ///
+    /// The original of a copied folder that has no partners could be vouched for with any peer. So every
+    /// peer of the column must learn of the copy's election.
     pub fn partners_of_operators_word(&self, cx: &Context) -> Vec<NodeId> {
-        let needed = self.partners(cx).filter(|_| !self.is_only_copy);
-        needed.map(|it| it.acceptors.clone()).unwrap_or_default()
+        let grid = &cx.membership.grid;
+        match (self.partners(cx), grid.column_of(cx.me)) {
+            _ if self.is_only_copy => Vec::new(),
+            (Some(partners), _) => partners.acceptors.clone(),
+            (None, Some(column)) if self.is_copied => grid.columns[column].clone(),
+            (None, _) => Vec::new(),
+        }
     }
 }
 
@@ -152,11 +163,18 @@ impl Acceptor {
         let others = word.partners.iter().filter(|&&node| node != cx.me);
         let names = others.map(|&node| cx.membership.name_of(node)).collect::<Vec<_>>().join(", ");
         let me = cx.membership.name_of(cx.me);
-        Some(format!(
-            "it last served with {names}, and a copy of its folder or a saved image of its machine \
-             could do so again. So the word for its disk counts only if they answer too. If they are \
-             gone for good, make sure that no such copy or image is ever started, and run \
-             `gridlog vouch --only-copy {me}`"
-        ))
+        Some(match self.resuming.partners(cx) {
+            Some(_) => format!(
+                "it last served with {names}, and a copy of its folder or a saved image of its machine \
+                 could do so again. So the word for its disk counts only if they answer too. If they are \
+                 gone for good, make sure that no such copy or image is ever started, and run \
+                 `gridlog vouch --only-copy {me}`"
+            ),
+            None => format!(
+                "its folder has been copied or moved since it last voted, and the original could serve \
+                 too. So the word for its disk counts only if {names} answer. If one is gone for good, \
+                 delete the original and every other copy, and run `gridlog vouch --only-copy {me}`"
+            ),
+        })
     }
 }

@@ -259,7 +259,7 @@ impl<R: ReplicaRole> Host<R> {
             Message::Relay(relay) => self.leader.as_mut()?.on_relay(relay, cx),
             Message::Found(asker, found) => self.on_found(from, asker, found)?,
             Message::Membership(_) | Message::Hello | Message::Log(_) => {}
-            Message::Fingerprint(_) => {}
+            Message::Fingerprint(_) | Message::Pulse { .. } => {}
             Message::LaterFormat(format) => self.unserved_format = Some(format),
             Message::RollCall => self.answer_roll_call(from),
             Message::FanOut(message) => self.on_fan_out(from, epoch, message),

@@ -13,6 +13,7 @@ use super::fan_out::FanOut;
 use super::grant::{Grant, Unfinished, Usage};
 use super::healing::Presence;
 use super::migration::Migration;
+use super::pulse::Pulse;
 use super::receipt::Receipt;
 use super::status::StateHash;
 use super::value::{Batch, Stamp, Value};
@@ -81,6 +82,12 @@ pub enum Message {
     BulkyPong(ToBatcher),
     /// [`Message::Unbatcher`] and [`ToBatcher::Answered`] in one, for a node that has both roles.
     Answers(Replies, Ticket),
+    /// Between the drivers of two servers, from format 5. `echo` is the receiver's highest pulse that the
+    /// sender has seen.
+    Pulse {
+        own: Pulse,
+        echo: Option<Pulse>,
+    },
 }
 
 /// A message between two leader nodes whose own link is down. Other servers pass it on.
@@ -176,6 +183,7 @@ impl Message {
             Message::Leader(_) | Message::Membership(_) | Message::Hello => false,
             Message::AskEcho { .. } | Message::Log(_) | Message::Relay(_) => false,
             Message::Fingerprint(_) | Message::LaterFormat(_) | Message::RollCall => false,
+            Message::Pulse { .. } => false,
             // Most links of a large cluster thus need only one connection.
             Message::FanOut(_) | Message::BulkyPong(_) => true,
         }

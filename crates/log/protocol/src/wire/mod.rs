@@ -17,6 +17,7 @@ pub mod load;
 pub mod message;
 pub mod migration;
 pub mod planner;
+pub mod pulse;
 pub mod rebuild;
 pub mod receipt;
 pub mod record;

@@ -169,3 +169,23 @@ fn a_power_cut_just_after_a_spare_takes_its_seat_does_not_make_it_a_second_forma
     c.run_ms(1000);
     assert_eq!(c.acceptor("a4").standing, Standing::Restarted);
 }
+
+#[test]
+fn a_spare_that_is_formatted_after_it_took_a_seat_is_lost_though_no_election_has_seen_it() {
+    let mut c = Cluster::new(Shape { spares: 1, ..MAJORITY });
+    let spare = c.id("a4");
+    c.lose("a4 > l Report");
+    c.reconfigure(|next| next.grid.columns[0][2] = spare).unwrap();
+    c.lose("p > a2 Accept");
+    c.commit("x");
+    assert!(!c.acceptor("a2").acceptors_seen.contains(&spare));
+
+    ["l1", "l2", "p1", "p2"].into_iter().for_each(|name| c.start(name));
+    c.heal();
+    c.start_on("a1", Disk::default());
+    reformat(&mut c, "a4");
+    assert_no_leader(&mut c);
+    assert!(c.host("l1").status().waiting[0].ends_with("empty or damaged disks: a1, a4"));
+    c.start("a4");
+    assert_eq!(c.acceptor("a4").standing, Standing::Lost);
+}

@@ -234,3 +234,49 @@ fn folders_without_a_voters_name_count_once_they_are_said_never_to_have_been_rep
     c.run_until("they vote", |c| c.is_voter("a1") && c.is_voter("a3"));
     assert_eq!(c.contents(), "old");
 }
+
+/// The power fails, and `a1` comes back on a copy of its folder, with `a2`. Both get a plain word.
+/// Returns the original disk.
+fn vouch_for_a_copy(c: &mut Cluster, is_noticed: bool) -> Disk {
+    c.commit("old");
+    ["a1", "a2", "a3"].into_iter().for_each(|node| c.crash(node));
+    let original = c.node("a1").disk.clone();
+    c.settings.is_folder_copied = is_noticed;
+    c.start("a1");
+    c.settings.is_folder_copied = false;
+    c.start("a2");
+    ["a1", "a2"].into_iter().for_each(|node| c.order(node, Admin::Vouch).unwrap());
+    c.run_ms(3000);
+    original
+}
+
+#[test]
+fn a_plain_word_for_a_copied_folder_needs_the_whole_column() {
+    for is_only_copy in [false, true] {
+        let mut c = Cluster::new(MAJORITY);
+        vouch_for_a_copy(&mut c, true);
+        assert!(!c.is_voter("a1") && !c.is_voter("a2"));
+        assert!(c.host("a1").status().waiting.concat().contains("delete the original"));
+        match is_only_copy {
+            true => c.order("a1", Admin::VouchForOnlyCopy).unwrap(),
+            false => c.start("a3"),
+        }
+        c.run_until("it votes", |c| c.is_voter("a1"));
+        assert_eq!(c.contents(), "old");
+    }
+}
+
+#[test]
+#[should_panic(expected = "vouch-misses-a-vouched-successor")]
+fn a_word_does_not_count_for_a_machine_whose_clone_has_served_on_a_word() {
+    let mut c = Cluster::new(MAJORITY);
+    let original = vouch_for_a_copy(&mut c, false);
+    c.commit("new");
+    c.crash("a1");
+    lose_a2(&mut c);
+    c.start_on("a1", original);
+    c.start("a3");
+    ["a1", "a3"].into_iter().for_each(|node| c.order(node, Admin::Vouch).unwrap());
+    c.run_ms(3000);
+    assert_eq!(c.count("l2", Note::ElectionsWon), 0, "vouch-misses-a-vouched-successor");
+}

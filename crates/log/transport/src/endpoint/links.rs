@@ -54,10 +54,9 @@ impl Endpoint {
         // Both ends settle on the call that the lower node made, so that replies carry the
         // acknowledgements.
         let answered = |&key: &Key| self.connections[key].party == Party::Node(id);
-        let preferred = link.dialled.filter(|key| self.me.node < to && answered(key));
-        // Any node's key completes the TLS handshake, so messages wait until the name is checked.
-        let dialled = link.dialled.filter(|key| self.tls.is_none() || answered(key));
-        let key = preferred.or(link.accepted).or(dialled);
+        // Messages wait until the callee's name has been checked, and its opening has been read.
+        let dialled = link.dialled.filter(answered);
+        let key = dialled.filter(|_| self.me.node < to).or(link.accepted).or(dialled);
         let most = if link.failures > 0 { QUEUED_WHILE_DOWN_BYTES } else { usize::MAX };
         let waiting = self.outbox(id, key).len();
         let held = waiting + key.map_or(0, |key| self.connections[key].stalled_tls_bytes());
@@ -81,6 +80,23 @@ impl Endpoint {
             }
             None => {}
         }
+    }
+
+    /// Sets the message that comes first on each new connection with `peer`. It is written together with
+    /// the handshake, so the peer receives it before it has flushed anything to that connection. It must
+    /// hold no secret, since a callee's name is checked only later.
+    pub fn set_opening(&mut self, peer: NodeId, opening: Option<Envelope>) {
+        match opening {
+            Some(envelope) => self.openings.insert(peer, envelope),
+            None => self.openings.remove(&peer),
+        };
+    }
+
+    fn send_opening(&mut self, id: LinkId, key: Key) {
+        if let Some(envelope) = self.openings.get(&id.node) {
+            self.connections[key].outbox.record(|bytes| codec::append(envelope, bytes));
+        }
+        self.mark_dirty(key);
     }
 
     fn outbox(&mut self, id: LinkId, key: Option<Key>) -> &mut Outbox {
@@ -176,10 +192,8 @@ impl Endpoint {
         self.links.entry(id).or_default().dialled = Some(key);
         if self.tls.is_some() {
             self.connections[key].name = self.book.name(id.node).map(Box::from);
-            self.mark_dirty(key);
-        } else {
-            self.send_waiting(id, key);
         }
+        self.send_opening(id, key);
         Ok(key)
     }
 
@@ -226,6 +240,7 @@ impl Endpoint {
         }
         self.make_room_for_link();
         self.welcome(key, Party::Node(id));
+        self.send_opening(id, key);
 
         // A node calls only when it has no connection. So whatever we hold is dead, unless it is a
         // call of ours that crossed with this one.

@@ -137,6 +137,8 @@ pub struct Endpoint {
     tenants: Tenants,
     serve_clients_at: Instant,
     links: HashMap<LinkId, Link>,
+    /// See [`set_opening`](Self::set_opening).
+    openings: HashMap<NodeId, Envelope>,
     /// What the links of each class have waiting, if that has been added up in this round.
     queued_bytes: [Option<usize>; 2],
     /// Links that wait to be dialled, or for a reply.
@@ -192,6 +194,7 @@ impl Endpoint {
             tenants: Tenants::default(),
             serve_clients_at: now,
             links: HashMap::default(),
+            openings: HashMap::default(),
             queued_bytes: [None; 2],
             unsettled: HashSet::default(),
             readable: Readable::default(),

@@ -1,0 +1,189 @@
+//! Finds out that this process has gone back in time, as when its virtual machine is reverted.
+//!
+//! From inside, that looks like a pause. But the process has forgotten votes that it cast and slots that
+//! it gave out, and only its peers can tell it so. Each server therefore shows each other a rising count,
+//! and echoes the highest that it has been shown. An echo above the process's own count is from a
+//! future that it has forgotten.
+//!
+//! Invariant: the count for a peer rises only when that peer echoes it. So a reverted process cannot
+//! overtake the echo, however long it is cut off. No pause, loss or reordering can raise a false alarm.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use gridlog_protocol::wire::message::{Envelope, Message};
+use gridlog_protocol::wire::pulse::Pulse;
+use gridlog_protocol::{Context, LogFormat, Member, NodeId, Time};
+
+/// A busy link carries one pulse in this time. A pulse follows another message, and needs no packet.
+const PULSE_GAP: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub struct Pulses {
+    peers: BTreeMap<NodeId, Peer>,
+    /// The peers whose [opening](Self::take_openings) has changed.
+    changed: Vec<NodeId>,
+    /// A peer that knew this process at a later time.
+    pub known_later_by: Option<NodeId>,
+}
+
+#[derive(Default)]
+struct Peer {
+    count: u64,
+    /// The highest pulse of its latest process.
+    seen: Option<Pulse>,
+    next_pulse: Time,
+}
+
+impl Pulses {
+    /// The pulse to send behind `message`, if one is due.
+    pub fn on_sent(&mut self, to: NodeId, message: &Message, cx: &Context) -> Option<Envelope> {
+        if message.is_bulky() || cx.membership.format < LogFormat::V5 {
+            return None;
+        }
+        let peer = self.peers.entry(to).or_default();
+        if cx.now < peer.next_pulse {
+            return None;
+        }
+        peer.next_pulse = cx.now + PULSE_GAP;
+        (is_server(cx.me, cx) && is_server(to, cx)).then(|| peer.pulse(cx))
+    }
+
+    pub fn on_pulse(&mut self, from: NodeId, theirs: Pulse, echo: Option<Pulse>, cx: &Context) {
+        if !is_server(from, cx) {
+            return;
+        }
+        let peer = self.peers.entry(from).or_default();
+        match echo.filter(|it| it.incarnation == cx.incarnation) {
+            Some(echo) if echo.count > peer.count => self.known_later_by = Some(from),
+            Some(echo) if echo.count == peer.count => peer.count += 1,
+            _ => {}
+        }
+        if peer
+            .seen
+            .is_none_or(|it| it.incarnation != theirs.incarnation || it.count < theirs.count)
+        {
+            peer.seen = Some(theirs);
+            self.changed.push(from);
+        }
+    }
+
+    /// Stops echoing a peer that is in no log. It has started afresh, perhaps with a release that cannot
+    /// read a pulse, and must then still be able to read that the cluster has been upgraded.
+    pub fn forget(&mut self, peer: NodeId) {
+        if self.peers.get_mut(&peer).and_then(|it| it.seen.take()).is_some() {
+            self.changed.push(peer);
+        }
+    }
+
+    /// The changes to what each peer is sent first on a new connection. A reverted process has to connect
+    /// anew, and so reads the echo before anything else from that peer.
+    pub fn take_openings(
+        &mut self,
+        cx: &Context,
+    ) -> impl Iterator<Item = (NodeId, Option<Envelope>)> {
+        self.changed.drain(..).map(|id| {
+            let peer = &self.peers[&id];
+            (id, peer.seen.map(|_| peer.pulse(cx)))
+        })
+    }
+}
+
+impl Peer {
+    fn pulse(&self, cx: &Context) -> Envelope {
+        let own = Pulse { incarnation: cx.incarnation, count: self.count };
+        let message = Message::Pulse { own, echo: self.seen };
+        Envelope { log: cx.log, epoch: cx.membership.epoch, message }
+    }
+}
+
+fn is_server(node: NodeId, cx: &Context) -> bool {
+    cx.membership.nodes.get(&node).is_some_and(Member::is_trusted)
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlog_cluster::Layout;
+    use gridlog_protocol::{Membership, Settings};
+
+    use super::*;
+
+    struct Process {
+        pulses: Pulses,
+        cx: Context,
+    }
+
+    impl Process {
+        fn start(index: usize, format: LogFormat, seed: u64) -> Process {
+            let membership = Membership { format, ..Layout::default().membership().unwrap() };
+            let me = *membership.nodes.keys().nth(index).unwrap();
+            let cx = Context::new(me, membership.into(), Settings::default(), seed);
+            Process { pulses: Pulses::default(), cx }
+        }
+
+        fn send(&mut self, to: NodeId) -> Option<Envelope> {
+            self.cx.now = self.cx.now + PULSE_GAP;
+            self.pulses.on_sent(to, &Message::Hello, &self.cx)
+        }
+
+        fn receive(&mut self, from: NodeId, envelope: &Envelope) {
+            let Message::Pulse { own, echo } = envelope.message else { panic!("{envelope:?}") };
+            self.pulses.on_pulse(from, own, echo, &self.cx);
+        }
+    }
+
+    /// Two processes after so many round trips, and all that the second has sent. A run with fewer
+    /// round trips gives a snapshot of the same two.
+    fn after(round_trips: usize) -> (Process, Process, Vec<Envelope>) {
+        let [mut a, mut b] = [0, 1].map(|it| Process::start(it, LogFormat::V5, it as u64));
+        let mut sent = Vec::new();
+        for _ in 0..round_trips {
+            b.receive(a.cx.me, &a.send(b.cx.me).unwrap());
+            sent.extend(b.send(a.cx.me));
+            a.receive(b.cx.me, sent.last().unwrap());
+        }
+        (a, b, sent)
+    }
+
+    fn opening_of(peer: &mut Process) -> Envelope {
+        peer.pulses.take_openings(&peer.cx).last().unwrap().1.unwrap()
+    }
+
+    #[test]
+    fn a_reverted_process_finds_out_from_an_opening_however_long_it_was_cut_off() {
+        let (mut reverted, mut peer) = (after(5).0, after(6).1);
+        (0..1000).for_each(|_| drop(reverted.send(peer.cx.me)));
+        reverted.receive(peer.cx.me, &opening_of(&mut peer));
+        assert_eq!(reverted.pulses.known_later_by, Some(peer.cx.me));
+    }
+
+    #[test]
+    #[should_panic(expected = "running-machine-is-resumed")]
+    fn a_reverted_process_finds_out_from_a_peer_that_has_not_heard_from_it_since_the_snapshot() {
+        let (mut reverted, mut peer, _) = after(5);
+        reverted.receive(peer.cx.me, &opening_of(&mut peer));
+        assert!(reverted.pulses.known_later_by.is_some(), "running-machine-is-resumed");
+    }
+
+    #[test]
+    fn neither_a_restart_nor_repeated_and_reordered_pulses_raise_an_alarm() {
+        let (running, peer, sent) = after(5);
+        for mut process in [running, Process::start(0, LogFormat::V5, 7)] {
+            sent.iter().rev().chain(&sent).for_each(|it| process.receive(peer.cx.me, it));
+            assert_eq!(process.pulses.known_later_by, None);
+        }
+    }
+
+    #[test]
+    fn only_a_servers_echo_is_believed() {
+        let (mut reverted, mut peer) = (after(5).0, after(6).1);
+        reverted.receive(peer.cx.membership.next_id, &opening_of(&mut peer));
+        assert_eq!(reverted.pulses.known_later_by, None);
+    }
+
+    #[test]
+    fn no_pulse_is_sent_in_format_4() {
+        let [mut a, b] = [0, 1].map(|it| Process::start(it, LogFormat::V4, 0));
+        assert_eq!(a.send(b.cx.me), None);
+    }
+}

@@ -1,0 +1,32 @@
+# running-machine-is-resumed
+
+**Who found it.** It was a [stated limit](replaced-host-wakes.md). An independent test showed it with QEMU.
+
+**How it showed.** One acceptor's virtual machine was put back to a snapshot that had been taken while it ran, and the host that had voted with it since was cut off.
+An acknowledged file gave `not_found`, and the replicas diverged.
+
+**Cause.** A reverted process looks paused, so it stayed a voter. The proof that no protocol can help assumes that the remaining peers missed everything that the machine did after its snapshot. In a real revert they have not.
+
+**Fix.** From format 5, a server sends a *pulse* behind its urgent messages to another server, at most every 10 ms. The pulse has its incarnation, a count for that peer, and an echo of the peer's highest pulse.
+A process that is echoed a count above its own has gone back in time. It drops that round's effects, clears its resume record and starts again, so it counts as rebooted. Every server does this, since a reverted leader could give out a slot twice in one ballot.
+
+- **The count rises only when the peer echoes it.** We first meant to count ticks, and to compare the echo with the last count that was sent to that peer. But a node goes on sending while it is cut off, so it would have overtaken every echo.
+- **The echo comes first on each connection,** in the same write as the handshake, whose layout stays as it is. A caller now holds its messages until the callee has answered, as it already did with TLS.
+  Without that, a reverted leader would have sent its messages before it had read the echo.
+- **The resume record must go.** It was reverted too, and the next process would be believed on it. The model loses a write without that.
+- A clock is no use here: a step of it can strike all acceptors at once.
+
+**Tests.** The model's case `twin-reverted-3x1q2`, which fails without `EchoEndsRevertedProcess` or `RevertClearsRecord`. It assumes that the first peer knows better, and does not model the counts.
+The unit tests of `node/src/pulses.rs` cover those, and a test of the transport covers the order on a new connection. The fault case `reverted-acceptor-stays-a-voter` plays the peer of a real acceptor. The simulator has its own driver, and sends no pulses.
+
+**Cost.** About 35 bytes behind some messages, and no further packets. Without TLS, a new link takes one more round trip before its first message.
+
+## What remains
+
+A reverted process is not found out, and can lose writes, for as long as it deals only with:
+
+- Servers that completed no round trip with it between the snapshot and the revert, or that have been restarted or reverted since. `a_reverted_process_finds_out_from_a_peer_that_has_not_heard_from_it_since_the_snapshot` shows that, and is expected to fail.
+- Servers that have since heard from another process of that node, since they echo only the latest. If an election admitted that process, the rosters keep the reverted one out.
+- Connections that carried nothing between the snapshot and the revert, and so survive it. The next pulse or new connection ends that.
+
+Nothing is detected before `gridlog upgrade finish`.

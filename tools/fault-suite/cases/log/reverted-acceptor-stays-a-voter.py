@@ -1,0 +1,48 @@
+"""An acceptor that a peer shows to have gone back in time must start again, and count as rebooted.
+
+The case reverts no virtual machine. It plays a server that has heard more from the acceptor than the acceptor has sent,
+which is what a reverted one meets. One other acceptor is down, so a mere restart would be believed on its resume
+record. The cluster must wait for that other acceptor instead. With CONTROL=1 the echo is true, and nothing may change.
+"""
+
+import time
+
+from harness import wire
+from harness.case import CONTROL, main, need, wait_for, within
+from harness.cluster import Hosts
+from harness.layouts import serves
+
+
+def echo(cluster, acceptor, peer, ahead):
+    address, certs = cluster.members[acceptor]["address"], f"{cluster.dir}/certs"
+    line = wire.Line(address, certs, peer, cluster.members[peer]["id"], wire.Line(address, certs, peer))
+    opening = line.receive()
+    log_epoch_and_kind = opening.take(9) + wire.var(opening.var(), opening.var())
+    incarnation, count = opening.take(8), opening.var()
+    need(opening.var() == 1, "the acceptor's opening has no echo")
+    line.send(log_epoch_and_kind + opening.rest() + b"\1" + incarnation + wire.var(count + ahead))
+    return line
+
+
+def scenario():
+    with Hosts("--tls", "--proxies", 3) as cluster:
+        cluster.start_all()
+        (reverted, down, _), peer = cluster.named("acceptor"), cluster.named("proxy")[0]
+        cluster.kill(down, peer)
+        wait_for(10, lambda: cluster.part(reverted, "acceptor").get("has_partners"), "it takes no partners")
+        need(serves(cluster), "the cluster does not serve")
+
+        line = echo(cluster, reverted, peer, ahead=0 if CONTROL else 2)
+        has_noticed = within(3, lambda: "gone back in time" in cluster.log(reverted))
+        line.socket.close()
+        time.sleep(3)
+        is_voter = cluster.is_voter(reverted)
+        cluster.start(down, peer)
+        is_well = within(30, cluster.is_well)
+        return (bool(has_noticed), is_voter) != (not CONTROL, bool(CONTROL)) or not is_well, (
+            f"the acceptor {'noticed' if has_noticed else 'noticed nothing'} and {'voted' if is_voter else 'waited'}; "
+            f"with every node up `health` gives {cluster.health()}"
+        )
+
+
+main(scenario)
