@@ -20,7 +20,13 @@ There is no switch. The fix only delays replies, so no rule of voting changes, a
 **Tests.** `tests/vote_log/marks.rs`. The simulator pipelines its commits as a node does, and no longer excuses damage after a power cut as a rollback.
 Two tests counted one sync for each acknowledgement. One now counts two for a lone commit, and the other one for each pipelined commit.
 
-**Cost.** Every vote and promise waits for two syncs.
-COSTS
+**Cost.** Every vote and promise waits for two syncs. These are the medians of one client's lone creates on three hosts, in milliseconds, in three alternating runs.
+The machine was busy, and the new program was a development build, so the first row is rough. A write may also wait for a sync that is under way.
+
+| Added to each sync | Release 0.2.0 | With the fix |
+| --- | --- | --- |
+| Nothing | 3.9, 6.6, 2.5 | 7.8, 3.7, 4.3 |
+| 5 ms | 10.1, 10.8, 8.9 | 21.6, 18.2, 16.4 |
+| 100 ms | 202, 203, 201 | 287, 306, 281 |
 
 **What remains.** Damage to both the last commit and its mark still passes for a torn write. A start writes the newer mark again, so a power cut or a failed sync at that moment can be one of those two faults.
