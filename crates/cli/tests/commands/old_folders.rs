@@ -46,12 +46,12 @@ fn move_to_free_ports(shell: &Shell) -> Ports {
 
 /// Starts the cluster, and waits until every node is well. If one cannot start, this shows its log.
 #[track_caller]
-fn start(shell: &mut Shell) {
+fn start(shell: &mut Shell, format: u8) {
     shell.up_unheard("");
     let deadline = Instant::now() + Duration::from_secs(60);
     let is_well = |node: &serde_json::Value| {
         let is_serving = node["replica"].is_null() || node["replica"]["serving"] == true;
-        node["format"] == 4 && node["waiting"] == json!([]) && is_serving
+        node["format"] == format && node["waiting"] == json!([]) && is_serving
     };
     loop {
         let status = shell.command("status --json").output().unwrap().stdout;
@@ -110,7 +110,7 @@ fn restore(from: &Path) -> Shell {
 fn folders_of_format_3_that_were_killed_under_load_open_and_serve() {
     let mut shell = unpack(3);
     let _ports = move_to_free_ports(&shell);
-    start(&mut shell);
+    start(&mut shell, 4);
     assert_no_file_seemed_damaged(&shell);
     let version = env!("CARGO_PKG_VERSION");
     assert!(shell.run("status").contains(&format!("log format 4, version {version}")));
@@ -126,7 +126,7 @@ fn folders_of_format_3_that_were_killed_under_load_open_and_serve() {
     shell.end_up(Signal::KILL);
     eventually("the nodes have ended", || !nodes.iter().any(Watched::is_running));
     fs::remove_dir_all(shell.path("gridlog-data/replica-0-0")).unwrap();
-    start(&mut shell);
+    start(&mut shell, 5);
     compare(&shell, "folders.jsonl");
     shell.run("verify");
 }
@@ -161,7 +161,7 @@ fn a_backup_whose_journal_spans_the_seam_restores() {
         ["replica-0-0", "replica-0-1"].map(|name| fs::read(base(name)).unwrap())
     };
     let before = bases(&old);
-    start(&mut old);
+    start(&mut old, 4);
     go_on_writing(&old);
     old.run("shard cancel");
     old.run("backup --to backup");
@@ -202,7 +202,7 @@ fn folders_of_format_4_that_were_killed_in_a_transaction_open_and_serve() {
     for is_upgraded in [false, true] {
         let mut shell = unpack(4);
         let _ports = move_to_free_ports(&shell);
-        start(&mut shell);
+        start(&mut shell, 4);
         assert_no_file_seemed_damaged(&shell);
         assert_eq!(shell.status()["format"], 4);
         compare(&shell, "folders.jsonl");

@@ -59,12 +59,12 @@ fn a_folder_of_the_previous_release_is_refused_with_advice_and_left_alone() {
 #[test]
 fn a_folder_of_a_later_format_is_refused_with_advice_and_left_alone() {
     let (root, me) = (tempfile::tempdir().unwrap(), identity(1, "a"));
-    let later = Format { kind: *b"identity", version: 5 }.encode(&me);
+    let later = Format { kind: *b"identity", version: 9 }.encode(&me);
     for name in IDENTITY_FILES {
         fs::write(root.path().join(name), &later).unwrap();
         let said = DataDir::open(root.path(), &me).unwrap_err().to_string();
         assert!(
-            said.contains("a later release of gridlog wrote it, in format version 5"),
+            said.contains("a later release of gridlog wrote it, in format version 9"),
             "{said}"
         );
         assert_eq!(fs::read(root.path().join(name)).unwrap(), later);

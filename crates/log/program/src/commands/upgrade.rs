@@ -94,15 +94,17 @@ mod tests {
         let (nodes, revoked, stray_seeds) = (nodes.collect(), Default::default(), Vec::new());
         let mut next = Membership { format: LogFormat::V3, ..Membership::clone(&membership) };
         let survey = Survey { membership, nodes, revoked, stray_seeds };
-        raise(&mut next, LogFormat::V4, &survey).map(|()| next.format).map_err(|it| it.to_string())
+        raise(&mut next, LogFormat::LATEST, &survey)
+            .map(|()| next.format)
+            .map_err(|it| it.to_string())
     }
 
     #[test]
     fn the_format_is_raised_only_if_every_member_has_said_that_it_serves_it() {
-        assert_eq!(raise_beside(Some(Ok(Formats::SERVED))), Ok(LogFormat::V4));
+        assert_eq!(raise_beside(Some(Ok(Formats::SERVED))), Ok(LogFormat::LATEST));
         let older = raise_beside(Some(Ok(Formats::only(LogFormat::V3)))).unwrap_err();
-        assert!(older.starts_with("p2 cannot serve format 4"), "{older}");
-        let formats = Formats { newest: LogFormat(5), ..Formats::SERVED };
+        assert!(older.starts_with("p2 cannot serve format 5"), "{older}");
+        let formats = Formats { newest: LogFormat(6), ..Formats::SERVED };
         let newer = raise_beside(Some(Ok(formats))).unwrap_err();
         assert!(newer.ends_with("give this command with the newer release"), "{newer}");
         for down_or_added_since in [Some(Err(Error::TimedOut)), None] {
