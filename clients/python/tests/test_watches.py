@@ -88,15 +88,14 @@ def test_more_watches_than_a_connection_carries_leave_room_for_other_calls(
         return stream, link
 
     monkeypatch.setattr(Gateway, "send", recorded)
-    monkeypatch.setattr("gridlog._gateways.WATCHES_ON_A_CHANNEL", 4)
     with gridlog.Client(new_cluster("--plain").addresses, timeout=LONG) as files:
         start = files.watch("/acme").position
         files.create("/acme/first")
-        streams = [iter(files.watch("/acme", after=start)) for _ in range(10)]
+        streams = [iter(files.watch("/acme", after=start)) for _ in range(1100)]
         assert {next(stream).path for stream in streams} == {"/acme/first"}
         files.create("/acme/second")
         assert {next(stream).path for stream in streams} == {"/acme/second"}
-    assert max(map(channels.count, set(channels))) <= 4
+    assert max(map(channels.count, set(channels))) < 1024
 
 
 def test_tasks_watch_and_lose_nothing_by_a_cancellation_or_a_gateway_kill(cluster):

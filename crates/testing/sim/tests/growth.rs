@@ -106,10 +106,10 @@ const LARGE: Size =
 #[test]
 fn a_large_cluster_that_is_short_of_processors_sends_fewer_messages_and_answers_all() {
     let [roomy, crowded] = [64, 2].map(|cores| {
-        let size = Size { cores: Some(cores), warm_up_ms: 2000, ..LARGE };
+        let size = Size { cores: Some(cores), rate: 1200, warm_up_ms: 2000, ..LARGE };
         measure_growth(size, Conditions::Fair).expect("no promise is broken")
     });
-    assert!(roomy.census.cores > 1.5 * crowded.census.cores, "{roomy}{crowded}");
+    assert!(roomy.census.cores > 2.0 * crowded.census.cores, "{roomy}{crowded}");
     assert!(crowded.census.messages_per_second < roomy.census.messages_per_second, "{crowded}");
     assert_eq!(crowded.reads.failed + crowded.writes.failed, 0, "{crowded}");
     assert!(crowded.writes.p99 < Duration::from_millis(150), "{crowded}");

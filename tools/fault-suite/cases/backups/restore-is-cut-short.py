@@ -27,11 +27,13 @@ START = ["host", *HOST] if ON_A_HOST else ["up", "--dir"]
 FILES = {"/large": 30_000, "/small": 10}
 
 
+LISTED = {}
 def make_backup() -> None:
     with Launched(*ONE_OF_EACH, "--shards", 2) as cluster:
         for shard, (volume, files) in enumerate(FILES.items()):
             cluster.fill(volume, files)
             cluster.put(volume, shard)
+        LISTED.update({volume: cluster.run("ls", "-l", volume) for volume in FILES})
         cluster.run("backup", "--to", BACKUP)
     if ON_A_HOST:
         with open(site.path("hosts"), "w") as hosts:
@@ -45,11 +47,11 @@ def has_all_data(image: Image) -> bool:
         cluster.env["GRIDLOG_CONFIG"] = CONFIG if ON_A_HOST else cluster.config
         launcher = cluster.spawn(*START, cluster.dir)
         wait_for(60, cluster.is_whole, "the restored cluster does not start")
-        found = {volume: len(cluster.run("ls", volume).splitlines()) for volume in FILES}
+        found = {volume: cluster.run("ls", "-l", volume) for volume in FILES}
         # Nodes outlive a launcher that is killed, and the next cluster needs their ports.
         launcher.terminate()
         launcher.wait()
-        return found == FILES
+        return found == LISTED
 
 
 def of_nodes(image: Image) -> Image:
@@ -95,10 +97,11 @@ def scenario() -> tuple[bool, str]:
             if done.returncode != 1 or "Input/output error" not in done.stderr:
                 return True, f"after its sync {number} failed, the restore said: {short(done.stdout + done.stderr)}"
             # Each restore draws its own IDs, so only the paths can be compared with the first one's.
-            left = below("new", bad.image(all_names=True))
-            is_whole = left.keys() == whole.keys() and has_all_data(left)
-            if not is_whole and any(starts_in_part(it, whole) for it in [left, below("new", bad.live())]):
-                return True, f"`{START[0]}` starts after the restore's sync {number} failed"
+            images = [bad.image(), bad.image(all_names=True), bad.live()]
+            for left in map(dict, {frozenset(below("new", it).items()) for it in images}):
+                is_whole = left.keys() == whole.keys() and has_all_data(left)
+                if not is_whole and starts_in_part(left, whole):
+                    return True, f"`{START[0]}` starts after the restore's sync {number} failed"
     return False, f"all is synced, and nothing starts in part after {len(cuts)} crashes and {disk.syncs} failed syncs"
 
 

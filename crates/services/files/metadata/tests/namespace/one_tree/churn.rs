@@ -60,8 +60,8 @@ impl Churn {
         Churn { service, rng, trip, files, sent, undecided, latencies, refusals }
     }
 
-    /// Returns the 99th percentile of the trips that a write took.
-    fn run_in(mut self, directories: &[&str]) -> usize {
+    /// Returns the 99th percentile of the trips that a write took, and the most.
+    fn run_in(mut self, directories: &[&str]) -> (usize, usize) {
         while self.trip < TRIPS || !self.sent.is_empty() || !self.undecided.is_empty() {
             if self.trip < TRIPS {
                 self.offer(directories);
@@ -73,7 +73,7 @@ impl Churn {
         let surplus = TRIPS * (CREATES_PER_TRIP - DELETES_PER_TRIP);
         assert!((surplus / 2..surplus * 3 / 2).contains(&self.refusals), "{}", self.refusals);
         self.latencies.sort();
-        self.latencies[self.latencies.len() * 99 / 100]
+        (self.latencies[self.latencies.len() * 99 / 100], *self.latencies.last().unwrap())
     }
 
     fn offer(&mut self, directories: &[&str]) {
@@ -134,8 +134,8 @@ impl Churn {
 
 #[test]
 fn surplus_creates_are_refused_promptly_while_deletes_go_on() {
-    let p99 = Churn::under(&[("/v/d", 200)]).run_in(&["/v/d"]);
-    assert!(p99 <= 10, "{p99} trips");
+    let (p99, slowest) = Churn::under(&[("/v/d", 200)]).run_in(&["/v/d"]);
+    assert!(p99 <= 10 && slowest <= 16, "{p99} trips, and at most {slowest}");
 }
 
 #[test]
@@ -149,8 +149,8 @@ fn surplus_creates_are_refused_promptly_under_nested_quotas_that_are_all_nearly_
         ("/v/d/b/a", 43),
         ("/v/d/b/b", 43),
     ];
-    let p99 = Churn::under(&limits).run_in(&limits.map(|(directory, _)| directory));
-    assert!(p99 <= 20, "{p99} trips");
+    let (p99, slowest) = Churn::under(&limits).run_in(&limits.map(|(directory, _)| directory));
+    assert!(p99 <= 20 && slowest <= 24, "{p99} trips, and at most {slowest}");
 }
 
 #[test]
@@ -158,7 +158,7 @@ fn surplus_creates_are_refused_promptly_under_unsplit_quotas_within_a_split_one(
     for outer in [195, 200, 204, 208] {
         let inner = ["/v/d/00", "/v/d/01", "/v/d/10", "/v/d/20"];
         let limits = [&[("/v/d", outer)][..], &inner.map(|directory| (directory, 50))].concat();
-        let p99 = Churn::under(&limits).run_in(&inner);
+        let (p99, _) = Churn::under(&limits).run_in(&inner);
         assert!(p99 <= 20, "{p99} trips under a limit of {outer}");
     }
 }
