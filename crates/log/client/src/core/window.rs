@@ -120,7 +120,8 @@ impl Kind {
 
 impl Window {
     pub fn new(capacity: usize) -> Window {
-        let place_bits = capacity.next_power_of_two().trailing_zeros() as u8;
+        // No process holds more requests than this, and a tag needs its other half to count attempts.
+        let place_bits = capacity.min(u32::MAX as usize).next_power_of_two().trailing_zeros() as u8;
         let (places, vacancies, shelf) = Default::default();
         Window { places, vacancies, shelf, place_bits }
     }
@@ -349,6 +350,13 @@ impl Pending {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_largest_window_keeps_its_requests_apart() {
+        let mut window = Window::new(usize::MAX);
+        let tags = [1, 2, 3].map(|token| window.insert(Kind::OpenSession, b"", token));
+        assert_eq!(tags.map(|tag| window.get(tag).unwrap().token), [1, 2, 3]);
+    }
 
     #[test]
     fn one_unanswered_attempt_leaves_a_write_in_doubt_however_many_others_are_refused() {
