@@ -22,7 +22,10 @@ fn main() -> ExitCode {
     let description = clap::Command::new("gridlog").version(gridlog_program::release());
     let description = description.about(ABOUT).long_about(format!("{ABOUT}.\n\n{FIRST_STEPS}"));
     let files = Machine::of::<gridlog_metadata::Namespace>();
-    Program::new(files.with_gate(gridlog_metadata::permits).with_planner(plan))
+    let files = files
+        .with_gate(gridlog_metadata::permits)
+        .with_later_gate(gridlog_protocol::LogFormat::V5, gridlog_metadata::permits_in_format_5);
+    Program::new(files.with_planner(plan))
         .with(Machine::of::<gridlog_kv::Store>())
         .with(Machine::of::<gridlog_stream::Store>().with_gate(gridlog_stream::permits))
         .described_by(description)

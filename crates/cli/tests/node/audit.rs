@@ -1,3 +1,4 @@
+use gridlog_client::Cluster;
 use gridlog_cluster::{Layout, audit_file};
 use serde_json::Value;
 
@@ -64,4 +65,19 @@ async fn orders_and_backups_are_recorded_by_name_and_outlast_a_restart() {
     let restored = audit_file::read_tail(&site.dir.path().join("again").join(&members[0].name));
     let [record] = &restored.unwrap()[..] else { panic!("a restore leaves one record") };
     assert!(record.order == "restore" && record.detail.ends_with("monday"), "{record:?}");
+}
+
+#[tokio::test]
+async fn each_delete_of_a_volume_is_recorded_however_many_other_orders_came_before() {
+    let site = Site::serving(&Layout { tls: true, batchers: Some(1), ..small() }).await;
+    let files = namespace(&Cluster::new(&site.patient_config()).unwrap());
+    files.mkdir("/busy").await.unwrap();
+    for names in 1..=510 {
+        files.quota_set("/busy", Some(names), None).await.unwrap();
+    }
+    for _ in 0..2 {
+        files.mkdir("/shop").await.unwrap();
+        files.delete("/shop").await.unwrap();
+    }
+    eventually(|| trail(&site).iter().filter(|it| it.contains("delete /shop")).count() >= 2);
 }

@@ -11,8 +11,8 @@ use std::time::UNIX_EPOCH;
 use gridlog_protocol::audit_trail::{AuditRecord, WRITE};
 
 pub const NAME: &str = "audit.jsonl";
-/// How much of the file's end is read.
-const TAIL_BYTES: u64 = 256 << 10;
+/// How much of the file's end is read. It has room for a thousand of the longest records.
+const TAIL_BYTES: u64 = 2 << 20;
 
 /// The latest records. It skips lines that are torn or damaged.
 pub fn read_tail(folder: &Path) -> io::Result<Vec<AuditRecord>> {

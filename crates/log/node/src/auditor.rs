@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use gridlog_cluster::audit_file::{NAME, read_tail};
-use gridlog_protocol::audit_trail::{AuditRecord, BACKUP, RECENT_RECORDS, describe_change};
+use gridlog_protocol::audit_trail::{AuditRecord, BACKUP, RECENT_RECORDS, WRITE, describe_change};
 use gridlog_protocol::{Context, Membership, Principal, Role};
 use gridlog_transport::tls::Tls;
 
@@ -58,7 +58,9 @@ impl Auditor {
 }
 
 fn is_repeat(last: &AuditRecord, next: &AuditRecord) -> bool {
-    next.time_ms.abs_diff(last.time_ms) < REPEAT_MS
+    // A write that is given twice may well have run twice.
+    next.order != WRITE
+        && next.time_ms.abs_diff(last.time_ms) < REPEAT_MS
         && *last == AuditRecord { time_ms: last.time_ms, ..next.clone() }
 }
 

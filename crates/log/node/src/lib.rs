@@ -72,6 +72,8 @@ pub struct Options {
     /// Allows listening beyond loopback without TLS.
     pub insecure: bool,
     pub gate: Gate,
+    /// Takes the place of `gate` once the log has that format.
+    pub later_gate: Option<(gridlog_protocol::LogFormat, Gate)>,
     /// What a node runs while it leads, if the service has a planner.
     pub planner: Option<Planner>,
     /// Tells the program's allocator how much memory a replica may take, before it loads. A node
@@ -94,6 +96,7 @@ impl Options {
             planner: None,
             fit_allocator: |_| Ok(()),
             gate: NO_VOLUMES,
+            later_gate: None,
         }
     }
 

@@ -130,7 +130,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     cx.readdressing = readdressing;
     let mut host = Host::new(cx, recovered);
     host.saved_places = places.clone();
-    host.cx.audit_trail.describe_write = Some(S::PARTS.labels.audited);
+    host.cx.audit_trail.labels = Some(S::PARTS.labels);
     let auditor = crate::auditor::Auditor::start(&options.data, &mut host.cx);
 
     let (address, roles) = (endpoint.local_address()?, &member.roles);
@@ -141,7 +141,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
         phase: Phase::Serving,
         started,
         edge: Edge {
-            host: host.with_gate(options.gate),
+            host: host.with_gate(options.gate).with_later_gate(options.later_gate),
             gauges: Gauges::new(started),
             heartbeats: Default::default(),
         },

@@ -8,6 +8,7 @@ use futures_util::future::LocalBoxFuture;
 use gridlog_backup::{Grounds, Manifest, Place};
 use gridlog_cluster::{Config, stock};
 use gridlog_node::{NodeError, Options, Planner};
+use gridlog_protocol::LogFormat;
 use gridlog_protocol::access::{Gate, NO_VOLUMES};
 use gridlog_protocol::{MachineId, Member, StateMachine};
 use indicatif::ProgressBar;
@@ -17,6 +18,7 @@ use indicatif::ProgressBar;
 pub struct Machine {
     id: MachineId,
     gate: Gate,
+    later_gate: Option<(LogFormat, Gate)>,
     planner: Option<Planner>,
     run_node: fn(&Config, &Options) -> Result<(), NodeError>,
     pub(crate) restore: Restore,
@@ -45,6 +47,7 @@ impl Machine {
         Machine {
             id: MachineId::of::<S>(),
             gate: NO_VOLUMES,
+            later_gate: None,
             planner: None,
             run_node: gridlog_node::run::<S>,
             restore: |place, manifest, config, members, dir, grounds, progress| {
@@ -67,6 +70,11 @@ impl Machine {
         Machine { gate, ..self }
     }
 
+    /// Replaces the gate once the log has `format`, so that a rolling upgrade denies nothing new.
+    pub fn with_later_gate(self, format: LogFormat, gate: Gate) -> Machine {
+        Machine { later_gate: Some((format, gate)), ..self }
+    }
+
     /// Runs `planner` on the node that leads.
     pub fn with_planner(self, planner: Planner) -> Machine {
         Machine { planner: Some(planner), ..self }
@@ -77,7 +85,15 @@ impl Machine {
     }
 
     pub(crate) fn run_node(&self, config: &Config, options: Options) -> Result<(), NodeError> {
-        (self.run_node)(config, &Options { gate: self.gate, planner: self.planner, ..options })
+        (self.run_node)(
+            config,
+            &Options {
+                gate: self.gate,
+                later_gate: self.later_gate,
+                planner: self.planner,
+                ..options
+            },
+        )
     }
 }
 

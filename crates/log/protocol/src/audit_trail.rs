@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use gridlog_machine::parts::DescribeCommand;
+use gridlog_machine::parts::LabelCalls;
 use serde::{Deserialize, Serialize};
 use strum::VariantArray;
 
@@ -18,6 +18,7 @@ pub const BACKUP: &str = "backup";
 /// The [`AuditRecord::order`] of an administrator's write to the state machine.
 pub const WRITE: &str = "write";
 /// A program can send such writes as fast as any others, and must not fill the disk with records.
+/// Those that may destroy data are not counted, and are always recorded.
 const MOST_WRITES_AN_HOUR: u32 = 500;
 const HOUR_MS: u64 = 3_600_000;
 const LONGEST_DETAIL_BYTES: usize = 1000;
@@ -43,7 +44,7 @@ pub struct AuditTrail {
     pub recent: VecDeque<AuditRecord>,
     unanswered: BTreeMap<(ConnId, Tag), (Principal, AuditRecord)>,
     copiers: VecDeque<ConnId>,
-    pub describe_write: Option<DescribeCommand>,
+    pub labels: Option<LabelCalls>,
     /// An hour since 1970, and how many writes have been recorded in it.
     writes: (u64, u32),
 }
@@ -67,7 +68,8 @@ impl AuditTrail {
         let hour = record.time_ms / HOUR_MS;
         let earlier = if self.writes.0 == hour { self.writes.1 } else { 0 };
         if earlier + 1 == MOST_WRITES_AN_HOUR {
-            record.outcome += "; no further writes are recorded in this hour";
+            record.outcome +=
+                "; no further writes are recorded in this hour, unless they may destroy data";
         }
         if earlier < MOST_WRITES_AN_HOUR {
             self.writes = (hour, earlier + 1);
@@ -103,9 +105,13 @@ impl Context {
     /// Records a write that the state machine calls administrative. Its result does not pass this node.
     #[inline]
     pub(crate) fn audit_write(&mut self, by: Principal, command: &[u8]) {
-        if let Some(detail) = self.audit_trail.describe_write.and_then(|describe| describe(command))
-        {
-            self.audit_trail.add_write(by, AuditRecord::new(self.wall_ms, WRITE, detail, "asked"));
+        let trail = &mut self.audit_trail;
+        let Some(labels) = &trail.labels else { return };
+        let Some(detail) = (labels.audited)(command) else { return };
+        let record = AuditRecord::new(self.wall_ms, WRITE, detail, "asked");
+        match (labels.destroys)(command) {
+            true => trail.unsaved.push((by, record)),
+            false => trail.add_write(by, record),
         }
     }
 

@@ -17,27 +17,36 @@ pub trait Labels: StateMachine {
     fn audited(_command: &[u8]) -> Option<String> {
         None
     }
+
+    /// Whether an [audited](Self::audited) command may destroy data. Every such command is recorded,
+    /// and the others only up to a number in each hour.
+    fn destroys(_command: &[u8]) -> bool {
+        false
+    }
 }
 
 /// The methods of [`Labels`], as the log calls them.
 pub struct LabelCalls {
     pub operation: fn(&[u8]) -> Option<&'static str>,
     pub error: fn(&[u8]) -> Option<&'static str>,
-    pub audited: DescribeCommand,
+    pub audited: fn(&[u8]) -> Option<String>,
+    pub destroys: fn(&[u8]) -> bool,
 }
-
-/// The type of [`Labels::audited`].
-pub type DescribeCommand = fn(&[u8]) -> Option<String>;
 
 impl LabelCalls {
     pub(super) const ABSENT: Self =
-        LabelCalls { operation: |_| None, error: |_| None, audited: |_| None };
+        LabelCalls { operation: |_| None, error: |_| None, audited: |_| None, destroys: |_| false };
 }
 
 impl<S: Labels> Parts<S> {
     /// Adds the machine's [`Labels`].
     pub const fn with_labels(mut self) -> Self {
-        self.labels = LabelCalls { operation: S::operation, error: S::error, audited: S::audited };
+        self.labels = LabelCalls {
+            operation: S::operation,
+            error: S::error,
+            audited: S::audited,
+            destroys: S::destroys,
+        };
         self
     }
 }

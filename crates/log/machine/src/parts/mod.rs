@@ -16,7 +16,7 @@ mod uneven_repair;
 
 pub use costs::{CostCalls, Costs};
 pub use feed::{ChangeFeed, FeedCalls};
-pub use labels::{DescribeCommand, LabelCalls, Labels};
+pub use labels::{LabelCalls, Labels};
 pub use release_0_1::{Participant, Release01Replay, ReplayCalls};
 pub use routing::{Routing, RoutingCalls};
 pub use transactions::{TransactionCalls, Transactions};

@@ -4,12 +4,14 @@ use anyhow::ensure;
 use chrono::{DateTime, SecondsFormat};
 use gridlog_cluster::audit_file;
 use gridlog_log_client::admin;
-use gridlog_protocol::audit_trail::AuditRecord;
+use gridlog_protocol::audit_trail::{AuditRecord, BACKUP, RECENT_RECORDS};
 
 use crate::common::{ConfigPath, block_on, eprintln, say};
 use crate::table;
 
-/// Several nodes record one event. Equal records from within this time are taken for the same.
+/// The orders of which several nodes each record the same event. Any other is taken by one node.
+const SHARED_ORDERS: [&str; 3] = ["membership", BACKUP, "restore"];
+/// Equal records of those orders from within this time are taken for one event.
 const SAME_EVENT_MS: u64 = 60_000;
 
 /// Show who has given which administrative commands, and when
@@ -35,7 +37,15 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
         has_answer |= trail.is_ok();
         let node = membership.name_of(node).to_string();
         match trail {
-            Ok(records) => all.extend(records.into_iter().map(|record| (node.clone(), record))),
+            Ok(records) => {
+                if records.len() >= RECENT_RECORDS {
+                    let (first, file) = (time(records[0].time_ms), audit_file::NAME);
+                    eprintln!(
+                        "warning: the records of {node} before {first} are only in its {file}"
+                    );
+                }
+                all.extend(records.into_iter().map(|record| (node.clone(), record)));
+            }
             Err(error) => eprintln!("warning: the records of {node} are missing: {error}"),
         }
     }
@@ -73,7 +83,7 @@ fn merge(mut all: Vec<(String, AuditRecord)>) -> Vec<(String, AuditRecord)> {
             .get(&event)
             .is_none_or(|(first, ms)| first == node || it.time_ms - ms > SAME_EVENT_MS);
         kept.extend(is_new.then_some((event, (node.clone(), it.time_ms))));
-        is_new
+        is_new || !SHARED_ORDERS.contains(&&*it.order)
     });
     all
 }
@@ -81,4 +91,19 @@ fn merge(mut all: Vec<(String, AuditRecord)>) -> Vec<(String, AuditRecord)> {
 pub fn time(since_1970_ms: u64) -> String {
     let time = DateTime::from_timestamp_millis(since_1970_ms as i64).unwrap_or_default();
     time.to_rfc3339_opts(SecondsFormat::Secs, true)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_order_that_two_batchers_took_is_shown_twice_and_a_backup_once() {
+        let shown = |order| {
+            let record =
+                |node: &str| (node.into(), AuditRecord::new(1, order, "it".into(), "asked"));
+            merge(vec![record("one"), record("two")]).len()
+        };
+        assert_eq!((shown("write"), shown("change"), shown(BACKUP)), (2, 2, 1));
+    }
 }

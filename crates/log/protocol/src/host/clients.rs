@@ -122,8 +122,11 @@ impl<R: ReplicaRole> Host<R> {
     #[inline]
     fn authorize(&mut self, sender: &Sender, rights: &Rights, request: &Request<'_>) -> bool {
         let is_revoked = self.revoked.contains(&sender.principal);
-        let is_permitted =
-            if is_revoked { request.needs_no_rights() } else { rights.permit(request, self.gate) };
+        let is_permitted = if is_revoked {
+            request.needs_no_rights()
+        } else {
+            rights.permit(request, self.gate())
+        };
         if !is_permitted {
             self.cx.note(Note::RequestsDenied);
             self.refuse(sender.conn, request, Refusal::Denied);

@@ -30,8 +30,8 @@ use crate::wire::message::{Envelope, Found, Message, ToBatcher, ToLeader, ToProx
 use crate::wire::status::Status;
 use crate::wire::trust::Trust;
 use crate::{
-    BackupPlaces, Ballot, ConnId, Context, Epoch, Member, Membership, NodeId, Note, Principal,
-    Role, Tag, Time, timeouts,
+    BackupPlaces, Ballot, ConnId, Context, Epoch, LogFormat, Member, Membership, NodeId, Note,
+    Principal, Role, Tag, Time, timeouts,
 };
 
 /// A driver sets the clocks in [`cx`](Self::cx), reports a round of events, calls
@@ -64,6 +64,7 @@ pub struct Host<R: ReplicaRole> {
     /// How long the requests that the driver hands over next have waited to be read, at most.
     pub read_wait: Duration,
     gate: Gate,
+    later_gate: Option<(LogFormat, Gate)>,
     /// The tenants whose names have been revoked. They could still come through a gateway.
     revoked: BTreeSet<Principal>,
 
@@ -107,6 +108,7 @@ impl<R: ReplicaRole> Host<R> {
             welcomed: BTreeMap::new(),
             read_wait: Duration::ZERO,
             gate: NO_VOLUMES,
+            later_gate: None,
             revoked: BTreeSet::new(),
             relay: Relay::default(),
             gossip: Gossip::default(),
@@ -122,6 +124,17 @@ impl<R: ReplicaRole> Host<R> {
     /// Without a gate, a client that is limited to some volumes can use none.
     pub fn with_gate(self, gate: Gate) -> Self {
         Host { gate, ..self }
+    }
+
+    /// Sets a gate that takes the place of the first once the log has that format.
+    pub fn with_later_gate(self, later_gate: Option<(LogFormat, Gate)>) -> Self {
+        Host { later_gate, ..self }
+    }
+
+    #[inline]
+    fn gate(&self) -> Gate {
+        let later = self.later_gate.filter(|&(format, _)| self.cx.membership.format >= format);
+        later.map_or(self.gate, |(_, gate)| gate)
     }
 
     /// What the sender on a link is, if it claims to be `from` and its certificate has this `name`.

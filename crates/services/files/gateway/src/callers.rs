@@ -11,6 +11,9 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use gridlog_client::{Client, Cluster, Failure, Namespace, Options, SharedFeeds};
 use gridlog_metadata::api::Op;
+use gridlog_metadata::{permits, permits_in_format_5};
+use gridlog_protocol::LogFormat;
+use gridlog_protocol::access::Gate;
 use gridlog_protocol::{Principal, codec};
 use gridlog_transport::tls::{Grant, Holder, Kind};
 use parking_lot::Mutex;
@@ -41,6 +44,8 @@ struct Upstream {
     tenant: Principal,
     metrics: Arc<Metrics>,
     client: Client,
+    /// Says which format the log has. Without it, the latest rules apply.
+    cluster: Option<Cluster>,
     /// As [`Caller::turns`], for all of the name's connections.
     turns: Arc<()>,
     connections: Arc<Semaphore>,
@@ -125,6 +130,7 @@ impl Callers {
         let client = Client::new(&self.cluster.clone().acting_for(principal), options);
         Arc::new(Upstream {
             tenant: principal,
+            cluster: Some(self.cluster.clone()),
             metrics: self.metrics.clone(),
             feeds: SharedFeeds::new(client.clone()),
             followers: Followers::default(),
@@ -147,6 +153,7 @@ impl Caller {
         let (tenant, metrics) = Default::default();
         let upstream = Arc::new(Upstream {
             tenant,
+            cluster: None,
             metrics,
             client,
             turns: Arc::default(),
@@ -169,8 +176,14 @@ impl Caller {
 
     /// The same test that a node puts to a client that comes directly.
     pub fn check(&self, op: Op<'_>) -> Result<(), Failure> {
-        let is_permitted = self.is_admin
-            || gridlog_metadata::permits(self.only.as_deref(), &op.route(), &codec::encode(&op));
+        let is_in_format_4 = || {
+            let membership =
+                self.upstream.cluster.as_ref().and_then(|it| it.directory().membership());
+            membership.is_some_and(|it| it.format < LogFormat::V5)
+        };
+        let passes = |gate: Gate| gate(self.only.as_deref(), &op.route(), &codec::encode(&op));
+        let is_permitted =
+            self.is_admin || passes(permits_in_format_5) || (passes(permits) && is_in_format_4());
         is_permitted.then_some(()).ok_or(Failure::Denied)
     }
 

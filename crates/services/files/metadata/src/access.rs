@@ -17,15 +17,34 @@ pub fn permits(volumes: Option<&BTreeSet<String>>, route: &Route, request: &[u8]
         && volumes.is_none_or(|volumes| stays_within(volumes, route, request))
 }
 
+/// As [`permits`], from format 5 on. Forgetting dead files then needs all volumes, since a tenant that
+/// forgot its own would keep their contents in the store, outside its quota.
+pub fn permits_in_format_5(
+    volumes: Option<&BTreeSet<String>>,
+    route: &Route,
+    request: &[u8],
+) -> bool {
+    let forgets = || {
+        may_name_a_volume(request)
+            && decode_command(request).is_ok_and(|(op, _)| matches!(op, Op::CollectForget { .. }))
+    };
+    permits(volumes, route, request) && (volumes.is_none() || !forgets())
+}
+
+/// An operation on a volume itself begins with its path, so most requests need no more decoding.
+#[inline]
+fn may_name_a_volume(request: &[u8]) -> bool {
+    codec::take::<(u32, &[u8])>(&mut &*request)
+        .is_ok_and(|(_variant, path)| !path.iter().skip(1).any(|&byte| byte == b'/'))
+}
+
 /// Describes a request that changes a volume's limits, which only an administrator may send.
 ///
 /// The trash and the dead files count, because no quota covers them.
 /// Deleting a volume counts, because the volume could then be made again without its limits.
 #[inline]
 pub fn change_of_limits(request: &[u8]) -> Option<String> {
-    // Each of these operations begins with its path, so most requests need no more decoding.
-    let (_variant, path): (u32, &[u8]) = codec::take(&mut &*request).ok()?;
-    if path.iter().skip(1).any(|&byte| byte == b'/') {
+    if !may_name_a_volume(request) {
         return None;
     }
     let op = decode_command(request).ok()?.0.general();

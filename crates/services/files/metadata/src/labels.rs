@@ -72,6 +72,12 @@ impl Labels for Namespace {
         crate::access::change_of_limits(command)
     }
 
+    fn destroys(command: &[u8]) -> bool {
+        crate::api::decode_command(command).is_ok_and(|(op, _)| {
+            !matches!(op.general(), Op::Limit { .. } | Op::CollectSet { collection: Some(_), .. })
+        })
+    }
+
     #[inline]
     fn error(result: &[u8]) -> Option<&'static str> {
         const OK: u8 = 0;
