@@ -193,18 +193,17 @@ tests:
           - exp_labels: {job: gridlog, node: bad, severity: warning}
             exp_annotations: {summary: "The votes on bad pile up, and will fill its disk."}
 
-  - name: Requests get their tenant's name if it is known
+  - name: Requests are added up for each tenant
     interval: 1m
     input_series:
       - {series: 'gridlog_requests_total{job="gridlog",node="a",tenant="1f",operation="stat",outcome="ok"}', values: 0+60x10}
       - {series: 'gridlog_requests_total{job="gridlog",node="b",tenant="1f",operation="stat",outcome="ok"}', values: 0+60x10}
       - {series: 'gridlog_requests_total{job="gridlog",node="b",tenant="other",operation="stat",outcome="ok"}', values: 0+60x10}
-      - {series: 'gridlog_client_certificate_expiry_seconds{job="gridlog-gateways",tenant="1f",name="shop"}', values: 9000000x10}
     promql_expr_test:
       - expr: job:gridlog_requests_total:rate5m
         eval_time: 9m
         exp_samples:
-          - {labels: 'job:gridlog_requests_total:rate5m{job="gridlog",tenant="1f",name="shop",operation="stat",outcome="ok"}', value: 2}
+          - {labels: 'job:gridlog_requests_total:rate5m{job="gridlog",tenant="1f",operation="stat",outcome="ok"}', value: 2}
           - {labels: 'job:gridlog_requests_total:rate5m{job="gridlog",tenant="other",operation="stat",outcome="ok"}', value: 1}
 
   - name: BackupOld goes by the node that has heard of the latest
@@ -227,9 +226,9 @@ tests:
       - {series: 'gridlog_certificate_expiry_seconds{job="gridlog-gateways",instance="bad"}', values: 605400x30}
       - {series: 'gridlog_certificate_expiry_seconds{job="gridlog-gateways",instance="good"}', values: 9000000x30}
       - {series: 'gridlog_certificate_expiry_seconds{job="gridlog",instance="a",node="a"}', values: 605400x30}
-      - {series: 'gridlog_client_certificate_expiry_seconds{job="gridlog-gateways",instance="good",name="bad"}', values: 605400x30}
-      - {series: 'gridlog_client_certificate_expiry_seconds{job="gridlog-gateways",instance="good",name="renewed"}', values: 9000000x30}
-      - {series: 'gridlog_client_certificate_expiry_seconds{job="gridlog",instance="a",node="a",name="renewed"}', values: 605400x30}
+      - {series: 'gridlog_client_certificate_expiry_seconds{job="gridlog-gateways",instance="good",tenant="bad"}', values: 605400x30}
+      - {series: 'gridlog_client_certificate_expiry_seconds{job="gridlog-gateways",instance="good",tenant="renewed"}', values: 9000000x30}
+      - {series: 'gridlog_client_certificate_expiry_seconds{job="gridlog",instance="a",node="a",tenant="renewed"}', values: 605400x30}
     alert_rule_test:
       - {alertname: GridlogGatewayCertificateExpiring, eval_time: 4m}
       - {alertname: GridlogClientCertificateExpiring, eval_time: 4m}
@@ -241,8 +240,8 @@ tests:
       - alertname: GridlogClientCertificateExpiring
         eval_time: 25m
         exp_alerts:
-          - exp_labels: {job: gridlog, name: bad, severity: warning}
-            exp_annotations: {summary: "The certificate of bad expires within a week, and no renewed one has been used."}
+          - exp_labels: {job: gridlog, tenant: bad, severity: warning}
+            exp_annotations: {summary: "The certificate of tenant bad expires within a week, and no renewed one has been used. `gridlog certs list` names it."}
 
   - name: UpgradeUnfinished begins to wait once a node serves a later format than the log's
     interval: 1m

@@ -109,11 +109,11 @@ groups:
 
       - alert: GridlogClientCertificateExpiring
         expr: >-
-          max by (job, name) (label_replace(gridlog_client_certificate_expiry_seconds, "job", "$1", "job", "(.*)-gateways"))
+          max by (job, tenant) (label_replace(gridlog_client_certificate_expiry_seconds, "job", "$1", "job", "(.*)-gateways"))
           - time() < 7 * 86400
         labels: {severity: warning}
         annotations:
-          summary: "The certificate of {{ $labels.name }} expires within a week, and no renewed one has been used."
+          summary: "The certificate of tenant {{ $labels.tenant }} expires within a week, and no renewed one has been used. `gridlog certs list` names it."
 
       - alert: GridlogUpgradeUnfinished
         expr: >-
@@ -126,9 +126,7 @@ groups:
 
   - name: gridlog-tenants
     rules:
-      # Replicas know a tenant only by a hash, and this adds its name where that is known.
+      # A tenant is the hash of a name. `gridlog certs list` shows both.
       - record: job:gridlog_requests_total:rate5m
         expr: >-
           sum by (job, tenant, operation, outcome) (rate(gridlog_requests_total[5m]))
-          * on (tenant) group_left (name) group by (tenant, name) (gridlog_client_certificate_expiry_seconds)
-          or ignoring (name) sum by (job, tenant, operation, outcome) (rate(gridlog_requests_total[5m]))

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use gridlog_client::tls::{Tls, TlsFiles};
+use gridlog_client::tls::{Authority, Holder, Kind, Tls, TlsFiles};
 use gridlog_client::{Cluster, Error, Failure, Identity, Namespace, admin};
 use gridlog_cluster::{Layout, stock};
 use gridlog_metadata::api::{Op, Redirect, partition_of, redirect_in};
@@ -212,4 +212,37 @@ async fn a_client_drops_its_open_connections_to_the_nodes_that_it_knows_to_be_re
     eventually(|| tls.revoked().count() == 3);
     let files = Namespace::from(client.with_timeout(Duration::from_millis(500)));
     assert!(files.stat("/acme").await.is_err());
+}
+
+#[test]
+fn revoke_withdraws_the_holder_that_was_meant_or_fails() {
+    let site = Site::formatted(&secured());
+    let certs = site.dir.path().join("certs");
+    site.run("certs client shop --volume acme");
+    site.run("certs client depot-2027 --volume acme");
+    std::fs::rename(certs.join("depot-2027.pem"), certs.join("depot.pem")).unwrap();
+
+    let whole = certs.join("shop").display().to_string();
+    for typed in ["./shop", "./shop --force", "certs/shop.pem --force", &whole] {
+        site.refuses(&format!("certs revoke {typed}"), "give `shop`");
+    }
+    site.refuses("certs revoke depot", "give `depot-2027`");
+    site.refuses("certs revoke shop.pem", "check the name");
+    site.run("certs revoke depot-2027");
+    assert_eq!(gridlog_client::tls::revoked_in(&certs).unwrap(), ["depot-2027".into()].into());
+}
+
+#[test]
+fn a_renewal_takes_an_expired_certificate_but_not_one_of_another_authority() {
+    let site = Site::formatted(&secured());
+    let path = |name| site.dir.path().join(name);
+    let late = Holder { name: "late".into(), kind: Kind::Admin };
+    let files = Authority::open(&path("certs")).unwrap().issue(&late, Duration::ZERO).unwrap();
+    eventually(|| Tls::load(files.clone()).is_err());
+    site.run("certs renew");
+    Tls::load(files).unwrap();
+
+    site.run("certs --dir other admin shop");
+    std::fs::copy(path("other/shop.pem"), path("certs/shop.pem")).unwrap();
+    site.refuses("certs renew", "shop.pem cannot be read as a certificate");
 }

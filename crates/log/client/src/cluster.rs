@@ -15,7 +15,7 @@ use gridlog_protocol::access::Rights;
 use gridlog_protocol::{ClusterId, MachineId, NodeId, Principal, Settings};
 use gridlog_transport::local;
 use gridlog_transport::names::Names;
-use gridlog_transport::tls::{Holder, Revoked, Tls, TlsFiles};
+use gridlog_transport::tls::{Peer, Revoked, Tls, TlsFiles};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
@@ -178,10 +178,9 @@ impl<R: Routes> ClusterWith<R> {
         _ = tls.reload();
         let connector = TlsConnector::from(tls.client_config());
         let stream = connector.connect(Tls::server_name(), stream).await?;
-        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let nameless = || io::Error::other("the node's certificate does not name its holder");
-        let node = certificate.and_then(Holder::of).ok_or_else(nameless)?;
-        Ok(Box::new(Revocable::new(stream, node.name, tls)))
+        let node = Peer::of(stream.get_ref().1).ok_or_else(nameless)?;
+        Ok(Box::new(Revocable::new(stream, node, tls)))
     }
 
     pub(crate) async fn connect_to_sidecar(&self, node: NodeId) -> io::Result<Box<dyn Stream>> {

@@ -1,35 +1,40 @@
-//! A connection that fails once the certificate at its other end has been revoked.
+//! A connection that fails once the certificate at its other end would no longer be accepted.
 
 use std::io;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::{Duration, SystemTime};
 
-use gridlog_transport::tls::{Revoked, Tls};
+use gridlog_transport::tls::{Peer, Tls};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::{Interval, MissedTickBehavior, interval};
 
-/// Passes no byte in either direction after its process has read that `peer` is revoked.
+/// How often a caller's certificate is compared with the clock.
+const EXPIRY_CHECK_PERIOD: Duration = Duration::from_secs(1);
+
+/// Passes no byte in either direction once `peer` has failed its [check](Peer::check).
 pub struct Revocable<S> {
     stream: S,
-    peer: String,
-    revoked: Arc<Revoked>,
-    /// How many names had been revoked when `peer` was last found not to be among them.
-    checked: usize,
+    peer: Peer,
+    tls: Tls,
+    /// The time at the last tick.
+    now: SystemTime,
+    /// Wakes the reader of a connection that can expire. An idle one thus ends before its next call.
+    ticks: Option<Interval>,
 }
 
 impl<S: Unpin> Revocable<S> {
-    /// `peer` is the name in the certificate that the other side of `stream` has shown.
-    pub fn new(stream: S, peer: String, tls: &Tls) -> Revocable<S> {
-        Revocable { stream, peer, revoked: tls.revoked().clone(), checked: 0 }
+    pub fn new(stream: S, peer: Peer, tls: &Tls) -> Revocable<S> {
+        let mut ticks = peer.expiry().map(|_| interval(EXPIRY_CHECK_PERIOD));
+        ticks.iter_mut().for_each(|it| it.set_missed_tick_behavior(MissedTickBehavior::Skip));
+        Revocable { stream, peer, tls: tls.clone(), now: SystemTime::now(), ticks }
     }
 
     #[inline]
     fn stream(&mut self) -> io::Result<Pin<&mut S>> {
-        let count = self.revoked.count();
-        if count != self.checked && self.revoked.contains(&self.peer) {
-            return Err(io::Error::other(format!("the name {} has been revoked", self.peer)));
-        }
-        self.checked = count;
+        self.peer.check(&self.tls, self.now).map_err(|error| {
+            io::Error::other(format!("{} is no longer accepted: {error}", self.peer.holder().name))
+        })?;
         Ok(Pin::new(&mut self.stream))
     }
 }
@@ -40,6 +45,9 @@ impl<S: AsyncRead + Unpin> AsyncRead for Revocable<S> {
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        while self.ticks.as_mut().is_some_and(|ticks| ticks.poll_tick(cx).is_ready()) {
+            self.now = SystemTime::now();
+        }
         self.stream()?.poll_read(cx, buffer)
     }
 }

@@ -10,7 +10,7 @@ use std::task::{Context, Poll, ready};
 
 use gridlog_protocol::Member;
 use gridlog_transport::local::{self, ListenerProcess, Verdict};
-use gridlog_transport::tls::{Holder, Kind, Tls};
+use gridlog_transport::tls::{Holder, Kind, Peer, Tls};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::unix::pipe::{Receiver, Sender};
@@ -30,18 +30,16 @@ pub async fn connect(sidecar: &Member, tls: Option<&Tls>) -> io::Result<Box<dyn 
     let mut stream = connector.connect(Tls::server_name(), stream).await?;
 
     // Any node's key completes the handshake, and a relay could lead to any node.
-    let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     let expected = Holder { name: sidecar.name.clone(), kind: Kind::Node };
-    if certificate.and_then(Holder::of) != Some(expected) {
+    let Some(peer) = Peer::of(stream.get_ref().1).filter(|it| *it.holder() == expected) else {
         return Err(io::Error::other("another node answers on the sidecar's socket"));
-    }
+    };
     stream.write_all(&listener.to_bytes()).await?;
     stream.flush().await?;
     let drops_tls = stream.read_u8().await? == Verdict::DropTls as u8;
-    let name = sidecar.name.clone();
     Ok(match drops_tls {
-        true => Box::new(Revocable::new(stream.into_inner().0, name, tls)),
-        false => Box::new(Revocable::new(stream, name, tls)),
+        true => Box::new(Revocable::new(stream.into_inner().0, peer, tls)),
+        false => Box::new(Revocable::new(stream, peer, tls)),
     })
 }
 

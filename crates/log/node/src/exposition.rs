@@ -115,7 +115,7 @@ impl Page<'_> {
         let mut family = self.0.encode_descriptor(name, help, None, MetricType::Gauge)?;
         for (tenant, caller) in tls.callers().list() {
             if !tenant.is_node() && !tls.revoked().contains(&caller.name) {
-                let labels = [("tenant", tenant_label(tenant)), ("name", escape(&caller.name))];
+                let labels = [("tenant", tenant_label(tenant))];
                 ConstGauge::new(seconds(caller.expiry)).encode(family.encode_family(&labels)?)?;
             }
         }
@@ -158,8 +158,8 @@ impl Page<'_> {
     }
 }
 
-/// Replicas know a tenant only by the hash of its name.
-pub(crate) fn tenant_label(tenant: Principal) -> String {
+/// The hash of a tenant's name. Metrics show no more, since anybody may read them.
+pub fn tenant_label(tenant: Principal) -> String {
     match tenant {
         Principal(0) => "anonymous".into(),
         Principal(hash) if tenant.is_node() => format!("node-{:08x}", hash as u32),

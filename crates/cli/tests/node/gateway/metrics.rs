@@ -31,8 +31,8 @@ async fn gateways_and_nodes_count_by_tenant_operation_and_outcome() {
     site.refuses("--as shop ls /", "denied");
 
     let page = get(&http, "/metrics").1;
-    let named = page.lines().find(|line| line.contains(r#"name="shop""#)).unwrap();
-    let tenant = named.split('"').nth(1).unwrap();
+    let holders = String::from_utf8(site.command("certs list").output().unwrap().stdout).unwrap();
+    let tenant = holders.lines().find_map(|line| line.strip_suffix(" shop")).unwrap();
     let labels = |op, outcome| format!(r#"tenant="{tenant}",operation="{op}",outcome="{outcome}""#);
     let served = [("create", "ok"), ("create", "exists"), ("stat", "not_found")];
     for (op, outcome) in served.into_iter().chain([("list", "denied")]) {
@@ -48,7 +48,9 @@ async fn gateways_and_nodes_count_by_tenant_operation_and_outcome() {
     }
     assert_eq!(total(&of_nodes(), "gridlog_requests_total", &labels("create", "ok")), 1);
 
-    let expiry_s = total(&page, "gridlog_client_certificate_expiry_seconds", r#"name="shop""#);
+    assert!(!page.contains("shop") && !of_nodes().contains("shop"), "anybody may read these");
+
+    let expiry_s = total(&page, "gridlog_client_certificate_expiry_seconds", tenant);
     let left_s = expiry_s - std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
     assert_eq!(left_s.div_ceil(24 * 3600), 3);
     eventually(|| get(&http, "/readyz").0 == 200);

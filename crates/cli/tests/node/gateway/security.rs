@@ -1,10 +1,11 @@
 use std::io::Read;
 use std::net::TcpStream;
+use std::time::Duration;
 
-use gridlog_client::{Cluster, Error, Failure, admin};
+use gridlog_client::{Cluster, Error, Failure, Namespace, admin};
 use gridlog_cluster::Layout;
 use gridlog_metadata::api::{Answer, Op};
-use gridlog_transport::tls::{Grant, Holder, Kind};
+use gridlog_transport::tls::{Authority, Grant, Holder, Kind, Tls, TlsFiles};
 
 use super::*;
 
@@ -198,4 +199,71 @@ async fn nodes_deny_a_revoked_caller_although_its_gateway_lacks_the_list() {
     }
     let mut admin = gateway.files_as(&site, Some("certs/admin"));
     admin.stat(request!(StatRequest, "/acme")).await.unwrap();
+}
+
+/// Opens connections as `shop` to a node and to the gateway, and waits for `withdraw` to end both.
+/// The holder keeps the files that it has now.
+async fn assert_ends_open_connections(site: &Site, gateway: &Gateway, withdraw: impl FnOnce()) {
+    let tls = Tls::load(TlsFiles::in_folder(&site.copy_key("shop"), "shop")).unwrap();
+    let client = Cluster::with_tls(site.nodes.config(), Some(tls)).client();
+    let mut through = gateway.files_as(site, Some("certs/shop"));
+    Namespace::from(client.clone().with_timeout(LONG)).mkdir("/acme").await.unwrap();
+    through.stat(request!(StatRequest, "/acme")).await.unwrap();
+
+    withdraw();
+    let direct = Namespace::from(client.with_timeout(Duration::from_secs(3)));
+    let deadline = std::time::Instant::now() + LONG;
+    while through.stat(request!(StatRequest, "/acme")).await.is_ok()
+        || direct.stat("/acme").await.is_ok()
+    {
+        assert!(std::time::Instant::now() < deadline, "it is still answered");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    site.run("create /acme/by-another --timeout 60");
+}
+
+#[tokio::test]
+async fn a_volume_that_is_taken_from_a_name_ends_its_wider_certificate() {
+    let (site, gateway) = secured().await;
+    let narrow = || site.run("certs client shop --volume other --force");
+    assert_ends_open_connections(&site, &gateway, narrow).await;
+    site.run("--as shop mkdir /other");
+    site.run("certs client shop --all-volumes --force");
+    eventually(|| site.command("--as shop ls /").output().unwrap().status.success());
+}
+
+#[tokio::test]
+async fn a_replaced_authority_loses_its_open_connections() {
+    let (site, gateway) = secured().await;
+    let replace = || {
+        std::fs::rename(site.dir.path().join("certs"), site.dir.path().join("old")).unwrap();
+        site.run("certs");
+        site.run("certs gateway");
+    };
+    assert_ends_open_connections(&site, &gateway, replace).await;
+}
+
+#[tokio::test]
+async fn an_expired_certificate_loses_its_open_connections() {
+    let (site, gateway) = secured().await;
+    let shop = Holder { name: "shop".into(), kind: Kind::Client(Grant::All) };
+    let authority = Authority::open(&site.dir.path().join("certs")).unwrap();
+    authority.issue(&shop, Duration::from_secs(20)).unwrap();
+    assert_ends_open_connections(&site, &gateway, || {}).await;
+}
+
+#[tokio::test]
+async fn a_tenant_cannot_forget_its_own_dead_files() {
+    let (site, gateway) = secured().await;
+    for line in ["mkdir /acme", "collect on /acme", "create /acme/f", "rm /acme/f"] {
+        site.run(line);
+    }
+    site.run("certs client collector --all-volumes");
+    let mut shop = gateway.files_as(&site, Some("certs/shop"));
+    let page = shop.collect_list(request!(CollectListRequest, "/acme")).await.unwrap().into_inner();
+    let receipt = page.receipt;
+    site.refuses(&format!("--as shop collect forget /acme {receipt}"), "denied");
+    let forget = pb::CollectForgetRequest { receipt, ..request!(CollectForgetRequest, "/acme") };
+    assert_eq!(error(shop.collect_forget(forget.clone()).await), "denied");
+    gateway.files_as(&site, Some("certs/collector")).collect_forget(forget).await.unwrap();
 }

@@ -3,6 +3,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
 use gridlog_cluster::certificates::{self, DEFAULT_DAYS};
+use gridlog_node::exposition::tenant_label;
 use gridlog_transport::tls::{self, Authority, Grant, Holder, Kind, TlsError, TlsFiles};
 
 use crate::common::{ConfigPath, eprintln, say};
@@ -23,7 +24,7 @@ pub struct Args {
     /// How long a certificate is good for
     #[arg(long, global = true, value_name = "N", default_value_t = DEFAULT_DAYS, value_parser = clap::value_parser!(u32).range(1..))]
     days: u32,
-    /// Overwrite the key of a holder that has one. The old certificate stays good until it expires or its name is revoked. With `revoke`: take a name that has no file here
+    /// Overwrite the key of a holder that has one. The old certificate stays good until it expires or its name is revoked, unless it has a volume that the new one lacks. With `revoke`: take a name that has no file here
     #[arg(long, global = true)]
     force: bool,
 }
@@ -56,6 +57,8 @@ enum Order {
     /// Adds a line to ca.pem. Copy that file to every node, gateway and client, also to those that
     /// are down. Each node and gateway closes the name's connections within two seconds of getting it.
     Revoke { name: String },
+    /// Show the label that metrics give to each holder of a certificate in the folder, and its name
+    List,
 }
 
 fn volume(text: &str) -> Result<String, String> {
@@ -81,6 +84,7 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
             one(name, Kind::Client(Grant::Only(volumes.into_iter().collect())))?
         }
         Some(Order::Renew) => renew(&folder, lifetime)?,
+        Some(Order::List) => return list(&folder),
         Some(Order::Revoke { name }) => return revoke(&folder, &name, args.force),
     };
     for holder in &made {
@@ -133,32 +137,75 @@ fn issue(folder: &Path, holder: Holder, lifetime: Duration, force: bool) -> anyh
         "{} holds a key already; choose another name, or overwrite it with --force",
         files.identity.display()
     );
+    authority.check(&holder)?;
+    if tls::record_grant(folder, &holder, tls::holder_in(&files.identity).as_ref())? {
+        eprintln!(
+            "{} now ends every certificate of {} that has another volume. Give the holder its new \
+             file, and then copy ca.pem to every node and gateway",
+            files.authorities.display(),
+            holder.name
+        );
+    }
     certificates::issue(&authority, std::slice::from_ref(&holder), lifetime)?;
     Ok(holder)
 }
 
 fn renew(folder: &Path, lifetime: Duration) -> anyhow::Result<Vec<Holder>> {
     let authority = Authority::open(folder)?;
+    let holders = authority.holders()?;
+    holders.iter().try_for_each(|holder| authority.check(holder))?;
     if let Some(stray) = authority.strays()?.first() {
         anyhow::bail!(
-            "{} cannot be read as a certificate of that name, so it would be left to expire. Make \
-             it again with --force, or move it out of the folder. Nothing has been renewed",
+            "{} cannot be read as a certificate of that name from an authority in ca.pem, so it \
+             would be left to expire. Make it again with --force, or move it out of the folder. \
+             Nothing has been renewed",
             stray.display()
         );
     }
-    let holders = authority.holders()?;
     certificates::issue(&authority, &holders, lifetime)?;
     Ok(holders)
+}
+
+/// The holder of each certificate in the folder, whatever its file is called.
+fn holders_in(folder: &Path) -> anyhow::Result<Vec<Holder>> {
+    let entries = folder.read_dir().with_context(|| format!("cannot read {}", folder.display()))?;
+    let mut holders = Vec::from_iter(entries.flatten().filter_map(|it| tls::holder_in(&it.path())));
+    holders.sort_by(|one, other| one.name.cmp(&other.name));
+    holders.dedup_by_key(|holder| holder.principal());
+    Ok(holders)
+}
+
+fn list(folder: &Path) -> anyhow::Result<()> {
+    for holder in holders_in(folder)? {
+        say!("{} {}", tenant_label(holder.principal()), holder.name.escape_debug())?;
+    }
+    Ok(())
 }
 
 fn revoke(folder: &Path, name: &str, force: bool) -> anyhow::Result<()> {
     let TlsFiles { authorities, identity } = TlsFiles::in_folder(folder, name);
     ensure!(identity != authorities, TlsError::BadName(name.into()));
     // A mistyped name would leave the stolen key working, and the operator sure that it does not.
+    let holder = tls::holder_in(&identity).or_else(|| tls::holder_in(Path::new(name)));
+    match holder.filter(|_| !force || name.contains('/')) {
+        Some(holder) => ensure!(
+            holder.name == name,
+            "that file holds the certificate of {0}, and keys are revoked by name; give `{0}` in \
+             place of `{name}`",
+            holder.name
+        ),
+        None => ensure!(
+            force
+                || tls::revoked_in(folder)?.contains(name)
+                || holders_in(folder)?.iter().any(|it| it.name == name),
+            "no certificate in {} is named {name}; check the name, or revoke it all the same with --force",
+            folder.display()
+        ),
+    }
+    let others = tls::revoked_along_with(name).join(" and ");
     ensure!(
-        force || tls::revoked_in(folder)?.contains(name) || identity.exists(),
-        "there is no {}; check the name, or revoke it all the same with --force",
-        identity.display()
+        force || others.is_empty(),
+        "that would revoke {others} too; give --force to accept that"
     );
     let is_new = tls::revoke(folder, name)?;
     say!("{}", authorities.display())?;

@@ -19,8 +19,6 @@ pub enum Hangup {
     Refused(Rejection),
     #[error("it is on another machine, and some process relays it to this sidecar's local socket")]
     Relayed,
-    #[error("its certificate has been revoked")]
-    Revoked,
     #[error("it is not in this node's membership, and sent more than is read from such a node")]
     NotAMember,
     #[error("it took too long to connect")]

@@ -196,9 +196,7 @@ impl Endpoint {
             return Ok(&[]);
         };
         outcome.map_err(WireError::from)?;
-        if self.is_revoked(key) {
-            return Err(Hangup::Revoked);
-        }
+        self.admit_certificate(key)?;
         // The name is the one that was dialled, since the callee may have left the book meanwhile.
         let expected = self.connections[key].name.as_deref();
         self.check_certificate(key, expected).map_err(WireError::from)?;

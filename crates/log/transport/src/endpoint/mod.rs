@@ -1,6 +1,7 @@
 //! All of one node's sockets, driven in rounds by one thread.
 
 mod book;
+mod certificates;
 mod clients;
 mod coalescing;
 mod connection;
@@ -38,6 +39,7 @@ use mio::net::{TcpListener, UnixListener};
 use slab::Slab;
 
 use self::book::AddressBook;
+use self::certificates::LastCheck;
 use self::coalescing::Coalescing;
 use self::connection::{Connection, Key, LinkId, Party};
 use self::corking::Corking;
@@ -114,8 +116,7 @@ pub struct Endpoint {
     me: Identity,
     limits: Limits,
     tls: Option<Tls>,
-    /// How many names had been revoked when the connections were last checked.
-    revoked_count: usize,
+    last_check: LastCheck,
     poller: Poller,
     listener: TcpListener,
     /// At the host's other addresses.
@@ -175,7 +176,7 @@ impl Endpoint {
             me,
             limits,
             tls,
-            revoked_count: 0,
+            last_check: LastCheck::default(),
             poller,
             listener,
             more_listeners: Vec::new(),
@@ -285,7 +286,7 @@ impl Endpoint {
 
     /// Hands over a bounded amount of what has arrived. If there is more, the next wait is short.
     pub fn receive(&mut self, handler: &mut impl Handler) {
-        self.close_revoked();
+        self.close_withdrawn();
         self.deliver_notices(handler);
         self.read_round(handler);
         self.accept_callers();
@@ -307,25 +308,6 @@ impl Endpoint {
         self.queued_bytes = [None; 2];
         self.cut_off_hoarders();
         self.io_threads.flush();
-    }
-
-    /// Closes every connection whose other side has been revoked since the last call.
-    fn close_revoked(&mut self) {
-        let count = self.tls.as_ref().map_or(0, |tls| tls.revoked().count());
-        if std::mem::replace(&mut self.revoked_count, count) == count {
-            return;
-        }
-        let keys = self.connections.iter().map(|(key, _)| key);
-        for key in keys.filter(|&key| self.is_revoked(key)).collect::<Vec<_>>() {
-            self.close(key, Hangup::Revoked);
-        }
-    }
-
-    fn is_revoked(&self, key: Key) -> bool {
-        let Some(revoked) = self.tls.as_ref().map(Tls::revoked).filter(|it| it.count() > 0) else {
-            return false;
-        };
-        self.connections[key].stream.holder().is_some_and(|holder| revoked.contains(&holder.name))
     }
 
     fn sweep_by(&mut self, deadline: Instant) {

@@ -95,10 +95,7 @@ impl Endpoint {
         else {
             return Ok(&[]);
         };
-        // A handshake that was under way at the revocation may have passed the verifier already.
-        if self.is_revoked(key) {
-            return Err(Hangup::Revoked);
-        }
+        self.admit_certificate(key)?;
         greeting.check(self.me).map_err(Hangup::Refused)?;
         match greeting.speaker {
             Speaker::Node { id, class } => self.accept_link(key, LinkId { node: id, class })?,
@@ -115,10 +112,9 @@ impl Endpoint {
         if !early.is_empty() {
             return Err(Hangup::Refused(Rejection::Unreadable));
         }
-        let holder = connection.stream.holder();
-        let holder = holder.ok_or(Hangup::Refused(Rejection::WrongCertificate))?;
+        connection.stream.peer().ok_or(Hangup::Refused(Rejection::WrongCertificate))?;
         let verdict = process.verdict().ok_or(Hangup::Relayed)?;
-        connection.stream.give_verdict(holder, verdict, &mut connection.outbox)?;
+        connection.stream.give_verdict(verdict, &mut connection.outbox)?;
         self.mark_dirty(key);
         Ok(())
     }

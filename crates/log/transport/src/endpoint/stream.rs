@@ -8,7 +8,7 @@ use super::io_threads::Delegated;
 use super::outbox::Outbox;
 use super::socket::Socket;
 use crate::local::Verdict;
-use crate::tls::Holder;
+use crate::tls::{Holder, Peer};
 
 /// Enough that one write carries a good-sized batch.
 pub const LINK_TLS_BUFFER_BYTES: usize = 256 << 10;
@@ -22,8 +22,9 @@ pub struct Stream {
     /// If it is set, all reads and writes go through it.
     pub delegated: Option<Delegated>,
     tls: Option<Box<rustls::Connection>>,
-    /// Whom TLS showed a local client to be, once the two have settled whether to keep it.
-    local_holder: Option<Box<Holder>>,
+    peer: Option<Box<Peer>>,
+    /// Whether this is a local client, and the two sides have settled whether to keep TLS.
+    has_verdict: bool,
     /// Bytes read that have not come out of TLS as plain text, and have not been charged for.
     framing_bytes: usize,
 }
@@ -31,7 +32,14 @@ pub struct Stream {
 impl Stream {
     pub fn new(socket: Socket) -> Stream {
         let socket = Arc::new(socket);
-        Stream { socket, delegated: None, tls: None, local_holder: None, framing_bytes: 0 }
+        Stream {
+            socket,
+            delegated: None,
+            tls: None,
+            peer: None,
+            has_verdict: false,
+            framing_bytes: 0,
+        }
     }
 
     pub fn start_tls(&mut self, session: impl Into<rustls::Connection>) {
@@ -58,23 +66,18 @@ impl Stream {
     }
 
     pub fn has_begun_tls(&self) -> bool {
-        self.tls.is_some() || self.local_holder.is_some()
+        self.tls.is_some() || self.has_verdict
     }
 
     /// Whether this is a local client whose next bytes are its
     /// [`ListenerProcess`](crate::local::ListenerProcess).
     pub fn awaits_listener_process(&self) -> bool {
-        self.socket.is_local() && self.tls.is_some() && self.local_holder.is_none()
+        self.socket.is_local() && self.tls.is_some() && !self.has_verdict
     }
 
-    /// Queues the verdict for the client that is `holder`, and acts on it.
-    pub fn give_verdict(
-        &mut self,
-        holder: Holder,
-        verdict: Verdict,
-        outbox: &mut Outbox,
-    ) -> io::Result<()> {
-        self.local_holder = Some(Box::new(holder));
+    /// Queues the verdict for a client whose [`peer`](Self::peer) is known, and acts on it.
+    pub fn give_verdict(&mut self, verdict: Verdict, outbox: &mut Outbox) -> io::Result<()> {
+        self.has_verdict = true;
         outbox.raw().push(verdict as u8);
         let Some(mut tls) = self.tls.take_if(|_| verdict == Verdict::DropTls) else {
             return Ok(());
@@ -87,10 +90,17 @@ impl Stream {
         Ok(())
     }
 
-    /// Whom the other side has proved to be.
+    /// Whom the other side has proved to be, once its [`peer`](Self::peer) is known.
     pub fn holder(&self) -> Option<Holder> {
-        let Some(tls) = &self.tls else { return self.local_holder.as_deref().cloned() };
-        Holder::of(tls.peer_certificates()?.first()?)
+        self.peer.as_ref().map(|peer| peer.holder().clone())
+    }
+
+    /// The other side's certificate, once the handshake has ended.
+    pub fn peer(&mut self) -> Option<&mut Peer> {
+        if self.peer.is_none() {
+            self.peer = Peer::of(self.tls.as_ref()?).map(Box::new);
+        }
+        self.peer.as_deref_mut()
     }
 
     /// Whether TLS has bytes of its own to send.

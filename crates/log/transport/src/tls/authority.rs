@@ -4,17 +4,22 @@ use std::fs::{self, OpenOptions, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     KeyPair, KeyUsagePurpose, SanType,
 };
-use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::ClientCertVerifier;
 
 use super::signer::Signer;
-use super::{GATEWAY_DNS_NAME, Holder, Kind, NODE_DNS_NAME, TlsError, TlsFiles, read, revoked_in};
+use super::{
+    GATEWAY_DNS_NAME, Holder, Kind, NODE_DNS_NAME, TlsError, TlsFiles, chain, provider, read,
+    revoked_in, roots,
+};
 
 const AUTHORITY_LIFETIME: Duration = Duration::from_secs(20 * 365 * 24 * 3600);
 /// A new certificate must be good on a machine whose clock is behind.
@@ -67,16 +72,22 @@ impl Authority {
         Ok(holders)
     }
 
-    /// The files in the folder that are named like a holder's, but have no certificate of that name.
+    /// The files in the folder that are named like a holder's, but have no certificate of that name from
+    /// an authority in `ca.pem`. A renewal must not sign what such a file claims.
     pub fn strays(&self) -> Result<Vec<PathBuf>, TlsError> {
         let unreadable = |error| TlsError::Read(self.folder.clone(), error);
+        let (authorities, revoked) = (self.folder.join("ca.pem"), revoked_in(&self.folder)?);
+        let verifier = roots(&read(&authorities)?)
+            .and_then(|it| Ok(WebPkiClientVerifier::builder_with_provider(it, provider()).build()?))
+            .map_err(|fault| TlsError::Unusable(authorities, fault))?;
         let mut strays = Vec::new();
         for entry in fs::read_dir(&self.folder).map_err(unreadable)? {
             let path = entry.map_err(unreadable)?.path();
             let name = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".pem"));
             let Some(name) = name.filter(|&name| name != "ca") else { continue };
             let holder = holder_in(&path);
-            if holder.is_none_or(|holder| holder.name != name) {
+            let is_foreign = || !revoked.contains(name) && !was_ever_valid(&path, &*verifier);
+            if holder.is_none_or(|holder| holder.name != name) || is_foreign() {
                 strays.push(path);
             }
         }
@@ -141,8 +152,20 @@ impl Authority {
     }
 }
 
-fn holder_in(path: &Path) -> Option<Holder> {
+/// Whom the certificate in a file names. It is not verified.
+pub fn holder_in(path: &Path) -> Option<Holder> {
     Holder::of(&CertificateDer::from_pem_slice(&read(path).ok()?).ok()?)
+}
+
+/// Whether `verifier` accepts the certificate in a file now, or did so when it expired.
+fn was_ever_valid(path: &Path, verifier: &dyn ClientCertVerifier) -> bool {
+    let pem = read(path).unwrap_or_default();
+    let certificates = Vec::from_iter(CertificateDer::pem_slice_iter(&pem).flatten());
+    let Some((leaf, intermediates)) = certificates.split_first() else { return false };
+    let parsed = certificates.iter().flat_map(|it| x509_parser::parse_x509_certificate(it));
+    let time = parsed.map(|(_, it)| chain::expiry(&it)).fold(SystemTime::now(), Ord::min);
+    let time = UnixTime::since_unix_epoch(time.duration_since(UNIX_EPOCH).unwrap_or_default());
+    verifier.verify_client_cert(leaf, intermediates, time).is_ok()
 }
 
 fn create(certificate_path: &Path, key_path: &Path) -> Result<(), TlsError> {

@@ -1,4 +1,5 @@
-//! The certificates that callers have shown, so that metrics can name tenants and warn before one expires.
+//! The certificates that callers have shown, so that audit records can name them,
+//! and metrics can warn before one expires.
 
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard};

@@ -13,7 +13,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_perc
 use rustls::pki_types::CertificateDer;
 use twox_hash::XxHash3_64;
 
-const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
+pub(super) const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Holder {
@@ -37,6 +37,17 @@ pub enum Kind {
 pub enum Grant {
     All,
     Only(BTreeSet<String>),
+}
+
+impl Grant {
+    /// Whether it has every volume of `other`.
+    pub fn covers(&self, other: &Grant) -> bool {
+        match (self, other) {
+            (Grant::All, _) => true,
+            (Grant::Only(_), Grant::All) => false,
+            (Grant::Only(own), Grant::Only(others)) => own.is_superset(others),
+        }
+    }
 }
 
 impl Holder {

@@ -4,26 +4,33 @@
 mod authority;
 mod callers;
 mod chain;
+mod grants;
 mod holder;
+mod peer;
 mod revocation;
 mod signer;
 
 use std::io::Read;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
 use std::{fmt, io, thread};
 
-pub use authority::Authority;
+pub use authority::{Authority, holder_in};
 pub use callers::{Caller, Callers};
+use grants::Grants;
+pub use grants::record_grant;
 pub use holder::{Grant, Holder, Kind};
-use revocation::Unrevoked;
-pub use revocation::{Revoked, revoke, revoked_in};
+pub use peer::{Peer, RulesVersion};
+pub use revocation::{Revoked, revoke, revoked_along_with, revoked_in};
+use revocation::{Rules, Unrevoked};
 use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::ClientCertVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 /// The DNS name in every node's certificate and in no other. Callers ask for it whatever address
@@ -32,7 +39,7 @@ const NODE_DNS_NAME: &str = "node.gridlog";
 /// The same for gateways.
 pub const GATEWAY_DNS_NAME: &str = "gateway.gridlog";
 
-/// How often [`Tls::follow_revocations`] reads the list.
+/// How often [`Tls::follow_revocations`] reads the files.
 const READING_PERIOD: Duration = Duration::from_secs(1);
 
 type Fault = Box<dyn std::error::Error + Send + Sync>;
@@ -111,6 +118,8 @@ struct Shared {
     revoked: Arc<Revoked>,
     callers: Arc<Callers>,
     is_followed: Mutex<bool>,
+    /// How often the authorities or the grants in `loaded` have changed.
+    verifier_changes: AtomicUsize,
 }
 
 struct Loaded {
@@ -118,6 +127,9 @@ struct Loaded {
     holder: Holder,
     expiry: SystemTime,
     authority_expiry: Option<SystemTime>,
+    authorities: Arc<RootCertStore>,
+    grants: Grants,
+    verifier: Arc<dyn ClientCertVerifier>,
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
 }
@@ -126,10 +138,11 @@ impl Tls {
     pub fn load(files: TlsFiles) -> Result<Tls, TlsError> {
         let (revoked, callers) = (Arc::<Revoked>::default(), Arc::default());
         let loaded = Mutex::new(Loaded::new(&files, files.read(&revoked)?, &revoked, &callers)?);
-        Ok(Tls(Arc::new(Shared { files, loaded, revoked, callers, is_followed: Mutex::default() })))
+        let (is_followed, verifier_changes) = Default::default();
+        Ok(Tls(Arc::new(Shared { files, loaded, revoked, callers, is_followed, verifier_changes })))
     }
 
-    /// Takes up the files for new connections if they have changed, and says whether they had.
+    /// Takes up the files if they have changed, and says whether they had.
     /// After an error the old certificate stays in use, but newly revoked names are still refused.
     pub fn reload(&self) -> Result<bool, TlsError> {
         let Shared { files, revoked, callers, .. } = &*self.0;
@@ -144,7 +157,11 @@ impl Tls {
                 "it names another holder".into(),
             ));
         }
-        *self.loaded() = renewed;
+        let mut loaded = self.loaded();
+        let is_same = loaded.authorities.roots == renewed.authorities.roots
+            && loaded.grants == renewed.grants;
+        *loaded = renewed;
+        self.0.verifier_changes.fetch_add(usize::from(!is_same), Ordering::Release);
         Ok(true)
     }
 
@@ -161,7 +178,7 @@ impl Tls {
         *last_complaint = outcome.err();
     }
 
-    /// Keeps [`revoked`](Self::revoked) up to date for as long as any clone of this lives. It uses a
+    /// Keeps [reloading](Self::reload) for as long as any clone of this lives. It uses a
     /// thread, so that a slow disk holds up no request. A second call does nothing.
     pub fn follow_revocations(&self) -> io::Result<()> {
         let mut is_followed = self.0.is_followed.lock().expect("nothing panics under this lock");
@@ -171,7 +188,7 @@ impl Tls {
                 loop {
                     thread::sleep(READING_PERIOD);
                     let Some(shared) = shared.upgrade() else { return };
-                    read(&shared.files.authorities).iter().for_each(|it| shared.revoked.learn(it));
+                    _ = Tls(shared).reload();
                 }
             })?;
             *is_followed = true;
@@ -183,7 +200,14 @@ impl Tls {
         self.loaded().holder.clone()
     }
 
-    /// Handshakes refuse these names. Whoever keeps a connection open must look again as they grow.
+    /// Whoever keeps a connection open must [check](Peer::check) it again when this changes.
+    #[inline]
+    pub fn rules_version(&self) -> RulesVersion {
+        let verifier = self.0.verifier_changes.load(Ordering::Acquire);
+        RulesVersion { revocations: self.0.revoked.count(), verifier }
+    }
+
+    /// The names that are refused.
     pub fn revoked(&self) -> &Arc<Revoked> {
         &self.0.revoked
     }
@@ -265,30 +289,39 @@ impl Loaded {
         // Every peer would refuse an expired or foreign certificate, with far less to say.
         verifier.verify_client_cert(leaf, intermediates, UnixTime::now())?;
 
+        let grants = Grants::of(&pems[0]);
+        if !grants.allow(&holder) {
+            return Err("it has a volume that the line `granted:` in ca.pem has taken away".into());
+        }
+        let rules =
+            Rules { revoked: revoked.clone(), grants: grants.clone(), callers: callers.clone() };
+        let verifier = Arc::new(Unrevoked(verifier, rules.clone()));
         let mut server = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_client_cert_verifier(Arc::new(Unrevoked(
-                verifier,
-                revoked.clone(),
-                callers.clone(),
-            )))
+            .with_client_cert_verifier(verifier.clone())
             .with_single_cert(chain.clone(), key.clone_key())?;
-        let verifier =
-            WebPkiServerVerifier::builder_with_provider(roots, provider.clone()).build()?;
+        let of_servers =
+            WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
         let mut client = ClientConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .dangerous()
-            .with_custom_certificate_verifier(Arc::new(Unrevoked(
-                verifier,
-                revoked.clone(),
-                callers.clone(),
-            )))
+            .with_custom_certificate_verifier(Arc::new(Unrevoked(of_servers, rules)))
             .with_client_auth_cert(chain, key)?;
         // A resumed session would carry an old certificate's rights past its renewal.
         server.send_tls13_tickets = 0;
         client.resumption = Resumption::disabled();
         let (client, server) = (Arc::new(client), Arc::new(server));
-        Ok(Loaded { pems, holder, expiry, authority_expiry, client, server })
+        Ok(Loaded {
+            pems,
+            holder,
+            expiry,
+            authority_expiry,
+            authorities: roots,
+            grants,
+            verifier,
+            client,
+            server,
+        })
     }
 }
 

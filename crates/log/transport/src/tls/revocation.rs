@@ -19,7 +19,7 @@ use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, 
 use twox_hash::XxHash3_64;
 
 use super::authority::{PUBLIC, replace};
-use super::{Callers, Grant, Holder, Kind, TlsError, read, roots};
+use super::{Callers, Grant, Grants, Holder, Kind, TlsError, read, roots};
 
 const LABEL: &str = "revoked";
 
@@ -33,34 +33,48 @@ pub fn revoke(folder: &Path, name: &str) -> Result<bool, TlsError> {
     if name.is_empty() || name != name.trim() || name.contains(char::is_control) {
         return Err(TlsError::BadName(name.into()));
     }
+    add_line(folder, |pem| (!names_in(pem).contains(name)).then(|| format!("{LABEL}: {name}")))
+}
+
+/// The other names that the line for `name` revokes too, since it reads as a list or has a comment.
+pub fn revoked_along_with(name: &str) -> Vec<String> {
+    names_in(format!("{LABEL}: {name}").as_bytes()).into_iter().filter(|it| it != name).collect()
+}
+
+/// Adds the line, if any, that `line_for` makes for the `ca.pem` in `folder`. Says whether it did.
+pub(super) fn add_line(
+    folder: &Path,
+    line_for: impl FnOnce(&[u8]) -> Option<String>,
+) -> Result<bool, TlsError> {
     let path = folder.join("ca.pem");
     let unreadable = |error| TlsError::Read(path.clone(), error);
     // Of two commands that run at once, neither may lose the other's line.
     let lock = File::open(folder).and_then(|it| it.lock().map(|()| it)).map_err(unreadable)?;
     let mut pem = read(&path)?;
     roots(&pem).map_err(|fault| TlsError::Unusable(path.clone(), fault))?;
-    if names_in(&pem).contains(name) {
-        return Ok(false);
-    }
+    let Some(line) = line_for(&pem) else { return Ok(false) };
     if !pem.ends_with(b"\n") {
         pem.push(b'\n');
     }
-    pem.extend(format!("{LABEL}: {name}\n").bytes());
+    pem.extend(format!("{line}\n").bytes());
     replace(&path, &pem, PUBLIC)?;
     lock.sync_all().map(|()| true).map_err(|it| TlsError::Write(path, it))
+}
+
+/// What follows `label` and a colon, on each line that begins so.
+pub(super) fn labelled<'a>(pem: &'a str, label: &str) -> impl Iterator<Item = &'a str> {
+    let pairs = pem.lines().filter_map(|line| line.split_once(':'));
+    pairs.filter(|(found, _)| found.trim().eq_ignore_ascii_case(label)).map(|(_, text)| text)
 }
 
 /// A line that was typed may have capitals, quotes, a comment or several names. Each of those names
 /// counts as well as the whole, since a line that revoked nothing would leave a stolen key working.
 fn names_in(pem: &[u8]) -> BTreeSet<String> {
     let mut names = BTreeSet::new();
-    for line in String::from_utf8_lossy(pem).lines() {
-        let Some((label, text)) = line.split_once(':') else { continue };
-        if label.trim().eq_ignore_ascii_case(LABEL) {
-            let listed = text.split(['#', ';']).next().unwrap_or_default().split(',');
-            let words = listed.map(|it| it.trim().trim_matches(['"', '\'', '“', '”']));
-            names.extend(words.chain([text.trim()]).filter(|it| !it.is_empty()).map(String::from));
-        }
+    for text in labelled(&String::from_utf8_lossy(pem), LABEL) {
+        let listed = text.split(['#', ';']).next().unwrap_or_default().split(',');
+        let words = listed.map(|it| it.trim().trim_matches(['"', '\'', '“', '”']));
+        names.extend(words.chain([text.trim()]).filter(|it| !it.is_empty()).map(String::from));
     }
     names
 }
@@ -98,24 +112,18 @@ impl Revoked {
         self.lists().ever_read.iter().flat_map(of).map(|holder| holder.principal()).collect()
     }
 
-    /// The list as the file last had it, which is all that the process would know after a restart.
+    /// The names and the grants as the file last had them. A restarted process would know no more.
     pub fn in_file(&self) -> RevokedNames {
         self.lists().last_read
     }
 
     pub(super) fn learn(&self, pem: &[u8]) {
         let (names, mut lists) = (names_in(pem), self.lists());
-        let hash = if names.is_empty() { 0 } else { XxHash3_64::oneshot(&codec::encode(&names)) };
-        lists.last_read = RevokedNames { count: names.len() as u32, hash: hash as u32 };
+        let all = BTreeSet::from_iter(names.iter().cloned().chain(Grants::of(pem).lines()));
+        let hash = if all.is_empty() { 0 } else { XxHash3_64::oneshot(&codec::encode(&all)) };
+        lists.last_read = RevokedNames { count: all.len() as u32, hash: hash as u32 };
         lists.ever_read.extend(names);
         self.count.store(lists.ever_read.len(), Ordering::Release);
-    }
-
-    fn check(&self, certificate: &CertificateDer<'_>) -> Result<(), Error> {
-        match Holder::of(certificate) {
-            Some(holder) if self.contains(&holder.name) => Err(CertificateError::Revoked.into()),
-            _ => Ok(()),
-        }
     }
 
     fn lists(&self) -> MutexGuard<'_, Lists> {
@@ -123,9 +131,27 @@ impl Revoked {
     }
 }
 
-/// A verifier of either side's certificates, which also refuses the revoked names and notes the callers.
+/// A verifier of either side's certificates, which also applies the [`Rules`].
 #[derive(Debug)]
-pub(super) struct Unrevoked<V: ?Sized>(pub Arc<V>, pub Arc<Revoked>, pub Arc<Callers>);
+pub(super) struct Unrevoked<V: ?Sized>(pub Arc<V>, pub Rules);
+
+/// What `ca.pem` says beside its authorities, and where the callers that pass are noted.
+#[derive(Clone, Debug)]
+pub(super) struct Rules {
+    pub revoked: Arc<Revoked>,
+    pub grants: Grants,
+    pub callers: Arc<Callers>,
+}
+
+impl Rules {
+    fn check(&self, certificate: &CertificateDer<'_>) -> Result<(), Error> {
+        let is_withdrawn = |it: Holder| self.revoked.contains(&it.name) || !self.grants.allow(&it);
+        match Holder::of(certificate).is_some_and(is_withdrawn) {
+            true => Err(CertificateError::Revoked.into()),
+            false => Ok(()),
+        }
+    }
+}
 
 /// The methods that both sides have, and that are left to the inner verifier.
 macro_rules! delegate_signatures {
@@ -166,7 +192,7 @@ impl ClientCertVerifier for Unrevoked<dyn ClientCertVerifier> {
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
         self.1.check(leaf)?;
-        self.0.verify_client_cert(leaf, intermediates, now).inspect(|_| self.2.note(leaf))
+        self.0.verify_client_cert(leaf, intermediates, now).inspect(|_| self.1.callers.note(leaf))
     }
 
     delegate_signatures!();

@@ -290,3 +290,28 @@ fn names_that_are_revoked_at_the_same_time_are_all_kept() {
     });
     assert_eq!(tls::revoked_in(folder).unwrap().len(), 8);
 }
+
+#[test]
+fn a_link_outlasts_its_certificate_but_not_its_authority() {
+    let (old, new) = (tempdir().unwrap(), tempdir().unwrap());
+    let own = certified(old.path(), "node-2", Kind::Node);
+    let holder = Holder { name: "node-1".into(), kind: Kind::Node };
+    let brief =
+        Authority::open(old.path()).unwrap().issue(&holder, Duration::from_secs(5)).unwrap();
+    let (mut caller, mut node) = pair(Tls::load(brief.clone()).unwrap(), own.clone());
+    assert!(gets_through(&mut caller, &mut node));
+
+    eventually(|| {
+        thread::sleep(Duration::from_millis(50));
+        Tls::load(brief.clone()).is_err()
+    });
+    let renewed = issue(new.path(), "node-2", Kind::Node);
+    let [of_old, of_new] = [&brief, &renewed].map(|it| std::fs::read(&it.authorities).unwrap());
+    std::fs::copy(renewed.identity, old.path().join("node-2.pem")).unwrap();
+    for (authorities, stays) in [([&of_old[..], &of_new].concat(), true), (of_new, false)] {
+        std::fs::write(&brief.authorities, authorities).unwrap();
+        assert!(own.reload().unwrap());
+        node.heard = Heard::default();
+        assert_eq!(gets_through(&mut caller, &mut node), stays);
+    }
+}

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures_util::future::select_all;
 use gridlog_client::Revocable;
-use gridlog_transport::tls::{Holder, Tls};
+use gridlog_transport::tls::{Holder, Peer, Tls};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -101,10 +101,10 @@ async fn authenticate(tls: &Tls, socket: TcpStream) -> io::Result<(Box<dyn Strea
     let mut config = Arc::unwrap_or_clone(tls.server_config());
     config.alpn_protocols = vec![b"h2".to_vec()];
     let stream = TlsAcceptor::from(Arc::new(config)).accept(socket).await?;
-    let leaf = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     let nameless = || io::Error::other("its certificate does not say what its holder is");
-    let holder = leaf.and_then(Holder::of).ok_or_else(nameless)?;
-    Ok((Box::new(Revocable::new(stream, holder.name.clone(), tls)), holder))
+    let peer = Peer::of(stream.get_ref().1).ok_or_else(nameless)?;
+    let holder = peer.holder().clone();
+    Ok((Box::new(Revocable::new(stream, peer, tls)), holder))
 }
 
 impl Connected for Connection {
