@@ -17,7 +17,7 @@ The simulated disk stored a file's size at every successful sync, so no test cou
 - A segment's last page is written with its head, and shares that sync. So the size is durable before the segment has a name. We first meant to write every
   spare again at a start, but that costs a sync at each start, and misses a segment of 0.2.0 that is recycled later.
 - Recovery treats the missing end of a short file as it treats blank pages: it is damage if a mark covers it. A short file also needs both marks to be sound.
-  This is safe only because [a vote is now acknowledged after its mark](damaged-last-commit-passes-for-torn.md).
+  This is safe only because [a vote is now acknowledged after its mark or mirror](damaged-last-commit-passes-for-torn.md).
 - Release 0.2.0 recorded its false verdict in the head of a new segment. A start now checks that verdict again (`votes/false_alarm.rs`). It makes the log whole only if the segment before is
   short and reaches both of its marks, the log was whole until then, the newer head sums that segment up exactly, and every untrimmed vote from before and since can be read.
   The acceptor then counts as restarted, and an election must admit it as after any reboot.

@@ -99,7 +99,8 @@ fn write(
         jobs.extend(queue.try_iter().flatten());
         let (began, commits) = (Instant::now(), jobs.iter().any(DiskJob::is_write));
         let events = log.run_pipelined(jobs.drain(..))?;
-        if commits && log.has_unmarked_write() {
+        let has_synced = events.iter().any(|event| matches!(event, DiskEvent::Synced(_)));
+        if commits && (has_synced || log.has_unmarked_write()) {
             log.observe_commit_time(began.elapsed());
         }
         report(began, events);

@@ -5,11 +5,12 @@
 //!       segment-8   the newest takes the writes
 //!       newest-8    empty: it only shows that segment 8 should be there
 //!       spare-3     written beforehand or recycled, because a file that grows is slow to sync
+//!       mirror-0    on a slow disk, a copy of one of the last two commits
 //! ```
 //!
 //! A *mark* says how far a segment has been synced, and lies apart from the commits that it speaks
-//! of. A write is acknowledged only once a durable mark covers it. So a bad frame before the mark is
-//! damage, and one beyond it is a write that was never acknowledged.
+//! of. A write is acknowledged only once a durable mark covers it, or it has a durable [`mirror`]. So a
+//! bad frame before the mark is damage, and one beyond it loses no write that was acknowledged.
 //!
 //! Sound records beyond the mark are kept, since a later mark may have been damaged. They may be only
 //! in the cache after a failed sync, so a start copies them to a new segment before it reports them.
@@ -21,6 +22,7 @@
 
 mod false_alarm;
 mod ledger;
+mod mirror;
 mod overlap;
 mod recovery;
 mod scan;
@@ -40,6 +42,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use self::ledger::{Ledger, Place, Summary};
+use self::mirror::Mirrors;
 use self::overlap::Overlap;
 pub use self::segment::VoteLogOwner;
 use self::segment::{Entry, Head, Name, Segment, Tail, frame_bytes};
@@ -107,6 +110,9 @@ pub struct VoteLog<F: Fs> {
     unusable: Vec<String>,
     spares: Spares<F>,
     overlap: Option<Overlap<F::File>>,
+    mirrors: Mirrors<F::File>,
+    /// Whether the last sync included a mirror of its commit.
+    is_mirrored: bool,
     /// How large the next commits may be: about the largest of the last few.
     commit_bytes: u64,
     /// Empty between calls, unless the disk has no room at all.
@@ -115,7 +121,7 @@ pub struct VoteLog<F: Fs> {
     staged: Option<Ticket>,
     /// The last write that is synced, if its mark awaits the next sync.
     unmarked: Option<Ticket>,
-    /// The last write whose mark is durable, if it has yet to be acknowledged.
+    /// The last write whose mark or mirror is durable, if it has yet to be acknowledged.
     marked: Option<Ticket>,
     written_since_tending: bool,
     /// See [`leave_room_for_file`](Self::leave_room_for_file).
@@ -193,6 +199,8 @@ impl<F: Fs> VoteLog<F> {
             newest: found.newest,
             unusable: found.unusable,
             overlap: None,
+            mirrors: Mirrors::new(),
+            is_mirrored: false,
             commit_bytes: 0,
             backlog: VecDeque::new(),
             staged: None,
@@ -213,8 +221,8 @@ impl<F: Fs> VoteLog<F> {
         Ok((log, found.recovered))
     }
 
-    /// Does the jobs in order, with one sync for each unbroken run of writes, and one more for the
-    /// last mark. If even the reserve is used up they wait, and a later call or [`tend`](Self::tend)
+    /// Does the jobs in order, with one sync for each unbroken run of writes, and one more if the
+    /// last needs its mark. If even the reserve is used up they wait, and a later call or [`tend`](Self::tend)
     /// reports them.
     pub fn run(
         &mut self,
@@ -289,7 +297,7 @@ impl<F: Fs> VoteLog<F> {
         while self.owes_a_sync() {
             self.sync()?;
         }
-        Ok(())
+        Ok(mirror::remove(&self.fs)?)
     }
 
     fn active(&mut self) -> Option<&mut Segment<F::File>> {
@@ -319,10 +327,11 @@ impl<F: Fs> VoteLog<F> {
         Ok(())
     }
 
-    /// Syncs the staged writes, and acknowledges the earlier ones whose mark shared that sync.
+    /// Syncs the staged writes, and acknowledges those whose mark or mirror shared that sync.
     fn commit(&mut self) -> io::Result<Option<DiskEvent>> {
         self.sync_staged()?;
-        self.unmarked = self.staged.take().or(self.unmarked);
+        let synced = if self.is_mirrored { &mut self.marked } else { &mut self.unmarked };
+        *synced = self.staged.take().or(*synced);
         Ok(self.acknowledge())
     }
 
@@ -351,14 +360,19 @@ impl<F: Fs> VoteLog<F> {
     /// Commits the staged records. All else that awaits a sync gets one at the same time.
     fn sync(&mut self) -> io::Result<()> {
         let is_renaming = self.overlap.as_ref().is_some_and(Overlap::is_renaming);
+        let mut copies = self.should_mirror().then(Vec::new);
         let previous = self.overlap.as_mut().map(|overlap| &mut overlap.previous);
         let mut open = Vec::new();
         for segment in self.segments.get_mut(&self.newest).into_iter().chain(previous) {
-            open.push((segment.write_commit()?, segment));
+            open.push((segment.write_commit(copies.as_mut())?, segment));
         }
         let (spares, has_unsynced_names) = self.spares.unsynced();
-        let files = Vec::from_iter(open.iter().map(|(_, segment)| &segment.file).chain(spares));
-        self.fs.sync_together(&files, is_renaming || has_unsynced_names)?;
+        let mut files = Vec::from_iter(open.iter().map(|(_, segment)| &segment.file).chain(spares));
+        let mirror = self.mirrors.write(&self.fs, &copies.unwrap_or_default())?;
+        files.extend(mirror.as_ref().map(|it| it.file));
+        let has_new_mirror = mirror.as_ref().is_some_and(|it| it.is_new);
+        self.fs.sync_together(&files, is_renaming || has_unsynced_names || has_new_mirror)?;
+        self.is_mirrored = mirror.is_some();
         self.spares.on_synced();
         // If that write lies in a segment that has been closed since, the next head covers it.
         self.marked = self.unmarked.take().or(self.marked);
@@ -444,6 +458,9 @@ impl<F: Fs> VoteLog<F> {
         let is_copied = self.is_full()? && self.reopen_newest(tail, &all)?
             || self.begin_segment(&votes, 0)?
             || self.reopen_newest(tail, &all)?;
+        if is_copied {
+            mirror::remove(&self.fs)?;
+        }
         if is_copied || all.is_empty() { Ok(()) } else { Err(VoteLogError::NoRoom) }
     }
 

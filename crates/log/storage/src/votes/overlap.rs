@@ -58,6 +58,16 @@ impl<F: Fs> VoteLog<F> {
         self.commit_bytes = self.commit_bytes.max(gathered_bytes.min(most_bytes));
     }
 
+    /// Whether to write the staged commit twice, to spare it a second sync. As with an overlap, that does
+    /// not pay if it is the commit's size that makes the disk slow.
+    pub(super) fn should_mirror(&self) -> bool {
+        let most_bytes = self.options.max_segment_bytes / COMMITS_PER_SEGMENT;
+        let is_small = |active: &Segment<_>| active.staged_bytes() <= most_bytes;
+        self.spares.defers_syncs
+            && !self.reported_full
+            && self.segments.get(&self.newest).is_some_and(is_small)
+    }
+
     /// Call it only when nothing is staged.
     pub(super) fn begin_overlap_if_due(&mut self) -> io::Result<()> {
         let (wanted_bytes, left_bytes) =

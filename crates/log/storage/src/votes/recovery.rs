@@ -11,6 +11,7 @@ use gridlog_protocol::wire::vote::VoteHeader;
 use super::VoteLogError;
 use super::false_alarm::FalseAlarm;
 use super::ledger::{Ledger, Place, Summary};
+use super::mirror::{self, Commit};
 use super::scan::Opened;
 use super::segment::{Manifest, Name, Segment, Tail, VoteLogOwner};
 use crate::{File, Fs};
@@ -71,7 +72,7 @@ pub fn recover<F: Fs>(fs: &F, owner: VoteLogOwner) -> Result<Found<F::File>, Vot
             // Nothing shows whose votes it holds.
             _ if segment.head.is_none() => {}
             _ if segment.number < newest => replay.older_segment(segment, None)?,
-            _ => replay.newest_segment(segment)?,
+            _ => replay.newest_segment(segment, mirror::read(fs)?)?,
         }
     }
     if let Some(alarm) = false_alarm {
@@ -122,8 +123,13 @@ impl<F: File> Replay<F> {
     }
 
     /// Only the newest segment can have a torn tail, and only beyond what it proves to be synced.
-    fn newest_segment(&mut self, opened: Opened<F>) -> io::Result<()> {
-        let (mut scan, file_bytes) = (opened.scan(u64::MAX)?, opened.file.size()?);
+    fn newest_segment(
+        &mut self,
+        opened: Opened<F>,
+        mirrored: Option<Vec<Commit>>,
+    ) -> io::Result<()> {
+        let mut scan = opened.scan_newest(mirrored.as_deref().unwrap_or_default())?;
+        let file_bytes = opened.file.size()?;
         if let Some(head) = &opened.head
             && let Some(&(_, newer)) = scan.marks.last()
             && scan.reaches_its_mark()
@@ -136,6 +142,8 @@ impl<F: File> Replay<F> {
             self.is_clean = scan.used_end <= scan.synced_end
                 && are_both_marks_sound
                 && !scan.is_short
+                // A mirror that cannot be read now could later replace another commit at its offset.
+                && mirrored.is_none()
                 && self.unsummed.is_empty();
             // The marks have the second and third pages. An only one must not be written over.
             let other = 3 * opened.file.page_bytes() - newer;

@@ -6,6 +6,7 @@ use gridlog_protocol::codec;
 use gridlog_protocol::disk::Record;
 
 use super::ledger::{Ledger, Place, Summary};
+use super::mirror::Commit;
 use super::segment::{Entry, FORMAT, Head, PAGES_BEFORE_HEAD, entry_at};
 use crate::File;
 use crate::checkpoint::is_damage;
@@ -86,8 +87,29 @@ impl<F: File> Opened<F> {
     /// Reads up to `end`. Lengths cannot be trusted after a bad frame, so from there every offset
     /// is tried. An unreadable page counts as a garbled one.
     pub fn scan(&self, end: u64) -> io::Result<Scan> {
+        self.scan_with(end, &[])
+    }
+
+    /// Reads it all, and takes the commits beyond its mark from their `mirrored` copies.
+    pub fn scan_newest(&self, mirrored: &[Commit]) -> io::Result<Scan> {
+        let scan = self.scan(u64::MAX)?;
+        let is_unmarked = |it: &&Commit| it.salt == self.salt && it.offset >= scan.synced_end;
+        let unmarked = Vec::from_iter(mirrored.iter().filter(is_unmarked));
+        if unmarked.is_empty() {
+            return Ok(scan);
+        }
+        // Only the file itself can prove what it holds. Whatever is taken from a mirror must be copied.
+        Ok(Scan { synced_end: scan.synced_end, ..self.scan_with(u64::MAX, &unmarked)? })
+    }
+
+    fn scan_with(&self, end: u64, mirrored: &[&Commit]) -> io::Result<Scan> {
         let mut bytes = vec![0; self.file.size()?.min(end) as usize];
         let (_, bad_pages) = read_around_errors(&self.file, 0, &mut bytes)?;
+        for commit in mirrored {
+            let span = commit.offset as usize..commit.offset as usize + commit.bytes.len();
+            bytes.resize(bytes.len().max(span.end), 0);
+            bytes[span].copy_from_slice(&commit.bytes);
+        }
         let page_bytes = self.file.page_bytes();
         let mut scan = Scan {
             unbroken_end: PAGES_BEFORE_HEAD * page_bytes,

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::ledger::{Place, Summary};
+use super::mirror::Commit;
 use crate::frame::{self, Format, HEADER_BYTES, Salt};
 use crate::fs::read_around_errors;
 use crate::{File, Fs};
@@ -54,6 +55,7 @@ pub enum Name {
     Segment,
     Newest,
     Spare,
+    Mirror,
 }
 
 /// The payload of a frame. After all but a record, the rest of the page is padding.
@@ -130,6 +132,7 @@ impl Name {
             Name::Segment => "segment-",
             Name::Newest => "newest-",
             Name::Spare => "spare-",
+            Name::Mirror => "mirror-",
         }
     }
 }
@@ -279,11 +282,15 @@ impl<F: File> Segment<F> {
     }
 
     /// Writes the staged records as one commit, and says whether there were any. The caller must
-    /// sync the file, and then call [`on_synced`](Self::on_synced).
-    pub fn write_commit(&mut self) -> io::Result<bool> {
+    /// sync the file, and then call [`on_synced`](Self::on_synced). The commit is added to any `copies`.
+    pub fn write_commit(&mut self, copies: Option<&mut Vec<Commit>>) -> io::Result<bool> {
         let has_records = !self.staged.is_empty();
         if has_records {
-            self.push_last(&Entry::Close(self.manifest.end));
+            let Manifest { salt, end: offset, .. } = self.manifest;
+            self.push_last(&Entry::Close(offset));
+            if let Some(copies) = copies {
+                copies.push(Commit { salt, offset, bytes: self.staged.clone() });
+            }
             self.write_staged()?;
         }
         Ok(has_records)

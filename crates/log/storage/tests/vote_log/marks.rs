@@ -1,4 +1,4 @@
-//! A write is acknowledged only once its mark is durable.
+//! A write is acknowledged only once its mark or its mirror is durable.
 
 use std::time::Duration;
 
@@ -34,7 +34,7 @@ fn no_acknowledged_vote_passes_for_torn_amid_pipelined_commits_loads_and_new_seg
     for seed in 0..2000 {
         let (fs, rng) = (formatted(), &mut SmallRng::seed_from_u64(seed));
         let (mut log, _) = VoteLog::open(&fs, OWNER, options.clone(), seed).unwrap();
-        // On a slow disk, segments overlap.
+        // On a slow disk, segments overlap and commits are mirrored.
         log.observe_commit_time(Duration::from_secs(seed % 2));
         let mut acknowledged = 0;
         for slot in 1..rng.random_range(3..80) {
@@ -52,11 +52,45 @@ fn no_acknowledged_vote_passes_for_torn_amid_pipelined_commits_loads_and_new_seg
             assert!(acknowledged + 1 >= slot, "seed {seed}: a write waits for a third sync");
         }
         fs.crash(rng);
-        for (path, bytes) in fs.snapshot().0 {
+        for (path, bytes) in fs.snapshot().0.into_iter().filter(|it| !it.0.contains("mirror")) {
             let at = bytes.windows(40).position(|window| window == [acknowledged as u8; 40]);
             at.into_iter().for_each(|at| fs.damage(&path, at as u64).unwrap());
         }
-        let found = open(&fs).1;
-        assert!(!found.whole, "seed {seed}: the vote for slot {acknowledged} passed for torn");
+        for _ in 0..2 {
+            let (found, votes) = contents(&fs);
+            let is_kept = votes.len() >= acknowledged as usize;
+            assert!(!found.whole || is_kept, "seed {seed}: slot {acknowledged} passed for torn");
+            fs.crash(rng);
+        }
     }
+}
+
+#[test]
+fn a_mirrored_vote_survives_damage_even_if_the_power_fails_during_the_next_commit() {
+    let options =
+        VoteLogOptions { max_segment_bytes: 10 << 10, min_segment_bytes: 8 << 10, ..TINY };
+    let mut repaired = 0;
+    for seed in 0..1000 {
+        let (fs, rng) = (MemFs::new(), &mut SmallRng::seed_from_u64(seed));
+        fs.make_harsh(seed);
+        VoteLog::format(&fs, options.clone()).unwrap();
+        let (mut log, _) = VoteLog::open(&fs, OWNER, options.clone(), seed).unwrap();
+        log.observe_commit_time(Duration::from_secs(1));
+        let job = |slot| [DiskJob::Write(Ticket(slot), vec![vote(slot, 1, 40)])];
+        let before = fs.syncs();
+        assert!(synced(&log.run(job(1)).unwrap()) && fs.syncs() == before + 1);
+        fs.fail_after(Some(rng.random_range(0..6)));
+        log.run(job(2)).unwrap_err();
+        fs.crash(rng);
+
+        let path = segments(&fs).pop().unwrap();
+        let at = fs.snapshot().0[&path].windows(40).position(|window| window == [1; 40]);
+        fs.damage(&path, at.unwrap() as u64).unwrap();
+        let (found, votes) = contents(&fs);
+        assert!(!found.whole || votes[0].slot == Slot(1), "seed {seed}");
+        repaired += u32::from(found.whole);
+        fs.crash(rng);
+        assert_eq!(contents(&fs), (found, votes), "seed {seed}");
+    }
+    assert!(repaired > 300, "only {repaired} were repaired");
 }

@@ -45,17 +45,14 @@ fn run_slowly(fs: &MemFs, records: &[Record], rng: &mut SmallRng) -> usize {
 }
 
 #[test]
-fn on_a_slow_disk_each_commit_takes_one_sync_and_nothing_else_does() {
+fn on_a_slow_disk_each_commit_waits_for_one_sync_and_nothing_else_does() {
     let fs = formatted();
     let (mut log, _) = open_slow(&fs, 0).unwrap();
     let mut history = Vec::new();
     for slot in 1..290 {
         let before = fs.syncs() + fs.folder_syncs();
         history.extend([vote(slot, 1, 100), trim(slot.saturating_sub(5))]);
-        let job = DiskJob::Write(Ticket(slot), history[history.len() - 2..].to_vec());
-        let events = log.run_pipelined([job]).unwrap();
-        assert!(slot == 1 || matches!(events[..], [DiskEvent::Synced(it)] if it.0 == slot - 1));
-        log.tend().unwrap();
+        assert!(synced(&write(&mut log, &history[history.len() - 2..])));
         // The first segment was made for a quick disk, and ends too soon.
         let waits = fs.syncs() + fs.folder_syncs() - before;
         assert!(slot < 10 || waits == 1, "slot {slot} waited for {waits} syncs");
