@@ -111,6 +111,11 @@ impl Namespace {
         &self.client
     }
 
+    /// See [`Client::settle`].
+    pub async fn settle(&self) -> Result<(), Error> {
+        Ok(self.client.settle().await?)
+    }
+
     /// The routes that it shares with the other clients of its [`Cluster`](crate::Cluster).
     pub fn routes(&self) -> &RouteCache {
         &self.routes

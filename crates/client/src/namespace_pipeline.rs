@@ -73,6 +73,12 @@ impl NamespacePipeline {
         self.pipeline.prepare().await;
     }
 
+    /// See [`Pipeline::settle`].
+    pub async fn settle(&mut self) -> Result<(), Failure> {
+        assert_eq!(self.in_flight(), 0, "outcomes would be lost");
+        self.pipeline.settle().await
+    }
+
     /// See [`Pipeline::close`].
     pub async fn close(self) {
         self.pipeline.close().await;

@@ -9,7 +9,7 @@ use gridlog_client::api::Op;
 use gridlog_client::core::{Directory, Session};
 use gridlog_client::routing::{RouteCache, Router};
 use gridlog_client::{Call, Client, Cluster, Failure, Options};
-use gridlog_protocol::{MachineId, PartitionId, Settings, Time};
+use gridlog_protocol::{MachineId, PartitionId, Route, Settings, Time};
 use tokio::net::TcpListener;
 use tokio::time::timeout;
 
@@ -53,4 +53,18 @@ fn an_operation_that_waits_for_room_in_its_session_ends_by_its_own_timeout() {
     assert_eq!(wake, Time(0) + BRIEF);
     router.poll(&mut session, wake, &mut on_done);
     assert_eq!(outcomes, [(7, Some(Failure::Unavailable))]);
+}
+
+#[tokio::test]
+async fn a_write_that_is_dropped_leaves_the_window_at_once() {
+    let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let seeds = [silent.local_addr().unwrap().to_string()];
+    let cluster = Cluster::from_seeds(MachineId::constant("test", 1), seeds);
+    for window in [1, usize::MAX] {
+        let client =
+            Client::new(&cluster, Options { window, timeout: 10 * LONG, ..Options::default() });
+        let writes = [(); 2].map(|()| client.write(Route::One(PartitionId(1)), b"dropped"));
+        assert!(timeout(BRIEF, join_all(writes)).await.is_err());
+        assert_eq!(timeout(LONG, client.settle()).await, Ok(Ok(())));
+    }
 }

@@ -134,3 +134,22 @@ fn a_valid_operation_with_too_many_participants_is_overloaded_and_not_invalid() 
     script.deliver(Err(Failure::Invalid));
     assert_eq!(script.outcome(), Err(Failure::Invalid));
 }
+
+#[test]
+fn a_transaction_that_is_refused_for_its_copies_is_not_called_invalid() {
+    let names = Vec::from_iter((0..128).map(|number| format!("{number:03}")));
+    let mut ranges = Vec::from_iter(names.iter().map(String::as_str).zip(1..));
+    ranges[0].0 = "";
+    let cache = cache_of([slice("/v", &ranges)]);
+    for (length, failure) in [(1, Failure::Invalid), (245, Failure::Overloaded)] {
+        let path = |name| format!("/v/{name}{0}/{0}", "x".repeat(length));
+        let mut txn = gridlog_client::api::Txn::default();
+        for pair in names.chunks(2) {
+            txn.push(rename(&path(&pair[0]), &path(&pair[1])));
+        }
+        let mut script = Script::numbered(&cache, txn.op(), Some(NUMBER));
+        script.send();
+        script.deliver(Err(Failure::Invalid));
+        assert_eq!(script.outcome(), Err(failure));
+    }
+}

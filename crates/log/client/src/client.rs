@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -32,13 +33,16 @@ const FOREVER: Duration = Duration::from_secs(365 * 24 * 3600);
 
 /// Sends commands and queries to any state machine. Clones share one session and its connections.
 ///
-/// A write whose future is dropped may still happen, once. Dropping the last clone closes the
-/// session in the background; a program that is about to exit should [`close`](Self::close) it.
+/// A write whose future is dropped is not sent again, but may still happen, once, until the client
+/// has [settled](Self::settle). Dropping the last clone closes the session in the background; a
+/// program that is about to exit should [`close`](Self::close) it.
 #[derive(Clone, Debug)]
 pub struct Client {
     jobs: mpsc::UnboundedSender<Job>,
     /// Bounds the queue. A job takes a permit, which the worker gives back when the job leaves.
     room: Arc<Semaphore>,
+    /// Tells the worker that some caller has gone before its answer came.
+    has_cancelled: Arc<AtomicBool>,
     machine: Option<MachineId>,
     timeout: Duration,
     is_impatient: bool,
@@ -70,6 +74,7 @@ impl Client {
         let client = Client {
             jobs,
             room: room.clone(),
+            has_cancelled: Arc::default(),
             machine,
             timeout,
             is_impatient: false,
@@ -80,8 +85,17 @@ impl Client {
         let pipeline = cluster.pipeline(options);
         let (received, taken, replies) = Default::default();
         let expiry = Box::pin(sleep(FOREVER));
-        let mut worker =
-            Worker { pipeline, inbox, room, received, taken, expiry, replies, has_yielded: false };
+        let mut worker = Worker {
+            pipeline,
+            inbox,
+            room,
+            has_cancelled: client.has_cancelled.clone(),
+            received,
+            taken,
+            expiry,
+            replies,
+            has_yielded: false,
+        };
         tokio::spawn(poll_fn(move |cx| worker.poll(cx)));
         client
     }
@@ -105,6 +119,7 @@ impl Client {
             Client {
                 jobs,
                 room,
+                has_cancelled: Arc::default(),
                 machine: None,
                 timeout,
                 is_impatient: false,
@@ -212,6 +227,15 @@ impl Client {
         self.call(Call::CloseSession(client)).await.map(drop)
     }
 
+    /// Once this has succeeded, no write that had failed or been dropped before it can still run, so
+    /// a read shows whether it did. It sends nothing unless a write is in doubt, and leaves other
+    /// writes in flight alone.
+    ///
+    /// To settle a write that has an [`Identity`], repeat it or close its session.
+    pub async fn settle(&self) -> Result<(), Failure> {
+        self.call(Call::Settle).await.map(drop)
+    }
+
     /// Closes the session that this client and its clones write under, waiting at most a second.
     /// Call it before the program exits, when no write is in flight. A later write opens another.
     pub async fn close(&self) {
@@ -255,12 +279,12 @@ impl Client {
             }
             Err(_) => Some(Box::pin(self.queue(job))),
         };
+        let mut awaited = Awaited { outcome, has_cancelled: &self.has_cancelled };
         async move {
             if let Some(queueing) = queueing {
                 queueing.await?;
             }
-            // The worker goes only with its runtime, and may have sent the request by then.
-            outcome.await.unwrap_or(Err(Failure::Unknown))
+            awaited.outcome().await
         }
     }
 
@@ -274,10 +298,33 @@ impl Client {
     }
 }
 
+/// A caller's end of a job. Dropping it before the outcome has come cancels the job.
+struct Awaited<'a> {
+    outcome: oneshot::Receiver<Result<Vec<u8>, Failure>>,
+    has_cancelled: &'a AtomicBool,
+}
+
+impl Awaited<'_> {
+    async fn outcome(&mut self) -> Result<Vec<u8>, Failure> {
+        // The worker goes only with its runtime, and may have sent the request by then.
+        (&mut self.outcome).await.unwrap_or(Err(Failure::Unknown))
+    }
+}
+
+impl Drop for Awaited<'_> {
+    fn drop(&mut self) {
+        if !self.outcome.is_terminated() {
+            self.outcome.close();
+            self.has_cancelled.store(true, Ordering::Release);
+        }
+    }
+}
+
 struct Worker {
     pipeline: Pipeline,
     inbox: mpsc::UnboundedReceiver<Job>,
     room: Arc<Semaphore>,
+    has_cancelled: Arc<AtomicBool>,
     /// Only a buffer for receiving.
     received: Vec<Job>,
     /// Out of the inbox, and waiting for room in the pipeline.
@@ -347,11 +394,18 @@ impl Worker {
     }
 
     fn submit_taken(&mut self) {
+        // This comes first, so that a `Settle` covers the writes that were dropped before it.
+        if self.has_cancelled.swap(false, Ordering::Acquire) {
+            self.pipeline.cancel_writes(|token| self.replies[token as usize].0.is_closed());
+        }
         let (now, before) = (Instant::now(), self.taken.len());
         while self.pipeline.has_room()
             && let Some(job) = self.taken.pop_front()
         {
             let Job { call, bytes, deadline, is_tentative, is_impatient, reply } = job;
+            if reply.is_closed() && matches!(call, Call::Write { .. } | Call::WriteAs { .. }) {
+                continue;
+            }
             let (call, token) = (call.with_bytes(&bytes).0, self.replies.vacant_key() as Token);
             let timeout = deadline.saturating_duration_since(now);
             let taken = match is_tentative {
@@ -385,6 +439,7 @@ impl<'a> Call<'a> {
             Call::OpenSession => (Call::OpenSession, &[]),
             Call::CloseSession(client) => (Call::CloseSession(client), &[]),
             Call::CloseOwnSession => (Call::CloseOwnSession, &[]),
+            Call::Settle => (Call::Settle, &[]),
         }
     }
 }

@@ -24,6 +24,6 @@ pub use self::client::Client;
 pub use self::cluster::{Cluster, ClusterWith, Routes};
 pub use self::core::{Call, Failure, Full, Identity, OpenedSession, Options, Token, decode_parts};
 pub use self::feed::{Feed, WatchError};
-pub use self::pipeline::{Pipeline, instant_of, now};
+pub use self::pipeline::{CLOSE_TIMEOUT, Pipeline, instant_of, now};
 pub use self::reader::Reader;
 pub use self::revocable::Revocable;

@@ -25,7 +25,7 @@ const READS_PER_TURN: usize = 4;
 const LONGEST_SLEEP: Duration = Duration::from_secs(60);
 
 /// Closing a session is a courtesy, since it would expire anyway. So nobody waits longer for it.
-pub(crate) const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+pub const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Sessions that share a directory must share a clock.
 static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
@@ -134,6 +134,20 @@ impl Pipeline {
             self.session.client().map_or(Poll::Pending, |_| Poll::Ready(()))
         })
         .await;
+    }
+
+    /// As [`Client::settle`](crate::Client::settle). Nothing may be in flight: otherwise, submit a
+    /// [`Call::Settle`].
+    pub async fn settle(&mut self) -> Result<(), Failure> {
+        assert_eq!(self.session.in_flight(), 0, "outcomes would be lost");
+        self.session.submit(Call::Settle, 0).map_err(|Full| Failure::Overloaded)?;
+        let mut settled = None;
+        loop {
+            self.drive(|_, outcome| settled = Some(outcome.map(drop))).await;
+            if let Some(outcome) = settled {
+                return outcome;
+            }
+        }
     }
 
     /// Gives up the requests in flight and closes the session, waiting at most a second for that.

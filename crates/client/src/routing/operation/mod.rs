@@ -21,6 +21,8 @@ use std::collections::VecDeque;
 use gridlog_metadata::api::{
     self, MAX_CARRIED_BYTES, MAX_SPLIT_DIRECTORIES, Op, Outcome, Reply, decode_reply, partition_of,
 };
+use gridlog_protocol::wire::builder::MAX_COPIES_BYTES;
+use gridlog_protocol::wire::frontend::MAX_COMMAND_BYTES;
 use gridlog_protocol::{MAX_PARTICIPANTS, Participants, PartitionId, Route, Seq, Time, codec};
 
 use self::dead_shards::Rerouting;
@@ -230,7 +232,10 @@ impl Operation {
             {
                 self.on_too_wide();
             }
-            (None, Err(Failure::Invalid)) if self.is_directory_wide() && !self.is_import() => {
+            (None, Err(Failure::Invalid))
+                if (self.is_directory_wide() || self.may_have_too_many_copies())
+                    && !self.is_import() =>
+            {
                 self.finish(Err(Failure::Overloaded));
             }
             // A tenant's oldest writes are paced, and a redirected attempt has used up this one's turn.
@@ -246,6 +251,15 @@ impl Operation {
     /// the operation valid by then, so only their number can be refused, and merges will lower that.
     fn is_directory_wide(&self) -> bool {
         !self.needs.holders.is_empty() || matches!(self.progress, Progress::Page(_))
+    }
+
+    /// Whether a batcher may have refused the last attempt for the number of shards that it needed.
+    /// That changes with the layout, so an earlier call with the same identity may have run.
+    fn may_have_too_many_copies(&self) -> bool {
+        // A partition that is moving is on two shards.
+        let most_copies = self.tried.as_ref().map_or(0, |route| 2 * route.partitions().len());
+        self.command.len() <= MAX_COMMAND_BYTES
+            && self.command.len() * most_copies > MAX_COPIES_BYTES
     }
 
     fn attempt(&mut self, cache: &RouteCache) -> Step<'_> {

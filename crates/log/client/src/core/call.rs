@@ -46,6 +46,9 @@ pub enum Call<'a> {
     /// The same for the session under which [`Call::Write`]s are numbered, if one is open. Writes
     /// that are in flight may fail with [`Failure::SessionExpired`]. Later ones open a new session.
     CloseOwnSession,
+    /// Once this has succeeded, no [`Call::Write`] that had ended before it can still run. It closes
+    /// the sessions of those that are in doubt, after their other writes have ended.
+    Settle,
 }
 
 impl Call<'_> {
@@ -60,7 +63,9 @@ impl Call<'_> {
             Call::WriteAs { identity, route, command, .. } => {
                 fits(command) && route.is_valid() && identity.seq.0 != 0
             }
-            Call::OpenSession | Call::CloseSession(_) | Call::CloseOwnSession => true,
+            Call::OpenSession | Call::CloseSession(_) | Call::CloseOwnSession | Call::Settle => {
+                true
+            }
         }
     }
 }
@@ -139,7 +144,10 @@ pub enum Failure {
          see 'Who may do what' in docs/security.md"
     )]
     Denied,
-    #[error("no answer came in time, so the write may have happened, once: read to find out")]
+    #[error(
+        "no answer came in time, so the write may have happened, once, or may yet: \
+         `settle`, and then read to find out"
+    )]
     Unknown,
     #[error(
         "the session has forgotten this write, which may have happened, once: read to find out"
@@ -185,8 +193,8 @@ pub struct Full;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Options {
-    /// How many requests may be unfinished at once. Memory follows use, not this limit. Writes
-    /// that a dead shard may have got do not count, up to as many again.
+    /// How many requests may be unfinished at once, up to about four million. Memory follows use,
+    /// not this limit. Writes that a dead shard may have got do not count, up to as many again.
     pub window: usize,
     /// How long a request is retried before it fails.
     pub timeout: Duration,

@@ -132,6 +132,11 @@ impl Session {
         self.requests.make_impatient();
     }
 
+    /// Sends the chosen writes no more. They end at the next poll, as if their time had run out.
+    pub fn cancel_writes(&mut self, is_cancelled: impl Fn(Token) -> bool) {
+        self.requests.cancel_writes(is_cancelled);
+    }
+
     /// Opens the replicated session now, rather than with the first write.
     pub fn prepare_to_write(&mut self) {
         self.requests.open_own_session();

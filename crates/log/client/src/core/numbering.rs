@@ -144,8 +144,9 @@ impl Numbering {
     }
 }
 
-/// The sessions that take no new writes, because one of theirs is stuck. A write that may have run
-/// must keep its session, so each is kept alive until its writes have ended, and is then closed.
+/// The sessions that take no new writes, because one of theirs is stuck or is being settled. A write
+/// that may have run must keep its session, so each is kept alive until its writes have ended, and
+/// is then closed.
 #[derive(Default)]
 pub struct Replaced {
     sessions: Vec<Numbering>,
@@ -159,6 +160,10 @@ impl Replaced {
 
     pub fn add(&mut self, session: Numbering) {
         self.sessions.push(session);
+    }
+
+    pub fn has_writes_of(&self, client: ClientId) -> bool {
+        self.sessions.iter().any(|it| it.client == client && !it.finished.is_empty())
     }
 
     /// Brings the floor of a retry up to date, if it is of one of these sessions.

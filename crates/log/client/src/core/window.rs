@@ -40,6 +40,11 @@ pub enum Kind {
     /// Opens the session under which the writes are numbered. No caller waits for it.
     OpenOwnSession,
     CloseSession(ClientId),
+    /// Closes `client`, and then each other unsettled session up to `last`.
+    Settle {
+        client: ClientId,
+        last: ClientId,
+    },
 }
 
 /// A [`Route`] in the little room that a [`Pending`] has for it.
@@ -218,7 +223,9 @@ impl Window {
             }
             Kind::OpenSession | Kind::OpenOwnSession => Request::OpenProvisionalSession { tag },
             Kind::ConfirmSession(it) => Request::ConfirmSession { tag, client: it.client },
-            Kind::CloseSession(client) => Request::CloseSession { tag, client },
+            Kind::CloseSession(client) | Kind::Settle { client, .. } => {
+                Request::CloseSession { tag, client }
+            }
         }
     }
 
@@ -332,6 +339,12 @@ impl Pending {
     /// Whether it is a write, or the close of a session, that may have taken effect or may yet.
     pub fn is_in_doubt(&self) -> bool {
         matches!(self.kind, Kind::Write { .. } | Kind::CloseSession(_)) && self.doubts != 0
+    }
+
+    /// The session of a write that the library has numbered, if the write is in doubt.
+    pub fn session_in_doubt(&self) -> Option<ClientId> {
+        let Kind::Write { number: Some(number), .. } = self.kind else { return None };
+        (number.is_own && self.is_in_doubt()).then_some(number.identity.client)
     }
 
     /// Whether a refusal for load may not end it. A retry could still fetch the answer to an attempt

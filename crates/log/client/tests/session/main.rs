@@ -7,6 +7,7 @@ mod dead_shards;
 mod failover;
 mod overload;
 mod retries;
+mod settling;
 mod sidecars;
 mod world;
 mod writes;

@@ -1,6 +1,8 @@
 //! The life of a request: sending it, sending it again, and deciding how it ended.
 
-use std::collections::VecDeque;
+mod sessions;
+
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use gridlog_flow::RetryBudget;
@@ -21,11 +23,11 @@ use super::parts::{Part, Parts};
 use super::send_window::SendWindow;
 use super::spacing::Spacing;
 use super::steering::Demand;
-use super::window::{Kind, Number, Pending, Stage, StoredRoute, Window};
-use super::{
-    Call, Diverted, Failure, Full, Identity, OnDone, OpenedSession, Options, ShouldDivert, Token,
-};
+use super::window::{Kind, Number, Stage, StoredRoute, Window};
+use super::{Call, Diverted, Failure, Full, Identity, OnDone, Options, ShouldDivert, Token};
 
+/// A tag names a place in the window, and must have enough bits left to count that place's attempts.
+const LARGEST_WINDOW: usize = (1 << 22) - 1;
 /// How many resends a session may save up for.
 const RESENDS_AT_ONCE: usize = 32;
 /// A shard counts as dead once it has given no result for this long after a refusal, in multiples of
@@ -58,6 +60,8 @@ pub struct Requests {
     parked: Vec<Tag>,
     numbering: Option<Numbering>,
     replaced: Replaced,
+    /// Its own sessions in which a write was given up that may still run.
+    unsettled: BTreeSet<ClientId>,
     is_opening: bool,
     backoff: Resends,
     spacing: Spacing,
@@ -81,7 +85,8 @@ enum Start {
 }
 
 impl Requests {
-    pub fn new(options: Options, settings: Settings, seed: u64) -> Requests {
+    pub fn new(mut options: Options, settings: Settings, seed: u64) -> Requests {
+        options.window = options.window.min(LARGEST_WINDOW);
         Requests {
             // As many again may be excused, and one more opens the session.
             window: Window::new(options.window.saturating_mul(2).saturating_add(1)),
@@ -100,6 +105,7 @@ impl Requests {
             parked: Vec::new(),
             numbering: None,
             replaced: Replaced::default(),
+            unsettled: BTreeSet::new(),
             is_opening: false,
             backoff: Resends::new(settings.patience),
             spacing: Spacing::default(),
@@ -166,6 +172,10 @@ impl Requests {
                 self.close_own_session(timeout, token);
                 return Ok(());
             }
+            Call::Settle => {
+                self.settle(timeout, token);
+                return Ok(());
+            }
         };
         let tag = match participants {
             _ if !is_valid => self.window.insert(kind, &[], token),
@@ -192,21 +202,14 @@ impl Requests {
         }
     }
 
-    pub fn open_own_session(&mut self) {
-        if self.numbering.is_none() && !std::mem::replace(&mut self.is_opening, true) {
-            let tag = self.window.insert(Kind::OpenOwnSession, &[], 0);
-            self.queue.push_back(tag);
+    /// Makes the chosen writes time out at the next poll, before anything more is sent.
+    pub fn cancel_writes(&mut self, is_cancelled: impl Fn(Token) -> bool) {
+        for pending in self.window.iter_mut() {
+            if matches!(pending.kind, Kind::Write { .. }) && is_cancelled(pending.token) {
+                (pending.deadline, self.next_sweep) = (Time(0), Time(0));
+                self.unsettled.extend(pending.session_in_doubt());
+            }
         }
-    }
-
-    pub fn close_own_session(&mut self, timeout: Duration, token: Token) {
-        self.replaced.close_all();
-        let (client, start) = match self.numbering.take() {
-            Some(numbering) => (numbering.client(), Start::Send),
-            None => (ClientId::default(), Start::Finish(Ok(()))),
-        };
-        let tag = self.window.insert(Kind::CloseSession(client), &[], token);
-        self.fresh.push((tag, timeout, start));
     }
 
     /// Forgets every unfinished request, without an outcome.
@@ -229,7 +232,7 @@ impl Requests {
             if let Start::Finish(outcome) = start {
                 self.finish(tag, outcome.map(|()| &[][..]), now, on_done);
             } else if let Some(pending) = self.window.get(tag) {
-                pending.deadline = now + timeout;
+                pending.deadline = pending.deadline.min(now + timeout);
                 self.next_sweep = self.next_sweep.min(pending.deadline);
                 let destination = placement.and_then(|it| self.destination_of(tag, it));
                 match destination.and_then(|it| self.pauses.end_of(&it)) {
@@ -271,6 +274,11 @@ impl Requests {
         let (room, mut sent) = (self.send_window.room(batcher, self.window.len(), now), 0);
         while batcher.has_room() && sent < room {
             let Some(tag) = self.queue.pop_front() else { break };
+            if let Some(Kind::Settle { client, .. }) = self.window.get(tag).map(|it| it.kind)
+                && self.rests_until_drained(tag, client, now)
+            {
+                continue;
+            }
             let Some(pending) = self.window.get(tag) else { continue };
             if let Kind::Write { number, .. } = &mut pending.kind {
                 self.replaced.prepare(number);
@@ -320,20 +328,6 @@ impl Requests {
             self.next_sweep = self.next_sweep.min(due);
         } else {
             self.finish(tag, Err(Failure::Overloaded), now, on_done);
-        }
-    }
-
-    fn keep_session_alive(&mut self, batcher: &mut Link, alarm: &mut Alarm) {
-        self.numbering.take_if(|numbering| numbering.may_have_expired(alarm.now));
-        let (now, limit) = (alarm.now, self.settings.patience / 2);
-        if self.replaced.has_room()
-            && let Some(held_up) = self.numbering.take_if(|it| it.is_held_up(now, limit))
-        {
-            self.replaced.add(held_up);
-        }
-        self.replaced.renew_or_close(batcher, alarm);
-        if let Some(numbering) = &mut self.numbering {
-            numbering.renew_if_due(batcher, alarm);
         }
     }
 
@@ -468,29 +462,6 @@ impl Requests {
         }
     }
 
-    pub fn on_session_opened(&mut self, tag: Tag, opened: OpenedSession, now: Time) {
-        self.fruitless_since = None;
-        match self.window.get(tag).map(|pending| pending.kind) {
-            Some(Kind::OpenSession) => self.confirm_session(tag, opened),
-            Some(Kind::OpenOwnSession) => {
-                self.window.remove(tag);
-                self.is_opening = false;
-                self.numbering = Some(Numbering::new(opened.client, opened.ttl, now));
-                self.parked.drain(..).rev().for_each(|tag| self.queue.push_front(tag));
-            }
-            _ => {}
-        }
-    }
-
-    /// The confirmation is a new request, so that late answers to the opens cannot end it.
-    fn confirm_session(&mut self, open: Tag, opened: OpenedSession) {
-        let Some(&mut Pending { token, deadline, .. }) = self.window.get(open) else { return };
-        self.window.remove(open);
-        let tag = self.window.insert(Kind::ConfirmSession(opened), &[], token);
-        self.window.get(tag).expect("it has just been inserted").deadline = deadline;
-        self.queue.push_back(tag);
-    }
-
     /// Asks for the memory of the requests that a frame answers, so that the misses overlap.
     pub fn prefetch(&self, frame: &[u8]) {
         for response in codec::decode_each(frame) {
@@ -513,6 +484,7 @@ impl Requests {
             Kind::Read(_) | Kind::Write { .. } | Kind::CloseSession(_) => {
                 self.finish(tag, Ok(result), now, on_done);
             }
+            Kind::Settle { client, last } => self.on_settled(tag, [client, last], now, on_done),
             Kind::ConfirmSession(opened) => self.finish(tag, Ok(&opened.encode()), now, on_done),
             _ => {}
         }
@@ -651,6 +623,9 @@ impl Requests {
         let (token, outcome) = (pending.token, outcome.map_err(|failure| pending.verdict(failure)));
         let may_go_elsewhere = pending.is_tentative && outcome == Err(Failure::Unavailable);
         let (kind, first) = (pending.kind, pending.first);
+        if outcome.is_err() {
+            self.unsettled.extend(pending.session_in_doubt());
+        }
         if pending.is_stranded && pending.is_in_doubt() {
             self.excused = self.excused.saturating_sub(1);
         }
