@@ -1,6 +1,7 @@
 //! How a failed operation is explained to people.
 
-use anyhow::anyhow;
+use std::fmt;
+
 use gridlog_client::{Cluster, Error, Failure};
 use gridlog_log_client::{ClusterWith, Routes};
 use gridlog_metadata::Path;
@@ -16,10 +17,31 @@ pub const TXN_RULES: &str = "a transaction has 1 to 64 writes and checks inside 
 
 const STOP_COLLECTING: &str = "if it collects dead files, turn that off first";
 
+/// An error that ends with the name that scripts go by, such as `[not_found]`.
+#[derive(Debug)]
+pub struct Named {
+    subject: String,
+    pub message: String,
+    pub name: &'static str,
+}
+
+impl fmt::Display for Named {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}{} [{}]", self.subject, self.message, self.name)
+    }
+}
+
+impl std::error::Error for Named {}
+
+pub fn named(name: &'static str, message: String) -> anyhow::Error {
+    Named { subject: String::new(), message, name }.into()
+}
+
 /// A failure of a command that a person typed, with its paths and the name that scripts go by.
 pub fn about(error: Error, op: Op<'_>, cluster: &Cluster) -> anyhow::Error {
     let to = op.destination().map(|to| format!(" to {}", escape::line(to))).unwrap_or_default();
-    anyhow!("{}{to}: {} [{}]", escape::line(op.path()), explain(error, op, cluster), error.name())
+    let subject = format!("{}{to}: ", escape::line(op.path()));
+    Named { subject, message: explain(error, op, cluster), name: error.name() }.into()
 }
 
 pub fn explain(error: Error, op: Op<'_>, cluster: &Cluster) -> String {

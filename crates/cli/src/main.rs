@@ -4,6 +4,7 @@
 mod commands;
 mod errors;
 mod json;
+mod session;
 
 use std::pin::Pin;
 use std::process::ExitCode;

@@ -1,11 +1,12 @@
 use std::io::{self, Write};
 
-use anyhow::{anyhow, bail};
+use anyhow::bail;
 use gridlog_cluster::stock;
 use gridlog_kv::{Answer, MAX_ENTRY_BYTES, Op, partition_of};
 
-use crate::common::{ConfigPath, Timeout, block_on};
-use crate::errors::explain_failure;
+use crate::common::{ConfigPath, Timeout};
+use crate::errors::{explain_failure, named};
+use crate::session::with_client;
 
 /// Use a key-value cluster, as made by `gridlog up --machine kv`
 #[derive(clap::Args)]
@@ -33,13 +34,12 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
         Order::Put { key, value } => Op::Put { key: key.as_bytes(), value: value.as_bytes() },
         Order::Delete { key } => Op::Delete { key: key.as_bytes() },
     };
-    let result = block_on(async {
-        let client = args.timeout.client(&cluster);
+    let result = with_client(&args.timeout, &cluster, async |client| {
         let outcome = match op {
             Op::Get { key } => client.read(partition_of(key), &op.encode()).await,
             _ => client.write(op.route(), &op.encode()).await,
         };
-        outcome.map_err(|failure| anyhow!(explain_failure(failure, &cluster)))
+        outcome.map_err(|failure| named(failure.into(), explain_failure(failure, &cluster)))
     })?;
     match Answer::decode(&result)? {
         Answer::Done => Ok(()),

@@ -13,6 +13,7 @@ mod pipe;
 mod ports;
 mod settings;
 mod shards;
+mod slips;
 mod splits;
 mod streams;
 mod typed_files;

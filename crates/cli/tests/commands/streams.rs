@@ -67,6 +67,23 @@ fn lines_are_appended_read_and_trimmed_and_each_limit_has_its_error() {
 }
 
 #[test]
+fn input_is_taken_as_bytes_and_a_guard_holds_for_any_amount_of_it() {
+    let shell = Shell::with_cluster("--machine stream --plain");
+    assert_eq!(append(&shell, "s --if-end 0", ""), (String::new(), None));
+    shell.fail("stream info s", "[not_found]");
+    assert_eq!(append(&shell, "s", b"\xff\xfe\x01\na\n"), ("0\n1\n".into(), None));
+    assert_eq!(shell.run("stream read s --base64"), "0\t//4B\n1\tYQ==");
+
+    refused(&shell, "s --if-end 7", "", "", "[end_mismatch]");
+    refused(&shell, &"s".repeat(5000), "", "", "[invalid]");
+    // The length of such a record takes one byte more than its line's ending.
+    let line = "x".repeat(128) + "\n";
+    refused(&shell, "s --if-end 2", line.repeat((255 << 10) / 129), "", "with 0 appended");
+    assert_eq!(append(&shell, "s --if-end 2", line.repeat(5000)).1, None);
+    assert_eq!(append(&shell, "s --if-end 5002", ""), (String::new(), None));
+}
+
+#[test]
 fn streams_are_listed_and_deleted_and_no_position_is_used_again() {
     let shell = Shell::with_cluster("--machine stream --plain");
     for name in ["acme/b", "acme", "acme2", "acme/a"] {
@@ -161,4 +178,22 @@ async fn a_numbered_append_runs_once_and_a_certificate_covers_only_its_volumes_s
     shell.run("certs client shop --volume acme");
     assert_eq!(shell.run("stream read acme/s --as shop"), "0\ta\n1\tb");
     refused(&shell, "rival/s --as shop", "x\n", "", "do not permit");
+}
+
+#[test]
+fn a_command_says_that_its_write_may_yet_run_while_it_cannot_settle_it() {
+    let shell = Shell::with_cluster("--machine stream --plain");
+    shell.run("stream retain s --max-bytes 100");
+    let pids = Vec::from_iter(shell.nodes().iter().map(pid_of));
+    let mut writer = shell.command("stream append s --timeout 5");
+    writer.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut writer = writer.spawn().unwrap();
+    writeln!(writer.stdin.as_ref().unwrap(), "first").unwrap();
+    BufReader::new(writer.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+
+    pids.iter().for_each(|&pid| kill_process(pid, Signal::STOP).unwrap());
+    writeln!(writer.stdin.as_ref().unwrap(), "second").unwrap();
+    let said = String::from_utf8(writer.wait_with_output().unwrap().stderr).unwrap();
+    pids.iter().for_each(|&pid| kill_process(pid, Signal::CONT).unwrap());
+    assert!(said.contains("a read cannot tell") && said.contains("[unknown]"), "{said}");
 }

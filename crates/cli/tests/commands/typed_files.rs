@@ -1,8 +1,10 @@
 //! A file as people save or type it gives the same result as a clean one, or a message with its line.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
 use gridlog_cluster::Config;
+use gridlog_transport::tls::revoked_in;
 
 use crate::harness::Shell;
 
@@ -39,6 +41,20 @@ fn hosts_volumes_configurations_and_workloads_are_read_however_they_were_saved()
     }
     shell.write("hosts", b"db1\ndb2 z\xfcrich\n");
     shell.fail("init --hosts hosts -o other.toml", "line 2 is not UTF-8");
+}
+
+#[test]
+fn revocations_are_read_as_the_go_and_python_clients_read_them() {
+    let shell = Shell::new();
+    let table = include_str!("../../../../clients/cases/revocations.json");
+    for (text, names) in serde_json::from_str::<BTreeMap<String, BTreeSet<String>>>(table).unwrap()
+    {
+        let plain = [text.replace('\n', "\r").into_bytes(), text.clone().into_bytes()];
+        for saved in as_windows_saves(&text).into_iter().chain(plain) {
+            shell.write("ca.pem", saved);
+            assert_eq!(revoked_in(&shell.path("")).unwrap(), names, "{text:?}");
+        }
+    }
 }
 
 #[test]

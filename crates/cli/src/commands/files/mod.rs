@@ -3,7 +3,9 @@
 mod collect;
 mod fields;
 mod show;
+mod slashes;
 pub mod txn;
+mod words;
 
 use std::io::{self, Write};
 use std::time::Duration;
@@ -15,8 +17,9 @@ use gridlog_metadata::api::{self, Answer, Fields, Kind, LeaseAction, Op, Xattrs}
 use self::collect::CollectCommand;
 use self::fields::{AttributeArgs, DataArgs, Followed, GuardArgs, IfId, TargetGuardArgs};
 use self::show::ListFormat;
-use crate::common::{ConfigPath, Timeout, block_on, seconds};
+use crate::common::{ConfigPath, Timeout, seconds};
 use crate::errors;
+use crate::session::with_client;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -76,15 +79,15 @@ pub enum Command {
     },
     /// Rename a file or a whole directory, atomically
     Mv {
-        #[arg(value_parser = path)]
+        #[arg(value_parser = path_as_typed)]
         from: String,
         /// The whole new path, or a directory to move it into if it ends with a slash
-        #[arg(value_parser = |text: &str| path(text).map(|_| text.to_owned()))]
+        #[arg(value_parser = path_as_typed)]
         to: String,
         /// Replace what is at TO, as rename(2) does
         #[arg(long, group = "onto")]
         replace: bool,
-        /// Swap FROM and TO, which must both exist
+        /// Swap FROM and TO, which must both exist. If TO ends with a slash, both must be directories
         #[arg(long, group = "onto")]
         exchange: bool,
         #[command(flatten)]
@@ -96,8 +99,11 @@ pub enum Command {
     },
     /// Delete a file, a link or an empty directory, or with -r a whole subtree
     Rm {
+        /// Such as /acme/reports/q1. If it ends with a slash, it must be a directory
+        #[arg(value_parser = path_as_typed)]
+        path: String,
         #[command(flatten)]
-        target: Target,
+        timeout: Timeout,
         /// Delete all that is below it too, at once
         #[arg(short, short_alias = 'R', long)]
         recursive: bool,
@@ -233,7 +239,7 @@ pub struct Target {
     timeout: Timeout,
 }
 
-/// People type a trailing slash, and mean nothing by it.
+/// The service's paths have no slash at their end. See [`slashes`] for where a typed one matters.
 pub fn without_last_slash(text: &str) -> &str {
     text.strip_suffix('/').filter(|rest| !rest.is_empty()).unwrap_or(text)
 }
@@ -241,6 +247,10 @@ pub fn without_last_slash(text: &str) -> &str {
 pub fn path(text: &str) -> Result<String, &'static str> {
     let text = without_last_slash(text);
     gridlog_metadata::Path::parse(text).map(|_| text.to_owned()).map_err(|_| errors::PATH_RULES)
+}
+
+fn path_as_typed(text: &str) -> Result<String, &'static str> {
+    path(text).map(|_| text.to_owned())
 }
 
 /// As in coreutils, `G` and `GiB` are powers of 1,024, and `GB` is a power of 1,000.
@@ -314,11 +324,12 @@ impl Command {
                 let (guard, to_guard) = (guard.into(), to_guard.into());
                 (Op::Move { from, to: without_last_slash(to), replace, guard, to_guard }, timeout)
             }
-            Command::Rm { ref target, recursive: true, permanent: is_permanent, guard, .. } => {
-                target.with(|path| Op::RemoveAll { path, guard: guard.into(), is_permanent })
+            Command::Rm { ref path, ref timeout, recursive: true, permanent, guard, .. } => {
+                let (path, guard) = (without_last_slash(path), guard.into());
+                (Op::RemoveAll { path, guard, is_permanent: permanent }, timeout)
             }
-            Command::Rm { ref target, guard, .. } => {
-                target.with(|path| Op::Remove { path, guard: guard.into() })
+            Command::Rm { ref path, ref timeout, guard, .. } => {
+                (Op::Remove { path: without_last_slash(path), guard: guard.into() }, timeout)
             }
             Command::SetAttr { ref target, size, ref attributes, ref data, guard, .. } => {
                 let fields = fields(attributes, size, data.bytes());
@@ -380,33 +391,29 @@ pub fn run(command: Command, config: &ConfigPath) -> anyhow::Result<()> {
     let xattrs = command.xattrs();
     let (op, timeout) = command.followed_op(&xattrs);
     let format = if let Command::Ls { format, .. } = command { format } else { Default::default() };
-    block_on(async {
-        let namespace = Namespace::from(timeout.client(&cluster));
+    with_client(timeout, &cluster, async |client| {
+        let namespace = Namespace::from(client);
         let explained = |op: Op<'_>, outcome: Result<Answer, Error>| {
             outcome.map_err(|error| errors::about(error, op, &cluster))
         };
-        let outcome = match (&command, op) {
-            (Command::Mv { to: typed, .. }, Op::Move { from, to, replace, guard, to_guard })
-                if typed.ends_with('/')
-                    && is_directory(&namespace, to)
-                        .await
-                        .map_err(|error| errors::about(error, op, &cluster))? =>
-            {
-                let to = &format!("{typed}{}", from.rsplit('/').next().unwrap_or_default());
-                let op = Op::Move { from, to, replace, guard, to_guard };
-                explained(op, namespace.execute(op).await)
-            }
-            (Command::Rm { force: true, .. }, _) => match namespace.execute(op).await {
-                Err(Error::Rejected(api::Error::NotFound)) => Ok(Answer::Done),
-                outcome => explained(op, outcome),
-            },
-            _ => explained(op, namespace.execute(op).await),
+        let mut inside = String::new();
+        let (sent, outcome) = match slashes::resolve(&command, op, &mut inside, &namespace).await {
+            Ok(meant) => (meant, namespace.execute(meant).await),
+            Err(error) => (op, Err(error)),
         };
-        // No write follows.
-        namespace.client().close().await;
-        let mut answer = outcome?;
+        let mut answer = match (&command, outcome) {
+            (Command::Rm { force: true, .. }, Err(Error::Rejected(api::Error::NotFound))) => {
+                Answer::Done
+            }
+            (_, outcome) => explained(sent, outcome)?,
+        };
         loop {
-            show::answer(op, &answer, format)?;
+            match show::answer(op, &answer, format) {
+                Err(error) if !op.is_read() => {
+                    anyhow::bail!("it was done, but its result cannot be printed: {error}")
+                }
+                shown => shown?,
+            }
             let path = op.path();
             let next = match (&answer, op) {
                 (Answer::Page { entries, more: true }, _) => {
@@ -428,14 +435,6 @@ pub fn run(command: Command, config: &ConfigPath) -> anyhow::Result<()> {
             answer = explained(next, namespace.execute(next).await)?;
         }
     })
-}
-
-async fn is_directory(namespace: &Namespace, path: &str) -> Result<bool, Error> {
-    match namespace.stat(path).await {
-        Ok(found) => Ok(found.kind == Kind::Directory),
-        Err(Error::Rejected(_)) => Ok(false),
-        Err(error) => Err(error),
-    }
 }
 
 #[cfg(test)]

@@ -9,9 +9,10 @@ use gridlog_cluster::stock;
 use gridlog_metadata::api::{Op, StepAnswer, StepError, Txn};
 
 use super::fields::GuardArgs;
-use super::{Command, Target};
-use crate::common::{ConfigPath, Timeout, block_on, say};
+use super::{Command, Target, words};
+use crate::common::{ConfigPath, Timeout, say};
 use crate::errors;
+use crate::session::with_client;
 
 /// Far more than the largest transaction takes to type.
 const MAX_INPUT_BYTES: u64 = 1 << 20;
@@ -38,7 +39,7 @@ Steps:
   mkdir, create, symlink, set-attr, rm, mv, lease and quota set, with their usual options
 
 Steps may have the names that `gridlog pipe` uses too, such as `delete` and `lease_acquire`.
-Quote words as in a shell.";
+Quote words as in a shell. Its other syntax, such as `;` and `$`, is refused unless it is quoted.";
 
 #[derive(Parser)]
 #[command(name = "", no_binary_name = true)]
@@ -76,6 +77,12 @@ fn add_step(words: &[String], txn: &mut Txn) -> anyhow::Result<()> {
             if matches!(&*command, Command::Mv { to, exchange: false, .. } if to.ends_with('/')) {
                 bail!("give the whole new path, without a slash at its end");
             }
+            if let Command::Mv { from: path, exchange: false, .. } | Command::Rm { path, .. } =
+                &*command
+                && path.ends_with('/')
+            {
+                bail!("a step cannot check that it names a directory: leave out the last slash");
+            }
             if matches!(&*command, Command::Rm { force: true, .. }) {
                 bail!("a step cannot ignore a missing entry: leave out --force");
             }
@@ -90,12 +97,11 @@ pub fn run(Args { mut steps, timeout }: Args, config: &ConfigPath) -> anyhow::Re
         let input = gridlog_text::decoded(io::stdin().lock()).take(MAX_INPUT_BYTES);
         let text = io::read_to_string(input).context("cannot read the steps")?;
         ensure!((text.len() as u64) < MAX_INPUT_BYTES, errors::TXN_RULES);
-        steps.extend(text.lines().map(String::from));
+        steps.extend(gridlog_text::numbered_lines(&text).map(|(_, line)| line.into()));
     }
     let (mut txn, mut index) = (Txn::default(), 0);
     for step in &steps {
-        let words =
-            shlex::split(step).with_context(|| format!("step {index} has an open quote"))?;
+        let words = words::split(step).with_context(|| format!("step {index}"))?;
         if !words.is_empty() {
             add_step(&words, &mut txn).with_context(|| format!("step {index}"))?;
             index += 1;
@@ -103,10 +109,8 @@ pub fn run(Args { mut steps, timeout }: Args, config: &ConfigPath) -> anyhow::Re
     }
     ensure!(index > 0, "give at least one step; see `gridlog txn --help`");
     let cluster: gridlog_client::Cluster = config.cluster_of(stock::METADATA)?;
-    block_on(async {
-        let namespace = Namespace::from(timeout.client(&cluster));
-        let outcome = namespace.txn(&txn).await;
-        namespace.client().close().await;
+    with_client(&timeout, &cluster, async |client| {
+        let outcome = Namespace::from(client).txn(&txn).await;
         let answers = outcome.map_err(|failure| match failure {
             TxnError::Whole(error) => errors::about(error, txn.op(), &cluster),
             TxnError::Step(step @ StepError { error, .. }) => {
@@ -115,11 +119,12 @@ pub fn run(Args { mut steps, timeout }: Args, config: &ConfigPath) -> anyhow::Re
         })?;
         for answer in answers {
             match answer {
-                StepAnswer::Done => say!("ok")?,
+                StepAnswer::Done => say!("ok"),
                 StepAnswer::Made { id: number }
                 | StepAnswer::Changed { version: number }
-                | StepAnswer::Leased { token: number } => say!("{number}")?,
+                | StepAnswer::Leased { token: number } => say!("{number}"),
             }
+            .map_err(|error| anyhow!("it has committed, but cannot print its results: {error}"))?;
         }
         Ok(())
     })

@@ -7,6 +7,7 @@ use std::io::{self, BufRead, Read};
 
 use gridlog_client::{Cluster, Error, Failure, Identity, Namespace};
 use gridlog_cluster::stock;
+use gridlog_metadata::api::Answer;
 use serde_json::Value;
 use tokio::runtime::Runtime;
 
@@ -67,13 +68,15 @@ Operations, and their fields (? is optional):
   collect_forget path receipt
   open_session   gives a `client`. A write with `client` and `seq` (from 1) runs at most once,
                  and a repeat from any process gets the first answer, for the newest 1,024 writes
+  settle         succeeds once no earlier write without `client` and `seq` can still run
 
 ATTRIBUTES are mode? owner? group? mtime_ms? xattrs?. `data` is up to 4 KiB, in base64. `xattrs` is an
 object from names to values in base64, and `null` removes a name. `full` shows them and a link's `target`.
 With `id` and `token`, a write reaches that leased file even after renames.
 
-After the errors `unknown` and `session_expired` a write may have happened, once.
-After any other it has not. A write with `client` and `seq` may be a repeat, so it gets `unknown`
+After the errors `unknown` and `session_expired` a write may have happened, once, or may yet:
+`settle`, and then read to find out. After any other error it has not happened, and never will.
+A write with `client` and `seq` may be a repeat, so it gets `unknown`
 in place of `unavailable` and `overloaded`: send it again. `invalid` and `denied` speak only of
 the line that they answer."#;
 
@@ -127,12 +130,13 @@ fn parse(line: &[u8]) -> Result<Line, Value> {
 
 async fn serve(line: &Line, namespace: &Namespace, cluster: &Cluster) -> Value {
     let Some(op) = line.op() else {
-        return match namespace.client().open_session().await {
-            Ok(client) => answer::session(client),
-            Err(failure) => {
-                answer::error(failure.into(), &errors::explain_failure(failure, cluster))
-            }
+        let outcome = match line.is_settle() {
+            true => namespace.client().settle().await.map(|()| answer::of(Answer::Done)),
+            false => namespace.client().open_session().await.map(answer::session),
         };
+        return outcome.unwrap_or_else(|failure| {
+            answer::error(failure.into(), &errors::explain_failure(failure, cluster))
+        });
     };
     match namespace.execute_as(line.identity, op).await {
         Ok(answer) => answer::of(answer),

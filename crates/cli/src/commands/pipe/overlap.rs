@@ -7,6 +7,7 @@ use std::io::{self, BufReader, BufWriter, Write};
 use std::sync::Arc;
 
 use gridlog_client::{Cluster, Namespace};
+use gridlog_metadata::api::{Guard, Op};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
@@ -87,6 +88,12 @@ fn read_chunks(chunks: &mpsc::Sender<Chunk>, runtime: &Handle) {
 
 fn parse_with_access(text: &[u8]) -> Parsed {
     let line = parse(text).map_err(|refusal| refusal.to_string());
-    let access = line.as_ref().ok().and_then(Line::op).map(Access::of).unwrap_or_default();
+    let access = match &line {
+        // Like a change of the whole tree, it waits for the earlier lines and holds up the later ones.
+        Ok(line) if line.is_settle() => {
+            Access::of(Op::Remove { path: "/", guard: Guard::default() })
+        }
+        line => line.as_ref().ok().and_then(Line::op).map(Access::of).unwrap_or_default(),
+    };
     (line, access)
 }

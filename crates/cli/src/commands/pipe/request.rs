@@ -146,6 +146,7 @@ enum Request {
         receipt: ReceiptText,
     },
     OpenSession {},
+    Settle {},
 }
 
 /// The fields that all of [`SETTING_OPS`] have.
@@ -204,6 +205,9 @@ impl Line {
             _ if followed.is_some() && line.op().is_none() => {
                 Err("`id` needs a `token`, and no other `if_id`".into())
             }
+            Request::Settle {} if identity.is_some() => {
+                Err("to settle a write that has `client` and `seq`, send it again".into())
+            }
             Request::Delete { permanent: Some(true), recursive: None | Some(false), .. } => {
                 Err("`permanent` goes with `recursive`".into())
             }
@@ -214,7 +218,11 @@ impl Line {
         }
     }
 
-    /// `None` for opening a session, which is not the namespace's business.
+    pub fn is_settle(&self) -> bool {
+        matches!(self.request, Request::Settle {})
+    }
+
+    /// `None` for a request about sessions, which is not the namespace's business.
     pub fn op(&self) -> Option<Op<'_>> {
         let op = self.op_by_path()?;
         if self.followed.is_some() { op.following(self.followed) } else { Some(op) }
@@ -311,7 +319,7 @@ impl Line {
             Request::CollectForget { ref path, receipt: ReceiptText(receipt) } => {
                 Op::CollectForget { path, receipt }
             }
-            Request::OpenSession {} => return None,
+            Request::OpenSession {} | Request::Settle {} => return None,
         })
     }
 

@@ -6,15 +6,15 @@ mod read;
 
 use std::io::{self, Write};
 
-use anyhow::anyhow;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use gridlog_cluster::stock;
 use gridlog_stream::{Cluster, Error, Info, Retention, Streams, WhenFull};
 use serde_json::json;
 use strum::VariantNames;
 
-use crate::common::{ConfigPath, Timeout, block_on, say};
-use crate::errors::explain_failure;
+use crate::common::{ConfigPath, Timeout, say};
+use crate::errors::{explain_failure, named};
+use crate::session::with_client;
 
 /// Append to streams and follow them, in a cluster made by `gridlog up --machine stream`
 #[derive(clap::Args)]
@@ -94,22 +94,16 @@ impl Service {
 
     fn explain(&self, error: Error) -> anyhow::Error {
         match error {
-            Error::Failed(failure) => anyhow!(explain_failure(failure, &self.cluster)),
-            _ => error.into(),
+            Error::Failed(failure) => named(error.name(), explain_failure(failure, &self.cluster)),
+            _ => named(error.name(), error.to_string()),
         }
     }
 
-    /// Runs a command's work with a client, whose session is closed however the work ends.
     fn with_client<T>(
         &self,
         work: impl AsyncFnOnce(&Streams) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
-        block_on(async {
-            let streams = self.connect()?;
-            let outcome = work(&streams).await;
-            streams.client().close().await;
-            outcome
-        })
+        with_client(&self.timeout, &self.cluster, async |it| work(&Streams::new(it)?).await)
     }
 
     fn ask<T>(&self, ask: impl AsyncFnOnce(&Streams) -> Result<T, Error>) -> anyhow::Result<T> {

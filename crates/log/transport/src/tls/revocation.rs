@@ -54,7 +54,7 @@ pub fn revoke(folder: &Path, name: &str) -> Result<bool, TlsError> {
 /// counts as well as the whole, since a line that revoked nothing would leave a stolen key working.
 fn names_in(pem: &[u8]) -> BTreeSet<String> {
     let mut names = BTreeSet::new();
-    for line in String::from_utf8_lossy(pem).lines() {
+    for (_, line) in gridlog_text::numbered_lines(&String::from_utf8_lossy(pem)) {
         let Some((label, text)) = line.split_once(':') else { continue };
         if label.trim().eq_ignore_ascii_case(LABEL) {
             let listed = text.split(['#', ';']).next().unwrap_or_default().split(',');

@@ -1,17 +1,21 @@
 //! The commands that go through a whole tree: `export`, `find` and `du`.
 
+mod pattern;
+mod search;
+
 use std::io::{self, BufWriter, Write};
 use std::vec;
 
 use anyhow::ensure;
-use clap::{Args, FromArgMatches};
 use gridlog_client::{Cluster, Error, Namespace};
 use gridlog_cluster::stock;
 use gridlog_metadata::api::{Attributes, Details, FullEntry, Kind, Op};
 use indicatif::HumanBytes;
 
+use self::search::Search;
 use super::import::write_record;
-use crate::common::{ConfigPath, Timeout, block_on, eprintln};
+use crate::common::{ConfigPath, Timeout, eprintln};
+use crate::session::with_client;
 use crate::{errors, escape};
 
 #[derive(clap::Subcommand)]
@@ -57,61 +61,18 @@ pub struct Top {
     timeout: Timeout,
 }
 
-#[derive(Args)]
-pub struct Search {
-    /// Only those whose last name matches, such as '*.log'
-    #[arg(long, value_name = "PATTERN")]
-    name: Option<glob::Pattern>,
-    /// Only files, directories or links
-    #[arg(long = "type", value_name = "f|d|l", value_parser = kind)]
-    kind: Option<Kind>,
-    /// End each path with NUL instead of a newline, and do not escape it
-    #[arg(short = '0', long)]
-    zero: bool,
-}
-
-impl Search {
-    /// Adds options that are spelled as in find(1).
-    fn and(&self, expression: &[String]) -> anyhow::Result<Search> {
-        let words = expression.iter().map(|word| match &**word {
-            "-name" => "--name",
-            "-type" => "--type",
-            "-print0" => "--zero",
-            other => other,
-        });
-        let parser = Search::augment_args(clap::Command::new("find").no_binary_name(true));
-        let typed = Search::from_arg_matches(&parser.get_matches_from(words))?;
-        Ok(Search {
-            name: typed.name.or_else(|| self.name.clone()),
-            kind: typed.kind.or(self.kind),
-            zero: typed.zero || self.zero,
-        })
-    }
-}
-
-fn kind(letter: &str) -> Result<Kind, &'static str> {
-    match letter {
-        "f" => Ok(Kind::File),
-        "d" => Ok(Kind::Directory),
-        "l" => Ok(Kind::Symlink),
-        _ => Err("give f, d or l"),
-    }
-}
-
 pub fn run(command: Command, config: &ConfigPath) -> anyhow::Result<()> {
     let cluster: Cluster = config.cluster_of(stock::METADATA)?;
     let (Command::Find { top, .. } | Command::Du { top, .. } | Command::Export(top)) = &command;
     let mut out = BufWriter::new(io::stdout());
-    let outcome = block_on(async {
-        let walker = Walker { files: top.timeout.client(&cluster).into(), cluster: &cluster };
+    let outcome = with_client(&top.timeout, &cluster, async |client| {
+        let walker = Walker { files: client.into(), cluster: &cluster };
         match &command {
             Command::Find { search, expression, .. } => {
-                let Search { name, kind, zero } = search.and(expression)?;
+                let search = search.and(expression)?;
                 let print = |path: &str, found: &Attributes, _: &Details| {
                     let last_name = path.rsplit('/').next().unwrap_or_default();
-                    let is_wanted = name.as_ref().is_none_or(|name| name.matches(last_name))
-                        && kind.is_none_or(|kind| kind == found.kind);
-                    match (is_wanted, zero) {
+                    match (search.matches(last_name, found.kind), search.zero) {
                         (false, _) => Ok(()),
                         (true, false) => writeln!(out, "{}", escape::line(path)),
                         (true, true) => write!(out, "{path}\0"),

@@ -1,0 +1,70 @@
+//! A command reads its arguments and input as the tool that it imitates does, or refuses them.
+
+use std::fs::File;
+
+use crate::harness::Shell;
+
+fn shell_with(lines: &[&str]) -> Shell {
+    let shell = Shell::with_cluster("--plain");
+    lines.iter().for_each(|line| drop(shell.run(line)));
+    shell
+}
+
+#[test]
+fn a_path_that_ends_with_a_slash_names_only_a_directory() {
+    let shell =
+        shell_with(&["mkdir -p /v/d", "create /v/a", "create /v/file", "symlink /v/link d"]);
+    let before = shell.run("find /v");
+    for line in [
+        "mv /v/a /v/missing/",
+        "mv --replace /v/a /v/missing/",
+        "mv --replace /v/a /v/file/",
+        "mv --replace /v/a /v/link/",
+        "mv --replace /v/d /v/file/",
+        "mv --replace /v/a/ /v/file",
+        "mv --exchange /v/a /v/d/",
+        "rm /v/file/",
+        "rm -rf /v/link/",
+    ] {
+        shell.fail(line, "[not_a_directory]");
+    }
+    assert_eq!(shell.run("find /v"), before);
+    for line in
+        ["mv /v/a /v/d/", "mv --replace /v/d/ /v/e/", "mkdir /v/f/", "mv --exchange /v/e/ /v/f/"]
+    {
+        shell.run(line);
+    }
+    shell.run("rm /v/e/");
+    shell.run("rm -f /v/e/");
+    assert_eq!(shell.run("find /v"), "/v\n/v/f\n/v/f/a\n/v/file\n/v/link");
+}
+
+#[test]
+fn a_transaction_has_all_its_steps_whatever_ends_its_lines() {
+    let shell = shell_with(&["mkdir /v", "create /v/report"]);
+    for end in ["\n", "\r\n", "\r", "\r\r\n"] {
+        let steps = format!("rm /v/report  # it has been archived{end}check /v/archived{end}");
+        shell.write("steps", &steps);
+        let from_input =
+            shell.command("txn").stdin(File::open(shell.path("steps")).unwrap()).output();
+        let said = String::from_utf8(from_input.unwrap().stderr).unwrap();
+        assert!(said.contains("step 1") && said.contains("[not_found]"), "{said}");
+        assert!(!shell.command("txn").arg(steps).output().unwrap().status.success());
+    }
+    assert_eq!(shell.run("ls /v"), "report");
+}
+
+#[test]
+fn find_demands_every_condition() {
+    let shell =
+        shell_with(&["mkdir /v", "create /v/old.tmp", "create /v/-type", "create /v/new.tmp"]);
+    for (conditions, found) in [
+        ("--name old* -name *.tmp", "/v/old.tmp"),
+        ("-name [^o]* -name *.tmp", "/v/new.tmp"),
+        ("--type d -type f", ""),
+        ("-name -type", "/v/-type"),
+    ] {
+        assert_eq!(shell.run(&format!("find /v {conditions}")), found);
+    }
+    shell.fail("find /v -print0 -name old*", "put -print0 last");
+}
