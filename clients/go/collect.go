@@ -10,14 +10,14 @@ import (
 // StartCollecting makes a volume report the files that have gone for good. With overwrites, it also
 // reports the former data of each file that is given other data. It is for administrators.
 func (c *Client) StartCollecting(ctx context.Context, volume string, overwrites bool) error {
-	q := &pb.CollectSetRequest{Path: volume, On: true, Overwrites: overwrites}
+	q := &pb.CollectSetRequest{Path: volume, On: new(true), Overwrites: overwrites}
 	_, err := write(ctx, c, pb.NamespaceClient.CollectSet, q, &q.Identity)
 	return err
 }
 
 // StopCollecting ends that, and forgets all the volume's dead files.
 func (c *Client) StopCollecting(ctx context.Context, volume string) error {
-	q := &pb.CollectSetRequest{Path: volume}
+	q := &pb.CollectSetRequest{Path: volume, On: new(false)}
 	_, err := write(ctx, c, pb.NamespaceClient.CollectSet, q, &q.Identity)
 	return err
 }

@@ -14,7 +14,7 @@ func (c *Client) SetTrash(ctx context.Context, volume string, keep time.Duration
 	if keep < 0 {
 		return ErrInvalid.because("the time to keep is negative")
 	}
-	q := &pb.TrashSetRequest{Path: volume, KeepS: wholeSeconds(keep)}
+	q := &pb.TrashSetRequest{Path: volume, KeepS: new(wholeSeconds(keep))}
 	_, err := write(ctx, c, pb.NamespaceClient.TrashSet, q, &q.Identity)
 	return err
 }

@@ -2226,8 +2226,8 @@ type TrashSetRequest struct {
 	Identity *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	// A volume.
 	Path string `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	// 0 empties the trash, and is what a new volume has.
-	KeepS         uint64 `protobuf:"varint,3,opt,name=keep_s,json=keepS,proto3" json:"keep_s,omitempty"`
+	// It must be given. 0 empties the trash, and is what a new volume has.
+	KeepS         *uint64 `protobuf:"varint,3,opt,name=keep_s,json=keepS,proto3,oneof" json:"keep_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2277,8 +2277,8 @@ func (x *TrashSetRequest) GetPath() string {
 }
 
 func (x *TrashSetRequest) GetKeepS() uint64 {
-	if x != nil {
-		return x.KeepS
+	if x != nil && x.KeepS != nil {
+		return *x.KeepS
 	}
 	return 0
 }
@@ -2628,8 +2628,8 @@ type CollectSetRequest struct {
 	Identity *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	// A volume.
 	Path string `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	// Turning it off forgets all dead files.
-	On bool `protobuf:"varint,3,opt,name=on,proto3" json:"on,omitempty"`
+	// It must be given. Turning it off forgets all dead files.
+	On *bool `protobuf:"varint,3,opt,name=on,proto3,oneof" json:"on,omitempty"`
 	// Report the former data of each file that is given other data, too.
 	Overwrites    bool `protobuf:"varint,4,opt,name=overwrites,proto3" json:"overwrites,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2681,8 +2681,8 @@ func (x *CollectSetRequest) GetPath() string {
 }
 
 func (x *CollectSetRequest) GetOn() bool {
-	if x != nil {
-		return x.On
+	if x != nil && x.On != nil {
+		return *x.On
 	}
 	return false
 }
@@ -4738,11 +4738,12 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"TxnFailure\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x18\n" +
-	"\amessage\x18\x03 \x01(\tR\amessage\"n\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\"~\n" +
 	"\x0fTrashSetRequest\x120\n" +
 	"\bidentity\x18\x01 \x01(\v2\x14.gridlog.v1.IdentityR\bidentity\x12\x12\n" +
-	"\x04path\x18\x02 \x01(\tR\x04path\x12\x15\n" +
-	"\x06keep_s\x18\x03 \x01(\x04R\x05keepS\"\x12\n" +
+	"\x04path\x18\x02 \x01(\tR\x04path\x12\x1a\n" +
+	"\x06keep_s\x18\x03 \x01(\x04H\x00R\x05keepS\x88\x01\x01B\t\n" +
+	"\a_keep_s\"\x12\n" +
 	"\x10TrashSetResponse\"p\n" +
 	"\x10TrashListRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x19\n" +
@@ -4767,14 +4768,15 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\x04R\x02id\",\n" +
 	"\x10UndeleteResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\x89\x01\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\x95\x01\n" +
 	"\x11CollectSetRequest\x120\n" +
 	"\bidentity\x18\x01 \x01(\v2\x14.gridlog.v1.IdentityR\bidentity\x12\x12\n" +
-	"\x04path\x18\x02 \x01(\tR\x04path\x12\x0e\n" +
-	"\x02on\x18\x03 \x01(\bR\x02on\x12\x1e\n" +
+	"\x04path\x18\x02 \x01(\tR\x04path\x12\x13\n" +
+	"\x02on\x18\x03 \x01(\bH\x00R\x02on\x88\x01\x01\x12\x1e\n" +
 	"\n" +
 	"overwrites\x18\x04 \x01(\bR\n" +
-	"overwrites\"\x14\n" +
+	"overwritesB\x05\n" +
+	"\x03_on\"\x14\n" +
 	"\x12CollectSetResponse\"\x7f\n" +
 	"\x12CollectListRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
@@ -5225,7 +5227,9 @@ func file_gridlog_v1_namespace_proto_init() {
 		(*TxnOp_QuotaSet)(nil),
 	}
 	file_gridlog_v1_namespace_proto_msgTypes[22].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[26].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[28].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[33].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[35].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[41].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[45].OneofWrappers = []any{}

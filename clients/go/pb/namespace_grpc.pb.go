@@ -56,12 +56,13 @@ const (
 //
 // A gateway that fails a call names the reason in the trailer `gridlog-error`:
 //
-//	No effect:  not_found, exists, not_a_directory, is_a_directory, not_empty, invalid,
+//	No effect:  not_found, exists, not_a_directory, is_a_directory, not_empty,
 //	            cross_volume, version_mismatch, lease_held, lease_lost, quota_exceeded, no_space,
-//	            denied, and any name that is added later
+//	            and any name that is added later
+//	No effect from this call, though an earlier one with its identity may have run:  invalid, denied
 //	No effect from this call, and worth trying at another gateway:  other_cluster
 //	No effect from this call, and worth retrying:  overloaded, unavailable
-//	The write may have happened, once:  unknown, session_expired
+//	The write may have happened, once, or may yet:  unknown, session_expired
 //
 // A failure WITHOUT that trailer is not the gateway's word. Whatever its code, treat it as unknown.
 //
@@ -382,12 +383,13 @@ type Namespace_WatchClient = grpc.ServerStreamingClient[WatchResponse]
 //
 // A gateway that fails a call names the reason in the trailer `gridlog-error`:
 //
-//	No effect:  not_found, exists, not_a_directory, is_a_directory, not_empty, invalid,
+//	No effect:  not_found, exists, not_a_directory, is_a_directory, not_empty,
 //	            cross_volume, version_mismatch, lease_held, lease_lost, quota_exceeded, no_space,
-//	            denied, and any name that is added later
+//	            and any name that is added later
+//	No effect from this call, though an earlier one with its identity may have run:  invalid, denied
 //	No effect from this call, and worth trying at another gateway:  other_cluster
 //	No effect from this call, and worth retrying:  overloaded, unavailable
-//	The write may have happened, once:  unknown, session_expired
+//	The write may have happened, once, or may yet:  unknown, session_expired
 //
 // A failure WITHOUT that trailer is not the gateway's word. Whatever its code, treat it as unknown.
 //

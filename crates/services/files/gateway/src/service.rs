@@ -8,13 +8,13 @@ use gridlog_metadata::ImportBatch;
 use gridlog_metadata::api::{Answer, Collection, Op, Receipt, Txn};
 use gridlog_protocol::{ClientId, Position};
 use tokio::sync::watch;
-use tonic::{Response, Status};
+use tonic::{Code, Response, Status};
 
 use crate::callers::Caller;
 use crate::cluster_id::UncheckedLog;
 use crate::feed::{self, Feed};
 use crate::pb;
-use crate::refusal::status;
+use crate::refusal::{named, status};
 use crate::request::{Request, caller, patience};
 use crate::writes::Write;
 
@@ -116,7 +116,7 @@ impl Service {
         request: Request<pb::TrashSetRequest>,
     ) -> Reply<pb::TrashSetResponse> {
         let pb::TrashSetRequest { identity, ref path, keep_s } = *request.get_ref();
-        let op = Op::TrashSet { path, keep_s };
+        let op = Op::TrashSet { path, keep_s: required("keep_s", keep_s)? };
         answer!(request, identity, op, Answer::Done => pb::TrashSetResponse {})
     }
 
@@ -142,7 +142,7 @@ impl Service {
         let pb::CollectSetRequest { identity, ref path, on, overwrites } = *request.get_ref();
         let op = Op::CollectSet {
             path,
-            collection: on.then(|| Collection::with_overwrites(overwrites)),
+            collection: required("on", on)?.then(|| Collection::with_overwrites(overwrites)),
         };
         answer!(request, identity, op, Answer::Done => pb::CollectSetResponse {})
     }
@@ -257,6 +257,17 @@ async fn write<T: Write>(
     let xattrs = request.get_ref().xattr_changes();
     let op = request.get_ref().op(&xattrs).ok_or_else(|| status(Failure::Invalid))?;
     execute(request, identity, op).await.map_err(status)
+}
+
+/// A field whose zero destroys something has no default.
+fn required<T>(name: &str, field: Option<T>) -> Result<T, Status> {
+    field.ok_or_else(|| {
+        let why = format!(
+            "`{name}` must be given, and nothing was done; \
+             a client of release 0.2.0 leaves out a 0 or a false, so upgrade it to send one"
+        );
+        named("invalid", Code::InvalidArgument, why)
+    })
 }
 
 fn parse_receipt(text: &str) -> Result<Receipt, Status> {
