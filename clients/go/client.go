@@ -66,10 +66,13 @@ func New(config Config) (*Client, error) {
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: 5 * time.Second}),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxAnswerBytes)),
 		grpc.WithStatsHandler(sendTracker{}),
+		// gRPC would wait for a TXT record before it dialled, even for a name in the hosts file.
+		grpc.WithDisableServiceConfig(),
 	}, config.DialOptions...)
 
 	c := &Client{timeout: cmp.Or(config.Timeout, 10*time.Second)}
-	c.sessions.opening = make(chan struct{}, 1)
+	c.sessions = sessions{opening: make(chan struct{}, 1), unsettled: map[*session]bool{}}
+	c.leased = leased{leases: map[*Lease]bool{}, byToken: map[uint64]*Lease{}, changes: map[*change]bool{}}
 	if config.Cluster != "" {
 		number, err := strconv.ParseUint(config.Cluster, 16, 64)
 		if err != nil {

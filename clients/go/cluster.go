@@ -10,8 +10,6 @@ import (
 const (
 	clusterHeader = "gridlog-cluster"
 	logHeader     = "gridlog-log"
-	// unnamed stands for the ID of a cluster whose gateways are too old to give one.
-	unnamed = "unnamed"
 )
 
 // A cluster is the one that a client talks to, through any of its gateways.
@@ -27,6 +25,9 @@ type cluster struct {
 
 // isOwn takes the first cluster that it is asked about for its own, unless it was given one.
 func (c *cluster) isOwn(id string) bool {
+	if id == "" {
+		return false
+	}
 	if c.id.Load() == nil {
 		c.id.CompareAndSwap(nil, new(id))
 	}
@@ -60,5 +61,5 @@ func clusterIn(header metadata.MD) string {
 	if ids := header.Get(clusterHeader); len(ids) > 0 {
 		return ids[0]
 	}
-	return unnamed
+	return ""
 }

@@ -45,7 +45,8 @@ const (
 	ErrFuture Code = "future"
 )
 
-// MayHaveHappened reports whether a write that failed with err may still have taken effect.
+// MayHaveHappened reports whether a write that failed with err may have taken effect, or may yet.
+// To find out, call [Client.Settle], and then read.
 func MayHaveHappened(err error) bool {
 	return errors.Is(err, ErrUnknown) || errors.Is(err, ErrSessionExpired)
 }

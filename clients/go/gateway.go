@@ -1,6 +1,7 @@
 package gridlog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,9 @@ import (
 
 const (
 	errorTrailer = "gridlog-error"
+	// A gateway from before release 0.2.0 does not know this service. It would skip the guards and the
+	// other fields that it does not know, so it must be sent nothing.
+	checkedService = "gridlog.v1.Streams"
 	// A gateway allows 1,024 streams on a connection, and one that has just ended may still count.
 	watchesOnALink = 512
 	// Other calls wait for what these find out, since thousands may need a check at the same moment.
@@ -185,16 +189,13 @@ func attempt[Q, A any](ctx context.Context, deadline time.Time, g *gateway, meth
 }
 
 // examine says why an answer, or an error that would end a call, is not of this client's cluster.
-//
-// A gateway that is too old to refuse the call shows itself by naming no cluster. It has run no
-// write, since it knows none of this client's sessions.
 func (g *gateway) examine(header, trailer metadata.MD, err error) error {
 	// After a passing failure, the next call begins with a health check.
 	if names := trailer.Get(errorTrailer); err != nil && (len(names) == 0 || Code(names[0]).isPassing()) {
 		return nil
 	}
 	id := clusterIn(header)
-	if id == unnamed && err != nil {
+	if id == "" && err != nil {
 		id = clusterIn(trailer)
 	}
 	if !g.cluster.isOwn(id) {
@@ -206,7 +207,7 @@ func (g *gateway) examine(header, trailer metadata.MD, err error) error {
 }
 
 func (g *gateway) servesOther(id string) error {
-	return fmt.Errorf("%s serves another cluster, %s", g.address, id)
+	return fmt.Errorf("%s serves another cluster, %s", g.address, cmp.Or(id, "unnamed"))
 }
 
 func (g *gateway) verdict(l *link, trailer metadata.MD, err error, wasSent bool) (Code, error) {
@@ -245,9 +246,11 @@ func (g *gateway) check(ctx context.Context, deadline time.Time) (Code, error) {
 	}
 	l := g.borrow()
 	defer g.giveBack(l)
-	report, err := health.NewHealthClient(l).Check(a, &health.HealthCheckRequest{}, a.options[:]...)
+	report, err := health.NewHealthClient(l).Check(a, &health.HealthCheckRequest{Service: checkedService}, a.options[:]...)
 	isServing, id := report.GetStatus() == health.HealthCheckResponse_SERVING, clusterIn(a.header)
 	switch {
+	case status.Code(err) == codes.NotFound:
+		return ErrOtherCluster, fmt.Errorf("%s is older than release 0.2.0, and would ignore guards and data: upgrade it", g.address)
 	case err != nil && !a.wasSent.Load():
 		return l.notSent(err)
 	case err != nil:

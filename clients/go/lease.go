@@ -3,7 +3,7 @@ package gridlog
 import (
 	"context"
 	"errors"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"gridlog/pb"
@@ -19,18 +19,14 @@ type Lease struct {
 
 	client *Client
 	ttl    time.Duration
-	until  atomic.Pointer[time.Time]
 	held   context.Context
 	end    context.CancelCauseFunc
 
-	// paths says where the file may be, the oldest first. There are several while a rename has no
-	// definite answer.
-	paths []string
-	// changes counts the changes to paths, which may come back to what it was.
-	changes int
-	// removals counts the calls in flight that would delete or replace the file.
-	removals  atomic.Int64
-	isRemoved atomic.Bool
+	// The mutex of the client's leased guards the rest.
+	file  leasedFile
+	until time.Time
+	// expiry ends the context at until, whatever is holding up a renewal.
+	expiry *time.Timer
 }
 
 // Acquire takes the lease on a file, or fails with [ErrLeaseHeld]. ctx limits only this call.
@@ -42,17 +38,25 @@ func (c *Client) Acquire(ctx context.Context, path string, ttl time.Duration) (*
 func (c *Client) AcquireIf(ctx context.Context, path string, id uint64, ttl time.Duration) (*Lease, error) {
 	ttl = max(ttl.Truncate(time.Millisecond), 0)
 	// Any attempt may be the one that ran, so the term is counted from before the first.
-	until := time.Now().Add(ttl)
+	l := &Lease{client: c, ttl: ttl, file: leasedFile{path: path, seenAt: path}, until: time.Now().Add(ttl)}
+	l.held, l.end = context.WithCancelCause(context.Background())
+	l.expiry = time.AfterFunc(time.Until(l.until), func() { l.lose("it was not renewed in time") })
+	c.leased.add(l)
+	context.AfterFunc(l.held, func() {
+		l.expiry.Stop()
+		c.leased.forget(l)
+	})
 	q := &pb.LeaseAcquireRequest{Path: path, IfId: given(id), TtlMs: uint64(ttl.Milliseconds())}
 	answer, err := write(ctx, c, pb.NamespaceClient.LeaseAcquire, q, &q.Identity)
 	if err != nil {
+		l.end(nil)
 		return nil, err
 	}
-	l := &Lease{Token: answer.Token, client: c, paths: []string{path}, ttl: ttl}
-	l.until.Store(&until)
-	l.held, l.end = context.WithCancelCause(context.Background())
-	c.leased.add(l)
+	c.leased.noteGrant(l, answer.Token)
 	go l.keep()
+	if file, _ := l.state(); file.isInDoubt() {
+		c.clearDoubts(ctx, l)
+	}
 	return l, nil
 }
 
@@ -65,47 +69,63 @@ func (l *Lease) Context() context.Context { return l.held }
 // It goes by the last renewal and by its own client's writes. If another client is given the token
 // and ends the lease, this shows only at the next renewal.
 func (l *Lease) Held() bool {
-	// In this order, since a removal ends the context before it stops being counted.
-	return l.removals.Load() == 0 && l.held.Err() == nil && time.Now().Before(*l.until.Load())
+	file, until := l.state()
+	return file.removals == 0 && !file.isInDoubt() && l.held.Err() == nil && time.Now().Before(until)
 }
 
 // Release stops renewing the lease, and gives it up. If its own client has deleted or replaced the
 // file, there is nothing to give up.
 func (l *Lease) Release(ctx context.Context) error {
 	l.end(nil)
-	defer l.client.leased.forget(l)
-	if l.isRemoved.Load() {
+	if file, _ := l.state(); file.isRemoved {
 		return nil
 	}
 	ctx, cancel := l.client.bounded(ctx)
 	defer cancel()
-	return l.atItsPath(func(path string, id *uint64) error {
+	err := l.reach(func(path string, id *uint64) error {
 		q := &pb.LeaseReleaseRequest{Path: path, Token: l.Token, Id: id}
 		_, err := write(ctx, l.client, pb.NamespaceClient.LeaseRelease, q, &q.Identity)
 		return err
 	})
-}
-
-func (l *Lease) lose(why any) {
-	l.end(ErrLeaseLost.because(why))
-	l.client.leased.forget(l)
-}
-
-// atItsPath tries each path that the file may have, and starts again if a rename has come between.
-// With the last, the service searches that volume.
-func (l *Lease) atItsPath(send func(path string, id *uint64) error) (err error) {
-	for tried := -1; ; {
-		paths, changes := l.client.leased.pathsOf(l)
-		if changes == tried {
-			return err
-		}
-		for index, path := range paths {
-			if err = send(path, following(index == len(paths)-1)); !isNotThere(err) {
-				return err
-			}
-		}
-		tried = changes
+	if file, _ := l.state(); file.isInDoubt() && isNotThere(err) {
+		return nil
 	}
+	return err
+}
+
+func (l *Lease) lose(why any) { l.end(ErrLeaseLost.because(why)) }
+
+func (l *Lease) locked(work func()) {
+	l.client.leased.mu.Lock()
+	defer l.client.leased.mu.Unlock()
+	work()
+}
+
+func (l *Lease) state() (file leasedFile, until time.Time) {
+	l.locked(func() { file, until = l.file, l.until })
+	return file, until
+}
+
+// reach makes a write with the token at the file's likely path, or else wherever it is.
+func (l *Lease) reach(send func(path string, id *uint64) error) error {
+	file, _ := l.state()
+	err := send(file.path, nil)
+	hasStrayed := isNotThere(err)
+	if hasStrayed {
+		err = send(file.seenAt, following(true))
+	}
+	if err != nil {
+		return err
+	}
+	l.locked(func() {
+		if !hasStrayed {
+			l.file.seenAt = file.path
+		}
+		if l.file.path == file.path && l.file.moves == 0 {
+			l.file.hasStrayed = hasStrayed
+		}
+	})
+	return nil
 }
 
 // isNotThere reports whether a renewal or a release has found no such lease at its path.
@@ -115,32 +135,67 @@ func isNotThere(err error) bool {
 }
 
 func (l *Lease) keep() {
-	for sleep(l.held, time.Until(*l.until.Load())-l.ttl*2/3) {
-		if err := l.renew(); err != nil {
-			// The write that removed the file may have the lease's context, and must get its answer.
-			for l.removals.Load() > 0 && time.Now().Before(*l.until.Load()) && sleep(l.held, shortestPause) {
-			}
-			l.lose(err)
-		}
+	for _, until := l.state(); sleep(l.held, time.Until(until)-l.ttl/3*2); _, until = l.state() {
+		l.renewOrLose()
 	}
 }
 
-func (l *Lease) renew() error {
-	ctx, cancel := context.WithDeadline(l.held, *l.until.Load())
+// clearDoubts asks the service whether a recursive delete has taken the files of these leases. If ctx
+// ends first, they are not held until it has answered.
+func (c *Client) clearDoubts(ctx context.Context, leases ...*Lease) {
+	ctx, cancel := c.bounded(ctx)
 	defer cancel()
-	for {
-		until := time.Now().Add(l.ttl)
-		err := l.atItsPath(func(path string, id *uint64) error {
-			q := &pb.LeaseRenewRequest{Path: path, Token: l.Token, Id: id}
-			_, err := write(ctx, l.client, pb.NamespaceClient.LeaseRenew, q, &q.Identity)
-			return err
+	var renewals sync.WaitGroup
+	for _, l := range leases {
+		l.locked(func() {
+			if l.Token != 0 && l.file.isInDoubt() {
+				renewals.Go(l.renewOrLose)
+			}
 		})
-		if err == nil {
-			l.until.Store(&until)
-		}
-		// A second renewal does no harm, so a new session may try again.
-		if !errors.Is(err, ErrSessionExpired) {
-			return err
-		}
 	}
+	waiting, stop := context.WithCancel(ctx)
+	go func() {
+		defer stop()
+		renewals.Wait()
+	}()
+	<-waiting.Done()
+}
+
+func (l *Lease) renewOrLose() {
+	err := l.renew()
+	// A second renewal does no harm, so a new session may try again.
+	for errors.Is(err, ErrSessionExpired) {
+		err = l.renew()
+	}
+	if err == nil {
+		return
+	}
+	// The write that removed the file may have the lease's context, and must get its answer.
+	for file, _ := l.state(); file.removals > 0 && sleep(l.held, shortestPause); file, _ = l.state() {
+	}
+	l.locked(func() { l.file.isRemoved = l.file.isRemoved || l.file.isInDoubt() && isNotThere(err) })
+	l.lose(err)
+}
+
+func (l *Lease) renew() error {
+	file, until := l.state()
+	ctx, cancel := context.WithDeadline(l.held, until)
+	defer cancel()
+	until = time.Now().Add(l.ttl)
+	err := l.reach(func(path string, id *uint64) error {
+		q := &pb.LeaseRenewRequest{Path: path, Token: l.Token, Id: id}
+		_, err := write(ctx, l.client, pb.NamespaceClient.LeaseRenew, q, &q.Identity)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	l.locked(func() {
+		l.file.clearedDoubts = max(l.file.clearedDoubts, file.doubts)
+		if until.After(l.until) && l.expiry.Stop() {
+			l.until = until
+			l.expiry.Reset(time.Until(until))
+		}
+	})
+	return nil
 }

@@ -114,3 +114,14 @@ func TestALeaseFollowsItsClientsRenames(t *testing.T) {
 	check(t, lease.Release(ctx))
 	equal(t, isLeased("/acme/f/c"), false)
 }
+
+func TestALeasesContextEndsWhileItsRenewalIsHeldUp(t *testing.T) {
+	files := start(t).client(afterEach("LeaseRenew", func() error {
+		<-t.Context().Done()
+		return nil
+	}))
+	must(files.Create(t.Context(), file, none))(t)
+	lease := must(files.Acquire(t.Context(), file, time.Second))(t)
+	eventually(t, func() bool { return lease.Context().Err() != nil })
+	fails(t, context.Cause(lease.Context()), gridlog.ErrLeaseLost)
+}

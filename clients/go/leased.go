@@ -1,6 +1,7 @@
 package gridlog
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"sync"
@@ -8,146 +9,182 @@ import (
 	"gridlog/pb"
 )
 
-// leased holds a client's leases by token, and tells them of its own deletes and renames.
+// leased holds a client's leases, from before each is asked for, and tells them of the client's own
+// deletes and renames.
+//
+// A token names a file for certain. A path is only a hint, since other clients rename files too.
 type leased struct {
-	// mu also guards each lease's paths and changes.
+	// mu also guards each lease's file.
 	mu      sync.Mutex
+	leases  map[*Lease]bool
 	byToken map[uint64]*Lease
+	changes map[*change]bool
 }
+
+// A leasedFile is what a client knows of the file of one of its leases.
+type leasedFile struct {
+	// path is where the client's own renames would have taken it.
+	path string
+	// seenAt is where it has certainly been. The service can follow it from there.
+	seenAt string
+	// hasStrayed is set if there is reason to think that it is not at path.
+	hasStrayed bool
+	// These count the calls in flight that may move it, and that may remove it.
+	moves, removals int
+	// These count the recursive deletes that may have removed it, and those that a renewal has ruled out.
+	doubts, clearedDoubts int
+	isRemoved             bool
+}
+
+func (f leasedFile) isInDoubt() bool { return f.clearedDoubts < f.doubts }
 
 func (all *leased) add(l *Lease) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if all.byToken == nil {
-		all.byToken = map[uint64]*Lease{}
+	all.leases[l] = true
+	for c := range all.changes {
+		c.consider(l)
 	}
-	all.byToken[l.Token] = l
+}
+
+func (all *leased) noteGrant(l *Lease, token uint64) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if l.Token = token; all.leases[l] {
+		all.byToken[token] = l
+	}
 }
 
 func (all *leased) forget(l *Lease) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
+	delete(all.leases, l)
 	delete(all.byToken, l.Token)
 }
 
-func (all *leased) pathsOf(l *Lease) (paths []string, changes int) {
+// changing makes a write that deletes or renames. It ends by renewing each lease whose file may have
+// been deleted.
+func (c *Client) changing(ctx context.Context, it *change, send func() error) error {
+	c.leased.begin(it)
+	err := send()
+	c.leased.end(it, err)
+	if err == nil && len(it.removing) > 0 {
+		c.clearDoubts(ctx, it.removing...)
+	}
+	return err
+}
+
+func (all *leased) begin(c *change) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	return slices.Clone(l.paths), l.changes
-}
-
-// deleting comes before a delete, which may be nil. done takes its outcome.
-func (all *leased) deleting(q *pb.DeleteRequest) (done func(error)) {
-	told := []func(error){all.removing(q.GetToken())}
-	if q.GetRecursive() {
-		all.mu.Lock()
-		below := all.moves(q.Path, q.Path, 0)
-		all.mu.Unlock()
-		for _, m := range below {
-			told = append(told, all.removing(m.lease.Token))
+	all.changes[c] = true
+	tokens := slices.Clone(c.removedTokens)
+	for _, m := range c.moves {
+		tokens = append(tokens, m.token)
+	}
+	if len(c.removedTrees) > 0 || slices.Contains(tokens, 0) {
+		for l := range all.leases {
+			c.consider(l)
+		}
+		return
+	}
+	for _, token := range tokens {
+		if l := all.byToken[token]; l != nil {
+			c.consider(l)
 		}
 	}
-	return together(told)
 }
 
-// renaming comes before a rename, which may be nil. done takes its outcome.
-func (all *leased) renaming(q *pb.RenameRequest) (done func(error)) {
+func (all *leased) end(c *change, err error) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	delete(all.changes, c)
+	for _, m := range c.moving {
+		f := &m.lease.file
+		f.moves--
+		if err != nil {
+			f.hasStrayed = f.hasStrayed || MayHaveHappened(err)
+		} else if m.token != 0 {
+			f.path, f.seenAt, f.hasStrayed = m.to, m.to, false
+		} else if rest, isBelow := strings.CutPrefix(f.path, m.from+"/"); isBelow {
+			f.path = m.to + "/" + rest
+		}
+	}
+	for _, l := range c.removing {
+		l.file.removals--
+		switch {
+		case MayHaveHappened(err):
+			// The write may yet run, so no renewal can rule it out.
+			l.lose("this client may have deleted or replaced its file")
+		case err == nil && slices.Contains(c.removedTokens, l.Token):
+			l.file.isRemoved = true
+			l.lose("this client has deleted or replaced its file")
+		case err == nil:
+			l.file.doubts++
+		}
+	}
+}
+
+// A change is a write in flight that deletes or renames, with the leases whose files it may touch.
+type change struct {
+	removedTokens []uint64
+	// Each of removedTrees ends with a slash.
+	removedTrees []string
+	moves        []move
+
+	removing []*Lease
+	moving   []movingLease
+}
+
+// A move is one direction of a rename. A leased file moves with its token, or as part of a directory.
+type move struct {
+	from, to string
+	token    uint64
+}
+
+type movingLease struct {
+	move
+	lease *Lease
+}
+
+// withDelete adds a delete, which may be nil.
+func (c *change) withDelete(q *pb.DeleteRequest) *change {
+	if q.GetToken() != 0 {
+		c.removedTokens = append(c.removedTokens, q.GetToken())
+	} else if q.GetRecursive() {
+		c.removedTrees = append(c.removedTrees, q.Path+"/")
+	}
+	return c
+}
+
+// withRename adds a rename, which may be nil.
+func (c *change) withRename(q *pb.RenameRequest) *change {
 	// A rename to the same path changes nothing, and the service does not look at its tokens.
 	if q.GetPath() == q.GetTo() {
-		return func(error) {}
+		return c
 	}
-	moved := all.moving(q.Path, q.To, q.GetToken())
+	c.moves = append(c.moves, move{q.Path, q.To, q.GetToken()})
 	if q.Exchange {
-		return together([]func(error){moved, all.moving(q.To, q.Path, q.GetToToken())})
+		c.moves = append(c.moves, move{q.To, q.Path, q.GetToToken()})
+	} else if q.GetToToken() != 0 {
+		c.removedTokens = append(c.removedTokens, q.GetToToken())
 	}
-	return together([]func(error){moved, all.removing(q.GetToToken())})
+	return c
 }
 
-// together passes an outcome to all, the last first. So the first move of an exchange has the last word.
-func together(all []func(error)) func(error) {
-	return func(err error) {
-		for _, done := range slices.Backward(all) {
-			done(err)
+func (c *change) consider(l *Lease) {
+	f := &l.file
+	mayBeBelow := func(tree string) bool { return f.hasStrayed || f.moves > 0 || strings.HasPrefix(f.path, tree) }
+	if slices.Contains(c.removedTokens, l.Token) || slices.ContainsFunc(c.removedTrees, mayBeBelow) {
+		f.removals++
+		c.removing = append(c.removing, l)
+	}
+	for _, m := range c.moves {
+		if m.token != 0 && m.token == l.Token || m.token == 0 && strings.HasPrefix(f.path, m.from+"/") {
+			f.moves++
+			// The rename may come before or after the lease is granted.
+			f.hasStrayed = f.hasStrayed || l.Token == 0
+			c.moving = append(c.moving, movingLease{m, l})
 		}
 	}
-}
-
-// removing comes before a write that deletes or replaces the file with this token. done takes its outcome.
-func (all *leased) removing(token uint64) (done func(error)) {
-	all.mu.Lock()
-	l := all.byToken[token]
-	all.mu.Unlock()
-	if l == nil {
-		return func(error) {}
-	}
-	l.removals.Add(1)
-	return func(err error) {
-		defer l.removals.Add(-1)
-		if err == nil {
-			l.isRemoved.Store(true)
-			l.lose("this client has deleted or replaced its file")
-		} else if MayHaveHappened(err) {
-			l.lose("this client may have deleted or replaced its file")
-		}
-	}
-}
-
-// A move is what a rename does to one lease's paths if it succeeds.
-type move struct {
-	lease *Lease
-	// The file leaves some paths and arrives at others. Those that it could not have had before are added.
-	leaves, arrives, added []string
-}
-
-// moving comes before a rename, and done takes its outcome. If that stays in doubt, a file is looked
-// for at both paths.
-func (all *leased) moving(from, to string, token uint64) (done func(error)) {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	moves := all.moves(from, to, token)
-	for _, m := range moves {
-		m.added = without(m.arrives, m.lease.paths)
-		m.lease.paths = append(m.lease.paths, m.added...)
-		m.lease.changes++
-	}
-	return func(err error) {
-		all.mu.Lock()
-		defer all.mu.Unlock()
-		for _, m := range moves {
-			m.lease.changes++
-			if err == nil {
-				kept := without(m.lease.paths, m.leaves)
-				m.lease.paths = append(kept, without(m.arrives, kept)...)
-			} else if kept := without(m.lease.paths, m.added); !MayHaveHappened(err) && len(kept) > 0 {
-				m.lease.paths = kept
-			}
-		}
-	}
-}
-
-// A leased file moves with its token, or without one as part of a directory.
-func (all *leased) moves(from, to string, token uint64) (moves []*move) {
-	if token != 0 {
-		if l := all.byToken[token]; l != nil {
-			moves = append(moves, &move{lease: l, leaves: slices.Clone(l.paths), arrives: []string{to}})
-		}
-		return moves
-	}
-	directory := from + "/"
-	for _, l := range all.byToken {
-		var leaves, arrives []string
-		for _, path := range l.paths {
-			if rest, isBelow := strings.CutPrefix(path, directory); isBelow {
-				leaves, arrives = append(leaves, path), append(arrives, to+"/"+rest)
-			}
-		}
-		if leaves != nil {
-			moves = append(moves, &move{lease: l, leaves: leaves, arrives: arrives})
-		}
-	}
-	return moves
-}
-
-func without(paths, others []string) []string {
-	return slices.DeleteFunc(slices.Clone(paths), func(it string) bool { return slices.Contains(others, it) })
 }

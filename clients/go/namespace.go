@@ -111,19 +111,19 @@ func (c *Client) Purge(ctx context.Context, path string, only If) error {
 }
 
 func (c *Client) delete(ctx context.Context, q *pb.DeleteRequest) error {
-	done := c.leased.deleting(q)
-	_, err := write(ctx, c, pb.NamespaceClient.Delete, q, &q.Identity)
-	done(err)
-	return err
+	return c.changing(ctx, new(change).withDelete(q), func() error {
+		_, err := write(ctx, c, pb.NamespaceClient.Delete, q, &q.Identity)
+		return err
+	})
 }
 
 // Rename is atomic. Files and directories may cross volumes.
 func (c *Client) Rename(ctx context.Context, from, to string, o RenameOptions) error {
 	q := renameRequest(from, to, o)
-	done := c.leased.renaming(q)
-	_, err := write(ctx, c, pb.NamespaceClient.Rename, q, &q.Identity)
-	done(err)
-	return err
+	return c.changing(ctx, new(change).withRename(q), func() error {
+		_, err := write(ctx, c, pb.NamespaceClient.Rename, q, &q.Identity)
+		return err
+	})
 }
 
 // Import adds up to 256 KiB of entries to a volume, skipping those whose names are taken.

@@ -73,8 +73,8 @@ func retry[Q, A any](ctx context.Context, c *Client, method rpc[Q, A], request Q
 		switch {
 		case code == "":
 			return answer, nil
-		case code == ErrDenied, errors.As(why, new(localError)):
-			// Another attempt would fail in the same way.
+		case code == ErrDenied, code == ErrInvalid, errors.As(why, new(localError)):
+			// Another attempt would fail in the same way, perhaps before it reached the stored answers.
 		case code.isPassing():
 			inDoubt = inDoubt || (p.isWrite && code == ErrUnknown)
 			if code == ErrOtherCluster {

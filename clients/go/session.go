@@ -3,6 +3,8 @@ package gridlog
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,6 +36,8 @@ type sessions struct {
 	opening chan struct{}
 	mu      sync.Mutex
 	current *session
+	// unsettled holds those in which a write was given up that may still run.
+	unsettled map[*session]bool
 }
 
 // number gives a write its identity, in a new session if need be.
@@ -120,7 +124,48 @@ func (c *Client) closeSession() {
 func (c *Client) close(s *session) {
 	ctx, deadline := context.Background(), time.Now().Add(closeTimeout)
 	request := &pb.CloseSessionRequest{Client: s.id}
-	_, _, _ = attempt(ctx, deadline, c.gateway(c.turn.Load()), pb.NamespaceClient.CloseSession, request)
+	if _, _, err := attempt(ctx, deadline, c.gateway(c.turn.Load()), pb.NamespaceClient.CloseSession, request); err == nil {
+		c.sessions.noteClosed(s)
+	}
+}
+
+// Settle makes sure that no write which has already failed can still run, so that a read shows whether
+// it did. It sends nothing unless a write is in doubt, and leaves other writes in flight alone.
+func (c *Client) Settle(ctx context.Context) error {
+	ctx, cancel := c.bounded(ctx)
+	defer cancel()
+	c.sessions.mu.Lock()
+	unsettled := slices.Collect(maps.Keys(c.sessions.unsettled))
+	c.sessions.mu.Unlock()
+	for _, s := range unsettled {
+		// Closing the session would leave its unfinished writes in doubt.
+		for !c.sessions.drain(s) {
+			if !sleep(ctx, shortestPause) {
+				return errors.Join(ErrUnavailable.because("other writes of the session have not ended in time"), ctx.Err())
+			}
+		}
+		if _, err := read(ctx, c, pb.NamespaceClient.CloseSession, &pb.CloseSessionRequest{Client: s.id}); err != nil {
+			return err
+		}
+		c.sessions.noteClosed(s)
+	}
+	return nil
+}
+
+// drain gives s no new writes, and reports whether those that it has have finished.
+func (all *sessions) drain(s *session) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.current == s {
+		all.current = nil
+	}
+	return len(s.unfinished) == 0
+}
+
+func (all *sessions) noteClosed(s *session) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	delete(all.unsettled, s)
 }
 
 // finish closes a session that has been replaced, once its last write has finished.
@@ -129,6 +174,9 @@ func (c *Client) finish(s *session, seq uint64, began time.Time, err error) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	s.end(seq)
+	if err != nil && MayHaveHappened(err) {
+		all.unsettled[s] = true
+	}
 	if s != all.current && len(s.unfinished) == 0 {
 		go c.close(s)
 	}

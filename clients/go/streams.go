@@ -69,6 +69,9 @@ func (s Stream) Read(ctx context.Context, from *uint64) (*Page, error) {
 // It waits for new records, and ends only after an error, which it gives last. To go on then, follow
 // from the position after the last record that you have had.
 func (s Stream) Follow(ctx context.Context, from *uint64) iter.Seq2[*Page, error] {
+	if from != nil {
+		from = new(*from)
+	}
 	return func(yield func(*Page, error) bool) {
 		for position := from; ; {
 			request := &pb.ReadRequest{Stream: s.name, Position: position, Wait: true}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net"
 	"net/url"
-	"os"
 	"runtime"
 	"strings"
 	"sync"
@@ -25,20 +24,25 @@ const verifyingPeriod = time.Second
 // each connection, so they can be renewed in place. If you change RootCAs, it keeps to yours. A gateway
 // whose name the first file revokes gets no connection, and a [Client] closes those that it has.
 func LoadTLS(authorityFile, identityFile string) (*tls.Config, error) {
-	authorities, err := os.ReadFile(authorityFile)
+	authorities, err := readAuthorityFile(authorityFile)
 	if err != nil {
 		return nil, err
 	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(authorities) {
-		return nil, fmt.Errorf("gridlog: %s holds no certificate", authorityFile)
+	roots, err := authorities.roots()
+	if err != nil {
+		return nil, fmt.Errorf("gridlog: %s: %w", authorityFile, err)
 	}
-	identity := func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-		certificate, err := tls.LoadX509KeyPair(identityFile, identityFile)
-		return &certificate, err
-	}
-	if _, err := identity(nil); err != nil {
+	first, err := tls.LoadX509KeyPair(identityFile, identityFile)
+	if err != nil {
 		return nil, err
+	}
+	var lastSound atomic.Pointer[tls.Certificate]
+	lastSound.Store(&first)
+	identity := func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		if certificate, err := tls.LoadX509KeyPair(identityFile, identityFile); err == nil {
+			lastSound.Store(&certificate)
+		}
+		return lastSound.Load(), nil
 	}
 	revoked := &revokedNames{file: authorityFile}
 	revoked.learn(authorities)
@@ -59,7 +63,7 @@ var sources sync.Map
 // A rootSource is the ca.pem that a pool was read from.
 type rootSource struct {
 	file string
-	// What the file had at first, and the last time that it held any authority.
+	// What the file had at first, and the last time that it was sound.
 	first  *x509.CertPool
 	latest atomic.Pointer[x509.CertPool]
 }
@@ -79,9 +83,10 @@ func renewed(roots *x509.CertPool) *x509.CertPool {
 	if !isLoaded || !roots.Equal(source.first) {
 		return roots
 	}
-	pool := x509.NewCertPool()
-	if authorities, err := os.ReadFile(source.file); err == nil && pool.AppendCertsFromPEM(authorities) {
-		source.latest.Store(pool)
+	if authorities, err := readAuthorityFile(source.file); err == nil {
+		if pool, err := authorities.roots(); err == nil {
+			source.latest.Store(pool)
+		}
 	}
 	return source.latest.Load()
 }
@@ -92,17 +97,15 @@ type revokedNames struct {
 	names sync.Map
 }
 
-func (r *revokedNames) learn(authorities []byte) {
-	for line := range strings.Lines(string(authorities)) {
-		if name, found := strings.CutPrefix(strings.TrimSpace(line), "revoked:"); found {
-			r.names.Store(strings.TrimSpace(name), true)
-		}
+func (r *revokedNames) learn(authorities authorityFile) {
+	for _, name := range authorities.revoked() {
+		r.names.Store(name, true)
 	}
 }
 
 // check is called once the gateway's certificate has been verified.
 func (r *revokedNames) check(state tls.ConnectionState) error {
-	if authorities, err := os.ReadFile(r.file); err == nil {
+	if authorities, err := readAuthorityFile(r.file); err == nil {
 		r.learn(authorities)
 	}
 	for _, uri := range state.PeerCertificates[0].URIs {

@@ -145,3 +145,14 @@ func TestAProgramMayChangeTheConfigurationThatItHasLoaded(t *testing.T) {
 	equal(t, trustsAfter(certs, func(it *tls.Config) { it.ServerName = "another.gridlog" }), false)
 	equal(t, trustsAfter(other, func(it *tls.Config) { it.RootCAs.AppendCertsFromPEM(theirs) }), true)
 }
+
+func TestCertificateFilesThatAreCutShortAreIgnored(t *testing.T) {
+	c := start(t)
+	own := t.TempDir()
+	check(t, os.CopyFS(own, os.DirFS(filepath.Join(c.dir, "certs"))))
+	authority, identity := filepath.Join(own, "ca.pem"), filepath.Join(own, "shop.pem")
+	security := must(gridlog.LoadTLS(authority, identity))(t)
+	check(t, os.Truncate(authority, 100))
+	check(t, os.Truncate(identity, 100))
+	must(c.clientWith(gridlog.Config{Gateways: c.addresses, TLS: security, Timeout: long}).Stat(t.Context(), "/acme"))(t)
+}

@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"gridlog/pb"
 )
 
 // A Txn collects up to 64 writes and checks in one volume, for [Client.Commit]. Each is judged against
 // the state before them all, and none may name a path at or below one that another changes.
-// Its methods take the arguments of the client's.
+// Its methods take the arguments of the client's, and copy them.
 type Txn struct {
 	ops []*pb.TxnOp
 	// err is that of the first step that could not be built.
@@ -79,7 +81,7 @@ func (t *Txn) add(op *pb.TxnOp, err error) *Txn {
 	if t.err == nil && err != nil {
 		t.err = &StepError{Index: len(t.ops), Err: err}
 	}
-	t.ops = append(t.ops, op)
+	t.ops = append(t.ops, proto.CloneOf(op))
 	return t
 }
 
@@ -89,15 +91,18 @@ func (c *Client) Commit(ctx context.Context, t *Txn) ([]*pb.TxnResult, error) {
 	if t.err != nil {
 		return nil, t.err
 	}
-	var told []func(error)
+	it := new(change)
 	for _, op := range t.ops {
-		told = append(told, c.leased.deleting(op.GetDelete()), c.leased.renaming(op.GetRename()))
+		it.withDelete(op.GetDelete()).withRename(op.GetRename())
 	}
-	q := &pb.TxnRequest{Ops: slices.Clone(t.ops)}
-	answer, err := write(ctx, c, pb.NamespaceClient.Txn, q, &q.Identity)
-	if failure := answer.GetFailure(); failure != nil {
-		err = &StepError{Index: int(failure.Index), Err: Code(failure.Error).because(failure.Message)}
-	}
-	together(told)(err)
+	var answer *pb.TxnResponse
+	err := c.changing(ctx, it, func() (err error) {
+		q := &pb.TxnRequest{Ops: slices.Clone(t.ops)}
+		answer, err = write(ctx, c, pb.NamespaceClient.Txn, q, &q.Identity)
+		if failure := answer.GetFailure(); failure != nil {
+			return &StepError{Index: int(failure.Index), Err: Code(failure.Error).because(failure.Message)}
+		}
+		return err
+	})
 	return answer.GetResults(), err
 }

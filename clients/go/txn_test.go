@@ -53,3 +53,16 @@ func TestASubtreeComesBackFromTheTrash(t *testing.T) {
 		t.Fatalf("the trash has %v", entry)
 	}
 }
+
+func TestAStepKeepsTheValuesThatItWasGiven(t *testing.T) {
+	files, data, size := start(t).client(), []byte("a"), uint64(1)
+	txn := new(gridlog.Txn).Create(file, gridlog.Attrs{Data: data, Size: &size})
+	data[0], size = 'b', 2
+	must(files.Commit(t.Context(), txn))(t)
+	found := must(files.StatFull(t.Context(), file))(t)
+	equal(t, string(found.Data), "a")
+	equal(t, found.Size, 1)
+
+	must(files.Commit(t.Context(), new(gridlog.Txn).SetAttr(file, gridlog.Attrs{Data: []byte{}}, always)))(t)
+	equal(t, len(must(files.StatFull(t.Context(), file))(t).Data), 0)
+}

@@ -28,7 +28,7 @@ class BlobStore:
             local.mkdir(parents=True, exist_ok=True)
 
     def write(self, path: str, contents: bytes) -> None:
-        """Makes or replaces a file. A writer that outlasts its lease fails, and changes nothing."""
+        """Makes or replaces a file. A writer whose lease ends before the rename changes nothing."""
         upload = f"{self.uploads}/{uuid.uuid4()}"
         blob = str(self.files.create(upload))
         with self.files.lease(upload, self.lease_s) as lease:

@@ -37,8 +37,10 @@ NO_CONNECTION = "failed to connect to all addresses"
 PASSING = (errors.Overloaded, errors.Unavailable, errors.Unknown, errors.OtherCluster)
 CLUSTER_HEADER = "gridlog-cluster"
 LOG_HEADER = "gridlog-log"
-# Stands for the ID of a cluster whose gateways are too old to give one.
-UNNAMED = "unnamed"
+# A gateway from before release 0.2.0 does not know this service. It would skip the guards and the
+# other fields that it does not know, so it must be sent nothing.
+HEALTH_CHECK = health_pb2.HealthCheckRequest(service="gridlog.v1.Streams")
+TOO_OLD = "is older than release 0.2.0, and would ignore guards and data: upgrade it"
 NEWLY_REVOKED = "a name has just been revoked, and may be this gateway's"
 RESPONSE_TYPES = {
     method.name: GetMessageClass(method.output_type)
@@ -65,12 +67,12 @@ class Cluster:
     def headers(self) -> list[tuple[str, str]]:
         return list(self._header.items())
 
-    def is_own(self, name: str) -> bool:
+    def is_own(self, name: str | None) -> bool:
         """The first that it is asked about is its own for good, unless it was given one."""
-        return self._header.setdefault(CLUSTER_HEADER, name) == name
+        return name is not None and self._header.setdefault(CLUSTER_HEADER, name) == name
 
     def is_named_by(self, headers: Sequence[tuple[str, str]]) -> bool:
-        return self.is_own(dict(headers).get(CLUSTER_HEADER, UNNAMED))
+        return self.is_own(dict(headers).get(CLUSTER_HEADER))
 
     def log(self) -> str:
         return self._header.get(LOG_HEADER, "")
@@ -201,10 +203,12 @@ class Gateway:
         try:
             timeout = deadline - time.monotonic()
             health = health_pb2_grpc.HealthStub(link.channel)
-            report, call = health.Check.with_call(health_pb2.HealthCheckRequest(), timeout=timeout)
+            report, call = health.Check.with_call(HEALTH_CHECK, timeout=timeout)
         except grpc.RpcError as error:
             # A new channel has no backoff to wait out, and takes up a renewed certificate.
             self._dial()
+            if error.code() == grpc.StatusCode.NOT_FOUND:
+                raise errors.OtherCluster(f"{self.address} {TOO_OLD}") from error
             raise errors.Unavailable(f"{self.address}: {error.details()}") from error
         except ValueError as error:
             if not self.is_closed:
@@ -241,14 +245,10 @@ class Gateway:
             raise errors.Unknown(f"{self.address}: {NEWLY_REVOKED}")
 
     def _as_stranger(self, headers) -> errors.OtherCluster | None:
-        """A gateway that is too old to refuse a call shows itself by naming no cluster.
-
-        It has run no write, since it knows none of this client's sessions.
-        """
-        name = dict(headers or ()).get(CLUSTER_HEADER, UNNAMED)
+        name = dict(headers or ()).get(CLUSTER_HEADER)
         if self._cluster.is_own(name):
             return None
-        return errors.OtherCluster(f"{self.address} serves another cluster, {name}")
+        return errors.OtherCluster(f"{self.address} serves another cluster, {name or 'unnamed'}")
 
     def refuse_stranger(self, call: grpc.Call) -> None:
         """Raises `OtherCluster` unless the call was answered for this client's cluster."""
@@ -298,6 +298,10 @@ class Gateway:
                     link.shared[:] = [SharedStream(link.channel, self._cluster)]
                 except ValueError as error:
                     raise Closed("the client is closed") from error
+                except RuntimeError as error:
+                    # gRPC would go on as if the channel had the thread that serves its streams.
+                    self._dial()
+                    raise errors.Unavailable(f"calls cannot share a stream: {error}") from error
             return link.shared[0]
 
     def conclude(self, link: Link, stream: SharedStream, call: SharedCall) -> Any:
@@ -396,9 +400,13 @@ class Gateways:
                     await waiting.prepare(gateway.check, limit)
                     limit = deadline
                 return await waiting.attempt(gateway, method, request, limit)
-            except (errors.Denied, Closed) as error:
+            except (errors.Denied, errors.Invalid, Closed) as error:
+                # These may come from before the session's stored answers were looked at.
                 last, other_cluster = error, None
                 break
+            except RuntimeError as error:
+                # A thread could not be started, perhaps with the request already on its way.
+                last = errors.Unknown(f"the attempt failed in this process: {error}")
             except PASSING as error:
                 last = error
             in_doubt |= is_write and isinstance(last, errors.Unknown)
@@ -416,7 +424,7 @@ class Gateways:
             pause = min(2 * pause, LONGEST_PAUSE)
         # A refusal speaks only for its own attempt.
         if in_doubt:
-            raise errors.Unknown(f"the write may have happened, once: {last}") from last
+            raise errors.Unknown(f"the write may have happened, once, or may yet: {last}") from last
         if other_cluster:
             # Another cluster is to blame only if no gateway of this one has spoken meanwhile.
             if self._cluster.refused_at < first_began:

@@ -1,122 +1,222 @@
-"""What a client's own deletes and renames do to the files that it has leased."""
+"""What a client knows of the files that it has leased, and what its own writes do to them.
+
+A token names a file for certain. A path is only a hint, since other clients rename files too.
+"""
 
 import contextlib
+import math
 import threading
+import time
 import weakref
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Iterable
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from . import errors
 from ._process import Process, this_process
+from ._requests import Send, build
 from .v1 import namespace_pb2 as pb
 
+# What a renewal or a release gets if the leased file is not at its path.
+NOT_THERE = (errors.NotFound, errors.NotADirectory, errors.IsADirectory, errors.LeaseLost)
 
-@dataclass
+
+class Deadline(threading.Event):
+    """An event that is also set once the time `at` has come, whatever other threads are doing."""
+
+    at = math.inf
+
+    def is_set(self) -> bool:
+        if time.monotonic() >= self.at:
+            self.set()
+        return super().is_set()
+
+    def wait(self, timeout: float | None = None) -> bool:
+        end = math.inf if timeout is None else time.monotonic() + timeout
+        while not self.is_set() and (now := time.monotonic()) < end:
+            super().wait(min(min(end, self.at) - now, threading.TIMEOUT_MAX))
+        return self.is_set()
+
+    def postpone(self, at: float) -> None:
+        if not self.is_set():
+            self.at = max(self.at, at)
+
+
+@dataclass(eq=False)
 class LeasedFile:
-    # Where it may be, the oldest first. There are several while a rename has no definite answer.
-    paths: tuple[str, ...]
-    # How many calls that would remove it are in flight.
+    """It exists from before its lease is asked for, and has the token 0 until that is granted."""
+
+    # That of its `LeasedFiles`, which guards every change of the fields.
+    lock: threading.Lock
+    ttl: float
+    # Where the client's own renames would have taken it.
+    path: str
+    # Where it has certainly been. The service can follow it from there.
+    seen_at: str
+    token: int = 0
+    # Whether there is reason to think that it is not at `path`.
+    has_strayed: bool = False
+    # How many calls are in flight that may move it, and that may remove it.
+    moves: int = 0
     removals: int = 0
+    # How many recursive deletes may have removed it, and how many of those a renewal has ruled out.
+    doubts: int = 0
+    cleared_doubts: int = 0
     is_removed: bool = False
-    lost: threading.Event = field(default_factory=threading.Event)
+    lost: Deadline = field(default_factory=Deadline)
+    released: threading.Event = field(default_factory=threading.Event)
+
+    def is_in_doubt(self) -> bool:
+        return self.cleared_doubts < self.doubts
+
+    async def renew(self, write: Send) -> None:
+        # Any attempt may be the one that ran, so the term is counted from before the first.
+        doubts, until = self.doubts, time.monotonic() + self.ttl
+        await self.reach(write, "LeaseRenew", pb.LeaseRenewRequest)
+        with self.lock:
+            self.lost.postpone(until)
+            self.cleared_doubts = max(self.cleared_doubts, doubts)
+
+    async def clear_doubt(self, write: Send) -> None:
+        """Asks the service whether a recursive delete has taken the file."""
+        if self.token and self.is_in_doubt() and not self.released.is_set():
+            try:
+                await self.renew(write)
+            except NOT_THERE:
+                self.is_removed = True
+                self.lost.set()
+
+    async def reach(self, write: Send, method: str, kind: type) -> None:
+        """Makes a write with the token at the file's likely path, or else wherever it is."""
+        path, has_strayed = self.path, False
+        try:
+            await write(method, build(kind, path=path, token=self.token))
+            self.seen_at = path
+        except NOT_THERE:
+            await write(method, build(kind, path=self.seen_at, token=self.token, id=0))
+            has_strayed = True
+        with self.lock:
+            if path == self.path and not self.moves:
+                self.has_strayed = has_strayed
+
+
+class Move(NamedTuple):
+    """One direction of a rename. A leased file moves with its token, or as part of a directory."""
+
+    path: str
+    to: str
+    token: int
+
+
+class Change:
+    """A write in flight that deletes or renames, and the leased files that it may touch."""
+
+    def __init__(self, deletes: Iterable[pb.DeleteRequest], renames: Iterable[pb.RenameRequest]):
+        self.removed_tokens: list[int] = []
+        self.removed_trees: list[str] = []
+        self.moves: list[Move] = []
+        for delete in deletes:
+            if delete.token:
+                self.removed_tokens.append(delete.token)
+            elif delete.recursive:
+                self.removed_trees.append(f"{delete.path}/")
+        # A rename to the same path changes nothing, and the service does not look at its tokens.
+        for rename in (it for it in renames if it.path != it.to):
+            self.moves.append(Move(rename.path, rename.to, rename.token))
+            if rename.exchange:
+                self.moves.append(Move(rename.to, rename.path, rename.to_token))
+            elif rename.to_token:
+                self.removed_tokens.append(rename.to_token)
+        self.removing: list[LeasedFile] = []
+        self.moving: list[tuple[LeasedFile, Move]] = []
+
+    def consider(self, file: LeasedFile) -> None:
+        may_be_anywhere = file.has_strayed or file.moves > 0
+        if file.token in self.removed_tokens or any(
+            may_be_anywhere or file.path.startswith(tree) for tree in self.removed_trees
+        ):
+            file.removals += 1
+            self.removing.append(file)
+        for move in self.moves:
+            if move.token == file.token if move.token else file.path.startswith(f"{move.path}/"):
+                file.moves += 1
+                # The rename may come before or after the lease is granted.
+                file.has_strayed |= not file.token
+                self.moving.append((file, move))
+
+    def end(self, failure: BaseException | None) -> None:
+        is_in_doubt = failure is not None and not isinstance(failure, errors.NoEffect)
+        for file, move in self.moving:
+            file.moves -= 1
+            if failure is not None:
+                file.has_strayed |= is_in_doubt
+            elif move.token:
+                file.path, file.seen_at, file.has_strayed = move.to, move.to, False
+            elif file.path.startswith(f"{move.path}/"):
+                file.path = move.to + file.path.removeprefix(move.path)
+        for file in self.removing:
+            if failure is None:
+                file.is_removed |= file.token in self.removed_tokens
+                file.doubts += 1
+            # A delete that is in doubt may yet run, so no renewal can rule it out.
+            if is_in_doubt or file.is_removed:
+                file.lost.set()
+            file.removals -= 1
 
 
 class LeasedFiles:
-    """The files that one process has leased through one client, by token."""
+    """The files that one process has leased through one client, or is about to."""
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
+        self._files = weakref.WeakSet[LeasedFile]()
         self._by_token = weakref.WeakValueDictionary[int, LeasedFile]()
+        self._changes: set[Change] = set()
 
-    def add(self, token: int, path: str) -> LeasedFile:
-        """It is followed for as long as the caller keeps it."""
+    def add(self, path: str, ttl: float) -> LeasedFile:
+        """It is followed until it is forgotten, or the caller keeps it no longer."""
+        file = LeasedFile(self._lock, ttl, path, seen_at=path)
         with self._lock:
-            file = self._by_token[token] = LeasedFile((path,))
+            self._files.add(file)
+            for change in self._changes:
+                change.consider(file)
         return file
 
-    @contextlib.contextmanager
-    def deleting(self, request: pb.DeleteRequest) -> Iterator[None]:
-        tokens = [request.token]
-        if request.recursive:
-            with self._lock:
-                for token, file in self._by_token.items():
-                    if any(it.startswith(f"{request.path}/") for it in file.paths):
-                        tokens.append(token)
-        with contextlib.ExitStack() as stack:
-            for token in tokens:
-                stack.enter_context(self.removing(token))
-            yield
-
-    @contextlib.contextmanager
-    def renaming(self, request: pb.RenameRequest) -> Iterator[None]:
-        path, to, to_token = request.path, request.to, request.to_token
-        if path == to:
-            # That changes nothing, and the service does not look at its tokens.
-            yield
-            return
-        other = self.moving(to, path, to_token) if request.exchange else self.removing(to_token)
-        with self.moving(path, to, request.token), other:
-            yield
-
-    @contextlib.contextmanager
-    def committing(self, request: pb.TxnRequest) -> Iterator[None]:
-        with contextlib.ExitStack() as stack:
-            for op in request.ops:
-                stack.enter_context(self.deleting(op.delete))
-                stack.enter_context(self.renaming(op.rename))
-            yield
-
-    @contextlib.contextmanager
-    def removing(self, token: int) -> Iterator[None]:
-        """Surrounds a write that deletes or replaces the file with this token."""
+    def note_grant(self, file: LeasedFile, token: int, until: float) -> None:
         with self._lock:
-            file = self._by_token.get(token) or LeasedFile(())
-            file.removals += 1
+            file.lost.at, file.token, self._by_token[token] = until, token, file
+
+    def forget(self, file: LeasedFile) -> None:
+        with self._lock:
+            self._files.discard(file)
+
+    @contextlib.asynccontextmanager
+    async def changing(self, change: Change, write: Send) -> AsyncIterator[None]:
+        """Surrounds the write. It ends by renewing each lease whose file may have been deleted."""
+        with self._lock:
+            self._changes.add(change)
+            for file in self._candidates(change):
+                change.consider(file)
+        failure = None
         try:
             yield
-            file.is_removed = True
-            file.lost.set()
-        except errors.NoEffect:
-            raise
-        except BaseException:
-            file.lost.set()
+        except BaseException as error:
+            failure = error
             raise
         finally:
             with self._lock:
-                file.removals -= 1
+                self._changes.remove(change)
+                change.end(failure)
+        # After a failure, the rest are not held until their next renewals.
+        with contextlib.suppress(errors.Error):
+            for file in change.removing:
+                await file.clear_doubt(write)
 
-    @contextlib.contextmanager
-    def moving(self, path: str, to: str, token: int) -> Iterator[None]:
-        """Surrounds a rename. If its outcome stays in doubt, a file is looked for at both paths."""
-        with self._lock:
-            moves = [(file, file.paths, new) for file, new in self._moved(path, to, token)]
-            for file, _, new in moves:
-                file.paths = _joined(file.paths, new)
-        try:
-            yield
-        except errors.NoEffect:
-            with self._lock:
-                for file, old, new in moves:
-                    kept = tuple(it for it in file.paths if it in old or it not in new)
-                    file.paths = kept or file.paths
-            raise
-        with self._lock:
-            for file, old, new in moves:
-                # The token shows that this very file has moved, wherever it was thought to be.
-                left = [it for it in old if token or it.startswith(f"{path}/")]
-                file.paths = _joined(tuple(it for it in file.paths if it not in left), new)
-
-    def _moved(
-        self, path: str, to: str, token: int
-    ) -> Iterator[tuple[LeasedFile, tuple[str, ...]]]:
-        """A leased file moves with its token, or without one as part of a directory."""
-        if token:
-            if file := self._by_token.get(token):
-                yield file, (to,)
-            return
-        for file in self._by_token.values():
-            if below := [it for it in file.paths if it.startswith(f"{path}/")]:
-                yield file, tuple(to + it.removeprefix(path) for it in below)
+    def _candidates(self, change: Change) -> Iterable[LeasedFile]:
+        tokens = {*change.removed_tokens, *(move.token for move in change.moves)}
+        if change.removed_trees or 0 in tokens:
+            return self._files
+        return filter(None, map(self._by_token.get, tokens))
 
 
 class LeasedByProcess:
@@ -128,7 +228,3 @@ class LeasedByProcess:
     def own(self) -> LeasedFiles:
         process = this_process()
         return self._all.get(process) or self._all.setdefault(process, LeasedFiles())
-
-
-def _joined(paths: tuple[str, ...], more: tuple[str, ...]) -> tuple[str, ...]:
-    return paths + tuple(it for it in more if it not in paths)

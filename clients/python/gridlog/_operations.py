@@ -1,17 +1,14 @@
 """The operations that make one call each. `Client`, `AsyncClient` and `Batch` all have them."""
 
-from collections.abc import Awaitable, Callable, Iterable, Sequence
-from typing import Any, Unpack
-
-from google.protobuf.message import Message
+from collections.abc import Iterable, Sequence
+from typing import Unpack
 
 from ._attributes import Attributes, known, removed_xattrs
-from ._leased import LeasedByProcess
-from ._requests import build
+from ._leased import Change, LeasedByProcess
+from ._pages import AsyncItems
+from ._requests import Send, build
 from .txn import Txn, results_of
 from .v1 import namespace_pb2 as pb
-
-Send = Callable[[str, Message], Awaitable[Any]]
 
 
 class Operations:
@@ -107,7 +104,7 @@ class Operations:
             if_version=if_version,
             token=token,
         )
-        with self._leased.own().deleting(request):
+        async with self._leased.own().changing(Change([request], []), self._write):
             await self._write("Delete", request)
 
     async def rename(
@@ -138,7 +135,7 @@ class Operations:
             to_if_version=to_if_version,
             to_token=to_token,
         )
-        with self._leased.own().renaming(request):
+        async with self._leased.own().changing(Change([], [request]), self._write):
             return (await self._write("Rename", request)).version
 
     async def commit(self, txn: Txn) -> Sequence[pb.TxnResult]:
@@ -147,7 +144,8 @@ class Operations:
         If a step fails, none takes effect, and the error has that step's `index`.
         """
         request = build(pb.TxnRequest, ops=txn.ops)
-        with self._leased.own().committing(request):
+        change = Change((op.delete for op in request.ops), (op.rename for op in request.ops))
+        async with self._leased.own().changing(change, self._write):
             return results_of(await self._write("Txn", request))
 
     async def import_entries(
@@ -200,7 +198,7 @@ class Operations:
         self, volume: str, *, min_age_s: int = 0, after: str | None = None
     ) -> pb.CollectListResponse:
         """Up to 1,000 dead files as `entries`, and their `receipt`. An empty page is the last."""
-        request = build(pb.CollectListRequest, path=volume, min_age_s=min_age_s, after=after)
+        request = build(pb.CollectListRequest, path=volume, min_age_s=min_age_s, after=after or "")
         return await self._read("CollectList", request)
 
     async def forget(self, volume: str, receipt: str) -> None:
@@ -213,3 +211,23 @@ class Operations:
     ) -> pb.ListResponse:
         """Up to 1,000 of a directory's `entries`, in byte order, and whether there are `more`."""
         return await self._read("List", build(pb.ListRequest, path=path, after=after, full=full))
+
+    def _list(self, path: str, after: str | None, full: bool) -> AsyncItems[pb.Entry]:
+        async def fetch() -> tuple[Sequence[pb.Entry], bool]:
+            nonlocal after
+            page = await self.list_page(path, after=after, full=full)
+            after = page.entries[-1].name if page.more else None
+            return page.entries, page.more
+
+        return AsyncItems(fetch)
+
+    def _trash(self, volume: str, after: int | None) -> AsyncItems[pb.TrashEntry]:
+        async def fetch() -> tuple[Sequence[pb.TrashEntry], bool]:
+            nonlocal after
+            page = await self._read(
+                "TrashList", build(pb.TrashListRequest, path=volume, after=after)
+            )
+            after = page.entries[-1].id if page.more else None
+            return page.entries, page.more
+
+        return AsyncItems(fetch)

@@ -10,7 +10,7 @@ from google.protobuf.message import Message
 
 from . import errors
 from ._anchors import ANCHOR_BITS
-from ._gateways import PASSING, Closed, Gateways
+from ._gateways import PASSING, SHORTEST_PAUSE, Closed, Gateways
 from ._process import Process, this_process
 from ._waiting import BLOCKING, Waiting, finish
 from .v1 import namespace_pb2 as pb
@@ -44,6 +44,8 @@ class Numbering:
     """What one process numbers its writes with."""
 
     current: Session | None = None
+    # The sessions in which a write was given up that may still run, by ID.
+    unsettled: dict[int, Session] = field(default_factory=dict)
     lock: threading.Lock = field(default_factory=threading.Lock)
     # This one is held while a session is opened, so a task must never wait for it.
     opening: threading.Lock = field(default_factory=threading.Lock)
@@ -103,15 +105,35 @@ class Sessions:
             answer = await self._gateways.call_with(
                 waiting, method, request, deadline, is_write=True, prepare=identify
             )
-        except errors.SessionExpired:
-            session.idle = 0
+        except errors.NoEffect:
+            raise
+        except BaseException as error:
+            own.unsettled[session.client] = session
+            if isinstance(error, errors.SessionExpired):
+                session.idle = 0
             raise
         finally:
             own.end(session, seq)
             if session is not own.current and not session.unfinished:
-                threading.Thread(target=self._close, args=[session], daemon=True).start()
+                # Without a thread the session expires. The write's answer must not be lost for that.
+                with contextlib.suppress(RuntimeError):
+                    threading.Thread(target=self._close, args=[session], daemon=True).start()
         session.touched = max(session.touched, began)
         return answer
+
+    async def settle(self, waiting: Waiting, deadline: float) -> None:
+        """Closes each unsettled session, after its other writes, which that would leave in doubt."""
+        own = self._own()
+        for session in list(own.unsettled.values()):
+            with own.lock:
+                session.idle = 0
+            while session.unfinished:
+                if time.monotonic() >= deadline:
+                    raise errors.Unavailable("other writes of the session have not ended in time")
+                await waiting.sleep(SHORTEST_PAUSE)
+            request = pb.CloseSessionRequest(client=session.client)
+            await self._gateways.call_with(waiting, "CloseSession", request, deadline)
+            own.unsettled.pop(session.client, None)
 
     def close(self) -> None:
         """Frees this process's present session, if there is one."""
@@ -124,6 +146,7 @@ class Sessions:
         deadline = time.monotonic() + CLOSE_TIMEOUT
         with contextlib.suppress(errors.Error):
             self._gateways.current().attempt("CloseSession", request, deadline)
+            self._own().unsettled.pop(session.client, None)
 
     def _own(self) -> Numbering:
         process = this_process()
@@ -133,6 +156,8 @@ class Sessions:
         while not (numbered := self._own().begin(anchor)):
             try:
                 await waiting.prepare(self._open, deadline)
+            except RuntimeError as error:
+                raise errors.Unavailable(f"no session was opened: {error}") from error
             except PASSING as error:
                 # Otherwise the time that has run out is another task's.
                 if isinstance(error, Closed) or time.monotonic() >= deadline:
@@ -141,7 +166,8 @@ class Sessions:
 
     def _open(self, deadline: float) -> None:
         own = self._own()
-        if not own.opening.acquire(timeout=max(0, deadline - time.monotonic())):
+        left = min(max(0, deadline - time.monotonic()), threading.TIMEOUT_MAX)
+        if not own.opening.acquire(timeout=left):
             raise errors.Unavailable("no session was opened in time")
         try:
             if not (own.current and own.current.takes_more()):

@@ -75,8 +75,12 @@ class SharedStream:
             threading.Thread(target=work, name="gridlog's shared stream", daemon=True)
             for work in [self._receive, self._expire]
         ]
-        for thread in self._threads:
-            thread.start()
+        try:
+            for thread in self._threads:
+                thread.start()
+        except RuntimeError:
+            self._end(has_answered_all=False)
+            raise
         _STREAMS.add(self)
 
     def add(self, calls: list[SharedCall]) -> None:

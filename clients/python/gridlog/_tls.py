@@ -6,7 +6,6 @@ certificate in place of the authority. gRPC accepts no other, also when it dials
 """
 
 import contextlib
-import re
 import socket
 import ssl
 import threading
@@ -20,11 +19,11 @@ from urllib.parse import unquote
 import grpc
 
 from . import errors
+from ._authority_file import certificates_in, decode, revoked_in
 from ._process import Process, this_process
 
 GATEWAY_DNS_NAME = "gateway.gridlog"
 GATEWAY_URI = "gridlog:gateway:"
-REVOKED = re.compile(r"^[ \t]*revoked:(.*)$", re.MULTILINE)
 READING_PERIOD = 1.0
 
 
@@ -60,26 +59,43 @@ class Trust:
     def __init__(self, tls: Tls, address: str):
         self._tls, self._address = tls, address
         self._rules = Rules(b"", frozenset())
+        # ca.pem as it was last read, and NAME.pem as it was when it was last sound.
+        self._saved: bytes | None = None
+        self._identity = b""
         # A forked process does not have the thread of its parent's lookup.
         self._lookups: dict[Process, Future] = {}
         self._read()
+        self._read_identity()
         self.roots = _authority_of(self._rules)
 
     def _read(self) -> None:
-        self._read_at, authority = time.monotonic(), Path(self._tls.authority).read_bytes()
-        if authority != self._rules.authority:
-            names = REVOKED.findall(authority.decode(errors="replace"))
-            self._rules = Rules(authority, self._rules.revoked | {name.strip() for name in names})
+        self._read_at, saved = time.monotonic(), Path(self._tls.authority).read_bytes()
+        if saved != self._saved:
+            text = decode(saved)
+            names = revoked_in(text)
+            self._rules = self._rules._replace(revoked=self._rules.revoked | names)
+            authority = certificates_in(text)
+            self._rules, self._saved = self._rules._replace(authority=authority), saved
+
+    def _read_identity(self) -> None:
+        identity = Path(self._tls.identity).read_bytes()
+        if identity != self._identity or not identity:
+            ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_cert_chain(self._tls.identity)
+            # That has read the file for itself, perhaps after a change.
+            if identity == Path(self._tls.identity).read_bytes():
+                self._identity = identity
 
     def rules(self) -> Rules:
-        """Reads ca.pem if that is due. One that cannot be read changes nothing."""
+        """Reads ca.pem if that is due. One that is damaged can only revoke more names."""
         if time.monotonic() - self._read_at >= READING_PERIOD:
-            with contextlib.suppress(OSError):
+            with contextlib.suppress(OSError, ValueError):
                 self._read()
         return self._rules
 
     def credentials(self, roots: Roots) -> grpc.ChannelCredentials:
-        identity, trusted = Path(self._tls.identity).read_bytes(), sorted(roots.certificates)
+        with contextlib.suppress(OSError):
+            self._read_identity()
+        identity, trusted = self._identity, sorted(roots.certificates)
         return grpc.ssl_channel_credentials(b"".join(trusted), identity, identity)
 
     def examine_gateway(self, deadline: float) -> None:
@@ -101,8 +117,12 @@ class Trust:
 
     def _fetch_certificate(self, deadline: float) -> tuple[list[str], bytes]:
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        context.load_verify_locations(self._tls.authority)
-        context.load_cert_chain(self._tls.identity)
+        context.load_verify_locations(cadata=self._rules.authority.decode())
+        # The authority may be an intermediate, whose own issuer is not to be trusted.
+        context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
+        # A gateway shows its certificate before it asks for the client's.
+        with contextlib.suppress(OSError):
+            context.load_cert_chain(self._tls.identity)
         with _connect(self._resolve(deadline), deadline) as plain:
             plain.settimeout(_time_left(deadline))
             with context.wrap_socket(plain, server_hostname=GATEWAY_DNS_NAME) as secured:

@@ -7,6 +7,7 @@ Operations and their retries are written once, as coroutines. With `BLOCKING` th
 import asyncio
 import contextlib
 import functools
+import inspect
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Coroutine
@@ -48,6 +49,8 @@ def blocking(
     operation: Callable[Concatenate[Any, Arguments], Coroutine[Any, Any, Result]],
 ) -> Callable[Concatenate[Any, Arguments], Result]:
     """Makes a method that blocks from a coroutine method of the object's `_operations`."""
+    # It runs at once, and so needs no snapshots of its arguments.
+    operation = inspect.unwrap(operation)
 
     @functools.wraps(operation)
     def method(self: Any, /, *args: Arguments.args, **options: Arguments.kwargs) -> Result:

@@ -1,11 +1,13 @@
 """The client for asyncio."""
 
 import asyncio
-from collections.abc import AsyncIterator, Sequence
+import inspect
+import time
+from collections.abc import AsyncIterator, Callable, Sequence
 from typing import Self
 
 from ._operations import Operations
-from ._requests import build
+from ._snapshots import with_snapshots
 from ._tls import Tls
 from .client import Client
 from .lease import Lease
@@ -41,28 +43,38 @@ class AsyncClient(Operations):
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
-    async def list(
+    mkdir = with_snapshots(Operations.mkdir)
+    create = with_snapshots(Operations.create)
+    symlink = with_snapshots(Operations.symlink)
+    set_attr = with_snapshots(Operations.set_attr)
+    commit = with_snapshots(Operations.commit)
+    import_entries = with_snapshots(Operations.import_entries)
+
+    async def settle(self) -> None:
+        """As `Client.settle`."""
+        it = self.blocking
+        await it._sessions.settle(it._waiting_in_loop(), time.monotonic() + it.timeout)
+
+    def list(
         self, path: str, *, after: str | None = None, full: bool = False
     ) -> AsyncIterator[pb.Entry]:
         """A directory's entries in byte order. Each page of up to 1,000 is a read of its own."""
-        while True:
-            page = await self.list_page(path, after=after, full=full)
-            for entry in page.entries:
-                yield entry
-            if not page.more:
-                return
-            after = page.entries[-1].name
+        return self._list(path, after, full)
 
-    async def trash(self, volume: str, *, after: int | None = None) -> AsyncIterator[pb.TrashEntry]:
+    def trash(self, volume: str, *, after: int | None = None) -> AsyncIterator[pb.TrashEntry]:
         """What can be brought back, in the order of the IDs."""
-        while True:
-            request = build(pb.TrashListRequest, path=volume, after=after)
-            page = await self._read("TrashList", request)
-            for entry in page.entries:
-                yield entry
-            if not page.more:
-                return
-            after = page.entries[-1].id
+        return self._trash(volume, after)
+
+    async def collect(
+        self, volume: str, erase: Callable[[Sequence[pb.DeadFile]], object], *, min_age_s: int
+    ) -> None:
+        """As `Client.collect`. If `erase` is a coroutine function, it is awaited."""
+        after = None
+        while (page := await self.dead_page(volume, min_age_s=min_age_s, after=after)).entries:
+            if inspect.isawaitable(erasing := erase(page.entries)):
+                await erasing
+            await self.forget(volume, page.receipt)
+            after = page.receipt
 
     async def watch(self, path: str, *, after: int | None = None) -> AsyncWatch:
         """Follows the changes at or below `path`, after a position or else from now."""
@@ -89,4 +101,4 @@ class AsyncClient(Operations):
 def _let_run_out(taking: asyncio.Task[Lease]) -> None:
     """A lease that nobody has been given must not be renewed for ever."""
     if not taking.cancelled() and not taking.exception():
-        taking.result()._released.set()
+        taking.result()._file.released.set()

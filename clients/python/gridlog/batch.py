@@ -9,6 +9,7 @@ from typing import Any
 from . import errors
 from ._gateways import PASSING
 from ._operations import Operations
+from ._snapshots import snapshot
 from ._waiting import CALLS_IN_FLIGHT
 
 Planned = tuple[Callable[..., Any], tuple[Any, ...], dict[str, Any]]
@@ -31,7 +32,9 @@ class Batch:
             raise AttributeError(f"a batch has no operation {name!r}")
 
         def plan(*args: Any, **options: Any) -> None:
-            self._planned.append((operation, args, options))
+            self._planned.append(
+                (operation, tuple(map(snapshot, args)), options and snapshot(options))
+            )
 
         setattr(self, name, plan)
         return plan

@@ -1,6 +1,7 @@
 """The client whose calls block."""
 
 import asyncio
+import inspect
 import time
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from typing import Any, Self
@@ -10,10 +11,10 @@ from google.protobuf.message import Message
 from ._gateways import Gateways
 from ._leased import LeasedByProcess
 from ._operations import Operations
-from ._requests import build
+from ._pages import Items
 from ._sessions import Sessions
 from ._tls import Tls
-from ._waiting import InLoop, finish
+from ._waiting import BLOCKING, InLoop, finish
 from ._waiting import blocking as _blocking
 from .batch import Batch
 from .lease import Lease
@@ -52,6 +53,14 @@ class Client:
         self._sessions.close()
         self._gateways.close()
 
+    def settle(self) -> None:
+        """Once this has returned, no write that had failed or been cancelled before it can still run.
+
+        So a read then shows whether it did. It sends nothing unless a write is in doubt, and leaves
+        other writes in flight alone.
+        """
+        finish(self._sessions.settle(BLOCKING, time.monotonic() + self.timeout))
+
     def __enter__(self) -> Self:
         return self
 
@@ -80,12 +89,7 @@ class Client:
         self, path: str, *, after: str | None = None, full: bool = False
     ) -> Iterator[pb.Entry]:
         """A directory's entries in byte order. Each page of up to 1,000 is a read of its own."""
-        while True:
-            page = self.list_page(path, after=after, full=full)
-            yield from page.entries
-            if not page.more:
-                return
-            after = page.entries[-1].name
+        return Items(self._operations._list(path, after, full))
 
     def lease(self, path: str, ttl: float, *, if_id: int | None = None) -> Lease:
         """Takes the lease on a file for `ttl` seconds at a time, or raises `LeaseHeld`."""
@@ -93,12 +97,7 @@ class Client:
 
     def trash(self, volume: str, *, after: int | None = None) -> Iterator[pb.TrashEntry]:
         """What can be brought back, in the order of the IDs."""
-        while True:
-            page = self._read("TrashList", build(pb.TrashListRequest, path=volume, after=after))
-            yield from page.entries
-            if not page.more:
-                return
-            after = page.entries[-1].id
+        return Items(self._operations._trash(volume, after))
 
     def collect(
         self, volume: str, erase: Callable[[Sequence[pb.DeadFile]], object], *, min_age_s: int
@@ -109,7 +108,8 @@ class Client:
         """
         after = None
         while (page := self.dead_page(volume, min_age_s=min_age_s, after=after)).entries:
-            erase(page.entries)
+            if inspect.isawaitable(erase(page.entries)):
+                raise TypeError("`erase` has not finished: give it to `AsyncClient.collect`")
             self.forget(volume, page.receipt)
             after = page.receipt
 

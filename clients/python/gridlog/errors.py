@@ -13,7 +13,10 @@ class NoEffect(Error):
 
 
 class MayHaveHappened(Error):
-    """The write may have happened, once, or may yet. Calling again is a new write."""
+    """The write may have happened, once, or may yet. Calling again is a new write.
+
+    To find out, call the client's `settle`, and then read.
+    """
 
 
 class Unknown(MayHaveHappened):
@@ -22,6 +25,13 @@ class Unknown(MayHaveHappened):
 
 class SessionExpired(MayHaveHappened):
     """The session has forgotten the write."""
+
+
+class LeaseLapsed(Unknown):
+    """A `with` block has run to its end, but its lease may have ended first.
+
+    The writes that succeeded in it stand. Work that no token fenced may have overlapped the next holder's.
+    """
 
 
 class NotFound(NoEffect):

@@ -1,19 +1,21 @@
 """A lease that renews itself."""
 
 import asyncio
+import contextlib
+import math
 import threading
 import time
-from typing import Self
+from typing import Any, Self
+
+from google.protobuf.message import Message
 
 from . import errors
-from ._leased import LeasedFiles
+from ._leased import NOT_THERE, LeasedFiles
 from ._process import this_process
-from ._requests import build
+from ._requests import Send, build
 from ._sessions import Sessions
+from ._waiting import finish
 from .v1 import namespace_pb2 as pb
-
-# What a renewal or a release gets if the leased file is not at its path.
-NOT_THERE = (errors.NotFound, errors.NotADirectory, errors.IsADirectory, errors.LeaseLost)
 
 
 class Lease:
@@ -40,22 +42,29 @@ class Lease:
             ttl_ms = int(ttl * 1000)
         except (TypeError, ValueError, OverflowError) as error:
             raise errors.Invalid(f"{ttl!r} is not a number of seconds") from error
-        self._sessions, self._timeout = sessions, timeout
-        self._ttl = ttl_ms / 1000
-        # Any attempt may be the one that ran, so the term is counted from before the first.
-        began = time.monotonic()
         request = build(pb.LeaseAcquireRequest, path=path, ttl_ms=ttl_ms, if_id=if_id)
-        self.token: int = sessions.write("LeaseAcquire", request, began + timeout).token
-        self._until = began + self._ttl
-        self._file = leased.add(self.token, request.path)
-        self._lost, self._released = self._file.lost, threading.Event()
+        self._sessions, self._leased, self._timeout = sessions, leased, timeout
         self._process, self._has_ended = this_process(), False
-        threading.Thread(target=self._keep, name=f"lease on {path}", daemon=True).start()
+        self._file = file = leased.add(request.path, ttl_ms / 1000)
+        answered = threading.Event()
+        try:
+            self._start_keeping(answered)
+            # Any attempt may be the one that ran, so the term is counted from before the first.
+            began = time.monotonic()
+            self.token: int = sessions.write("LeaseAcquire", request, began + timeout).token
+            leased.note_grant(file, self.token, began + file.ttl)
+            with contextlib.suppress(errors.Error):
+                finish(file.clear_doubt(self._writing_until(began + timeout)))
+        except BaseException:
+            file.released.set()
+            raise
+        finally:
+            answered.set()
 
     @property
     def lost(self) -> threading.Event:
         if self._process == this_process():
-            return self._lost
+            return self._file.lost
         inherited = threading.Event()
         inherited.set()
         return inherited
@@ -67,9 +76,10 @@ class Lease:
         It goes by the last renewal and by its own client's writes. If another client is given the
         token and ends the lease, this shows only at the next renewal.
         """
-        # In this order, since a removal sets `lost` before it stops being counted.
-        has_ended = self._file.removals > 0 or self.lost.is_set() or self._released.is_set()
-        return not has_ended and time.monotonic() < self._until
+        file = self._file
+        # In this order, since a removal leaves its mark before it stops being counted.
+        is_unsure = file.removals > 0 or file.is_in_doubt()
+        return not (is_unsure or self.lost.is_set() or file.released.is_set())
 
     def release(self) -> None:
         """Gives it up, or raises `LeaseLost` if it had already ended.
@@ -79,55 +89,79 @@ class Lease:
         """
         if self._has_ended or self._process != this_process():
             return
-        self._released.set()
-        if self._file.is_removed:
-            return
+        file = self._file
+        file.released.set()
+        with file.lock:
+            file.lost.postpone(math.inf)
+        write = self._writing_until(time.monotonic() + self._timeout)
         try:
-            self._write("LeaseRelease", pb.LeaseReleaseRequest, time.monotonic() + self._timeout)
-        except errors.LeaseLost:
-            self._has_ended = True
-            raise
+            if not file.is_removed:
+                finish(file.reach(write, "LeaseRelease", pb.LeaseReleaseRequest))
+        except NOT_THERE:
+            if not file.is_in_doubt():
+                self._has_ended = True
+                raise
         self._has_ended = True
 
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *_) -> None:
-        self.release()
+    def __exit__(self, _kind: object, raised: BaseException | None, _traceback: object) -> None:
+        """It raises no `NoEffect`, which would seem to speak of the writes in the block."""
+        was_sure = not (self.lost.is_set() or self._file.is_in_doubt())
+        try:
+            self.release()
+        except errors.Error as error:
+            if raised is not None:
+                raised.add_note(f"Then the lease could not be released: {error!r}")
+            elif isinstance(error, NOT_THERE) or not was_sure:
+                raise errors.LeaseLapsed("the lease may have ended before its block did") from error
+            # Otherwise it was held throughout, and runs out by itself.
 
     async def __aenter__(self) -> Self:
         return self
 
-    async def __aexit__(self, *_: object) -> None:
-        await asyncio.to_thread(self.release)
-
-    def _write(self, method: str, kind: type, deadline: float) -> None:
-        """Tries each path that the file may have, and starts again if a rename has come between."""
-        while True:
-            paths = self._file.paths
-            for path in paths:
-                # With the last, the service searches that volume for the token.
-                request = build(
-                    kind, path=path, token=self.token, id=0 if path == paths[-1] else None
-                )
-                try:
-                    self._sessions.write(method, request, deadline)
-                    return
-                except NOT_THERE:
-                    if path == paths[-1] and paths is self._file.paths:
-                        raise
-
-    def _keep(self) -> None:
+    async def __aexit__(
+        self, kind: object, raised: BaseException | None, traceback: object
+    ) -> None:
         try:
-            while not self._released.wait(self._until - self._ttl * 2 / 3 - time.monotonic()):
-                if self._lost.is_set():
-                    return
-                until = time.monotonic() + self._ttl
-                try:
-                    self._write("LeaseRenew", pb.LeaseRenewRequest, self._until)
-                except errors.SessionExpired:
-                    continue  # A second renewal does no harm, so a new session may try again.
-                self._until = until
-        except errors.Error:
-            if not self._released.is_set():
-                self._lost.set()
+            leaving = asyncio.get_running_loop().run_in_executor(
+                None, self.__exit__, kind, raised, traceback
+            )
+        except RuntimeError:
+            return self.__exit__(kind, raised, traceback)  # There is no thread to be had.
+        # A cancellation must not leave the lease to be renewed for ever.
+        await asyncio.shield(leaving)
+
+    def _writing_until(self, deadline: float) -> Send:
+        async def write(method: str, request: Message) -> Any:
+            return self._sessions.write(method, request, deadline)
+
+        return write
+
+    def _start_keeping(self, answered: threading.Event) -> None:
+        """This comes before the lease is asked for, so that a failure has no effect."""
+        name = f"lease on {self._file.path}"
+        try:
+            threading.Thread(target=self._keep, args=[answered], name=name, daemon=True).start()
+        except RuntimeError as error:
+            raise errors.Unavailable(f"a lease needs a thread: {error}") from error
+
+    def _keep(self, answered: threading.Event) -> None:
+        file = self._file
+        answered.wait()
+        while not file.released.wait(self._time_to_renewal()) and not file.lost.is_set():
+            try:
+                finish(
+                    file.renew(self._writing_until(min(file.lost.at, time.monotonic() + file.ttl)))
+                )
+            except errors.SessionExpired:
+                pass  # A second renewal does no harm, so a new session may try again.
+            except errors.Error:
+                if not file.released.is_set():
+                    file.lost.set()
+        self._leased.forget(file)
+
+    def _time_to_renewal(self) -> float:
+        due = self._file.lost.at - self._file.ttl * 2 / 3
+        return min(due - time.monotonic(), threading.TIMEOUT_MAX)

@@ -1,15 +1,14 @@
 """A named sequence of records, in a cluster of the state machine `stream`."""
 
-from collections.abc import AsyncIterator, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 
 from . import errors
-from ._operations import Operations, Send
-from ._requests import MAX_REQUEST_BYTES, build
-from ._waiting import blocking, finish
+from ._operations import Operations
+from ._pages import AsyncItems, Items
+from ._requests import MAX_REQUEST_BYTES, Send, build
+from ._snapshots import with_snapshots
+from ._waiting import blocking
 from .v1 import streams_pb2 as pb
-
-# Each record of one page, after its position.
-Page = Iterator[tuple[int, bytes]]
 
 
 class AsyncStream:
@@ -18,6 +17,7 @@ class AsyncStream:
     def __init__(self, name: str, operations: Operations):
         self.name, self._read, self._write = name, operations._read, operations._write
 
+    @with_snapshots
     async def append(self, records: Iterable[bytes], *, if_end: int | None = None) -> range:
         """Adds all the records at consecutive positions, or none, and returns the positions.
 
@@ -33,20 +33,31 @@ class AsyncStream:
         first = (await self._write("Append", request)).first
         return range(first, first + len(records))
 
-    async def read(self, position: int | None = None) -> AsyncIterator[tuple[int, bytes]]:
+    def read(self, position: int | None = None) -> AsyncItems[tuple[int, bytes]]:
         """Each position and record, from `position` or the oldest, up to the present end."""
-        async for page in self._read_pages(position):
-            for record in page:
-                yield record
+        end = None
 
-    async def follow(self, position: int | None = None) -> AsyncIterator[tuple[int, bytes]]:
+        async def fetch() -> tuple[Iterable[tuple[int, bytes]], bool]:
+            nonlocal position, end
+            page = await self._page(position, wait=False)
+            position, end = page.first + len(page.records), page.end if end is None else end
+            return zip(range(page.first, end), page.records), position < end
+
+        return AsyncItems(fetch)
+
+    def follow(self, position: int | None = None) -> AsyncItems[tuple[int, bytes]]:
         """As `read`, but it waits for new records, and for the stream to be made.
 
-        It ends only with an error. To go on then, follow from after the last record you have had.
+        It never ends. After an error or a cancelled wait, it goes on from where it was.
         """
-        async for page in self._follow_pages(position):
-            for record in page:
-                yield record
+
+        async def fetch() -> tuple[Iterable[tuple[int, bytes]], bool]:
+            nonlocal position
+            page = await self._page(position, wait=True)
+            position = page.first + len(page.records)
+            return enumerate(page.records, page.first), True
+
+        return AsyncItems(fetch)
 
     async def trim(self, before: int) -> pb.StreamInfo:
         """Drops the records before a position for good."""
@@ -77,21 +88,6 @@ class AsyncStream:
         request = build(pb.DeleteStreamRequest, stream=self.name, if_end=if_end)
         await self._write("DeleteStream", request)
 
-    async def _read_pages(self, position: int | None) -> AsyncIterator[Page]:
-        page = await self._page(position, wait=False)
-        end = page.end
-        while True:
-            yield zip(range(page.first, end), page.records)
-            if (position := page.first + len(page.records)) >= end:
-                return
-            page = await self._page(position, wait=False)
-
-    async def _follow_pages(self, position: int | None) -> AsyncIterator[Page]:
-        while True:
-            page = await self._page(position, wait=True)
-            yield enumerate(page.records, page.first)
-            position = page.first + len(page.records)
-
     async def _page(self, position: int | None, *, wait: bool) -> pb.ReadResponse:
         request = build(pb.ReadRequest, stream=self.name, position=position, wait=wait)
         return await self._read("Read", request)
@@ -111,22 +107,14 @@ class Stream:
 
     def read(self, position: int | None = None) -> Iterator[tuple[int, bytes]]:
         """Each position and record, from `position` or the oldest, up to the present end."""
-        return _records_of(self._operations._read_pages(position))
+        return Items(self._operations.read(position))
 
     def follow(self, position: int | None = None) -> Iterator[tuple[int, bytes]]:
         """As `read`, but it waits for new records, and for the stream to be made.
 
-        It ends only with an error. To go on then, follow from after the last record you have had.
+        It never ends. After an error, it goes on from where it was.
         """
-        return _records_of(self._operations._follow_pages(position))
-
-
-def _records_of(pages: AsyncIterator[Page]) -> Iterator[tuple[int, bytes]]:
-    async def next_page() -> Page | None:
-        return await anext(pages, None)
-
-    while page := finish(next_page()):
-        yield from page
+        return Items(self._operations.follow(position))
 
 
 async def list_streams(top: str, read: Send) -> dict[str, pb.StreamInfo]:

@@ -77,7 +77,7 @@ class Txn:
         return self._add("rename", path, to=to, **options)
 
     def _add(self, op: str, path: str, **fields: Any) -> Self:
-        self.ops.append(build(pb.TxnOp, **{op: {"path": path, **fields}}))
+        self.ops.append(pb.TxnOp(**{op: build(type(getattr(pb.TxnOp(), op)), path=path, **fields)}))
         return self
 
 

@@ -6,7 +6,8 @@ import random
 import threading
 import time
 from collections.abc import AsyncIterator, Generator, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Self
 
 import grpc
 
@@ -32,9 +33,7 @@ class Watch:
         self.position: int = self._open(build(pb.WatchRequest, path=path, after=after)).position
 
     def __iter__(self) -> Iterator[pb.Change]:
-        with contextlib.closing(self._all_responses()) as responses:
-            for response in responses:
-                yield from self._take(response)
+        return Changes(self)
 
     def _all_responses(self) -> Generator[pb.WatchResponse, None, None]:
         """Those of one stream after another, each of which begins after `position`."""
@@ -87,17 +86,60 @@ class AsyncWatch:
     def position(self) -> int:
         return self._blocking.position
 
-    async def __aiter__(self) -> AsyncIterator[pb.Change]:
+    def __aiter__(self) -> AsyncIterator[pb.Change]:
+        return AsyncChanges(Changes(self._blocking))
+
+
+class Changes:
+    """One iterator of a watch. Unlike a generator, it goes on after an error."""
+
+    def __init__(self, watch: Watch):
+        self._watch, self._responses = watch, watch._all_responses()
+        self._ready: Iterator[pb.Change] = iter(())
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> pb.Change:
+        while (change := next(self._ready, None)) is None:
+            self._ready = self._receive()
+        return change
+
+    def close(self) -> None:
+        """Ends its stream, as dropping it does."""
+        self._responses.close()
+
+    def _receive(self) -> Iterator[pb.Change]:
+        while (response := next(self._responses, None)) is None:
+            self._responses = self._watch._all_responses()
+        return self._watch._take(response)
+
+
+class AsyncChanges:
+    """The same for `async for`. If a wait is cancelled, the next one takes it up."""
+
+    def __init__(self, blocking: Changes):
         # The loop's own pool has few threads, which idle watches would take up.
-        thread, responses = ThreadPoolExecutor(1), self._blocking._all_responses()
-        try:
-            while True:
-                response = await asyncio.wrap_future(thread.submit(responses.__next__))
-                for change in self._blocking._take(response):
-                    yield change
-        finally:
-            thread.submit(responses.close)
-            thread.shutdown(wait=False)
+        self._blocking, self._thread = blocking, ThreadPoolExecutor(1)
+        self._ready: Iterator[pb.Change] = iter(())
+        self._receiving: Future[Iterator[pb.Change]] | None = None
+
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> pb.Change:
+        while (change := next(self._ready, None)) is None:
+            receiving = self._receiving or self._thread.submit(self._blocking._receive)
+            self._receiving = None
+            try:
+                self._ready = await asyncio.wrap_future(receiving)
+            except asyncio.CancelledError:
+                self._receiving = None if receiving.cancel() else receiving
+                raise
+        return change
+
+    async def aclose(self) -> None:
+        self._thread.submit(self._blocking.close)
 
 
 def _responses(gateway: Gateway, request: pb.WatchRequest) -> Iterator[pb.WatchResponse]:

@@ -1,5 +1,7 @@
 """A lease knows what its own client has done to its file."""
 
+import threading
+
 import pytest
 from conftest import LONG, eventually
 
@@ -91,3 +93,28 @@ def test_a_lease_is_not_followed_into_another_tenants_volume(cluster, files):
     cluster.run("mv", "/acme/d", "/private/d")
     with pytest.raises(errors.LeaseLost):
         files.set_attr("/acme/d/f", size=1, id=file, token=token)
+
+
+def test_leaving_a_block_never_says_that_nothing_was_done(cluster, files, monkeypatch):
+    def fail():
+        raise errors.Unavailable("no gateway answers")
+
+    files.create("/acme/f")
+    with monkeypatch.context() as patch:
+        after_each(patch, "SetAttr", lose_the_answer)
+        after_each(patch, "LeaseRelease", fail)
+        with pytest.raises(errors.Unknown), files.lease("/acme/f", TERM) as lease:
+            files.set_attr("/acme/f", size=1, token=lease.token)
+        with files.lease("/acme/f", TERM):
+            pass
+    with pytest.raises(errors.LeaseLapsed) as raised, files.lease("/acme/f", TERM) as lease:
+        cluster.run("lease", "release", "/acme/f", "--token", str(lease.token))
+    assert not isinstance(raised.value, errors.NoEffect)
+
+
+def test_a_lease_is_lost_while_its_renewal_is_held_up(files, monkeypatch):
+    ended = threading.Event()
+    after_each(monkeypatch, "LeaseRenew", ended.wait)
+    files.create("/acme/f")
+    assert files.lease("/acme/f", 1).lost.wait(LONG)
+    ended.set()

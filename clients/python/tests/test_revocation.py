@@ -119,3 +119,15 @@ def test_a_resolver_that_hangs_holds_up_no_call_beyond_its_timeout(cluster, own,
         assert outcome(files) != "served" and not lookups
         mended.set()
         eventually(lambda: outcome(files) == "served")
+
+
+@pytest.mark.parametrize("revoked", ["", "revoked: stolen\n"])
+def test_files_that_are_cut_short_are_ignored(cluster, own, revoked):
+    (own / "ca.pem").write_text((own / "ca.pem").read_text() + revoked, "utf-16", newline="\r\n")
+    with client(own, cluster.addresses[0]) as files:
+        for name in ["ca.pem", "shop.pem"]:
+            (own / name).write_bytes((own / name).read_bytes()[:200])
+        gateway = files._gateways.current()
+        gateway._trust._read_at -= LONG
+        gateway._dial()
+        eventually(lambda: outcome(files) == "served")
