@@ -6,8 +6,9 @@ After the pause, what a read finds once `settle` has succeeded must stay true. T
 
 import contextlib
 import time
+from concurrent.futures import ThreadPoolExecutor
 
-from harness.case import CONTROL, main, need
+from harness.case import CONTROL, main, need, need_luck
 from harness.cluster import Launched
 from harness.languages import gridlog
 
@@ -30,9 +31,10 @@ def scenario():
         with contextlib.ExitStack() as pause:
             for leader in cluster.named("leader"):
                 pause.enter_context(cluster.frozen(leader))
-            need(script("set_attr", path="/v/pipe", size=2).get("error") == "unknown", "the pipe's write is not in doubt")
-            error = error_of(files.set_attr, "/v/python", size=2)
-            need(isinstance(error, gridlog.errors.Unknown), "Python's write is not in doubt")
+            # Both go at once, before the batchers can notice the pause.
+            by_python = ThreadPoolExecutor().submit(error_of, files.set_attr, "/v/python", size=2)
+            need_luck(script("set_attr", path="/v/pipe", size=2).get("error") == "unknown", "the pipe's write was refused")
+            need_luck(isinstance(by_python.result(), gridlog.errors.Unknown), f"Python got {by_python.result()!r}")
             if not CONTROL:
                 early += ["the pipe"] * script("settle")["ok"] + ["Python"] * (not error_of(files.settle))
         if early:

@@ -317,12 +317,14 @@ impl Command {
             Command::Mv {
                 ref from, ref to, exchange: true, guard, to_guard, ref timeout, ..
             } => {
+                let (from, to) = (without_last_slash(from), without_last_slash(to));
                 let (guard, to_guard) = (guard.into(), to_guard.into());
-                (Op::Exchange { from, to: without_last_slash(to), guard, to_guard }, timeout)
+                (Op::Exchange { from, to, guard, to_guard }, timeout)
             }
             Command::Mv { ref from, ref to, replace, guard, to_guard, ref timeout, .. } => {
+                let (from, to) = (without_last_slash(from), without_last_slash(to));
                 let (guard, to_guard) = (guard.into(), to_guard.into());
-                (Op::Move { from, to: without_last_slash(to), replace, guard, to_guard }, timeout)
+                (Op::Move { from, to, replace, guard, to_guard }, timeout)
             }
             Command::Rm { ref path, ref timeout, recursive: true, permanent, guard, .. } => {
                 let (path, guard) = (without_last_slash(path), guard.into());
