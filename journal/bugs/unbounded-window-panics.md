@@ -1,11 +1,11 @@
-# The largest window panicked the Rust client
+# unbounded-window-panics
 
-**How it showed.** An independent test of the Rust client set `window: usize::MAX`, to mean no limit. The client's task panicked.
+**Found by** an independent test of the Rust client.
 
-**Cause.** The window's capacity is rounded up to a power of two, which overflowed.
+**How it showed.** With `Options::window` at `usize::MAX`, the second request in flight panicked the client.
 
-**Fix.** The window is capped at about four million, which leaves a tag 41 bits for its attempts.
+**Cause.** `Window::new` rounded the capacity up to a power of two, which overflowed.
 
-**Test.** `a_write_that_is_dropped_leaves_the_window_at_once` uses that window.
+**Fix.** The part of a tag that names a place has at most 32 bits.
 
-**Cost.** None.
+**Test.** `the_largest_window_keeps_its_requests_apart`.

@@ -193,8 +193,8 @@ pub struct Full;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Options {
-    /// How many requests may be unfinished at once, up to about four million. Memory follows use,
-    /// not this limit. Writes that a dead shard may have got do not count, up to as many again.
+    /// How many requests may be unfinished at once. Memory follows use, not this limit. Writes
+    /// that a dead shard may have got do not count, up to as many again.
     pub window: usize,
     /// How long a request is retried before it fails.
     pub timeout: Duration,

@@ -26,8 +26,6 @@ use super::steering::Demand;
 use super::window::{Kind, Number, Stage, StoredRoute, Window};
 use super::{Call, Diverted, Failure, Full, Identity, OnDone, Options, ShouldDivert, Token};
 
-/// A tag names a place in the window, and must have enough bits left to count that place's attempts.
-const LARGEST_WINDOW: usize = (1 << 22) - 1;
 /// How many resends a session may save up for.
 const RESENDS_AT_ONCE: usize = 32;
 /// A shard counts as dead once it has given no result for this long after a refusal, in multiples of
@@ -85,8 +83,7 @@ enum Start {
 }
 
 impl Requests {
-    pub fn new(mut options: Options, settings: Settings, seed: u64) -> Requests {
-        options.window = options.window.min(LARGEST_WINDOW);
+    pub fn new(options: Options, settings: Settings, seed: u64) -> Requests {
         Requests {
             // As many again may be excused, and one more opens the session.
             window: Window::new(options.window.saturating_mul(2).saturating_add(1)),
@@ -127,7 +124,7 @@ impl Requests {
 
     /// How many requests may be unfinished now.
     pub fn limit(&self) -> usize {
-        self.options.window + self.excused
+        self.options.window.saturating_add(self.excused)
     }
 
     pub fn has_room(&self) -> bool {
