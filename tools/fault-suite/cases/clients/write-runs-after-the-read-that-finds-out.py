@@ -1,7 +1,8 @@
 """Writes end as `unknown` while both leaders are paused, and reads go on. The writes may run once the pause is over.
 
 `gridlog pipe` and a Python client each make one. Neither may be told during the pause that its write is settled.
-After the pause, what a read finds once `settle` has succeeded must stay true. The control does not try to settle during the pause.
+After the pause, what a read finds once `settle` has succeeded must stay true.
+The control does not try to settle during the pause.
 """
 
 import contextlib
@@ -33,7 +34,7 @@ def scenario():
                 pause.enter_context(cluster.frozen(leader))
             # Both go at once, before the batchers can notice the pause.
             by_python = ThreadPoolExecutor().submit(error_of, files.set_attr, "/v/python", size=2)
-            need_luck(script("set_attr", path="/v/pipe", size=2).get("error") == "unknown", "the pipe's write was refused")
+            need_luck(script("set_attr", path="/v/pipe", size=2).get("error") == "unknown", "the pipe was refused")
             need_luck(isinstance(by_python.result(), gridlog.errors.Unknown), f"Python got {by_python.result()!r}")
             if not CONTROL:
                 early += ["the pipe"] * script("settle")["ok"] + ["Python"] * (not error_of(files.settle))
