@@ -14,6 +14,8 @@ A process that is echoed a count above its own has gone back in time. It drops t
 - **The echo comes first on each connection,** in the same write as the handshake, whose layout stays as it is. A caller now holds its messages until the callee has answered, as it already did with TLS.
   Without that, a reverted leader would have sent its messages before it had read the echo.
 - **The resume record must go.** It was reverted too, and the next process would be believed on it. The model loses a write without that.
+- **A peer gets pulses only once it has shown that it is in format 5.** At first every server got them, and a node of 0.2.0 that had missed the upgrade could then no longer read that it must exit.
+  One that is put back to a folder of 0.2.0 after it has run in format 5 still cannot. It stays out, and logs that it cannot read its peers' messages.
 - A clock is no use here: a step of it can strike all acceptors at once.
 
 **Tests.** The model's case `twin-reverted-3x1q2`, which fails without `EchoEndsRevertedProcess` or `RevertClearsRecord`. It assumes that the first peer knows better, and does not model the counts.

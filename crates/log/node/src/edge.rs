@@ -36,9 +36,7 @@ impl Handler for Edge {
         if let Message::Pulse { own, echo } = envelope.message {
             return self.pulses.on_pulse(from, own, echo, &self.host.cx);
         }
-        if envelope.log.is_none() {
-            self.pulses.forget(from);
-        }
+        self.pulses.on_message(from, &envelope, &self.host.cx);
         self.heartbeats.on_received(from, self.host.cx.now);
         self.host.on_message(from, envelope);
     }

@@ -29,6 +29,7 @@ pub struct Pulses {
 
 #[derive(Default)]
 struct Peer {
+    can_read_pulses: bool,
     count: u64,
     /// The highest pulse of its latest process.
     seen: Option<Pulse>,
@@ -38,11 +39,11 @@ struct Peer {
 impl Pulses {
     /// The pulse to send behind `message`, if one is due.
     pub fn on_sent(&mut self, to: NodeId, message: &Message, cx: &Context) -> Option<Envelope> {
-        if message.is_bulky() || cx.membership.format < LogFormat::V5 {
+        if message.is_bulky() {
             return None;
         }
         let peer = self.peers.entry(to).or_default();
-        if cx.now < peer.next_pulse {
+        if !peer.can_read_pulses || cx.now < peer.next_pulse {
             return None;
         }
         peer.next_pulse = cx.now + PULSE_GAP;
@@ -54,6 +55,7 @@ impl Pulses {
             return;
         }
         let peer = self.peers.entry(from).or_default();
+        peer.can_read_pulses = true;
         match echo.filter(|it| it.incarnation == cx.incarnation) {
             Some(echo) if echo.count > peer.count => self.known_later_by = Some(from),
             Some(echo) if echo.count == peer.count => peer.count += 1,
@@ -68,24 +70,19 @@ impl Pulses {
         }
     }
 
-    /// Stops echoing a peer that is in no log. It has started afresh, perhaps with a release that cannot
-    /// read a pulse, and must then still be able to read that the cluster has been upgraded.
-    pub fn forget(&mut self, peer: NodeId) {
-        if self.peers.get_mut(&peer).and_then(|it| it.seen.take()).is_some() {
-            self.changed.push(peer);
+    /// Notes a peer that is in a membership of format 5. Any other may run a release that cannot read a
+    /// pulse, and must still be able to read that the cluster has been upgraded.
+    pub fn on_message(&mut self, from: NodeId, envelope: &Envelope, cx: &Context) {
+        let is_current = (envelope.log, envelope.epoch) == (cx.log, cx.membership.epoch);
+        if is_current && cx.membership.format >= LogFormat::V5 && !envelope.message.is_bulky() {
+            self.peers.entry(from).and_modify(|peer| peer.can_read_pulses = true);
         }
     }
 
     /// The changes to what each peer is sent first on a new connection. A reverted process has to connect
     /// anew, and so reads the echo before anything else from that peer.
-    pub fn take_openings(
-        &mut self,
-        cx: &Context,
-    ) -> impl Iterator<Item = (NodeId, Option<Envelope>)> {
-        self.changed.drain(..).map(|id| {
-            let peer = &self.peers[&id];
-            (id, peer.seen.map(|_| peer.pulse(cx)))
-        })
+    pub fn take_openings(&mut self, cx: &Context) -> impl Iterator<Item = (NodeId, Envelope)> {
+        self.changed.drain(..).map(|peer| (peer, self.peers[&peer].pulse(cx)))
     }
 }
 
@@ -104,9 +101,11 @@ fn is_server(node: NodeId, cx: &Context) -> bool {
 #[cfg(test)]
 mod tests {
     use gridlog_cluster::Layout;
-    use gridlog_protocol::{Membership, Settings};
+    use gridlog_protocol::{Epoch, Membership, Settings};
 
     use super::*;
+
+    const EPOCH: Epoch = Epoch(1);
 
     struct Process {
         pulses: Pulses,
@@ -115,7 +114,8 @@ mod tests {
 
     impl Process {
         fn start(index: usize, format: LogFormat, seed: u64) -> Process {
-            let membership = Membership { format, ..Layout::default().membership().unwrap() };
+            let membership =
+                Membership { format, epoch: EPOCH, ..Layout::default().membership().unwrap() };
             let me = *membership.nodes.keys().nth(index).unwrap();
             let cx = Context::new(me, membership.into(), Settings::default(), seed);
             Process { pulses: Pulses::default(), cx }
@@ -124,6 +124,13 @@ mod tests {
         fn send(&mut self, to: NodeId) -> Option<Envelope> {
             self.cx.now = self.cx.now + PULSE_GAP;
             self.pulses.on_sent(to, &Message::Hello, &self.cx)
+        }
+
+        /// Says hello to `peer`, which answers in this epoch.
+        fn greet(&mut self, peer: NodeId, epoch: Epoch) {
+            assert_eq!(self.send(peer), None);
+            let answer = Envelope { log: None, epoch, message: Message::Hello };
+            self.pulses.on_message(peer, &answer, &self.cx);
         }
 
         fn receive(&mut self, from: NodeId, envelope: &Envelope) {
@@ -136,6 +143,7 @@ mod tests {
     /// round trips gives a snapshot of the same two.
     fn after(round_trips: usize) -> (Process, Process, Vec<Envelope>) {
         let [mut a, mut b] = [0, 1].map(|it| Process::start(it, LogFormat::V5, it as u64));
+        a.greet(b.cx.me, EPOCH);
         let mut sent = Vec::new();
         for _ in 0..round_trips {
             b.receive(a.cx.me, &a.send(b.cx.me).unwrap());
@@ -146,7 +154,7 @@ mod tests {
     }
 
     fn opening_of(peer: &mut Process) -> Envelope {
-        peer.pulses.take_openings(&peer.cx).last().unwrap().1.unwrap()
+        peer.pulses.take_openings(&peer.cx).last().unwrap().1
     }
 
     #[test]
@@ -182,8 +190,11 @@ mod tests {
     }
 
     #[test]
-    fn no_pulse_is_sent_in_format_4() {
-        let [mut a, b] = [0, 1].map(|it| Process::start(it, LogFormat::V4, 0));
-        assert_eq!(a.send(b.cx.me), None);
+    fn no_pulse_is_sent_to_a_peer_that_may_be_in_format_4() {
+        for (format, epoch) in [(LogFormat::V4, EPOCH), (LogFormat::V5, Epoch(0))] {
+            let [mut a, b] = [0, 1].map(|it| Process::start(it, format, 0));
+            a.greet(b.cx.me, epoch);
+            assert_eq!(a.send(b.cx.me), None);
+        }
     }
 }

@@ -30,6 +30,8 @@ pub struct Scan {
     pub synced_end: u64,
     /// From the head to this offset no frame is missing.
     pub unbroken_end: u64,
+    /// Where the last complete commit before that offset ends.
+    closed_end: u64,
     /// Where the last frame or unreadable page ends.
     pub used_end: u64,
     /// What each sound mark says, and where it lies. The older comes first.
@@ -90,16 +92,17 @@ impl<F: File> Opened<F> {
         self.scan_with(end, &[])
     }
 
-    /// Reads it all, and takes the commits beyond its mark from their `mirrored` copies.
+    /// Reads it all, and takes the commits that it lacks beyond its mark from their `mirrored` copies.
     pub fn scan_newest(&self, mirrored: &[Commit]) -> io::Result<Scan> {
         let scan = self.scan(u64::MAX)?;
-        let is_unmarked = |it: &&Commit| it.salt == self.salt && it.offset >= scan.synced_end;
-        let unmarked = Vec::from_iter(mirrored.iter().filter(is_unmarked));
-        if unmarked.is_empty() {
+        let held_end = scan.synced_end.max(scan.closed_end);
+        let is_lacking = |it: &&Commit| it.salt == self.salt && it.offset >= held_end;
+        let lacking = Vec::from_iter(mirrored.iter().filter(is_lacking));
+        if lacking.is_empty() {
             return Ok(scan);
         }
         // Only the file itself can prove what it holds. Whatever is taken from a mirror must be copied.
-        Ok(Scan { synced_end: scan.synced_end, ..self.scan_with(u64::MAX, &unmarked)? })
+        Ok(Scan { synced_end: scan.synced_end, ..self.scan_with(u64::MAX, &lacking)? })
     }
 
     fn scan_with(&self, end: u64, mirrored: &[&Commit]) -> io::Result<Scan> {
@@ -136,6 +139,9 @@ impl<F: File> Opened<F> {
                 Entry::Copy(from) => copy = Some(Copying { from, end: next, records: Vec::new() }),
                 Entry::Close(synced_end) => {
                     scan.synced_end = scan.synced_end.max(synced_end);
+                    if offset == scan.unbroken_end {
+                        scan.closed_end = next;
+                    }
                     if let Some(Copying { from, records, .. }) = copy.take() {
                         scan.records.retain(|(place, _)| place.offset < from);
                         scan.records.extend(records);

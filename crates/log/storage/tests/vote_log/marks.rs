@@ -94,3 +94,22 @@ fn a_mirrored_vote_survives_damage_even_if_the_power_fails_during_the_next_commi
     }
     assert!(repaired > 300, "only {repaired} were repaired");
 }
+
+/// Release 0.2.0 ignores a mirror, and may put another commit at its offset.
+#[test]
+fn a_mirror_never_replaces_a_complete_commit() {
+    let options = VoteLogOptions { max_segment_bytes: 10 << 10, ..TINY };
+    let start = formatted().snapshot();
+    let [mirrored, other] = [(1, 1), (0, 2)].map(|(sync_seconds, round)| {
+        let fs = MemFs::new();
+        fs.restore(start.clone());
+        let (mut log, _) = VoteLog::open(&fs, OWNER, options.clone(), 0).unwrap();
+        log.observe_commit_time(Duration::from_secs(sync_seconds));
+        fs.fail_sync_after(Some(0));
+        log.run([DiskJob::Write(Ticket(1), vec![Record::Promise(ballot(round))])]).unwrap_err();
+        fs
+    });
+    let name = "votes/mirror-0000000000";
+    other.put_file(name, Some(mirrored.read_file(name).unwrap().unwrap()));
+    assert_eq!(open(&other).1.promised, ballot(2));
+}

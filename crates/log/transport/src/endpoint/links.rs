@@ -85,11 +85,8 @@ impl Endpoint {
     /// Sets the message that comes first on each new connection with `peer`. It is written together with
     /// the handshake, so the peer receives it before it has flushed anything to that connection. It must
     /// hold no secret, since a callee's name is checked only later.
-    pub fn set_opening(&mut self, peer: NodeId, opening: Option<Envelope>) {
-        match opening {
-            Some(envelope) => self.openings.insert(peer, envelope),
-            None => self.openings.remove(&peer),
-        };
+    pub fn set_opening(&mut self, peer: NodeId, opening: Envelope) {
+        self.openings.insert(peer, opening);
     }
 
     fn send_opening(&mut self, id: LinkId, key: Key) {
