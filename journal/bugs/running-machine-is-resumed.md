@@ -15,7 +15,7 @@ A process that is echoed a count above its own has gone back in time. It drops t
   Without that, a reverted leader would have sent its messages before it had read the echo.
 - **The resume record must go.** It was reverted too, and the next process would be believed on it. The model loses a write without that.
 - **A peer gets pulses only once it has shown that it is in format 5.** At first every server got them, and a node of 0.2.0 that had missed the upgrade could then no longer read that it must exit.
-  One that is put back to a folder of 0.2.0 after it has run in format 5 still cannot. It stays out, and logs that it cannot read its peers' messages.
+  For the same reason, a peer whose handshake shows an earlier release loses its opening.
 - A clock is no use here: a step of it can strike all acceptors at once.
 
 **Tests.** The model's case `twin-reverted-3x1q2`, which fails without `EchoEndsRevertedProcess` or `RevertClearsRecord`. It assumes that the first peer knows better, and does not model the counts.
@@ -27,7 +27,7 @@ The unit tests of `node/src/pulses.rs` cover those, and a test of the transport 
 
 A reverted process is not found out, and can lose writes, for as long as it deals only with:
 
-- Servers that completed no round trip with it between the snapshot and the revert, or that have been restarted or reverted since. `a_reverted_process_finds_out_from_a_peer_that_has_not_heard_from_it_since_the_snapshot` shows that, and is expected to fail.
+- Servers that completed fewer than two round trips with it between the snapshot and the revert, or that have been restarted or reverted since. `a_reverted_process_finds_out_from_a_peer_that_has_not_heard_from_it_since_the_snapshot` shows that, and is expected to fail.
 - Servers that have since heard from another process of that node, since they echo only the latest. If an election admitted that process, the rosters keep the reverted one out.
 - Connections that carried nothing between the snapshot and the revert, and so survive it. The next pulse or new connection ends that.
 

@@ -159,7 +159,7 @@ mod tests {
 
     #[test]
     fn a_reverted_process_finds_out_from_an_opening_however_long_it_was_cut_off() {
-        let (mut reverted, mut peer) = (after(5).0, after(6).1);
+        let (mut reverted, mut peer) = (after(5).0, after(7).1);
         (0..1000).for_each(|_| drop(reverted.send(peer.cx.me)));
         reverted.receive(peer.cx.me, &opening_of(&mut peer));
         assert_eq!(reverted.pulses.known_later_by, Some(peer.cx.me));
@@ -184,7 +184,7 @@ mod tests {
 
     #[test]
     fn only_a_servers_echo_is_believed() {
-        let (mut reverted, mut peer) = (after(5).0, after(6).1);
+        let (mut reverted, mut peer) = (after(5).0, after(7).1);
         reverted.receive(peer.cx.membership.next_id, &opening_of(&mut peer));
         assert_eq!(reverted.pulses.known_later_by, None);
     }

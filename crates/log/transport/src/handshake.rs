@@ -164,6 +164,13 @@ fn append(body: &impl Serialize, out: &mut Vec<u8>) {
 }
 
 fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<Option<T>, WireError> {
+    Ok(take_with_formats(bytes)?.map(|(body, _)| body))
+}
+
+/// Takes a greeting or a reply, and the formats that its sender serves.
+pub(crate) fn take_with_formats<T: DeserializeOwned>(
+    bytes: &mut &[u8],
+) -> Result<Option<(T, Formats)>, WireError> {
     if bytes.first().is_some_and(|first| TLS_RECORDS.contains(first)) {
         return Err(WireError::UnexpectedTls);
     }
@@ -180,7 +187,7 @@ fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<Option<T>, WireError> 
     *bytes = rest;
     let (body, formats) = codec::decode(body)?;
     if Formats::SERVED.overlaps(formats) {
-        Ok(Some(body))
+        Ok(Some((body, formats)))
     } else {
         Err(WireError::Formats(formats))
     }

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use gridlog_protocol::wire::message::Envelope;
-use gridlog_protocol::{NodeId, codec};
+use gridlog_protocol::{Formats, LogFormat, NodeId, codec};
 
 use super::book::Lookup;
 use super::connection::{Key, LinkId, Party};
@@ -14,7 +14,7 @@ use super::outbox::Outbox;
 use super::socket::{Socket, connect, tune_link};
 use super::stream::Stream;
 use super::{Endpoint, Notice};
-use crate::handshake::{Class, Greeting, Rejection, Reply, Speaker, WireError};
+use crate::handshake::{Class, Greeting, Rejection, Reply, Speaker, WireError, take_with_formats};
 use crate::tls::{Kind, Tls};
 
 const FIRST_REDIAL: Duration = Duration::from_millis(2);
@@ -87,6 +87,14 @@ impl Endpoint {
     /// hold no secret, since a callee's name is checked only later.
     pub fn set_opening(&mut self, peer: NodeId, opening: Envelope) {
         self.openings.insert(peer, opening);
+    }
+
+    /// A peer that has been put back to a release before format 5 cannot read an opening. It must still be
+    /// able to read that the cluster has been upgraded.
+    fn on_formats_of(&mut self, peer: NodeId, formats: Formats) {
+        if formats.newest < LogFormat::V5 {
+            self.openings.remove(&peer);
+        }
     }
 
     fn send_opening(&mut self, id: LinkId, key: Key) {
@@ -201,8 +209,8 @@ impl Endpoint {
         id: LinkId,
         bytes: &'a [u8],
     ) -> Result<&'a [u8], Hangup> {
-        let Some((Reply(outcome), rest)) =
-            self.connections[key].read_opening(bytes, Reply::take)?
+        let Some(((Reply(outcome), formats), rest)) =
+            self.connections[key].read_opening(bytes, take_with_formats)?
         else {
             return Ok(&[]);
         };
@@ -211,6 +219,7 @@ impl Endpoint {
         // The name is the one that was dialled, since the callee may have left the book meanwhile.
         let expected = self.connections[key].name.as_deref();
         self.check_certificate(key, expected).map_err(WireError::from)?;
+        self.on_formats_of(id.node, formats);
         self.connections[key].establish(Party::Node(id), self.now);
         self.send_waiting(id, key);
         self.link_up(id);
@@ -219,7 +228,12 @@ impl Endpoint {
 
     /// Takes a call from another node, even one that is not in our membership. It may have joined
     /// since, or need to be told that it has been removed. The roles do not act on what it says.
-    pub(super) fn accept_link(&mut self, key: Key, id: LinkId) -> Result<(), Hangup> {
+    pub(super) fn accept_link(
+        &mut self,
+        key: Key,
+        id: LinkId,
+        formats: Formats,
+    ) -> Result<(), Hangup> {
         self.check_certificate(key, self.book.name(id.node)).map_err(Hangup::Refused)?;
         self.connections[key].name = self.connections[key].stream.holder().map(|it| it.name.into());
         tune_link(&self.connections[key].stream.socket, self.limits.stall)?;
@@ -234,6 +248,7 @@ impl Endpoint {
             });
         }
         self.make_room_for_link();
+        self.on_formats_of(id.node, formats);
         self.welcome(key, Party::Node(id));
         self.send_opening(id, key);
 

@@ -8,7 +8,7 @@ use super::connection::{Connection, Key, LinkId, Party};
 use super::hangup::Hangup;
 use super::socket::Socket;
 use super::stream::Stream;
-use crate::handshake::{Greeting, MAGIC, Rejection, Reply, Speaker, WireError};
+use crate::handshake::{Greeting, MAGIC, Rejection, Reply, Speaker, WireError, take_with_formats};
 use crate::local::ListenerProcess;
 
 const ACCEPTS_PER_ROUND: usize = 64;
@@ -91,14 +91,17 @@ impl Endpoint {
         if self.connections[key].stream.awaits_listener_process() {
             return self.read_listener_process(key, bytes).map(|()| &[][..]);
         }
-        let Some((greeting, rest)) = self.connections[key].read_opening(bytes, Greeting::take)?
+        let Some(((greeting, formats), rest)) =
+            self.connections[key].read_opening(bytes, take_with_formats::<Greeting>)?
         else {
             return Ok(&[]);
         };
         self.admit_certificate(key)?;
         greeting.check(self.me).map_err(Hangup::Refused)?;
         match greeting.speaker {
-            Speaker::Node { id, class } => self.accept_link(key, LinkId { node: id, class })?,
+            Speaker::Node { id, class } => {
+                self.accept_link(key, LinkId { node: id, class }, formats)?
+            }
             Speaker::Client => self.accept_client(key)?,
         }
         Ok(rest)
