@@ -22,3 +22,14 @@ Half a surrogate pair in one becomes U+FFFD.
 **An independent review** tried 15 listings. With NUL, bytes that are not UTF-8, a byte-order mark, CR, tabs and final spaces after the first record were all read exactly or reported, and so were mixed
 line endings and two listings joined with a byte-order mark between them. But a first record such as `/report,2024` or `/a,` was refused even with NUL, although the manual promises that such a name may hold any byte.
 With NUL, only a tab followed by a number now counts as columns. Still open: lines joined by newlines with one NUL at the very end are one valid name, and are imported as that.
+
+## The three forms that remained
+
+An independent test of suspected wrong answers showed all three, each with "dropped 0".
+
+- **Lines joined by newlines, with one NUL at the end.** A first record is now refused if a later line in it parses as a record.
+- **Columns after single spaces.** A line is in doubt if its last word is a number or a date, or if its name has such a word and no extension. So a first line `/Chapter 1` needs the record `/` before it.
+- **Half a surrogate pair.** The library replaced it with U+FFFD, and has no strict mode. Dropping every name with U+FFFD would have dropped real ones. The reader now uses `char::decode_utf16`, and gives a byte that is
+  not UTF-8 for a fault. So the entry is dropped and named, and `pipe`, `txn` and configuration files refuse it too.
+
+A line ending after the last NUL, which an editor adds, is no longer called a cut-off record. The tests are in `typed_files.rs`.

@@ -58,6 +58,33 @@ fn what_is_exported_is_imported_as_it_was() {
 }
 
 #[test]
+fn an_entry_that_has_gained_a_group_data_or_an_attribute_since_its_export_is_named() {
+    let shell = Shell::with_cluster("--plain");
+    let mut pipe = shell.pipe("");
+    let gains = [("group", json!(2)), ("data", json!("AQ==")), ("xattrs", json!({"acl": ""}))];
+    for (op, (field, value)) in
+        ["create", "mkdir"].iter().flat_map(|op| gains.iter().map(move |it| (op, it)))
+    {
+        let (volume, path) = (format!("/{op}-{field}"), format!("/{op}-{field}/it"));
+        pipe.ok(json!({"op": "mkdir", "path": volume}));
+        pipe.ok(json!({"op": op, "path": path, "mode": 0o750, "mtime_ms": 5000}));
+        shell.write("list", shell.run(&format!("export {volume}")));
+        pipe.ok(json!({"op": "set_attr", "path": path, "mtime_ms": 5000, *field: value}));
+        shell.fail(&format!("import list --into {volume}"), &format!("dropped {path}:"));
+
+        // This form says nothing of the three.
+        shell.write("list", format!("{} 0 750 0 5 it\0", if *op == "mkdir" { 'd' } else { 'f' }));
+        shell.run(&format!("import list --into {volume}"));
+    }
+    for kind in ["file", "directory", "symlink"] {
+        let record = json!({"path": "it", "kind": kind, "mode": 0o777, "owner": 0, "mtime_ms": 5,
+            "target": "t", "data": "AQ=="});
+        shell.write("list", format!("{record}\0"));
+        shell.fail("import list --into /stray", "only a link can have a target");
+    }
+}
+
+#[test]
 fn an_import_that_is_stopped_is_finished_by_running_it_again() {
     let shell = Shell::with_cluster("--plain");
     let mut listing = String::new();

@@ -58,6 +58,16 @@ fn a_listing_and_a_request_are_read_however_they_were_saved() {
 }
 
 #[test]
+fn a_name_with_half_a_surrogate_pair_is_dropped_and_named() {
+    let shell = Shell::with_cluster("--plain");
+    let lines = [0xd800, 0xd801, 0xfffd].map(|last| [b'/'.into(), last, b'\n'.into()]);
+    let units = [0xfeff].into_iter().chain(lines.into_iter().flatten());
+    shell.write("list", Vec::from_iter(units.flat_map(u16::to_le_bytes)));
+    shell.fail("import list --newlines --into /v", "2 of the entries were dropped");
+    assert_eq!(shell.run("ls /v --zero"), "\u{fffd}\0");
+}
+
+#[test]
 fn a_listing_in_another_format_is_refused_and_an_odd_name_is_kept() {
     let shell = Shell::with_cluster("--plain");
     for (listing, complaint) in [
@@ -65,6 +75,9 @@ fn a_listing_in_another_format_is_refused_and_an_odd_name_is_kept() {
         ("\n/logs/day1,500,hdfs\n", "line 2 seems to have columns"),
         ("/logs/day1;500\n", "line 1 seems to have columns"),
         ("/logs/day1    500\n", "line 1 seems to have columns"),
+        ("/logs/day1 500 644\n", "line 1 seems to have columns"),
+        ("/logs/day1.txt 4.0K hdfs\n", "line 1 seems to have columns"),
+        ("/logs/day1 01/02/2027\n", "line 1 seems to have columns"),
         ("/logs/day1 \n", "line 1 has a space"),
         ("f 5 640 7 1   day1\n", "line 1 has a space"),
         ("/a\r/b\r", "line 1: it ends with a carriage return"),
@@ -76,7 +89,19 @@ fn a_listing_in_another_format_is_refused_and_an_odd_name_is_kept() {
     }
     shell.write("list", "/logs\t0\0");
     shell.fail("import list --into /v", "record 1 seems to have columns");
+    for joined in ["/a\n/b\0", "d 0 755 0 5 \r\nf 1 644 0 5 b\0"] {
+        shell.write("list", joined);
+        shell.fail("import list --into /v", "record 1 seems to be several records");
+    }
     assert_eq!(shell.run("ls"), "");
+
+    for listing in ["/Track 01 intro.mp3\n", "/Season 1/\n", "/Season 1/notes\n"] {
+        shell.write("list", listing);
+        shell.run("import list --newlines --into /spaced");
+    }
+    shell.write("list", "/two\nlines\0\n");
+    shell.run("import list --into /edited");
+    assert_eq!(shell.run("ls /edited --zero"), "two\nlines\0");
 
     shell.write("list", "/\n/a\t1\n/b \n");
     let output = shell.command("import list --newlines --into /v").output().unwrap();

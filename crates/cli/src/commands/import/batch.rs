@@ -11,6 +11,7 @@ use gridlog_protocol::codec;
 
 use super::dropped::Dropped;
 use super::existing::reconcile;
+use super::listing::Extent;
 use crate::escape;
 
 /// How many entries are compared with the namespace at once.
@@ -22,7 +23,7 @@ const VOLUME_OVERFLOWS: &str = "the volume's files would total 2^53 bytes, which
 /// Why an entry is in a batch.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Origin {
-    Listed,
+    Listed(Extent),
     /// A directory that the listing leaves out, above an entry that it has.
     Implied,
     /// A directory that an earlier batch also has.
@@ -69,10 +70,13 @@ impl Batch {
     /// that are not there as listed.
     pub async fn reconcile(&self, namespace: &Namespace) -> anyhow::Result<Vec<Dropped>> {
         let entries = entries_of(&self.entries).zip(&self.origins);
-        let listed = entries.filter(|&(_, &origin)| origin == Origin::Listed);
+        let listed = entries.filter_map(|(entry, origin)| match *origin {
+            Origin::Listed(extent) => Some((entry, extent)),
+            Origin::Implied | Origin::Repeated => None,
+        });
         stream::iter(listed)
-            .map(|((directory, entry), _)| {
-                reconcile(namespace, format!("{directory}/{}", entry.name), entry)
+            .map(|((directory, entry), extent)| {
+                reconcile(namespace, format!("{directory}/{}", entry.name), entry, extent)
             })
             .buffered(STATS_IN_FLIGHT)
             .try_filter_map(async |dropped| Ok(dropped))

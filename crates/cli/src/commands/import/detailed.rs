@@ -7,6 +7,7 @@ use gridlog_metadata::api::{Attributes, Details, Kind, Xattrs};
 use serde::Deserialize;
 use serde_json::json;
 
+use super::dropped::Reason;
 use crate::json::{self, Base64};
 
 #[derive(Deserialize)]
@@ -31,16 +32,20 @@ pub struct JsonRecord {
 
 impl JsonRecord {
     /// It has no name yet.
-    pub fn entry(&self) -> NewEntry<'_> {
+    pub fn entry(&self) -> Result<NewEntry<'_>, Reason> {
         let JsonRecord { kind, mode, owner, group, mtime_ms, .. } = *self;
         let (size, data) = match kind {
+            Kind::Symlink if !self.data.0.is_empty() => return Err(Reason::StrayField),
+            Kind::File | Kind::Directory if !self.target.is_empty() => {
+                return Err(Reason::StrayField);
+            }
             Kind::File => (self.size, &self.data.0[..]),
             Kind::Directory => (0, &self.data.0[..]),
             Kind::Symlink => (0, self.target.as_bytes()),
         };
         let (mode, owner, mtime_ms, xattrs) =
             (Some(mode), Some(owner), Some(mtime_ms), self.xattrs.changes());
-        NewEntry { name: "", kind, size, mode, owner, mtime_ms, group, data, xattrs }
+        Ok(NewEntry { name: "", kind, size, mode, owner, mtime_ms, group, data, xattrs })
     }
 }
 

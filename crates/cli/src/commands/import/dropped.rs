@@ -8,6 +8,7 @@ use crate::escape;
 pub enum Reason {
     OtherKind,
     NoTarget,
+    StrayField,
     PastLimits,
     NotUtf8,
     TooLong,
@@ -34,6 +35,7 @@ impl fmt::Display for Dropped {
         let why = match self.reason {
             Reason::OtherKind => "it is not a file, a directory or a symbolic link",
             Reason::NoTarget => "the listing does not say where the link points; see --help",
+            Reason::StrayField => "only a link can have a target, and a link cannot have data",
             Reason::PastLimits => {
                 "its target is not UTF-8, or its target, data, extended attributes or time are past their limits"
             }

@@ -8,6 +8,7 @@ use gridlog_metadata::api::{
 };
 
 use super::dropped::{Dropped, Reason};
+use super::listing::Extent;
 use crate::escape;
 
 /// Gives a directory at `path` the listed attributes, if it is a placeholder or lacks only the time.
@@ -16,6 +17,7 @@ pub async fn reconcile(
     namespace: &Namespace,
     path: String,
     listed: NewEntry<'_>,
+    extent: Extent,
 ) -> anyhow::Result<Option<Dropped>> {
     let (found, details) = match namespace.stat_full(&path).await {
         Ok(found) => found,
@@ -24,7 +26,7 @@ pub async fn reconcile(
         }
         Err(error) => bail!("cannot check {}: {error}", escape::word(&path)),
     };
-    let mut reason = difference(listed, &found, &details);
+    let mut reason = difference(listed, extent, &found, &details);
     let may_fill_in = match reason {
         None => found.kind == Kind::Directory,
         Some(reason) => {
@@ -35,19 +37,30 @@ pub async fn reconcile(
     };
     if may_fill_in {
         let failed = || format!("cannot set the attributes of {}", escape::word(&path));
-        reason = fill_in(namespace, &path, listed, &found, &details).await.with_context(failed)?;
+        reason = fill_in(namespace, &path, listed, extent, &found, &details)
+            .await
+            .with_context(failed)?;
     }
     Ok(reason.map(|reason| Dropped { path: path.into(), reason }))
 }
 
-/// A record that is only a path gives no attributes, so any entry of its kind will do. Many listings
-/// cannot give a group, data or extended attributes, so those are compared only if they are given.
-fn difference(listed: NewEntry<'_>, found: &Attributes, details: &Details) -> Option<Reason> {
+/// A record that is only a path gives no attributes, so any entry of its kind will do.
+fn difference(
+    listed: NewEntry<'_>,
+    extent: Extent,
+    found: &Attributes,
+    details: &Details,
+) -> Option<Reason> {
     let has_xattr = |(name, value): (&str, _)| details.xattrs.get(name).map(|it| &it[..]) == value;
+    let has_same_details = (listed.group, listed.data) == (found.group, &details.data[..])
+        && listed.xattrs.iter().all(has_xattr)
+        && listed.xattrs.iter().count() == details.xattrs.len();
     let has_same_access = (listed.mode, listed.owner) == (Some(found.mode), Some(found.owner))
-        && [0, found.group].contains(&listed.group)
-        && (listed.data.is_empty() || listed.data == details.data)
-        && listed.xattrs.iter().all(has_xattr);
+        && match extent {
+            Extent::Complete => has_same_details,
+            // A link's data is its target.
+            Extent::Partial => listed.data.is_empty() || listed.data == details.data,
+        };
     let has_same_contents = listed.mtime_ms == Some(found.mtime_ms)
         && (listed.size == found.size || listed.kind == Kind::Symlink);
     match listed.kind {
@@ -75,11 +88,12 @@ async fn fill_in(
     namespace: &Namespace,
     path: &str,
     listed: NewEntry<'_>,
+    extent: Extent,
     found: &Attributes,
     details: &Details,
 ) -> Result<Option<Reason>, Error> {
     let Some(mtime_ms) = listed.mtime_ms else { return Ok(None) };
-    if mtime_ms == found.mtime_ms && difference(listed, found, details).is_none() {
+    if mtime_ms == found.mtime_ms && difference(listed, extent, found, details).is_none() {
         return Ok(None);
     }
     let group = Some(listed.group).filter(|&group| group != 0);
@@ -90,7 +104,7 @@ async fn fill_in(
         Err(Error::Rejected(api::Error::VersionMismatch)) => {
             let (found, details) = namespace.stat_full(path).await?;
             let has_other_time = (found.mtime_ms != mtime_ms).then_some(Reason::OtherTime);
-            Ok(difference(listed, &found, &details).or(has_other_time))
+            Ok(difference(listed, extent, &found, &details).or(has_other_time))
         }
         Err(error) => Err(error),
     }

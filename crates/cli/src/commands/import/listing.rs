@@ -40,6 +40,15 @@ pub enum Terminator {
     Newline = b'\n',
 }
 
+/// How much a record says of its entry's group, data and extended attributes.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Extent {
+    /// Nothing. The record is a bare path, or has an owner without a group.
+    Partial,
+    /// Everything, as `export` does. So group 0 means that group, and no data means that there is none.
+    Complete,
+}
+
 /// The end of a record of the listing.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Position {
@@ -65,11 +74,11 @@ pub struct Listing<R> {
 
 pub enum Record<'a> {
     /// The entry's `name` is its whole path in the listing, without a slash at either end.
-    Entry(NewEntry<'a>),
+    Entry(NewEntry<'a>, Extent),
     /// An entry that the namespace cannot hold, with its path in the listing.
     Unsupported(&'a [u8], Reason),
     /// The directory at the top of the listed tree. An empty record is one without attributes.
-    Top(NewEntry<'a>),
+    Top(NewEntry<'a>, Extent),
 }
 
 impl<R: BufRead> Listing<R> {
@@ -122,10 +131,10 @@ impl<R: BufRead> Listing<R> {
         if is_line {
             self.trim_line().with_context(place)?;
         }
-        let Fields { entry, path, is_time_clamped } = if self.record.starts_with(b"{") {
+        let Fields { entry, path, is_time_clamped, extent } = if self.record.starts_with(b"{") {
             let json = self.json.insert(serde_json::from_slice(&self.record).with_context(place)?);
             let path = json.path.strip_prefix('/').unwrap_or(&json.path).as_bytes();
-            Fields { entry: Some(json.entry()), path, is_time_clamped: false }
+            Fields { entry: json.entry(), path, is_time_clamped: false, extent: Extent::Complete }
         } else {
             parse_fields(&self.record).context(FORMS).with_context(place)?
         };
@@ -148,8 +157,8 @@ impl<R: BufRead> Listing<R> {
         let is_truncated = length > MAX_RECORD_BYTES;
         Ok(Some(match entry {
             _ if is_truncated => Record::Unsupported(path, Reason::TooLong),
-            Some(entry) => with_name(entry, path),
-            None => Record::Unsupported(path, Reason::OtherKind),
+            Ok(entry) => with_name(entry, path, extent),
+            Err(reason) => Record::Unsupported(path, reason),
         }))
     }
 
@@ -183,6 +192,11 @@ impl<R: BufRead> Listing<R> {
             if has_ended || length == 0 {
                 return Ok(length);
             }
+            // An editor adds a line ending after the last NUL.
+            let is_after_nul = self.terminator == Terminator::Nul && !is_first;
+            if read == 0 && is_after_nul && matches!(&self.record[..], b"\n" | b"\r\n") {
+                return Ok(0);
+            }
             if read == 0 || is_first && length > MAX_FIRST_RECORD_BYTES {
                 bail!(match self.terminator {
                     Terminator::Nul if is_first => NOT_NUL_TERMINATED,
@@ -198,10 +212,16 @@ impl<R: BufRead> Listing<R> {
 }
 
 struct Fields<'a> {
-    /// The attributes, or `None` for a kind that the namespace lacks.
-    entry: Option<NewEntry<'a>>,
+    /// The attributes, or why the namespace cannot hold them.
+    entry: Result<NewEntry<'a>, Reason>,
     path: &'a [u8],
+    extent: Extent,
     is_time_clamped: bool,
+}
+
+/// Whether these bytes could be a record of their own.
+pub fn is_record(bytes: &[u8]) -> bool {
+    bytes.starts_with(b"{\"") || parse_fields(bytes).is_some()
 }
 
 fn parse_fields(record: &[u8]) -> Option<Fields<'_>> {
@@ -212,7 +232,7 @@ fn parse_fields(record: &[u8]) -> Option<Fields<'_>> {
         [kind, b' ', rest @ ..] => return parse_detailed(*kind, rest),
         _ => return None,
     };
-    Some(Fields { entry: Some(entry), path, is_time_clamped: false })
+    Some(Fields { entry: Ok(entry), path, is_time_clamped: false, extent: Extent::Partial })
 }
 
 fn parse_detailed(kind: u8, rest: &[u8]) -> Option<Fields<'_>> {
@@ -221,6 +241,7 @@ fn parse_detailed(kind: u8, rest: &[u8]) -> Option<Fields<'_>> {
     let size = text()?.parse().ok()?;
     let mode = Some(u32::from_str_radix(text()?, 8).ok()?);
     let owner = text()?;
+    let extent = if owner.contains(':') { Extent::Complete } else { Extent::Partial };
     let (owner, group) = owner.split_once(':').unwrap_or((owner, "0"));
     let (owner, group) = (Some(owner.parse().ok()?), group.parse().ok()?);
     let time = parse_milliseconds(text()?)?;
@@ -232,14 +253,14 @@ fn parse_detailed(kind: u8, rest: &[u8]) -> Option<Fields<'_>> {
         _ => (last.strip_suffix(b"//").unwrap_or(last), &[][..]),
     };
     let entry = match kind {
-        b'l' => Some(NewEntry { data: target, ..NewEntry::symlink("", "") }),
-        b'f' => Some(NewEntry::file("", size)),
-        b'd' => Some(NewEntry::directory("")),
-        _ => None,
+        b'l' => Ok(NewEntry { data: target, ..NewEntry::symlink("", "") }),
+        b'f' => Ok(NewEntry::file("", size)),
+        b'd' => Ok(NewEntry::directory("")),
+        _ => Err(Reason::OtherKind),
     };
     let entry = entry.map(|entry| NewEntry { mode, owner, group, mtime_ms, ..entry });
     let is_time_clamped = mtime_ms != time.try_into().ok();
-    Some(Fields { entry, path: path.strip_prefix(b"/").unwrap_or(path), is_time_clamped })
+    Some(Fields { entry, path: path.strip_prefix(b"/").unwrap_or(path), is_time_clamped, extent })
 }
 
 /// Cuts a decimal number of seconds to whole milliseconds. A time that cannot be stored comes out
@@ -261,7 +282,7 @@ fn parse_milliseconds(text: &str) -> Option<i64> {
     Some(digits.fold(0, |number, digit| (number * 10 + i64::from(digit - b'0')).min(too_late)))
 }
 
-fn with_name<'a>(entry: NewEntry<'a>, path: &'a [u8]) -> Record<'a> {
+fn with_name<'a>(entry: NewEntry<'a>, path: &'a [u8], extent: Extent) -> Record<'a> {
     match str::from_utf8(path) {
         Err(_) => Record::Unsupported(path, Reason::NotUtf8),
         _ if entry.kind == Kind::Symlink && entry.data.is_empty() => {
@@ -269,9 +290,9 @@ fn with_name<'a>(entry: NewEntry<'a>, path: &'a [u8]) -> Record<'a> {
         }
         _ if entry.size >= TOO_LARGE_BYTES => Record::Unsupported(path, Reason::TooLarge),
         _ if !entry.fields().can_make(entry.kind) => Record::Unsupported(path, Reason::PastLimits),
-        Ok("") if entry.kind == Kind::Directory => Record::Top(entry),
+        Ok("") if entry.kind == Kind::Directory => Record::Top(entry, extent),
         Ok("") => Record::Unsupported(path, Reason::BadName),
-        Ok(name) => Record::Entry(NewEntry { name, ..entry }),
+        Ok(name) => Record::Entry(NewEntry { name, ..entry }, extent),
     }
 }
 
@@ -280,7 +301,7 @@ mod tests {
     use super::*;
 
     fn time_of(text: &str) -> Option<u64> {
-        parse_fields(format!("f 0 644 0 {text} name").as_bytes())?.entry?.mtime_ms
+        parse_fields(format!("f 0 644 0 {text} name").as_bytes())?.entry.ok()?.mtime_ms
     }
 
     #[test]

@@ -29,7 +29,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use self::batch::Batch;
 pub use self::detailed::write_record;
 use self::dropped::{Dropped, Reason};
-use self::listing::{Listing, Position, Record, Terminator};
+use self::listing::{Extent, Listing, Position, Record, Terminator};
 use self::packer::Packer;
 use self::sender::{Section, Sender, Totals};
 use self::spread::Spreader;
@@ -167,9 +167,9 @@ impl Import {
         let end = loop {
             path.clone_from(&self.into);
             let entry = match listing.next() {
-                Ok(Some(Record::Entry(entry))) => {
+                Ok(Some(Record::Entry(entry, extent))) => {
                     path.extend(["/", entry.name]);
-                    Some(entry)
+                    Some((entry, extent))
                 }
                 Ok(Some(Record::Unsupported(name, reason))) => {
                     self.drop_entry([path.as_bytes(), b"/", name].concat(), reason);
@@ -177,16 +177,16 @@ impl Import {
                 }
                 // The top of the tree becomes the directory that it is imported into, unless that
                 // is the root.
-                Ok(Some(Record::Top(top))) => {
-                    (!path.is_empty() && top.mode.is_some()).then_some(top)
+                Ok(Some(Record::Top(top, extent))) => {
+                    (!path.is_empty() && top.mode.is_some()).then_some((top, extent))
                 }
                 Ok(None) => break Ok(()),
                 Err(fault) => break Err(fault),
             };
-            if let Some(entry) = entry {
+            if let Some((entry, extent)) = entry {
                 let mut reason = check_path(&path, entry.kind).err();
                 if reason.is_none() {
-                    self.add(&path, entry).await?;
+                    self.add(&path, entry, extent).await?;
                     reason = listing.is_time_clamped().then_some(Reason::TimeOutOfRange);
                 }
                 if let Some(reason) = reason {
@@ -207,19 +207,19 @@ impl Import {
         self.dropped.push(Dropped { path, reason });
     }
 
-    async fn add(&mut self, path: &str, entry: NewEntry<'_>) -> anyhow::Result<()> {
+    async fn add(&mut self, path: &str, entry: NewEntry<'_>, extent: Extent) -> anyhow::Result<()> {
         let volume = &path[..1 + volume_of(path).len()];
         if volume != self.packer.volume() {
             let batch = self.packer.switch_to(volume);
             self.send(batch).await?;
             if self.volumes.insert(volume.into()) && volume != path {
-                self.sender.make_volume(volume, NewEntry::directory("")).await?;
+                self.sender.make_volume(volume, NewEntry::directory(""), Extent::Partial).await?;
             }
         }
         if volume == path {
-            self.dropped.extend(self.sender.make_volume(volume, entry).await?);
+            self.dropped.extend(self.sender.make_volume(volume, entry, extent).await?);
         } else {
-            let full = self.packer.push(path, entry);
+            let full = self.packer.push(path, entry, extent);
             let is_due = !full.is_empty() && self.spreader.is_due(volume, path);
             for batch in full {
                 self.send(batch).await?;

@@ -8,6 +8,7 @@ use gridlog_metadata::{ImportItem, NewEntry};
 use gridlog_protocol::codec;
 
 use super::batch::{Batch, Origin, is_within};
+use super::listing::Extent;
 
 pub struct Packer {
     volume: String,
@@ -39,7 +40,7 @@ impl Packer {
 
     /// Adds the entry at `path`, which is valid and below the volume. Returns the batches that
     /// this has filled.
-    pub fn push(&mut self, path: &str, entry: NewEntry<'_>) -> Vec<Batch> {
+    pub fn push(&mut self, path: &str, entry: NewEntry<'_>, extent: Extent) -> Vec<Batch> {
         let (parent, name) = split(path);
         let file = (entry.kind != Kind::Directory).then_some(NewEntry { name, ..entry });
         self.walk_to(parent);
@@ -48,11 +49,11 @@ impl Packer {
             self.trail.push(Directory {
                 path: path.into(),
                 listed: Some(codec::encode(&ImportItem::Entry(NewEntry { name, ..entry }))),
-                origin: Origin::Listed,
+                origin: Origin::Listed(extent),
             });
         }
         let mut full = Vec::new();
-        while !self.try_push(parent, file) {
+        while !self.try_push(parent, file, extent) {
             let packed = self.packed;
             full.push(self.take());
             // The trail alone overflows a batch, so the next one must go on from this one.
@@ -86,7 +87,7 @@ impl Packer {
         }
     }
 
-    fn try_push(&mut self, parent: &str, file: Option<NewEntry<'_>>) -> bool {
+    fn try_push(&mut self, parent: &str, file: Option<NewEntry<'_>>, extent: Extent) -> bool {
         while let Some(Directory { path, listed, origin }) = self.trail.get_mut(self.packed) {
             let (above, name) = split(path);
             let entry = match listed.as_deref().map(codec::decode) {
@@ -100,7 +101,7 @@ impl Packer {
             self.batch.must_follow |= listed.is_none() && self.has_attributes;
             self.packed += 1;
         }
-        file.is_none_or(|file| self.batch.push(parent, file, Origin::Listed))
+        file.is_none_or(|file| self.batch.push(parent, file, Origin::Listed(extent)))
     }
 }
 

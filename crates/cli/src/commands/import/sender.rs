@@ -13,7 +13,7 @@ use tokio::task::JoinHandle;
 use super::batch::Batch;
 use super::dropped::Dropped;
 use super::existing::reconcile;
-use super::listing::Position;
+use super::listing::{Extent, Position};
 use crate::common::eprintln;
 use crate::escape;
 
@@ -53,6 +53,7 @@ impl Sender {
         &mut self,
         path: &str,
         listed: NewEntry<'_>,
+        extent: Extent,
     ) -> anyhow::Result<Option<Dropped>> {
         match self.namespace.make(path, Kind::Directory, listed.fields()).await {
             Ok(_) => self.created += 1,
@@ -62,7 +63,7 @@ impl Sender {
         if listed.mode.is_none() {
             Ok(None)
         } else {
-            reconcile(&self.namespace, path.into(), listed).await
+            reconcile(&self.namespace, path.into(), listed, extent).await
         }
     }
 

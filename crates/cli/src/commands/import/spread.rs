@@ -97,7 +97,7 @@ fn sample(
         let mut nearby = (&mut input).take(MAX_SAMPLE_BYTES);
         nearby.skip_until(terminator as u8)?;
         let mut records = Listing::midway(nearby, terminator);
-        let Ok(Some(Record::Entry(entry))) = records.next() else { continue };
+        let Ok(Some(Record::Entry(entry, _))) = records.next() else { continue };
         let path = format!("{into}/{}", entry.name);
         let (entries, paths) = volumes.entry(format!("/{}", volume_of(&path))).or_default();
         *entries += stride as f64 / records.position().bytes as f64;
