@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use gridlog_protocol::log_format::POSITIONS_PER_GENERATION;
 use gridlog_stream::{Batch, Streams, WhenFull};
 use hdrhistogram::Histogram;
 use tokio::sync::oneshot;
@@ -168,7 +169,7 @@ impl Part {
             while let Some(seen) = writers.join_next().await {
                 written.add(seen??);
             }
-            let end = reader.info(&self.name).await?.end;
+            let end = reader.info(&self.name).await?.end % POSITIONS_PER_GENERATION;
             ensure!(end == written.count, "it has {end} records, not {}", written.count);
             _ = total.send(end);
             Ok(written)
@@ -235,7 +236,9 @@ impl Part {
                 let label = Label::read(record).filter(|_| record.len() == self.load.record_bytes);
                 let label = label.with_context(|| format!("record {position} has been altered"))?;
                 let next = next_numbers.get_mut(label.writer as usize);
-                let next = next.filter(|it| **it == label.number && position == seen.count);
+                // In a restored cluster, a new stream begins where the generation does.
+                let index = position % POSITIONS_PER_GENERATION;
+                let next = next.filter(|it| **it == label.number && index == seen.count);
                 *next.with_context(|| format!("record {position} is out of order"))? += 1;
                 seen.note(position, label, now_us);
             }

@@ -153,7 +153,9 @@ pub enum Rejection {
     EndMismatch { end: u64 },
     #[error("that position has been trimmed: the stream now begins at {first}")]
     Trimmed { first: u64 },
-    #[error("that position is beyond the stream, whose next position is {end}")]
+    #[error(
+        "that position is beyond the stream, whose next position is {end}, or was when it was restored"
+    )]
     BeyondEnd { end: u64 },
     #[error(
         "the stream is full: it may keep {max_bytes} bytes, and these records do not fit; \

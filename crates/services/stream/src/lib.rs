@@ -20,6 +20,7 @@ pub mod api;
 mod batch;
 mod client;
 mod listing;
+mod numbering;
 mod records;
 mod store;
 

@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::api::{Answer, Info, MAX_PAGE_BYTES, Op, Rejection, Request, Retention, WhenFull};
 use crate::batch;
+use crate::numbering::Numbering;
 use crate::records::{Mark, Records};
 
 /// About what a stream takes beside its name and its records.
@@ -22,6 +23,8 @@ const LOOKUPS_IN_A_READ: usize = 32;
 const STREAMS_IN_A_LISTING: usize = 32;
 /// In a checkpoint, this follows the header of a stream that has been deleted.
 const DELETED: &[u8] = &[1];
+/// Before that, this and a [`Numbering`] follow the header of a stream whose positions have jumped.
+const JUMPED: &[u8] = &[2];
 
 /// The state machine. A deleted stream keeps its end, so that a position never names two records.
 #[derive(Clone)]
@@ -37,7 +40,9 @@ pub struct Store {
 struct Stream {
     name_hash: u64,
     retention: Retention,
+    /// Its marks count in indexes, which `numbering` turns into positions.
     records: Records,
+    numbering: Numbering,
     is_deleted: bool,
 }
 
@@ -61,7 +66,7 @@ impl StateMachine for Store {
     }
 
     fn apply(&mut self, at: Moment, command: &[u8], result: &mut Vec<u8>) {
-        let answer = self.own(command).and_then(|request| self.write(request, at.growth));
+        let answer = self.own(command).and_then(|request| self.write(request, at));
         codec::append(&answer.unwrap_or_else(Answer::Rejected), result);
     }
 
@@ -81,11 +86,16 @@ impl StateMachine for Store {
 
     fn checkpoint(&self, to: &mut dyn io::Write) -> io::Result<()> {
         write_piece(&codec::encode(&(self.streams.size() as u64)), to)?;
-        for (name, Stream { retention, records, is_deleted, .. }) in &self.streams {
+        for (name, Stream { retention, records, numbering, is_deleted, .. }) in &self.streams {
             let (held_from, first, end) = (records.held_from(), records.first(), records.end());
             let header = Header { name, retention: *retention, held_from, first, end };
             let mark = if *is_deleted { DELETED } else { &[] };
-            write_piece(&[&codec::encode(&header), mark].concat(), to)?;
+            let mut piece = codec::encode(&header);
+            if numbering.has_jumps() {
+                piece.extend(JUMPED);
+                codec::append(numbering, &mut piece);
+            }
+            write_piece(&[&piece, mark].concat(), to)?;
             records.between(held_from, end).try_for_each(|chunk| write_piece(chunk, to))?;
         }
         Ok(())
@@ -98,6 +108,11 @@ impl StateMachine for Store {
             let mut piece = read_piece(from, &mut header)?;
             let Header { name, retention, held_from, first, end } =
                 codec::take(&mut piece).map_err(invalid)?;
+            let mut numbering = Numbering::default();
+            if let Some(rest) = piece.strip_prefix(JUMPED) {
+                piece = rest;
+                numbering = codec::take(&mut piece).map_err(invalid)?;
+            }
             let is_deleted = match piece {
                 [] => false,
                 DELETED => true,
@@ -112,7 +127,9 @@ impl StateMachine for Store {
                 return Err(invalid("a stream's records do not match its header"));
             }
             records.trim(first);
-            store.change(name, |it| *it = Stream { retention, records, is_deleted, ..*it });
+            store.change(name, |it| {
+                *it = Stream { retention, records, numbering, is_deleted, ..*it }
+            });
         }
         Ok(store)
     }
@@ -156,26 +173,19 @@ impl Store {
         if request.belongs_in(self.partition) { Ok(request) } else { Err(Rejection::Invalid) }
     }
 
-    fn write(
-        &mut self,
-        request: Request<'_>,
-        growth: Growth,
-    ) -> Result<Answer<'static>, Rejection> {
-        let (name, may_grow) = (request.stream, growth == Growth::Allowed);
+    fn write(&mut self, request: Request<'_>, at: Moment) -> Result<Answer<'static>, Rejection> {
+        let (name, may_grow) = (request.stream, at.growth == Growth::Allowed);
         let before = self.streams.get(name).map(Stream::info);
         match request.op {
             Op::Append { if_end, packed } => {
-                let first = admit(before, if_end, packed, may_grow)?;
-                self.change(name, |stream| stream.records.append(packed));
+                let mut first = admit(before, if_end, packed, may_grow)?;
+                self.change(name, |stream| first = stream.append(packed, at));
                 Ok(Answer::Appended { first })
             }
             Op::Trim { before: position } => {
-                let Info { first, end, .. } = self.find(name)?.info();
-                if position > end {
-                    return Err(Rejection::BeyondEnd { end });
-                }
+                let index = self.find(name)?.index_of(position)?;
                 Ok(Answer::Info(self.change(name, |Stream { records, .. }| {
-                    records.trim(records.mark_at(position.max(first)));
+                    records.trim(records.mark_at(index.max(records.first().position)));
                 })))
             }
             Op::Retain { .. } if before.is_none() && !may_grow => Err(Rejection::NoSpace),
@@ -212,22 +222,26 @@ impl Store {
     fn change(&mut self, name: &str, change: impl FnOnce(&mut Stream)) -> Info {
         if !self.streams.contains_key(name) {
             let (name_hash, records) = (xxh3_64(name.as_bytes()), Records::default());
-            let stream =
-                Stream { name_hash, retention: Retention::DEFAULT, records, is_deleted: false };
+            let stream = Stream {
+                name_hash,
+                retention: Retention::DEFAULT,
+                records,
+                numbering: Numbering::default(),
+                is_deleted: false,
+            };
             self.digest = self.digest.wrapping_add(stream.digest());
-            self.size_bytes +=
-                STREAM_OVERHEAD_BYTES + name.len() as u64 + stream.records.size_bytes();
+            self.size_bytes += STREAM_OVERHEAD_BYTES + name.len() as u64 + stream.size_bytes();
             self.streams.insert_mut(name.into(), stream);
         }
         let stream = self.streams.get_mut(name).expect("it has been made");
-        let (old_digest, old_bytes) = (stream.digest(), stream.records.size_bytes());
+        let (old_digest, old_bytes) = (stream.digest(), stream.size_bytes());
         stream.is_deleted = false;
         change(stream);
         if stream.retention.when_full == WhenFull::Trim {
             stream.records.trim_to_fit(stream.retention.max_bytes);
         }
         self.digest = self.digest.wrapping_sub(old_digest).wrapping_add(stream.digest());
-        self.size_bytes = self.size_bytes - old_bytes + stream.records.size_bytes();
+        self.size_bytes = self.size_bytes - old_bytes + stream.size_bytes();
         stream.info()
     }
 
@@ -265,7 +279,7 @@ impl Store {
     }
 }
 
-/// Judges an append to a stream that may not exist yet, and gives the position of its first record.
+/// Judges an append to a stream that may not exist yet, and gives the stream's end.
 fn admit(
     stream: Option<Info>,
     if_end: Option<u64>,
@@ -290,14 +304,42 @@ fn admit(
 
 impl Stream {
     fn info(&self) -> Info {
-        let (first, end) = (self.records.first().position, self.records.end().position);
+        let [first, end] =
+            [self.records.first(), self.records.end()].map(|it| self.position_of(it));
         Info { first, end, bytes: self.records.kept_bytes(), retention: self.retention }
+    }
+
+    /// Returns the position of the first record.
+    fn append(&mut self, packed: &[u8], at: Moment) -> u64 {
+        let start = self.records.end();
+        if !packed.is_empty() {
+            self.numbering.on_append(start.position, at);
+        }
+        self.records.append(packed);
+        self.position_of(start)
+    }
+
+    fn position_of(&self, mark: Mark) -> u64 {
+        self.numbering.position_of(mark.position)
+    }
+
+    /// Fails for a position that this stream has never reached.
+    fn index_of(&self, position: u64) -> Result<u64, Rejection> {
+        match self.position_of(self.records.end()) {
+            end if position > end => Err(Rejection::BeyondEnd { end }),
+            _ => self.numbering.index_of(position),
+        }
+    }
+
+    fn size_bytes(&self) -> u64 {
+        self.records.size_bytes() + self.numbering.size_bytes()
     }
 
     fn digest(&self) -> u64 {
         let Info { first, end, bytes, retention: Retention { max_bytes, when_full } } = self.info();
         let flags = when_full as u64 | u64::from(self.is_deleted) << 8;
-        let facts = [first, end, bytes, max_bytes, flags, self.records.digest()];
+        let facts =
+            [first, end, bytes, max_bytes, flags, self.records.digest() ^ self.numbering.digest()];
         xxh3_64_with_seed(facts.map(u64::to_le_bytes).as_flattened(), self.name_hash)
     }
 
@@ -309,16 +351,22 @@ impl Stream {
         result: &mut Vec<u8>,
     ) -> Result<(), Rejection> {
         let Info { first, end, .. } = self.info();
-        let from = match from {
+        let from = match from.map(|position| self.index_of(position)).transpose()? {
             None => self.records.first(),
-            Some(position) if position < first => return Err(Rejection::Trimmed { first }),
-            Some(position) if position > end => return Err(Rejection::BeyondEnd { end }),
-            Some(position) => self.records.mark_at(position),
+            Some(index) if index < self.records.first().position => {
+                return Err(Rejection::Trimmed { first });
+            }
+            Some(index) => self.records.mark_at(index),
         };
         let to = self.records.end_of_page(from, max_bytes.min(MAX_PAGE_BYTES).into());
         let length = (to.offset - from.offset) as usize;
         codec::append(
-            &Answer::Page { first: from.position, next: to.position, end, packed: &[] },
+            &Answer::Page {
+                first: self.position_of(from),
+                next: self.position_of(to),
+                end,
+                packed: &[],
+            },
             result,
         );
         // The encoding ends with the length of `packed`, which is one byte for an empty one.
