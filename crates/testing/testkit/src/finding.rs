@@ -45,7 +45,7 @@ pub enum Flaw {
     #[error("`{0}` must give the same bytes as `{1}`")]
     WrongShortcut(&'static str, &'static str),
     #[error(
-        "a transaction had an empty result; implement `Transactions`, and name it in `PARTS` \
+        "a transaction would be refused; implement `Transactions`, and name it in `PARTS` \
          with `with_transactions`"
     )]
     NoTransactions,

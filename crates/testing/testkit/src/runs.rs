@@ -55,7 +55,7 @@ fn run_by_the_rules<'a, S: StateMachine>(
     match &entry.request {
         Request::Read { partition, query } => queries.entry(*partition).or_default().push(query),
         Request::Write { route: Route::Many(_), .. }
-            if entry.is_intact && outcome.result.as_ref().is_some_and(Vec::is_empty) =>
+            if entry.is_intact && !S::PARTS.transactions.is_named =>
         {
             return Err(Flaw::NoTransactions);
         }

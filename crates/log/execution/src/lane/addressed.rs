@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use gridlog_protocol::wire::addressed::{Addressed, Envelope, Opened, PartlyPrivateVote};
 use gridlog_protocol::wire::frontend::Refusal;
-use gridlog_protocol::{ClientId, NodeId, PartitionId, Position, StateMachine};
+use gridlog_protocol::{ClientId, NodeId, PartitionId, Position, StateMachine, codec};
 
 use super::Lane;
 use super::logged_read::LoggedRead;
@@ -75,6 +75,19 @@ impl<S: StateMachine> Lane<S> {
                     self.answer_logged_read(&read, position, sink);
                 }
             }
+        }
+    }
+
+    /// Applies a message that every shard has been sent, and that therefore holds in any epoch.
+    pub(super) fn apply_wide_message(
+        &mut self,
+        record: &[u8],
+        position: Position,
+        sink: &mut Sink<'_>,
+    ) {
+        if let Ok(Addressed::Message { to, number, message }) = codec::decode(record) {
+            let record = |now| Record::Message { now, to: to.clone(), number, message };
+            self.apply_submitted(to.iter().copied(), position, record, sink);
         }
     }
 

@@ -112,6 +112,7 @@ impl<S: StateMachine> Lane<S> {
             Broadcast::Moving { partition, responder, command } => {
                 self.apply_moving(partition, &command, position, responder, sink);
             }
+            Broadcast::Message(record) => self.apply_wide_message(record, position, sink),
             Broadcast::Memory(report) => self.global.apply_memory_report(report),
             Broadcast::Growth(vote) => {
                 if self.global.hold_back_vote(&vote) {

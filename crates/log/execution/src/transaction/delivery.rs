@@ -8,7 +8,7 @@ use std::time::Duration;
 use gridlog_machine::Participants;
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::value::Command;
-use gridlog_protocol::{NodeId, PartitionId, Position, Slot, StateMachine};
+use gridlog_protocol::{LogFormat, NodeId, PartitionId, Position, Slot, StateMachine};
 
 use super::footprints::{Admission, Claim, pair_of};
 use super::outbox::Submission;
@@ -35,9 +35,10 @@ impl<S: StateMachine> Lane<S> {
         responder: NodeId,
         sink: &mut Sink<'_>,
     ) {
-        let (Some(&first), is_valid) = (participants.first(), participants.is_valid()) else {
-            return;
-        };
+        let Some(&first) = participants.first() else { return };
+        // Before format 5, a machine without transactions committed them with no effect.
+        let is_offered = S::PARTS.transactions.is_named || self.global.format() < LogFormat::V5;
+        let is_valid = is_offered && participants.is_valid();
         let Admission { full, releaser } = match is_valid {
             true => self.count_footprint(participants, command, position),
             false => Admission::default(),

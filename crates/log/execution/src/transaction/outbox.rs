@@ -12,7 +12,8 @@ use gridlog_protocol::wire::addressed::{Addressed, FirstVote, PartlyPrivateVote}
 use gridlog_protocol::wire::builder::{BatchBuilder, MAX_COPIES_BYTES};
 use gridlog_protocol::wire::value::{Batch, Broadcast, VoteGrowth};
 use gridlog_protocol::{
-    ClientId, Epoch, NodeId, PartitionId, Placement, Position, Principal, Slot, codec,
+    ClientId, Epoch, LogFormat, Membership, NodeId, PartitionId, Placement, Position, Principal,
+    Slot, codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -245,18 +246,19 @@ impl Submission {
         records
     }
 
-    /// Packs records into batches of bounded size. `placement` must be that of `epoch`.
+    /// Packs records into batches of bounded size.
     pub fn into_batches(
         submissions: impl IntoIterator<Item = Submission>,
-        placement: &Placement,
-        epoch: Epoch,
+        &Membership { ref placement, epoch, format, .. }: &Membership,
         sender: NodeId,
     ) -> Vec<Batch> {
         let (mut builder, mut batches) = (BatchBuilder::default(), Vec::new());
-        for submission in
-            Submission::combine(submissions).into_iter().filter(|it| it.fits_in_a_batch(placement))
-        {
-            submission.push_into(&mut builder, placement, epoch);
+        for submission in Submission::combine(submissions) {
+            if submission.fits_in_a_batch(placement) {
+                submission.push_into(&mut builder, placement, epoch);
+            } else if matches!(submission.body, Body::Message { .. }) && format >= LogFormat::V5 {
+                builder.push_broadcast(&Broadcast::Message(&codec::encode(&submission.record())));
+            }
             if builder.size_bytes() >= MESSAGE_BYTES {
                 batches.push(builder.seal(|_| sender));
             }
@@ -266,7 +268,8 @@ impl Submission {
     }
 
     /// Each shard gets a copy, so a large vote for very many shards may be more than a link can
-    /// carry, unless most of it is private. It is left out, and its transaction times out.
+    /// carry, unless most of it is private. It is left out, and its transaction times out. Such a
+    /// message is broadcast instead. Before format 5, it waits in its outbox.
     fn fits_in_a_batch(&self, placement: &Placement) -> bool {
         let shards = || self.recipients.iter().flat_map(|&it| placement.shards_seeing(it));
         let private = self.private_part().map_or(0, |(_, _, private)| private.len());

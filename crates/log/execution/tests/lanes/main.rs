@@ -11,6 +11,7 @@ mod locks;
 mod logged_reads;
 mod memory;
 mod migration;
+mod parts;
 mod payloads;
 mod probe;
 mod release_0_1;

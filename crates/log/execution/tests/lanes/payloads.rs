@@ -307,7 +307,7 @@ fn a_rename_with_the_most_routes_commits_on_many_shards() {
     files.cluster.tick(0);
     while !files.cluster.votes.is_empty() {
         let (votes, now) = (std::mem::take(&mut files.cluster.votes), &files.cluster.membership);
-        let batches = Submission::into_batches(votes, &now.placement, now.epoch, NodeId(0));
+        let batches = Submission::into_batches(votes, now, NodeId(0));
         let value = Value { stamp: stamp(1, Some(0)), body: Body::Batches(batches) };
         assert!(value.size_bytes() < 1 << 20);
         files.cluster.apply(value);

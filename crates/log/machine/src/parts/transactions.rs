@@ -4,7 +4,7 @@ use super::Parts;
 use crate::{Actions, Locks, Moment, PartitionId, StateMachine, Tally, Transaction, Voting};
 
 /// Runs [transactions](crate::transaction), and receives messages from other partitions. In a machine
-/// without this part, a transaction changes nothing and has an empty result.
+/// without this part, a transaction is refused as invalid.
 pub trait Transactions: StateMachine {
     /// Adds the keys that a command reads or writes to `locks`. They are the same on every
     /// participant. The default locks the whole partition.
@@ -83,6 +83,7 @@ pub trait Transactions: StateMachine {
 /// The methods of [`Transactions`], as the log calls them.
 #[allow(clippy::type_complexity, reason = "each field has the signature of its method")]
 pub struct TransactionCalls<S> {
+    pub is_named: bool,
     pub locks: fn(&[u8], bool, &mut Locks),
     pub would_fail: fn(&S, Moment, &[u8], bool) -> bool,
     pub vote: fn(&mut S, Moment, &Transaction<'_>, &mut Actions) -> Voting,
@@ -95,6 +96,7 @@ pub struct TransactionCalls<S> {
 
 impl<S: StateMachine> TransactionCalls<S> {
     pub(super) const ABSENT: Self = TransactionCalls {
+        is_named: false,
         locks: |_, _, locks| locks.add_all(),
         would_fail: |_, _, _, _| false,
         vote: |_, _, _, _| Voting::Cast(Vec::new()),
@@ -110,6 +112,7 @@ impl<S: Transactions> Parts<S> {
     /// Adds the machine's [`Transactions`].
     pub const fn with_transactions(mut self) -> Self {
         self.transactions = TransactionCalls {
+            is_named: true,
             locks: S::locks,
             would_fail: S::would_fail,
             vote: S::vote,

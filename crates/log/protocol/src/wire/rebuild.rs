@@ -99,6 +99,7 @@ fn may_come_from_batcher(record: &Broadcast<'_>, membership: &Membership) -> boo
         Broadcast::Renew { .. } | Broadcast::Reserve { .. } | Broadcast::Watch(_) => true,
         Broadcast::Memory(_)
         | Broadcast::Growth(_)
+        | Broadcast::Message(_)
         | Broadcast::OnBehalf { .. }
         | Broadcast::SessionCapacity { .. }
         | Broadcast::TransactionInRelease01 { .. }

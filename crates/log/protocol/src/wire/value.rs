@@ -187,6 +187,9 @@ pub enum Broadcast<'a> {
         transaction: Position,
         session: ClientId,
     },
+    /// An encoded [`Addressed::Message`](super::addressed::Addressed::Message) whose copies, one for
+    /// each shard with a recipient, would not fit in a batch. It is written from format 5 on.
+    Message(#[serde(borrow, with = "serde_bytes")] &'a [u8]),
 }
 
 /// By a vote, its transaction would add `bytes` to `account`.
@@ -205,7 +208,9 @@ impl Broadcast<'_> {
     /// How many positions the record takes.
     pub fn width(&self) -> u32 {
         match self {
-            Broadcast::OpenSession { .. } | Broadcast::OpenProvisionalSession { .. } => 1,
+            Broadcast::OpenSession { .. }
+            | Broadcast::OpenProvisionalSession { .. }
+            | Broadcast::Message(_) => 1,
             Broadcast::TransactionInRelease01 { command, .. }
             | Broadcast::Moving { command, .. } => command.width,
             Broadcast::Renew { .. }

@@ -262,7 +262,7 @@ impl Submitter {
 
 /// Addresses records to shards under the newest epoch that this node knows.
 fn address(submissions: Vec<Submission>, cx: &Context) -> Vec<Batch> {
-    Submission::into_batches(submissions, &cx.membership.placement, cx.membership.epoch, cx.me)
+    Submission::into_batches(submissions, &cx.membership, cx.me)
 }
 
 impl Turn {

@@ -72,8 +72,7 @@ impl Workload {
 
     /// Puts a replica's votes on cross-partition commands into the log.
     pub fn submit(&mut self, votes: Vec<Submission>) {
-        let Membership { placement, epoch, .. } = &self.membership;
-        self.append(Submission::into_batches(votes, placement, *epoch, log::HUB));
+        self.append(Submission::into_batches(votes, &self.membership, log::HUB));
     }
 
     fn append(&mut self, batches: Vec<Batch>) {
