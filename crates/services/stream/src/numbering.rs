@@ -52,6 +52,11 @@ impl Numbering {
         }
     }
 
+    /// The index at which positions next jump, after `index`.
+    pub fn next_jump(&self, index: u64) -> Option<u64> {
+        self.0.iter().map(|jump| jump.index).find(|&next| next > index)
+    }
+
     pub fn has_jumps(&self) -> bool {
         !self.0.is_empty()
     }

@@ -359,14 +359,13 @@ impl Stream {
             Some(index) => self.records.mark_at(index),
         };
         let to = self.records.end_of_page(from, max_bytes.min(MAX_PAGE_BYTES).into());
+        // The records of a page have consecutive positions.
+        let jump = self.numbering.next_jump(from.position).filter(|&index| index < to.position);
+        let to = jump.map_or(to, |index| self.records.mark_at(index));
+        let first = self.position_of(from);
         let length = (to.offset - from.offset) as usize;
         codec::append(
-            &Answer::Page {
-                first: self.position_of(from),
-                next: self.position_of(to),
-                end,
-                packed: &[],
-            },
+            &Answer::Page { first, next: first + (to.position - from.position), end, packed: &[] },
             result,
         );
         // The encoding ends with the length of `packed`, which is one byte for an empty one.
