@@ -156,6 +156,38 @@ fn a_host_runs_the_nodes_that_are_added_to_it_and_so_does_a_new_machine() {
 }
 
 #[test]
+fn a_host_runs_a_moved_node_only_at_its_new_address_even_if_no_server_answers() {
+    let (shell, mut ports) = configured(|_| ());
+    let log = || File::options().create(true).append(true).open(shell.path("said")).unwrap().into();
+    let start = |flags: &str| {
+        shell.write("said", "");
+        Process(shell.command(flags).stdout(log()).stderr(log()).spawn().unwrap())
+    };
+    let stop = |mut host: Process| {
+        kill_process(Pid::from_child(&host.0), Signal::TERM).unwrap();
+        assert!(host.0.wait().unwrap().success());
+    };
+    let wait_for = |words: &str| eventually(words, || shell.read("said").contains(words));
+    let first = start_host(&shell, "--interface 127.0.0.1", log);
+    shell.run("member add proxy --name mover");
+    let [own, http] = [(); 2].map(|()| ports.take().unwrap().replace("127.0.0.1", "127.0.0.2"));
+    shell.run(&format!("member move mover --address {own} --http {http}"));
+    wait_for("mover has left this host");
+    let second_host = "host --host 127.0.0.2 --data data-2";
+    let second = start(second_host);
+    running_pid(&shell, "mover");
+    [first, second].into_iter().for_each(stop);
+
+    // The configuration knows nothing of the second machine.
+    let second = start(second_host);
+    wait_for("started mover");
+    stop(second);
+    let _first = start(HOST);
+    wait_for("started node-2");
+    assert!(!shell.read("said").contains("mover"));
+}
+
+#[test]
 fn a_node_serves_while_nobody_reads_its_log() {
     let (shell, _ports) = configured(|_| ());
     let (_unread, output) = std::io::pipe().unwrap();

@@ -1,5 +1,6 @@
 //! How a starting node finds a membership that it is part of.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -40,13 +41,28 @@ pub fn join(
     Ok((me, membership))
 }
 
+/// The membership with which a node would start on this folder, if that is later than the first.
+/// Takes no lock and writes nothing.
+pub fn saved_membership(config: &Config, folder: &Path) -> Option<Arc<Membership>> {
+    DataDir::owner(folder).filter(|owner| owner.cluster == config.cluster)?;
+    let [cached, before] = DataDir::memberships(folder);
+    let cached = cached.filter(|it| it.epoch > config.first.epoch)?;
+    Some(config.readdressing(before.as_ref().unwrap_or(&config.first)).apply(cached.into()))
+}
+
 /// Opening the earlier release's folder closes it to that release for good, and this one cannot talk to it.
 /// So an operator who upgrades one machine at a time is stopped while there is still a way back.
 pub async fn check_old_release_has_stopped(
     config: &Config,
+    folder: &Path,
     tls: Option<&Tls>,
 ) -> Result<(), NodeError> {
-    let survey = admin::status(&Cluster::with_tls(config, tls.cloned())).await;
+    let cluster = Cluster::with_tls(config, tls.cloned());
+    // No node of that release will tell this one of later members.
+    if let Some(saved) = saved_membership(config, folder) {
+        cluster.directory().learn(saved);
+    }
+    let survey = admin::status(&cluster).await;
     let mut nodes = survey.into_iter().flat_map(|survey| survey.nodes.into_values());
     let old = nodes.find(|it| matches!(it.status, Err(admin::Error::Wire(WireError::Version(_)))));
     old.map_or(Ok(()), |old| Err(NodeError::OldReleaseRuns(old.member.name)))

@@ -46,6 +46,7 @@ use gridlog_storage::{DataDir, Fs, Identity, VoteLog, VoteLogOptions, VoteLogOwn
 
 pub use crate::error::NodeError;
 pub use crate::first_start::{Evidence, FirstStart, check_first_start};
+pub use crate::joining::saved_membership;
 pub use crate::listening::choose_for_gateway;
 pub use crate::monitor::is_stop_requested;
 pub use crate::planning::{Planner, Publish};
@@ -112,7 +113,7 @@ pub fn format(config: &Config, options: &Options) -> Result<FirstStart, NodeErro
     format_with(config, options, None, &BackupPlaces::default())
 }
 
-/// As [`format`], but for a restore. It moves in a replica's `checkpoint`: a folder on the same file system.
+/// As [`format`], but for a restore. It moves in a replica's `checkpoint`, which is a folder of files.
 /// `places` are those of the original cluster's backups.
 pub fn format_with(
     config: &Config,
@@ -135,7 +136,7 @@ pub fn format_with(
         dir.save_backup_places(places)?;
     }
     if let Some(checkpoint) = checkpoint {
-        std::fs::rename(checkpoint, options.data.join(REPLICA_FOLDER))?;
+        move_checkpoint(checkpoint, &dir)?;
         dir.fs().sync_dir()?;
     }
     if is_acceptor {
@@ -151,6 +152,22 @@ pub fn format_with(
     }
     dir.cache_membership(&first).map_err(NodeError::Cache)?;
     Ok(first_start)
+}
+
+/// A replica may have a disk of its own, and the files are then copied.
+fn move_checkpoint(checkpoint: &Path, dir: &DataDir) -> std::io::Result<()> {
+    match std::fs::rename(checkpoint, dir.fs().path().join(REPLICA_FOLDER)) {
+        Err(error) if error.kind() == std::io::ErrorKind::CrossesDevices => {}
+        outcome => return outcome,
+    }
+    let folder = dir.fs().folder(REPLICA_FOLDER)?;
+    for file in std::fs::read_dir(checkpoint)? {
+        let file = file?;
+        let copy = folder.path().join(file.file_name());
+        std::fs::copy(file.path(), &copy)?;
+        std::fs::File::open(copy)?.sync_all()?;
+    }
+    folder.sync_dir()
 }
 
 /// A supervisor repeats a command that fails, and one day no peer would be up to object. So the

@@ -3,7 +3,7 @@
 //! The nodes end with this process. So once they have started, only SIGINT or SIGTERM may end it:
 //! not its output, which may fail or block, and not a node that cannot be started.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::io::{self, Write};
 use std::os::fd::AsFd;
@@ -15,10 +15,11 @@ use std::thread;
 use std::time::Duration;
 
 use gridlog_cluster::{Process, open_log, terminate};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use crate::common::{EXIT_REMOVED, ignore_hangups, interrupted, remark};
+use crate::residents::Residents;
 
 const POLL: Duration = Duration::from_secs(1);
 /// How many lines may wait for output that is blocked. Later ones are dropped.
@@ -55,43 +56,48 @@ impl Supervisor {
         Ok(Supervisor { program: std::env::current_exe()?, data, node_args, lines, written })
     }
 
-    /// Runs each node that appears in `names`. Returns after a signal to stop, or once
-    /// every node has been removed from the cluster.
-    pub async fn keep_running(self, names: watch::Receiver<Vec<String>>) -> anyhow::Result<()> {
+    /// Runs the `residents`. Returns after a signal to stop, or once the machine has no node left.
+    ///
+    /// It never stops a node, since the membership that it has heard of may be old. A node exits by its own.
+    pub async fn keep_running(self, residents: &Residents<'_>) -> anyhow::Result<()> {
         let mut interrupted = pin!(interrupted()?);
         ignore_hangups()?;
-        let mut known = BTreeSet::new();
-        let mut start_new = || {
-            let new = names.borrow().clone().into_iter().filter(|name| known.insert(name.clone()));
-            Vec::from_iter(new.map(|name| (name.clone(), self.start(&name))))
-        };
-        let mut nodes = start_new();
-        while !nodes.is_empty() && timeout(POLL, &mut interrupted).await.is_err() {
-            nodes.retain_mut(|(name, process)| self.tend(name, process));
-            nodes.extend(start_new());
+        let mut nodes = BTreeMap::new();
+        // The nodes that have exited as removed, for as long as the membership still seems to have them.
+        let mut removed = BTreeSet::new();
+        loop {
+            nodes.retain(|name: &String, process: &mut Process| {
+                let Some(exit) = process.exit_status() else { return true };
+                let is_removed = exit.code() == Some(EXIT_REMOVED.into());
+                removed.extend(is_removed.then(|| name.clone()));
+                self.remark(match exit.success() {
+                    _ if is_removed => {
+                        format!("{name} has been removed from the cluster, and stays down")
+                    }
+                    _ if !residents.has(name) => {
+                        format!("{name} has left this host, and stays down")
+                    }
+                    true => format!("{name} was stopped; stop the host to keep it down"),
+                    false => format!("{name} died ({exit}); see its log"),
+                });
+                false
+            });
+            let names = residents.names();
+            removed.retain(|name| names.contains(name));
+            for name in names.iter().filter(|&name| !removed.contains(name)) {
+                if !nodes.contains_key(name) && residents.has(name) {
+                    nodes.extend(self.start(name).map(|process| (name.clone(), process)));
+                }
+            }
+            if nodes.is_empty() && names.is_empty() || timeout(POLL, &mut interrupted).await.is_ok()
+            {
+                break;
+            }
         }
-        terminate(nodes.into_iter().filter_map(|(_, process)| process).collect());
+        terminate(nodes.into_values().collect());
         drop(self.lines);
         _ = timeout(POLL, self.written).await;
         Ok(())
-    }
-
-    /// Starts the node again if it is not running. Returns false if it is to stay down.
-    fn tend(&self, name: &str, process: &mut Option<Process>) -> bool {
-        match process.as_mut().map(Process::exit_status) {
-            Some(None) => return true,
-            Some(Some(exit)) if exit.code() == Some(EXIT_REMOVED.into()) => {
-                self.remark(format!("{name} has been removed from the cluster, and stays down"));
-                return false;
-            }
-            Some(Some(exit)) if exit.success() => {
-                self.remark(format!("{name} was stopped; stop the host to keep it down"));
-            }
-            Some(Some(exit)) => self.remark(format!("{name} died ({exit}); see its log")),
-            None => {}
-        }
-        *process = self.start(name);
-        true
     }
 
     fn start(&self, name: &str) -> Option<Process> {

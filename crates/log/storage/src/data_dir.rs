@@ -149,6 +149,13 @@ impl DataDir {
         read(IDENTITY_FILE).or_else(|| read(IDENTITY_COPY_FILE))
     }
 
+    /// The folder's [cached](Self::cached_membership) and [first](Self::first_membership) memberships, as
+    /// far as they can be read. Takes no lock and writes nothing.
+    pub fn memberships(path: &Path) -> [Option<Membership>; 2] {
+        [MEMBERSHIP_FILE, FIRST_MEMBERSHIP_FILE]
+            .map(|name| MEMBERSHIP.decode(&fs::read(path.join(name)).ok()?).ok())
+    }
+
     /// Closes the folder to releases that lack `format`. Call it before anything of that format is
     /// stored. A folder is always marked with at least the oldest format that this release serves.
     pub fn raise_format(&self, format: LogFormat) -> io::Result<()> {

@@ -2,32 +2,29 @@ use std::ffi::OsString;
 use std::fs::{self, File};
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use gridlog_cluster::hosts::{check_name, host_key, split_address};
-use gridlog_cluster::{Config, Tls};
-use gridlog_log_client::{Cluster, admin};
+use gridlog_cluster::Config;
+use gridlog_cluster::hosts::{host_key, split_address};
+use gridlog_log_client::admin;
 use gridlog_node::{NodeError, Options};
 use gridlog_protocol::{Member, Role};
 use gridlog_storage::make_folder;
-use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::common::{ConfigPath, block_on, remark};
 use crate::machines::Machines;
+use crate::residents::{MEMBERSHIP_POLL, Residents};
 use crate::supervisor::Supervisor;
 
 /// This file is in the machine's folder from when `--format` begins until the nodes first start.
 /// While it is, the command may be repeated, and formats the acceptors that are left.
 const UNFINISHED_FORMAT: &str = "format-unfinished";
-/// How often the cluster is asked for nodes that have been added, and how long it has to answer.
-const MEMBERSHIP_POLL: Duration = Duration::from_secs(3);
 
 /// Run every node that the membership places on one machine, also those that are added later
 ///
 /// Each is its own process, with its data in DIR/NAME and its log in DIR/NAME.log. One that dies or
-/// is stopped is started again, unless it has been removed. SIGINT or SIGTERM to this command stops
+/// is stopped is started again, unless it has been removed or moved away. SIGINT or SIGTERM to this command stops
 /// them all, and SIGHUP is ignored.
 #[derive(clap::Args)]
 pub struct Args {
@@ -55,15 +52,23 @@ pub fn run(args: Args, path: &ConfigPath, machines: &Machines) -> anyhow::Result
     let config = path.load()?;
     machines.find(config.machine)?;
     let host = host_name(args.host.as_deref());
-    let (members, names) = match members_on(&config, Some(&host)) {
-        Ok(first) => (first.clone(), first.iter().map(|member| member.name.clone()).collect()),
-        Err(none) => (
-            Vec::new(),
-            block_on(async {
-                present_names(&config, &host).await.filter(|it| !it.is_empty()).ok_or(none)
-            })?,
-        ),
-    };
+    let residents = Residents::new(&config, &host, &args.data);
+    // Its nodes may have been moved or replaced while this machine was down. But a machine that has
+    // nodes must not wait long, since the others may be waiting for it.
+    block_on(async {
+        if residents.names().is_empty() {
+            residents.refresh().await;
+        } else if !args.format {
+            _ = timeout(admin::PATIENCE, residents.refresh()).await;
+        }
+        Ok(())
+    })?;
+    let names = residents.names();
+    ensure!(
+        !names.is_empty(),
+        "the membership has no node on {host}; give this machine's name with --host, as the hosts \
+         file had it. A new machine must reach a running node, and with TLS needs its nodes' certificates"
+    );
     let names_a_port =
         |arg: &String| matches!(arg.split('=').next(), Some("--listen" | "--http-listen"));
     ensure!(
@@ -79,51 +84,26 @@ pub fn run(args: Args, path: &ConfigPath, machines: &Machines) -> anyhow::Result
     make_folder(&args.data).with_context(|| format!("cannot make {}", args.data.display()))?;
 
     if args.format {
+        let members = members_on(&config, Some(&host)).unwrap_or_default();
         format_acceptors(&config, &members, &args.data)?;
     }
     end_formatting(&args.data)?;
     let mut node_args = vec![OsString::from("--config"), path.path().into()];
     node_args.extend(args.interface.map(|ip| format!("--interface={ip}").into()));
     node_args.extend(args.node_args.into_iter().map(OsString::from));
-    let supervisor = Supervisor::new(args.data, node_args)?;
-    let (latest, names) = watch::channel(names);
+    let supervisor = Supervisor::new(args.data.clone(), node_args)?;
     let follow = async {
         loop {
             sleep(MEMBERSHIP_POLL).await;
-            if let Some(names) = present_names(&config, &host).await {
-                latest.send_replace(names);
-            }
+            residents.refresh().await;
         }
     };
     block_on(async {
         tokio::select! {
-            outcome = supervisor.keep_running(names) => outcome,
+            outcome = supervisor.keep_running(&residents) => outcome,
             never = follow => never,
         }
     })
-}
-
-/// The nodes that the cluster now has on `host`, if it answers. A machine has no client's certificate,
-/// so with TLS this tries those of its nodes.
-async fn present_names(config: &Config, host: &str) -> Option<Vec<String>> {
-    let Some(tls) = &config.tls else { return ask_for_names(config, host).await };
-    for file in fs::read_dir(&tls.dir).ok()?.flatten() {
-        let file = file.file_name().to_string_lossy().into_owned();
-        let Some(holder) = file.strip_suffix(".pem") else { continue };
-        let tls = Some(Tls { client: Some(holder.into()), ..tls.clone() });
-        if let Some(names) = ask_for_names(&Config { tls, ..config.clone() }, host).await {
-            return Some(names);
-        }
-    }
-    None
-}
-
-async fn ask_for_names(config: &Config, host: &str) -> Option<Vec<String>> {
-    let cluster = Cluster::new(config).ok()?;
-    let membership = timeout(MEMBERSHIP_POLL, admin::membership(&cluster)).await.ok()?.ok()?;
-    let here = membership.nodes.values().filter(|member| host_key(member.host()) == host_key(host));
-    // A name becomes a path.
-    Some(here.map(|member| member.name.clone()).filter(|name| check_name(name).is_ok()).collect())
 }
 
 fn host_name(given: Option<&str>) -> String {
