@@ -73,7 +73,17 @@ impl<R: Routes> ClusterWith<R> {
         }
     }
 
-    /// From a `cluster.toml`.
+    /// From a `cluster.toml`, provided that its cluster runs `machine` in that very version. Any other
+    /// would misread the caller's commands.
+    pub fn load_of(machine: MachineId, path: impl AsRef<Path>) -> Result<Self, ConfigError> {
+        let config = Config::load(&path)?;
+        let other = |mismatch| ConfigError::OtherMachine { path: path.as_ref().into(), mismatch };
+        config.machine.must_be(machine).map_err(other)?;
+        Self::new(&config)
+    }
+
+    /// From a `cluster.toml`, whichever state machine it names. This suits a client that checks the
+    /// machine itself, as those of files and streams do. Any other should use [`load_of`](Self::load_of).
     pub fn load(path: impl AsRef<Path>) -> Result<Self, ConfigError> {
         Self::new(&Config::load(path)?)
     }

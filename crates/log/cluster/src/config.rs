@@ -116,6 +116,8 @@ pub enum ConfigError {
     Io { path: PathBuf, cause: io::Error },
     #[error("the configuration at {path} needs mending: {fault}")]
     Invalid { path: PathBuf, fault: String },
+    #[error("the configuration at {path} {mismatch}; use a client that was built for that cluster")]
+    OtherMachine { path: PathBuf, mismatch: gridlog_protocol::MachineMismatch },
     #[error(transparent)]
     Tls(#[from] gridlog_transport::tls::TlsError),
 }
