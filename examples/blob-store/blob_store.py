@@ -48,6 +48,33 @@ class BlobStore:
         self._drop_abandoned_uploads()
         self.files.collect(self.volume, self._erase, min_age_s=grace_s)
 
+    def collect_slowly(self, grace_s: int, pages: "BlobStore") -> None:
+        """As `collect`, for a grace so long that its dead files would fill the volume's memory.
+
+        They wait in `pages`, a store for this purpose alone, whose volume no tenant may write to.
+        It is in the same cluster, so a restore that brings a file back also takes away its page.
+        """
+
+        def save(dead: Sequence[pb.DeadFile]) -> None:
+            pages.write(f"{pages.volume}/page-{uuid.uuid4()}", " ".join(blobs_of(dead)).encode())
+
+        self._drop_abandoned_uploads()
+        self.files.collect(self.volume, save, min_age_s=0)
+        due_ms = 1000 * (time.time() - grace_s)
+        for page in pages.files.list(pages.volume):
+            if page.name.startswith("page-") and page.attributes.ctime_ms <= due_ms:
+                # A page without contents has been dealt with already.
+                with contextlib.suppress(FileNotFoundError):
+                    self._erase_blobs((pages.blobs / str(page.attributes.id)).read_text().split())
+                with contextlib.suppress(errors.NotFound, errors.LeaseHeld):
+                    pages.files.delete(f"{pages.volume}/{page.name}", permanent=True)
+        pages.collect(0)
+
+    def sweep(self, lost_ids: range) -> None:
+        """Erases the blobs of files that were made after a backup. Its restore prints their IDs."""
+        names = [*os.listdir(self.staged), *os.listdir(self.blobs)]
+        self._erase_blobs([name for name in names if int(name) in lost_ids])
+
     def _drop_abandoned_uploads(self) -> None:
         orphans = set(os.listdir(self.staged))
         for upload in self.files.list(self.uploads):
@@ -60,12 +87,18 @@ class BlobStore:
             (self.staged / name).unlink(missing_ok=True)
 
     def _erase(self, dead: Sequence[pb.DeadFile]) -> None:
+        self._erase_blobs(blobs_of(dead))
+
+    def _erase_blobs(self, names: Sequence[str]) -> None:
         # In this order, a writer that wakes cannot move a blob past the collector.
         for folder in (self.staged, self.blobs):
-            for file in dead:
-                if not file.overwrite:
-                    (folder / str(file.id)).unlink(missing_ok=True)
+            for name in names:
+                (folder / name).unlink(missing_ok=True)
         sync(self.blobs)
+
+
+def blobs_of(dead: Sequence[pb.DeadFile]) -> list[str]:
+    return [str(file.id) for file in dead if not file.overwrite]
 
 
 def sync(path: Path) -> None:

@@ -43,7 +43,7 @@ That leaves four cases, and in each no copy of some fact can be reached.
 
 - **A backup of an earlier release** told no node of its place. Other places learn of that one only through a later backup there, or of a cluster restored from it.
 - **Every folder of records is rolled back** to before a restore, with its times of creation. If one folder escapes, the restore sees it.
-  This is the open bug `rolled-back-records-repeat-tokens`, and `a_generation_is_not_repeated_after_every_record_of_it_was_rolled_back` is expected to fail.
+  Most of this case was later closed: see [rolled-back-records-repeat-tokens](rolled-back-records-repeat-tokens.md). For the cases before and after it, see [unknown-place-repeats-tokens](unknown-place-repeats-tokens.md).
 - **Every node that was told of a place is lost or cut off before it has told a peer,** and the next backup, to another place,
   is taken from the nodes that are left. A backup from replicas with `--without` can be such a backup.
 - **A restore with `--generation` cannot reach a place, and neither could the backup that it restores.** Nothing can then be written

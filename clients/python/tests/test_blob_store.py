@@ -3,11 +3,12 @@
 import itertools
 import multiprocessing
 import os
+import re
 import signal
 import sys
 from pathlib import Path
 
-from conftest import LONG, eventually
+from conftest import LONG, Cluster, eventually
 
 import gridlog
 from gridlog import errors
@@ -96,3 +97,42 @@ def test_no_blob_is_lost_or_leaked_when_workers_are_killed_and_frozen(cluster, f
     assert [writer.read(path) for path in paths] == contents and set(contents[:6]) == {b"first"}
     assert set(os.listdir(writer.blobs)) == {str(files.stat(path).id) for path in paths}
     assert not os.listdir(writer.staged)
+
+
+def test_no_blob_is_lost_or_leaked_through_a_restore(new_cluster, tmp_path):
+    def stores_of(files):
+        return [BlobStore(files, f"/{name}", tmp_path / name) for name in ("acme", "pages")]
+
+    old, new = new_cluster("--plain"), Cluster(tmp_path / "restored")
+    old.run("mkdir", "/pages")
+    for volume in "/acme", "/pages":
+        old.run("collect", "on", volume)
+    with gridlog.Client(old.addresses, timeout=LONG) as files:
+        store, pages = stores_of(files)
+        for name in "saved", "unsaved", "mistake":
+            store.write(f"/acme/{name}", b"contents")
+        files.delete("/acme/saved")
+        store.collect_slowly(3600, pages)
+        files.delete("/acme/unsaved")
+        old.run("backup", "--to", tmp_path / "backup")
+        store.write("/acme/later", b"contents")
+        files.delete("/acme/mistake")
+        store.collect_slowly(3600, pages)
+        assert (len(os.listdir(store.blobs)), len(os.listdir(pages.blobs))) == (4, 2)
+        assert not files.dead_page("/acme").entries
+
+    new.env["XDG_STATE_HOME"] = str(tmp_path)
+    said = new.run("restore", "--from", tmp_path / "backup", "--dir", new.folder)
+    first, last = map(int, re.search(r"from (\d+) to (\d+)", said).groups())
+    try:
+        new.spawn("up", "--dir", new.folder)
+        gateway = new.spawn("gateway", "--listen", "127.0.0.1:0")
+        with gridlog.Client([gateway], timeout=LONG) as files:
+            store, pages = stores_of(files)
+            for each in store, pages:
+                each.sweep(range(first, last + 1))
+            store.collect_slowly(0, pages)
+            assert os.listdir(store.blobs) == [str(files.stat("/acme/mistake").id)]
+            assert not os.listdir(pages.blobs)
+    finally:
+        new.stop()

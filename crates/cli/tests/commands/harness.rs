@@ -62,6 +62,7 @@ impl Shell {
         command
             .args(line.split_whitespace())
             .current_dir(&self.folder)
+            .env("XDG_STATE_HOME", self.path(".state"))
             .env_remove("GRIDLOG_CONFIG");
         command
     }

@@ -13,12 +13,15 @@ use gridlog_protocol::{PartitionId, Role};
 use crate::backup::{fill_bulk, wait_for_checkpoints};
 use crate::health::expect;
 use crate::moves::{begin_move, log_start_of_move};
+use crate::salvage::from_only;
 use crate::site::{LONG, Site, eventually, sharded};
 
 const VOLUMES: [&str; 4] = ["/a", "/b", "/c", "/d"];
+
 /// For two shards, after [`leave_only_replicas_of`].
-const FROM_SECOND_REPLICAS: &str =
-    "backup --from-replicas --without replica-0-0,replica-0-2,replica-1-0,replica-1-2";
+fn from_second_replicas(site: &Site, flags: &str) -> String {
+    format!("{} {flags}", from_only(site, &["replica-0-1", "replica-1-1"]))
+}
 
 pub fn replicas(survey: &Survey) -> impl Iterator<Item = &ReplicaStatus> {
     survey.up().filter_map(|(.., status)| status.replica.as_ref())
@@ -101,8 +104,8 @@ async fn replicas_that_have_stopped_as_of_another_log_give_a_backup_of_theirs() 
 async fn one_replica_of_each_shard_gives_a_backup_with_no_other_node_running() {
     let mut site = stopped_with_data().await;
     leave_only_replicas_of(&[0, 1], &mut site).await;
-    site.run(&format!("{FROM_SECOND_REPLICAS} --to saved"));
-    check_restores(&site, "saved").await;
+    site.run(&from_second_replicas(&site, "--to saved"));
+    check_restores(&site, "saved --generation 1").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -123,11 +126,11 @@ async fn shards_with_no_slot_in_common_are_each_copied_to_their_own_end() {
     wait_until_saved(&site).await;
     leave_only_replicas_of(&[0, 1], &mut site).await;
 
-    site.refuses(&format!("{FROM_SECOND_REPLICAS} --to even"), "--uneven");
+    site.refuses(&from_second_replicas(&site, "--to even"), "--uneven");
     let warning = format!("UNEVEN: shard {behind}");
-    assert!(site.run(&format!("{FROM_SECOND_REPLICAS} --uneven --to saved")).contains(&warning));
+    assert!(site.run(&from_second_replicas(&site, "--uneven --to saved")).contains(&warning));
     assert!(site.run("restore --from saved --check").contains(&warning));
-    let new = Site::restored(site.command("restore --from saved"), "--plain").await;
+    let new = Site::restored(site.command("restore --from saved --generation 2"), "--plain").await;
     assert_eq!(new.files.stat("/bulk/last").await.unwrap(), last);
     new.files.mkdir("/behind/new").await.unwrap();
     assert!(new.files.stat("/behind/new").await.unwrap().id > last.id);
@@ -178,10 +181,11 @@ async fn stopped_during_a_checkpoint() -> Site {
 async fn a_replica_that_stopped_during_a_checkpoint_is_passed_over_or_copied_unevenly() {
     let mut site = stopped_during_a_checkpoint().await;
     leave_only_replicas_of(&[0], &mut site).await;
-    let backup = "backup --from-replicas --without replica-0-0,replica-0-2";
+    let backup = from_only(&site, &["replica-0-1"]);
     site.refuses(&format!("{backup} --to even"), "--uneven");
     assert!(site.run(&format!("{backup} --uneven --to uneven")).contains("UNEVEN: shard 0"));
-    let mut new = Site::restored(site.command("restore --from uneven"), "--plain").await;
+    let mut new =
+        Site::restored(site.command("restore --from uneven --generation 1"), "--plain").await;
     new.files.stat("/v/late").await.unwrap();
     // A snapshot that was still ahead of the new log would skip this write when it is replayed.
     new.files.mkdir("/v/new").await.unwrap();
@@ -218,8 +222,8 @@ async fn a_move_that_was_under_way_is_abandoned() {
     leave_only_replicas_of(&[0, 1], &mut site).await;
 
     // One of the replicas may have saved a checkpoint after the other's last slot.
-    site.run(&format!("{FROM_SECOND_REPLICAS} --uneven --to saved"));
-    let new = Site::restored(site.command("restore --from saved"), "--plain").await;
+    site.run(&from_second_replicas(&site, "--uneven --to saved"));
+    let new = Site::restored(site.command("restore --from saved --generation 2"), "--plain").await;
     for path in ["/v/late", "/w/late"] {
         new.files.stat(path).await.unwrap();
     }
@@ -244,11 +248,11 @@ async fn a_volume_whose_shards_end_on_either_side_of_a_transfer_stops_no_replica
     site.files.execute(transfer("/v", home)).await.unwrap();
     wait_until_saved(&site).await;
     leave_only_replicas_of(&[0, 1], &mut site).await;
-    site.run(&format!("{FROM_SECOND_REPLICAS} --uneven --to saved"));
+    site.run(&from_second_replicas(&site, "--uneven --to saved"));
 
-    let said = site.run("restore --from saved --plain --dir unused");
+    let said = site.run("restore --from saved --plain --dir unused --generation 1");
     assert!(said.contains("of volume v;") && !said.contains("of volume w;"), "{said}");
-    let new = Site::restored(site.command("restore --from saved"), "--plain").await;
+    let new = Site::restored(site.command("restore --from saved --generation 2"), "--plain").await;
     assert_eq!(new.files.execute(transfer("/v", other)).await, Err(api::Error::Invalid.into()));
     new.files.stat("/v/x").await.unwrap();
     new.files.rename("/w/x", "/w/a").await.unwrap();
@@ -265,7 +269,7 @@ async fn a_backup_fails_if_its_only_replica_of_a_shard_has_missed_a_move() {
     site.move_volume("v", to);
     wait_until_saved(&site).await;
     leave_only_replicas_of(&[0, 1], &mut site).await;
-    let backup = format!("{FROM_SECOND_REPLICAS} --uneven --allow-dropped --to saved");
+    let backup = from_second_replicas(&site, "--uneven --allow-dropped --to saved");
     site.refuses(&backup, "cannot be restored");
 }
 
@@ -294,7 +298,7 @@ async fn a_backup_fails_if_its_destination_of_one_move_lacks_the_volumes_of_an_e
     site.nodes.names().iter().filter(|&name| *name != lacking).for_each(|it| site.nodes.kill(it));
     site.nodes.start(&site.replicas(0)[1]).unwrap();
 
-    let backup = format!("{FROM_SECOND_REPLICAS} --uneven --allow-dropped --to saved");
+    let backup = from_second_replicas(&site, "--uneven --allow-dropped --to saved");
     site.wait_for("both to answer", |it| (replicas(it).count() == 2).then_some(())).await;
     site.refuses(&backup, "cannot be restored");
 }
@@ -312,14 +316,14 @@ async fn a_destination_that_ends_before_its_move_did_costs_writes_only_by_consen
     wait_until_saved(&site).await;
     leave_only_replicas_of(&[0, 1], &mut site).await;
 
-    let backup = format!("{FROM_SECOND_REPLICAS} --uneven");
+    let backup = from_second_replicas(&site, "--uneven");
     site.refuses(&format!("{backup} --to refused"), "later writes to volumes that moved");
     site.run(&format!("{backup} --allow-dropped --to early"));
 
     site.nodes.start(&site.replicas(1)[0]).unwrap();
     site.wait_for("it to answer", |it| (replicas(it).count() == 3).then_some(())).await;
     site.run(&format!("{} --to saved", backup.replace("replica-1-0,", "")));
-    let new = Site::restored(site.command("restore --from saved"), "--plain").await;
+    let new = Site::restored(site.command("restore --from saved --generation 2"), "--plain").await;
     new.files.stat("/v/late").await.unwrap();
 }
 
@@ -342,7 +346,7 @@ async fn a_move_that_no_node_has_saved_as_its_membership_is_found_in_the_journal
     files.iter().zip(earlier).for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
     leave_only_replicas_of(&[0, 1], &mut site).await;
 
-    site.run(&format!("{FROM_SECOND_REPLICAS} --uneven --to saved"));
-    let new = Site::restored(site.command("restore --from saved"), "--plain").await;
+    site.run(&from_second_replicas(&site, "--uneven --to saved"));
+    let new = Site::restored(site.command("restore --from saved --generation 2"), "--plain").await;
     new.files.stat("/v/late").await.unwrap();
 }

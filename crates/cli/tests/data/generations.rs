@@ -76,6 +76,9 @@ async fn tokens_rise_through_any_order_of_restores() {
 async fn a_generation_is_used_twice_only_by_force() {
     let site = with_a_file().await;
     site.run("backup --to copy");
+    assert_eq!(generation_of(&site, "rehearsal", "--generation 31 --force"), 31);
+    assert_eq!(generation_of(&site, "unsecured", "--generation 29 --no-tls --force"), 29);
+    site.refuses("restore --from copy --dir a --generation 29", "generation 29 has been used");
     assert_eq!(generation_of(&site, "a", "--generation 30"), 30);
     site.refuses("restore --from copy --dir b --generation 7", "generation 30 has been used");
     site.refuses("restore --from copy --dir b --generation 32", "from 0 to 31");

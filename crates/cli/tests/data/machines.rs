@@ -71,7 +71,8 @@ fn run_node(data: &Path) {
     let options = Options::new(data.file_name().unwrap().to_str().unwrap(), data);
     match config.machine.version() {
         2 => gridlog_node::run::<Counter<2>>(&config, &options).unwrap(),
-        _ => gridlog_node::run::<Counter<3>>(&config, &options).unwrap(),
+        3 => gridlog_node::run::<Counter<3>>(&config, &options).unwrap(),
+        _ => gridlog_node::run::<Counter<4, 5>>(&config, &options).unwrap(),
     }
 }
 
@@ -191,10 +192,33 @@ async fn restore_as_the_next_version(root: &Path) {
     let changed = restore::<Counter<2, 5>>(root, &mut config).await.unwrap_err();
     assert!(changed.contains("gave another state"), "{changed}");
 
+    let changed = restore::<Counter<3, 5>>(root, &mut config).await.unwrap_err();
+    assert!(changed.contains("other effects than they had"), "{changed}");
+
     restore::<Counter<3>>(root, &mut config).await.unwrap();
     let _nodes = start_nodes(&config, &root.join("new"));
     wait_until_ready(&config, &root.join("new")).await;
+    let path = root.join("new").join(CONFIG_FILE);
+    let outdated = Cluster::load_of(MachineId::of::<Counter<2>>(), &path).unwrap_err().to_string();
+    assert!(outdated.contains("counter@3, not counter@2"), "{outdated}");
+    Cluster::load_of(MachineId::of::<Counter<3>>(), &path).unwrap();
+
+    // No client has written to this cluster, so a version with other effects can take its backup.
+    let back_up = |to: &str| {
+        succeed(&mut gridlog(root, &format!("--config new/{CONFIG_FILE} backup --to {to}/copy")))
+    };
+    let (mut later, _later_ports) = LocalCluster::plan(&small(), None).unwrap();
+    back_up("unused");
+    restore::<Counter<4, 5>>(&root.join("unused"), &mut later).await.unwrap();
+    let _later_nodes = start_nodes(&later, &root.join("unused/new"));
+    wait_until_ready(&later, &root.join("unused/new")).await;
+    assert_eq!(add_one(&later).await, "7");
+
+    // The backup's hash covers even a write that has only just been acknowledged.
     assert_eq!(add_one(&config).await, "3");
+    back_up("used");
+    let (mut last, _last_ports) = LocalCluster::plan(&small(), None).unwrap();
+    restore::<Counter<4>>(&root.join("used"), &mut last).await.unwrap();
 }
 
 /// Every file below `folder`, with its contents.

@@ -9,8 +9,10 @@ use gridlog_cluster::Config;
 use gridlog_protocol::Slot;
 
 use crate::bucket::Bucket;
+use crate::earlier_log::wait_until_saved;
 use crate::generations::{copy, records, with_a_file};
-use crate::site::{LONG, Site, refuses, succeed};
+use crate::salvage::{from_only, start_and_load};
+use crate::site::{LONG, Site, gridlog, refuses, succeed};
 
 const OUT_OF_REACH: &str = "cannot be read from here. Give --generation";
 
@@ -60,23 +62,74 @@ async fn records_that_were_deleted_are_missed_by_the_next_backup() {
     fs::remove_dir_all(site.dir.path().join("vault")).unwrap();
     site.run("backup --to vault/monday");
     site.refuses("restore --from vault/monday --dir new", OUT_OF_REACH);
+    let mut restore = site.command("restore --from vault/monday --dir new --generation 2");
+    let said = String::from_utf8(restore.output().unwrap().stderr).unwrap();
+    assert!(said.contains("could not be recorded in another folder named"), "{said}");
 }
 
 /// A snapshot of a file system keeps the older files' identities and times, so a rollback only takes
 /// away the records that were written since.
 #[tokio::test]
-#[should_panic(expected = "rolled-back-records-repeat-tokens")]
 async fn a_generation_is_not_repeated_after_every_record_of_it_was_rolled_back() {
     let site = with_a_file().await;
     site.run("backup --to copy");
     let files = || fs::read_dir(records(&site)).unwrap().map(|it| it.unwrap().path());
     let in_snapshot: Vec<_> = files().collect();
-    assert_eq!(restore(&site, "copy"), 1);
-    files().filter(|it| !in_snapshot.contains(it)).for_each(|it| fs::remove_file(it).unwrap());
+    let roll_back = || {
+        files().filter(|it| !in_snapshot.contains(it)).for_each(|it| fs::remove_file(it).unwrap())
+    };
+    let on = |machine: &str, words: &str| {
+        let mut command = site.command(words);
+        command.env("XDG_STATE_HOME", site.dir.path().join(machine));
+        command
+    };
+    for (dir, flags) in [("first", ""), ("rehearsal", " --generation 9 --force"), ("second", "")] {
+        succeed(&mut on("desk", &format!("restore --from copy --dir {dir}{flags}")));
+        roll_back();
+    }
+    assert_eq!(["first", "second"].map(|dir| generation_in(&site, dir)), [1, 2]);
 
-    let again = site.command("restore --from copy --dir new").output().unwrap();
-    let is_repeated = again.status.success() && generation_in(&site, "new") == 1;
-    assert!(!is_repeated, "rolled-back-records-repeat-tokens: two restores have generation 1");
+    // Each configuration is made on a new machine, so only the host can tell.
+    fs::write(site.dir.path().join("hosts"), "127.0.0.1").unwrap();
+    let restore_host = |name: &str| {
+        let init = "init --hosts hosts --restore copy --plain --lanes 1 --base-port 2000";
+        succeed(&mut on(name, &format!("{init} --output {name}.toml")));
+        on(
+            "host",
+            &format!("restore --from copy --config {name}.toml --host 127.0.0.1 --data {name}"),
+        )
+    };
+    succeed(&mut restore_host("a"));
+    roll_back();
+    refuses(&mut restore_host("b"), "has restored another cluster as generation 1");
+}
+
+#[tokio::test]
+async fn a_backup_from_a_replica_that_never_heard_of_an_earlier_place_needs_a_generation() {
+    let mut site = with_a_file().await;
+    wait_until_saved(&site).await;
+    site.nodes.kill("node-2");
+    site.run("backup --to a/copy");
+    site.nodes.kill_all();
+    assert_eq!(restore(&site, "a/copy"), 1);
+
+    start_and_load(&mut site, &["node-2"]).await;
+    site.run(&format!("{} --to b/copy", from_only(&site, &["node-2"])));
+    site.refuses("restore --from b/copy --dir new", "places that this one does not know of");
+    assert_eq!(restore(&site, "b/copy --generation 2"), 2);
+}
+
+#[tokio::test]
+async fn a_cluster_that_descends_from_a_backup_of_release_0_1_cannot_know_its_places() {
+    let dir = tempfile::tempdir().unwrap();
+    copy(
+        concat!(env!("CARGO_MANIFEST_DIR"), "/../log/backup/samples/0.1.0/backup").as_ref(),
+        dir.path(),
+    );
+    let old = gridlog(dir.path(), "restore --from backup --generation 1 --session-ttl 4");
+    let site = Site::restored(old, "--plain --lanes 1").await;
+    site.run("backup --to copy");
+    site.refuses("restore --from copy --dir new", "places that this one does not know of");
 }
 
 #[tokio::test]
@@ -170,8 +223,10 @@ async fn a_node_that_missed_a_backup_hears_of_its_place_from_its_peers() {
     site.nodes.names().iter().for_each(|name| site.nodes.kill(name));
     site.nodes.start("node-2").unwrap();
     site.wait_for("node-2", |survey| survey.up().next().map(drop)).await;
-    site.run("backup --from-replicas --without node-0,node-1 --to b/copy");
-    assert_eq!([restore(&site, "a/copy"), restore(&site, "b/copy")], [1, 2]);
+    site.run(&format!("{} --to b/copy", from_only(&site, &["node-2"])));
+    assert_eq!(restore(&site, "a/copy"), 1);
+    site.refuses("restore --from b/copy --dir new --generation 1", "generation 1 has been used");
+    assert_eq!([restore(&site, "b/copy --generation 2"), restore(&site, "a/copy")], [2, 3]);
 }
 
 #[tokio::test]

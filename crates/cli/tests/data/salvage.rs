@@ -4,12 +4,14 @@ use std::fs;
 
 use gridlog_backup::{Manifest, Place};
 use gridlog_client::admin::Survey;
-use gridlog_cluster::Layout;
+use gridlog_cluster::{Layout, Process};
 use gridlog_metadata::api::partition_of;
 
 use crate::backup::{fill_bulk, wait_for_checkpoints};
 use crate::earlier_log::{replicas, wait_until_saved};
-use crate::site::{Site, sharded};
+use crate::generations::copy;
+use crate::health::change;
+use crate::site::{Site, eventually, sharded};
 
 const BEHIND: &str = "replica-0-0";
 const AHEAD: &str = "replica-0-1";
@@ -31,7 +33,16 @@ async fn with_one_replica_behind() -> Site {
     site
 }
 
-async fn start_and_load(site: &mut Site, names: &[&str]) {
+/// The command that copies these replicas, and does without all others.
+pub fn from_only(site: &Site, names: &[&str]) -> String {
+    let replicas = site.nodes.membership().nodes.values().filter(|it| it.shard.is_some());
+    let (running, lost): (Vec<_>, Vec<_>) = replicas.partition(|it| names.contains(&&*it.name));
+    let running = Vec::from_iter(running.iter().map(|it| &*it.address)).join(",");
+    let lost = Vec::from_iter(lost.iter().map(|it| &*it.name)).join(",");
+    format!("backup --from-replicas --replicas {running} --without {lost}")
+}
+
+pub async fn start_and_load(site: &mut Site, names: &[&str]) {
     names.iter().for_each(|name| site.nodes.start(name).unwrap());
     let has_loaded = |survey: &Survey| {
         let is_up = |name: &&str| survey.up().any(|(_, member, _)| member.name == *name);
@@ -220,4 +231,45 @@ async fn a_write_that_has_just_been_acknowledged_is_waited_for() {
         let slot = Manifest::read(&place).await.unwrap().slot;
         assert!(slot >= applied, "the backup is of slot {slot}, and {applied} had been applied");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_old_folder_is_not_taken_for_the_replicas_that_have_replaced_it() {
+    let mut site = Site::new(&Layout { replicas: Some(3), ..sharded(1) }).await;
+    // On real machines, nothing adds later members to the file.
+    site.nodes.config().save(site.dir.path().join("first.toml")).unwrap();
+    site.files.mkdir("/v").await.unwrap();
+    wait_until_saved(&site).await;
+    let first = site.replicas(0);
+    site.nodes.kill(&first[0]);
+    copy(&site.nodes.data_dir(&first[0]), &site.dir.path().join("old"));
+    for name in &first {
+        change(&mut site, &format!("member replace {name}")).await;
+    }
+    site.files.mkdir("/v/late").await.unwrap();
+    wait_until_saved(&site).await;
+    site.nodes.kill_all();
+    let present = site.replicas(0);
+    start_and_load(&mut site, &Vec::from_iter(present.iter().map(String::as_str))).await;
+
+    let backup = format!("--config first.toml {BACKUP}");
+    site.refuses(&backup, "give their addresses with --replicas");
+    let old = site.command(&format!("--config first.toml node --name {} --data old", first[0]));
+    let _old =
+        Process::spawn(old, fs::File::create(site.dir.path().join("old.log")).unwrap()).unwrap();
+    eventually("the old folder is found", || {
+        let said = site.command(&backup).output().unwrap().stderr;
+        String::from_utf8_lossy(&said).contains("--without")
+    })
+    .await;
+    site.refuses(
+        &format!("{backup} --without {}", first[1..].join(",")),
+        "does not know its successors",
+    );
+
+    let members = site.nodes.membership().nodes.values();
+    let addresses = Vec::from_iter(members.filter(|it| it.shard.is_some()).map(|it| &*it.address));
+    site.run(&format!("{backup} --replicas {}", addresses.join(",")));
+    let new = Site::restored(site.command("restore --from saved"), "--plain").await;
+    new.files.stat("/v/late").await.unwrap();
 }

@@ -146,6 +146,8 @@ impl Site {
 pub fn gridlog(folder: &Path, words: &str) -> Command {
     let mut command = Command::new(GRIDLOG);
     command.args(words.split(' ')).current_dir(folder).env_remove("GRIDLOG_CONFIG");
+    // No folder can be made there. So each restore is as on a new machine, and has only the records to go by.
+    command.env("XDG_STATE_HOME", "/dev/null");
     command
 }
 

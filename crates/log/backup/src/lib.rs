@@ -19,12 +19,14 @@
 mod bucket;
 mod format_2;
 mod generations;
+mod journal;
 mod lazy_sync;
 mod manifest;
 mod nodes;
 mod place;
 mod placement;
 mod release_0_1;
+mod replay_check;
 mod restore;
 mod salvage;
 mod shard;
@@ -41,7 +43,7 @@ pub use generations::{GenerationChoice, Grounds, Reservation, mark_as_original};
 pub use manifest::{Manifest, Uneven};
 pub use nodes::{check_made_for, check_vacant, is_unfinished, restore};
 pub use place::Place;
-pub use restore::{Disputed, Replay, check, check_volumes, verify};
+pub use restore::{Disputed, Replay, Replayed, check, check_volumes, verify};
 pub use salvage::{Extent, Salvage, Salvaged, salvage};
 pub use source::Source;
 pub use take::{Plan, take, take_from};
@@ -99,6 +101,20 @@ pub enum Error {
          (see \"Generations\" in docs/backup.md)"
     )]
     RecordsOutOfReach { places: String, latest: Generation },
+    #[error(
+        "cannot tell which generations earlier restores have used, since the cluster may have \
+         backups in places that this one does not know of. Either half of its replicas were missing \
+         at a backup, or it was restored from one of an early release. Give --generation a number \
+         above {0} and above that of every earlier restore (see \"Generations\" in docs/backup.md)"
+    )]
+    PlacesUnknown(Generation),
+    #[error(
+        "this machine has restored another cluster as generation {generation}, as {note} shows, so \
+         IDs and fencing tokens could be given out again. The records beside the backup may have \
+         been rolled back. Make a new configuration with `gridlog init --restore` and a higher \
+         --generation. If that cluster never served, give --unrecorded"
+    )]
+    NotedHere { generation: Generation, note: PathBuf },
     #[error("no acceptor or replica could save the place of this backup")]
     Unregistered,
     #[error(
@@ -147,6 +163,18 @@ pub enum Error {
          with the program that the cluster ran, or accept the new state with --ignore-state-hash"
     )]
     OtherState { shard: ShardId, slot: Slot },
+    #[error(
+        "this version of the state machine gives the commands of shard {0} other effects than they \
+         had, or hashes its state in another way. Restore a backup that has no commands (see \"Moving \
+         to a new version\" in docs/state-machines.md), or accept the new state with --ignore-state-hash"
+    )]
+    OtherEffects(ShardId),
+    #[error(
+        "shard {0} was written to just before the backup, so nothing shows that this version of the \
+         state machine gives those commands the effects that they had. Stop the writers and take \
+         another backup, or accept the new state with --ignore-state-hash"
+    )]
+    UnprovenEffects(ShardId),
     #[error(transparent)]
     Node(#[from] gridlog_node::NodeError),
     #[error(transparent)]
@@ -172,7 +200,8 @@ pub enum Error {
     NoCommonSlot,
     #[error(
         "some replicas cannot be copied, and may have writes that the others lack: {faults}. Start \
-         or mend them, or do without what they hold by giving --without {names}"
+         or mend them. If replicas have been added or replaced since these last ran, give the address \
+         of each that runs with --replicas. Otherwise do without what they hold by giving --without {names}"
     )]
     Unaccounted { faults: String, names: String },
     #[error(
@@ -181,6 +210,19 @@ pub enum Error {
          take it again --without the one that went furthest"
     )]
     LacksVolumes(ShardId),
+    #[error(
+        "only {running} answered, of the {known} replicas that are known. A replica that was replaced \
+         while it was down does not know its successors, which have the later writes. So start every \
+         replica that you have, and give all their addresses with --replicas HOST:PORT,..."
+    )]
+    MembershipInDoubt { running: String, known: usize },
+    #[error(
+        "no node answers at the addresses in the configuration; start the replicas, and if they are \
+         not first members, give their addresses with --replicas HOST:PORT,..."
+    )]
+    NoReplicaFound,
+    #[error("no node of this cluster answers at {0}; start it, or correct --replicas")]
+    SilentReplica(String),
     #[error("no replica is named {0:?}; correct --without")]
     NoSuchReplica(String),
     #[error(

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_cluster::{Config, Restored};
+use gridlog_protocol::membership::Healing;
 use gridlog_protocol::wire::catch_up::FileInfo;
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::{
@@ -56,9 +57,15 @@ pub struct Manifest {
     /// earlier ones that the cluster knew of. The first is missing if the cluster could not be told of it.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub(crate) places: BTreeSet<String>,
+    /// The part of the membership that is stored beside the manifest. See [`Sealed::healing`].
+    #[serde(skip)]
+    pub(crate) healing: Option<Healing>,
     /// Whether the operator has said what session TTL the replicas of release 0.1 ran with.
     #[serde(skip)]
     pub(crate) is_ttl_confirmed: bool,
+    /// Whether the operator accepts whatever state the replay gives.
+    #[serde(skip)]
+    pub(crate) is_any_state_accepted: bool,
     /// The log's format when the backup was taken. It is stored as the manifest's version, so that
     /// the previous release can restore a backup from before an upgrade was finished.
     #[serde(skip)]
@@ -99,6 +106,14 @@ struct Sealed<T> {
     version: u32,
     checksum: String,
     backup: T,
+    /// Release 0.2.0 ignores a field here, but would take a new one in `backup` for damage.
+    healing: Option<SealedHealing>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct SealedHealing {
+    checksum: String,
+    state: Healing,
 }
 
 /// The one field that every version of the manifest has. It is read first, so that an unknown
@@ -119,19 +134,23 @@ impl Manifest {
             return Err(Error::UnknownVersion { name, found: version, known: VERSION });
         }
         let sealed: Sealed<Manifest> = serde_json::from_slice(&text).map_err(unreadable)?;
-        if sealed.checksum != checksum(&codec::encode(&sealed.backup)) {
+        let is_altered = |it: &SealedHealing| it.checksum != checksum(&codec::encode(&it.state));
+        if sealed.checksum != checksum(&codec::encode(&sealed.backup))
+            || sealed.healing.as_ref().is_some_and(is_altered)
+        {
             return Err(damaged("does not match its checksum".into()));
         }
         let usable = Config::from_toml(&sealed.backup.config);
         usable.map_err(|fault| damaged(format!("has a bad configuration ({fault})")))?;
-        Ok(sealed.backup)
+        Ok(Manifest { healing: sealed.healing.map(|it| it.state), ..sealed.backup })
     }
 
     /// Finishes the backup, unless another has been finished in `place` since this one began.
     pub(crate) async fn write(&self, place: &Place) -> Result<(), Error> {
-        let checksum = checksum(&codec::encode(self));
+        let seal = |state| SealedHealing { checksum: checksum(&codec::encode(&state)), state };
+        let (healing, checksum) = (self.healing.clone().map(seal), checksum(&codec::encode(self)));
         let version = self.format.max(Formats::SERVED.oldest).0.into();
-        let sealed = Sealed { version, checksum, backup: self };
+        let sealed = Sealed { version, checksum, backup: self, healing };
         let text = serde_json::to_vec_pretty(&sealed).expect("it is plain data");
         if place.create(NAME, text).await? {
             return Ok(());
@@ -183,12 +202,20 @@ impl Manifest {
     /// Lets a restore accept a replay that gives another state than the replicas had.
     pub fn ignore_state_hashes(&mut self) {
         self.shards.iter_mut().for_each(|shard| shard.state_hash = None);
+        self.is_any_state_accepted = true;
+    }
+
+    /// Whether the cluster may have backups that neither know of this one nor are known to it.
+    pub fn may_miss_places(&self) -> bool {
+        self.places.is_empty() || self.places.contains(crate::generations::UNKNOWN_PLACES)
     }
 
     /// The latest membership that is known of the cluster that was copied.
     pub fn membership(&self) -> Membership {
-        let recorded = self.membership.clone().map(format_2::Membership::upgrade);
-        recorded.unwrap_or_else(|| Membership::clone(&self.config().first))
+        let first = Arc::unwrap_or_clone(self.config().first);
+        let Some(recorded) = self.membership.clone() else { return first };
+        let healing = self.healing.clone().unwrap_or(first.healing);
+        Membership { copies: first.copies, healing, ..recorded.upgrade() }
     }
 
     /// The generation of the cluster that was copied.
@@ -219,7 +246,13 @@ impl Manifest {
             session_ttl_s: None,
             ..old.tuning
         };
-        Arc::make_mut(&mut config.first).settings = settings;
+        let first = Arc::make_mut(&mut config.first);
+        first.settings = settings;
+        // What the operator has chosen carries over. The default goes by the new machines.
+        let delays = self.membership().healing.delays;
+        if delays != old.first.healing.delays {
+            first.healing.delays = delays;
+        }
         let (backup, origin) = (self.id.clone(), Some(self.origin()));
         config.restored = Some(Restored { backup, slot: self.slot, generation, origin });
     }
@@ -251,5 +284,38 @@ impl Manifest {
 impl ShardCopy {
     pub fn parts(&self) -> impl Iterator<Item = &Part> {
         self.files.iter().flat_map(|file| &file.parts).chain(&self.journal)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::SystemTime;
+
+    use gridlog_cluster::Layout;
+    use gridlog_protocol::membership::{HealingDelays, Repair};
+    use indicatif::ProgressBar;
+
+    use super::*;
+    use crate::Plan;
+
+    #[tokio::test]
+    async fn a_restore_gives_back_the_full_grid_the_copies_and_the_healing() {
+        let first = Layout { copies: Some(2), ..Layout::default() }.membership().unwrap();
+        let mut shrunk = first.clone();
+        Repair::Shrink(first.grid.columns.iter().map(|column| column[2]).collect())
+            .apply(&mut shrunk);
+        shrunk.healing.delays = Some(HealingDelays { absence_ms: 700, rebuild_ms: 900 });
+        let config = &Config::new(first.clone(), MachineId::constant("test", 1));
+        let (place, progress) = (&Place::in_memory(), &ProgressBar::hidden());
+        let (began, patience) = (SystemTime::UNIX_EPOCH, Duration::ZERO);
+        let plan = Plan { id: 1, began, config, place, patience, progress };
+        plan.manifest(Slot(1), Vec::new(), &shrunk).write(place).await.unwrap();
+
+        let manifest = Manifest::read(place).await.unwrap();
+        let new = Layout::default().or_as_in(&manifest.membership()).membership().unwrap();
+        assert_eq!((new.grid.rows(), new.copies), (3, first.copies));
+        let mut restored = Config::new(new, config.machine);
+        manifest.bequeath(&mut restored, Generation(1));
+        assert_eq!(restored.first.healing.delays, shrunk.healing.delays);
     }
 }

@@ -10,7 +10,7 @@ use gridlog_storage::{Fs, RealFs};
 use indicatif::ProgressBar;
 
 use crate::generations::{Claim, Grounds};
-use crate::restore::{Disputed, Target, check_restores, verify, write_checkpoints};
+use crate::restore::{Replayed, Target, check_restores, verify, write_checkpoints};
 use crate::{Error, Manifest, Place};
 
 /// The folder in which checkpoints are built. They move to their nodes' folders only once all are
@@ -32,7 +32,7 @@ pub async fn restore<S: StateMachine>(
     dir: &Path,
     grounds: Grounds<'_>,
     progress: &ProgressBar,
-) -> Result<Disputed, Error> {
+) -> Result<Replayed, Error> {
     check_machine::<S>(manifest, config)?;
     check_made_for(place, manifest, config)?;
     let check_all_vacant = || members.iter().try_for_each(|it| check_vacant(&dir.join(&it.name)));
@@ -57,10 +57,10 @@ pub async fn restore<S: StateMachine>(
     check_all_vacant()?;
     discard(&work)?;
     RealFs::new(&work)?.replace_file(UNFINISHED_FILE, &[])?;
-    let mut disputed = Disputed::new();
+    let mut replayed = Replayed::default();
     if !targets.is_empty() {
         let made = write_checkpoints::<S>(place, manifest, config, &targets, &work, progress).await;
-        disputed = made.inspect_err(|_| _ = discard(&work))?;
+        replayed = made.inspect_err(|_| _ = discard(&work))?;
     }
     claim.record().await.inspect_err(|_| _ = discard(&work))?;
     let places = claim.places().await;
@@ -79,7 +79,7 @@ pub async fn restore<S: StateMachine>(
     })?;
     discard(&work)?;
     RealFs::existing(dir).sync_dir()?;
-    Ok(disputed)
+    Ok(replayed)
 }
 
 /// Whether a [`restore`] into `dir` is running or was interrupted, so that some nodes may lack their data.

@@ -13,9 +13,8 @@ use gridlog_cluster::Config;
 use gridlog_execution::release_0_1::Unfinished;
 use gridlog_execution::{GlobalState, Snapshot};
 use gridlog_protocol::uneven::{Comparison, Repairs};
-use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::{
-    MachineId, MachineMismatch, Membership, NodeId, ShardId, ShardMap, Slot, StateMachine,
+    MachineId, MachineMismatch, Membership, NodeId, Position, ShardId, ShardMap, Slot, StateMachine,
 };
 use gridlog_replica::{Recipients, Setup, SourceShard, Tuning};
 use gridlog_storage::checkpoint::{SNAPSHOT_FORMAT, SNAPSHOT_FORMAT_2, claim_for};
@@ -26,6 +25,7 @@ use indicatif::ProgressBar;
 use crate::lazy_sync::{LazyFs, Syncer};
 use crate::manifest::ShardCopy;
 use crate::place::Part;
+use crate::replay_check::ReplayCheck;
 use crate::{Error, Manifest, Place, format_2, release_0_1};
 
 const PARTS_AT_ONCE: usize = 8;
@@ -39,6 +39,14 @@ const REPLAYED_AT_ONCE_BYTES: u64 = 64 << 20;
 
 /// What the shards of an uneven backup disagree about. See [`StateMachine::add_shared_state`].
 pub type Disputed = BTreeSet<String>;
+
+/// What the replay of a backup has shown.
+#[derive(Debug, Default)]
+pub struct Replayed {
+    pub disputed: Disputed,
+    /// The backup has no ID above this. An uneven one has no such bound.
+    pub last_position: Option<Position>,
+}
 
 /// Says which format a part should have.
 type FormatOf = fn(&[u8]) -> Format;
@@ -90,7 +98,7 @@ pub(crate) async fn write_checkpoints<S: StateMachine>(
     targets: &[Target],
     scratch: &Path,
     progress: &ProgressBar,
-) -> Result<Disputed, Error> {
+) -> Result<Replayed, Error> {
     let (scratch, mut syncer) = (LazyFs::scratch(RealFs::new(scratch)?), Syncer::start());
     let folders = targets.iter().map(|target| Ok((target.shard, RealFs::new(&target.folder)?)));
     let folders = folders.collect::<io::Result<Vec<_>>>()?;
@@ -106,9 +114,9 @@ pub(crate) async fn write_checkpoints<S: StateMachine>(
     let (recipients, lanes) =
         (recipients.on_threads(cores), MOST_LANES.min(LANES_PER_CORE * cores));
     let replay = Replay { place, manifest, old: &manifest.config(), lanes, progress };
-    let disputed = replay.onto::<S, _>(recipients, &scratch.folder("shard")?).await?;
+    let replayed = replay.onto::<S, _>(recipients, &scratch.folder("shard")?).await?;
     syncer.finish()?;
-    Ok(disputed)
+    Ok(replayed)
 }
 
 /// Does all that a restore to `S` does with the backup, and keeps nothing. It holds one shard at a
@@ -118,7 +126,7 @@ pub async fn check<S: StateMachine>(
     manifest: &Manifest,
     scratch: &Path,
     progress: &ProgressBar,
-) -> Result<Disputed, Error> {
+) -> Result<Replayed, Error> {
     check_restores::<S>(manifest)?;
     progress.set_length(2 * manifest.size_bytes());
     verify(place, manifest, progress).await?;
@@ -174,7 +182,7 @@ impl Replay<'_> {
         self,
         mut recipients: Recipients<F>,
         scratch: &F,
-    ) -> Result<Disputed, Error> {
+    ) -> Result<Replayed, Error> {
         let (Replay { place, manifest, .. }, mut global) = (self, None);
         let repairs = self.find_repairs::<S, F>(scratch).await?;
         let reconciled = |mut snapshot: Snapshot<S>| {
@@ -206,8 +214,10 @@ impl Replay<'_> {
                 format!("is of generation {}, and its cluster.toml is not", global.generation());
             return Err(incoherent(place, fault));
         }
+        let last_position = manifest.uneven.is_none().then(|| global.last_position());
         recipients.finish(global, manifest.slot)?;
-        Ok(repairs.map(|repairs| repairs.disputed).unwrap_or_default())
+        let disputed = repairs.map(|repairs| repairs.disputed).unwrap_or_default();
+        Ok(Replayed { disputed, last_position })
     }
 
     /// Replays an uneven backup once beforehand, to compare its shards. Gives `None` for any other.
@@ -263,6 +273,8 @@ async fn load<S: StateMachine, F: Fs>(
     source_shard.load()?;
     let mut parts = pin!(fetch(place, copy.journal.iter()).peekable());
     let (mut stretch, mut stretch_bytes) = (Vec::new(), 0);
+    let is_other_version = old.machine.version() != S::VERSION;
+    let mut check = ReplayCheck::new(copy, is_other_version && !manifest.is_any_state_accepted);
     while let Some((part, bytes)) = parts.try_next().await? {
         let values = match upgrade {
             Some(upgrade) => upgrade.journal(&bytes),
@@ -273,13 +285,11 @@ async fn load<S: StateMachine, F: Fs>(
         if stretch_bytes < REPLAYED_AT_ONCE_BYTES && parts.as_mut().peek().await.is_some() {
             continue;
         }
-        let hashes = source_shard.replay(std::mem::take(&mut stretch));
-        // A later version of a state machine may hash its state differently.
-        if old.machine.version() == S::VERSION {
-            check_state(copy, &hashes)?;
-        }
+        check.on_slots(source_shard.global().slot(), stretch.iter().flatten());
+        check.on_hashes(&source_shard.replay(std::mem::take(&mut stretch)))?;
         progress.inc(std::mem::take(&mut stretch_bytes));
     }
+    check.finish(|| source_shard.digest())?;
     if let Some(upgrade) = upgrade.filter(|_| !manifest.is_ttl_confirmed) {
         upgrade.check_ttl_refused_nothing(copy.shard, &source_shard.global())?;
     }
@@ -293,20 +303,6 @@ fn fetch<'a>(
 ) -> impl Stream<Item = Result<(&'a Part, Bytes), Error>> {
     let get = move |part| async move { Ok((part, place.get_part(part).await?)) };
     stream::iter(parts).map(get).buffered(PARTS_AT_ONCE)
-}
-
-/// Compares the state hash that the backup recorded with the replay's hash at the same slot, if
-/// there is one. A hash from before the newest checkpoint file is ignored, because the replayed
-/// partitions are not all at the same slot until then.
-fn check_state(copy: &ShardCopy, replayed: &[StateHash]) -> Result<(), Error> {
-    let is_whole = |hash: &StateHash| copy.files.iter().all(|file| file.info.slot <= hash.slot);
-    let Some(StateHash { slot, state, .. }) = copy.state_hash.filter(is_whole) else {
-        return Ok(());
-    };
-    match replayed.iter().any(|hash| hash.slot == slot && hash.state != state) {
-        true => Err(Error::OtherState { shard: copy.shard, slot }),
-        false => Ok(()),
-    }
 }
 
 /// Makes sure that `shard` has been replayed to its end, and that no owner of partitions is absent.

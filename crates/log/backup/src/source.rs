@@ -5,13 +5,14 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures_util::future::try_join_all;
 use gridlog_log_client::admin::{self, ReplicaReader};
 use gridlog_log_client::{Client, Cluster, Reader};
 use gridlog_protocol::wire::catch_up::{Answer, Question};
 use gridlog_protocol::wire::status::Status;
 use gridlog_protocol::{Membership, NodeId};
 
-use crate::{Manifest, Place, generations};
+use crate::{Error, Manifest, Place, generations};
 
 pub trait Source {
     /// A connection to one replica. It is dropped after an error.
@@ -21,6 +22,14 @@ pub trait Source {
 
     /// Fetches the membership from some node. If a later one is already known, it returns that.
     fn membership(&self) -> impl Future<Output = Result<Arc<Membership>, admin::Error>>;
+
+    /// The memberships of all the nodes that can be found. Some node must answer at each of `addresses`.
+    fn memberships(
+        &self,
+        _addresses: &[String],
+    ) -> impl Future<Output = Result<Vec<Arc<Membership>>, Error>> {
+        async { Ok(vec![self.membership().await?]) }
+    }
 
     /// One node's own membership, which differs from the others' if it is of another log.
     fn membership_of(
@@ -79,6 +88,16 @@ impl Source for Remote<'_> {
             Some(last) => Ok(last.clone()),
             None => admin::membership(self.cluster).await,
         }
+    }
+
+    async fn memberships(&self, addresses: &[String]) -> Result<Vec<Arc<Membership>>, Error> {
+        let ask = async |address: &String| {
+            let answer = admin::memberships_at(self.cluster, vec![address.clone()]).await.pop();
+            answer.ok_or_else(|| Error::SilentReplica(address.clone()))
+        };
+        let known = try_join_all(addresses.iter().map(ask)).await?;
+        let found = admin::memberships_around(self.cluster, known).await;
+        if found.is_empty() { Err(Error::NoReplicaFound) } else { Ok(found) }
     }
 
     async fn membership_of(

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use std::time::{Duration, SystemTime};
 
 use futures_util::future::try_join_all;
-use gridlog_cluster::Config;
+use gridlog_cluster::{Config, stock};
 use gridlog_log_client::{Cluster, ClusterWith, Failure, Reader, Routes, admin};
 use gridlog_protocol::grid::Standing;
 use gridlog_protocol::wire::feed;
@@ -13,7 +13,7 @@ use gridlog_protocol::{LogId, Membership, PartitionId, Role, Slot};
 use indicatif::ProgressBar;
 
 use crate::manifest::ShardCopy;
-use crate::shard::{Copier, LaterFiles, Shared};
+use crate::shard::{Copier, LaterFiles, PAUSE, Shared};
 use crate::source::Remote;
 use crate::{Error, Manifest, Place, Source};
 
@@ -59,9 +59,11 @@ impl<'a> Plan<'a> {
             shards,
             settings: Some(membership.settings),
             membership: Some(crate::format_2::Membership::without_roster(membership)),
+            healing: Some(membership.healing.clone()),
             uneven: None,
             places: Default::default(),
             is_ttl_confirmed: false,
+            is_any_state_accepted: false,
             format: membership.format,
         }
     }
@@ -85,7 +87,25 @@ pub async fn take(
     let client = cluster.client().with_timeout(patience).into();
     let source = Remote { cluster, client, last_membership: None };
     let (id, began) = (rand::random(), SystemTime::now());
+    // The built-in machines change by the log's format, and never get another version.
+    if ![stock::METADATA, stock::KV, stock::STREAM].contains(&config.machine) {
+        _ = tokio::time::timeout(3 * admin::PATIENCE, wait_for_state_hashes(&source)).await;
+    }
     take_from(&source, Plan { id, began, config, place, patience, progress }).await
+}
+
+/// Waits until the replicas have hashed a state that has every write so far. If the writers have
+/// stopped, a later version of the machine can then show that its replay gives that state.
+async fn wait_for_state_hashes(source: &Remote<'_>) -> Result<(), Error> {
+    let present = present(source.reader()).await?;
+    loop {
+        let survey = admin::status(source.cluster).await?;
+        let mut replicas = survey.up().filter_map(|(.., status)| status.replica.as_ref());
+        if replicas.all(|it| !it.serving || it.state_hashes.iter().any(|it| it.slot >= present)) {
+            return Ok(());
+        }
+        tokio::time::sleep(PAUSE).await;
+    }
 }
 
 /// As [`take`], but with no network, clock or randomness of its own.

@@ -184,6 +184,9 @@ impl Layout {
         }
         let copies = count(by_shard.values().map(Vec::len).max().unwrap_or(1));
         let needs_no_more = layout.write_quorum() <= count(*write_quorum);
+        let is_alike =
+            replicas.is_none_or(|it| it == copies) && layout.write_quorum() == count(*write_quorum);
+        let copies_to_trim = original.copies.map(count).filter(|&it| is_alike && it <= copies);
         let servers = |role| original.servers_with_role(role);
         let apart =
             servers(Role::Unbatcher).filter(|&node| !original.has_role(node, Role::Batcher));
@@ -193,6 +196,7 @@ impl Layout {
             proxies: proxies.or(Some(count(servers(Role::Proxy).count()))),
             shards: shards.or(Some(count(by_shard.len()))),
             replicas: replicas.or(needs_no_more.then_some(copies)),
+            copies: self.copies.or(copies_to_trim),
             unbatchers: unbatchers.or(Some(count(apart.count()))),
             sidecars: sidecars.or(Some(count(original.with_role(Role::Sidecar).count()))),
             ..layout

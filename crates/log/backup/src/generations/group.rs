@@ -6,6 +6,7 @@ use futures_util::future::join_all;
 use gridlog_protocol::Generation;
 use tokio::time::timeout;
 
+use super::UNKNOWN_PLACES;
 use super::records::{Listing, OTHER_STORE_TIMEOUT, Records, name_in};
 use crate::Error;
 
@@ -57,6 +58,9 @@ impl Group {
     pub fn check_whole(&self) -> Result<(), Error> {
         let places = self.names_where(|listing| listing.is_none()).join(" and ");
         match places.is_empty() {
+            true if self.others.contains_key(UNKNOWN_PLACES) => {
+                Err(Error::PlacesUnknown(self.latest))
+            }
             true => Ok(()),
             false => Err(Error::RecordsOutOfReach { places, latest: self.latest }),
         }
@@ -69,9 +73,20 @@ impl Group {
         names
     }
 
+    /// A folder in another store or on another machine may have the same name as this one.
+    fn describe(&self, address: &str) -> String {
+        match address.split_once('\n') {
+            Some((name, location)) if name == self.own.place.to_string() => {
+                format!("another folder named {name} ({location})")
+            }
+            _ => name_in(address).into(),
+        }
+    }
+
     fn names_where(&self, holds: impl Fn(Option<&Listing>) -> bool) -> Vec<String> {
         let chosen = self.others.iter().filter(|(_, it)| holds(it.as_ref().map(|it| &it.1)));
-        let mut names: Vec<_> = chosen.map(|(address, _)| name_in(address).to_owned()).collect();
+        let mut names: Vec<_> = chosen.map(|(address, _)| self.describe(address)).collect();
+        names.retain(|name| name != UNKNOWN_PLACES);
         names.dedup();
         names
     }

@@ -27,6 +27,7 @@
 //! uses up nothing, even if it is killed or may not delete.
 
 mod group;
+mod notes;
 mod records;
 mod register;
 
@@ -34,10 +35,15 @@ use gridlog_cluster::Config;
 use gridlog_protocol::{BackupPlaces, ClusterId, Generation, Member, Role};
 
 use self::group::Group;
+use self::notes::Notes;
 use self::records::Records;
 pub use self::register::mark_as_original;
 pub(crate) use self::register::register;
 use crate::{Error, Manifest, Place};
+
+/// Stands among a backup's places for those that it may not have been told of. It is an address that
+/// leads nowhere, so a restore by any release asks for a generation, and restored clusters inherit it.
+pub(crate) const UNKNOWN_PLACES: &str = "places that are not known";
 
 /// How to choose a restored cluster's generation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,7 +53,8 @@ pub enum GenerationChoice {
     Next,
     /// This one, unless it or a later one is known to have been used. The record is optional.
     Unused(Generation),
-    /// This one, even if IDs and fencing tokens will be given out a second time.
+    /// This one, even if IDs and fencing tokens will be given out a second time. It is not recorded,
+    /// so that a rehearsal uses up nothing.
     Forced(Generation),
 }
 
@@ -56,8 +63,11 @@ pub enum GenerationChoice {
 #[derive(Debug)]
 pub struct Reservation {
     pub generation: Generation,
+    /// See [`Manifest::may_miss_places`].
+    pub may_miss_places: bool,
     choice: GenerationChoice,
     records: Records,
+    notes: Notes,
 }
 
 impl Reservation {
@@ -68,9 +78,11 @@ impl Reservation {
         choice: GenerationChoice,
     ) -> Result<Reservation, Error> {
         let records = Records::beside(place, manifest);
-        let (own, group) = (records.own, Group::around(&records).await);
+        let (own, mut group, notes) =
+            (records.own, Group::around(&records).await, Notes::on(manifest));
         let generation = match choice {
             GenerationChoice::Next => {
+                group.latest = group.latest.max(notes.latest());
                 let next = Reservation::next(&records, &group, manifest).await;
                 next.map_err(|error| records.ask_for_generation(error))?
             }
@@ -83,7 +95,13 @@ impl Reservation {
         if !(own..=Generation::LAST).contains(&generation) {
             return Err(Error::GenerationOutOfRange(own));
         }
-        Ok(Reservation { generation, choice, records })
+        Ok(Reservation {
+            generation,
+            may_miss_places: manifest.may_miss_places(),
+            choice,
+            records,
+            notes,
+        })
     }
 
     async fn next(
@@ -101,7 +119,10 @@ impl Reservation {
 
     /// Gives the generation to `cluster`. Of two restores that race for it, only one succeeds.
     pub async fn record(&self, cluster: ClusterId) -> Result<(), Error> {
-        let Reservation { generation, choice, ref records } = *self;
+        let Reservation { generation, choice, ref records, .. } = *self;
+        if let GenerationChoice::Forced(_) = choice {
+            return Ok(());
+        }
         let outcome = async {
             let group = Group::around(records).await;
             if group.latest > generation {
@@ -120,10 +141,17 @@ impl Reservation {
             Ok(())
         };
         match (choice, outcome.await) {
-            (GenerationChoice::Forced(_), _)
-            | (GenerationChoice::Unused(_), Err(Error::Store { .. })) => Ok(()),
-            (_, outcome) => outcome.map_err(|error| records.ask_for_generation(error)),
+            (GenerationChoice::Unused(_), Err(Error::Store { .. })) => {}
+            (_, outcome) => outcome.map_err(|error| records.ask_for_generation(error))?,
         }
+        self.notes.add(generation, cluster);
+        Ok(())
+    }
+
+    /// Whether this machine should have noted the generation as that of `cluster`, and could not.
+    pub fn lacks_note(&self, cluster: ClusterId) -> bool {
+        !matches!(self.choice, GenerationChoice::Forced(_))
+            && !self.notes.has(self.generation, cluster)
     }
 
     /// The folder that records the generation as that of `cluster`, if the record could be made.
@@ -155,6 +183,7 @@ pub enum Grounds<'a> {
 /// The right of some nodes to be restored with one configuration.
 pub(crate) struct Claim<'a> {
     records: Records,
+    notes: Notes,
     config: &'a Config,
     grounds: Grounds<'a>,
     acceptors: Vec<&'a str>,
@@ -169,7 +198,13 @@ impl<'a> Claim<'a> {
     ) -> Claim<'a> {
         let acceptors = members.iter().filter(|member| member.roles.contains(&Role::Acceptor));
         let acceptors = acceptors.map(|member| &*member.name).collect();
-        Claim { records: Records::beside(place, manifest), config, grounds, acceptors }
+        Claim {
+            records: Records::beside(place, manifest),
+            notes: Notes::on(manifest),
+            config,
+            grounds,
+            acceptors,
+        }
     }
 
     /// Fails if [`record`](Self::record) would, as far as that can be told beforehand.
@@ -184,6 +219,7 @@ impl<'a> Claim<'a> {
         if latest > own {
             return Err(Error::Superseded { own, latest });
         }
+        self.notes.check(own, self.config.cluster)?;
         // Only acceptors can begin a log, so other hosts need no more than to read the backup.
         if self.acceptors.is_empty() {
             return Ok(());
@@ -217,13 +253,18 @@ impl<'a> Claim<'a> {
                 _ => {}
             }
         }
+        if let Grounds::Recorded = self.grounds {
+            self.notes.add(self.config.generation(), self.config.cluster);
+        }
         Ok(())
     }
 
     /// The places that the new cluster must name to its own backups.
     pub async fn places(&self) -> BackupPlaces {
         let own = self.records.address().await.ok().flatten();
-        own.into_iter().chain(self.records.inherited.iter().cloned()).collect()
+        // A backup of an early release has no places, since its cluster was told of none.
+        let unknown = self.records.inherited.is_empty().then(|| UNKNOWN_PLACES.into());
+        own.into_iter().chain(unknown).chain(self.records.inherited.iter().cloned()).collect()
     }
 
     fn object_of(&self, acceptor: &str) -> String {

@@ -39,6 +39,8 @@ pub struct Salvage<'a> {
     /// It may be left out if all the replicas have the same.
     pub log: Option<LogId>,
     pub extent: Extent,
+    /// The addresses of all the running replicas, if the operator has given them.
+    pub addresses: &'a [String],
     /// The names of replicas that are neither waited for nor copied.
     pub without: &'a [String],
     /// Whether the backup may lack writes that a running replica has.

@@ -3,6 +3,9 @@
 //! Any replica may be the only one with the latest writes. So one that is loading is waited for, and
 //! one that is down, damaged or diverged stops the backup unless the operator does without it. A
 //! replica acknowledges a write before it saves it, so that is waited for too.
+//!
+//! Without acceptors, nothing proves that a membership is the last. One that at most half of its replicas
+//! answer for may be that of an old folder, so the operator must then say where all the running ones are.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ptr;
@@ -13,15 +16,13 @@ use futures_util::future::join_all;
 use gridlog_cluster::Config;
 use gridlog_log_client::admin::{self, ReplicaReader};
 use gridlog_protocol::wire::catch_up::{Answer, FileId, Question};
-use gridlog_protocol::wire::record::Entry;
 use gridlog_protocol::wire::status::ReplicaStatus;
-use gridlog_protocol::wire::value::{Batch, Broadcast, Value};
-use gridlog_protocol::{
-    LogId, Membership, NodeId, PartitionId, PartitionSet, ShardId, Slot, codec,
-};
+use gridlog_protocol::wire::value::Value;
+use gridlog_protocol::{LogId, Membership, NodeId, PartitionId, PartitionSet, ShardId, Slot};
 use tokio::time::{Instant, sleep};
 
 use super::Salvage;
+use crate::journal::writes_to;
 use crate::shard::{PAUSE, needed};
 use crate::{Error, Source};
 
@@ -95,6 +96,8 @@ pub(super) struct Replicas {
     pub log: LogId,
     pub last: Arc<Membership>,
     pub found: BTreeMap<NodeId, Found>,
+    /// The replicas of `last` that run, whether or not they can be copied.
+    answering: Vec<NodeId>,
     answer_patience: Duration,
 }
 
@@ -125,8 +128,20 @@ impl Replicas {
         while let Some(later) = replicas.later_membership(source).await {
             replicas = Replicas::find_with(Some(later), config, source, order).await?;
         }
+        if order.addresses.is_empty() {
+            replicas.check_majority_answers()?;
+        }
         replicas.wait_until_saved(source, order).await?;
         Ok(replicas)
+    }
+
+    fn check_majority_answers(&self) -> Result<(), Error> {
+        let known = self.last.nodes.values().filter(|member| member.shard.is_some()).count();
+        if 2 * self.answering.len() > known {
+            return Ok(());
+        }
+        let running = Vec::from_iter(self.answering.iter().map(|&node| self.last.name_of(node)));
+        Err(Error::MembershipInDoubt { running: running.join(", "), known })
     }
 
     /// `logged` is a membership that was found in a journal.
@@ -165,7 +180,12 @@ impl Replicas {
         }
         let log = log?;
         found.retain(|_, replica| replica.log == log);
-        Ok(Replicas { log, last, found, answer_patience: order.answer_patience() })
+        let answering = last.nodes.keys().copied().filter(|&node| {
+            let report = reports.get(&(node, last.nodes[&node].address.clone()));
+            report.is_some_and(|it| it.membership.is_some())
+        });
+        let answering = answering.collect();
+        Ok(Replicas { log, last, found, answering, answer_patience: order.answer_patience() })
     }
 
     /// The latest membership in any journal, if it is later than `last`. A node saves its membership
@@ -295,16 +315,6 @@ impl Replicas {
     }
 }
 
-fn writes_to(is_wanted: &impl Fn(PartitionId) -> bool, shard: ShardId, batch: &Batch) -> bool {
-    let mut entries = batch.records_for(shard).flat_map(|records| Entry::each(&records.commands));
-    let mut broadcast = codec::decode_each(&batch.broadcast);
-    entries.any(|entry| match entry {
-        Entry::Command(record) => is_wanted(record.partition),
-        Entry::Addressed(envelope) => envelope.recipients().any(is_wanted),
-    }) || broadcast
-        .any(|it| matches!(it, Ok(Broadcast::Moving { partition, .. }) if is_wanted(partition)))
-}
-
 fn choose_log(asked: Option<LogId>, replicas: &[&Found]) -> Result<LogId, Error> {
     let logs: BTreeSet<_> = replicas.iter().map(|replica| replica.log).collect();
     let only = logs.first().copied().filter(|_| logs.len() == 1);
@@ -325,7 +335,8 @@ async fn ask_all(
     source: &impl Source,
     order: &Salvage<'_>,
 ) -> Result<Reports, Error> {
-    let mut leads = vec![config.membership(), source.membership().await?];
+    let mut leads = vec![config.membership()];
+    leads.extend(source.memberships(order.addresses).await?);
     leads.extend(logged);
     let (mut reports, mut names) = (Reports::new(), BTreeSet::new());
     while let Some(known) = leads.pop() {

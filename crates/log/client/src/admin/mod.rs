@@ -158,6 +158,30 @@ pub async fn memberships_at(
     answers.into_iter().flatten().collect()
 }
 
+/// Adds to `known` every other membership that can be found: those of the seeds, and those of the servers
+/// that any of these memberships names. It is for a cluster that has stopped, in which the first node
+/// to answer may never hear of later changes. The directory learns none of them.
+pub async fn memberships_around(
+    cluster: &ClusterWith<impl Routes>,
+    mut known: Vec<Arc<Membership>>,
+) -> Vec<Arc<Membership>> {
+    let mut asked = HashSet::new();
+    loop {
+        let servers = known.iter().flat_map(|it| it.nodes.values()).filter(|it| it.is_trusted());
+        let addresses =
+            servers.map(|member| &member.address).chain(cluster.directory().seeds.iter());
+        let fresh = Vec::from_iter(addresses.filter(|&it| asked.insert(it.clone())).cloned());
+        if fresh.is_empty() {
+            return known;
+        }
+        for found in memberships_at(cluster, fresh).await {
+            if !known.contains(&found) {
+                known.push(found);
+            }
+        }
+    }
+}
+
 /// One node's own membership, which may be of an earlier log than the one that others know.
 pub async fn node_membership(
     cluster: &ClusterWith<impl Routes>,

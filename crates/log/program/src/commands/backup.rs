@@ -1,10 +1,14 @@
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
+use anyhow::Context;
 use gridlog_backup::{Extent, Manifest, Place, Salvage, Salvaged, mark_as_original, salvage, take};
 use gridlog_cluster::Config;
 use gridlog_log_client::{Cluster, admin};
 use gridlog_protocol::LogId;
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
+use tempfile::TempDir;
 
 use crate::common::{ConfigPath, block_on, eprintln, say, seconds};
 use crate::machines::Machines;
@@ -26,6 +30,10 @@ pub struct Args {
     /// whose acceptors are lost, or whose log has begun again
     #[arg(long)]
     from_replicas: bool,
+    /// The address of every running replica. It is needed if no node in the configuration knows of
+    /// them all, or if at most half of the replicas answer
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', requires = "from_replicas")]
+    replicas: Vec<String>,
     /// Which log to copy, if the replicas are of more than one
     #[arg(long, value_name = "ID", requires = "from_replicas")]
     log: Option<LogId>,
@@ -53,6 +61,9 @@ pub fn run(args: Args, config: &ConfigPath, machines: &Machines) -> anyhow::Resu
         };
         if let Err(error) = mark_as_original(&place, &manifest).await {
             progress.suspend(|| eprintln!("warning: a restore will need --generation: {error}"));
+        } else if manifest.may_miss_places() {
+            let why = "the cluster may have backups in places that this one does not know of";
+            progress.suspend(|| eprintln!("warning: a restore will need --generation: {why}"));
         }
         let members = cluster.directory().membership().unwrap_or_else(|| config.membership());
         if !admin::record_backup(&cluster, &members, &format!("slot {} to {place}", manifest.slot))
@@ -80,6 +91,7 @@ async fn from_replicas(
     let order = Salvage {
         log: args.log,
         extent: if args.uneven { Extent::EndOfEachShard } else { Extent::CommonSlot },
+        addresses: &args.replicas,
         without: &args.without,
         may_drop_writes: args.allow_dropped,
         patience: args.timeout,
@@ -93,7 +105,7 @@ async fn from_replicas(
         say!("shard {shard} goes on to slot {end}, but another shard lacks those slots")?;
     }
     if !manifest.unproven_shards().is_empty() {
-        let scratch = tempfile::tempdir()?;
+        let scratch = scratch_folder()?;
         let dir = scratch.path();
         match machines.find(config.machine) {
             Ok(machine) => (machine.check_volumes)(place, &manifest, dir, progress).await?,
@@ -101,6 +113,12 @@ async fn from_replicas(
         }
     }
     Ok(manifest)
+}
+
+/// A folder in `$TMPDIR` for replaying a shard. It will hold every tenant's data, so only its owner may enter.
+pub fn scratch_folder() -> anyhow::Result<TempDir> {
+    let made = tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir();
+    made.context("cannot make a folder in $TMPDIR")
 }
 
 pub fn warn_if_uneven(manifest: &Manifest) -> anyhow::Result<()> {
@@ -119,4 +137,15 @@ pub fn progress(doing: &'static str, bytes: u64) -> ProgressBar {
     let template = "{msg} {bar:30} {bytes} of {total_bytes}, {bytes_per_sec}";
     let style = ProgressStyle::with_template(template).expect("the template is sound");
     ProgressBar::new(bytes).with_style(style).with_message(doing)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_other_user_can_enter_the_folder_in_which_a_shard_is_replayed() {
+        let folder = scratch_folder().unwrap();
+        assert_eq!(folder.path().metadata().unwrap().permissions().mode() & 0o077, 0);
+    }
 }

@@ -9,7 +9,7 @@ use gridlog_backup::{
 use gridlog_cluster::{CONFIG_FILE, Config, Layout, LocalCluster};
 use gridlog_protocol::{Generation, Member};
 
-use super::backup::{progress, warn_if_uneven};
+use super::backup::{progress, scratch_folder, warn_if_uneven};
 use super::host::members_on;
 use crate::common::{ConfigPath, block_on, eprintln, say};
 use crate::machines::Machines;
@@ -69,7 +69,7 @@ pub struct Overrides {
     /// Do without TLS. If the original had it, this needs --force
     #[arg(long, conflicts_with = "tls")]
     no_tls: bool,
-    /// Allow --no-tls, or a --generation that has been used
+    /// Allow --no-tls. Or take the --generation even if it has been used, and do not record it
     #[arg(long)]
     force: bool,
 }
@@ -91,6 +91,18 @@ pub async fn announce(reservation: &Reservation, config: &Config) {
             "The new cluster is of generation {generation}. No record of that was made, so give \
              the next restore a higher --generation."
         ),
+    }
+    if reservation.lacks_note(config.cluster) {
+        eprintln!(
+            "It could not be noted in $XDG_STATE_HOME or ~/.local/state, so give the next restore a \
+             higher --generation if those records are ever rolled back."
+        );
+    }
+    if reservation.may_miss_places {
+        eprintln!(
+            "The cluster's other backups may not know of this one, so give a restore from any other \
+             place a higher --generation."
+        );
     }
     for place in reservation.missing_from().await {
         eprintln!(
@@ -158,17 +170,27 @@ impl Backup {
             old.name(),
             config.machine.name()
         );
-        let choice = match overrides.generation.map(Generation) {
-            None => GenerationChoice::Next,
-            Some(generation) if overrides.force => GenerationChoice::Forced(generation),
-            Some(generation) => GenerationChoice::Unused(generation),
-        };
-        let reservation = Reservation::make(&self.place, &self.manifest, choice).await?;
+        let reservation = self.reserve(overrides).await?;
         self.manifest.bequeath(config, reservation.generation);
         if layout.volumes.is_none() {
             self.manifest.place_partitions(Arc::make_mut(&mut config.first));
         }
         Ok(reservation)
+    }
+
+    async fn reserve(&self, overrides: &Overrides) -> Result<Reservation, Error> {
+        let make = |choice| Reservation::make(&self.place, &self.manifest, choice);
+        let Some(generation) = overrides.generation.map(Generation) else {
+            return make(GenerationChoice::Next).await;
+        };
+        // Beside --no-tls, --force may have been meant only for that, so a new generation is recorded.
+        if !overrides.force || overrides.no_tls {
+            match make(GenerationChoice::Unused(generation)).await {
+                Err(Error::GenerationUsed(_)) if overrides.force => {}
+                outcome => return outcome,
+            }
+        }
+        make(GenerationChoice::Forced(generation)).await
     }
 
     async fn make_local(&self, dir: &Path, args: &Args) -> anyhow::Result<()> {
@@ -221,8 +243,16 @@ impl Backup {
         }
         let (Backup { place, manifest, machines }, bar) = (self, progress("restoring", 0));
         let restore = machines.find(config.machine)?.restore;
-        let disputed = restore(place, manifest, config, members, dir, grounds, &bar).await?;
-        warn_of_disputes(disputed)
+        let replayed = restore(place, manifest, config, members, dir, grounds, &bar).await?;
+        let first_new = config.generation().first_position();
+        if let Some(last) = replayed.last_position.filter(|last| last.0 + 1 < first_new.0) {
+            say!(
+                "any ID from {} to {} was given out after the backup",
+                last.0 + 1,
+                first_new.0 - 1
+            )?;
+        }
+        warn_of_disputes(replayed.disputed)
     }
 
     async fn check(&self) -> anyhow::Result<()> {
@@ -237,11 +267,11 @@ impl Backup {
                 manifest.machine()
             )?);
         };
-        let scratch = tempfile::tempdir().context("cannot make a folder in $TMPDIR")?;
+        let scratch = scratch_folder()?;
         let failed =
             || format!("a trial restore of {place} in {} failed", scratch.path().display());
         let checked = (machine.check)(place, manifest, scratch.path(), bar).await;
-        warn_of_disputes(checked.with_context(failed)?)?;
+        warn_of_disputes(checked.with_context(failed)?.disputed)?;
         Ok(say!("{place} is a whole backup of slot {}", manifest.slot)?)
     }
 }

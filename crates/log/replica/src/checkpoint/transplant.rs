@@ -80,6 +80,12 @@ impl<S: StateMachine, F: Fs> SourceShard<S, F> {
         complete.map(StateHash::sum).collect()
     }
 
+    /// The [`StateHash::state`] of what has been replayed so far.
+    pub fn digest(&self) -> u64 {
+        let lanes = self.checkpointer.lanes.lock_all();
+        lanes.iter().map(|lane| lane.digest()).fold(0, u64::wrapping_add)
+    }
+
     pub fn global(&self) -> GlobalState {
         self.checkpointer.lanes.global()
     }

@@ -1,0 +1,62 @@
+//! What this machine remembers of the restores that it has taken part in.
+//!
+//! Records that are rolled back with a snapshot of their file system look exactly as they did before.
+//! So a restore also leaves a note in its user's state folder, apart from the backups and the data:
+//!
+//! ```text
+//! ~/.local/state/gridlog/generations-CLUSTER/1    the ID of the cluster that has that generation
+//! ```
+//!
+//! Notes only ever raise a generation or refuse one. A restore therefore goes on if it cannot keep them.
+
+use std::path::PathBuf;
+use std::{env, fs};
+
+use gridlog_protocol::{ClusterId, Generation};
+use gridlog_storage::{Fs, RealFs};
+
+use crate::{Error, Manifest};
+
+/// The notes on the descendants of one original cluster. A user without a home has no folder for them.
+#[derive(Debug)]
+pub struct Notes(Option<PathBuf>);
+
+impl Notes {
+    pub fn on(manifest: &Manifest) -> Notes {
+        let state = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
+        let state = state.or_else(|| Some(env::home_dir()?.join(".local/state")));
+        Notes(state.map(|it| it.join(format!("gridlog/generations-{}", manifest.origin()))))
+    }
+
+    pub fn latest(&self) -> Generation {
+        let notes = self.0.iter().flat_map(fs::read_dir).flatten().flatten();
+        let numbers = notes.filter_map(|note| note.file_name().to_str()?.parse().ok());
+        Generation(numbers.max().unwrap_or(0))
+    }
+
+    pub fn add(&self, generation: Generation, cluster: ClusterId) {
+        for folder in self.0.iter().flat_map(RealFs::new) {
+            _ = folder.replace_file(&generation.to_string(), cluster.to_string().as_bytes());
+        }
+    }
+
+    pub fn has(&self, generation: Generation, cluster: ClusterId) -> bool {
+        self.read(generation).is_some_and(|(_, owner)| owner == cluster.to_string())
+    }
+
+    /// Fails if another cluster has `generation`, or any has a later one.
+    pub fn check(&self, generation: Generation, cluster: ClusterId) -> Result<(), Error> {
+        let generation = generation.max(self.latest());
+        match self.read(generation) {
+            Some((note, owner)) if owner != cluster.to_string() => {
+                Err(Error::NotedHere { generation, note })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn read(&self, generation: Generation) -> Option<(PathBuf, String)> {
+        let note = self.0.as_ref()?.join(generation.to_string());
+        fs::read_to_string(&note).ok().map(|owner| (note, owner))
+    }
+}

@@ -1,0 +1,25 @@
+//! Tells whether a stretch of a shard's journal can change any partition.
+
+use gridlog_protocol::wire::addressed::Addressed;
+use gridlog_protocol::wire::record::Entry;
+use gridlog_protocol::wire::value::{Batch, Broadcast};
+use gridlog_protocol::{PartitionId, ShardId, codec};
+
+/// Whether `batch` has a record for any of the wanted partitions of `shard`.
+pub fn writes_to(is_wanted: &impl Fn(PartitionId) -> bool, shard: ShardId, batch: &Batch) -> bool {
+    let mut entries = batch.records_for(shard).flat_map(|records| Entry::each(&records.commands));
+    let mut broadcast = codec::decode_each(&batch.broadcast).map_while(Result::ok);
+    entries.any(|entry| match entry {
+        Entry::Command(record) => is_wanted(record.partition),
+        Entry::Addressed(envelope) => envelope.recipients().any(is_wanted),
+    }) || broadcast.any(|record| match record {
+        Broadcast::Moving { partition, .. } => is_wanted(partition),
+        Broadcast::TransactionInRelease01 { partitions, .. }
+        | Broadcast::VoteInRelease01 { partitions, .. } => partitions.into_iter().any(is_wanted),
+        Broadcast::Message(record) => match codec::decode(record) {
+            Ok(Addressed::Message { to, .. }) => to.iter().copied().any(is_wanted),
+            _ => false,
+        },
+        _ => false,
+    })
+}

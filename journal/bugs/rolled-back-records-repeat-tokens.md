@@ -1,0 +1,18 @@
+# rolled-back-records-repeat-tokens
+
+**Who found it.** It was left open by [two-places-repeat-tokens](two-places-repeat-tokens.md), with an argument that no restore could know. An independent review showed that the argument assumes too much.
+
+**How it showed.** Every folder of records was rolled back with its file system, and the next restore took the same generation again.
+
+**Cause.** A restore remembered nothing except beside the backups.
+
+**Fix.** `restore --dir`, `init --restore` and `restore --data` also note the generation in their user's state folder. A restore chooses one above those notes. `restore --data` refuses a generation that its machine has noted for
+another cluster, or one below a noted one. A rehearsal notes nothing. A generation that the operator gives is not held against the notes until `restore --data`.
+
+**Options.** A floor from the clock would spend a generation every nine years even when idle, and fails while the first restored cluster still runs.
+
+**What remains.** A restore after a rollback, on machines that took part in no earlier restore. Nothing that it can read differs from a first restore, so the manual still asks for `--generation` there.
+
+**Test.** `a_generation_is_not_repeated_after_every_record_of_it_was_rolled_back`. The other tests of generations run without a state folder, so that notes cannot hide a fault in the records.
+
+**Cost.** One small file for each restore on each machine.
