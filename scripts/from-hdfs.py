@@ -47,6 +47,8 @@ def record(row: str) -> str:
     path = unquoted(path)
     if not path.startswith("/") or "\0" in path:
         raise ValueError(f"{path!r} does not begin with a slash, or has a NUL")
+    if len(permission) < 10:
+        raise ValueError(f"its third column from the right is {permission!r}, and not a permission")
     mode = sum(0o400 >> place for place, letter in enumerate(permission[1:10]) if letter not in "-T")
     mode |= 0o1000 if permission[9] in "tT" else 0
     seconds = int(datetime.fromisoformat(mtime).replace(tzinfo=timezone.utc).timestamp())
@@ -66,7 +68,7 @@ def main() -> None:
             sys.exit(f"error: line {number} is cut off; run the viewer again")
         try:
             sys.stdout.buffer.write(record(line.rstrip("\r\n")).encode(errors="surrogateescape"))
-        except (ValueError, IndexError) as fault:
+        except ValueError as fault:
             sys.exit(f"error: line {number} is not as the viewer writes it: {fault}")
 
 
