@@ -63,7 +63,9 @@ pub(super) fn add_line(
 
 /// What follows `label` and a colon, on each line that begins so.
 pub(super) fn labelled<'a>(pem: &'a str, label: &str) -> impl Iterator<Item = &'a str> {
-    let pairs = pem.lines().filter_map(|line| line.split_once(':'));
+    let pairs = gridlog_text::numbered_lines(pem)
+        .map(|(_, line)| line)
+        .filter_map(|line| line.split_once(':'));
     pairs.filter(|(found, _)| found.trim().eq_ignore_ascii_case(label)).map(|(_, text)| text)
 }
 
