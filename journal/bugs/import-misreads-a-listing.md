@@ -29,7 +29,7 @@ An independent test of suspected wrong answers showed all three, each with "drop
 
 - **Lines joined by newlines, with one NUL at the end.** A first record is now refused if a later line in it parses as a record.
 - **Columns after single spaces.** A line is in doubt if its last word is a number or a date, or if its name has such a word and no extension. So a first line `/Chapter 1` needs the record `/` before it.
-- **Half a surrogate pair.** The library replaced it with U+FFFD, and has no strict mode. Dropping every name with U+FFFD would have dropped real ones. The reader now uses `char::decode_utf16`, and gives a byte that is
-  not UTF-8 for a fault. So the entry is dropped and named, and `pipe`, `txn` and configuration files refuse it too.
+- **Half a surrogate pair.** The library replaced it with U+FFFD, and has no strict mode. Dropping every name with U+FFFD would have dropped real ones. Such a path is now dropped and named, unless its record is complete and ends with NUL, as those
+  of `export` and `find` do. That also covers a listing that another program has already converted. A strict decoder of our own was tried first, but was a hundred lines of plumbing.
 
 A line ending after the last NUL, which an editor adds, is no longer called a cut-off record. The tests are in `typed_files.rs`.

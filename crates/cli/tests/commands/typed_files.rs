@@ -76,10 +76,12 @@ fn a_listing_and_a_request_are_read_however_they_were_saved() {
 #[test]
 fn a_name_with_half_a_surrogate_pair_is_dropped_and_named() {
     let shell = Shell::with_cluster("--plain");
-    let lines = [0xd800, 0xd801, 0xfffd].map(|last| [b'/'.into(), last, b'\n'.into()]);
+    let lines = [0xd800, 0xd801].map(|last| [b'/'.into(), last, b'\n'.into()]);
     let units = [0xfeff].into_iter().chain(lines.into_iter().flatten());
     shell.write("list", Vec::from_iter(units.flat_map(u16::to_le_bytes)));
     shell.fail("import list --newlines --into /v", "2 of the entries were dropped");
+    shell.write("list", "f 0 644 0:0 5 \u{fffd}//\0");
+    shell.run("import list --into /v");
     assert_eq!(shell.run("ls /v --zero"), "\u{fffd}\0");
 }
 

@@ -1,15 +1,14 @@
 //! Decodes the text that people type and save: UTF-8, or UTF-16 with a byte-order mark.
 
-mod decoder;
-
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::Path;
 
+use encoding_rs_io::DecodeReaderBytesBuilder;
+
 /// Removes a byte-order mark, and converts UTF-16 to UTF-8. Other bytes pass through unchecked.
-/// Faulty UTF-16 becomes a byte that is not UTF-8, so that the caller rejects both faults alike.
 pub fn decoded(input: impl Read) -> impl Read {
-    decoder::Decoder::new(input)
+    DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input)
 }
 
 /// Reads a whole text file. If it has another encoding, the error names the first line that shows it.

@@ -11,6 +11,7 @@ pub enum Reason {
     StrayField,
     PastLimits,
     NotUtf8,
+    LostCharacter,
     TooLong,
     BadName,
     TooLarge,
@@ -40,6 +41,9 @@ impl fmt::Display for Dropped {
                 "its target is not UTF-8, or its target, data, extended attributes or time are past their limits"
             }
             Reason::NotUtf8 => "its path is not UTF-8",
+            Reason::LostCharacter => {
+                "its path has U+FFFD, which stands for a character that could not be converted; if that is the name, list it as --help shows"
+            }
             Reason::TooLong => "its path is over 4,096 bytes, or has a name of over 255",
             Reason::BadName => "its path has a name that is empty, `.` or `..`",
             Reason::TooLarge => "its size is 2^48 bytes (256 TiB) or more",

@@ -157,7 +157,7 @@ impl<R: BufRead> Listing<R> {
         let is_truncated = length > MAX_RECORD_BYTES;
         Ok(Some(match entry {
             _ if is_truncated => Record::Unsupported(path, Reason::TooLong),
-            Ok(entry) => with_name(entry, path, extent),
+            Ok(entry) => with_name(entry, path, extent, is_line),
             Err(reason) => Record::Unsupported(path, reason),
         }))
     }
@@ -282,9 +282,14 @@ fn parse_milliseconds(text: &str) -> Option<i64> {
     Some(digits.fold(0, |number, digit| (number * 10 + i64::from(digit - b'0')).min(too_late)))
 }
 
-fn with_name<'a>(entry: NewEntry<'a>, path: &'a [u8], extent: Extent) -> Record<'a> {
+fn with_name<'a>(entry: NewEntry<'a>, path: &'a [u8], extent: Extent, is_line: bool) -> Record<'a> {
+    // `export` and `find` write such records, with each name as it really is.
+    let is_exact = extent == Extent::Complete && !is_line;
     match str::from_utf8(path) {
         Err(_) => Record::Unsupported(path, Reason::NotUtf8),
+        Ok(name) if !is_exact && name.contains(char::REPLACEMENT_CHARACTER) => {
+            Record::Unsupported(path, Reason::LostCharacter)
+        }
         _ if entry.kind == Kind::Symlink && entry.data.is_empty() => {
             Record::Unsupported(path, Reason::NoTarget)
         }
