@@ -4,6 +4,7 @@
 //! are all that there is after a power cut, or from any server that answers.
 
 use std::cell::RefCell;
+use std::cmp::max_by_key;
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
@@ -23,8 +24,8 @@ pub struct Residents<'a> {
     config: &'a Config,
     host: &'a str,
     data: &'a Path,
-    /// The latest that any folder had at the start.
-    saved: Arc<Membership>,
+    /// The latest that has been seen in any folder.
+    saved: RefCell<Arc<Membership>>,
     /// The later of that and the last answer. An answer does not outlast the next, since it may be forged.
     present: RefCell<Arc<Membership>>,
 }
@@ -35,7 +36,7 @@ impl<'a> Residents<'a> {
         let folders = fs::read_dir(data).into_iter().flatten().flatten();
         let saved = folders.filter_map(|folder| saved_membership(config, &folder.path()));
         let saved = saved.max_by_key(|it| it.epoch).unwrap_or_else(|| config.membership());
-        Residents { config, host, data, present: saved.clone().into(), saved }
+        Residents { config, host, data, present: saved.clone().into(), saved: saved.into() }
     }
 
     pub fn names(&self) -> Vec<String> {
@@ -44,17 +45,17 @@ impl<'a> Residents<'a> {
 
     /// Whether the node may be started. It may itself have saved a later membership than any other here.
     pub fn has(&self, name: &str) -> bool {
-        let mut present = self.present.borrow().clone();
         if let Some(own) = saved_membership(self.config, &self.data.join(name)) {
-            present = later(own, present);
+            self.saved.replace_with(|saved| max_by_key(own.clone(), saved.clone(), |it| it.epoch));
+            self.present.replace_with(|present| later(own, present.clone()));
         }
-        self.names_in(&present).iter().any(|it| it == name)
+        self.names().iter().any(|it| it == name)
     }
 
     /// Asks the cluster. A machine has no client's certificate, so with TLS this tries those of its nodes.
     pub async fn refresh(&self) {
         let mut config = self.config.clone();
-        for known in [&self.saved, &self.present.borrow()] {
+        for known in [self.saved.borrow(), self.present.borrow()] {
             let servers = known.nodes.values().filter(|member| member.is_trusted());
             config.extra_seeds.extend(servers.map(|member| member.address.clone()));
         }
@@ -62,7 +63,7 @@ impl<'a> Residents<'a> {
             config.tls = tls;
             let Ok(cluster) = Cluster::new(&config) else { continue };
             if let Ok(Ok(answer)) = timeout(MEMBERSHIP_POLL, admin::membership(&cluster)).await {
-                self.present.replace(later(self.saved.clone(), answer));
+                self.present.replace(later(self.saved.borrow().clone(), answer));
                 return;
             }
         }

@@ -15,6 +15,7 @@ use std::thread;
 use std::time::Duration;
 
 use gridlog_cluster::{Process, open_log, terminate};
+use gridlog_node::is_claimed;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
@@ -63,18 +64,19 @@ impl Supervisor {
         let mut interrupted = pin!(interrupted()?);
         ignore_hangups()?;
         let mut nodes = BTreeMap::new();
-        // The nodes that have exited as removed, for as long as the membership still seems to have them.
+        // The nodes that have exited as removed, until they lose their folders or are seen to have left.
         let mut removed = BTreeSet::new();
         loop {
             nodes.retain(|name: &String, process: &mut Process| {
                 let Some(exit) = process.exit_status() else { return true };
                 let is_removed = exit.code() == Some(EXIT_REMOVED.into());
+                let is_resident = residents.has(name);
                 removed.extend(is_removed.then(|| name.clone()));
                 self.remark(match exit.success() {
                     _ if is_removed => {
                         format!("{name} has been removed from the cluster, and stays down")
                     }
-                    _ if !residents.has(name) => {
+                    _ if !is_resident => {
                         format!("{name} has left this host, and stays down")
                     }
                     true => format!("{name} was stopped; stop the host to keep it down"),
@@ -83,7 +85,7 @@ impl Supervisor {
                 false
             });
             let names = residents.names();
-            removed.retain(|name| names.contains(name));
+            removed.retain(|name| names.contains(name) && is_claimed(&self.data.join(name)));
             for name in names.iter().filter(|&name| !removed.contains(name)) {
                 if !nodes.contains_key(name) && residents.has(name) {
                     nodes.extend(self.start(name).map(|process| (name.clone(), process)));
