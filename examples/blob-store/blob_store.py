@@ -67,7 +67,8 @@ class BlobStore:
                 with contextlib.suppress(FileNotFoundError):
                     self._erase_blobs((pages.blobs / str(page.attributes.id)).read_text().split())
                 with contextlib.suppress(errors.NotFound, errors.LeaseHeld):
-                    pages.files.delete(f"{pages.volume}/{page.name}", permanent=True)
+                    path = f"{pages.volume}/{page.name}"
+                    pages.files.delete(path, recursive=True, permanent=True)
         pages.collect(0)
 
     def sweep(self, lost_ids: range) -> None:

@@ -19,6 +19,12 @@ const LEAST_STALL: Duration = Duration::from_secs(30);
 /// A broken request is sent again until it is this old. Its signature lasts 15 minutes.
 const RETRY_AGE: Duration = Duration::from_secs(600);
 
+/// The endpoint in force, by which a bucket is told from its copy in another store.
+fn endpoint_of(builder: &AmazonS3Builder) -> String {
+    let keys = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
+    keys.iter().find_map(|key| builder.get_config_value(key)).unwrap_or_default()
+}
+
 /// The store, and its endpoint, which is empty for the default one. `place` is for errors.
 pub fn open(bucket: &str, place: &str, stall: Duration) -> Result<(AmazonS3, String), Error> {
     choose_cryptography();
@@ -29,7 +35,7 @@ pub fn open(bucket: &str, place: &str, stall: Duration) -> Result<(AmazonS3, Str
     if let Some(missing) = missing_credentials(&builder) {
         return Err(Error::NoCredentials { place: place.into(), missing });
     }
-    let endpoint = builder.get_config_value(&AmazonS3ConfigKey::Endpoint).unwrap_or_default();
+    let endpoint = endpoint_of(&builder);
     let builder = builder
         .with_bucket_name(bucket)
         .with_retry(RetryConfig { retry_timeout: RETRY_AGE, ..RetryConfig::default() })
@@ -163,6 +169,14 @@ mod tests {
 
     fn configured(variables: &[(&str, &str)]) -> Result<AmazonS3Builder, String> {
         configure(variables.iter().map(|&(name, value)| (name.into(), value.into())))
+    }
+
+    #[test]
+    fn a_bucket_is_known_by_the_endpoint_that_overrules_the_other() {
+        let general = AmazonS3Builder::new().with_endpoint("http://127.0.0.1:1");
+        assert_eq!(endpoint_of(&general), "http://127.0.0.1:1");
+        let both = general.with_config(AmazonS3ConfigKey::S3Endpoint, "http://127.0.0.1:2");
+        assert_eq!(endpoint_of(&both), "http://127.0.0.1:2");
     }
 
     #[test]

@@ -89,7 +89,8 @@ pub async fn announce(reservation: &Reservation, config: &Config) {
         ),
         None => eprintln!(
             "The new cluster is of generation {generation}. No record of that was made, so give \
-             the next restore a higher --generation."
+             the next restore a higher --generation. Otherwise this cluster must never serve real \
+             clients, since that restore could repeat its IDs and fencing tokens."
         ),
     }
     if reservation.lacks_note(config.cluster) {
