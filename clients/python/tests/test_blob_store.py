@@ -8,6 +8,7 @@ import signal
 import sys
 from pathlib import Path
 
+import pytest
 from conftest import LONG, Cluster, eventually
 
 import gridlog
@@ -36,11 +37,23 @@ def stop_at(store, step, how):
         setattr(store.files, name, counting(getattr(store.files, name)))
 
 
+def connect(addresses, folder):
+    tls = gridlog.Tls(folder / "certs/ca.pem", folder / "certs/store.pem")
+    return gridlog.Client(addresses, tls=tls, timeout=LONG)
+
+
+@pytest.fixture
+def files(cluster):
+    """A collector needs a key for all volumes."""
+    cluster.run("certs", "client", "store", "--all-volumes")
+    with connect(cluster.addresses, cluster.folder) as client:
+        yield client
+
+
 def work(addresses, folder, step, how, path):
     # A stopped process is hung up on if the shell that began its process group ends.
     os.setpgrp()
-    tls = gridlog.Tls(folder / "certs/ca.pem", folder / "certs/shop.pem")
-    with gridlog.Client(addresses, tls=tls, timeout=LONG) as files:
+    with connect(addresses, folder) as files:
         store = BlobStore(files, "/acme", folder / "contents", LEASE_S)
         stop_at(store, step, how)
         try:
