@@ -25,11 +25,13 @@ def echo(cluster, acceptor, peer, ahead):
 
 
 def scenario():
-    with Hosts("--tls", "--proxies", 3) as cluster:
+    with Hosts("--tls", "--leaders", 2) as cluster:
         cluster.start_all()
-        (reverted, down, _), peer = cluster.named("acceptor"), cluster.named("proxy")[0]
-        cluster.kill(down, peer)
+        (reverted, down, _), peer = cluster.named("acceptor"), cluster.leader()
+        cluster.kill(down)
+        # Taking partners needs round trips with the leader, so the acceptor then has a pulse of the leader's to echo.
         wait_for(10, lambda: cluster.part(reverted, "acceptor").get("has_partners"), "it takes no partners")
+        cluster.kill(peer)
         need(serves(cluster), "the cluster does not serve")
 
         line = echo(cluster, reverted, peer, ahead=0 if CONTROL else 2)
