@@ -12,7 +12,7 @@ use gridlog_protocol::wire::vote::VoteHeader;
 use super::ledger::Summary;
 use super::scan::Opened;
 use super::segment::Manifest;
-use crate::File;
+use crate::Fs;
 
 /// What the log held before the verdict. It is whole if it still has all of this.
 pub struct FalseAlarm {
@@ -24,10 +24,10 @@ pub struct FalseAlarm {
 
 impl FalseAlarm {
     /// Looks for a short but sound segment, of a whole log, just before the `newest`.
-    pub fn find<F: File>(opened: &[Opened<F>], newest: u64) -> io::Result<Option<FalseAlarm>> {
+    pub fn find<F: Fs>(opened: &[Opened<F>], newest: u64) -> io::Result<Option<FalseAlarm>> {
         let [.., short, Opened { head: Some(verdict), .. }] = opened else { return Ok(None) };
         let Some(head) = &short.head else { return Ok(None) };
-        if verdict.summary.whole || head.number + 1 != newest || !short.is_short()? {
+        if verdict.summary.whole || head.number + 1 != newest || !short.is_short() {
             return Ok(None);
         }
         let scan = short.scan(u64::MAX)?;

@@ -367,7 +367,8 @@ impl<F: Fs> VoteLog<F> {
             open.push((segment.write_commit(copies.as_mut())?, segment));
         }
         let (spares, has_unsynced_names) = self.spares.unsynced();
-        let mut files = Vec::from_iter(open.iter().map(|(_, segment)| &segment.file).chain(spares));
+        let mut files =
+            Vec::from_iter(open.iter().filter_map(|(_, it)| it.open_file()).chain(spares));
         let mirror = self.mirrors.write(&self.fs, &copies.unwrap_or_default())?;
         files.extend(mirror.as_ref().map(|it| it.file));
         let has_new_mirror = mirror.as_ref().is_some_and(|it| it.is_new);
@@ -381,10 +382,22 @@ impl<F: Fs> VoteLog<F> {
     }
 
     fn load(&self, slots: &[Slot]) -> Result<Vec<Vote>, VoteLogError> {
-        let (mut votes, mut bytes) = (Vec::new(), 0);
+        let (mut votes, mut bytes, mut opened) = (Vec::new(), 0, None);
         for &slot in slots {
             let Some(place) = self.ledger.place_of(slot) else { continue };
-            let vote = self.segments[&place.segment].load(place)?;
+            let segment = &self.segments[&place.segment];
+            opened.take_if(|(number, _)| *number != place.segment);
+            let file = match (segment.open_file(), &mut opened) {
+                (Some(file), _) => file,
+                (None, Some((_, file))) => file,
+                (None, none) => match self.fs.open(&Name::Segment.numbered(place.segment)) {
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                        return Err(VoteLogError::Damaged(slot));
+                    }
+                    file => &none.insert((place.segment, file?)).1,
+                },
+            };
+            let vote = segment.load(file, place)?;
             votes.push(vote.ok_or(VoteLogError::Damaged(slot))?);
             bytes += place.bytes as usize;
             if bytes > LOAD_LIMIT_BYTES {
@@ -435,7 +448,7 @@ impl<F: Fs> VoteLog<F> {
         let Some(spare) = self.spares.take(least_bytes, usual_bytes)? else { return Ok(None) };
         head.size_bytes = spare.size_bytes;
         let (segment, places) =
-            Segment::begin(spare.file, Salt(self.salts.random()), &head, votes)?;
+            Segment::begin(self.fs.open(&spare.name)?, Salt(self.salts.random()), &head, votes)?;
         Ok(Some(Draft { spare: spare.name, segment, places }))
     }
 
@@ -466,8 +479,11 @@ impl<F: Fs> VoteLog<F> {
 
     /// Goes on in the newest segment, beyond its tail. False if that is damaged or has no room.
     fn reopen_newest(&mut self, tail: Option<Tail>, unproven: &[Record]) -> io::Result<bool> {
+        let (fs, name) = (self.fs.clone(), Name::Segment.numbered(self.newest));
         let Some((tail, segment)) = tail.zip(self.active()) else { return Ok(false) };
-        let Some(places) = segment.reopen_after(tail, unproven)? else { return Ok(false) };
+        let Some(places) = segment.reopen_after(fs.open(&name)?, tail, unproven)? else {
+            return Ok(false);
+        };
         unproven.iter().zip(places).for_each(|(record, place)| self.ledger.enter(record, place));
         self.mark_newest()?;
         Ok(true)
@@ -505,7 +521,7 @@ impl<F: Fs> VoteLog<F> {
         for (number, segment) in self.segments.extract_if(..last_head, is_spent) {
             match segment.has_bad_page {
                 true => self.unusable.push(Name::Segment.numbered(number)),
-                false => spent.push((Name::Segment.numbered(number), segment.file)),
+                false => spent.push(Name::Segment.numbered(number)),
             }
         }
         if whole {

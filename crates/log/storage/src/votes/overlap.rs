@@ -80,7 +80,6 @@ impl<F: Fs> VoteLog<F> {
         if !(is_ending && is_free && is_worth_it) {
             return Ok(());
         }
-        let file = self.fs.open(&Name::Segment.numbered(self.newest))?;
         let usual_bytes = wanted_bytes.max(self.options.min_segment_bytes);
         let Some(Draft { spare, segment, .. }) =
             self.draft_segment(&[], left_bytes, usual_bytes)?
@@ -88,7 +87,7 @@ impl<F: Fs> VoteLog<F> {
             return Ok(());
         };
         let active = self.active().expect("it is about to end");
-        let mut closed = Segment::closed(file, active.manifest);
+        let mut closed = Segment::closed(active.manifest);
         closed.has_bad_page = active.has_bad_page;
         let previous = std::mem::replace(active, closed);
         self.overlap = Some(Overlap { previous, awaited: Step::Head { spare } });

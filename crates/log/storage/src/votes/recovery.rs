@@ -14,7 +14,7 @@ use super::ledger::{Ledger, Place, Summary};
 use super::mirror::{self, Commit};
 use super::scan::Opened;
 use super::segment::{Manifest, Name, Segment, Tail, VoteLogOwner};
-use crate::{File, Fs};
+use crate::Fs;
 
 pub struct Found<F> {
     pub recovered: Recovered,
@@ -38,10 +38,10 @@ pub struct Found<F> {
 }
 
 /// The state of a recovery that has read some of the segments, oldest first.
-struct Replay<F> {
+struct Replay<F: Fs> {
     ledger: Ledger,
     votes: BTreeMap<Slot, VoteHeader>,
-    segments: BTreeMap<u64, Segment<F>>,
+    segments: BTreeMap<u64, Segment<F::File>>,
     unproven: Vec<(Place, Record)>,
     unsummed: Vec<Record>,
     /// What the newest head lists, if the segment that it heads is sound.
@@ -80,7 +80,7 @@ pub fn recover<F: Fs>(fs: &F, owner: VoteLogOwner) -> Result<Found<F::File>, Vot
     }
     let unusable = numbers.into_iter().filter(|number| !replay.segments.contains_key(number));
     let unusable = unusable.map(|number| Name::Segment.numbered(number)).collect();
-    Ok(replay.finish(newest, unusable)?)
+    Ok(replay.finish(fs, newest, unusable)?)
 }
 
 /// Reads every head, so that a log which must be refused is left as it is.
@@ -88,11 +88,11 @@ fn open_segments<F: Fs>(
     fs: &F,
     numbers: &[u64],
     wanted: VoteLogOwner,
-) -> Result<Vec<Opened<F::File>>, VoteLogError> {
+) -> Result<Vec<Opened<F>>, VoteLogError> {
     let mut opened = Vec::new();
     for &number in numbers {
         let name = Name::Segment.numbered(number);
-        let segment = Opened::read(number, fs.open(&name)?).map_err(|error| {
+        let segment = Opened::read(fs, number).map_err(|error| {
             let unreadable = |cause| VoteLogError::Unreadable { name: name.clone(), cause };
             error.downcast().map_or_else(VoteLogError::Io, unreadable)
         })?;
@@ -107,7 +107,7 @@ fn open_segments<F: Fs>(
     Ok(opened)
 }
 
-impl<F: File> Replay<F> {
+impl<F: Fs> Replay<F> {
     fn new() -> Replay<F> {
         let (ledger, votes, segments, unproven, unsummed) = Default::default();
         let (expected, tail, is_clean) = (None, None, false);
@@ -129,7 +129,6 @@ impl<F: File> Replay<F> {
         mirrored: Option<Vec<Commit>>,
     ) -> io::Result<()> {
         let mut scan = opened.scan_newest(mirrored.as_deref().unwrap_or_default())?;
-        let file_bytes = opened.file.size()?;
         if let Some(head) = &opened.head
             && let Some(&(_, newer)) = scan.marks.last()
             && scan.reaches_its_mark()
@@ -146,10 +145,10 @@ impl<F: File> Replay<F> {
                 && mirrored.is_none()
                 && self.unsummed.is_empty();
             // The marks have the second and third pages. An only one must not be written over.
-            let other = 3 * opened.file.page_bytes() - newer;
+            let other = 3 * opened.page_bytes() - newer;
             let marks = if are_both_marks_sound { [newer, other] } else { [other, newer] };
             let end = scan.used_end.max(scan.synced_end);
-            let size_bytes = head.size_bytes.min(file_bytes);
+            let size_bytes = head.size_bytes.min(opened.file_bytes);
             self.tail = Some(Tail { end, size_bytes, marks, are_both_marks_sound });
         }
         self.segment(opened, scan.synced_end, scan.records, scan.has_bad_page);
@@ -158,12 +157,12 @@ impl<F: File> Replay<F> {
 
     fn segment(
         &mut self,
-        Opened { number, file, salt, head, .. }: Opened<F>,
+        Opened { number, salt, head, .. }: Opened<F>,
         end: u64,
         records: Vec<(Place, Record)>,
         has_bad_page: bool,
     ) {
-        let mut segment = Segment::closed(file, Manifest { end, ..Manifest::empty(number, salt) });
+        let mut segment = Segment::closed(Manifest { end, ..Manifest::empty(number, salt) });
         segment.has_bad_page = has_bad_page;
         head.iter().for_each(|head| self.ledger.resume(&head.summary));
         for (place, record) in records {
@@ -207,7 +206,7 @@ impl<F: File> Replay<F> {
         }
     }
 
-    fn finish(mut self, newest: u64, unusable: Vec<String>) -> io::Result<Found<F>> {
+    fn finish(mut self, fs: &F, newest: u64, unusable: Vec<String>) -> io::Result<Found<F::File>> {
         let is_damaged = !self.is_intact() && newest > 0;
         if is_damaged {
             (self.ledger.summary.whole, self.ledger.summary.heir) = (false, None);
@@ -216,7 +215,8 @@ impl<F: File> Replay<F> {
             self.tail = None;
         }
         if let Some(tail) = self.tail.filter(|_| self.is_clean) {
-            self.segments.get_mut(&newest).expect("it was read").reopen(tail)?;
+            let file = fs.open(&Name::Segment.numbered(newest))?;
+            self.segments.get_mut(&newest).expect("it was read").reopen(file, tail)?;
         }
         let Summary {
             whole,

@@ -7,16 +7,17 @@ use gridlog_protocol::disk::Record;
 
 use super::ledger::{Ledger, Place, Summary};
 use super::mirror::Commit;
-use super::segment::{Entry, FORMAT, Head, PAGES_BEFORE_HEAD, entry_at};
-use crate::File;
+use super::segment::{Entry, FORMAT, Head, Name, PAGES_BEFORE_HEAD, entry_at};
 use crate::checkpoint::is_damage;
 use crate::frame::{self, Salt};
 use crate::fs::{RetryingReader, read_around_errors};
+use crate::{File, Fs};
 
-/// A segment whose preamble is sound.
+/// A segment whose preamble is sound. Its file is not held open.
 pub struct Opened<F> {
+    fs: F,
     pub number: u64,
-    pub file: F,
+    pub file_bytes: u64,
     pub salt: Salt,
     /// `None` if it is damaged.
     pub head: Option<Head>,
@@ -67,9 +68,10 @@ impl Scan {
     }
 }
 
-impl<F: File> Opened<F> {
+impl<F: Fs> Opened<F> {
     /// `None` if the preamble is damaged. One of another version is an error.
-    pub fn read(number: u64, file: F) -> io::Result<Option<Opened<F>>> {
+    pub fn read(fs: &F, number: u64) -> io::Result<Option<Opened<F>>> {
+        let file = fs.open(&Name::Segment.numbered(number))?;
         let reader = &mut RetryingReader { file: &file, offset: 0 };
         let Some(salt) = unless_damaged(FORMAT.read(reader))? else { return Ok(None) };
         let mut payload = Vec::new();
@@ -77,13 +79,20 @@ impl<F: File> Opened<F> {
         let read = frame::read(salt.at(reader.offset), reader, &mut payload);
         let entry = unless_damaged(read)?.and_then(|_| codec::decode(&payload).ok());
         let head = entry.and_then(Head::from_entry);
-        Ok(Some(Opened { number, file, salt, head }))
+        Ok(Some(Opened { fs: fs.clone(), number, file_bytes: file.size()?, salt, head }))
+    }
+
+    pub fn open(&self) -> io::Result<F::File> {
+        self.fs.open(&Name::Segment.numbered(self.number))
+    }
+
+    pub fn page_bytes(&self) -> u64 {
+        self.fs.page_bytes()
     }
 
     /// Whether the file is shorter than its head says.
-    pub fn is_short(&self) -> io::Result<bool> {
-        let file_bytes = self.file.size()?;
-        Ok(self.head.as_ref().is_some_and(|head| file_bytes < head.size_bytes))
+    pub fn is_short(&self) -> bool {
+        self.head.as_ref().is_some_and(|head| self.file_bytes < head.size_bytes)
     }
 
     /// Reads up to `end`. Lengths cannot be trusted after a bad frame, so from there every offset
@@ -106,19 +115,19 @@ impl<F: File> Opened<F> {
     }
 
     fn scan_with(&self, end: u64, mirrored: &[&Commit]) -> io::Result<Scan> {
-        let mut bytes = vec![0; self.file.size()?.min(end) as usize];
-        let (_, bad_pages) = read_around_errors(&self.file, 0, &mut bytes)?;
+        let mut bytes = vec![0; self.file_bytes.min(end) as usize];
+        let (_, bad_pages) = read_around_errors(&self.open()?, 0, &mut bytes)?;
         for commit in mirrored {
             let span = commit.offset as usize..commit.offset as usize + commit.bytes.len();
             bytes.resize(bytes.len().max(span.end), 0);
             bytes[span].copy_from_slice(&commit.bytes);
         }
-        let page_bytes = self.file.page_bytes();
+        let page_bytes = self.page_bytes();
         let mut scan = Scan {
             unbroken_end: PAGES_BEFORE_HEAD * page_bytes,
             used_end: bad_pages.last().map_or(0, |page| page.end),
             has_bad_page: !bad_pages.is_empty(),
-            is_short: self.is_short()?,
+            is_short: self.is_short(),
             ..Scan::default()
         };
         let (mut offset, mut copy) = (page_bytes, None::<Copying>);

@@ -97,7 +97,8 @@ pub struct Manifest {
 }
 
 pub struct Segment<F> {
-    pub file: F,
+    /// Only a segment that may take records holds its file open, so a log may have any number.
+    file: Option<F>,
     /// `staged` will go at its `end`.
     pub manifest: Manifest,
     /// A page of it could not be read, so the file is not to be used again.
@@ -186,8 +187,9 @@ impl<F: File> Segment<F> {
         head: &Head,
         records: &[Record],
     ) -> io::Result<(Segment<F>, Vec<Place>)> {
-        let mut segment = Segment::closed(file, Manifest::empty(head.number, salt));
-        let page_bytes = segment.file.page_bytes();
+        let mut segment = Segment::closed(Manifest::empty(head.number, salt));
+        segment.file = Some(file);
+        let page_bytes = segment.file().page_bytes();
         (segment.size_bytes, segment.marks) = (head.size_bytes, [page_bytes, 2 * page_bytes]);
         segment.staged = FORMAT.preamble(salt);
         segment.staged.resize((PAGES_BEFORE_HEAD * page_bytes) as usize, 0);
@@ -209,17 +211,17 @@ impl<F: File> Segment<F> {
     /// Has the next sync save the file's size. If a sync failed while the spare grew, XFS shows the
     /// larger size until a reboot, but stores only as much of it as later writes reach.
     fn write_last_page(&self) -> io::Result<()> {
-        let page_bytes = self.file.page_bytes();
+        let page_bytes = self.file().page_bytes();
         let offset = (self.size_bytes - 1) / page_bytes * page_bytes;
         if offset < self.manifest.end {
             return Ok(());
         }
-        self.file.write_at(offset, &vec![0; (self.size_bytes - offset) as usize])
+        self.file().write_at(offset, &vec![0; (self.size_bytes - offset) as usize])
     }
 
     /// A segment that takes no more records.
-    pub fn closed(file: F, manifest: Manifest) -> Segment<F> {
-        let (size_bytes, start, staged, marks) = Default::default();
+    pub fn closed(manifest: Manifest) -> Segment<F> {
+        let (file, size_bytes, start, staged, marks) = Default::default();
         let (has_bad_page, mark_is_durable) = (false, true);
         Segment { file, manifest, has_bad_page, size_bytes, start, staged, marks, mark_is_durable }
     }
@@ -227,7 +229,8 @@ impl<F: File> Segment<F> {
     /// Takes records again from its end, before which everything is durable. The newer of two marks
     /// is written again, since a failed sync may have forgotten it. An only mark gets no equal twin,
     /// or the next start could not tell which of the two is durable.
-    pub fn reopen(&mut self, tail: Tail) -> io::Result<()> {
+    pub fn reopen(&mut self, file: F, tail: Tail) -> io::Result<()> {
+        self.file = Some(file);
         (self.size_bytes, self.start, self.marks) =
             (tail.size_bytes, self.manifest.end, tail.marks);
         if tail.are_both_marks_sound {
@@ -241,17 +244,18 @@ impl<F: File> Segment<F> {
     /// `None` if they do not fit.
     pub fn reopen_after(
         &mut self,
+        file: F,
         tail: Tail,
         records: &[Record],
     ) -> io::Result<Option<Vec<Place>>> {
-        let (synced_end, page_bytes) = (self.manifest.end, self.file.page_bytes());
+        let (synced_end, page_bytes) = (self.manifest.end, file.page_bytes());
         let start = tail.end.next_multiple_of(page_bytes);
         let bytes = records.iter().map(|it| frame_bytes(&Entry::Record(Cow::Borrowed(it))));
         let copy_bytes = (bytes.sum::<u64>() + CLOSE_BYTES).next_multiple_of(page_bytes);
         if start + page_bytes + copy_bytes > tail.size_bytes {
             return Ok(None);
         }
-        self.reopen(tail)?;
+        self.reopen(file, tail)?;
         self.manifest.end = start;
         self.push_last(&Entry::Copy(synced_end));
         let stage = |record| self.stage(record).expect("they were found to fit");
@@ -262,14 +266,24 @@ impl<F: File> Segment<F> {
     }
 
     pub fn close(&mut self) {
-        (self.size_bytes, self.staged) = (0, Vec::new());
+        (self.file, self.size_bytes, self.staged) = (None, 0, Vec::new());
+    }
+
+    /// `None` if it takes no more records.
+    pub fn open_file(&self) -> Option<&F> {
+        self.file.as_ref()
+    }
+
+    fn file(&self) -> &F {
+        self.open_file().expect("a closed segment has no room for records")
     }
 
     /// Adds a record to the next commit, or says how many bytes it needs if they are not left.
     pub fn stage(&mut self, record: &Record) -> Result<Place, u64> {
         let place = self.push(&Entry::Record(Cow::Borrowed(record)));
         let end = place.offset + place.bytes + CLOSE_BYTES;
-        if end.next_multiple_of(self.file.page_bytes()) > self.size_bytes {
+        let fits = |file: &F| end.next_multiple_of(file.page_bytes()) <= self.size_bytes;
+        if !self.open_file().is_some_and(fits) {
             self.staged.truncate((place.offset - self.manifest.end) as usize);
             return Err(place.bytes);
         }
@@ -309,21 +323,21 @@ impl<F: File> Segment<F> {
     fn commit_after(&mut self, synced_end: u64) -> io::Result<()> {
         self.push_last(&Entry::Close(synced_end));
         self.write_staged()?;
-        self.file.sync()?;
+        self.file().sync()?;
         self.write_mark()
     }
 
     pub fn sync_mark(&mut self) -> io::Result<()> {
         if !std::mem::replace(&mut self.mark_is_durable, true) {
-            self.file.sync()?;
+            self.file().sync()?;
         }
         Ok(())
     }
 
-    /// `None` if it has been damaged.
-    pub fn load(&self, place: Place) -> io::Result<Option<Vote>> {
+    /// Reads a vote from this segment's `file`. `None` if it has been damaged.
+    pub fn load(&self, file: &F, place: Place) -> io::Result<Option<Vote>> {
         let mut bytes = vec![0; place.bytes as usize];
-        read_around_errors(&self.file, place.offset, &mut bytes)?;
+        read_around_errors(file, place.offset, &mut bytes)?;
         Ok(match entry_at(self.manifest.salt, place.offset, &bytes) {
             Some((Entry::Record(Cow::Owned(Record::Vote(vote))), _)) => Some(vote),
             _ => None,
@@ -344,14 +358,14 @@ impl<F: File> Segment<F> {
 
     /// The marks take turns, so that a power cut which ruins this one leaves the one before.
     fn write_mark(&mut self) -> io::Result<()> {
-        let (offset, page_bytes) = (self.marks[0], self.file.page_bytes() as usize);
+        let (offset, page_bytes) = (self.marks[0], self.file().page_bytes() as usize);
         let mut page = Vec::with_capacity(page_bytes);
         let mark = Entry::Mark(self.manifest.end);
         frame::append_value(self.manifest.salt.at(offset), &mut page, &mark);
         page.resize(page_bytes, 0);
         self.marks.reverse();
         self.mark_is_durable = false;
-        self.file.write_at(offset, &page)
+        self.file().write_at(offset, &page)
     }
 
     fn push(&mut self, entry: &Entry) -> Place {
@@ -365,12 +379,12 @@ impl<F: File> Segment<F> {
     /// page that is written only in part, and the page may be unreadable.
     fn push_last(&mut self, entry: &Entry) {
         self.push(entry);
-        let padded_bytes = self.staged.len().next_multiple_of(self.file.page_bytes() as usize);
+        let padded_bytes = self.staged.len().next_multiple_of(self.file().page_bytes() as usize);
         self.staged.resize(padded_bytes, 0);
     }
 
     fn write_staged(&mut self) -> io::Result<()> {
-        self.file.write_at(self.manifest.end, &self.staged)?;
+        self.file().write_at(self.manifest.end, &self.staged)?;
         self.manifest.end += self.staged.len() as u64;
         self.staged.clear();
         Ok(())

@@ -20,10 +20,9 @@ const NEXT: usize = 1;
 
 pub struct Spare<F> {
     pub name: String,
-    pub file: F,
     pub size_bytes: u64,
-    /// Its size has changed since it was last synced.
-    is_unsynced: bool,
+    /// Its file, which is held open only while a change of its size awaits a sync.
+    unsynced: Option<F>,
 }
 
 pub struct Spares<F: Fs> {
@@ -53,8 +52,7 @@ impl<F: Fs> Spares<F> {
             has_unsynced_names,
         };
         for number in Name::Spare.numbers(&spares.fs)? {
-            let name = Name::Spare.numbered(number);
-            spares.add(spares.fs.open(&name)?, name)?;
+            spares.add(Name::Spare.numbered(number))?;
             spares.last_number = number;
         }
         Ok(spares)
@@ -89,14 +87,14 @@ impl<F: Fs> Spares<F> {
     }
 
     /// Takes over files that are no longer needed.
-    pub fn recycle(&mut self, spent: Vec<(String, F::File)>) -> io::Result<()> {
+    pub fn recycle(&mut self, spent: Vec<String>) -> io::Result<()> {
         if spent.is_empty() {
             return Ok(());
         }
-        for (old_name, file) in spent {
+        for old_name in spent {
             let name = self.new_name();
             self.fs.rename(&old_name, &name)?;
-            self.add(file, name)?;
+            self.add(name)?;
         }
         self.has_unsynced_names = true;
         if self.defers_syncs { Ok(()) } else { self.sync_names() }
@@ -104,13 +102,12 @@ impl<F: Fs> Spares<F> {
 
     /// The files that await a sync, and whether the folder does.
     pub fn unsynced(&self) -> (impl Iterator<Item = &F::File>, bool) {
-        let files = self.files.iter().filter(|spare| spare.is_unsynced);
-        (files.map(|spare| &spare.file), self.has_unsynced_names)
+        (self.files.iter().filter_map(|spare| spare.unsynced.as_ref()), self.has_unsynced_names)
     }
 
     /// All that [`unsynced`](Self::unsynced) named has been synced.
     pub fn on_synced(&mut self) {
-        self.files.iter_mut().for_each(|spare| spare.is_unsynced = false);
+        self.files.iter_mut().for_each(|spare| spare.unsynced = None);
         self.has_unsynced_names = false;
     }
 
@@ -132,9 +129,7 @@ impl<F: Fs> Spares<F> {
         };
         while let Some([.., last]) = self.files.get_mut(kept..) {
             if last.size_bytes > left_bytes {
-                last.size_bytes -= left_bytes;
-                last.file.truncate(last.size_bytes)?;
-                return last.on_resized(self.defers_syncs);
+                return last.cut(&self.fs, last.size_bytes - left_bytes, self.defers_syncs);
             }
             left_bytes -= last.size_bytes;
             self.fs.remove(&last.name)?;
@@ -151,9 +146,7 @@ impl<F: Fs> Spares<F> {
         let Some(next) = self.files.get_mut(NEXT).filter(may_cut) else {
             return Ok(());
         };
-        next.size_bytes = bytes;
-        next.file.truncate(bytes)?;
-        next.on_resized(self.defers_syncs)?;
+        next.cut(&self.fs, bytes, self.defers_syncs)?;
         self.arrange();
         Ok(())
     }
@@ -169,8 +162,9 @@ impl<F: Fs> Spares<F> {
         let Some(spare) = self.files.iter().find(|it| it.size_bytes >= page_bytes) else {
             return Ok(());
         };
-        spare.file.write_at(0, &vec![0; page_bytes as usize])?;
-        spare.file.sync()
+        let file = self.fs.open(&spare.name)?;
+        file.write_at(0, &vec![0; page_bytes as usize])?;
+        file.sync()
     }
 
     pub fn has_reserve(&self) -> bool {
@@ -191,8 +185,8 @@ impl<F: Fs> Spares<F> {
         Name::Spare.numbered(self.last_number)
     }
 
-    fn add(&mut self, file: F::File, name: String) -> io::Result<()> {
-        self.files.push(Spare { name, size_bytes: file.size()?, file, is_unsynced: false });
+    fn add(&mut self, name: String) -> io::Result<()> {
+        self.files.push(Spare { size_bytes: self.fs.open(&name)?.size()?, name, unsynced: None });
         self.arrange();
         Ok(())
     }
@@ -210,42 +204,58 @@ impl<F: Fs> Spares<F> {
         if index == self.files.len() {
             let name = self.new_name();
             match self.fs.create(&name) {
-                Ok(file) => {
-                    self.files.push(Spare { name, file, size_bytes: 0, is_unsynced: false })
-                }
+                Ok(_) => self.files.push(Spare { name, size_bytes: 0, unsynced: None }),
                 Err(error) if is_out_of_space(&error) => return Ok(false),
                 Err(error) => return Err(error),
             }
         }
-        self.files[index].grow(size_bytes, self.defers_syncs)
+        self.files[index].grow(&self.fs, size_bytes, self.defers_syncs)
     }
 }
 
 impl<F: File> Spare<F> {
-    fn on_resized(&mut self, defers_sync: bool) -> io::Result<()> {
-        self.is_unsynced = defers_sync;
-        if defers_sync { Ok(()) } else { self.file.sync() }
+    fn on_resized(&mut self, file: F, defers_sync: bool) -> io::Result<()> {
+        if !defers_sync {
+            file.sync()?;
+        }
+        (self.size_bytes, self.unsynced) = (file.size()?, defers_sync.then_some(file));
+        Ok(())
     }
 
-    fn grow(&mut self, size_bytes: u64, defers_sync: bool) -> io::Result<bool> {
+    fn cut(
+        &mut self,
+        fs: &impl Fs<File = F>,
+        size_bytes: u64,
+        defers_sync: bool,
+    ) -> io::Result<()> {
+        let file = fs.open(&self.name)?;
+        file.truncate(size_bytes)?;
+        self.on_resized(file, defers_sync)
+    }
+
+    fn grow(
+        &mut self,
+        fs: &impl Fs<File = F>,
+        size_bytes: u64,
+        defers_sync: bool,
+    ) -> io::Result<bool> {
         static ZEROS: [u8; STEP_BYTES as usize] = [0; STEP_BYTES as usize];
         if self.size_bytes >= size_bytes {
             return Ok(true);
         }
         // Only whole pages are written, since a power cut may have left the last one unreadable.
-        let page_bytes = self.file.page_bytes();
+        let (file, page_bytes) = (fs.open(&self.name)?, fs.page_bytes());
         let (start, end) =
             (self.size_bytes / page_bytes * page_bytes, size_bytes.next_multiple_of(page_bytes));
         for offset in (start..end).step_by(ZEROS.len()) {
             let zeros = &ZEROS[..STEP_BYTES.min(end - offset) as usize];
-            match self.file.write_at(offset, zeros) {
+            match file.write_at(offset, zeros) {
                 Err(error) if is_out_of_space(&error) => break,
                 outcome => outcome?,
             }
         }
-        if self.file.size()? > self.size_bytes {
-            self.on_resized(defers_sync)?;
-            self.size_bytes = self.file.size()?;
+        if file.size()? > self.size_bytes {
+            self.on_resized(file, defers_sync)?;
         }
         Ok(self.size_bytes >= size_bytes)
     }
