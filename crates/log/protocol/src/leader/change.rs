@@ -328,7 +328,8 @@ impl Change {
     fn could_elect(&self, cx: &Context) -> bool {
         let stays = |node| cx.membership.nodes[&node].address == self.next.nodes[&node].address;
         let seated = |node| self.heirs.contains_key(&node).then_some(Standing::Voter);
-        let standing = |node| seated(node).or(self.probe.standing(node)).filter(|_| stays(node));
+        let standing =
+            |node| seated(node).or(self.probe.standing_after_change(node)).filter(|_| stays(node));
         self.next.grid.is_election_quorum(standing)
     }
 

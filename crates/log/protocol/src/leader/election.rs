@@ -165,6 +165,14 @@ impl Probe {
         standing_among(&self.reports, acceptor, |_| true)
     }
 
+    /// How `acceptor` would count in the next epoch. A word for its disk ends with this one: it either has
+    /// partners, or is for an earlier name than the change will list. Only `trust_disks` lasts.
+    pub fn standing_after_change(&self, acceptor: NodeId) -> Option<Standing> {
+        let Report { standing, vouch, .. } = self.reports.get(&acceptor)?;
+        let has_word = *standing == Standing::Vouched && vouch.is_some();
+        Some(if has_word { Standing::Restarted } else { *standing })
+    }
+
     /// An acceptor that has lately heard from another node's ballot, and that node.
     pub fn rival(&self, cx: &Context) -> Option<(NodeId, NodeId)> {
         let heard = self.reports.iter().filter(|(_, Report { promised, last_heard, .. })| {
